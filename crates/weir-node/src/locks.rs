@@ -1,14 +1,32 @@
 //! Keeping other nodes out of a range of a file.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use weir_core::{Grant, Incarnation, LockSpan, Outcome, Refusal, Request, ShardOp};
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
+use weir_core::{Grant, Incarnation, LockSpan, Outcome, Refusal, Request, ShardId, ShardOp};
 
 use crate::Node;
 
 /// A lock that another node has is asked for again after a rest, which doubles up to the longest.
 const FIRST_REST: Duration = Duration::from_millis(1);
 const LONGEST_REST: Duration = Duration::from_millis(128);
+
+/// A request outlives a caller that a signal has taken away, so a shard is asked for this many at most.
+const ASKED_AT_ONCE: usize = 128;
+
+/// The turns at asking each shard for a lock.
+#[derive(Default)]
+pub(crate) struct LockTurns(Mutex<FxHashMap<ShardId, Arc<Semaphore>>>);
+
+impl LockTurns {
+    fn of(&self, shard: ShardId) -> Arc<Semaphore> {
+        self.0.lock().entry(shard).or_insert_with(|| Semaphore::new(ASKED_AT_ONCE).into()).clone()
+    }
+}
 
 /// No other node has one that clashes, until this is dropped or its incarnation is retired.
 pub struct NodeLock {
@@ -25,7 +43,9 @@ impl Node {
     pub async fn lock(&self, span: LockSpan, patience: Duration) -> Option<NodeLock> {
         let (mut rest, mut rested) = (FIRST_REST, Duration::ZERO);
         loop {
-            match self.to_the_end(self.clone().try_lock(span)).await {
+            let turn = self.0.lock_turns.of(span.shard()).acquire_owned().await;
+            let attempt = self.clone().try_lock(span).inspect(move |_| drop(turn));
+            match self.to_the_end(attempt).await {
                 Ok(mut lock) => {
                     lock.was_held = !rested.is_zero();
                     return Some(lock);

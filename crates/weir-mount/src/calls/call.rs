@@ -7,7 +7,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, poll_immediate};
-use weir_core::{DirId, DirView, Entry, Name, Outcome, Request, ShardOp, Topic};
+use weir_core::{DirId, DirView, Entry, LockSpan, Name, Outcome, Request, ShardOp, Topic};
+use weir_node::NodeLock;
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, wanting, within};
 use weir_tasks::Terms;
 
@@ -69,6 +70,12 @@ impl Call {
             (patience, _) => patience,
         };
         self.wait_with(patience, path, awaited, Box::pin(future))
+    }
+
+    /// Asks the catalog once for a lock that the caller will wait for. None if another node has it.
+    pub async fn attempt_lock(&self, path: &Name, span: LockSpan) -> Result<Option<NodeLock>> {
+        let attempt = Box::pin(self.fs.node.lock(span, Duration::ZERO));
+        self.wait_with(Patience::LockAttempt, path, Awaited::Lock(span), attempt).await
     }
 
     /// Awaits the catalog's answer to a change, which runs to its end even if its caller is killed.

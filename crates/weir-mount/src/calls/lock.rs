@@ -132,6 +132,9 @@ pub(crate) async fn claim(
     span: LockSpan,
     sleep: bool,
 ) -> Result<Option<NodeLock>> {
+    if sleep && let Some(taken) = call.attempt_lock(path, span).await? {
+        return Ok(Some(taken));
+    }
     let (awaited, patience) = match sleep {
         true => (Awaited::Lock(span), Duration::MAX),
         // Another node's unlock is logged just after it returns.

@@ -33,7 +33,7 @@ pub(crate) fn signalled(fs: &Arc<Fs>, request: u64) {
                 fs.waiters.end(
                     request,
                     match patience {
-                        Patience::Lock => Why::Plain(libc::EINTR),
+                        Patience::Lock | Patience::LockAttempt => Why::Plain(libc::EINTR),
                         _ => Why::Interrupted,
                     },
                 );

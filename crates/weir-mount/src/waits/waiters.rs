@@ -47,6 +47,8 @@ pub struct Wait {
 pub(crate) enum Patience {
     /// At once, and any signal may, as on a disk. The kernel restarts the call if it should.
     Lock,
+    /// The same, but after [`BRIEF`]. A timer that is quicker than the catalog would end every attempt.
+    LockAttempt,
     None,
     /// After [`BRIEF`].
     Brief,
@@ -80,7 +82,8 @@ impl Patience {
     pub fn gives_way_to(self, signal: Pending, waited: Duration) -> bool {
         match (self, signal) {
             (_, Pending::Nothing) => false,
-            (Self::Lock, _) => true,
+            (Self::Lock, _) | (Self::LockAttempt, Pending::Fatal) => true,
+            (Self::LockAttempt, _) => waited >= BRIEF,
             (_, Pending::Deferred) | (Self::Full | Self::Change, Pending::Interrupting) => false,
             (Self::Brief | Self::Change, _) => waited >= BRIEF,
             (Self::None | Self::Full, _) => true,

@@ -5,6 +5,7 @@ mod crowds;
 mod full;
 mod heap;
 mod listings;
+mod locks;
 
 use std::time::Duration;
 
