@@ -32,6 +32,8 @@ const FREE_BURST_BYTES: usize = 12 << 20;
 const TRIM_STEP_BYTES: usize = 4 << 20;
 /// And this often while there is any excess, since a heap that has shrunk looks no smaller.
 const TRIM_EVERY: Duration = Duration::from_secs(2);
+/// An arena of this size can make up for the whole program, even when it is full.
+pub const AMPLE_MEMORY_BYTES: usize = 4 << 30;
 /// The catalog can grow while nothing happens in the store.
 pub const MEASURE_EVERY: Duration = Duration::from_millis(500);
 

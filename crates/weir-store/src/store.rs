@@ -163,6 +163,9 @@ impl Store {
     /// Shrinks the arena whenever the rest of this process would take it more than
     /// [`OVERHEAD_BYTES`](crate::OVERHEAD_BYTES) over the cap. For a process with one store.
     pub fn cap_process(&self) {
+        if self.0.shared.budget.memory_bytes < crate::overhead::AMPLE_MEMORY_BYTES {
+            crate::memory::process::divide_program();
+        }
         self.0.shared.caps_process.store(true, Relaxed);
     }
 

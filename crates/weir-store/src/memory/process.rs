@@ -1,6 +1,7 @@
 //! What the process uses beside the arena, and the allocator's habits.
 
 use std::fs;
+use std::ops::Range;
 
 /// Has glibc return large blocks and the ends of its heaps to the kernel. Call it first.
 ///
@@ -36,35 +37,55 @@ pub fn trim_heap() {
     }
 }
 
-/// Unmaps the program's code and constants. Those that are still in use come back from the page cache,
-/// and about a quarter were only needed at the start.
+/// Has only those pages of the program become resident that are used, which is under half of them.
+///
+/// For each, the kernel maps all that it has cached around it, up to the ends of the mapping. That soon
+/// takes in the whole program. Advice that differs from its neighbours' makes a page a mapping of its own.
+pub fn divide_program() {
+    let page_bytes = rustix::param::page_size();
+    for page in
+        program_ranges().into_iter().flat_map(|it| it.step_by(page_bytes).skip(1).step_by(2))
+    {
+        // SAFETY: this only keeps the page out of core dumps, which leave such pages out anyway.
+        unsafe { libc::madvise(page as *mut _, page_bytes, libc::MADV_DONTDUMP) };
+    }
+    trim_program();
+}
+
+/// Unmaps the program's code and constants. Those that are still in use come back from the page cache.
 pub fn trim_program() {
-    unsafe extern "C" fn trim(
+    for range in program_ranges() {
+        // SAFETY: nothing has written to these pages, so the program's file has the same bytes.
+        unsafe { libc::madvise(range.start as *mut _, range.len(), libc::MADV_DONTNEED) };
+    }
+}
+
+/// The whole pages of the program's segments that are not writable.
+fn program_ranges() -> Vec<Range<usize>> {
+    unsafe extern "C" fn list(
         object: *mut libc::dl_phdr_info,
         _: usize,
-        _: *mut libc::c_void,
+        ranges: *mut libc::c_void,
     ) -> libc::c_int {
+        // SAFETY: the C library describes a loaded object, and passes on what it was given below.
+        let (object, ranges) = unsafe { (&*object, &mut *ranges.cast::<Vec<Range<usize>>>()) };
+        // SAFETY: that is where the object's headers are, and how many.
+        let headers =
+            unsafe { std::slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into()) };
         let page_bytes = rustix::param::page_size();
-        // SAFETY: the C library describes a loaded object. Nothing has written to a segment that is not
-        // writable, so its file has the same bytes.
-        unsafe {
-            let headers =
-                std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into());
-            for it in headers
-                .iter()
-                .filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_W == 0)
-            {
-                let start = ((*object).dlpi_addr + it.p_vaddr) as usize;
-                let end = (start + it.p_filesz as usize) / page_bytes * page_bytes;
-                let start = start.next_multiple_of(page_bytes);
-                libc::madvise(start as *mut _, end.saturating_sub(start), libc::MADV_DONTNEED);
-            }
+        for it in headers.iter().filter(|it| it.p_type == libc::PT_LOAD) {
+            let start = (object.dlpi_addr + it.p_vaddr) as usize;
+            let end = (start + it.p_filesz as usize) / page_bytes * page_bytes;
+            let is_constant = it.p_flags & libc::PF_W == 0;
+            ranges.extend(is_constant.then_some(start.next_multiple_of(page_bytes)..end));
         }
         // The first object is the program.
         1
     }
+    let mut ranges = Vec::new();
     // SAFETY: the callback uses nothing but what it is given.
-    unsafe { libc::dl_iterate_phdr(Some(trim), std::ptr::null_mut()) };
+    unsafe { libc::dl_iterate_phdr(Some(list), (&raw mut ranges).cast()) };
+    ranges
 }
 
 /// The part of what is resident that is mapped from files.
