@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{OptionFuture, join_all};
 use tokio::sync::Semaphore;
-use weir_core::{Attempt, Name, Refusal, Request, ShardOp};
+use weir_core::{Attempt, Name, Refusal, Request, ShardOp, Topic};
 use weir_node::Node;
 use weir_node::awaiting::denied_by;
 use weir_tasks::{Ending, Event};
@@ -24,7 +24,8 @@ impl GrowingFile {
         };
         let _turn = OptionFuture::from(turns.map(Semaphore::acquire)).await;
         let under_way = turns.map_or(0, |turns| ENDED_AT_ONCE - turns.available_permits());
-        pace.run(under_way, || self.log_now(&table, decided)).await;
+        let catalog_answers = || table.node.sync(Topic::Roster);
+        pace.run(under_way, || self.log_now(&table, decided), catalog_answers).await;
     }
 
     async fn log_now(&self, table: &Arc<GrowingFiles>, decided: Ending) {

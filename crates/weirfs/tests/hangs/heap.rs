@@ -13,6 +13,16 @@ fn assert_within_cap(cluster: &Cluster, memory_mib: u64) {
 }
 
 #[test]
+fn the_parts_of_the_program_that_a_server_does_not_run_are_not_resident() {
+    let cluster = small("", "1GiB").start();
+    cluster.shell(0, "mkdir a; head -c 40M /dev/zero > a/b; cksum a/b; rm -r a").succeeds();
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(0))).unwrap();
+    let mapped = status.split_once("RssFile:").unwrap().1.split_whitespace().next().unwrap();
+    let mapped_mib = mapped.parse::<u64>().unwrap() / 1024;
+    assert!(mapped_mib < 22, "{mapped_mib} MiB are mapped");
+}
+
+#[test]
 fn thousands_of_calls_wait_within_the_cap() {
     let rules = r#"files = [{ path = "in*", writer = "write", readers = ["read"] }]"#;
     let cluster = small(rules, "1GiB").start();
@@ -95,7 +105,7 @@ print(flush=True), input()";
     poll(Duration::from_secs(10), || (cluster.resident_bytes(0) > 129 << 20).then_some(()));
     [1, 2].into_iter().for_each(|node| cluster.resume(node));
     tasks.into_iter().for_each(|task| drop(task.succeeds()));
-    weir_testkit::racing_bug("busy-server-passes-its-cap", || assert_within_cap(&cluster, 32));
+    assert_within_cap(&cluster, 32);
 }
 
 #[test]
