@@ -53,8 +53,11 @@ pub struct Setting {
     /// A word `NAME=DIGEST` for each of its other variables, whose values may be secret.
     pub variables: String,
     pub input: Stdin,
-    /// The file in a mount that its standard output went to, and whether it was appended to.
+    /// The file in a mount that its standard output went to, and whether it was added to.
     pub output: Option<(Name, bool)>,
+    /// Whether it printed from the start of that file, which others may have gone on with.
+    #[serde(default)]
+    pub shares_output: bool,
 }
 
 /// Where a task's standard input came from.

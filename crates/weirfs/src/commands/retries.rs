@@ -12,7 +12,7 @@ use weir_net::{Cluster, NodeSpec};
 use crate::admin::{Ask, Client, Overview};
 use crate::commands::steer;
 use crate::task::{launch, setting};
-use crate::{folder, text};
+use crate::{folder, paths, text};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -168,15 +168,22 @@ pub fn command_line(task: &FailedTask, cluster: &Cluster, overview: &Overview) -
     words.push("--".into());
     words.extend(command.iter().map(|word| word.to_vec()));
     let mut words: Vec<_> = words.iter().map(|word| text::quoted(word)).collect();
-    if let Some((path, appends)) = &setting.output {
-        words.push(format!("{}{}", if *appends { ">>" } else { ">" }, text::quoted(path)));
+    let usable =
+        |path| text::quoted(usable(path, &task.launch, cluster, overview).as_os_str().as_bytes());
+    let mut remark = String::new();
+    match &setting.output {
+        Some((path, _)) if setting.shares_output => {
+            remark = format!(" # It printed into {}", usable(path));
+        }
+        Some((path, true)) => words.push(format!(">>{}", usable(path))),
+        Some((path, false)) => words.push(format!(">{}", usable(path))),
+        None => {}
     }
     let input = match &setting.input {
-        Stdin::File(path) => text::quoted(path),
+        Stdin::File(path) => usable(path),
         Stdin::Empty | Stdin::Spent => "/dev/null".into(),
     };
-    let dir = text::quoted(usable(&task.launch, cluster, overview).as_os_str().as_bytes());
-    Some(format!("(cd {dir} && {}) <{input}", words.join(" ")))
+    Some(format!("(cd {} && {}) <{input}{remark}", usable(&task.launch.dir), words.join(" ")))
 }
 
 fn is_up(node: &NodeSpec, overview: &Overview) -> bool {
@@ -197,14 +204,17 @@ fn node_for<'c>(
     (is_named && is_its_own || folder::is_local(cluster) && is_up(own, overview)).then_some(own)
 }
 
-/// A folder in a lost node's mount is taken from a live one's.
-fn usable(launch: &Launch, cluster: &Cluster, overview: &Overview) -> PathBuf {
-    let (dir, inside) = (crate::paths::as_path(&launch.dir), launch.setting.in_mount.as_ref());
+/// A path in a lost node's mount is taken from a live one's.
+fn usable(path: &Name, launch: &Launch, cluster: &Cluster, overview: &Overview) -> PathBuf {
+    let (path, dir) = (paths::as_path(path), paths::as_path(&launch.dir));
     let mut up = cluster.nodes.iter().filter(|node| is_up(node, overview));
-    let other = up.clone().next().filter(|_| !up.any(|node| dir.starts_with(&node.mount)));
-    other
-        .zip(inside)
-        .map_or(dir.into(), |(node, inside)| node.mount.join(crate::paths::as_path(inside)))
+    let other = up.clone().next().filter(|_| !up.any(|node| path.starts_with(&node.mount)));
+    // The cluster's folder forgets a drained node's mount.
+    let depth = launch.setting.in_mount.as_ref().map(|it| paths::as_path(it).iter().count());
+    let own = depth.and_then(|depth| dir.ancestors().nth(depth));
+    let mut mounts = own.into_iter().chain(cluster.nodes.iter().map(|node| &*node.mount));
+    let inside = mounts.find_map(|mount| path.strip_prefix(mount).ok());
+    other.zip(inside).map_or(path.into(), |(node, inside)| node.mount.join(inside))
 }
 
 fn to_json(task: &FailedTask, stage: u8, line: Option<String>, overview: &Overview) -> Value {

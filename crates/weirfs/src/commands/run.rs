@@ -56,7 +56,7 @@ pub struct Args {
     /// Wait for failed inputs to be written again, for 10 minutes or their rule's wait_limit
     #[arg(long)]
     wait_for_retries: bool,
-    /// Refuse to run without this variable or input, which `weir retries` found that a failed task had
+    /// Refuse to run without this variable, input or output, which `weir retries` found that a failed task had
     #[arg(long, value_name = "WORD")]
     needs: Vec<String>,
     // Off outside Slurm, since it makes every task that much longer. It keeps a cancelled task from

@@ -2,6 +2,7 @@
 //! socket in the node's `data_dir`. The connection lasts as long as the task.
 
 pub mod launch;
+mod output;
 pub mod preload;
 pub mod setting;
 pub mod sight;

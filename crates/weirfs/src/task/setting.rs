@@ -6,13 +6,17 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use rustix::fs::{OFlags, SeekFrom};
-use rustix::stdio::{stdin, stdout};
+use rustix::fs::SeekFrom;
+use rustix::stdio::stdin;
 use weir_core::{Name, Setting, Stdin, digest};
 use weir_net::Cluster;
 
+use super::output;
+
 /// What `--needs` takes for standard input. No variable's word lacks a `=`.
 pub const INPUT: &str = "stdin";
+/// And for standard output, which nothing satisfies.
+const OUTPUT: &str = "stdout";
 const MOST_VARIABLE_BYTES: usize = 4096;
 
 /// Variables that describe a host, a login or a job, and so differ between the runs of one task.
@@ -81,7 +85,7 @@ pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
             variables.push_str(&format!("{name}={} ", digest_of(&value)));
         }
     }
-    let appends = rustix::fs::fcntl_getfl(stdout()).is_ok_and(|it| it.contains(OFlags::APPEND));
+    let printed = output(cluster).map(|path| (path, output::appends()));
     let in_mount = inside(dir);
     Setting {
         place: digest(0, [&in_mount.clone().unwrap_or_else(|| name(dir))[..]]),
@@ -89,7 +93,8 @@ pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
         launcher: Vec::new(),
         variables,
         input: input(),
-        output: output(cluster).map(|path| (name(&path), appends)),
+        shares_output: matches!(&printed, Some((path, false)) if output::is_shared(path)),
+        output: printed.map(|(path, appends)| (name(&path), appends)),
     }
 }
 
@@ -97,7 +102,8 @@ pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
 pub fn lacking(setting: &Setting) -> Vec<String> {
     let words = setting.variables().map(|(name, digest)| format!("{name}={digest}"));
     let input = (setting.input == Stdin::Spent).then(|| INPUT.to_owned());
-    words.filter(|word| check(word).is_err()).chain(input).collect()
+    let output = setting.shares_output.then(|| OUTPUT.to_owned());
+    words.filter(|word| check(word).is_err()).chain(input).chain(output).collect()
 }
 
 /// Refuses unless this process has what a word of `--needs` stands for.
@@ -111,6 +117,10 @@ pub fn check(need: &str) -> Result<()> {
             input() != Stdin::Empty,
             "the failed task had standard input that weir cannot give it again; \
              redirect it from a file, or leave out `--needs {INPUT}`"
+        ),
+        None if need == OUTPUT => bail!(
+            "the failed task's standard output was a file that other tasks may have printed into; \
+             send it there with `>>` to add to that or `>` to replace it, and leave out `--needs {OUTPUT}`"
         ),
         None => bail!("--needs takes the words that `weir retries` prints, not {need:?}"),
     }

@@ -10,6 +10,7 @@ mod mounts;
 mod nights;
 mod recovery;
 mod report;
+mod retry_lines;
 mod retrying;
 mod run;
 mod saving;

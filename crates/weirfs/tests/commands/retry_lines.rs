@@ -1,0 +1,64 @@
+//! A line from `weir retries` never empties a file that other tasks have printed into.
+
+use weir_testkit::{Cluster, Running};
+
+use crate::{WEIR, assert_says};
+
+/// Prints its row, unless it is the one that `$SCRATCH/broken` names.
+const ROW: &str =
+    r#"$WEIR run --step w --task $i -- sh -c '! grep -qsx $0 $SCRATCH/broken && echo $0' $i"#;
+
+fn with_broken(row: u32, nodes: usize) -> Cluster {
+    let cluster = Cluster::builder(WEIR, "").nodes(nodes).start();
+    std::fs::write(cluster.scratch().join("broken"), format!("{row}\n")).unwrap();
+    cluster
+}
+
+/// Mends the fault, and runs what `weir retries` prints after it has gone through `filter`.
+fn retry(cluster: &Cluster, filter: &str) -> Running {
+    let line = format!(
+        "PATH=${{WEIR%/*}}:$PATH; rm -f $SCRATCH/broken; weir retries | {filter} | bash -e"
+    );
+    let mut bash = cluster.command("bash");
+    bash.args(["-eo", "pipefail", "-c", &line]);
+    cluster.spawn(bash)
+}
+
+fn table(cluster: &Cluster) -> String {
+    cluster.task(1, "r", "sort table").succeeds()
+}
+
+#[test]
+fn a_later_task_of_a_loop_adds_its_row() {
+    let cluster = with_broken(2, 3);
+    cluster.shell(0, &format!("for i in 1 2 3; do {ROW} || true; done > table")).succeeds();
+    retry(&cluster, "cat").succeeds();
+    assert_eq!(table(&cluster), "1\n2\n3\n");
+}
+
+#[test]
+fn the_first_task_of_a_loop_refuses_until_it_is_told_where_to_print() {
+    let cluster = with_broken(1, 3);
+    cluster.shell(0, &format!("for i in 1 2 3; do {ROW} || true; done > table")).succeeds();
+    assert_says(&retry(&cluster, "cat").fails(), &["standard output", "--needs stdout"]);
+    assert_eq!(table(&cluster), "2\n3\n");
+    retry(&cluster, "sed 's/--needs stdout//; s/) </ >>table) </'").succeeds();
+    assert_eq!(table(&cluster), "1\n2\n3\n");
+}
+
+#[test]
+fn a_task_under_a_wrapper_writes_its_own_file_again() {
+    let cluster = with_broken(1, 3);
+    cluster.shell(0, &format!("i=1; timeout 100 nice {ROW} > table || true")).succeeds();
+    retry(&cluster, "cat").succeeds();
+    assert_eq!(table(&cluster), "1\n");
+}
+
+#[test]
+fn redirections_leave_the_mount_of_a_node_that_has_been_drained() {
+    let cluster = with_broken(1, 4);
+    cluster.shell(0, &format!("i=1; echo > in; {ROW} < in > table || true")).succeeds();
+    cluster.weir(&["drain", cluster.name(0)]).succeeds();
+    retry(&cluster, "cat").succeeds();
+    assert_eq!(table(&cluster), "1\n");
+}

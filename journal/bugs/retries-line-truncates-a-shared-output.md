@@ -1,0 +1,11 @@
+# A line from `weir retries` emptied a file that several tasks had printed into
+
+**How it showed.** `for i in 1 2 3; do weir run … ; done > table`, in which task 2 fails. Its line ended in `>table`, and so replaced the committed and saved rows of the others. Every status was 0. A tester of the operator's commands found it. It came with [the fix that gave lines their redirections](retries-script-drops-input.md).
+
+**Cause.** Only `O_APPEND` told a shared file from a task's own.
+
+**Fix.** A task that begins past the file's start appends. For one that begins at the start, `weir run` looks whether its caller, or another child of that, has the file open. If so the line has `--needs stdout`, and refuses until the user chooses `>` or `>>`. A wrapper whose command line ends in the task's own, such as `timeout`, is no caller.
+
+**Test.** `commands retry_lines`.
+
+**Cost.** A field in the log, under format 7. A task whose caller keeps its private output open, as Python's `subprocess` does, gets the refusal too.
