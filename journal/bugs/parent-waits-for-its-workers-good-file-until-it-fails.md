@@ -4,9 +4,9 @@
 
 **Cause.** The hold waits for a worker's owner, since nothing shows whether the exception has been passed on to it.
 
-**Fix.** `StopIteration`, `GeneratorExit` and `SystemExit` are passed on to nobody, so the owner is not waited for. The limit ends in a commit.
+**Fix.** The hold ends when the owner, or a process below it outside `weir run`, starts a wait for that file. In a task they share the file, and do not wait. It also ends when the file is opened again with `O_TRUNC`, as by a loop of attempts.
+`StopIteration`, `GeneratorExit` and `SystemExit` do not wait for the owner, [except in a pool's job](pool-workers-sys-exit-commits-half.md).
 
-**Open.** After any other exception that a worker catches outside its `with`, the commit comes only when its owner ends, or after 10 minutes. This is under `"close"`, and outside `weir run`.
-A shorter wait lets a failed job's half commit. Catch inside the `with`.
+**Cost.** An owner that reads a failed job's file before it raises has committed it, as `"close"` allows.
 
-**Test.** `answers unwinding`: `a_parent_reads_the_file_whose_loop_its_worker_has_ended_by_an_exception`, and `a_parent_reads_the_file_that_its_worker_has_kept_after_an_error`, which is expected to fail.
+**Test.** `answers unwinding`: `a_parent_reads_the_file_that_its_worker_has_kept_after_an_error`, `a_parent_reads_the_file_whose_loop_its_worker_has_ended_by_an_exception`, `a_job_that_ends_well_commits_while_its_pools_owner_runs`.

@@ -4,9 +4,9 @@
 
 **Cause.** [The hold](python-exception-commits-half.md) ended in a commit after 10 s, and a pool raises only when all its jobs are done.
 
-**Fix.** The hold lasts while the process keeps the exception, as a thread pool's future does, or while the worker's owner runs. It ends in a commit after 10 minutes.
-Failing the file then was tried, and [lost good files](parent-waits-for-its-workers-good-file-until-it-fails.md). So a job that takes longer still lets the half commit, as `"close"` allows.
+**Fix.** The hold lasts while the process keeps the exception, as a thread pool's future does, or while the worker's owner runs. No timer ends it. A limit of 10 minutes was tried both ways: a commit then let a longer
+job's half through, and a failure [lost good files](parent-waits-for-its-workers-good-file-until-it-fails.md). The program ends it, by writing the file afresh or by waiting to read it.
 
-**Test.** `answers unwinding::an_exception_that_a_slow_job_holds_back_commits_nothing`.
+**Test.** `answers unwinding`: `an_exception_that_a_slow_job_holds_back_commits_nothing`, and `no_timer_commits_a_failed_jobs_file`, which takes 11 minutes and so runs only on request.
 
-**Cost.** A worker that catches such an exception and means to keep the file has it commit only when its owner ends, or after 10 minutes. Catch inside the `with`.
+**Cost.** A worker that catches such an exception and means to keep the file has it commit only when its owner ends. An owner that waits for another task's use of that file waits for ever, and `weir why` says what holds it. Catch inside the `with`.

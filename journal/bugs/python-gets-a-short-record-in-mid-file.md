@@ -4,9 +4,9 @@
 
 **Cause.** A read of the size of Python's buffer is [cut at the size that `lstat` gave](size-so-far-cuts-an-archive.md), to show whether the program stops there. An unbuffered read of that size was cut too.
 
-**Fix.** One that fills a new `bytes` object is not a buffer's, and is left whole.
+**Fix.** A read is cut only if a buffered file object on the caller's stack has its destination as its buffer. A first fix spared only reads into a new `bytes`, and missed `readinto`. Both were run on Python 3.6 to 3.13.
 
-**Test.** `answers reads::an_unbuffered_read_of_a_buffers_size…`, and for what is left, `an_unbuffered_readinto…`.
+**Open.** Where the server may not see the caller, as under Yama outside `weir run`, an unbuffered read of exactly 4, 64 or 128 KiB after such a `stat` still gets one short count. No fix is possible.
+An archiver's `lstat` and buffered `read(size)` send the same requests as a `stat` and an unbuffered `read(4096)`. Without the cut the first packs a part with status 0, and a wait in `stat` would hang every monitor. `weir wait` for the file first.
 
-**Open.** After such an `lstat`, an unbuffered `readinto` of exactly 4, 64 or 128 KiB still gets one short count. So does `os.read` where the server may not see the caller's memory. It looks the same as a buffer's refill,
-and without the cut, an archiver that weir does not know packs a part with status 0. `weir wait` for the file first.
+**Test.** `answers reads`: `an_unbuffered_read_of_a_buffers_size…`, `an_unbuffered_readinto…`, and `a_hidden_programs_unbuffered_read_gets_its_full_count_after_a_look`, which is expected to fail for an ordinary user under Yama.

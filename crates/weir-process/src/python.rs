@@ -20,8 +20,11 @@ const STRING_BYTES: usize = 512;
 struct Layout {
     /// Of the C library's thread, in the thread's state.
     thread: usize,
-    /// The pointers that lead from there to the code.
-    to_code: &'static [usize],
+    /// The pointers that lead from there to the current frame.
+    to_frame: &'static [usize],
+    /// Of the code, and of the caller's frame, in a frame.
+    code: usize,
+    caller: usize,
     /// Of the code's file name. The function's follows it.
     file: usize,
     /// Of the first letter in a string.
@@ -30,13 +33,13 @@ struct Layout {
 
 const LAYOUTS: [Layout; 6] = [
     // 3.13 and later, 3.12, 3.11
-    Layout { thread: 19, to_code: &[9, 0], file: 14, text: 5 },
-    Layout { thread: 17, to_code: &[7, 0, 0], file: 14, text: 5 },
-    Layout { thread: 19, to_code: &[7, 1, 4], file: 14, text: 6 },
+    Layout { thread: 19, to_frame: &[9], code: 0, caller: 1, file: 14, text: 5 },
+    Layout { thread: 17, to_frame: &[7, 0], code: 0, caller: 1, file: 14, text: 5 },
+    Layout { thread: 19, to_frame: &[7, 1], code: 4, caller: 6, file: 14, text: 6 },
     // 3.8 to 3.10, 3.7, 3.6
-    Layout { thread: 22, to_code: &[3, 4], file: 13, text: 6 },
-    Layout { thread: 22, to_code: &[3, 4], file: 12, text: 6 },
-    Layout { thread: 19, to_code: &[3, 4], file: 12, text: 6 },
+    Layout { thread: 22, to_frame: &[3], code: 4, caller: 3, file: 13, text: 6 },
+    Layout { thread: 22, to_frame: &[3], code: 4, caller: 3, file: 12, text: 6 },
+    Layout { thread: 19, to_frame: &[3], code: 4, caller: 3, file: 12, text: 6 },
 ];
 
 struct Function {
@@ -46,12 +49,19 @@ struct Function {
 
 /// Whether the thread is in one of these functions, each a part of its file's path and its whole name.
 pub async fn is_in(tid: u32, known: &[(&str, &str)]) -> bool {
-    let Some(Function { file, name }) = Box::pin(function(tid)).await else { return false };
-    known.iter().any(|known| file.contains(known.0) && name == known.1)
+    is_below(tid, known, 1).await
+}
+
+/// As [`is_in`], for any of its innermost `depth` frames.
+pub async fn is_below(tid: u32, known: &[(&str, &str)], depth: usize) -> bool {
+    let is_known = |Function { file, name }: &Function| {
+        known.iter().any(|known| file.contains(known.0) && name == known.1)
+    };
+    Box::pin(functions(tid, depth)).await.iter().flatten().any(is_known)
 }
 
 /// `None` if the thread is not Python's, cannot be seen, or is of a version that is laid out otherwise.
-async fn function(tid: u32) -> Option<Function> {
+async fn functions(tid: u32, depth: usize) -> Option<Vec<Function>> {
     executable::is_python(tid).then_some(())?;
     let top = syscall::Raw::of(tid).await?.stack;
     let own_tid = super::status(tid).ok()?.nspid.and_then(|ids| ids.last().copied());
@@ -68,12 +78,12 @@ async fn function(tid: u32) -> Option<Function> {
         let fields = words(tid, state, 24).await.unwrap_or_default();
         for layout in &LAYOUTS {
             let has = |at: usize| fields.get(at).copied().filter(|&word| may_point(word));
-            if let (Some(thread), Some(_)) = (has(layout.thread), has(layout.to_code[0]))
+            if let (Some(thread), Some(_)) = (has(layout.thread), has(layout.to_frame[0]))
                 && let Some(record) = sight::memory(tid, thread, THREAD_BYTES).await
                 && record.as_chunks().0.contains(&own_tid)
-                && let Some(function) = layout.function(tid, state).await
+                && let Some(functions) = layout.functions(tid, state, depth).await
             {
-                return Some(function);
+                return Some(functions);
             }
         }
     }
@@ -81,12 +91,23 @@ async fn function(tid: u32) -> Option<Function> {
 }
 
 impl Layout {
-    async fn function(&self, tid: u32, state: u64) -> Option<Function> {
-        let mut code = state;
-        for &at in self.to_code {
-            // Newer versions keep a tag in a pointer's lowest bits.
-            code = field(tid, code, at).await? & !3;
+    async fn functions(&self, tid: u32, state: u64, depth: usize) -> Option<Vec<Function>> {
+        let mut frame = state;
+        for &at in self.to_frame {
+            frame = field(tid, frame, at).await?;
         }
+        let mut all = vec![self.function(tid, frame).await?];
+        for _ in 1..depth {
+            let Some(caller) = field(tid, frame, self.caller).await else { break };
+            frame = caller;
+            all.extend(self.function(tid, frame).await);
+        }
+        Some(all)
+    }
+
+    async fn function(&self, tid: u32, frame: u64) -> Option<Function> {
+        // Newer versions keep a tag in a pointer's lowest bits.
+        let code = field(tid, frame, self.code).await? & !3;
         has_type(tid, code, b"code\0").await?;
         let file = self.string(tid, field(tid, code, self.file).await?).await?;
         Some(Function {

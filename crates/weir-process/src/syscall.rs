@@ -157,17 +157,6 @@ pub async fn read_count(tid: u32) -> Option<u64> {
         .then_some(call.arguments[2].min(MOST_BYTES))
 }
 
-/// Whether the thread reads into a new Python `bytes`, as `os.read` does. Its length is two words
-/// before its contents.
-pub async fn fills_python_bytes(tid: u32) -> bool {
-    let Some(Raw { arguments: [_, address, count, ..], .. }) = Raw::of(tid).await else {
-        return false;
-    };
-    sight::memory(tid, address.saturating_sub(16), 8)
-        .await
-        .is_some_and(|it| it == count.to_ne_bytes())
-}
-
 /// How many writes the thread has finished.
 pub async fn writes_made(tid: u32) -> Option<u64> {
     let counts = sight::aside(move || crate::proc_file(tid, "io")).await?;

@@ -9,17 +9,21 @@ use std::time::Duration;
 use procfs::process::{MMPermissions, Process, Stat};
 
 use super::sight::Memory;
-use super::{executable, sight, signals, syscall};
+use super::{executable, python, sight, signals, syscall};
 
 /// From `close` up to the interpreter's loop, through a few layers of file objects.
 const STACK_BYTES: usize = 16 << 10;
 /// From `close` up to the outermost of those.
 const FILE_LAYERS_BYTES: usize = 2 << 10;
+/// From `close` up to what drops a wrapper around those, and how many of Python's frames lie between.
+const WRAPPER_BYTES: usize = 4 << 10;
+const WRAPPER_FRAMES: usize = 3;
+const JOB_FRAMES: usize = 64;
 const MOST_CANDIDATES: usize = 128;
 /// No object lies this close to the first thread's stack, or to 0. Other stacks lie among the objects.
 const MARGIN_BYTES: u64 = 1 << 20;
 
-/// The start of a file's name, and a function in it.
+/// The start of a file's name, and a function in it. These are called only at the end.
 const WAYS_OUT: [(&str, &str); 6] = [
     ("python", "Py_FinalizeEx"),
     ("python", "_Py_HandleSystemExit"),
@@ -29,6 +33,19 @@ const WAYS_OUT: [(&str, &str); 6] = [
     ("libc-", "exit"),
 ];
 
+const FINALIZERS: [(&str, &str); 4] = [
+    ("python", "iobase_finalize"),
+    ("libpython", "iobase_finalize"),
+    ("python", "PyObject_CallFinalizerFromDealloc"),
+    ("libpython", "PyObject_CallFinalizerFromDealloc"),
+];
+
+/// Functions of Python's, each after a part of its file's path. In these a wrapper closes its file.
+const WRAPPERS: &[(&str, &str)] = &[("", "close"), ("zipfile", "_fpclose")];
+/// These run a pool's jobs, and pass all their exceptions on.
+const POOLS: &[(&str, &str)] =
+    &[("multiprocessing/pool", "worker"), ("", "_process_worker"), ("futures/thread", "_worker")];
+
 const FLOW: [&[u8]; 3] = [b"StopIteration\0", b"GeneratorExit\0", b"SystemExit\0"];
 
 /// Why Python closes a file.
@@ -36,6 +53,8 @@ const FLOW: [&[u8]; 3] = [b"StopIteration\0", b"GeneratorExit\0", b"SystemExit\0
 pub enum Closing {
     /// An exception is leaving a `with`.
     ForException(Exception),
+    /// A pool's worker drops it with the remains of a job that has raised.
+    WithFailedJob,
     /// The program has not asked: it has dropped the file, or the interpreter may be shutting down.
     Unasked,
     Asked,
@@ -46,7 +65,7 @@ pub enum Closing {
 pub struct Exception {
     kind: u64,
     value: u64,
-    /// It ends a loop, a generator or the process, and is passed on to nobody.
+    /// It ends a loop, a generator or the process, and no pool will pass it on.
     pub is_flow: bool,
 }
 
@@ -68,26 +87,39 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
         let scan = move |memory: &Memory| {
             let stack = Stack::at(memory, top, tid == pid)?;
             let drops_file = stack.drops_file();
-            Some((stack.exception(drops_file.is_some()), drops_file, stack.words))
+            let drops_traceback = drops_file.is_some() && stack.drops_traceback();
+            Some((stack.exception(drops_file.is_some()), drops_file, drops_traceback, stack.words))
         };
         Memory::examine(tid, scan).await
     };
-    let Some((exception, drops_file, words)) = look.await else {
+    let Some((exception, drops_file, drops_traceback, words)) = look.await else {
         return is_finalizing.then_some(Closing::Unasked);
     };
     if let Some(exception) = exception {
-        return Some(Closing::ForException(exception));
+        let is_flow = exception.is_flow && !python::is_below(tid, POOLS, JOB_FRAMES).await;
+        return Some(Closing::ForException(Exception { is_flow, ..exception }));
+    }
+    let is_wrapped = drops_file == Some(false) && drops_wrapper(tid, &words).await;
+    let is_dropped = drops_file == Some(true) || is_wrapped;
+    let depth = if is_wrapped { 1 + WRAPPER_FRAMES } else { 1 };
+    if is_dropped && drops_traceback && python::is_below(tid, POOLS, depth).await {
+        return Some(Closing::WithFailedJob);
     }
     // A shell has what it starts with `&` ignore the signal, which then tells nothing.
     let is_hidden = sets.ignored & interrupt != 0 || drops_file.is_some();
-    let is_unasked = is_finalizing
-        || drops_file == Some(true)
-        || is_hidden && is_on_the_way_out(tid, &words).await;
+    let is_unasked =
+        is_finalizing || is_dropped || is_hidden && is_called_from(tid, &words, &WAYS_OUT).await;
     Some(if is_unasked { Closing::Unasked } else { Closing::Asked })
 }
 
-/// Whether a stack holds an address in a function that is called only at the end, and so is not left over.
-async fn is_on_the_way_out(tid: u32, words: &[u64]) -> bool {
+/// Whether an object such as a `GzipFile` closes its file because its own last reference has gone.
+async fn drops_wrapper(tid: u32, words: &[u64]) -> bool {
+    is_called_from(tid, &words[..words.len().min(WRAPPER_BYTES / 8)], &FINALIZERS).await
+        && python::is_in(tid, WRAPPERS).await
+}
+
+/// Whether a stack holds an address in one of these functions. It may be left over from an earlier call.
+async fn is_called_from(tid: u32, words: &[u64], functions: &[(&str, &'static str)]) -> bool {
     let maps = sight::aside(move || Process::new(tid as i32).ok()?.maps().ok()).await;
     for map in maps.into_iter().flatten().filter(|it| it.perms.contains(MMPermissions::EXECUTE)) {
         let Some(file) = executable::mapped(tid, &map) else { continue };
@@ -96,7 +128,7 @@ async fn is_on_the_way_out(tid: u32, words: &[u64]) -> bool {
         let calls = words.iter().map(|word| word.wrapping_sub(1));
         let calls = calls.filter(|call| (map.address.0..map.address.1).contains(call));
         let offsets = Vec::from_iter(calls.map(|call| call - map.address.0 + map.offset));
-        for (_, function) in WAYS_OUT.iter().filter(|(start, _)| name.starts_with(start)) {
+        for (_, function) in functions.iter().filter(|(start, _)| name.starts_with(start)) {
             let code = executable::function(file.clone(), function).await;
             if code.is_some_and(|code| offsets.iter().any(|at| code.contains(at))) {
                 return true;
@@ -184,6 +216,14 @@ impl<'m> Stack<'m> {
         words.filter(|&word| self.may_point(word, 16) && seen.insert(word)).collect()
     }
 
+    /// Whether a traceback is being freed. It has no references, and the collector's link before it is cleared.
+    fn drops_traceback(&self) -> bool {
+        self.objects(WRAPPER_BYTES).into_iter().any(|object| {
+            matches!(words(self.memory, object - 16), Some([0, _, 0, kind])
+                if has_name(self.memory, kind, b"traceback\0"))
+        })
+    }
+
     /// Whether a file object closes itself because its last reference has gone. `None` if there is
     /// no file object, as when a C library closes a file.
     fn drops_file(&self) -> Option<bool> {
@@ -202,6 +242,21 @@ impl<'m> Stack<'m> {
         }
         answer
     }
+}
+
+/// Whether a Python thread that waits in `read` is refilling a file object's buffer. `None` if it cannot be seen.
+pub async fn refills_buffer(tid: u32) -> Option<bool> {
+    let syscall::Raw { stack, arguments: [_, address, ..], .. } = syscall::Raw::of(tid).await?;
+    let scan = move |memory: &Memory| {
+        let has_buffer = |object: u64| {
+            words::<16>(memory, object).is_some_and(|fields| fields.contains(&address))
+                && is_buffered(memory, object)
+        };
+        Some(
+            Stack::at(memory, stack, false)?.objects(FILE_LAYERS_BYTES).into_iter().any(has_buffer),
+        )
+    };
+    Memory::examine(tid, scan).await
 }
 
 /// The process to which a worker of `multiprocessing` passes its exceptions on.
@@ -229,6 +284,13 @@ fn type_of(memory: &Memory, object: u64) -> Option<u64> {
 fn is_a(memory: &Memory, object: u64, name: &[u8]) -> bool {
     let Some(kind) = type_of(memory, object) else { return false };
     has_name(memory, kind, name)
+}
+
+/// Whether its type is one of `io`'s buffered ones, or is made from one. A type's 33rd word has its base.
+fn is_buffered(memory: &Memory, object: u64) -> bool {
+    let base = |&kind: &u64| words::<33>(memory, kind).map(|[.., base]| base);
+    let mut kinds = std::iter::successors(type_of(memory, object), base).take(8);
+    kinds.any(|kind| has_name(memory, kind, b"_io.Buffered"))
 }
 
 /// Whether it is an object of a class that was written in Python. A type's 22nd word has its flags.

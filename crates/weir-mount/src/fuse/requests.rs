@@ -266,8 +266,9 @@ impl Filesystem for Edge {
             call.patience = Patience::Full;
             let closed = close::flush(&call, &handle, owner.0).await;
             if let Some(write_handle) = handle.write_handle.get() {
-                let (growing, callers) = (&write_handle.growing, &call.fs.callers);
-Box::pin(growing.look_at_closer(callers, call.process(), call.tid)).await;
+                let growing = &write_handle.growing;
+                let (callers, waiters) = (&call.fs.callers, &call.fs.waiters);
+                Box::pin(growing.look_at_closer(callers, waiters, call.process(), call.tid)).await;
             }
             replies::done(&call, reply, closed.and_then(|()| short::check_close(&call, &handle)));
         });

@@ -98,6 +98,8 @@ pub(super) struct State {
     pub suspects: Vec<Arc<Process>>,
     /// How many of its holds are for [`super::unwinding`].
     pub unwinding: u32,
+    /// How often it has been opened again with `O_TRUNC`.
+    pub restarts: u32,
     pub tasks: Vec<Arc<TaskState>>,
     /// One of them is to be told 0 although it grows on.
     pub is_left: bool,
@@ -234,7 +236,11 @@ impl GrowingFile {
     }
 
     pub fn needs(&self) -> String {
-        self.state.borrow().growth.needs(self.len())
+        let state = self.state.borrow();
+        if state.unwinding > 0 && state.growth.is_growing() {
+            return "it was closed for what may be an error, so it waits for its program to end or go on".into();
+        }
+        state.growth.needs(self.len())
     }
 
     pub fn declared_bytes(&self) -> u64 {
@@ -321,6 +327,7 @@ impl State {
             authors: Vec::new(),
             suspects: Vec::new(),
             unwinding: 0,
+            restarts: 0,
             tasks: Vec::new(),
             is_left: false,
             borrowers: Vec::new(),

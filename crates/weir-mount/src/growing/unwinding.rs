@@ -3,9 +3,13 @@
 //! | It is closed | The commit waits until the process | If that ends badly |
 //! |---|---|---|
 //! | by Python, for an exception | has ended, or dropped the exception and gone on; and its pool's owner has ended | the file fails |
+//! | by a pool's worker, after a job that raised | that owns the pool has ended | the file fails |
 //! | by Python unasked, as when it shuts down; or unseen, where no rule chose `commit` | has ended or gone on | the file fails |
 //! | with no rule, while another task waits for it | has ended or gone on | its task is given time to fail |
+//!
+//! No timer ends the first two. The program does, if it writes the file afresh or waits to read it.
 
+use std::future::pending;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,16 +24,16 @@ use weir_rules::FileCommit;
 use crate::growing::file::{GrowingFile, State};
 use crate::processes::callers::Callers;
 use crate::processes::process::Process;
+use crate::waits::waiters::{Awaited, Waiters};
 
+const ANCESTORS_SEARCHED: usize = 32;
 const FILES_COMPARED: usize = 64;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
+const LOOK_SELDOM: Duration = Duration::from_millis(200);
 /// A process that has worked for this long since its `close` has gone on.
 const UNWINDING_WORK: Duration = Duration::from_millis(300);
 /// So has any that is still there after this long. It may be waiting for the file's reader.
 const LONGEST_HOLD: Duration = Duration::from_secs(10);
-/// An exception that may still be raised again holds its file for this long. Its program may be
-/// waiting for that file's reader.
-const LONGEST_DOUBT: Duration = Duration::from_secs(600);
 /// How long after one of its processes a failing task is expected to end.
 const TASK_LAG: Duration = Duration::from_secs(2);
 
@@ -47,6 +51,7 @@ impl GrowingFile {
     pub async fn look_at_closer(
         self: &Arc<Self>,
         callers: &Arc<Callers>,
+        waiters: &Arc<Waiters>,
         process: &Arc<Process>,
         tid: u32,
     ) {
@@ -60,23 +65,63 @@ impl GrowingFile {
         if !matters || process.life.of_thread(tid) != Exit::Running {
             return;
         }
-        let mut sign = None;
+        let (mut sign, mut may_be_passed_on) = (None, false);
         if executable::is_python(process.pid) {
-            sign = match unwinding::closing(process.pid, tid).await {
-                Some(Closing::ForException(exception)) => Some(Sign::Exception(exception)),
-                Some(Closing::Unasked) => Some(Sign::Python),
-                Some(Closing::Asked) => None,
-                None => (is_default && commits).then_some(Sign::Python),
+            (sign, may_be_passed_on) = match unwinding::closing(process.pid, tid).await {
+                Some(Closing::ForException(it)) => (Some(Sign::Exception(it)), !it.is_flow),
+                Some(Closing::WithFailedJob) => (Some(Sign::Python), true),
+                Some(Closing::Unasked) => (Some(Sign::Python), false),
+                Some(Closing::Asked) => (None, false),
+                None => ((is_default && commits).then_some(Sign::Python), false),
             };
         }
-        if let Some(sign) = sign.or(is_wanted.then_some(Sign::Wanted)) {
-            if matches!(sign, Sign::Exception(it) if !it.is_flow)
-                && let Some(owner) = unwinding::pool_owner(process.pid)
-            {
-                self.hold_for(callers.process(owner), owner, Sign::PoolOwner);
-            }
-            self.hold_for(process.clone(), tid, sign);
+        let Some(sign) = sign.or(is_wanted.then_some(Sign::Wanted)) else { return };
+        if !may_be_passed_on {
+            return self.hold_for(process.clone(), tid, sign, pending());
         }
+        let taken_up = |pid| self.clone().until_taken_up(pid, callers.clone(), waiters.clone());
+        let owner = unwinding::pool_owner(process.pid);
+        if let Some(owner) = owner {
+            self.hold_for(callers.process(owner), owner, Sign::PoolOwner, taken_up(owner));
+        }
+        self.hold_for(process.clone(), tid, sign, taken_up(owner.unwrap_or(process.pid)));
+    }
+
+    /// Returns once process `pid` has shown that it goes on with the file: that is written afresh, or a
+    /// new wait to read it comes from `pid` or below. In a task those would not wait.
+    fn until_taken_up(
+        self: Arc<Self>,
+        pid: u32,
+        callers: Arc<Callers>,
+        waiters: Arc<Waiters>,
+    ) -> impl Future<Output = ()> + use<> {
+        let (closed_at, restarts) = (std::time::Instant::now(), self.state.borrow().restarts);
+        let is_own = move |tid: u32| {
+            let family = |tid| weir_process::family(tid).ok();
+            let line = std::iter::successors(family(tid), |&(_, parent)| family(parent));
+            callers.known(tid).is_some_and(|it| it.task.step.is_none())
+                && line.take(ANCESTORS_SEARCHED).any(|(process, _)| process == pid)
+        };
+        async move {
+            loop {
+                let path = self.named.path();
+                let waits = waiters.waiting.iter().filter(|it| {
+                    matches!(it.awaited, Awaited::Commit | Awaited::Size | Awaited::Bytes)
+                        && it.path == path
+                        && it.since > closed_at
+                });
+                let is_read = Vec::from_iter(waits.map(|it| it.tid)).into_iter().any(&is_own);
+                let is_over = self.until(|it| it.restarts != restarts || !it.growth.is_growing());
+                if is_read || timeout(LOOK_SELDOM, is_over).await.is_ok() {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// It has been cut to nothing, so what an earlier exception left of it is gone.
+    pub fn restarted(&self) {
+        self.update(|state| state.restarts += 1);
     }
 
     /// Another task is about to wait for a file that may have been closed a moment ago.
@@ -89,11 +134,17 @@ impl GrowingFile {
         let closer = state.authors.last().filter(|_| is_fresh).cloned();
         drop(state);
         if let Some(closer) = closer {
-            self.hold_for(closer.clone(), closer.pid, Sign::Wanted);
+            self.hold_for(closer.clone(), closer.pid, Sign::Wanted, pending());
         }
     }
 
-    fn hold_for(self: &Arc<Self>, process: Arc<Process>, tid: u32, sign: Sign) {
+    fn hold_for(
+        self: &Arc<Self>,
+        process: Arc<Process>,
+        tid: u32,
+        sign: Sign,
+        taken_up: impl Future<Output = ()> + Send + 'static,
+    ) {
         let Some((hold, table)) = self.hold().zip(self.table.upgrade()) else { return };
         self.update(|state| state.unwinding += 1);
         let files = process.task.growing_files(FILES_COMPARED);
@@ -103,7 +154,12 @@ impl GrowingFile {
             let growing = hold.growing().clone();
             let is_terminated =
                 || process.life.status().is_some_and(|it| it.signal() == Some(libc::SIGTERM));
-            match verdict(&process, tid, sign, &files).await {
+            let verdict = tokio::select! {
+                biased;
+                () = taken_up => None,
+                verdict = verdict(&process, tid, sign, &files) => verdict,
+            };
+            match verdict {
                 // A pool ends its workers so, however their work went.
                 Some(_) if is_worker && is_terminated() => {}
                 Some(_) if sign == Sign::Wanted => {
@@ -134,8 +190,8 @@ impl State {
 
 /// Why a file that is held for `process` is to fail, if it is.
 async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Option<String> {
-    let (start, mut was_in_doubt) = (Instant::now(), false);
-    while start.elapsed() < LONGEST_DOUBT {
+    let mut was_in_doubt = false;
+    loop {
         if let Ok(mishap) = timeout(LONGEST_HOLD, mishap_of(process, tid, sign, files)).await {
             return mishap;
         }
@@ -150,7 +206,6 @@ async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Op
             return None;
         }
     }
-    None
 }
 
 /// How `process` ends, if badly. `None` also once it has gone on, which is not looked for after an
@@ -183,6 +238,8 @@ async fn mishap_of(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> 
                 return None;
             }
             (first, last) = (first.or(now), now);
+        } else {
+            drop(timeout(LOOK_SELDOM, process.life.exited()).await);
         }
         sleep(LOOK_EVERY).await;
     }

@@ -144,9 +144,7 @@ fn an_unbuffered_read_of_a_buffers_size_gets_its_full_count_after_a_look() {
 #[test]
 fn an_unbuffered_readinto_of_a_buffers_size_gets_its_full_count_after_a_look() {
     let read = r#"os.lstat("a"); print(); print(open("a", "rb", 0).readinto(bytearray(4096)))"#;
-    let count = beside_a_writer(&python(read));
-    let name = "python-gets-a-short-record-in-mid-file";
-    weir_testkit::known_bug(name, || assert_eq!(count, "4096"));
+    assert_eq!(beside_a_writer(&python(read)), "4096");
 }
 
 #[test]
@@ -154,6 +152,8 @@ fn git_and_busybox_wait_for_the_final_size() {
     let git = "export GIT_DIR=$SCRATCH/git GIT_WORK_TREE=.; git init -q; git status -s >&2";
     for pack in [
         &format!("{git}; echo; git add a; git cat-file -s :a"),
+        &format!("{git}; echo; git -C . add -f -- ./a; git cat-file -s :a"),
+        &format!("{git}; echo; git add '[a]'; git cat-file -s :a"),
         &format!(
             "{git}; git update-index --add --cacheinfo 100644,$(git hash-object -w /dev/null),a; echo
             git -c user.name=a -c user.email=a@b commit -qam 1; git cat-file -s HEAD:a"
@@ -170,14 +170,12 @@ fn git_add_does_not_wait_for_a_file_that_it_was_not_given() {
     let git = "export GIT_DIR=$SCRATCH/git GIT_WORK_TREE=.; git init -q";
     cluster.shell(1, &format!("{git}; echo old | tee a b; git add a")).succeeds();
     let writer = started(&cluster, 0, "w", "exec 3>> a; echo more >&3; echo; read -r");
-    let mut add = cluster.shell(1, &format!("{git}; git add b"));
+    cluster.shell(1, &format!("{git}; git add b")).succeeds();
+    let mut add = cluster.shell(1, &format!("{git}; git add -u; git cat-file -s :a"));
     wait_ended_or_waiting(&cluster, &mut add, "a");
-    let has_waited = add.is_running();
+    add.assert_blocked();
     finish(writer);
-    add.succeeds();
-    weir_testkit::racing_bug("git-add-waits-for-a-file-that-it-was-not-given", || {
-        assert!(!has_waited)
-    });
+    assert_eq!(add.succeeds(), "9\n");
 }
 
 #[test]
@@ -215,4 +213,19 @@ print(*[member.size for member in archive.members])"#
     }
     finish(writer);
     all.into_iter().flatten().for_each(|packer| assert_eq!(packer.succeeds(), "\n8 8\n"));
+}
+
+/// It shows only to an ordinary user under Yama, where the server cannot see the program's calls.
+#[test]
+fn a_hidden_programs_unbuffered_read_gets_its_full_count_after_a_look() {
+    let read = |count| {
+        let read =
+            format!(r#"os.stat("a"); print(); print(len(os.read(os.open("a", 0), {count})))"#);
+        beside_a_writer(&python(&read))
+    };
+    assert_eq!(read(5000), "5000");
+    let count = read(4096);
+    weir_testkit::racing_bug("python-gets-a-short-record-in-mid-file", || {
+        assert_eq!(count, "4096")
+    });
 }

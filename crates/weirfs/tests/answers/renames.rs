@@ -107,10 +107,7 @@ for n in range(100):
         [racer(0, "1e-4", "os.truncate(str(n), 0)"), racer(1, "0", "os.unlink(str(n))")];
     let start = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64() + 0.1;
     racers.iter_mut().for_each(|racer| racer.send_line(&start.to_string()));
-    weir_testkit::racing_bug("truncate-that-loses-a-race-fails-its-task", || {
-        let [cutter, _] = racers.map(Running::wait);
-        cutter.succeeds();
-    });
+    drop(racers.map(Running::succeeds));
 }
 
 mod as_root {
@@ -155,6 +152,11 @@ except FileNotFoundError: print("lost")"#
         assert_eq!(lose_a_race("rm f", r#"os.truncate("f", 0)"#), "a b a/in b/in\n");
         let open = r#"os.open("f", os.O_WRONLY | os.O_TRUNC)"#;
         assert_eq!(lose_a_race("mv f g", open), "a b g a/in b/in\n");
+    }
+
+    #[test]
+    fn a_truncation_that_finds_its_name_gone_gets_enoent() {
+        assert_eq!(lose_a_race("rm f", r#"os.truncate("f", 2)"#), "a b a/in b/in\n");
     }
 
     #[test]

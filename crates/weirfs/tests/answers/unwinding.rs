@@ -91,12 +91,102 @@ os._exit(1)"#;
 #[test]
 fn a_compressed_file_that_python_drops_for_an_exception_commits_nothing() {
     let cluster = Cluster::start(WEIR, PIPELINE);
-    let code = r#"import gzip, pickle; pickle.dump([bytes(200000), lambda: 0], gzip.open("a.close", "wb"))"#;
+    for module in ["gzip", "bz2", "lzma"] {
+        let code = format!(
+            r#"import {module}, pickle; pickle.dump([bytes(200000), lambda: 0], {module}.open("{module}.close", "wb"))"#
+        );
+        cluster.task(0, "w", &python(&code)).fails();
+        cluster.task(1, "r", &format!("cat {module}.close")).fails_with(EIO);
+    }
+}
+
+#[test]
+fn a_compressed_file_that_is_closed_on_purpose_commits_whatever_follows() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import gzip, signal; signal.signal(2, signal.default_int_handler)
+gzip.open("/dev/null", "wb").write(b"dropped")
+with gzip.open("a.close", "wb") as file: file.write(b"a")
+gzip.open("/dev/null", "wb").write(b"dropped")
+file = gzip.open("b.close", "wb"); file.write(b"b"); file.close(); raise ValueError"#;
     cluster.task(0, "w", &python(code)).fails();
-    let read = cluster.task(1, "r", "cat a.close > /dev/null").wait();
-    weir_testkit::racing_bug("python-drops-a-gzip-or-a-workers-file-and-half-commits", || {
+    assert_eq!(cluster.task(1, "r", "gzip -dc < a.close; gzip -dc < b.close").succeeds(), "ab");
+}
+
+/// Ways to run `save(name)` in another process, which passes any exception on.
+const POOLS: [&str; 3] = [
+    "with futures.ProcessPoolExecutor(1) as pool: list(pool.map(save, [name]))",
+    "with futures.ProcessPoolExecutor(1) as pool: pool.submit(save, name).result()",
+    "pool = multiprocessing.Pool(1); job = pool.apply_async(save, [name]); pool.close(); pool.join(); job.get()",
+];
+
+fn pooled(job: &str, pool: &str, name: &str) -> String {
+    python(&format!(
+        "import concurrent.futures as futures, gzip, multiprocessing\nname = sys.argv[1]\ndef save(name):\n {job}\n{pool}"
+    )) + " "
+        + name
+}
+
+#[test]
+fn a_job_that_fails_in_any_way_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let left_open = r#"file = open(name, "w"); file.write("half"); 1 / 0"#;
+    let wrapped = r#"file = gzip.open(name, "wb"); file.write(b"half"); 1 / 0"#;
+    let stopped = r#"with open(name, "w") as file: file.write("half"); next(iter([]))"#;
+    let exited = r#"with open(name, "w") as file: file.write("half"); sys.exit("bad")"#;
+    let cases = [left_open, wrapped, stopped].map(|job| POOLS.map(|pool| (job, pool)));
+    for (number, (job, pool)) in cases.concat().into_iter().chain([(exited, POOLS[1])]).enumerate()
+    {
+        cluster.task(0, "w", &pooled(job, pool, &format!("{number}.close"))).fails();
+        let read = cluster.task(1, "r", &format!("cat {number}.close > /dev/null")).wait();
+        assert!(read.stderr.contains(EIO), "{job}\n{pool}");
+    }
+}
+
+#[test]
+fn a_failed_jobs_file_that_stays_open_until_its_worker_ends_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let job = r#"global file; file = open(name, "wb", 0); file.write(b"half"); 1 / 0"#;
+    cluster.task(0, "w", &pooled(job, POOLS[1], "a.close")).fails();
+    let read = cluster.task(1, "r", "cat a.close").wait();
+    weir_testkit::known_bug("python-drops-a-gzip-or-a-workers-file-and-half-commits", || {
         drop(read.fails())
     });
+}
+
+#[test]
+#[ignore = "takes 11 minutes"]
+fn no_timer_commits_a_failed_jobs_file() {
+    let long = std::time::Duration::from_secs(650);
+    let cluster = Cluster::builder(WEIR, PIPELINE).lifetime(2 * long).start();
+    let job = r#"with open(name, "w") as file: file.write("half"); 1 / 0"#;
+    let pool = "pool = multiprocessing.Pool(1); job = pool.apply_async(save, [name]); job.wait()
+print(); input(); job.get()";
+    let mut owner = started(&cluster, 0, "w", &pooled(job, pool, "a.close"));
+    std::thread::sleep(long);
+    owner.send_line("");
+    owner.fails();
+    cluster.task(1, "r", "cat a.close").fails_with(EIO);
+}
+
+#[test]
+fn a_job_that_ends_well_commits_while_its_pools_owner_runs() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let dropped = r#"file = open(name, "w"); file.write("whole")
+ try: 1 / 0
+ except ZeroDivisionError: pass"#;
+    let tried_again = r#"for text in [None, "whole"]:
+  try:
+   with open(name, "w") as file: file.write("part"); file.seek(0); file.write(text)
+  except TypeError: pass"#;
+    let cases = [dropped, tried_again].map(|job| POOLS.map(|pool| (job, pool)));
+    for (number, (job, pool)) in cases.concat().into_iter().enumerate() {
+        let name = format!("{number}.close");
+        let mut owner =
+            cluster.task(0, "w", &pooled(job, &format!("{pool}\ninput(); 1 / 0"), &name));
+        assert_eq!(cluster.task(1, "r", &format!("cat {name}")).succeeds(), "whole");
+        owner.send_line("");
+        owner.fails();
+    }
 }
 
 #[test]
@@ -224,9 +314,7 @@ def save():
     except EOFError: pass
 worker = multiprocessing.get_context("fork").Process(target=save); worker.start(); worker.join()
 print(open("a").read())"#;
-    let parent = cluster.shell(0, &format!("timeout 15 {}", python(code))).wait();
-    let bug = "parent-waits-for-its-workers-good-file-until-it-fails";
-    weir_testkit::known_bug(bug, || drop(parent.succeeds()));
+    assert_eq!(cluster.shell(0, &python(code)).succeeds(), "whole\n");
 }
 
 #[test]

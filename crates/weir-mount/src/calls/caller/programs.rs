@@ -2,6 +2,7 @@
 //!
 //! A name alone may make a caller wait. To be spared a wait it must also hold the text beside it.
 
+use weir_process::syscall::{self, Syscall};
 use weir_process::{executable, python, site};
 
 use crate::calls::call::Call;
@@ -84,16 +85,46 @@ pub(crate) async fn is_archiver(call: &Call) -> bool {
     let process = call.process();
     ARCHIVERS.contains(&&*process.program())
         || process.is_tar().await
-        || packs(process.pid, &process.program()).await
+        || packs(call, &process.program()).await
         || python::is_in(call.tid, TARFILE).await
 }
 
-async fn packs(pid: u32, program: &str) -> bool {
+async fn packs(call: &Call, program: &str) -> bool {
     let Some((_, words)) = PACKERS.iter().find(|(name, _)| *name == program) else { return false };
-    let arguments = executable::arguments(pid).await;
+    let arguments = executable::arguments(call.process().pid).await;
+    if let (Some(names), "git") = (names_to_add(&arguments), program)
+        && let Syscall::Look { path_address } = syscall::current(call.tid).await
+        && let Some(path) = syscall::path(call.tid, path_address).await
+        && !path.is_empty()
+    {
+        let is_given =
+            |part: &[u8]| names.iter().any(|it| it.as_bytes().eq_ignore_ascii_case(part));
+        return path.split(|&byte| byte == b'/').any(is_given);
+    }
     let has_all = |it: &String| it.starts_with('-') && !it.starts_with("--") && it.contains('a');
     arguments.iter().any(|it| words.contains(&&**it))
         || arguments.iter().skip_while(|it| *it != "commit").any(has_all)
+}
+
+/// The last names of the paths after `git add`, if all are plain. It looks at every tracked file, but
+/// stores only those that have one of these in their path.
+fn names_to_add(arguments: &[String]) -> Option<Vec<&str>> {
+    const HARMLESS: [&str; 9] = ["", "--", "-f", "--force", "-v", "--verbose", "-A", "--all", "-u"];
+    let mut rest = arguments;
+    while let [option, _, later @ ..] = rest
+        && matches!(&**option, "-C" | "-c")
+    {
+        rest = later;
+    }
+    let paths = rest.split_first().filter(|(command, _)| *command == "add")?.1;
+    let names = paths.iter().filter(|it| !HARMLESS.contains(&&***it)).map(|path| {
+        let is_plain = path.is_ascii()
+            && !path.starts_with(['/', '-', ':'])
+            && !path.contains(['*', '?', '[', '\\'])
+            && !path.contains("..");
+        path.trim_end_matches('/').rsplit('/').next().filter(|name| is_plain && *name != ".")
+    });
+    names.collect::<Option<Vec<_>>>().filter(|names| !names.is_empty())
 }
 
 /// Whether the caller makes no use of the size of a file that grows, or that `has_failed`.

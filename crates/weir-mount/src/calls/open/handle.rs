@@ -144,6 +144,9 @@ impl Opening<'_> {
                 Err(why) => return Err(why.at(&path)),
             }
         }
+        if hold.is_some() && self.access.truncates() {
+            growing.restarted();
+        }
         if hold.is_none() {
             call.wait(&path, Awaited::Cluster, growing.catch_up()).await?;
         }

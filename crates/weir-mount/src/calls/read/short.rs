@@ -8,7 +8,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::GenId;
-use weir_process::{executable, syscall};
+use weir_process::{executable, syscall, unwinding};
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs;
@@ -74,8 +74,8 @@ impl ReadRequest {
         if let Some(left) = left.filter(|left| (1..len as u64).contains(left) && !self.for_cache)
             && executable::is_python(tid)
             && !syscall::is_other_than_read(tid).await
-            && syscall::read_count(tid).await.is_none_or(|count| BUFFER_BYTES.contains(&count))
-            && !syscall::fills_python_bytes(tid).await
+            && BUFFER_BYTES.contains(&syscall::read_count(tid).await.unwrap_or(len as u64))
+            && unwinding::refills_buffer(tid).await != Some(false)
         {
             *uncut_end.lock() = Some(self.offset.saturating_add(len as u64));
             len = left as usize;

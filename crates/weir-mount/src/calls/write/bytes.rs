@@ -283,7 +283,16 @@ pub(crate) async fn truncate(
     if let Some(write_handle) = handle.write_handle.get() {
         write_handle.growing.release(write_handle);
     }
-    resized.map(|()| size)
+    match resized {
+        // Its name has gone since the kernel looked. Another file may have it by now.
+        Err(Error { why: Why::Gone, .. }) if handle.write_handle.get().is_none() => {
+            Err(match is_second_walk {
+                true => Error::plain(libc::ENOENT),
+                false => call.second_walk(SecondWalk { path, want: Want::Rewrite, fetched: None }),
+            })
+        }
+        resized => resized.map(|()| size),
+    }
 }
 
 async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
