@@ -8,8 +8,7 @@ A tester of the operator's commands found it.
 **Fix.** A failed generation with fewer than two listed holders counts in `under_replicated`, and its shard has another node fetch the most that any of them has. That node is listed even if there was nothing to fetch,
 so that an empty file, or one that no holder can read, does not keep the cluster unhealthy.
 
-The catalog does not know how much each holder has. So it would miss a file whose writer died while a second copy was being moved, if both ends of that move are listed.
-And it would miss one whose only bytes come back on a disk after two nodes were listed with none.
+The catalog does not know how much each holder has, so [the holders compare their copies](lesser-remains-count-as-a-second-copy.md).
 
 **Test.** `synced_bytes_outlast_nodes_that_are_lost_in_turn`, `a_failed_file_with_no_bytes_leaves_nothing_to_repair`.
 

@@ -140,6 +140,8 @@ pub enum Effect {
     /// Fetch the most that any holder has, then send [`Input::HoldingRemains`], even if that is
     /// nothing, or [`Input::FetchFailed`].
     FetchRemains(RemainsJob),
+    /// This node is about to be listed for a failed generation, and may have more of it than the others.
+    SpreadRemains(GenId),
     /// A task somewhere waits for the commit of a generation whose home is this node.
     Wanted(GenId),
     /// Run [`finish_move`](crate::finish_move), unless that is under way: its renamer is slow or dead.

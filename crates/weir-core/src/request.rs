@@ -509,6 +509,9 @@ pub enum Outcome {
         /// As in [`Outcome::Elsewhere`].
         #[serde(default, deserialize_with = "crate::added")]
         elsewhere: Vec<(GenId, ShardId)>,
+        /// Those to claim that have failed.
+        #[serde(default, deserialize_with = "crate::added")]
+        failed: Vec<GenId>,
     },
     /// It committed, and has since lost its name. Its holders keep it for those who have it open.
     Departed {

@@ -18,7 +18,7 @@ use crate::reading::Reading;
 use crate::tasks::Tasks;
 use crate::timers::Timers;
 use crate::writer::Writer;
-use crate::{durable, remains, rescue, scrub};
+use crate::{durable, remains, repaired, rescue, scrub, spread};
 
 /// Counts since this server started. Bytes include the framing, but not TLS's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,9 @@ pub struct Troubles {
     pub repair_lacks_room: bool,
     /// How many files are open here that one more loss could take from their readers.
     pub exposed_files: u64,
+    /// How many copies here are not yet as safe as the catalog takes them to be: repaired and not on
+    /// disk, or the best of a failed file and not on another node.
+    pub unsettled_copies: u64,
 }
 
 /// One node's data plane. Its methods may run readers' callbacks before they return.
@@ -74,6 +77,8 @@ impl Data {
         remains::restore(&files);
         files.tasks.spawn(scrub::run(files.clone()));
         files.tasks.spawn(rescue::run(files.clone()));
+        files.tasks.spawn(repaired::run(files.clone()));
+        files.tasks.spawn(spread::run(files.clone()));
         Self(files)
     }
 
@@ -128,19 +133,24 @@ impl Data {
         self.0.host.room().cache_bytes()
     }
 
-    /// Gets a whole copy to keep from one of `from`. Only a few run at a time.
+    /// Gets a whole copy to keep from one of `from`, which then goes to disk. Only a few run at a time.
     pub async fn fetch_copy(
         &self,
         id: GenId,
         sum: Sum,
         from: Vec<Incarnation>,
     ) -> Result<(), RepairError> {
-        self.0.fetch_copy(id, sum, from).await
+        repaired::fetch(&self.0, id, sum, from).await
     }
 
     /// Copies the most that any of `holders` has of a failed generation. Says whether this node has as much.
     pub async fn fetch_remains(&self, id: GenId, holders: &[Incarnation]) -> bool {
         remains::fetch(&self.0, id, holders).await
+    }
+
+    /// Sees to it that another holder has as much of a failed generation as this node.
+    pub fn spread_remains(&self, id: GenId) {
+        self.0.matched_by.lock().insert(id, None);
     }
 
     /// False only if a restart is known not to find a whole generation on any of its holders.
@@ -205,6 +215,8 @@ impl Data {
             second_lacks_room: node.second_lacks_room(now),
             repair_lacks_room: node.repair_lacks_room(now),
             exposed_files: rescue::exposed(&self.0).len() as u64,
+            unsettled_copies: self.0.arrivals.standing_in()
+                + spread::unmatched(&self.0).len() as u64,
         }
     }
 

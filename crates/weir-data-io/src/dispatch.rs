@@ -44,8 +44,8 @@ async fn answer(files: Arc<Files>, link: Arc<Link>, call: Message) {
         Message::Salvage { token, id, offset, len } => {
             (token, holders::answer(&files, id, offset, len).await)
         }
-        Message::PutOnDisk { token, id, spare_bytes } => {
-            (token, durable::put_on_disk_here(&files, id, spare_bytes).await)
+        Message::PutOnDisk { token, id, spare_bytes, is_on_a_disk } => {
+            (token, durable::put_on_disk_here(&files, id, spare_bytes, is_on_a_disk).await)
         }
         Message::Verify { token, id } => (token, holders::verify_here(&files, id).await),
         Message::TakeRemains { token, id } => {

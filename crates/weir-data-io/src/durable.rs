@@ -45,35 +45,50 @@ pub async fn put_on_disk(
     holders: &[Incarnation],
     spare_bytes: u64,
 ) -> bool {
+    let save =
+        async |node| put_on_disk_at(files, node, id, spare_bytes, false).await.then_some(node);
     let (mut untried, mut asking) = (holders.iter(), FuturesUnordered::new());
     loop {
-        asking.extend(untried.next().map(|it| put_on_disk_at(files, it.node(), id, spare_bytes)));
+        asking.extend(untried.next().map(|holder| save(holder.node())));
         match timeout(STAGGER, asking.next()).await {
-            Ok(Some(true)) => {
-                for node in untried.map(|holder| holder.node()) {
+            Ok(Some(Some(saver))) => {
+                for node in holders.iter().map(|holder| holder.node()).filter(|&it| it != saver) {
                     let ours = files.clone();
                     files.tasks.spawn(async move {
-                        _ = timeout(DISK_LIMIT, put_on_disk_at(&ours, node, id, 0)).await;
+                        _ = timeout(DISK_LIMIT, put_on_disk_at(&ours, node, id, 0, true)).await;
                     });
                 }
                 return true;
             }
             Ok(None) => return false,
-            Ok(Some(false)) | Err(_) => {}
+            Ok(Some(None)) | Err(_) => {}
         }
     }
 }
 
-async fn put_on_disk_at(files: &Arc<Files>, node: NodeId, id: GenId, spare_bytes: u64) -> bool {
+async fn put_on_disk_at(
+    files: &Arc<Files>,
+    node: NodeId,
+    id: GenId,
+    spare_bytes: u64,
+    is_on_a_disk: bool,
+) -> bool {
     let reply = if files.host.net.me() == Some(node) {
-        put_on_disk_here(files, id, spare_bytes).await
+        put_on_disk_here(files, id, spare_bytes, is_on_a_disk).await
     } else {
-        files.host.link_to(node).call(|token| Message::PutOnDisk { token, id, spare_bytes }).await
+        let call = |token| Message::PutOnDisk { token, id, spare_bytes, is_on_a_disk };
+        files.host.link_to(node).call(call).await
     };
     reply.remains().is_some_and(|remains| remains.is_on_disk)
 }
 
-pub async fn put_on_disk_here(files: &Arc<Files>, id: GenId, spare_bytes: u64) -> Reply {
+pub async fn put_on_disk_here(
+    files: &Arc<Files>,
+    id: GenId,
+    spare_bytes: u64,
+    is_on_a_disk: bool,
+) -> Reply {
+    files.host.store.get(id).filter(|_| is_on_a_disk).inspect(|blob| blob.note_other_disk());
     remains::seal(files, id, false);
     if let Err(error) = files.host.store.save(id, spare_bytes).await {
         tracing::warn!("cannot put generation {id} on disk: {error}");
@@ -106,20 +121,11 @@ pub async fn is_outlasted(files: &Arc<Files>, of: &Generation, spare_bytes: u64)
     });
     let successors = Vec::from_iter(join_all(answers).await.into_iter().flatten());
     if needed == 1 && successors.len() < 2 {
-        let mut others = Vec::from_iter(staying.iter().filter(is_other));
-        others.retain(|other| !successors.contains(other));
-        let first = (id.serial >> 16) as usize % others.len().max(1);
-        others.rotate_left(first);
-        for other in others.into_iter().take(3) {
-            let link = files.host.link_to(other.node());
-            let taken = link.call(|token| Message::TakeRemains { token, id }).await;
-            if taken.remains().is_some_and(|it| is_as_good(&it)) {
-                break;
-            }
-        }
+        remains::pass_on(files, id, &ours, &[], &successors).await;
     }
     let save = async |holder: &Incarnation| {
-        timeout(DISK_LIMIT, put_on_disk_at(files, holder.node(), id, spare_bytes)).await == Ok(true)
+        let saved = put_on_disk_at(files, holder.node(), id, spare_bytes, true);
+        timeout(DISK_LIMIT, saved).await == Ok(true)
     };
     successors.len() >= needed
         && (!ours.is_on_disk || join_all(successors.iter().map(save)).await.contains(&true))

@@ -32,8 +32,17 @@ pub async fn answer(files: &Arc<Files>, id: GenId, offset: u64, len: u32) -> Rep
         bytes[(run.start - offset) as usize..][..found.len()].copy_from_slice(&found);
     }
     let (is_on_disk, hole_end) = (blob.is_saved(), blob.hole_end(offset));
-    let is_repair = blob.class() == Class::Repair;
-    Reply::Has(Remains { recency, is_on_disk, is_repair, extent_bytes, bytes, hole_end, sum })
+    let (is_repair, was_on_disk) = (blob.class() == Class::Repair, blob.has_been_on_a_disk());
+    Reply::Has(Remains {
+        recency,
+        is_on_disk,
+        was_on_disk,
+        is_repair,
+        extent_bytes,
+        bytes,
+        hole_end,
+        sum,
+    })
 }
 
 /// As [`ask`] for no bytes, once the node has read back all that the copy has on disk.

@@ -11,6 +11,7 @@
 //! | `data`, `writer`, `reading` | What the node and its programs call |
 //! | `dispatch` | What the links call |
 //! | `durable`, `salvage`, `scrub`, `rescue` | When a copy may go, what survives of a failed file, finding damage, and open files whose holders go |
+//! | `repaired`, `spread` | Making a repaired copy, and the best of a failed file, as safe as what was lost |
 //! | `remains`, `holders` | Copies that are not whole, and simple calls to other holders |
 //! | `files` | Each generation's decisions under their lock, and carrying them out |
 //! | `host`, `catalog` | What those decisions can see of the node |
@@ -30,9 +31,11 @@ mod host;
 mod link;
 mod reading;
 mod remains;
+mod repaired;
 mod rescue;
 mod salvage;
 mod scrub;
+mod spread;
 mod tasks;
 mod timers;
 mod wire;

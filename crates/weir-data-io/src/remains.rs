@@ -5,16 +5,18 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use weir_core::{GenId, Incarnation, NodeId};
-use weir_data_logic::Remains;
 use weir_data_logic::message::FRAME_BYTES;
+use weir_data_logic::{Host, Remains};
 use weir_store::{Blob, Class, Vouched};
 
 use crate::files::Files;
 use crate::holders::{answer, ask};
-use crate::wire::Reply;
+use crate::wire::{self, Message, Reply};
 
 /// How long a piece of them waits for room.
 const ROOM_LIMIT: Duration = Duration::from_secs(10);
+/// How long the disk of the node that they come from is given.
+const DISK_LIMIT: Duration = Duration::from_secs(60);
 
 /// Has the store treat this node's part of a generation as a copy to save. With `is_over`, no push
 /// will go on, so the bytes that an earlier one synced may take the place of a later one's.
@@ -75,12 +77,37 @@ pub async fn fetch(files: &Arc<Files>, id: GenId, holders: &[Incarnation]) -> bo
     take(files, node, id).await.remains().is_some_and(|ours| ours.worth() >= best)
 }
 
+/// Has one more node take this node's remains: one of `first`, or else of a few others. Not one of `but`.
+pub async fn pass_on(
+    files: &Arc<Files>,
+    id: GenId,
+    ours: &wire::Remains,
+    first: &[Incarnation],
+    but: &[Incarnation],
+) -> bool {
+    let mut others = files.host.members().to_vec();
+    others.retain(|it| {
+        files.host.net.me() != Some(it.node()) && !first.contains(it) && !but.contains(it)
+    });
+    let start = (id.serial >> 16) as usize % others.len().max(1);
+    others.rotate_left(start);
+    for other in first.iter().chain(others.iter().take(3)) {
+        let link = files.host.link_to(other.node());
+        let taken = link.call(|token| Message::TakeRemains { token, id }).await;
+        if taken.remains().is_some_and(|it| it.worth() >= ours.worth()) {
+            return true;
+        }
+    }
+    false
+}
+
 /// Copies what `from` has of a failed generation, unless this node has as much.
 pub async fn take(files: &Arc<Files>, from: NodeId, id: GenId) -> Reply {
+    let coming = files.arrivals.expect(true);
     let copy = async {
         let theirs = ask(files, from, id, 0, 0).await.remains()?;
         let ours = answer(files, id, 0, 0).await.remains();
-        if ours.is_some_and(|ours| ours.worth() >= theirs.worth()) {
+        if ours.as_ref().is_some_and(|ours| ours.worth() >= theirs.worth()) {
             return None;
         }
         let (blob, mut offset) = (files.host.store.detached(id, Class::Repair), 0);
@@ -94,8 +121,25 @@ pub async fn take(files: &Arc<Files>, from: NodeId, id: GenId) -> Reply {
                 offset += piece.bytes.len() as u64;
             }
         }
-        Some(Remains { blob, len: theirs.extent_bytes, recency: theirs.recency })
+        let was_on_disk = theirs.was_on_disk || ours.as_ref().is_some_and(|it| it.was_on_disk);
+        if was_on_disk {
+            blob.note_other_disk();
+        }
+        let mut is_on_disk = theirs.is_on_disk;
+        // These take the place of a part that is on disk here.
+        if !is_on_disk && ours.is_some_and(|it| it.is_on_disk) {
+            let (spare_bytes, is_on_a_disk) = (u64::MAX, true);
+            let call = |token| Message::PutOnDisk { token, id, spare_bytes, is_on_a_disk };
+            let saved = timeout(DISK_LIMIT, files.host.link_to(from).call(call)).await;
+            is_on_disk = saved.ok().and_then(Reply::remains).is_some_and(|it| it.is_on_disk);
+        }
+        let remains = Remains { blob, len: theirs.extent_bytes, recency: theirs.recency };
+        Some((remains, was_on_disk && !is_on_disk))
     };
-    copy.await.into_iter().for_each(|remains| keep(files, remains));
+    if let Some((remains, is_owed)) = copy.await {
+        keep(files, remains);
+        files.matched_by.lock().insert(id, None);
+        coming.came(id, is_owed);
+    }
     answer(files, id, 0, 0).await
 }

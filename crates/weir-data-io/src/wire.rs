@@ -39,6 +39,8 @@ pub enum Message {
         token: u64,
         id: GenId,
         spare_bytes: u64,
+        /// Whether the sender knows of a disk that has it.
+        is_on_a_disk: bool,
     },
     /// Answered with `Salvaged`, once all that this copy has on disk has been read back.
     Verify {
@@ -83,6 +85,8 @@ pub struct Remains {
     pub recency: u64,
     /// Whether a restart would find it.
     pub is_on_disk: bool,
+    /// Whether it is, or another copy is known to have been.
+    pub was_on_disk: bool,
     /// Whether it was made in place of another node's copy.
     pub is_repair: bool,
     /// How much survives.

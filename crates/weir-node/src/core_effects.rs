@@ -197,6 +197,7 @@ impl Node {
                     );
                 });
             }
+            Effect::SpreadRemains(generation) => data.spread_remains(generation),
             Effect::Save => self.save(),
             Effect::MendTrails(shard) => self.mend_trails(shard),
             Effect::FinishMove { dir, name } => self.adopt_move(dir, name),

@@ -321,7 +321,15 @@ impl Copies {
         }
         let (
             Request::Query(Query::Audit(shard, copies)),
-            Ok(Outcome::Verdicts { claim, surplus, mut discard, growing, floors, mut elsewhere }),
+            Ok(Outcome::Verdicts {
+                claim,
+                surplus,
+                mut discard,
+                growing,
+                floors,
+                mut elsewhere,
+                failed,
+            }),
         ) = (request, answer)
         else {
             return;
@@ -366,6 +374,7 @@ impl Copies {
             .filter(|id| unchanged.contains(id))
             .for_each(|id| self.discard(id, out));
         self.undecided.extend(growing.into_iter().filter(|id| roster.is_retired(id.home)));
+        failed.into_iter().for_each(|id| out.emit(Effect::SpreadRemains(id)));
         let claims: Vec<_> =
             claim.into_iter().filter_map(|id| Some((id, *self.held.get(&id)?))).collect();
         // Each may have to wait for the claims, or be refused and so be surplus after all.

@@ -70,7 +70,11 @@ impl Shard {
             }
         }
         let floors = self.following.floors();
-        Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors, elsewhere })
+        let has_failed = |id: &GenId| {
+            self.generation(*id).is_some_and(|it| matches!(it.state, State::Failed(_)))
+        };
+        let failed = claim.iter().copied().filter(has_failed).collect();
+        Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors, elsewhere, failed })
     }
 
     pub(super) fn claim(

@@ -59,7 +59,12 @@ pub async fn is_sound_elsewhere(host: &Server, blob: &Blob, sum: Sum) -> bool {
 
 async fn put_on_disk_at(host: &Server, node: NodeId, id: GenId) -> bool {
     let link = host.link_to(node);
-    let reply = link.call(|token| Message::PutOnDisk { token, id, spare_bytes: u64::MAX });
+    let reply = link.call(|token| Message::PutOnDisk {
+        token,
+        id,
+        spare_bytes: u64::MAX,
+        is_on_a_disk: true,
+    });
     timeout(DISK_LIMIT, reply).await.ok().and_then(Reply::remains).is_some_and(|it| it.is_on_disk)
 }
 

@@ -1,5 +1,6 @@
 //! All the files on a node: finding each, and ringing its timers.
 
+mod arrivals;
 mod file;
 mod mend;
 mod table;
@@ -13,6 +14,8 @@ use tokio::sync::Notify;
 use weir_core::{GenId, Incarnation, Name, Sum};
 use weir_data_logic::{Host, ReadError, RepairError, Resting, Timer};
 
+pub use self::arrivals::Arrival;
+use self::arrivals::Arrivals;
 pub use self::file::{Context, Decider, File, State, deliver};
 use self::table::Table;
 use crate::host::Server;
@@ -30,6 +33,9 @@ pub struct Files {
     pub roster_changed: Notify,
     /// The copies that could be neither mended nor given up, until they are next read back whole.
     pub unreadable: Mutex<HashMap<GenId, Name>>,
+    pub arrivals: Arrivals,
+    /// For remains that may be the best of their generation, another holder that has as much.
+    pub matched_by: Mutex<HashMap<GenId, Option<Incarnation>>>,
     table: Table<File>,
     timers: Timers,
 }
@@ -37,8 +43,19 @@ pub struct Files {
 impl Files {
     pub fn new(host: Server, tasks: Tasks, timers: Timers) -> Self {
         let (growing, resting_sizes, roster_changed, unreadable) = Default::default();
-        let table = Table::new();
-        Self { host, tasks, growing, resting_sizes, roster_changed, unreadable, table, timers }
+        let (table, (arrivals, matched_by)) = (Table::new(), Default::default());
+        Self {
+            host,
+            tasks,
+            growing,
+            resting_sizes,
+            roster_changed,
+            unreadable,
+            arrivals,
+            matched_by,
+            table,
+            timers,
+        }
     }
 
     pub fn shutdown(&self) {

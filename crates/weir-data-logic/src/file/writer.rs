@@ -111,6 +111,11 @@ impl<H: Host> File<H> {
         self.writer.as_ref()?.second.node()
     }
 
+    /// Whether another node has confirmed bytes that the present second has not.
+    pub fn second_lags(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.second.lags())
+    }
+
     /// Whether `changed` may be changed and the file reach `len`, and if so whether that is a rewrite.
     pub fn admit(&self, changed: Range<u64>, len: u64) -> Result<bool, WriteError> {
         let Writer { second: Second { blob, shape, .. }, is_sealed, .. } = self.live_writer()?;

@@ -62,6 +62,8 @@ pub struct Second<H: Host> {
     race: Option<Race>,
     /// Counts writes and truncations, from 1.
     version: u64,
+    /// The latest that any node has confirmed.
+    confirmed_version: u64,
     first_write: Option<Duration>,
     batched_bytes: u64,
     /// Callers of `sync` and `seal`, and since when there have been any.
@@ -102,6 +104,7 @@ impl<H: Host> Second<H> {
             surprises: 0,
             race: None,
             version: 1,
+            confirmed_version: 0,
             first_write: None,
             batched_bytes: 0,
             waiters: 0,
@@ -136,6 +139,11 @@ impl<H: Host> Second<H> {
     /// The node that has, or is getting, the second copy.
     pub fn node(&self) -> Option<Incarnation> {
         self.attempts.first().map(|attempt| attempt.node).or(self.rested_on)
+    }
+
+    pub fn lags(&self) -> bool {
+        let confirmed = self.attempts.first().and_then(|second| second.confirmed);
+        confirmed.map_or(0, |check| check.version) < self.confirmed_version
     }
 
     pub fn links(&self) -> impl Iterator<Item = &Arc<H::Link>> {
@@ -397,6 +405,7 @@ impl<H: Host> Second<H> {
         let is_covered = |(_, version): &mut (Push<H>, u64)| *version <= check.version;
         self.replaced.extract_if(.., is_covered).for_each(|(push, _)| push.end(cx, false));
         self.settled(cx, check.version);
+        self.confirmed_version = self.confirmed_version.max(check.version);
         let attempt = &mut self.attempts[index];
         attempt.has_confirmed(check);
         attempt.push.take_if(|_| check.sum.is_some());

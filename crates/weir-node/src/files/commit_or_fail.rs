@@ -94,6 +94,9 @@ impl Writer {
     /// Has the failure logged. `cause` is a clause such as "its writer was killed by signal 9".
     pub async fn fail(&self, cause: String) -> Result<(), Refusal> {
         let second = self.second();
+        if self.second_lags() {
+            self.node.0.data.spread_remains(self.id());
+        }
         self.node.0.replacing.take(self.id());
         self.abandon();
         let failure = Failure { cause, at_ns: wall_ns(), safe_bytes: self.progress().safe_bytes };

@@ -323,7 +323,7 @@ impl World {
                     _ => self.ledger.broken("once", format!("{request:?} was answered unasked")),
                 }
             }
-            Effect::NameChanged { .. } | Effect::Wanted(_) => {}
+            Effect::NameChanged { .. } | Effect::Wanted(_) | Effect::SpreadRemains(_) => {}
             Effect::DirChanged { dir, .. } if self.setup.is_checked => self.inspect(pid, dir),
             Effect::DirChanged { .. } => {}
             Effect::RosterChanged => {

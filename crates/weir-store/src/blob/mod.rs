@@ -64,6 +64,7 @@ pub(crate) struct State {
     /// When it is due on disk, while it is whole and the index lacks it.
     due_on_disk: Option<Instant>,
     is_hurried: bool,
+    was_on_other_disk: bool,
     pub is_discarded: bool,
     pub has_spilled: bool,
     /// The pool under which it is among the store's unread blobs, if it is.
@@ -89,6 +90,7 @@ impl Blob {
             is_saved: false,
             due_on_disk: None,
             is_hurried: false,
+            was_on_other_disk: false,
             is_discarded: false,
             has_spilled: false,
             unread_in: None,
@@ -190,6 +192,16 @@ impl Blob {
     /// Whether a restart would find it.
     pub fn is_saved(&self) -> bool {
         self.state.lock().is_saved
+    }
+
+    /// Remembers that another copy is, or was, on a disk.
+    pub fn note_other_disk(&self) {
+        self.state.lock().was_on_other_disk = true;
+    }
+
+    pub fn has_been_on_a_disk(&self) -> bool {
+        let state = self.state.lock();
+        state.is_saved || state.was_on_other_disk
     }
 
     pub(crate) fn set_saved(&self, state: &mut State) {

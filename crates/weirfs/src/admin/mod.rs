@@ -131,6 +131,10 @@ pub struct Vitals {
     /// It has been told to stop, and will.
     #[serde(default)]
     pub is_stopping: bool,
+    /// How many copies here are not yet as safe as the catalog takes them to be: repaired and not on
+    /// disk, or the best of a failed file and not on another node.
+    #[serde(default)]
+    pub unsettled_copies: u64,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

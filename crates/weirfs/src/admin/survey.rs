@@ -85,6 +85,22 @@ impl Survey {
         Self { nodes, overview }
     }
 
+    /// As [`Self::take`], for saying that all is safe. The nodes are then asked once more, since the
+    /// catalog may have counted a copy that came to its node after that had answered.
+    pub async fn take_and_confirm(client: &Client) -> Self {
+        let mut survey = Self::take(client).await;
+        if survey.files().under_replicated == 0 {
+            let each = survey.nodes.iter_mut().map(async |node| {
+                if node.vitals.is_ok() {
+                    node.vitals = client.ask_soon(node.spec.id, &Ask::Vitals).await;
+                    node.state = state(&node.vitals, node.member.as_ref());
+                }
+            });
+            join_all(each).await;
+        }
+        survey
+    }
+
     pub fn files(&self) -> FileCounts {
         let files = self.overview.as_ref().map(Overview::files).unwrap_or_default();
         let is_well = |node: NodeId| {
@@ -92,7 +108,13 @@ impl Survey {
             seen.is_some_and(|seen| matches!(seen.state, NodeState::Up | NodeState::Draining))
         };
         let under_replicated = self.overview.as_ref().map_or(1, |it| it.under_replicated(is_well));
-        FileCounts { under_replicated: under_replicated.max(self.exposed_files()), ..files }
+        let on_nodes = self.exposed_files() + self.unsettled_copies();
+        FileCounts { under_replicated: under_replicated.max(on_nodes), ..files }
+    }
+
+    /// See [`Vitals::unsettled_copies`].
+    pub fn unsettled_copies(&self) -> u64 {
+        self.answering().map(|(_, vitals)| vitals.unsettled_copies).sum()
     }
 
     /// The open files that one more loss could take from their readers. Some may have no name.

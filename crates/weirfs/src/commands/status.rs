@@ -20,7 +20,7 @@ pub struct Args {
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
-    let survey = Survey::take(&Client::load(dir)?).await;
+    let survey = Survey::take_and_confirm(&Client::load(dir)?).await;
     if args.json {
         println!("{:#}", to_json(&survey));
         return Ok(());
@@ -107,6 +107,10 @@ pub fn problems(survey: &Survey) -> Vec<String> {
     }));
     problems.extend(survey.overview.iter().flat_map(catalog_problems));
     problems.extend(survey.overview.iter().flat_map(rack_problems));
+    problems.extend((survey.unsettled_copies() > 0).then(|| {
+        let files = text::count(survey.unsettled_copies(), "file");
+        format!("{files} being repaired, and still to reach a disk or another node")
+    }));
     let of_disks = survey
         .answering()
         .flat_map(|(node, vitals)| vitals.problems.iter().map(|problem| (&node.name, problem)));

@@ -82,6 +82,7 @@ impl Server {
             second_lacks_room: troubles.second_lacks_room,
             repair_lacks_room: troubles.repair_lacks_room,
             exposed_files: troubles.exposed_files,
+            unsettled_copies: troubles.unsettled_copies,
             cut_links: self.node.cut_links(),
         }
     }

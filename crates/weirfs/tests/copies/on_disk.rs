@@ -2,6 +2,7 @@
 
 use weir_testkit::{Cluster, wait_until};
 
+use crate::remains::is_salvaged;
 use crate::{cluster, crash_all, holders, make_data, save_all};
 
 fn with_saved_file(builder: weir_testkit::Builder) -> Cluster {
@@ -45,22 +46,62 @@ fn so_does_one_that_is_drained_while_it_is_dead() {
     cluster.task(reader, "r", "cmp f $SCRATCH/data").succeeds();
 }
 
-#[test]
-fn a_saved_file_whose_holders_are_wiped_in_turn_survives_a_crash() {
-    let cluster = with_saved_file(cluster(5, ""));
-    for node in holders(&cluster, "f") {
-        cluster.kill(node);
-        std::fs::remove_dir_all(cluster.data_dir(node)).unwrap();
+fn disks_in_use(cluster: &Cluster) -> usize {
+    cluster.status().nodes.iter().filter(|node| node.more["spill_bytes"] != 0).count()
+}
+
+/// Has each of `nodes` lose its disk, and come back, with the cluster healthy in between.
+fn wipe_in_turn(cluster: &Cluster, nodes: &[usize]) {
+    for &node in nodes {
+        cluster.wipe(node);
         wait_until("a new copy", || {
-            let now = holders(&cluster, "f");
+            let now = holders(cluster, "f");
             now.len() >= 2 && !now.contains(&node)
         });
         cluster.restart();
         cluster.wait_healthy();
     }
+}
+
+#[test]
+fn a_saved_file_whose_holders_are_wiped_in_turn_survives_a_crash() {
+    let cluster = with_saved_file(cluster(5, ""));
+    for node in holders(&cluster, "f") {
+        wipe_in_turn(&cluster, &[node]);
+        assert!(disks_in_use(&cluster) >= 2);
+    }
     crash_all(&cluster);
-    let read = cluster.task(0, "r", "cmp f $SCRATCH/data").wait();
-    weir_testkit::racing_bug("repair-leaves-a-disk-file-in-memory", || drop(read.succeeds()));
+    cluster.task(0, "r", "cmp f $SCRATCH/data").succeeds();
+}
+
+#[test]
+fn only_the_last_copy_on_a_disk_is_repaired_beyond_the_allowance() {
+    let cluster = with_saved_file(cluster(5, "").spill("0"));
+    for node in holders(&cluster, "f") {
+        wipe_in_turn(&cluster, &[node]);
+        assert_eq!(disks_in_use(&cluster), 1);
+    }
+    crash_all(&cluster);
+    cluster.task(0, "r", "cmp f $SCRATCH/data").succeeds();
+}
+
+#[test]
+fn a_file_whose_only_disk_is_lost_goes_to_another() {
+    let cluster = with_file_on_one_disk(cluster(5, ""));
+    wipe_in_turn(&cluster, &[0]);
+    crash_all(&cluster);
+    cluster.task(0, "r", "cmp f <(seq 100000)").succeeds();
+}
+
+#[test]
+fn saved_remains_whose_holders_are_wiped_in_turn_survive_a_crash() {
+    let cluster = cluster(5, "").start();
+    make_data(&cluster, 300_000);
+    cluster.task(0, "w", "exec 3> f; cat $SCRATCH/data >&3; sync f; kill -9 $$").fails();
+    save_all(&cluster);
+    wipe_in_turn(&cluster, &holders(&cluster, "f"));
+    crash_all(&cluster);
+    wait_until("the bytes to be found", || is_salvaged(&cluster));
 }
 
 #[test]

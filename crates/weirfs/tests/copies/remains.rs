@@ -1,6 +1,6 @@
 //! The synced bytes of failed files, and `weir accept`.
 
-use weir_testkit::{Cluster, wait_for, wait_until};
+use weir_testkit::{Cluster, Running, wait_for, wait_until};
 
 use crate::damage::flip;
 use crate::{cluster, crash_all, holders, leave_out, make_data, save_all};
@@ -48,6 +48,55 @@ fn synced_bytes_outlast_nodes_that_are_lost_in_turn() {
     cluster.restart();
     cluster.wait_healthy();
     assert!(is_salvaged(&cluster));
+}
+
+/// Has node 0 sync half of `$SCRATCH/data` as `f` to one node, and then all of it to another, which is
+/// returned with the writer. The first keeps its half.
+fn sync_to_two_nodes_in_turn(cluster: &Cluster) -> (Running, usize) {
+    make_data(cluster, 6_000_000);
+    let line = "exec 3> f; head -c 3000000 $SCRATCH/data >&3; sync f; echo half; read -r
+        tail -c 3000000 $SCRATCH/data >&3; sync f; echo whole; read -r";
+    let second = || {
+        let nodes = cluster.status().nodes;
+        (1..nodes.len()).max_by_key(|&node| nodes[node].more.get("memory_bytes")?.as_u64()).unwrap()
+    };
+    let mut writer = cluster.task(0, "w", line);
+    writer.wait_for_output("half");
+    cluster.stop(second());
+    writer.send_line("");
+    writer.wait_for_output("whole");
+    cluster.restart();
+    cluster.wait_healthy();
+    (writer, second())
+}
+
+#[test]
+fn a_holder_with_less_of_a_failed_file_is_no_second_copy() {
+    let cluster = cluster(5, "").start();
+    let (_writer, best) = sync_to_two_nodes_in_turn(&cluster);
+    cluster.kill(0);
+    cluster.wait_state(best, "f", "failed");
+    cluster.restart();
+    cluster.wait_healthy();
+    cluster.wipe(best);
+    wait_until("the bytes to be found", || is_salvaged(&cluster));
+}
+
+#[test]
+fn synced_bytes_that_come_back_after_two_holders_are_listed_get_a_second_copy() {
+    let cluster = cluster(5, "").start();
+    let (_writer, best) = sync_to_two_nodes_in_turn(&cluster);
+    cluster.pause(0);
+    cluster.stop(best);
+    cluster.kill(0);
+    wait_until("two holders of the first half", || {
+        let listed = holders(&cluster, "f");
+        listed.len() >= 2 && !listed.contains(&0) && !listed.contains(&best)
+    });
+    cluster.restart();
+    cluster.wait_healthy();
+    cluster.wipe(best);
+    wait_until("the bytes to be found", || is_salvaged(&cluster));
 }
 
 #[test]
