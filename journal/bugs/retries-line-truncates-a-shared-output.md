@@ -4,8 +4,10 @@
 
 **Cause.** Only `O_APPEND` told a shared file from a task's own.
 
-**Fix.** A task that begins past the file's start appends. For one that begins at the start, `weir run` looks whether its caller, or another child of that, has the file open. If so the line has `--needs stdout`, and refuses until the user chooses `>` or `>>`. A wrapper whose command line ends in the task's own, such as `timeout`, is no caller.
+**Fix.** A task that begins past the file's start appends. For one that begins at the start, `weir run` looks whether its caller, or another child of that, has the file open. If so, and the file now has bytes or an earlier line prints there, the line has `--needs stdout`. It then refuses until the user chooses `>` or `>>`. A wrapper whose command line ends in the task's own, such as `timeout`, is no caller.
 
 **Test.** `commands retry_lines`.
 
-**Cost.** A field in the log, under format 7. A task whose caller keeps its private output open, as Python's `subprocess` does, gets the refusal too.
+**Cost.** A field in the log, under format 7.
+
+**Failed attempt.** Refusing whatever the file held. dash opens a plain `>` in the caller too, so every line from a Makefile was refused.

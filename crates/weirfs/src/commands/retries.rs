@@ -1,15 +1,16 @@
 //! `weir retries` and `weir write-off`: the tasks that have failed, and what is to become of them.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
-use weir_core::{FailedTask, Launch, Name, Prospect, RootOp, Standing, Stdin};
+use weir_core::{FailedTask, Launch, Name, Prospect, RootOp, Standing, State, Stdin};
 use weir_net::{Cluster, NodeSpec};
 
-use crate::admin::{Ask, Client, Overview};
+use crate::admin::{Ask, Client, Facts, Overview};
 use crate::commands::steer;
 use crate::task::{launch, setting};
 use crate::{folder, paths, text};
@@ -57,6 +58,7 @@ pub async fn list(dir: &Path, args: Args) -> Result<()> {
     tasks.retain(|task| is_asked(&task.step) && is_awaited(task, &overview));
     let stage = |task: &FailedTask| weir_node::rank(&overview.rules.pipeline, &task.step);
     tasks.sort_by_cached_key(|task| (stage(task), task.number));
+    release_outputs(&client, &overview, &mut tasks).await?;
     let line = |task| command_line(task, &client.cluster, &overview);
     if args.json {
         let rows = tasks.iter().map(|task| to_json(task, stage(task), line(task), &overview));
@@ -69,6 +71,34 @@ pub async fn list(dir: &Path, args: Args) -> Result<()> {
     }
     if tasks.is_empty() {
         println!("# No task has to be run again.");
+    }
+    Ok(())
+}
+
+/// Lets a task replace an output that it may have shared, if that has nothing to lose and no earlier
+/// line prints there. To `weir run`, a plain `>` in dash looks just like a loop's.
+async fn release_outputs(
+    client: &Client,
+    overview: &Overview,
+    tasks: &mut [FailedTask],
+) -> Result<()> {
+    let mut taken = BTreeSet::new();
+    for FailedTask { launch, .. } in tasks {
+        let Some((path, _)) = &launch.setting.output else { continue };
+        let path = usable(path, launch, &client.cluster, overview);
+        let Ok(path) = paths::inside(&client.cluster, &path) else { continue };
+        if taken.insert(path.clone()) && launch.setting.shares_output {
+            launch.setting.shares_output = match client.query(&Ask::Inspect(path)).await? {
+                Facts::Leaf(listed) => {
+                    listed.entry.file().is_none_or(|it| match &it.current.state {
+                        State::Committed(sum) => sum.bytes > 0,
+                        State::Failed(_) => false,
+                        State::Growing | State::Freed(_) => true,
+                    })
+                }
+                Facts::Missing | Facts::Dir(_) => false,
+            };
+        }
     }
     Ok(())
 }

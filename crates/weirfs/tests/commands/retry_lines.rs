@@ -55,6 +55,30 @@ fn a_task_under_a_wrapper_writes_its_own_file_again() {
 }
 
 #[test]
+fn a_task_that_dash_has_redirected_writes_its_own_file_again() {
+    for before in ["", "echo half;"] {
+        let cluster = with_broken(1, 3);
+        let job = ROW.replace(
+            "-c '",
+            &format!("-c 'test ! -e $SCRATCH/broken || {{ {before} false; }} && "),
+        );
+        std::fs::write(cluster.scratch().join("job"), format!("i=1; {job} > table; true")).unwrap();
+        cluster.shell(0, "dash $SCRATCH/job").succeeds();
+        retry(&cluster, "cat").succeeds();
+        assert_eq!(table(&cluster), "1\n");
+    }
+}
+
+#[test]
+fn a_second_task_that_began_at_the_start_does_not_empty_what_the_first_has_printed() {
+    let cluster = with_broken(1, 3);
+    std::fs::write(cluster.scratch().join("broken"), "1\n2\n").unwrap();
+    cluster.shell(0, &format!("for i in 1 2; do {ROW} || true; done > table")).succeeds();
+    assert_says(&retry(&cluster, "cat").fails(), &["--needs stdout"]);
+    assert_eq!(table(&cluster), "1\n");
+}
+
+#[test]
 fn redirections_leave_the_mount_of_a_node_that_has_been_drained() {
     let cluster = with_broken(1, 4);
     cluster.shell(0, &format!("i=1; echo > in; {ROW} < in > table || true")).succeeds();
