@@ -146,6 +146,13 @@ def result_removed_by_a_lost_task(entries: list[Json]) -> None:
     invent(entries, "Lost", {"write": {"id": 1, "len": 16}}, lost=(125, [{"op": "until"}]), retry=(0, [{"op": "close"}]), after=(0, after))
 
 
+def input_freed_by_a_lost_task(entries: list[Json]) -> None:
+    read = {"op": "get", "path": "planted"}
+    invent(
+        entries, "Consumers", {"writes": {"planted": {"id": 1, "len": 16}}}, consumer=(125, [read]), retry=(1, [{**read, "err": ENODATA}])
+    )
+
+
 def open_file_that_did_not_fail(entries: list[Json]) -> None:
     invent(entries, "Hoard", {}, holder=(125, [{"op": "hoard"}]), survey=(0, [{"op": "survey", "failed": HOARD - 1}]))
 
@@ -178,6 +185,7 @@ LIES = {
     repeat_counted_twice: "night",
     mixed_product: "product",
     result_removed_by_a_lost_task: "lost",
+    input_freed_by_a_lost_task: "retry",
     open_file_that_did_not_fail: "mass",
     dead_server: "live",
 }

@@ -8,7 +8,7 @@ import time
 
 from promises.cluster import Node
 from promises.faults import Faults
-from promises.load.nights import Hoard, Lost
+from promises.load.nights import Consumers, Hoard, Lost
 from promises.load.round import Round
 from promises.nemesis import RETIRING, TOLD_OF_CRASH, TOLD_OF_SILENCE
 from promises.record import now
@@ -116,6 +116,30 @@ class Troubles(Faults):
         node.signal(signal.SIGCONT)
         self.episode["lifted"] = now()
         case.end()
+
+    def fault_pause_as_readers_exit(self) -> None:
+        node, other = self.choose(2)
+        case = Consumers(self.world, f"consumers/{now()}")
+        time.sleep(max(0, case.begin(node) - now()))
+        self.episode["struck"] = now()
+        self.hurt([node], told=TOLD_OF_SILENCE)
+        node.signal(signal.SIGSTOP)
+        time.sleep(13)
+        node.signal(signal.SIGCONT)
+        self.episode["lifted"] = now()
+        case.end(other)
+
+    def fault_kill_as_readers_exit(self) -> None:
+        node, other = self.choose(2)
+        case = Consumers(self.world, f"consumers/{now()}")
+        time.sleep(max(0, case.begin(node) - now()))
+        self.hurt([node], told=TOLD_OF_CRASH)
+        self.cluster.kill(node)
+        self.episode["struck"] = now()
+        self.sleep(1, 2)
+        self.cluster.start(node)
+        self.episode["lifted"] = now()
+        case.end(other)
 
     def fault_kill_with_open_files(self) -> None:
         node, other = self.choose(2)

@@ -85,6 +85,17 @@ class Nights(Cases):
                 "lost", fair, story, f"its retry committed {story.facts['write']['id']}, and {story.facts['path']} gave {outcome(read)}"
             )
 
+    def case_consumers(self, story: Story) -> None:
+        retries = {task["ops"][0]["path"]: task for task in story.all("retry")}
+        for task in story.all("consumer"):
+            path = task["ops"][0]["path"]
+            # `weir run` may say that it could not learn how its task ended.
+            if task["rc"] == 0 or "cancelled" in task or "may have been logged" in task["stderr"]:
+                continue
+            read = retries[path]["ops"][0]
+            fair = holds(read, story.facts["writes"][path]) or self.excused(retries[path]) and read.get("err") not in (0, ENODATA, ENOENT)
+            self.claim("retry", fair, story, f"{trouble(task)}, and {path} gave its retry {outcome(read)}")
+
     def case_hoard(self, story: Story) -> None:
         for holder in story.all("holder"):
             self.claim("mass", holder["ops"][0].get("err") == 0, story, f"it could not open its files: {trouble(holder)}")

@@ -10,6 +10,7 @@ from promises.record import Json, now
 
 FREED_WITHIN = 5
 HOARDERS, HOARD = 50, 200
+CONSUMERS = 24
 
 
 class Ending(Case):
@@ -149,6 +150,32 @@ class Lost(Case):
         self.first.join()
         self.witness("after", self.path)
         self.conclude(self.began, {"path": self.path, "write": self.result})
+        self.remove(self.top)
+
+
+class Consumers(Case):
+    """Tasks have read files that are kept until read, and exit just before, as and after their node is lost. All are then retried."""
+
+    def begin(self, node: Node) -> float:
+        """Returns when the node is to be lost."""
+        self.top, self.began = self.folder(), now()
+        self.make(self.top)
+        self.writes = {f"{self.top}/{index}.once": self.write() for index in range(CONSUMERS)}
+        self.insist("setup", [*(each for path, write in self.writes.items() for each in self.whole(path, write)), EXIT])
+        lost_at = now() + 3
+        exits = [lost_at + self.rng.uniform(-0.05, 0.01) for _ in range(CONSUMERS - 2)] + [lost_at + 1, lost_at + 12]
+        self.tasks = [self.world.thread(self.consume, "consumer", path, node, until(t)) for path, t in zip(self.writes, exits)]
+        return lost_at
+
+    def consume(self, role: str, path: str, node: Node, *then: Json) -> None:
+        self.act(role, [self.get(path), *then, EXIT], node, "skimmer", label=path)
+
+    def end(self, other: Node) -> None:
+        for task in self.tasks:
+            task.join()
+        time.sleep(FREED_WITHIN)
+        self.together(*[(self.consume, "retry", path, other) for path in self.writes])
+        self.conclude(self.began, {"writes": self.writes})
         self.remove(self.top)
 
 
