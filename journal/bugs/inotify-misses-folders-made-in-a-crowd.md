@@ -4,9 +4,13 @@
 
 **Cause.** In [a crowd](slowed-node-queues-mkdirs.md), the kernel's `mkdir` is turned away and the library's next request makes the folder, so the kernel sends no event.
 
-**Fix.** A crowd now takes over 16 queued calls, in a queue that has lasted half a second.
+**Fix.** Once the folder exists, the library repeats the `mkdir`. The mount hides the name from that one thread, and answers its call with the folder, without asking the log. The kernel then sends the event.
 
-**Open.** Such a queue's folders are still made with no event, so a watcher misses them and gets no error. Run their makers with `--no-preload`, or have the watcher list the folder too.
-Left to try: once the folder exists, have the library repeat the `mkdir`, and the mount answer that call with it.
+During that repeat the kernel takes the name for gone, so `getcwd` fails in a process that has entered the folder already. So a `mkdir` that finds it made waits for the repeat, for 2 s at most.
+A process that enters it in that moment with no `mkdir` of its own, or without the library, can still get `ENOENT` from one `getcwd`. That has not been seen.
 
-**Test.** `hangs crowds::inotify_hears_of_the_folders_that_a_few_threads_make`. `inotify_hears_of_a_folder_that_is_made_in_a_long_queue` is expected to fail.
+At first a crowd was only made rarer: over 16 queued calls, in a queue that has lasted half a second.
+
+**Test.** `hangs crowds::inotify_hears_of…` and `a_crowd_that_makes_and_enters_one_folder…`.
+
+**Cost.** Each `mkdir` in a crowd takes the kernel's lock on its parent twice.

@@ -29,4 +29,4 @@ With it, a rename could be turned away too. But the kernel would then not move t
 **Test.** `a_queue_of_mkdirs_ends_within_five_seconds`, `a_crowd_of_mkdirs_waits_for_the_log_together`, `a_crowd_of_creates_takes_its_first_look_together`, `a_mkdir_in_a_crowd_gets_the_answer_that_it_would_alone`, `inotify_hears_of_the_folders_that_a_few_threads_make`.
 `a_crowd_of_renames_waits_for_the_log_together` is expected to fail.
 
-**Cost.** Each `mkdir` takes one more request, and one in a crowd two. inotify [does not hear](inotify-misses-folders-made-in-a-crowd.md) of a folder that was made in such a crowd.
+**Cost.** Each `mkdir` takes one more request, and one in a crowd two. That one is then [repeated](inotify-misses-folders-made-in-a-crowd.md), for inotify.

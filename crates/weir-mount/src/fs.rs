@@ -43,6 +43,8 @@ pub(crate) struct Fs {
     pub locked_files: LockedFiles,
     /// By a directory's inode: what all who have announced a `mkdir` in it share.
     pub folder_makers: WeakMap<std::time::Instant>,
+    /// By a hash of their place.
+    pub unshown_folders: WeakMap<()>,
     pub kernel: OnceLock<fuser::Notifier>,
     /// The node ids whose pages are to be dropped, and the bytes behind them.
     pub read_once: Mutex<(Vec<u64>, u64)>,
@@ -82,6 +84,7 @@ impl Fs {
             lost_holders: Default::default(),
             locked_files: Default::default(),
             folder_makers: Default::default(),
+            unshown_folders: Default::default(),
             kernel: OnceLock::new(),
             read_once: Default::default(),
 

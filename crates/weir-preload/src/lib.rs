@@ -40,12 +40,13 @@ pub const LOCK_DIRECTORY: u32 = 1 << 30 | 4 << 16 | (b'w' as u32) << 8 | 0xf0;
 
 /// The extended attribute, of the directory where a walk begins, that announces a `mkdir`. The path
 /// follows in its name. If it exists, that call may fail with [`POSTPONED`].
-pub const WILL_MKDIR: &[u8] = b"user.weir.mkdir1:";
+pub const WILL_MKDIR: &[u8] = b"user.weir.mkdir2:";
 /// `EINPROGRESS`. Nothing has been made yet.
 pub const POSTPONED: i32 = 115;
 /// The attribute, of any directory, that makes the folder which the thread's `mkdir` was kept from making.
-/// It gives that call's error, or `ENODATA` if there was no such call.
-pub const FINISH_MKDIR: &CStr = c"user.weir.mkdir1";
+/// It gives that call's error, or `ENODATA` if there was no such call. If it gives none, the thread is to repeat
+/// its `mkdir`, or else to ask this again: until then the folder is hidden from it.
+pub const FINISH_MKDIR: &CStr = c"user.weir.mkdir2";
 
 /// Where a program finds some of a server's memory: `/proc/PID/fd/FD`, which only its user can open.
 #[repr(C)]

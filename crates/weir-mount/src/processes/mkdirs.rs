@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use weir_core::{DirId, Name};
+use weir_core::{DirId, Entry, Name};
 
 use crate::weak_collections::Member;
 
@@ -16,6 +16,29 @@ pub(crate) struct Mkdir {
     pub name: Name,
     /// Shared by all who are making a folder in `dir`: since when there have been any.
     pub company: Arc<Member<std::time::Instant>>,
-    /// Its mode, once the kernel has allowed the call and it has been turned away.
-    pub postponed: Option<u16>,
+    pub stage: Stage,
+}
+
+pub(crate) enum Stage {
+    Announced,
+    /// The kernel has allowed the call, and it has been turned away.
+    Postponed {
+        mode: u16,
+        unshown: Unshown,
+    },
+    /// Its folder exists, and the kernel has yet to be told.
+    Made {
+        entry: Box<Entry>,
+        _unshown: Unshown,
+    },
+}
+
+/// Shared by the calls that may yet show the kernel a new folder of one name.
+pub(crate) type Unshown = Arc<Member<()>>;
+
+/// Whether a thread is repeating its `mkdir` of this name, and so must find it missing.
+pub(crate) fn is_hidden(mkdirs: &Mkdirs, tid: u32, dir: DirId, name: &Name) -> bool {
+    let is_it =
+        |it: &Mkdir| matches!(it.stage, Stage::Made { .. }) && (it.dir, &it.name) == (dir, name);
+    mkdirs.lock().get(&tid).is_some_and(is_it)
 }

@@ -49,6 +49,10 @@ pub unsafe extern "C" fn mkdir(path: *const c_char, mode: u32) -> c_int {
     }
     match ask(mount, FINISH_MKDIR) {
         Ok(()) => {
+            // The server answers this with the folder that it has made, and the kernel tells any watchers.
+            if ask_kernel() != 0 {
+                let _ = ask(mount, FINISH_MKDIR);
+            }
             sys::set_errno(errno_before);
             0
         }

@@ -5,7 +5,7 @@ use super::*;
 /// Stands for a long queue of programs that are about to make folders, and so makes any others a crowd.
 const COMPANY: &str = "
 def company():
-    os.getxattr('.', 'user.weir.mkdir1:never'), ready.wait(), time.sleep(600)
+    os.getxattr('.', 'user.weir.mkdir2:never'), ready.wait(), time.sleep(600)
 ready = threading.Barrier(17)
 for _ in range(16): threading.Thread(target=company, daemon=True).start()
 ready.wait(), time.sleep(0.6)";
@@ -35,11 +35,29 @@ libc, IN_CREATE = ctypes.CDLL(None), 0x100
 libc.inotify_add_watch(events := libc.inotify_init1(os.O_NONBLOCK), b'.', IN_CREATE)
 os.mkdir('dir-alone')
 {COMPANY}
-os.mkdir('dir-queued')
+os.mkdir('dir-queued'), os.stat('dir-queued')
 print(os.read(events, 1 << 20).count(b'dir-'))"
     );
-    let heard = python(&cluster, 0, "work", &watch).succeeds();
-    weir_testkit::racing_bug("inotify-misses-folders-made-in-a-crowd", || assert_eq!(heard, "2\n"));
+    assert_eq!(python(&cluster, 0, "work", &watch).succeeds(), "2\n");
+}
+
+#[test]
+fn a_crowd_that_makes_and_enters_one_folder_keeps_it_and_is_heard_of_once() {
+    let cluster = small("", "1GiB").start();
+    let race = format!(
+        "import ctypes
+libc, IN_CREATE, CLONE_FS = ctypes.CDLL(None), 0x100, 0x200
+libc.inotify_add_watch(events := libc.inotify_init1(os.O_NONBLOCK), b'.', IN_CREATE)
+{COMPANY}
+def enter(name):
+    libc.unshare(CLONE_FS), os.chdir(top), os.makedirs(name, exist_ok=True), os.chdir(name)
+    for _ in range(20): os.getcwd(), time.sleep(0.0002)
+top = os.getcwd()
+with __import__('concurrent.futures').futures.ThreadPoolExecutor(8) as pool:
+    for n in range(50): list(pool.map(enter, [f'dir-{{n}}'] * 8))
+print(os.read(events, 1 << 20).count(b'dir-'))"
+    );
+    assert_eq!(python(&cluster, 0, "work", &race).succeeds(), "50\n");
 }
 
 #[test]

@@ -12,6 +12,7 @@ use crate::error::{Error, Result};
 use crate::files::sizes::UNKNOWN_SIZE;
 use crate::ids::inode::{Inode, Key, OnStat, Placeholder};
 use crate::listings::item::FileKind;
+use crate::processes::mkdirs;
 use crate::processes::second_walk::{SecondWalk, Want};
 
 const MAX_NAME_BYTES: usize = 255;
@@ -38,6 +39,9 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         _ => return Err(Error::plain(libc::ENOTDIR)),
     };
     let path = match dir {
+        Ok(dir) if mkdirs::is_hidden(&call.process().mkdirs, call.tid, dir, &name) => {
+            return Err(Error::plain(libc::ENOENT));
+        }
         Ok(dir) => match places::place_below(call, &parent, dir, name).await? {
             (place, Some(entry)) => {
                 let is_growing = entry.file().is_some_and(|it| it.current.state == State::Growing);

@@ -20,16 +20,16 @@ pub(crate) async fn refused(call: &Call, place: &Place, refusal: Refusal) -> Err
 
 pub(crate) async fn mkdir(call: &Call, parent: u64, name: Name, mode: u16) -> Result<Found> {
     let place = places::new_place(call, parent, name).await?;
-    postponed::postpone(call, &place, mode)?;
-    let entry = make_dir(call, &place, mode).await?;
+    let entry = match postponed::begin(call, &place, mode).await? {
+        Some(made) => made,
+        None => make_dir(call, &place, mode).await?,
+    };
     Ok(found::found(call, place, &entry, parent))
 }
 
 /// Answers [`weir_preload::FINISH_MKDIR`].
 pub(crate) async fn finish_mkdir(call: &Call) -> Result<()> {
-    let (mkdir, mode) = postponed::take(call).ok_or_else(|| Error::plain(libc::ENODATA))?;
-    let (place, _) = places::place_in(call, mkdir.dir, mkdir.name.clone()).await?;
-    make_dir(call, &place, mode).await.map(drop)
+    postponed::finish(call, |place, mode| async move { make_dir(call, &place, mode).await }).await
 }
 
 async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
