@@ -8,4 +8,4 @@
 
 **Test.** `handles names::a_link_that_is_moved_under_an_exit_rule…`.
 
-**Cost.** The other names still list the old generation, which a retry may bring back. So their `st_nlink` is [too high](moved-links-count-their-old-selves.md) from then on.
+**Cost.** The other names still list the old generation, which a retry may bring back. That made their `st_nlink` [too high](moved-links-count-their-old-selves.md) for a time.

@@ -63,9 +63,19 @@ fn a_file_that_is_open_to_read_can_be_written_through_dev_fd() {
 #[test]
 fn links_that_are_moved_under_an_exit_rule_keep_their_count() {
     let cluster = Cluster::start(WEIR, r#"files = [{ path = "out/*/*" }]"#);
-    make(&cluster, "mkdir out two; echo old > two/a");
-    make(&cluster, "ln two/a two/b");
-    make(&cluster, "mv two out");
-    let counts = look(&cluster, "stat -c %h out/two/a out/two/b");
-    weir_testkit::racing_bug("moved-links-count-their-old-selves", || assert_eq!(counts, "2\n2\n"));
+    make(&cluster, "mkdir -p out/one two; echo old > two/a");
+    make(&cluster, "ln two/a two/b; ln two/a c; ln two/a d");
+    let (moves, count) = ("mv two out; mv c out/one", "stat -c %h out/*/* d");
+    assert_eq!(cluster.task(0, "make", &format!("{moves}; {count}")).succeeds(), "4\n".repeat(4));
+    assert_eq!(look(&cluster, count), "4\n".repeat(4));
+    make(&cluster, "rm -r out; gzip d");
+}
+
+#[test]
+fn links_that_have_been_moved_leave_room_for_as_many_more() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "out/*" }]"#);
+    make(&cluster, "mkdir out; echo old > f");
+    make(&cluster, "for n in {1..33}; do ln f $n; done");
+    make(&cluster, "mv {1..33} out");
+    assert_eq!(cluster.task(0, "make", "ln f last; stat -c %h f last").succeeds(), "35\n35\n");
 }

@@ -39,7 +39,8 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
         Kind::Symlink(link) => return make::symlink(call, parent, name, link.target.clone()).await,
         _ => return Err(Error::plain(libc::EPERM)),
     };
-    if original.twins.len() >= MAX_TWINS {
+    let twins = current_entry::named_twins(call, &from.path, &original.twins).await?;
+    if twins.len() >= MAX_TWINS {
         return Err(Error::plain(libc::EMLINK));
     }
     let to = places::new_place(call, parent, name).await?;
@@ -75,7 +76,7 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
             twin.writer.stand_in_for(original);
             twin.writer.sync().await?;
         }
-        twin_with(call, twin.id, original.twins.iter().chain([&original.id])).await
+        twin_with(call, twin.id, twins.iter().chain([&original.id])).await
     };
     let filled = call.wait(&to.path, Awaited::Copy, filled).await;
     let filled = filled.and_then(|filled| filled.map_err(|why| why.at(&to.path)));
@@ -93,10 +94,7 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
 /// A renamed file that grows again has the other names that its committed generation had.
 pub(crate) async fn keep_twins(call: &Call, of: &Generation, growing: &GrowingFile) -> Result<()> {
     let path = growing.named.path();
-    let mut twins = Vec::new();
-    for &twin in &of.twins {
-        twins.extend(current_entry::is_named(call, &path, twin).await?.then_some(twin));
-    }
+    let twins = current_entry::named_twins(call, &path, &of.twins).await?;
     let linked = call.logged(&path, twin_with(call, growing.id, twins.iter())).await?;
     linked.map_err(|why| growing.refuse(why))
 }

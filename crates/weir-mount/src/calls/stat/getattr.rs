@@ -11,7 +11,8 @@ use crate::calls::caller::programs::{self, FirstAnswer};
 use crate::calls::caller::{inputs, retry, sharing};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
-use crate::calls::stat::so_far;
+use crate::calls::stat::{other_names, so_far};
+use crate::calls::write::current_entry;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::files::sizes::{UNKNOWN_SIZE, size_shown};
@@ -49,11 +50,24 @@ pub(crate) async fn getattr(call: &Call, node_id: u64, seeks: bool) -> Result<At
                 Err(Box::pin(await_final(call, &placeholder.path)).await?)
             }
         },
-        Inode::File(node) => match node.open_file().filter(|_| node.role == Role::Private) {
-            Some(file) => stat_open(call, &file, seeks).await,
-            None => stat_name(call, node).await,
-        },
+        Inode::File(node) => {
+            let mut found = match node.open_file().filter(|_| node.role == Role::Private) {
+                Some(file) => stat_open(call, &file, seeks).await?,
+                None => stat_name(call, node).await?,
+            };
+            // The kernel wants only the size for a seek or a read.
+            if !seeks && found.links > u32::from(!node.named.unlinked.load(Relaxed)) {
+                found.links = Box::pin(count_links(call, &node.named)).await?;
+            }
+            Ok(found)
+        }
     }
+}
+
+async fn count_links(call: &Call, named: &NamedFile) -> Result<u32> {
+    let entry = call.entry_of(named).await?.unwrap_or_else(|| named.last_entry());
+    let twins = current_entry::named_twins(call, &named.path(), other_names::twins(&entry)).await?;
+    Ok(twins.len() as u32 + u32::from(!named.unlinked.load(Relaxed)))
 }
 
 pub(crate) async fn stat_named(call: &Call, named: &NamedFile) -> Result<Attributes> {

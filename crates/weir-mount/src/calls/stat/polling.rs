@@ -30,8 +30,8 @@ pub(crate) async fn watch(call: &Call, node: &FileNode) -> Option<Watch> {
         let entry = view.get(&place.name).filter(|entry| entry.inode == node.named.inode)?;
         let current = &entry.file()?.current;
         let growing = match current.state {
-            // What is shown of a file that grows here depends on more than the view.
-            _ if fs.growing_files.contains(current.id) => return None,
+            // What is shown of a file that grows here, or has other names, depends on more than the view.
+            _ if fs.growing_files.contains(current.id) || !current.twins.is_empty() => return None,
             State::Growing if current.id.home.node() == fs.node.spec().id => return None,
             State::Growing
                 if !getattr::is_named_in_poll(call, rule)

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use weir_core::{Entry, GenId, Kind, Name, Outcome, Query, Request, State};
 use weir_node::awaiting::{Place, WANTED_FOR, await_settled, wanting_to_write};
 use weir_rules::{FileCommit, FileRule};
@@ -102,21 +103,27 @@ pub(crate) async fn free_entry(call: &Call, place: &Place) -> Result<Option<Entr
 
 /// Refuses a change in place of a file that has another name.
 pub(crate) async fn check_single(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
-    for &twin in entry.file().iter().flat_map(|file| &file.current.twins) {
-        if is_named(call, &place.path, twin).await? {
-            return Err(Why::Linked.at(&place.path));
-        }
+    let twins = entry.file().map_or(&[][..], |file| &file.current.twins);
+    match named_twins(call, &place.path, twins).await?.is_empty() {
+        true => Ok(()),
+        false => Err(Why::Linked.at(&place.path)),
     }
-    Ok(())
 }
 
-/// Whether a twin of the file at `path` may still be some name's current generation.
-pub(crate) async fn is_named(call: &Call, path: &Name, twin: GenId) -> Result<bool> {
-    let located = call.fs.node.call(Request::Query(Query::Locate(twin)));
-    let located = call.wait(path, Awaited::Cluster, located).await?;
+/// Those of a file's twins that may still have a name. It also lists what a moved one was before it grew again, since a
+/// retry may bring that back.
+pub(crate) async fn named_twins(call: &Call, path: &Name, twins: &[GenId]) -> Result<Vec<GenId>> {
+    if twins.is_empty() {
+        return Ok(Vec::new());
+    }
+    let each = twins.iter().map(|&twin| call.fs.node.call(Request::Query(Query::Locate(twin))));
+    let located = call.wait(path, Awaited::Cluster, join_all(each)).await?;
     let is_gone =
         |found: &Option<weir_core::Located>| found.as_ref().is_none_or(|it| !it.is_current);
-    Ok(!matches!(&located, Ok(Outcome::Located(found)) if is_gone(found)))
+    let mut twins = twins.to_vec();
+    let mut located = located.iter();
+    twins.retain(|_| !matches!(located.next(), Some(Ok(Outcome::Located(it))) if is_gone(it)));
+    Ok(twins)
 }
 
 /// What is at a place. If it grows here, it goes on doing so while the hold lasts.
