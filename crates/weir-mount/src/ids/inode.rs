@@ -86,7 +86,9 @@ pub(crate) enum Key {
     /// What is not a file, by its inode number.
     Entry(u64),
     Committed(GenId),
-    /// The same for one task, while another has that.
+    /// The same for those whom its rule does not list, if it lists any.
+    Unlisted(GenId),
+    /// The same for one task, while another has either.
     CommittedFor(GenId, u64),
     Growing(GenId),
     /// The writers of a generation that grows here, or those who share it under locks.

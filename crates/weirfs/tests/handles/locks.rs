@@ -2,6 +2,9 @@
 
 use super::*;
 
+/// All the readers of so large a file share its pages.
+const ENLARGE: &str = "truncate -s 65M";
+
 fn update(cluster: &Cluster, node: usize, name: &str) {
     let mut task = Python::start(cluster, node, "update");
     task.run(&format!(
@@ -29,14 +32,14 @@ fn a_files_first_lock_moves_a_handle_that_only_reads() {
 fn pages_that_another_reader_has_filled_are_not_taken_for_new_under_a_lock() {
     let cluster = start();
     for (node, locked) in [(1, "fd"), (2, "lock")] {
-        make(&cluster, "printf old > f.listed; touch lock");
+        make(&cluster, &format!("printf old > f.listed; {ENLARGE} f.listed; touch lock"));
         let [mut locker, mut other] = ["a", "b"].map(|step| Python::start(&cluster, node, step));
         locker.run("fd = os.open('f.listed', O_RDONLY); lock = open('lock')");
         other.run("fd = os.open('f.listed', O_RDONLY)");
         update(&cluster, 0, "f.listed");
         let answer = locker.ask(&format!("flock({locked}, LOCK_EX)"));
         assert_eq!(answer, if locked == "fd" { "ESTALE" } else { "None" });
-        assert_eq!(other.ask("os.pread(fd, 99, 0)"), "old");
+        assert_eq!(other.ask("os.pread(fd, 99, 0).strip(bytes(1))"), "old");
         locker.ask("os.pread(fd, 3, 0)");
         locker.exit().fails();
         other.exit().succeeds();
@@ -229,34 +232,36 @@ fn a_directorys_lock_is_refused_at_once_without_the_library() {
 }
 
 /// Three tasks open a file, and two of them lock it after an update. Returns what those read.
-fn read_after_first_lock(cluster: &Cluster, node: usize, name: &str) -> [String; 2] {
-    make(cluster, &format!("printf old > {name}"));
+fn read_after_first_lock(cluster: &Cluster, node: usize, name: &str, then: &str) -> [String; 2] {
+    make(cluster, &format!("printf old > {name}; {then} {name}"));
     let open = |step| {
         let mut task = Python::start(cluster, 0, step);
         assert_eq!(
-            task.run(&format!("fd = os.open('{name}', O_RDONLY)")).ask("os.read(fd, 9)"),
+            task.run(&format!("fd = os.open('{name}', O_RDONLY)"))
+                .ask("os.read(fd, 9).strip(bytes(1))"),
             "old"
         );
         task
     };
     let [first, mut unlocked, last] = ["a", "b", "c"].map(open);
     update(cluster, node, name);
-    let got = [first, last].map(|mut it| it.ask("flock(fd, LOCK_SH) or os.pread(fd, 99, 0)"));
-    assert_eq!(unlocked.ask("os.pread(fd, 99, 0)"), "old");
+    let read = "os.pread(fd, 99, 0).strip(bytes(1))";
+    let got = [first, last].map(|mut it| it.ask(&format!("flock(fd, LOCK_SH) or {read}")));
+    assert_eq!(unlocked.ask(read), "old");
     got
 }
 
 #[test]
 fn a_files_first_lock_moves_the_handles_of_two_readers() {
     let cluster = start();
-    for (node, name) in [(0, "near"), (1, "far"), (0, "f.close")] {
-        assert_eq!(read_after_first_lock(&cluster, node, name), ["new and long"; 2], "{name}");
+    for (node, name) in [(0, "near"), (1, "far"), (0, "f.close"), (0, "f.listed")] {
+        assert_eq!(read_after_first_lock(&cluster, node, name, ":"), ["new and long"; 2], "{name}");
     }
 }
 
 #[test]
 fn a_first_lock_moves_the_handles_of_two_readers_that_share_pages() {
-    let got = read_after_first_lock(&start(), 0, "f.listed");
+    let got = read_after_first_lock(&start(), 0, "f", ENLARGE);
     assert!(got.iter().all(|got| ["ESTALE", "new and long"].contains(&&**got)), "{got:?}");
     weir_testkit::known_bug("first-lock-of-two-readers-gets-estale", || {
         assert_eq!(got, ["new and long"; 2]);

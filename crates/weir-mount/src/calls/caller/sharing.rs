@@ -105,14 +105,15 @@ pub(crate) fn readers_key(call: &Call, named: &NamedFile, generation: GenId) -> 
 }
 
 /// The node id for a reader of a committed generation. A lock can move a handle only if no other task
-/// has its id, so tasks that have a file open at once get one each, unless its rule lists readers.
+/// has its id, so tasks that have a file open at once get one each. Its listed readers never move.
 pub(crate) fn committed_key(call: &Call, named: &NamedFile, generation: GenId, bytes: u64) -> Key {
-    let (shared, task) = (Key::Committed(generation), call.process().task.key);
+    let task = call.process().task.key;
     let pipeline = call.fs.node.pipeline();
     let is_input = pipeline.file_rule(&named.path()).is_some_and(|rule| !rule.readers.is_empty());
-    if is_input || bytes > MOST_UNSHARED_BYTES {
-        return shared;
+    if bytes > MOST_UNSHARED_BYTES || is_listed_for(call, named) {
+        return Key::Committed(generation);
     }
+    let shared = if is_input { Key::Unlisted(generation) } else { Key::Committed(generation) };
     let (mut tenant, now) = (named.sharers.tenant.lock(), Instant::now());
     let is_in_the_way = |tenant: &Tenant| {
         let is_on =
@@ -172,6 +173,12 @@ fn mappable(call: &Call, named: &NamedFile, generation: GenId) -> Option<Arc<Ope
 /// The node id under which the caller's task can map a generation already. Two would each have pages.
 pub(crate) fn mappers_id(call: &Call, named: &NamedFile, generation: GenId) -> Option<u64> {
     mappable(call, named, generation).map(|file| file.node_id)
+}
+
+/// Whether a handle that only reads must pass the page cache by, so that a lock can have it show a mapping.
+pub(crate) fn reads_beside_mapping(call: &Call, named: &NamedFile, generation: GenId) -> bool {
+    mappable(call, named, generation).is_some_and(|it| it.has_pages())
+        && !is_listed_for(call, named)
 }
 
 /// As [`mappers_id`], if no other task has it.

@@ -37,7 +37,7 @@ impl Opening<'_> {
             Plan::Read(found, _)
                 if !self.is_second_walk
                     && (sharing::reads_under_lock(self.call, named)
-                        || sharing::own_mapping_id(self.call, named, found.id).is_some()
+                        || sharing::reads_beside_mapping(self.call, named, found.id)
                         || self.counts_pages(named)) =>
             {
                 (Some(found.id), Want::Follow)
