@@ -6,7 +6,7 @@ One process kept changing a mapped `"close"` file, while another of the same tas
 
 **Fix.** A truncation by path or by `open` gets the node id of its task's read-write handles. A write under another id, as an append is, leaves their pages up to date: until those have been dropped, write-backs skip its bytes.
 
-**Test.** `handles mappings::a_task_resizes_a_file_beside_its_own_busy_mapping` and `a_task_appends_to…`, and for what is left, `…_through_an_appending_handle_…`.
+A change of size under another id, as `ftruncate` on a descriptor that appends, does the same: write-backs skip what it is cutting off. It waits only 1 s for other ids' pages, since they may be waiting for it.
+If a cut's wait runs out, those pages count as out of date until they have been dropped, because a write-back may by then be newer than the cut. That has not been seen.
 
-**Open.** A change of size under another id can still fail the task so: `ftruncate` on a descriptor that only appends or is older than the mapping's, or any truncation while another task shares the mapping's id. No wrong byte has been seen.
-A truncation waits only 1 s for other ids' pages, since they may be waiting for it, so it cannot vouch for them as a write does. Use the descriptor that was mapped.
+**Test.** `handles mappings::a_task_resizes_a_file…`, `a_task_appends_to…` and `a_busy_mapping_writes_nothing_back…`.

@@ -1,5 +1,8 @@
 //! Threads that append, and their descriptors.
 
+use std::ffi::CString;
+use std::process::{Command, Stdio};
+
 use procfs::process::Stat;
 
 use super::sight::aside;
@@ -47,6 +50,34 @@ pub async fn activity(tid: u32) -> Activity {
     match is_write && !matches!(stat.state, 'T' | 't') && appends().await != Some(Some(false)) {
         true => Activity::Appending,
         false => Activity::Elsewhere,
+    }
+}
+
+/// Has the kernel ask again for the size of a file that has been cut to `size`, through each of a process's
+/// descriptors that append to it. The kernel knows the file by one of `inodes`. It may block.
+///
+/// A server that called its own mount could not be killed while it waited, so a shell makes the call.
+pub fn refresh_size(pid: u32, inodes: [u64; 2], size: u64) {
+    let open = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    for fd in open.filter_map(|it| it.file_name().into_string().ok()) {
+        let path = format!("/proc/{pid}/fd/{fd}");
+        let is_too_long = |it: libc::statx| inodes.contains(&it.stx_ino) && it.stx_size > size;
+        if appends(pid, &fd) == Some(true) && remembered(&path).is_some_and(is_too_long) {
+            let mut shell = Command::new("/bin/sh");
+            shell.args(["-c", r#"test -s "$0""#, &path]).env_clear().stdin(Stdio::null());
+            drop(shell.status());
+        }
+    }
+}
+
+/// The attributes that the kernel has. It asks no server for them.
+fn remembered(path: &str) -> Option<libc::statx> {
+    let (path, wanted) = (CString::new(path).ok()?, libc::STATX_INO | libc::STATX_SIZE);
+    // SAFETY: zeros are a valid `statx`, and the call reads a C string and fills in no more than that.
+    unsafe {
+        let (mut found, how) = (std::mem::zeroed(), libc::AT_STATX_DONT_SYNC);
+        (libc::statx(libc::AT_FDCWD, path.as_ptr(), how, wanted, &raw mut found) == 0)
+            .then_some(found)
     }
 }
 

@@ -109,7 +109,7 @@ fn step_run_by(pid: u32) -> Option<String> {
 
 /// Shows `visit` each process from `top` down with its threads, and goes on to its children if that
 /// returns true. False if some could not be seen.
-fn walk(top: u32, mut visit: impl FnMut(u32, &[u32]) -> bool) -> bool {
+pub(super) fn walk(top: u32, mut visit: impl FnMut(u32, &[u32]) -> bool) -> bool {
     let (mut pending, mut is_whole) = (vec![top], true);
     for _ in 0..MOST_PROCESSES {
         let Some(pid) = pending.pop() else { return is_whole };

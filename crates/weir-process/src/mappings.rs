@@ -2,6 +2,7 @@
 
 use procfs::process::{Stat, StatFlags};
 
+use super::exit::{self, Exit};
 use super::sight::aside;
 
 /// Whether the thread's process may have a shared mapping of a file of this name.
@@ -24,6 +25,28 @@ pub async fn may_have_inherited(pid: u32, name: Vec<u8>) -> bool {
     let Ok(stat) = super::parsed::<Stat>(&format!("/proc/{pid}/stat")) else { return false };
     StatFlags::from_bits_truncate(stat.flags).contains(StatFlags::PF_FORKNOEXEC)
         && may_share(stat.ppid as u32, name).await
+}
+
+/// The processes below `top` that are giving up their memory as they end, with how they end.
+pub async fn ending_below(top: u32) -> Vec<(u32, Exit)> {
+    let look = move || {
+        let mut ending = Vec::new();
+        super::idleness::walk(top, |pid, threads| {
+            // A first thread is a zombie by the time that the last one gives up the memory.
+            let is_at_it = || {
+                threads.len() > 1 || super::status(pid).is_ok_and(|it| !it.state.starts_with('Z'))
+            };
+            if let exit @ Exit::With(_) = exit::of(pid)
+                && pid != top
+                && is_at_it()
+            {
+                ending.push((pid, exit));
+            }
+            true
+        });
+        Some(ending)
+    };
+    aside(look).await.unwrap_or_default()
 }
 
 /// Whether the thread's process is seen to have loaded weir's library.

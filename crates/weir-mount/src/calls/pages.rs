@@ -3,6 +3,7 @@
 //! To drop a changed page, the kernel first writes it back and waits for that. So no caller may hold
 //! what a write needs, such as the file's `starting` lock.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -21,8 +22,10 @@ use crate::ids::inode::{FileNode, Inode, Role};
 use crate::tasks::task::TaskState;
 
 /// How long a change waits for another node id, where that may in turn be waiting for the change.
-const MUTUAL_PATIENCE: Duration = Duration::from_secs(1);
-const ALL: Range<u64> = 0..i64::MAX as u64;
+pub(crate) const MUTUAL_PATIENCE: Duration = Duration::from_secs(1);
+/// The same for a `stat` of it, which has a process to start first.
+const REFRESH_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const ALL: Range<u64> = 0..i64::MAX as u64;
 
 /// Before a write through `by`, at an offset or else at the end. What its task has changed in a mapping
 /// under another node id came first.
@@ -96,9 +99,28 @@ pub(crate) async fn will_use(
     }
 }
 
-/// After a change of size, which the kernel knows of under the handle's own node id.
-pub(crate) async fn resized(fs: &Arc<Fs>, by: &Handle, growing: &Arc<GrowingFile>) {
+/// After an `open` that has emptied the file, which the kernel knows of under the handle's own node id.
+async fn emptied(fs: &Arc<Fs>, by: &Handle, growing: &Arc<GrowingFile>) {
     tell_peers_briefly(fs, &by.file, growing, ALL, Some(by.opener.task.key)).await;
+    lower_sizes(by.file.peers(growing.id), None).await;
+}
+
+/// After a file may have been cut, for node ids that know nothing of that. The kernel puts an append's
+/// position after the size that it holds, and takes a lower one only as the answer to a program's call.
+pub(crate) async fn lower_sizes(files: Vec<Arc<OpenFile>>, caller: Option<u32>) {
+    let mut stale = BTreeSet::new();
+    for handle in files.iter().flat_map(|file| file.handles()) {
+        if handle.may_write && handle.appends.load(SeqCst) {
+            let (inodes, size) = ([handle.file.node_id, handle.file.named.inode], handle.size());
+            let opener = Some(handle.opener.pid).filter(|_| handle.opener.life.is_running());
+            stale.extend(opener.or(caller).map(|pid| (pid, inodes, size)));
+        }
+    }
+    if !stale.is_empty() {
+        let refresh = |(pid, inodes, size)| weir_process::appends::refresh_size(pid, inodes, size);
+        let refreshed = tokio::task::spawn_blocking(move || stale.into_iter().for_each(refresh));
+        drop(tokio::time::timeout(REFRESH_PATIENCE, refreshed).await);
+    }
 }
 
 /// After an `open`, which may have moved other handles to a new generation, or emptied this one.
@@ -114,7 +136,7 @@ pub(crate) async fn opened(fs: &Arc<Fs>, handle: &Handle, has_emptied: bool) {
     }
     let Content::Growing(growing) = file.content() else { return };
     if has_emptied {
-        return resized(fs, handle, &growing).await;
+        return emptied(fs, handle, &growing).await;
     }
     tell(fs, file, 0..0, false).await;
     tell_peers_briefly(fs, file, &growing, 0..0, None).await;
@@ -152,7 +174,7 @@ async fn tell_peers_briefly(
 }
 
 /// With the key of the `task` that has made one change, that task's own pages stay up to date.
-async fn tell_peers(
+pub(crate) async fn tell_peers(
     fs: &Arc<Fs>,
     file: &OpenFile,
     growing: &GrowingFile,

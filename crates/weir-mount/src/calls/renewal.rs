@@ -93,6 +93,10 @@ pub(crate) async fn renew(
     }
     let renewal = move_on(call, file, is_locked, is_listed).await?;
     call.wait(&path, Awaited::Room, pages::locked(&call.fs, file, is_exclusive)).await?;
+    if let Renewal::Moved = renewal {
+        let lowered = pages::lower_sizes(vec![file.clone()], Some(call.process().pid));
+        call.wait(&path, Awaited::Room, lowered).await?;
+    }
     Ok(renewal)
 }
 

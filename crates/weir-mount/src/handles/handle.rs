@@ -277,4 +277,6 @@ pub(crate) struct Seen {
     /// The kernel's pages and size may be out of date anywhere.
     pub is_misled: AtomicBool,
     pub passing: Passing,
+    /// When the last search for its openers' ending children began. Held during one.
+    pub forks_sought_at: tokio::sync::Mutex<Option<Instant>>,
 }

@@ -1,10 +1,16 @@
 //! Who has written through a shared mapping. The kernel writes a node id's pages back through any of
 //! its handles, and in nobody's name.
 
+use std::collections::BTreeSet;
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use parking_lot::Mutex;
+use weir_process::exit::{Exit, mishap};
+use weir_process::mappings;
 
 use crate::growing::file::{GrowingFile, Hold};
 use crate::handles::handle::{Handle, Mapping, OpenFile};
@@ -18,6 +24,11 @@ pub(super) fn still_open(handles: &Mutex<Vec<Weak<Handle>>>) -> Vec<Arc<Handle>>
     handles
 }
 
+/// That is how a pool sends its workers away, whether or not they know of the mapping.
+pub(crate) fn is_sent_away(status: ExitStatus) -> bool {
+    status.signal() == Some(libc::SIGTERM)
+}
+
 impl OpenFile {
     pub fn handles(&self) -> Vec<Arc<Handle>> {
         still_open(&self.handles)
@@ -26,6 +37,30 @@ impl OpenFile {
     /// Those through which a program could change its pages.
     pub fn mappable_handles(&self) -> Vec<Arc<Handle>> {
         self.handles().into_iter().filter(|handle| handle.may_read && handle.may_write).collect()
+    }
+
+    /// Comes before a write-back is answered. A forked child that has no descriptor sends no FLUSH, but as it
+    /// ends it waits for the changed pages to be written back.
+    pub async fn judge_forks(&self, growing: &GrowingFile) {
+        let arrived = Instant::now();
+        let mut sought_at = self.seen.forks_sought_at.lock().await;
+        if *sought_at > Some(arrived) {
+            return;
+        }
+        *sought_at = Some(Instant::now());
+        let openers = self.mappable_handles().into_iter().map(|it| it.opener.clone());
+        let openers = openers.filter(|it| it.life.is_running()).map(|it| it.pid);
+        for opener in BTreeSet::from_iter(openers) {
+            for (pid, exit) in mappings::ending_below(opener).await {
+                if let Exit::With(status) = exit
+                    && let Some(mishap) = mishap(status).filter(|_| !is_sent_away(status))
+                    && mappings::may_have_inherited(pid, self.named.place().name.to_vec()).await
+                {
+                    growing
+                        .fail(&format!("process {pid}, which had inherited its mapping, {mishap}"));
+                }
+            }
+        }
     }
 
     /// Makes writers of all who may have changed a page that is being written back, perhaps under a lock
@@ -84,7 +119,7 @@ impl Handle {
             std::mem::replace(&mut *self.mapping.lock(), ended);
         if let Some(write_handle) = self.write_handle.get().filter(|_| is_written_back) {
             for user in users {
-                let status = user.life.status().map(weir_process::exit::Exit::With);
+                let status = user.life.status().map(Exit::With);
                 status.inspect(|&exit| write_handle.growing.judge(&user, exit));
             }
         }

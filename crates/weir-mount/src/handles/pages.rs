@@ -55,7 +55,7 @@ impl OpenFile {
     }
 
     /// Counts a change that no other node id here has made, or has to know of.
-    pub(super) fn outdate_pages(&self) {
+    pub fn outdate_pages(&self) {
         self.seen.own_changes.fetch_sub(1, Relaxed);
     }
 

@@ -151,7 +151,26 @@ f = c_void_p(c.fopen(b'log', b'a'))",
 
 #[test]
 fn the_position_after_a_cut_is_the_end_without_the_library() {
-    let position = position_after_a_cut("1", "flock");
+    assert_eq!(["flock", "lockf"].map(|lock| position_after_a_cut("1", lock)), ["5", "5"]);
+}
+
+/// As when a log is copied and then emptied.
+#[test]
+fn the_position_of_a_busy_appender_follows_a_cut_without_the_library() {
+    let cluster = start();
+    for cut in [": > log", "truncate -s 0 log", "python3 -c \"import os; os.truncate('log', 0)\""] {
+        make(&cluster, "printf 0123456789 > log");
+        let mut task = Python::with(&cluster, 0, "a", &["--no-preload"]);
+        task.run("f = open('log', 'ab', 0); f.write(b'first')");
+        make(&cluster, cut);
+        assert_eq!(task.run("f.write(b'12345')").ask("f.tell()"), "5", "{cut}");
+        task.exit().succeeds();
+    }
+}
+
+#[test]
+fn the_position_of_an_idle_appender_follows_a_cut_with_no_lock_and_no_library() {
+    let position = position_after_a_cut("1", "");
     weir_testkit::known_bug("position-wrong-after-a-cut", || assert_eq!(position, "5"));
 }
 

@@ -84,10 +84,11 @@ fn a_handle_that_only_reads_shows_what_its_task_has_left_in_a_mapping() {
     let (lock, lock_file) =
         ("flock(fd, LOCK_EX)", "lock = open('lock', 'a'); flock(lock, LOCK_EX)");
     let locked_before = "g = open('f'); flock(g, LOCK_EX); flock(g, LOCK_UN)";
-    let orders: [&[&str]; 5] = [
+    let orders: [&[&str]; 6] = [
         &[READ, lock, MAP],
         &[lock_file, READ, MAP],
         &[lock_file, MAP, "m[0]", READ],
+        &[MAP, "m[0]", READ, lock],
         &[locked_before, READ, MAP, lock],
         &[locked_before, MAP, READ, lock],
     ];
@@ -169,13 +170,21 @@ fn a_task_appends_to_a_file_beside_its_own_busy_mapping() {
 #[test]
 fn a_task_resizes_a_file_through_an_appending_handle_beside_its_own_busy_mapping() {
     let cluster = start();
-    let end = beside_a_busy_mapping(
-        &cluster,
-        "m[1] = 1; m.flush()",
-        "open(name, 'ab').truncate(65536 + count)",
-    )
-    .exit();
-    weir_testkit::racing_bug("busy-mapping-refused-beside-own-change", || _ = end.succeeds());
+    let cut = "open(name, 'ab').truncate(size := 65536 + count)";
+    let change = format!("{cut}; assert os.stat(name).st_size == size");
+    let mut task = beside_a_busy_mapping(&cluster, "m[1] = 1; m.flush()", &change);
+    assert_eq!(task.answer(), "None");
+    task.exit().succeeds();
+}
+
+#[test]
+fn a_busy_mapping_writes_nothing_back_into_what_its_task_has_cut_off() {
+    let cluster = start();
+    let cut = "open(name, 'ab').truncate(size := max(4000 - count, 9))";
+    let change = format!("{cut}; assert len(get(name)) == size");
+    let mut task = beside_a_busy_mapping(&cluster, "m[1] = 1; m.flush()", &change);
+    assert_eq!(task.answer(), "None");
+    task.exit().succeeds();
 }
 
 /// The header outgrows its block on the way, so that astropy writes the file anew.
@@ -326,6 +335,45 @@ os.wait(); m.close(); f.close()"
         assert_eq!(task.exit().status.success(), state == "committed", "{name}");
         cluster.wait_state(1, &name, state);
     }
+}
+
+/// As in C, where a mapping needs no descriptor.
+#[test]
+fn a_killed_worker_that_has_no_descriptor_fails_the_file() {
+    let cluster = start();
+    let cases = [
+        ("m[0] = 1; os.kill(os.getpid(), 9)", "failed"),
+        ("m[0] = 1; threading.Timer(9, int).start(); os.kill(os.getpid(), 9)", "failed"),
+        ("m[0] = 1; os._exit(1)", "failed"),
+        ("m[0] = 1; os._exit(0)", "committed"),
+        ("os.kill(os.getpid(), 15)", "committed"),
+        ("os.execv('/bin/false', ['false'])", "committed"),
+    ];
+    for (number, (worker, state)) in cases.into_iter().enumerate() {
+        let (mut task, name) = (Python::start(&cluster, 0, "fill"), format!("{number}.close"));
+        task.ask(&format!(
+            "import threading; f = open('{name}', 'w+b'); f.truncate(16384); m = mmap.mmap(f.fileno(), 0); m[:] = m[:]
+if not os.fork(): os.closerange(f.fileno(), f.fileno() + 2); {worker}
+os.wait(); m.close(); f.close()"
+        ));
+        assert_eq!(task.exit().status.success(), state == "committed", "{worker}");
+        cluster.wait_state(1, &name, state);
+    }
+}
+
+/// The end of `with` sends the workers SIGTERM, when they have done all that they were given.
+#[test]
+fn a_pool_fills_a_mapping_that_its_parent_has_cleared() {
+    let cluster = start();
+    let mut task = Python::start(&cluster, 0, "fill");
+    task.run(
+        "import multiprocessing; f = open('f', 'w+b'); f.truncate(4); m = mmap.mmap(f.fileno(), 0); m[:] = b'----'
+def fill(at): m[at] = 65 + at
+with multiprocessing.get_context('fork').Pool(2) as pool: pool.map(fill, range(4))
+m.close(); f.close()",
+    );
+    task.exit().succeeds();
+    assert_eq!(look(&cluster, "cat f"), "ABCD");
 }
 
 #[test]

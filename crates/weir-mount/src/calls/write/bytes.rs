@@ -12,6 +12,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::sharing;
 use crate::calls::pages;
 use crate::calls::write::first_write::{self, Edit};
+use crate::calls::write::resize::Resize;
 use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::fs::Fs;
@@ -179,6 +180,7 @@ pub(crate) async fn write(
         if let exit @ Exit::With(_) = handle.opener.life.now() {
             growing.judge(&handle.opener, exit);
         }
+        Box::pin(handle.file.judge_forks(growing)).await;
         handle.wrote(growing, bytes.len());
         pages::written_back(&call.fs, &handle.file, growing, offset..offset + len).await;
         return Ok(());
@@ -297,7 +299,7 @@ pub(crate) async fn truncate(
 
 async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
     will_resize(call, handle).await;
-    let is_first = handle.write_handle.get().is_none();
+    let (is_first, old_size) = (handle.write_handle.get().is_none(), handle.size());
     let write_handle = first_write::write_handle(call, handle, Edit::Resize(size)).await?;
     let growing = &write_handle.growing;
     call.drain(growing).await?;
@@ -306,9 +308,10 @@ async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
     if size == growing.len() && growing.failure().is_none() {
         // It may have been cut as it was copied.
         if is_first {
+            let resize = Resize::begin(handle, growing, size..old_size).await;
             growing.appended.lock().overwrite(handle.opener.task.key);
-            handle.note_change(growing);
-            pages::resized(&call.fs, handle, growing).await;
+            handle.note_passing_change(growing, &resize.passed);
+            resize.end(&call.fs, handle, growing).await;
         }
         return Ok(());
     }
@@ -329,10 +332,16 @@ async fn set_size(
     let growing = &write_handle.growing;
     write_handle.sign(call.process(), call.tid);
     growing.check_open(size)?;
-    let changed = call.wait(&growing.named.path(), Awaited::Room, change).await?;
-    changed.map_err(|error| growing.refuse(error.into()))?;
-    handle.wrote(growing, 0);
-    pages::resized(&call.fs, handle, growing).await;
+    let resize = Resize::begin(handle, growing, size..growing.len()).await;
+    let changed = call.wait(&growing.named.path(), Awaited::Room, change).await;
+    let changed = changed.and_then(|it| it.map_err(|error| growing.refuse(error.into())));
+    if changed.is_err() {
+        resize.give_up(growing).await;
+        return changed;
+    }
+    growing.ring_slot.close();
+    handle.note_passing_write(growing, 0, &resize.passed);
+    resize.end(&call.fs, handle, growing).await;
     Ok(())
 }
 

@@ -7,3 +7,4 @@ pub mod copy;
 pub mod current_entry;
 pub mod first_write;
 pub mod new_generation;
+mod resize;
