@@ -1,12 +1,16 @@
-# A loop of tasks with one output frees its inputs too soon
+# A loop of tasks with one output freed its inputs too soon
 
-**Open.** `for i in 1 2 3; do weir run --step sum -- cat raw/$i; done > all` frees each `"until-read"` input but the first while `all` still grows. If the script or its node then dies, `all` fails, and those inputs are lost.
+`for i in 1 2 3; do weir run --step sum -- cat raw/$i; done > all` freed each `"until-read"` input but the first while `all` still grew. If the script or its node then died, `all` failed, and those inputs were lost.
 A review of [the fix for redirected outputs](redirected-output-fails-after-its-input-is-freed.md) found it.
 
-**Cause.** Only the first task that writes to an inherited file waits for its commit. To hold them all was tried: a job's log, which gets the same calls, then kept every input and stalled the night.
+**Cause.** Only the first task that wrote to an inherited file waited for its commit. A job's log gets the same calls, and holding every task's inputs had stalled a night.
 
-**To avoid it,** give `all` a rule whose `writer` is that step, or run the loop inside one task.
+**Fix.** Two things, which are safe whichever the file is:
+- A task's bytes there are on two nodes before any of its inputs is freed, as after `fsync`. So `weir salvage` and `weir accept` have them.
+- A task with no other output keeps its inputs until the file commits, while those of its node's tasks take under an eighth of `--memory`. If the file or the node fails, they stay.
 
-**Left to try.** Hold every task's inputs, and spare only a file that is also its standard error, as a log mostly is.
+A file that is also the task's standard error gets only the first. That test alone would not do, since a log may take only standard output.
 
-**Test.** `tasks freeing::a_loop_of_tasks_keeps_its_inputs_until_their_one_output_commits`, which is expected to fail. A fix must also pass `endings::a_jobs_log_does_not_keep_the_inputs_of_its_tasks`, whose log takes only standard output today.
+**Tests.** `tasks freeing::a_loop_of_tasks_keeps_its_inputs_until_their_one_output_commits`, `a_loop_frees_what_it_cannot_hold_once_its_output_is_on_two_nodes`, `endings::a_jobs_log_does_not_keep_the_inputs_of_its_tasks`.
+
+**Cost.** A log that takes only standard output keeps that share of inputs until it is closed. A longer loop cannot simply be run again after a failure, unless its output has a rule that names its step.

@@ -8,6 +8,6 @@
 
 **Test.** `tasks endings::a_success_frees_its_input_only_once_its_redirected_output_commits`, `a_jobs_log_does_not_keep_the_inputs_of_its_tasks`.
 
-**Cost.** A job's log may keep its first task's inputs until it is closed. A loop of tasks with one output needs a rule that names their step, or it [passes for a log](loop-into-one-file-frees-inputs-before-its-output.md).
+**Cost.** A job's log may keep its first task's inputs until it is closed.
 
-**Related.** A review of the first fix found the stall, as `job-log-in-the-mount-keeps-all-inputs`.
+**Related.** A review of the first fix found the stall, as `job-log-in-the-mount-keeps-all-inputs`. The later tasks of [a loop](loop-into-one-file-frees-inputs-before-its-output.md) needed a fix of their own.

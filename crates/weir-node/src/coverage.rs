@@ -80,15 +80,18 @@ impl Reads {
         self.0.lock().iter().filter(|(_, it)| is_read(it)).map(|(&id, _)| id).collect()
     }
 
-    /// Takes the files that the task has read through.
-    pub async fn take_read_through(&self, node: &Node) -> Vec<GenId> {
-        let (files, mut read) = (std::mem::take(&mut *self.0.lock()), Vec::new());
+    /// Takes the files that the task has read through, with their size in all.
+    pub async fn take_read_through(&self, node: &Node) -> (Vec<GenId>, u64) {
+        let (files, mut read, mut bytes) = (std::mem::take(&mut *self.0.lock()), Vec::new(), 0);
         for (generation, coverage) in files {
             let size = coverage.0.lock().size;
             let size = if size.is_some() { size } else { committed_size(node, generation).await };
-            read.extend(size.filter(|&size| coverage.is_read_through(size)).map(|_| generation));
+            if let Some(size) = size.filter(|&size| coverage.is_read_through(size)) {
+                read.push(generation);
+                bytes += size;
+            }
         }
-        read
+        (read, bytes)
     }
 }
 

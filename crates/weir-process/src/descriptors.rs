@@ -4,7 +4,9 @@
 
 pub mod flocks;
 
+use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::ffi::OsStrExt;
 
 use rustix::process::{Resource, getrlimit};
 
@@ -25,4 +27,10 @@ pub fn has_room_for_task(socket: impl AsFd) -> bool {
 
 pub fn are_used_up(error: &std::io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
+}
+
+/// Whether a process's standard error is a file whose path ends with `path`.
+pub fn is_standard_error(pid: u32, path: &[u8]) -> bool {
+    let link = std::fs::read_link(format!("/proc/{pid}/fd/2"));
+    link.is_ok_and(|link| link.ends_with(OsStr::from_bytes(path)))
 }

@@ -3,5 +3,6 @@
 pub mod blocked;
 pub mod mount;
 mod outcome;
+mod redirected;
 pub mod run;
 mod verdict;

@@ -49,14 +49,14 @@ pub(super) async fn report(fs: &Fs, state: &TaskState) -> TaskReport {
 }
 
 /// Frees what a task has `read` once its `unfinished` files have committed. If one fails, so has the
-/// task. The root group does that itself if this node is lost.
+/// task. The root group does that itself if this node is lost. True if the success stands.
 pub(super) async fn settle_success(
     fs: Arc<Fs>,
     state: Arc<TaskState>,
     task: TaskId,
     unfinished: Vec<Arc<GrowingFile>>,
     read: Vec<GenId>,
-) {
+) -> bool {
     let ends = unfinished.iter().map(|growing| growing.ended().map(move |()| growing));
     let mut ends = FuturesUnordered::from_iter(ends);
     let mut failed = None;
@@ -78,7 +78,9 @@ pub(super) async fn settle_success(
         None => Ending { read: read.clone(), ..Ending::default() },
     };
     let settled = fs.node.call(Request::Root(RootOp::Settle { task, succeeded, ending })).await;
-    if let (true, Ok(_), Some(step)) = (succeeded, settled, &state.step) {
+    let stands = succeeded && settled.is_ok();
+    if let Some(step) = state.step.as_ref().filter(|_| stands) {
         mark(&fs.node, task, step, read).await;
     }
+    stands
 }

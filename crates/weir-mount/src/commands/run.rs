@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use futures_util::future::join_all;
+use futures_util::future::{OptionFuture, join_all};
 use weir_core::{Ending, Launch, Outcome, Refusal, Request, RootOp, Started, TaskId, Topic};
 use weir_node::awaiting::WANTED_FOR;
 use weir_node::coverage::mark;
 
 use crate::calls::names::saving;
 use crate::commands::outcome::{report, settle_success, shortened};
+use crate::commands::redirected::Redirected;
 use crate::commands::verdict::false_listing;
 use crate::fs::Fs;
 use crate::growing::after_close::LINGER_LIMIT;
@@ -119,6 +120,10 @@ impl Task {
         {
             self.state.fail(&format!("could not have its folders saved: {refusal}"));
         }
+        let mut redirected = Redirected::of(&self.fs, &self.state, self.pid);
+        if let Some(mishap) = end.mishap() {
+            redirected.own.iter().for_each(|growing| growing.fail(&format!("its task {mishap}")));
+        }
         let misled = self.state.failure();
         self.state.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
@@ -130,9 +135,9 @@ impl Task {
         }
         unfinished.retain(|growing| !growing.is_deleted());
         let mut report = report(&self.fs, &self.state).await;
-        let (exited_well, mut read) = (end == TaskEnd::Exited(0), Vec::new());
+        let (exited_well, mut read, mut read_bytes) = (end == TaskEnd::Exited(0), Vec::new(), 0);
         if exited_well && report.failed_count == 0 && misled.is_none() {
-            read = self.state.reads.take_read_through(&self.fs.node).await;
+            (read, read_bytes) = self.state.reads.take_read_through(&self.fs.node).await;
         }
         let misled = self.state.failure();
         report.ok = exited_well && report.failed_count == 0 && misled.is_none();
@@ -140,7 +145,15 @@ impl Task {
             let cause = misled.map(|cause| format!("it {cause}"));
             report.cause = Some(cause.unwrap_or_else(|| "a file that it wrote has failed".into()));
         }
-        unfinished.extend(self.redirected_outputs(report.committed_count == 0 && !read.is_empty()));
+        let has_no_others = report.committed_count == 0 && !read.is_empty();
+        unfinished.extend(redirected.take_outputs(&self.state, has_no_others));
+        if !read.is_empty() {
+            redirected.sync(&self.fs).await;
+        }
+        let held =
+            has_no_others.then(|| redirected.hold(&self.fs, read.len(), read_bytes)).flatten();
+        // The root group is not told of these, so they stay if this node is lost.
+        let held = held.map(|held| (held, std::mem::take(&mut read)));
         let is_provisional = report.ok && !unfinished.is_empty();
         let ending = Ending {
             read: if report.ok && !is_provisional { read.clone() } else { Vec::new() },
@@ -156,11 +169,25 @@ impl Task {
         }
         if report.ok {
             self.fs.callers.remnants.succeeded(self.tag);
-            if is_provisional {
-                let (fs, state) = (self.fs.clone(), self.state.clone());
-                self.fs.runtime.spawn(settle_success(fs, state, self.id, unfinished, read));
-            } else {
-                mark(&self.fs.node, self.id, &self.step, read).await;
+            let (fs, state, id) = (self.fs.clone(), self.state.clone(), self.id);
+            let settled = match is_provisional {
+                true => {
+                    Some(self.fs.runtime.spawn(settle_success(fs, state, id, unfinished, read)))
+                }
+                false => {
+                    mark(&self.fs.node, id, &self.step, read).await;
+                    None
+                }
+            };
+            if let Some((held, read)) = held {
+                let (node, step) = (self.fs.node.clone(), self.step.clone());
+                self.fs.runtime.spawn(async move {
+                    let has_succeeded =
+                        OptionFuture::from(settled).await.is_none_or(|it| it.unwrap_or(false));
+                    if has_succeeded && held.have_committed().await {
+                        mark(&node, id, &step, read).await;
+                    }
+                });
             }
         }
         report
@@ -169,23 +196,6 @@ impl Task {
     fn growing_files(&self) -> Vec<Arc<GrowingFile>> {
         let ids = self.state.growing_files(usize::MAX).into_iter();
         ids.filter_map(|id| self.fs.growing_files.get(id)).collect()
-    }
-
-    /// The unfinished files that another has opened for it, as a shell does. A job's log is none of its
-    /// outputs, so a rule must give them to its step, unless it `has_no_others` and is the first to write there.
-    fn redirected_outputs(&self, has_no_others: bool) -> Vec<Arc<GrowingFile>> {
-        let pipeline = self.fs.node.pipeline();
-        let is_ours = |growing: &GrowingFile| {
-            let rule = pipeline.file_rule(&growing.named.path());
-            rule.is_some_and(|rule| rule.writer.as_deref() == Some(&*self.step))
-        };
-        let ids = self.state.borrowed_files().into_iter();
-        let borrowed = ids.filter_map(|id| self.fs.growing_files.get(id));
-        borrowed
-            .filter(|it| {
-                !it.is_deleted() && (is_ours(it) || has_no_others && it.was_opened_for(&self.state))
-            })
-            .collect()
     }
 
     /// Status 0 is the proof of a commit, so it waits for a process such as that of `>(gzip > out)`.

@@ -15,12 +15,10 @@ pub(crate) struct Appended {
     is_kept_overwritten: bool,
     /// The tasks that may have asked for their position, unseen.
     unseen: BTreeSet<u64>,
-    pub has_had_any: bool,
 }
 
 impl Appended {
     pub fn add(&mut self, task: u64, at: Range<u64>) {
-        self.has_had_any = true;
         let Some(ranges) = self.by_task.entry(task).or_insert(Some(Vec::new())) else { return };
         match ranges.last_mut().filter(|last| last.end == at.start) {
             Some(last) => last.end = at.end,
@@ -56,6 +54,11 @@ impl Appended {
 
     pub fn mark_unseen(&mut self, task: u64) {
         self.unseen.insert(task);
+    }
+
+    /// Whether `task` has appended, and done nothing else.
+    pub fn is_all_of(&self, task: u64) -> bool {
+        self.by_task.get(&task).is_some_and(Option::is_some)
     }
 
     pub fn is_mixed(&self, task: u64) -> bool {

@@ -59,6 +59,7 @@ pub(super) struct Resting {
     /// Most have the same.
     pub growth: Arc<Growth>,
     pub mtime_ns: i64,
+    pub written_ns: i64,
     pub task: Arc<TaskState>,
 }
 
@@ -67,9 +68,11 @@ pub(crate) struct GrowingFile {
     pub writer: Writer,
     pub named: Arc<NamedFile>,
     pub mtime_ns: AtomicI64,
+    /// The same, whatever time a program sets.
+    pub(super) written_ns: AtomicI64,
     pub append_turns: AppendTurns,
     pub appended: parking_lot::Mutex<Appended>,
-    /// Its `mtime_ns` at the last [interim](super::interim) version. Held while one is made.
+    /// Its `written_ns` at the last [interim](super::interim) version. Held while one is made.
     pub(super) last_interim_ns: tokio::sync::Mutex<i64>,
     /// Another task's unfinished file has taken its name, and it grows on behind that.
     pub is_displaced: AtomicBool,
@@ -148,6 +151,7 @@ impl GrowingFile {
             writer,
             named,
             mtime_ns: wall_ns().into(),
+            written_ns: wall_ns().into(),
             append_turns: AppendTurns::default(),
             appended: Default::default(),
             last_interim_ns: Default::default(),
@@ -274,7 +278,9 @@ impl GrowingFile {
 
     /// Notes that bytes were written, which under a `bytes` rule may be the last.
     pub fn wrote(&self) {
-        self.mtime_ns.store(wall_ns(), Relaxed);
+        let now_ns = wall_ns();
+        self.mtime_ns.store(now_ns, Relaxed);
+        self.written_ns.store(now_ns, Relaxed);
         let declared_bytes = self.declared_bytes();
         if declared_bytes != u64::MAX && self.len() == declared_bytes && !self.has_hole() {
             self.tell(Event::Wrote);

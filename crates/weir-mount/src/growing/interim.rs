@@ -68,16 +68,9 @@ impl GrowingFile {
         is_kept
     }
 
-    /// Whether a retry would build on what it finds here. One makes again what its task wrote afresh.
-    pub fn is_built_on(&self) -> bool {
-        self.state.borrow().growth.start() == Start::Copy
-            || self.appended.lock().has_had_any
-            || self.named.sharers.is_database.load(Relaxed)
-    }
-
     /// Whether it has changed since then, and since [`Self::keep_changes`].
     pub fn has_news(&self, since_ns: i64) -> bool {
-        let changed_ns = self.mtime_ns.load(Relaxed);
+        let changed_ns = self.written_ns.load(Relaxed);
         let is_kept = self.last_interim_ns.try_lock().is_ok_and(|kept_ns| *kept_ns == changed_ns);
         changed_ns >= since_ns && !is_kept && self.len() > 0 && !self.is_deleted()
     }
@@ -87,16 +80,21 @@ impl GrowingFile {
     /// change may as well be half of an update that the retry will make again.
     pub async fn keep_changes(self: &Arc<Self>, node: &Node, task: &TaskState, its_journal: bool) {
         let mut kept_ns = self.last_interim_ns.lock().await;
-        *kept_ns = self.mtime_ns.load(Relaxed);
+        *kept_ns = self.written_ns.load(Relaxed);
         let bytes = self.len();
-        let Some((entry, _)) = self.open_to_retries(node).await else { return };
-        let is_whole = its_journal || !self.is_shared() && !self.appended.lock().is_mixed(task.key);
+        let entry = self.open_to_retries(node).await.map(|(entry, _)| entry);
+        let is_whole = its_journal || !self.is_shared() && self.appended.lock().is_all_of(task.key);
         let ranges = &[Range { start: 0, end: bytes }];
         let parts = Parts { base: None, ranges, author: Some(Author::CopiedRemains) };
-        match is_whole && self.commit_interim(node, task, &entry, parts).await {
+        let is_kept = match entry.filter(|_| is_whole) {
+            Some(entry) => self.commit_interim(node, task, &entry, parts).await,
+            None => false,
+        };
+        match is_kept {
             true => self.appended.lock().forget_below(bytes),
             false => self.log_joiner(node, None).await,
         }
+        task.fed.add(self.id, !is_kept);
     }
 
     /// Its entry, unless it has lost its name or no retry could go back anyway.
@@ -166,7 +164,7 @@ impl GrowingFile {
 }
 
 /// The caller may be the one that is to make room, so it does not wait for any.
-async fn has_stalled(node: &Node, writer: &Writer) {
+pub(crate) async fn has_stalled(node: &Node, writer: &Writer) {
     let deadline = Instant::now() + TIME_LIMIT;
     loop {
         sleep(BETWEEN_LOOKS).await;

@@ -64,15 +64,18 @@ impl GrowingFiles {
         let (Place { dir, path, .. }, inode, meta) =
             (named.place(), named.inode, named.last_entry().meta);
         let (mtime_ns, task) = (growing.mtime_ns.load(Relaxed), task.clone());
-        Some(Resting { path, dir, inode, meta, writer, growth, mtime_ns, task })
+        let written_ns = growing.written_ns.load(Relaxed);
+        task.fed.rests(growing.id, written_ns);
+        Some(Resting { path, dir, inode, meta, writer, growth, mtime_ns, written_ns, task })
     }
 
     pub(super) fn wake(self: &Arc<Self>, id: GenId) -> Option<Arc<GrowingFile>> {
         let mut slot = self.by_id.get_mut(&id)?;
-        let Resting { path, dir, inode, meta, writer, growth, mtime_ns, task } = match &*slot {
-            Slot::Awake(growing) => return Some(growing.clone()),
-            Slot::Resting(resting) => &**resting,
-        };
+        let Resting { path, dir, inode, meta, writer, growth, mtime_ns, written_ns, task } =
+            match &*slot {
+                Slot::Awake(growing) => return Some(growing.clone()),
+                Slot::Resting(resting) => &**resting,
+            };
         let place = Place { dir: *dir, name: path.split().1.into(), path: path.clone() };
         let create = Create {
             dir: *dir,
@@ -89,7 +92,9 @@ impl GrowingFiles {
         let state = State { tasks: vec![task.clone()], ..State::new(Growth::clone(growth)) };
         let growing = GrowingFile::new(self, writer.wake(&self.node), named, state);
         growing.mtime_ns.store(*mtime_ns, Relaxed);
+        growing.written_ns.store(*written_ns, Relaxed);
         let (failure, end) = task.wake(id, growing.clone());
+        task.fed.wakes(id, *written_ns);
         *slot = Slot::Awake(growing.clone());
         drop(slot);
         self.resting.fetch_sub(1, Relaxed);

@@ -1,7 +1,7 @@
 //! A handle that is a task's standard output, and that the process which started the task has opened.
 //!
-//! A task that fails before its first write has left no other trace on the file. But a script's own output
-//! is each of its tasks' too, and must not fail with one that the script has dealt with.
+//! Such a file fails with the task, if it has no bytes but the task's. A script's own output is each of its
+//! tasks' too, and must not fail with one that the script has dealt with. Nor must the log that tells why.
 
 use std::sync::Arc;
 
@@ -17,37 +17,44 @@ pub(crate) struct Redirection(Mutex<State>);
 enum State {
     #[default]
     Unmarked,
-    /// By this `weir run` alone, with how it has ended, if badly.
-    Marked(Arc<Process>, Option<Exit>),
+    /// By this `weir run` alone.
+    Marked {
+        run: Arc<Process>,
+        /// Whether all that is written until its end is its result.
+        is_result: bool,
+        /// How it has ended, if badly, and the file's size then.
+        end: Option<(Exit, u64)>,
+    },
     /// Several tasks have had it, so it is their script's.
     Shared,
 }
 
 impl Redirection {
-    pub fn begin(&self, run: &Arc<Process>) {
+    pub fn begin(&self, run: &Arc<Process>, is_result: bool) {
         let state = &mut *self.0.lock();
         *state = match state {
-            State::Unmarked => State::Marked(run.clone(), None),
+            State::Unmarked => State::Marked { run: run.clone(), is_result, end: None },
             _ => State::Shared,
         };
     }
 
-    pub fn closed_by(&self, process: &Arc<Process>, exit: Exit) {
+    pub fn closed_by(&self, process: &Arc<Process>, exit: Exit, bytes: u64) {
         let is_bad = match exit {
             Exit::With(status) => mishap(status).is_some(),
             _ => exit == Exit::Hidden { is_killed: true },
         };
-        if let State::Marked(run, end) = &mut *self.0.lock()
+        if let State::Marked { run, end, .. } = &mut *self.0.lock()
             && is_bad
             && Arc::ptr_eq(run, process)
         {
-            *end = Some(exit);
+            *end = Some((exit, bytes));
         }
     }
 
-    /// Its only `weir run`, if that has ended badly.
-    pub fn failure(&self) -> Option<(Arc<Process>, Exit)> {
-        let State::Marked(run, end) = &*self.0.lock() else { return None };
-        Some((run.clone(), (*end)?))
+    /// Its only `weir run`, if that has ended badly and the file's `bytes` are all its result.
+    pub fn failure(&self, bytes: u64) -> Option<(Arc<Process>, Exit)> {
+        let State::Marked { run, is_result, end } = &*self.0.lock() else { return None };
+        let (exit, bytes_then) = (*end)?;
+        (bytes == 0 || *is_result && bytes == bytes_then).then(|| (run.clone(), exit))
     }
 }

@@ -14,6 +14,7 @@ use weir_tasks::Failed;
 
 use crate::files::named::NamedFile;
 use crate::files::told_sizes::ToldSizes;
+use crate::tasks::fed::Fed;
 use crate::tasks::identity::Identity;
 use crate::tasks::listed::Listed;
 use crate::tasks::locks::TaskLocks;
@@ -60,6 +61,7 @@ pub(crate) struct TaskState {
     pub rank: u8,
     pub identity: Identity,
     pub reads: Reads,
+    pub fed: Fed,
     /// The last that it opened of the files that a rule is to free.
     pub last_input: Mutex<Option<Place>>,
     pub totals: Arc<Totals>,
@@ -116,6 +118,7 @@ impl TaskState {
             rank,
             identity,
             reads: Reads::default(),
+            fed: Fed::default(),
             last_input: Mutex::default(),
             totals,
             gatherer,
@@ -221,6 +224,7 @@ impl TaskState {
         }
         self.identity.wrote(growing.named());
         self.identity.made.wrote(id);
+        self.fed.ended(id);
         match failure {
             _ if self.step.is_none() || is_deleted => {}
             Some(cause) if ledger.failures.len() < FAILURES_REMEMBERED => {

@@ -15,8 +15,12 @@ fn in_dash(cluster: &Cluster, line: &str) {
 fn a_tasks_redirected_output_fails_with_it() {
     let cluster = start();
     for name in ["f", "f.exit", "f.close"] {
-        for (end, state) in [("kill -9 $$", "failed"), ("exit 1", "failed"), ("true", "committed")]
-        {
+        for (end, state) in [
+            ("kill -9 $$", "failed"),
+            ("exit 1", "failed"),
+            ("seq 2; exit 1", "failed"),
+            ("true", "committed"),
+        ] {
             in_dash(&cluster, &format!(r#""$@" sh -c '{end}' > {name}; true"#));
             cluster.wait_state(0, name, state);
             make(&cluster, &format!("rm {name}"));
@@ -25,11 +29,23 @@ fn a_tasks_redirected_output_fails_with_it() {
 }
 
 #[test]
+fn a_steps_shared_output_fails_with_any_task_that_wrote_to_it() {
+    let cluster =
+        Cluster::start(env!("CARGO_BIN_EXE_weir"), r#"files = [{ path = "all", writer = "w" }]"#);
+    in_dash(
+        &cluster,
+        r#"for end in true false true; do "$@" sh -c "seq 2; $end"; done > all; true"#,
+    );
+    cluster.wait_state(0, "all", "failed");
+}
+
+#[test]
 fn a_scripts_output_outlasts_a_task_that_wrote_nothing() {
     let cluster = start();
     let scripts = [
         r#"exec > log; echo a; "$@" false; true"#,
         r#"{ "$@" false; echo a; } > log"#,
+        r#""$@" sh -c '/bin/echo a; false' > log 2>&1; true"#,
         r#"{ echo a; "$@" false || "$@" true; } > log"#,
         r#"for word in a b; do echo a | "$@" grep $word || true; done > log"#,
         r#"{ echo a; "$@" false || true; } > log"#,

@@ -350,23 +350,35 @@ fn named(cluster: &Cluster, id: &str, line: &str) -> Running {
 #[test]
 fn a_retry_never_drops_what_another_task_added_to_its_file() {
     let cluster = start();
-    cluster.shell(0, "echo 0 | tee left stayed").succeeds();
-    let line = "exec 3>> left; echo b | tee -a stayed >&3; echo up; read -r; false";
+    cluster.shell(0, "echo 0 | tee left stayed blind").succeeds();
+    let line =
+        "exec 3>> left 4>> blind; echo b >&4; echo b | tee -a stayed >&3; echo up; read -r; false";
     let mut first = named(&cluster, "b", line);
     first.wait_for_output("up");
-    // It looks at the size, so its line cannot be kept without the other's.
-    named(&cluster, "a", "test -s left; echo a >> left").succeeds();
+    // It looks at one's size, so its line there cannot be kept without the other's.
+    named(&cluster, "a", "test -s left; echo a >> left; echo a >> blind").succeeds();
     let mut staying = named(&cluster, "c", "echo c >> stayed; echo up; read -r");
     staying.wait_for_output("up");
     first.send_line("");
     first.fails();
     named(&cluster, "b", "echo b >> left").fails_with(EIO);
-    assert_eq!(cluster.state(1, "left").as_deref(), Some("failed"));
-    // Nor does the retry of a task that came later, and failed too.
-    for (id, line) in [("d", "echo d > left; false"), ("e", "echo e > e; mv e left; false")] {
-        named(&cluster, id, line).fails();
-        named(&cluster, id, "echo more >> left").fails_with(EIO);
+    assert_eq!(
+        named(&cluster, "b", "echo b >> blind; cat blind; false").wait().stdout,
+        "0\na\nb\n"
+    );
+    for name in ["left", "blind"] {
+        assert_eq!(cluster.state(1, name).as_deref(), Some("failed"));
     }
+    // Nor does the retry of a task that came later, and failed too.
+    for (id, line) in [("d", "echo d > F; false"), ("e", "echo e > e; mv e F; false")] {
+        named(&cluster, id, &line.replace('F', "left")).fails();
+        named(&cluster, id, "echo more >> left").fails_with(EIO);
+        named(&cluster, id, &line.replace('F', "blind")).fails();
+        let retry = named(&cluster, id, "echo more >> blind; cat blind; false").wait();
+        assert_eq!(retry.stdout, "0\na\nmore\n");
+    }
+    named(&cluster, "e", "echo e >> blind").succeeds();
+    assert_eq!(cluster.task(1, "r", "cat blind").succeeds(), "0\na\ne\n");
     named(&cluster, "b", "echo b > stayed").succeeds();
     staying.send_line("");
     staying.fails_with("stayed failed");

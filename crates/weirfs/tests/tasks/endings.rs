@@ -206,7 +206,8 @@ fn a_jobs_log_does_not_keep_the_inputs_of_its_tasks() {
     cluster.task(0, "w", "echo 1 | tee raw{1,2,3}").succeeds();
     let task = format!("$WEIR run --step r --node {} -- cat raw$n", cluster.name(1));
     let job = paused(
-        cluster.shell(1, &format!("exec 3> log; for n in 1 2 3; do {task} >&3; done; {PAUSE}")),
+        cluster
+            .shell(1, &format!("exec 3> log; for n in 1 2 3; do {task} >&3 2>&3; done; {PAUSE}")),
     );
     assert!(is_freed(&cluster, "raw2") && is_freed(&cluster, "raw3"));
     resumed(job).succeeds();

@@ -208,8 +208,22 @@ fn a_loop_of_tasks_keeps_its_inputs_until_their_one_output_commits() {
     let line = format!("exec 3> all; for n in 1 2; do {task} >&3; done; {PAUSE}; kill -9 $$");
     resumed(paused(cluster.shell(1, &line))).fails();
     cluster.wait_state(2, "all", "failed");
-    let is_freed = is_freed(&cluster, "raw2");
-    weir_testkit::racing_bug("loop-into-one-file-frees-inputs-before-its-output", || {
-        assert!(!is_freed)
-    });
+    assert!(!is_freed(&cluster, "raw1") && !is_freed(&cluster, "raw2"));
+    cluster.shell(1, &format!("for n in 1 2; do {task}; done > all")).succeeds();
+    wait_until("both to be freed", || cluster.status().files.more["freed"] == 2);
+}
+
+#[test]
+fn a_loop_frees_what_it_cannot_hold_once_its_output_is_on_two_nodes() {
+    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
+    let cluster = Cluster::builder(WEIR, rules).memory("32MiB").start();
+    cluster.task(0, "w", "head -c 3M /dev/urandom | tee raw{1,2} > raw3").succeeds();
+    let task = format!("$WEIR run --step r --node {} -- wc -l raw$n", cluster.name(1));
+    let line = format!("exec 3> all; for n in 1 2 3; do {task} >&3; done; {PAUSE}");
+    let _job = paused(cluster.shell(1, &line));
+    assert_eq!(["raw1", "raw2", "raw3"].map(|it| is_freed(&cluster, it)), [false, false, true]);
+    cluster.kill(1);
+    cluster.wait_state(2, "all", "failed");
+    cluster.weir(&["salvage", "all", "saved"]).succeeds();
+    assert!(std::fs::read_to_string(cluster.root().join("saved")).unwrap().ends_with(" raw3\n"));
 }

@@ -209,7 +209,8 @@ fn the_removal_of_a_ticket_passes_no_half_made_file_off_as_committed() {
     cluster.task(0, "w", "echo job > ticket; echo AAAA > image").succeeds();
     let line = "cat ticket; printf BB 1<> image; echo head > out; rm ticket; exit 1";
     named(&cluster, 0, "w", "a", line).fails();
-    named(&cluster, 1, "w", "a", "test ! -e out").succeeds();
+    named(&cluster, 1, "w", "a", "cat out").fails_with(EIO);
+    named(&cluster, 1, "w", "a", "echo again > out").succeeds();
     named(&cluster, 1, "w", "a", "cat image").fails_with(EIO);
     cluster.weir(&["salvage", "--restore", "image"]).succeeds();
     assert_eq!(cluster.task(2, "r", "cat image").succeeds(), "AAAA\n");
@@ -240,8 +241,63 @@ fn a_retry_does_not_start_afresh_a_new_archive_that_has_gathered_removed_parts()
     cluster.task(0, "w", "mkdir in; for n in 1 2 3; do echo $n > in/$n; done").succeeds();
     let job = |end| format!("for f in in/*; do {end} tar rf all $f; rm $f; done");
     named(&cluster, 0, "w", "a", &job("test $f != in/3;")).fails();
-    let retry = named(&cluster, 1, "w", "a", &format!("{}; tar xOf all", job(""))).wait();
-    weir_testkit::known_bug("retry-loses-parts-consumed-into-a-new-archive", || {
-        assert!(!retry.status.success() || retry.stdout == "1\n2\n3\n", "{}", retry.stdout)
-    });
+    named(&cluster, 1, "w", "a", &job("")).fails_with(EIO);
+    cluster.weir(&["accept", "all"]).succeeds();
+    let retry = named(&cluster, 1, "w", "a", &format!("{}; tar xOf all", job("")));
+    assert_eq!(retry.succeeds(), "1\n2\n3\n");
+}
+
+#[test]
+fn nothing_that_may_be_made_from_a_removed_file_is_taken_back_silently() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "*/closed", commit = "close" }]"#);
+    let ways = [
+        ("gzip part", "cat *.gz"),
+        ("ln part all; rm part", "cat a*"),
+        ("sort old part -o old; rm part", "cat old"),
+        ("cat part > all; rm part", "echo 2 >> all"),
+        ("cat old part > new; mv new old; rm part", "cat old"),
+        ("cp part half; rm part; cp half all; rm half", "cat a*"),
+        ("cp part closed; rm part; cp closed all; rm closed", "cat a*"),
+    ];
+    for (dir, (first, retry)) in ["p", "q", "r", "s", "t", "u", "v"].into_iter().zip(ways) {
+        cluster.task(0, "w", &format!("mkdir {dir}; echo 1 | tee {dir}/{{old,part}}")).succeeds();
+        named(&cluster, 0, "w", dir, &format!("cd {dir}; {first}; exit 1")).fails();
+        named(&cluster, 1, "w", dir, &format!("cd {dir}; {retry}")).fails_with(EIO);
+    }
+}
+
+#[test]
+fn a_removal_leaves_the_retry_its_clean_start_where_nothing_is_lost() {
+    let cluster = Cluster::start(WEIR, "");
+    let ways = [
+        "cat ticket; rm ticket; echo half > out",
+        "echo half > out; rm ticket",
+        "cp ticket own; cp own out; rm own",
+    ];
+    for first in ways {
+        cluster.task(0, "w", "rm -f out; echo job > ticket").succeeds();
+        named(&cluster, 0, "w", "a", &format!("{first}; exit 1")).fails();
+        named(&cluster, 1, "w", "a", "test ! -e out; echo whole > out").succeeds();
+    }
+}
+
+#[test]
+fn an_output_that_rests_among_many_is_not_taken_back_silently_either() {
+    let cluster = Cluster::builder(WEIR, "").memory("32MiB").start();
+    cluster.task(0, "w", "echo 1 > part; mkdir many").succeeds();
+    let line = "cp part all; for n in {1..1000}; do : > many/$n; done; rm part; exit 1";
+    named(&cluster, 0, "w", "a", line).fails();
+    named(&cluster, 1, "w", "a", "cat all").fails_with(EIO);
+}
+
+#[test]
+fn a_retry_starts_clean_after_its_task_has_removed_a_ticket() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "echo job > ticket").succeeds();
+    let job = "test ! -e ticket || cat ticket; test -e all || echo whole > all; rm -f ticket";
+    named(&cluster, 0, "w", "a", &format!("{job}; exit 1")).fails();
+    let retry = named(&cluster, 1, "w", "a", job).wait();
+    weir_testkit::known_bug("retry-gets-eio-for-good", || drop(retry.succeeds()));
+    cluster.shell(0, "rm -f all").succeeds();
+    named(&cluster, 1, "w", "a", job).succeeds();
 }

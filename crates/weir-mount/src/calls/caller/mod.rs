@@ -1,5 +1,6 @@
 //! What a caller sees. That depends on its program, its task's earlier attempts and its locks.
 
+mod consumed;
 pub mod fillers;
 pub mod filling;
 pub mod inputs;

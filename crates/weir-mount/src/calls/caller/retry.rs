@@ -15,13 +15,11 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use futures_util::TryFutureExt;
-use weir_core::{
-    Attempt, DirId, DirView, Entry, File, Generation, Kind, Name, ShardOp, State, StepState,
-};
+use weir_core::{Attempt, DirId, DirView, Entry, File, Kind, Name, ShardOp, State, StepState};
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, Walk, walk};
 
 use crate::calls::call::Call;
-use crate::calls::caller::programs;
+use crate::calls::caller::{consumed, programs};
 use crate::error::{Error, Result, Why};
 use crate::waits::waiters::Awaited;
 
@@ -199,10 +197,9 @@ pub(crate) async fn roll_back_ends(
     if is_in_the_way { roll_back(call, to).await } else { Ok(()) }
 }
 
-/// Comes before a name is removed or renamed. A retry cannot undo that, nor make another task's file
-/// again. So it must find what the caller has written since it opened that file.
+/// Comes before a name is removed or renamed. A retry cannot undo that.
 pub(crate) async fn will_give_up(call: &Call, place: &Place) -> Result<()> {
-    let (identity, task) = (call.identity(), &call.process().task);
+    let identity = call.identity();
     if identity.attempt.is_none() {
         return Ok(());
     }
@@ -212,34 +209,7 @@ pub(crate) async fn will_give_up(call: &Call, place: &Place) -> Result<()> {
     if identity.is_retry && (own.is_some() || identity.made.has(&entry) || entry.file().is_none()) {
         identity.temporaries.will_give_up(&place.path);
     }
-    let is_anothers = |it: &Generation| match &own {
-        Some(own) if own.id == it.id => own.is_shared(),
-        _ => it.state.sum().is_some_and(|sum| sum.bytes > 0) && !identity.made.wrote_already(it.id),
-    };
-    // SQLite removes these once it has copied the journal into its database, and nowhere else.
-    let database = place.path.strip_suffix(b"-wal").or(place.path.strip_suffix(b"-shm"));
-    let opened_ns = database.map(|_| 0).or_else(|| identity.sources.first_opened_ns(entry.inode));
-    let Some(opened_ns) = opened_ns.filter(|_| entry.generations().any(is_anothers)) else {
-        return Ok(());
-    };
-    let ids = task.growing_files(usize::MAX).into_iter().filter(|&id| entry.record(id).is_none());
-    let mut outputs = Vec::from_iter(ids.filter_map(|id| call.fs.growing_files.get(id)));
-    outputs.retain(|output| match database {
-        Some(database) => *output.named.path() == *database,
-        None => output.is_built_on(),
-    });
-    let its_journal = database.is_some();
-    for output in outputs {
-        call.drain(&output).await?;
-        if !output.has_news(opened_ns) {
-            continue;
-        }
-        let (node, task) = (call.fs.node.clone(), task.clone());
-        // An interim version that was given up half way would grow for ever.
-        let kept = async move { output.keep_changes(&node, &task, its_journal).await };
-        drop(call.logged(&place.path, call.fs.runtime.spawn(kept)).await?);
-    }
-    Ok(())
+    consumed::will_consume(call, place, &entry).await
 }
 
 /// Empties a directory, if all that is below it is absent to the caller.

@@ -74,7 +74,7 @@ async fn close(
 ) -> Result<()> {
     let (growing, process) = (&write_handle.growing, call.process());
     let exit = process.life.of_thread(call.tid);
-    handle.redirection.closed_by(process, exit);
+    handle.redirection.closed_by(process, exit, growing.len());
     if handle.is_written_back() && !growing.has_author(process) {
         judge_mapper(call, handle, growing, exit).await;
     }
@@ -231,8 +231,7 @@ impl Handle {
         let is_written_since = last.is_some() && !write_handle.flushed.load(Relaxed);
         // A script that has it until its own end is judged by that.
         if last.as_ref().is_some_and(|last| last.exit == Exit::Running)
-            && growing.len() == 0
-            && let Some((run, exit)) = self.redirection.failure()
+            && let Some((run, exit)) = self.redirection.failure(growing.len())
         {
             growing.judge(&run, exit);
         }

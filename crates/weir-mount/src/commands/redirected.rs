@@ -1,0 +1,102 @@
+//! The files that a task has written through a descriptor that another opened, as a shell does.
+//!
+//! Such a file may be the task's result, or the log of a job that runs all night, and both get the same
+//! calls. So the bytes are made safe in either case, and the task's inputs stay until the file commits
+//! for as long as that cannot fill the cluster.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures_util::future::join_all;
+use weir_process::descriptors::is_standard_error;
+
+use crate::fs::Fs;
+use crate::growing::file::GrowingFile;
+use crate::growing::interim::has_stalled;
+use crate::tasks::task::TaskState;
+
+/// The inputs that a node's tasks hold may take its memory divided by this, with each of their copies.
+const SHARE_OF_MEMORY: u64 = 8;
+/// What each counts for beside its bytes.
+const RECORD_BYTES: u64 = 4096;
+
+/// A server has one mount.
+static HELD_BYTES: AtomicU64 = AtomicU64::new(0);
+
+#[derive(Default)]
+pub(super) struct Redirected {
+    /// Those whose rules give them to the task's step.
+    pub own: Vec<Arc<GrowingFile>>,
+    /// Those that are also its standard error.
+    logs: Vec<Arc<GrowingFile>>,
+    others: Vec<Arc<GrowingFile>>,
+}
+
+/// Keeps a task's inputs from being freed.
+pub(super) struct Held {
+    files: Vec<Arc<GrowingFile>>,
+    bytes: u64,
+}
+
+impl Redirected {
+    /// `pid` is that of the task's `weir run`.
+    pub fn of(fs: &Fs, task: &TaskState, pid: u32) -> Self {
+        let (pipeline, mut all) = (fs.node.pipeline(), Self::default());
+        let borrowed = task.borrowed_files().into_iter().filter_map(|id| fs.growing_files.get(id));
+        for growing in borrowed.filter(|it| !it.is_deleted()) {
+            let path = growing.named.path();
+            match pipeline.file_rule(&path) {
+                Some(rule) if rule.writer.as_deref() == task.step.as_deref() => &mut all.own,
+                _ if is_standard_error(pid, &path) => &mut all.logs,
+                _ => &mut all.others,
+            }
+            .push(growing);
+        }
+        all
+    }
+
+    /// Takes those on which the task's success depends. If it `has_no_others`, that goes for any that it
+    /// is the first to write.
+    pub fn take_outputs(&mut self, task: &TaskState, has_no_others: bool) -> Vec<Arc<GrowingFile>> {
+        let is_first = |it: &mut Arc<GrowingFile>| has_no_others && it.was_opened_for(task);
+        let first = self.logs.extract_if(.., is_first).chain(self.others.extract_if(.., is_first));
+        self.own.drain(..).chain(first).collect()
+    }
+
+    /// Puts the rest on two nodes, where `weir salvage` finds them if they fail.
+    pub async fn sync(&self, fs: &Fs) {
+        let synced = self.logs.iter().chain(&self.others).map(async |growing| {
+            tokio::select! {
+                _ = growing.writer.sync() => {}
+                () = has_stalled(&fs.node, &growing.writer) => {}
+            }
+        });
+        join_all(synced).await;
+    }
+
+    /// For a task that has read `count` inputs, with `bytes` in all. `None` if they are to go at once.
+    pub fn hold(self, fs: &Fs, count: usize, bytes: u64) -> Option<Held> {
+        if self.others.is_empty() {
+            return None;
+        }
+        let bytes = bytes + count as u64 * RECORD_BYTES;
+        let most_bytes = fs.node.net().settings().memory_bytes / SHARE_OF_MEMORY;
+        let held = Held { files: self.others, bytes };
+        (HELD_BYTES.fetch_add(bytes, Relaxed) + bytes <= most_bytes).then_some(held)
+    }
+}
+
+impl Held {
+    /// Waits for their ends. False if one has failed.
+    pub async fn have_committed(self) -> bool {
+        join_all(self.files.iter().map(|growing| growing.ended())).await;
+        self.files.iter().all(|growing| growing.failure().is_none() || growing.is_deleted())
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        HELD_BYTES.fetch_sub(self.bytes, Relaxed);
+    }
+}
