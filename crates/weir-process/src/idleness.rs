@@ -18,6 +18,7 @@ const TIMED_SLEEPS: [&str; 2] = ["futex", "sigtimedwait"];
 const TIMER_ALLOWANCE: Duration = Duration::from_secs(20);
 /// These run a command on another host.
 const CARRIERS: [&str; 4] = ["ssh", "srun", "mpirun", "mpiexec"];
+const MOST_ANCESTORS: usize = 8;
 const MOST_PROCESSES: usize = 4096;
 
 /// A task's processes, without those of the tasks that it has started.
@@ -57,7 +58,34 @@ pub fn is_idle(top: u32, is_run: bool, waiting: &[u32], waited: Duration) -> boo
 
 /// Of the task whose `weir run` is `top`. Call it on one of the runtime's blocking threads.
 pub fn survey(top: u32, is_thorough: bool) -> Survey {
-    let (outside, mut survey, mut own) = (descriptors(top), Survey::default(), Vec::new());
+    survey_from(top, true, descriptors(top), is_thorough)
+}
+
+/// Of a process outside any task, with all below it. A person at a shell may start more from another, so
+/// that never counts as asleep. Call it on one of the runtime's blocking threads.
+pub fn survey_script(top: u32) -> Survey {
+    let has_job_control =
+        super::status(top).is_ok_and(|it| it.sigign & 1 << (libc::SIGTSTP - 1) != 0);
+    if has_job_control {
+        return Survey::default();
+    }
+    let mut outside = super::family(top).map(|(_, parent)| descriptors(parent)).unwrap_or_default();
+    outside.extend(fs::read_link(format!("/proc/{top}/fd/0")));
+    match is_asleep(top, top, Some(&outside), true) {
+        true => survey_from(top, false, outside, false),
+        false => Survey::default(),
+    }
+}
+
+/// Nearest first, each with the time of its start.
+pub fn ancestors(pid: u32) -> Vec<(u32, u64)> {
+    let parent = |&pid: &u32| super::family(pid).ok().map(|it| it.1).filter(|&parent| parent > 1);
+    let line = std::iter::successors(parent(&pid), parent).take(MOST_ANCESTORS);
+    line.map(|pid| (pid, start_of(pid))).collect()
+}
+
+fn survey_from(top: u32, is_run: bool, outside: Vec<PathBuf>, is_thorough: bool) -> Survey {
+    let (mut survey, mut own) = (Survey::default(), Vec::new());
     let is_whole = walk(top, |pid, threads| {
         let Ok(stat) = super::parsed::<Stat>(&format!("/proc/{pid}/stat")) else { return false };
         let is_carrier = CARRIERS.contains(&&*stat.comm);
@@ -67,7 +95,13 @@ pub fn survey(top: u32, is_thorough: bool) -> Survey {
         {
             Some(step) if is_carrier => survey.launched_afar.push(step),
             Some(_) => survey.launched.push((pid, stat.starttime)),
-            None if pid == top => return true,
+            None if pid == top && is_run => return true,
+            // Its socket and its threads serve one wait, which the mount knows of.
+            None if stat.comm == "weir" && is_weir_wait(pid) => {
+                survey.restless += 1;
+                own.extend(threads.iter().map(|&tid| (pid, tid)));
+                return true;
+            }
             None => {
                 let ticks = stat.utime + stat.stime + (stat.cutime + stat.cstime).cast_unsigned();
                 survey.worked += Duration::from_millis(ticks * 1000 / procfs::ticks_per_second());
@@ -97,6 +131,10 @@ pub fn survey(top: u32, is_thorough: bool) -> Survey {
 /// When a process started, as in [`Survey::launched`].
 pub fn start_of(pid: u32) -> u64 {
     super::parsed::<Stat>(&format!("/proc/{pid}/stat")).map_or(0, |stat| stat.starttime)
+}
+
+fn is_weir_wait(pid: u32) -> bool {
+    super::proc_file(pid, "cmdline").is_some_and(|line| line.split('\0').any(|word| word == "wait"))
 }
 
 /// The step that a process's command line gives to `weir run`.

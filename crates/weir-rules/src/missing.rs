@@ -73,7 +73,8 @@ impl Pipeline {
         !self.is_own_name(step, path)
             && (self.file_rule(path).is_some_and(|rule| rule.is_awaited_by(step))
                 || self.dir_rule(path).is_some_and(|rule| rule.is_reader(step))
-                || self.awaits_folder(step, path))
+                || self.awaits_folder(step, path)
+                || self.may_be_scan(step, path) && self.is_numbered_scan(step, path))
     }
 
     /// Whether such a look may wait for something below `dir`.
@@ -83,23 +84,42 @@ impl Pipeline {
     }
 
     /// A folder with no rule is awaited if a pattern spells out its name or takes all that is in it,
-    /// or if it is a scan's, unless `step` may be about to make it.
+    /// unless `step` may be about to make it.
     fn awaits_folder(&self, step: &str, dir: &[u8]) -> bool {
         let other = join(split(dir).0, ANY_NAME);
-        let below = || self.files.iter().filter(|rule| rule.path.can_match_below(dir));
         let is_awaited = |rule: &FileRule| rule.is_awaited_by(step) && rule.writer.is_some();
-        let is_named = below().any(|it| is_awaited(it) && !it.path.can_match_below(&other));
-        // One of a row of scans, which a step with `tasks` either makes or is known not to.
-        let is_scan = |rule: &FileRule| {
-            is_awaited(rule)
+        let is_named = |rule: &FileRule| is_awaited(rule) && !rule.path.can_match_below(&other);
+        (self.rules_below(dir).any(is_named) || self.tree_rule(dir).is_some_and(is_awaited))
+            && !self.rules_below(dir).any(|rule| rule.is_written_by(step))
+    }
+
+    /// Whether `path` is no input of `step` but for being, perhaps, a folder that a wildcard names.
+    pub fn may_be_scan(&self, step: &str, path: &[u8]) -> bool {
+        self.rules_below(path).any(|rule| rule.is_awaited_by(step) && rule.writer.is_some())
+            && !self.rules_below(path).any(|rule| rule.is_written_by(step))
+            && !self.is_own_name(step, path)
+            && !self.file_rule(path).is_some_and(|rule| rule.is_reader(step))
+            && !self.dir_rule(path).is_some_and(|rule| rule.is_reader(step))
+            && !self.awaits_folder(step, path)
+    }
+
+    /// Whether it looks like one of a row, which a step with `tasks` either makes or is known not to.
+    fn is_numbered_scan(&self, step: &str, dir: &[u8]) -> bool {
+        let (above, name) = split(dir);
+        let is_counted = |rule: &FileRule| {
+            rule.is_awaited_by(step)
                 && rule.writer.as_ref().is_some_and(|writer| self.has_tasks(writer))
                 && !rule.path.as_str().contains("**")
-                && !split(dir).0.is_empty()
-                && !split(dir).1.contains(&b'.')
-                && split(dir).1.iter().any(u8::is_ascii_digit)
         };
-        (is_named || below().any(is_scan) || self.tree_rule(dir).is_some_and(is_awaited))
-            && !below().any(|rule| rule.is_written_by(step))
+        let mut parts = name.split(|&byte| byte == b'.');
+        !above.is_empty()
+            && parts.next().is_some_and(|first| first.iter().any(u8::is_ascii_digit))
+            && parts.all(|part| part.first().is_some_and(u8::is_ascii_digit))
+            && self.rules_below(dir).any(is_counted)
+    }
+
+    fn rules_below(&self, dir: &[u8]) -> impl Iterator<Item = &FileRule> {
+        self.files.iter().filter(|rule| rule.path.can_match_below(dir))
     }
 
     /// The rule that takes any name below `dir`, at any depth.
@@ -174,6 +194,15 @@ impl Pipeline {
     /// Whether the listings of some step may wait for the tasks of this one.
     pub fn is_listed_for(&self, step: &str) -> bool {
         self.writers_below(b"").iter().any(|(writer, _)| writer.is_none_or(|it| it == step))
+    }
+
+    /// Whether `path` may be what a reader of `step` makes of its files.
+    pub fn may_answer(&self, step: &str, path: &[u8]) -> bool {
+        let reads = |reader: &str| {
+            let is_own = |rule: &FileRule| rule.writer.as_deref().is_none_or(|it| it == step);
+            self.files.iter().any(|rule| is_own(rule) && rule.is_awaited_by(reader))
+        };
+        self.file_rule(path).is_none_or(|rule| rule.writer.as_deref().is_some_and(reads))
     }
 
     pub fn has_tasks(&self, step: &str) -> bool {

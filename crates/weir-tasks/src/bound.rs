@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::{GenId, Name};
 
 use crate::listers::Progress;
+use crate::stance::Script;
 
 /// What one node says of its tasks that have waited for a while.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -17,6 +18,7 @@ pub struct Standstill {
     pub tasks: Vec<Binding>,
     /// Of all its running tasks.
     pub progress: Vec<Progress>,
+    pub scripts: Vec<Script>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -77,7 +79,7 @@ mod tests {
         };
         let tasks = vec![task(0, "cal", "sum"), task(1, "raw", "cal"), task(2, "other", "log")];
         let stalled = Standstill { tasks: vec![task(3, "", "raw")], ..Standstill::default() };
-        let nodes = [Standstill { is_bound: true, tasks, progress: Vec::new() }, stalled];
+        let nodes = [Standstill { is_bound: true, tasks, ..Standstill::default() }, stalled];
         assert_eq!(bound(&nodes, |_| true), HashSet::from([0, 1, 3].map(id)));
         assert_eq!(bound(&nodes, |node| node.is_bound), HashSet::new());
     }

@@ -25,7 +25,9 @@ pub use failure_messages::{Failed, by_folder};
 pub use listers::{Progress, StepWait, Stuck};
 pub use policy::Policy;
 pub use signals::{Pending, SignalSets};
-pub use stance::{CALM_FOR, Excuse, POLLED_FOR, Pass, Stance};
-pub use standby::{behind_calm_launchers, past_launchers, past_pollers};
+pub use stance::{CALM_FOR, Excuse, POLLED_FOR, Pass, Script, Stance, UNSTARTED};
+pub use standby::{
+    behind_calm_launchers, may_be_passed, past_launchers, past_pollers, past_scripts,
+};
 pub use terms::{Terms, expand};
 pub use when_to_commit::{Ending, Event, Growth, Phase, Seen, Start};

@@ -30,6 +30,17 @@ pub struct Stance {
     pub has_other_means: bool,
 }
 
+/// Stands for the tasks of a step that have yet to start, among those that have a number.
+pub const UNSTARTED: u64 = u64::MAX;
+
+/// The process that started a node's latest task of a step with `tasks`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Script {
+    pub step: String,
+    /// The `weir run`s for which it has long been waiting. None if it may do anything before those.
+    pub awaits: Vec<Run>,
+}
+
 /// Why a task's listings need not wait for a writer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Excuse {
@@ -41,6 +52,9 @@ pub enum Excuse {
     /// It needs the room that the reader would free, or polls for what a later step makes of the reader's
     /// files. That comes too late to fail the reader, so the folder is sealed against it.
     Stalled,
+    /// The script that has started this step's tasks so far waits for the reader. Others may still come
+    /// from elsewhere, so the folder is sealed.
+    Scripted(String),
 }
 
 /// Tasks go by their numbers.

@@ -1,11 +1,18 @@
 //! Circles through a listing and a writer that waits outside weir: for a task that it has started, or
 //! by looking for a name again and again. The listing goes on without that writer.
 
-use weir_core::NodeId;
+use std::collections::BTreeSet;
+
+use weir_core::{Name, NodeId};
 use weir_rules::Pipeline;
 
+use crate::circles::{Circle, Lack};
 use crate::listers::Progress;
-use crate::stance::{CALM_FOR, Excuse, POLLED_FOR, Pass, Run, Stance};
+use crate::stance::{CALM_FOR, Excuse, POLLED_FOR, Pass, Run, Script, Stance, UNSTARTED};
+
+/// A name with one of these in it is most likely a flag that a person sets. That only makes a listing wait.
+const STOP_WORDS: [&str; 10] =
+    ["stop", "halt", "abort", "quit", "cancel", "kill", "pause", "shutdown", "terminate", "exit"];
 
 /// The launchers that wait for nothing but listings, for each lister that one of them has started.
 pub fn past_launchers(tasks: &[&Progress]) -> Vec<Pass> {
@@ -36,6 +43,35 @@ pub fn past_launchers(tasks: &[&Progress]) -> Vec<Pass> {
     listers.iter().filter_map(pass).collect()
 }
 
+/// The tasks yet to start, for the listers behind which all of a step's scripts are waiting.
+pub fn past_scripts(tasks: &[&Progress], scripts: &[&Script]) -> Vec<Pass> {
+    let lister = |step: &str, run: &Run| {
+        let lists = |task: &Progress| task.listings().any(|wait| wait.step == step);
+        tasks.iter().find(|task| task.run == *run && lists(task)).map(|task| task.number)
+    };
+    let mut passes = Vec::new();
+    for step in BTreeSet::from_iter(scripts.iter().map(|it| &*it.step)) {
+        let own = || scripts.iter().filter(|it| it.step == step);
+        let readers = own().flat_map(|it| &it.awaits).map(|run| lister(step, run));
+        let readers = readers.collect::<Option<BTreeSet<_>>>();
+        let readers = readers.filter(|_| own().all(|it| !it.awaits.is_empty())).unwrap_or_default();
+        let excuse = || Excuse::Scripted(step.into());
+        let pass = |reader| Pass { reader, writers: vec![UNSTARTED], excuse: excuse() };
+        passes.extend(readers.into_iter().map(pass));
+    }
+    passes
+}
+
+fn is_stop_flag(path: &Name) -> bool {
+    let mut words = path.split().1.split(|byte| !byte.is_ascii_alphabetic());
+    words.any(|word| {
+        let starts = |stop: &str| {
+            word.get(..stop.len()).is_some_and(|it| it.eq_ignore_ascii_case(stop.as_bytes()))
+        };
+        STOP_WORDS.into_iter().any(starts)
+    })
+}
+
 /// The writers that poll for a name which a lister may be about to make.
 pub fn past_pollers(tasks: &[&Progress], pipeline: &Pipeline) -> Vec<Pass> {
     let is_blocked =
@@ -49,6 +85,7 @@ pub fn past_pollers(tasks: &[&Progress], pipeline: &Pipeline) -> Vec<Pass> {
         for lister in &listers {
             let polls = || Excuse::Polls { name: name.clone(), readers: readers.clone() };
             let excuse = match pipeline.file_rule(name).and_then(|rule| rule.writer.as_deref()) {
+                None if is_stop_flag(name) => continue,
                 None if is_plain && is_all_still || is_due => polls(),
                 Some(step) if step == lister.step && (is_plain || is_due) => polls(),
                 Some(step) if pipeline.leads_to(&lister.step, step) && is_plain => Excuse::Stalled,
@@ -59,6 +96,19 @@ pub fn past_pollers(tasks: &[&Progress], pipeline: &Pipeline) -> Vec<Pass> {
         }
     }
     passes
+}
+
+/// Whether a circle is only a listing and its writer, which does nothing but wait for that reader's file.
+pub fn may_be_passed(circle: &Circle, pipeline: &Pipeline) -> bool {
+    let [one, other] = circle[..] else { return false };
+    [(one, other), (other, one)].into_iter().any(|((lister, listing), (writer, need))| {
+        let is_ruled = |step| pipeline.dir_rule(&listing.path).is_some_and(|it| it.is_reader(step));
+        listing.lacks == Lack::Firing
+            && lister.step.as_deref().is_some_and(|step| !is_ruled(step))
+            && matches!(need.lacks, Lack::Name | Lack::Bytes | Lack::Commit)
+            && writer.is_idle
+            && writer.outputs.iter().all(|output| output.needs_exit)
+    })
 }
 
 /// The listings that wait for a task which has started their own, and has long done nothing, in a way
@@ -136,6 +186,22 @@ mod tests {
         assert_eq!(passes(poller("any", POLLED_FOR, false), false), 0);
         assert_eq!(passes(poller("any", POLLED_FOR, true), true), 0);
         assert_eq!(passes(poller("any", CALM_FOR, true), false), 1);
+        assert_eq!(passes(poller("run/ingest.stop", CALM_FOR, false), true), 0);
+    }
+
+    #[test]
+    fn a_lister_goes_on_only_if_each_script_of_the_step_waits_for_listers_alone() {
+        let tasks = [lister(1), lister(2), task(3, "r", Stance::default())];
+        let readers = |all: &[&[u32]]| {
+            let awaits = |runs: &[u32]| runs.iter().map(|&pid| (pid, 0)).collect();
+            let script = |runs: &&[u32]| Script { step: "w".into(), awaits: awaits(runs) };
+            let scripts = Vec::from_iter(all.iter().map(script));
+            let passes = past_scripts(&Vec::from_iter(&tasks), &Vec::from_iter(&scripts));
+            Vec::from_iter(passes.iter().map(|pass| pass.reader))
+        };
+        assert_eq!(readers(&[&[1]]), [1]);
+        assert_eq!(readers(&[&[1], &[1, 2]]), [1, 2]);
+        assert!(readers(&[&[1], &[]]).is_empty() && readers(&[&[1, 3]]).is_empty());
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The mount, as its server sees it.
 
+mod scripts;
 mod standstill;
 
 use std::io;
@@ -33,6 +34,7 @@ pub struct StepTotals {
 pub struct Mount {
     pub(crate) fs: Arc<Fs>,
     refusals: Arc<Refusals>,
+    scripts: scripts::Scripts,
     _pruning: Pruning,
     _session: fuser::BackgroundSession,
 }
@@ -47,7 +49,13 @@ impl Mount {
         let pruning = Pruning::start(fs.clone(), session.notifier());
         let refusals = Arc::<Refusals>::default();
         fs.runtime.spawn(room::watch(Arc::downgrade(&fs.growing_files), refusals.clone()));
-        Ok(Mount { fs, refusals, _pruning: pruning, _session: session })
+        Ok(Mount {
+            fs,
+            refusals,
+            scripts: Default::default(),
+            _pruning: pruning,
+            _session: session,
+        })
     }
 
     /// Returns once the mount has been unmounted or aborted, by anyone.
@@ -57,7 +65,14 @@ impl Mount {
 
     /// Starts a task of `step`, made of the descendants of `pid`, which must be a subreaper.
     pub async fn begin_task(&self, step: &str, launch: Launch, pid: u32) -> Result<Task, Refusal> {
-        Task::begin(self.fs.clone(), step, launch, pid).await
+        let task = Task::begin(self.fs.clone(), step, launch.clone(), pid).await?;
+        let pipeline = self.fs.node.pipeline();
+        if pipeline.has_tasks(step) && pipeline.is_listed_for(step) {
+            let above = tokio::task::spawn_blocking(move || weir_process::idleness::ancestors(pid));
+            let number = task.started.attempt.number;
+            self.scripts.started(step, number, &launch, above.await.unwrap_or_default());
+        }
+        Ok(task)
     }
 
     /// Has `hook`, which must not block, told what becomes of files from now on. There can be one.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::{DirView, Kind, Name, Topic};
+use weir_core::{DirView, Kind, Name, State, Topic};
 use weir_node::Node;
 use weir_node::awaiting::{Walk, walk, writer_of};
 use weir_tasks::CALM_FOR;
@@ -13,18 +13,29 @@ use crate::tasks::task::TaskState;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 pub(super) async fn false_listing(node: &Node, task: &TaskState) -> Option<String> {
-    for Owed { name, readers, .. } in task.listed.take_owed() {
+    let (pipeline, step) = (node.pipeline(), task.step.as_deref()?);
+    for owed in task.listed.take_owed() {
+        let Owed { name, readers, dir, .. } = &owed;
+        node.sync(Topic::Dir(*dir)).await;
+        let late = node.look(*dir, |view| owed.late_input(view, &pipeline, step)).await;
+        // What the writer waits for has yet to commit, so it has gone on without.
+        if let Some(late) = late
+            && let Ok(Walk::Found(_, entry)) = walk(node, name, true).await
+            && entry.file().is_some_and(|it| it.current.state == State::Growing)
+            && writer_of(&entry) == task.identity.attempt.map(|own| own.number)
+        {
+            return Some(owed.mishap(&late));
+        }
         let limit = if readers.len() == 1 { LOOK_EVERY } else { CALM_FOR };
-        let made = tokio::time::timeout(limit, until_there(node, &name));
+        let made = tokio::time::timeout(limit, until_there(node, name));
         drop(made.await);
-        if maker_of(node, &name).await.flatten().is_none_or(|maker| !readers.contains(&maker)) {
+        if maker_of(node, name).await.flatten().is_none_or(|maker| !readers.contains(&maker)) {
             return Some(format!(
                 "listed its inputs without a writer that was polling for {name}, and did not write \
                  that, so the writer may have more; give the folder a directory rule, or add this step to `poll`"
             ));
         }
     }
-    let (pipeline, step) = (node.pipeline(), task.step.as_deref()?);
     for (dir, folder) in task.listed.take_awaited() {
         node.sync(Topic::Dir(dir)).await;
         let is_input = |path: &Name| {

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use weir_core::{DirId, DirView, Name};
+use weir_core::{DirId, DirView, Entry, Name};
+use weir_node::awaiting::writer_of;
+use weir_rules::Pipeline;
 use weir_tasks::{Excuse, POLLED_FOR, Pass};
 
 /// Long enough for the other folders of one glob. The writer may then be at work again.
@@ -39,6 +41,26 @@ pub(crate) struct Awaited {
     pub listed: DirView,
     /// Whether it has opened a name that was there before, and one that was not.
     has_opened: [bool; 2],
+}
+
+impl Owed {
+    /// An input of `step` that has come to the folder since its listing, and not from one of the readers.
+    pub fn late_input(&self, view: &DirView, pipeline: &Pipeline, step: &str) -> Option<Name> {
+        let is_others =
+            |entry: &Entry| writer_of(entry).is_none_or(|it| !self.readers.contains(&it));
+        let new =
+            view.entries().filter(|(name, it)| self.listed.get(name).is_none() && is_others(it));
+        let mut paths = new.map(|(name, _)| view.info().path.join(&name));
+        paths.find(|path| pipeline.awaits_name(step, path) || pipeline.awaits_below(step, path))
+    }
+
+    /// Completes "it …".
+    pub fn mishap(&self, late: &Name) -> String {
+        format!(
+            "listed its inputs before {late} came, since their writer was polling for {}",
+            self.name
+        )
+    }
 }
 
 impl Listed {

@@ -7,6 +7,7 @@
 mod room;
 mod standby;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant, SystemTime};
@@ -17,7 +18,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 use weir_core::{NodeId, Outcome, Query, Request};
 use weir_net::{Lane, write_frame};
-use weir_tasks::{Blocked, Circle, Need, circles};
+use weir_tasks::{Blocked, Circle, Need, circles, may_be_passed};
 
 use super::Server;
 use crate::admin::{Ask, next_frame};
@@ -31,6 +32,8 @@ const LONGEST_REST: Duration = Duration::from_secs(60);
 /// For how long `weir status` names a circle that has been broken.
 const TOLD_FOR: Duration = Duration::from_secs(600);
 const MOST_TOLD: usize = 3;
+/// For how long a circle is spared that a listing may end by going on without its writer.
+const PASSED_WITHIN: Duration = Duration::from_secs(40);
 
 /// Sentences for `weir status`.
 #[derive(Default)]
@@ -42,8 +45,8 @@ pub(super) struct Circles {
     is_bound: AtomicBool,
 }
 
-/// The waits of a circle.
-type Signature = Vec<(NodeId, u64)>;
+/// The waits of each circle, and when it was first found.
+type Seen = HashMap<Vec<(NodeId, u64)>, Instant>;
 
 impl Circles {
     fn tell(&self, circle: &str, who: &str) {
@@ -63,7 +66,7 @@ impl Circles {
 pub(super) async fn watch(server: Arc<Server>) {
     tokio::spawn(room::watch(server.clone()));
     tokio::spawn(standby::watch(server.clone()));
-    let (mut seen, mut searched) = (Vec::new(), Instant::now());
+    let (mut seen, mut searched) = (Seen::new(), Instant::now());
     loop {
         sleep(LOOK_EVERY).await;
         let Some(waited) = server.mount.suspect_wait() else {
@@ -81,16 +84,26 @@ pub(super) async fn watch(server: Arc<Server>) {
 
 impl Server {
     /// Breaks the circles that were `seen` the last time too, and returns the new ones.
-    async fn search(&self, seen: &[Signature]) -> Option<Vec<Signature>> {
+    async fn search(&self, seen: &Seen) -> Option<Seen> {
         let mut blocked = self.blocked_everywhere().await;
         let steps = timeout(ANSWER_LIMIT, self.node.call(Request::Query(Query::Steps))).await;
         let Outcome::Steps(steps) = steps.ok()?.ok()? else { return None };
-        let (pipeline, mut new) = (self.node.pipeline(), Vec::new());
+        let (pipeline, mut new) = (self.node.pipeline(), Seen::new());
         let is_mine = |circle: &&Circle| circle[0].0.id.0 == self.node.spec().id;
         let sure = circles(&blocked, &pipeline, &steps);
         for circle in sure.iter().filter(is_mine) {
             let signature = circle.iter().map(|(task, need)| (task.id.0, need.request)).collect();
-            if seen.contains(&signature) { self.break_up(circle) } else { new.push(signature) }
+            match seen.get(&signature) {
+                None => drop(new.insert(signature, Instant::now())),
+                Some(&since)
+                    if since.elapsed() < PASSED_WITHIN && may_be_passed(circle, &pipeline) =>
+                {
+                    self.release(&self.ask_everyone(Ask::Standstill, self.standstill()).await)
+                        .await;
+                    new.insert(signature, since);
+                }
+                Some(_) => self.break_up(circle),
+            }
         }
         let mut possible = Vec::new();
         if sure.is_empty() {

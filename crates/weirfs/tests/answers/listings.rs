@@ -167,7 +167,7 @@ fn a_glob_waits_for_the_running_tasks_of_a_step_without_a_count() {
 }
 
 #[test]
-fn a_glob_outlives_the_failure_of_a_task_that_writes_a_later_scan() {
+fn a_glob_fails_with_a_task_that_dies_in_a_later_or_an_earlier_scan() {
     let rules = r#"files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;
     let cluster = Cluster::start(WEIR, rules);
     let write = |scan| format!("mkdir -p raw/{scan}; echo a > raw/{scan}/a.vis");
@@ -180,7 +180,8 @@ fn a_glob_outlives_the_failure_of_a_task_that_writes_a_later_scan() {
         other.fails();
         reader
     };
-    assert_eq!(outcome(10).succeeds(), "a\n");
+    // It may be going through the scans backwards.
+    outcome(10).fails_with("was given an error for raw/9");
     assert_eq!(cluster.task(1, "r", "cat raw/9/*.vis").succeeds(), "a\n");
     cluster.task(1, "r", "ls raw/10").fails_with(EIO);
     // It may have been about to cross into the next.
@@ -213,6 +214,55 @@ fn a_glob_fails_with_a_task_that_may_have_had_more_for_its_folder() {
         other.fails();
         reader.fails_with("was given an error for 2");
     }
+}
+
+#[test]
+fn a_glob_fails_if_a_colleague_of_its_writers_has_died_in_another_scan() {
+    let rules =
+        r#"files = [{ path = "*/*.vis", writer = "w", readers = ["r"], commit = "close" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir 1 2 3; echo a | tee 1/a.vis > 2/a.vis").succeeds();
+    cluster.task(0, "w", "echo c > 3/c.vis").succeeds();
+    let write = "echo b > 1/b.vis; test -e $SCRATCH/mended; echo b > 2/b.vis";
+    cluster.task(0, "w", write).fails();
+    cluster.task(1, "r", "cat 2/*.vis").fails_with("was given an error for 2");
+    assert_eq!(cluster.task(1, "r", "cat 3/*.vis").succeeds(), "c\n");
+    std::fs::write(cluster.scratch().join("mended"), "").unwrap();
+    cluster.task(0, "w", write).succeeds();
+    assert_eq!(cluster.task(1, "r", "cat 2/*.vis").succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_glob_waits_for_a_spelled_out_input_whose_step_has_not_begun() {
+    let rule = |step| format!(r#"{{ path = "in/{step}", writer = "{step}", readers = ["r"] }}"#);
+    let cluster =
+        Cluster::start(WEIR, &format!("files = [{}]", ["a", "b", "c"].map(rule).join(", ")));
+    cluster.task(0, "a", "mkdir in; echo a > in/a").succeeds();
+    cluster.task(0, "c", "true").succeeds();
+    let reader = lister(&cluster, "in", "cat in/*");
+    cluster.task(0, "b", "echo b > in/b").succeeds();
+    assert_eq!(reader.succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_glob_under_a_rule_with_no_writer_waits_for_the_maker_of_an_empty_folder() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "*/*.vis", readers = ["r"] }]"#);
+    let writer = started(&cluster, 0, "w", "mkdir out; echo; read -r; touch out/{a,b}.vis");
+    cluster.task(1, "r", "mkdir own; ls own").succeeds();
+    let reader = lister(&cluster, "out", "ls out");
+    finish(writer);
+    assert_eq!(reader.succeeds(), "a.vis\nb.vis\n");
+}
+
+#[test]
+fn a_glob_under_a_rule_with_no_writer_waits_for_one_that_has_not_begun() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "out/*", readers = ["r"] }]"#);
+    cluster.shell(0, "mkdir out").succeeds();
+    let mut reader = cluster.task(1, "r", "ls out");
+    wait_until("it to end", || !reader.is_running());
+    cluster.task(0, "w", "touch out/a").succeeds();
+    let read = reader.succeeds();
+    known_bug("listing-misses-inputs-still-to-come", || assert_eq!(read, "a\n"));
 }
 
 #[test]
@@ -308,9 +358,11 @@ fn a_glob_fails_if_the_folders_maker_has_left_it_unfinished() {
 fn tar_waits_for_a_folder_of_inputs() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.task(0, "two", "mkdir -p raw/1; echo a > raw/1/a.vis").succeeds();
+    assert_eq!(cluster.task(1, "r", "tar -C raw/1 -c a.vis | tar -xO").succeeds(), "a\n");
     let packer = lister(&cluster, "raw", "tar -c --sort=name raw | tar -xO");
+    let inside = lister(&cluster, "raw/1", "tar -C raw/1 -c --sort=name . | tar -xO");
     cluster.task(0, "two", "echo b > raw/1/b.vis").succeeds();
-    assert_eq!(packer.succeeds(), "a\nb\n");
+    assert_eq!([packer, inside].map(Running::succeeds), ["a\nb\n"; 2]);
 }
 
 #[test]
@@ -329,7 +381,7 @@ fn a_glob_waits_for_a_later_task_of_a_step_without_a_count() {
 fn a_listing_that_its_writer_waits_for_is_a_circle() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.shell(0, "mkdir ping").succeeds();
-    let writer = cluster.task(0, "one", "echo > ping/a; read -r < pong");
+    let writer = cluster.task(0, "one", "exec 3> ping/a; read -r < pong");
     let reader = cluster.task(1, "r", "exec > pong; echo ping/*");
     wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
     drop([writer, reader].map(Running::fails));
@@ -338,7 +390,7 @@ fn a_listing_that_its_writer_waits_for_is_a_circle() {
 #[test]
 fn a_listing_that_its_folders_maker_waits_for_is_a_circle() {
     let cluster = Cluster::start(WEIR, PIPELINE);
-    let writer = started(&cluster, 0, "w", "mkdir open; echo; read -r < pong");
+    let writer = started(&cluster, 0, "w", "mkdir open; exec 3> open/a.vis; echo; read -r < pong");
     let reader = cluster.task(1, "r", "exec > pong; echo open/*");
     wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
     drop([writer, reader].map(Running::fails));
@@ -348,7 +400,7 @@ fn a_listing_that_its_folders_maker_waits_for_is_a_circle() {
 fn a_listing_that_a_running_task_of_its_writer_waits_for_is_a_circle() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.shell(0, "mkdir open").succeeds();
-    let writer = started(&cluster, 0, "w", "echo; read -r < pong");
+    let writer = started(&cluster, 0, "w", "exec 3> open/a.vis; echo; read -r < pong");
     let reader = cluster.task(1, "r", "exec > pong; echo open/*");
     wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
     writer.fails();

@@ -7,6 +7,8 @@ mod missing;
 mod passing;
 mod reads;
 mod renames;
+mod scripts;
+mod seals;
 mod sizes;
 mod unwinding;
 

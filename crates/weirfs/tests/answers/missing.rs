@@ -50,12 +50,56 @@ fn a_look_waits_for_a_scan_whose_name_has_a_dot() {
     cluster.shell(0, "mkdir raw").succeeds();
     cluster.task(1, "r", "test ! -e raw/STOP").succeeds();
     let mut reader = cluster.task(1, "r", "test -d raw/7.1");
-    wait_ended_or_waiting(&cluster, &mut reader, "raw/7.1");
+    wait_ended_or_waiting(&cluster, &mut reader, "raw");
     cluster.task(0, "w", "mkdir raw/7.1").succeeds();
+    reader.succeeds();
+}
+
+#[test]
+fn pathlib_waits_for_a_scan_of_any_name() {
+    let rules = r#"files = [{ path = "*/*.vis", writer = "w", readers = ["r"] }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let writer = started(&cluster, 0, "w", "echo; read -r; mkdir orion; touch orion/{a,b}.vis");
+    let own = r#"import pathlib; own = pathlib.Path("own"); own.is_dir() or own.mkdir()"#;
+    cluster.task(1, "r", &python(own)).succeeds();
+    let globs =
+        [r#"Path("orion").glob("*")"#, r#"Path().glob("orion/*")"#, r#"Path("lyra").glob("*")"#];
+    let readers = globs.map(|glob| {
+        let code = format!("from pathlib import Path; print(); print(len(list({glob})))");
+        let mut reader = started(&cluster, 1, "r", &python(&code));
+        reader.assert_blocked();
+        reader
+    });
+    finish(writer);
+    assert_eq!(readers.map(Running::succeeds), ["\n2\n", "\n2\n", "\n0\n"]);
+}
+
+#[test]
+fn a_look_waits_for_a_scan_whose_name_has_no_digit() {
+    let rules = r#"steps.w.tasks = 1
+        files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir raw").succeeds();
+    let mut reader = cluster.task(1, "r", "test -d raw/orion");
+    wait_ended_or_waiting(&cluster, &mut reader, "raw");
+    cluster.task(0, "w", "mkdir raw/orion").succeeds();
     let looked = reader.wait();
     weir_testkit::known_bug("glob-of-a-scan-that-has-not-begun-is-empty", || {
         drop(looked.succeeds())
     });
+}
+
+#[test]
+fn a_reader_can_make_the_numbered_name_that_its_writer_polls_for() {
+    let rules = r#"steps.w.tasks = 1
+        files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"], commit = "close" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let write = "mkdir -p raw/1; echo 1 > raw/1/a.vis; echo
+        until [ -e raw/ack1 ]; do sleep 0.2; done; mkdir raw/2; echo 2 > raw/2/a.vis";
+    let writer = started(&cluster, 0, "w", write);
+    let read = "cp raw/1/a.vis raw/ack1; test -d raw/2; cat raw/2/a.vis";
+    assert_eq!(cluster.task(1, "r", read).succeeds(), "2\n");
+    writer.succeeds();
 }
 
 #[test]
@@ -65,7 +109,7 @@ fn a_look_at_a_numbered_name_beside_the_scans_does_not_wait() {
     let cluster = Cluster::start(WEIR, rules);
     cluster.shell(0, "mkdir raw").succeeds();
     let mut reader = cluster.task(1, "r", "test ! -e raw/ack1");
-    wait_ended_or_waiting(&cluster, &mut reader, "raw/ack1");
+    wait_ended_or_waiting(&cluster, &mut reader, "raw");
     let has_ended = !reader.is_running();
     weir_testkit::known_bug("look-for-a-numbered-name-beside-scans-hangs", || assert!(has_ended));
     cluster.task(0, "w", "true").succeeds();

@@ -6,9 +6,11 @@ use crate::*;
 
 const PIPELINE: &str = r#"
 steps.two.tasks = 2
+steps.one.tasks = 1
 files = [
     { path = "open/*", writer = "w", readers = ["r"], commit = "close" },
     { path = "counted/*", writer = "two", readers = ["r"], commit = "close" },
+    { path = "single/*", writer = "one", readers = ["r"], commit = "close" },
     { path = "ruled", writer = "r", commit = "close" },
 ]
 "#;
@@ -36,8 +38,15 @@ fn a_glob_ends_though_a_writer_with_a_count_waits_for_it() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let write =
         |name| format!("mkdir -p counted; echo {name} > counted/{name}; {}", run("n1", "counted"));
-    assert_eq!(cluster.task(0, "two", &write("a")).succeeds(), "a\n");
-    assert_eq!(cluster.task(0, "two", &write("b")).succeeds(), "a\nb\n");
+    for (step, name, read) in [("two", "a", "a\n"), ("two", "b", "a\nb\n"), ("one", "c", "c\n")] {
+        let folder = if step == "one" { "single" } else { "counted" };
+        let mut writer = cluster.task(0, step, &write(name).replace("counted", folder));
+        wait_ended_or_waiting(&cluster, &mut writer, folder);
+        let ended =
+            weir_testkit::poll(Duration::from_secs(5), || (!writer.is_running()).then_some(()));
+        assert!(ended.is_some(), "{step}");
+        assert_eq!(writer.succeeds(), read);
+    }
 }
 
 #[test]
@@ -218,9 +227,83 @@ fn a_glob_outlasts_a_writer_that_idles_and_looks_for_a_stop_flag() {
     weir_testkit::poll(Duration::from_secs(16), || (!reader.is_running()).then_some(()));
     std::fs::write(cluster.scratch().join("next"), "").unwrap();
     writer.succeeds();
+    assert_eq!(reader.succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_glob_outlasts_a_writer_that_idles_and_looks_for_a_flag_of_any_name() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let writer = started(&cluster, 0, "w", &polling("dawn -o -e $SCRATCH/next"));
+    let mut reader = cluster.task(1, "r", "cat open/*");
+    weir_testkit::poll(Duration::from_secs(16), || (!reader.is_running()).then_some(()));
+    std::fs::write(cluster.scratch().join("next"), "").unwrap();
+    writer.succeeds();
     let read = reader.wait();
     assert!(!read.status.success() || read.stdout == "a\nb\n", "{}", read.stdout);
     weir_testkit::racing_bug("listing-fails-if-its-writer-looks-for-a-stop-flag", || {
         drop(read.succeeds())
     });
+}
+
+#[test]
+fn a_glob_does_not_wait_for_a_writer_that_polls_by_listing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let write =
+        r#"mkdir open acks; echo a > open/a; echo; until [ -n "$(ls acks)" ]; do sleep 0.2; done"#;
+    let writer = started(&cluster, 0, "w", write);
+    let mut reader = cluster.task(1, "r", "cat open/*; echo > acks/1");
+    let ended =
+        weir_testkit::poll(Duration::from_secs(16), || (!reader.is_running()).then_some(()));
+    weir_testkit::known_bug("listing-waits-for-a-writer-that-polls-unseen", || {
+        assert!(ended.is_some())
+    });
+    cluster.shell(0, "echo > acks/0").succeeds();
+    writer.succeeds();
+    assert_eq!(reader.succeeds(), "a\n");
+}
+
+const FEEDBACK: &str = r#"files = [
+    { path = "open/*", writer = "w", readers = ["r"], commit = "close" },
+    { path = "sum", writer = "r", readers = ["w"] },
+]"#;
+
+#[test]
+fn a_glob_does_not_wait_for_a_writer_that_waits_for_its_open_output() {
+    let cluster = Cluster::start(WEIR, FEEDBACK);
+    let writer =
+        started(&cluster, 0, "w", "mkdir open; echo a > open/a; echo; cat sum; echo > open/b");
+    cluster.task(1, "r", "exec > sum; cat open/*").succeeds();
+    assert_eq!(writer.succeeds(), "\na\n");
+}
+
+#[test]
+fn a_glob_does_not_wait_for_a_writer_that_is_in_weir_wait_for_its_output() {
+    let cluster = Cluster::start(WEIR, FEEDBACK);
+    let writer =
+        started(&cluster, 0, "w", "mkdir open; echo a > open/a; echo; $WEIR wait sum; cat sum");
+    cluster.task(1, "r", "cat open/* > sum").succeeds();
+    assert_eq!(writer.succeeds(), "\na\n");
+}
+
+#[test]
+fn a_reader_fails_if_the_writer_gives_up_waiting_for_its_open_output() {
+    let cluster = Cluster::start(WEIR, FEEDBACK);
+    let write = "mkdir open; echo a > open/a; $WEIR wait sum & echo $! > $SCRATCH/pid; echo; wait; echo > open/b";
+    let writer = started(&cluster, 0, "w", write);
+    let mut reader = started(&cluster, 1, "r", "exec 3> sum; cat open/*; read -r");
+    cluster.shell(0, "kill $(cat $SCRATCH/pid)").succeeds();
+    writer.succeeds();
+    reader.send_line("");
+    reader.fails_with("before open/b came");
+}
+
+#[test]
+fn a_later_steps_failure_does_not_fail_a_glob_under_a_rule_with_no_writer() {
+    let rules = r#"files = [{ path = "*.dat", readers = ["r"] }, { path = "sum", writer = "r", readers = ["m"] }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "echo 1 > a.dat").succeeds();
+    for step in ["m", "other"] {
+        cluster.task(2, step, &format!("echo > {step}.log; exit 1")).fails();
+    }
+    assert_eq!(cluster.task(1, "r", "cat *.dat").succeeds(), "1\n");
 }

@@ -57,8 +57,8 @@ impl<'a> Fillers<'a> {
         steps.chain(rules.map(|rule| (rule.writer.as_deref().unwrap_or_default(), false)))
     }
 
-    /// The running tasks that have written in `dir` under a rule with no writer. Its readers would wait for
-    /// each other, and are left out.
+    /// The running tasks that have written in `dir` under a rule with no writer, or its maker if none has. Its
+    /// readers would wait for each other, and are left out.
     pub(super) async fn anybody(&self, node: &Node, dir: DirId) -> Vec<u64> {
         let Some(rule) = self.anybodys else { return Vec::new() };
         let pipeline = node.pipeline();
@@ -66,7 +66,10 @@ impl<'a> Fillers<'a> {
             let is_input =
                 |name: &Name| pipeline.file_rule(&view.info().path.join(name)) == Some(rule);
             let inputs = view.entries().filter(|(name, _)| is_input(name));
-            BTreeSet::from_iter(inputs.filter_map(|(_, entry)| writer_of(&entry)))
+            let mut inputs = inputs.peekable();
+            let maker = view.info().last_maker().filter(|_| inputs.peek().is_none());
+            let writers = inputs.filter_map(|(_, entry)| writer_of(&entry));
+            BTreeSet::from_iter(writers.chain(maker.map(|maker| maker.number)))
         };
         node.sync(Topic::Dir(dir)).await;
         let (writers, mut all) = (node.look(dir, writers).await, Vec::new());

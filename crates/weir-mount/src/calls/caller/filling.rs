@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use weir_core::{DirId, DirView, Name, Outcome, Query, Request, StepState, Topic};
 use weir_node::Node;
 use weir_node::awaiting::{self, Rest, Source, running, seal, take_whole};
-use weir_rules::{Filler, Filling};
+use weir_rules::{FileRule, Filler, Filling};
 use weir_tasks::Excuse;
 
 use crate::calls::call::Call;
@@ -28,6 +28,8 @@ const GAP: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const NO_INPUTS: &str = "the folder has no inputs yet, and its writer is held up by a full node, or by a later step; \
     open the inputs by name, give the folder a directory rule, or add the reader to `poll`";
+const BEHIND_SCRIPT: &str = "it waits for all `tasks` of its writer step, and the script that starts those \
+    waits for this reader; start the reader in the background, open the inputs by name, or leave `tasks` out";
 
 /// The folder of one listing.
 pub(crate) struct Folder<'a> {
@@ -57,7 +59,7 @@ impl Folder<'_> {
             self.within(rule.wait_limit, self.await_named(&path.into(), step)).await?;
         }
         if let Some(rule) = fillers.anybodys {
-            self.within(rule.wait_limit, self.await_anybody(fillers)).await?;
+            self.within(rule.wait_limit, self.await_anybody(fillers, rule)).await?;
         }
         if let Some(rule) = fillers.rule {
             self.within(rule.wait_limit, self.await_maker(fillers)).await?;
@@ -81,8 +83,8 @@ impl Folder<'_> {
                 return Err(Why::MemberFailed.at(self.path));
             }
         }
-        // With all its inputs freed and forgotten, it would look as if none had come.
-        if node.look(dir, |view| view.info().forgotten.is_some()).await && !self.has_input().await {
+        // It would look as if the inputs that are freed and forgotten had never come.
+        if node.look(dir, |view| view.info().forgotten.is_some()).await {
             return Err(Why::Freed.at(self.path));
         }
         let passed = self.passed.lock().clone();
@@ -96,6 +98,11 @@ impl Folder<'_> {
         if !passed.is_empty() {
             node.sync(Topic::Dir(dir)).await;
         }
+        for (_, excuse) in &passed {
+            if let Excuse::Scripted(step) = excuse {
+                self.seal_scan(step).await?;
+            }
+        }
         match stalled.map(|&(number, _)| number).max() {
             Some(_) if !self.has_input().await => {
                 Err(Why::Deadlock(NO_INPUTS.into()).at(self.path))
@@ -103,6 +110,20 @@ impl Folder<'_> {
             Some(newest) => seal(node, dir, newest).await.map_err(|it| Why::from(it).at(self.path)),
             None => Ok(()),
         }
+    }
+
+    /// Takes a scan's folder for whole, ahead of the tasks that `step` has yet to start. Those would
+    /// surely be refused in a folder that all share, so there the reader gets the error.
+    async fn seal_scan(&self, step: &str) -> Result<()> {
+        let is_scan = self.node().pipeline().counted_writers(self.path).contains(&(step, false));
+        let Some(reader) = self.task().identity.attempt.filter(|_| is_scan) else {
+            return Err(Why::Deadlock(BEHIND_SCRIPT.into()).at(self.path));
+        };
+        if !self.has_input().await {
+            return Err(Why::Deadlock(BEHIND_SCRIPT.into()).at(self.path));
+        }
+        let sealed = seal(self.node(), self.dir, reader.number).await;
+        sealed.map_err(|refusal| Why::from(refusal).at(self.path))
     }
 
     fn task(&self) -> &TaskState {
@@ -129,25 +150,31 @@ impl Folder<'_> {
         self.call.wait_within(self.path, Awaited::Directory, limit, wait).await
     }
 
-    /// Waits for an input that a rule spells out, while a task that may write it is running.
+    /// Waits for an input that a rule spells out, while a task that may write it is running or is sure to.
     async fn await_named(&self, path: &Name, step: &str) -> Result<()> {
         let (node, name) = (self.node(), path.split().1);
         let is_there = |view: &DirView| view.get(name).map(drop);
         let lull = async {
-            let mut tasks = Vec::new();
-            while let Some(task) = running(node, step)
-                .await
-                .unwrap_or_default()
-                .into_iter()
-                .find(|it| !tasks.contains(it))
-            {
-                tasks.push(task);
-                if !self.await_task(task).await? {
-                    return Ok(false);
+            let (mut seen, mut pause) = (BTreeSet::new(), Duration::from_millis(10));
+            loop {
+                let is_owed = self.owes_a_task(step).await;
+                let mut tasks = running(node, step).await.unwrap_or_default();
+                tasks.retain(|&task| seen.insert(task));
+                if tasks.is_empty() && !(is_owed && self.passed.lock().is_empty()) {
+                    return Ok::<_, Error>(true);
+                } else if tasks.is_empty() {
+                    self.check_may_wait()?;
+                    sleep(pause).await;
+                    pause = LONGEST_PAUSE.min(2 * pause);
+                }
+                for task in tasks {
+                    if !self.await_task(task).await? {
+                        return Ok(false);
+                    }
                 }
             }
-            Ok::<_, Error>(true)
         };
+        node.sync(Topic::Dir(self.dir)).await;
         let is_well = tokio::select! {
             biased;
             () = node.wait_for(self.dir, Some(name), |view, _| is_there(view)) => return Ok(()),
@@ -161,14 +188,25 @@ impl Folder<'_> {
         is_whole.then_some(()).ok_or(Why::MemberFailed.at(self.path))
     }
 
-    async fn await_anybody(&self, fillers: &Fillers<'_>) -> Result<()> {
+    /// Whether `step` is open, and none of its tasks has succeeded: the reader has only started first.
+    async fn owes_a_task(&self, step: &str) -> bool {
+        self.node().sync(Topic::Roster).await;
+        self.node().roster(|all| all.step(step)) == StepState::Open
+            && !self.has_succeeded_once(step).await
+    }
+
+    async fn has_succeeded_once(&self, step: &str) -> bool {
+        let steps = self.node().call(Request::Query(Query::Steps)).await;
+        matches!(steps, Ok(Outcome::Steps(all)) if all.get(step).is_some_and(|it| it.succeeded > 0))
+    }
+
+    async fn await_anybody(&self, fillers: &Fillers<'_>, rule: &FileRule) -> Result<()> {
         let mut seen = BTreeSet::new();
         loop {
             let mut writers = fillers.anybody(self.node(), self.dir).await;
             writers.retain(|&writer| seen.insert(writer));
             if writers.is_empty() {
-                let is_reader = |step: &str| fillers.anybodys.is_some_and(|it| it.is_reader(step));
-                let is_short = self.scan("").has_lost_a_writer(is_reader).await;
+                let is_short = self.scan("").has_lost_a_writer(rule).await;
                 return if is_short { Err(Why::MemberFailed.at(self.path)) } else { Ok(()) };
             }
             for writer in writers {
@@ -218,7 +256,7 @@ impl Folder<'_> {
                 let has_begun = self.has_begun(filler).await;
                 let tasks = running(node, filler.step).await;
                 for task in tasks.map_err(|refusal| Why::from(refusal).at(self.path))? {
-                    if !self.await_task(task).await? && !scan.was_elsewhere(task).await {
+                    if !self.await_task(task).await? {
                         return Err(Why::MemberFailed.at(self.path));
                     }
                 }
@@ -252,11 +290,9 @@ impl Folder<'_> {
     /// False if the folder has no input, and none of the step's tasks has succeeded: the reader has
     /// only started first.
     async fn has_begun(&self, filler: &Filler<'_>) -> bool {
-        if filler.filling == Filling::OneTask || self.has_input().await {
-            return true;
-        }
-        let steps = self.node().call(Request::Query(Query::Steps)).await;
-        matches!(steps, Ok(Outcome::Steps(all)) if all.get(filler.step).is_some_and(|it| it.succeeded > 0))
+        filler.filling == Filling::OneTask
+            || self.has_input().await
+            || self.has_succeeded_once(filler.step).await
     }
 
     async fn has_input(&self) -> bool {

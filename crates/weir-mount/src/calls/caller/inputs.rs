@@ -1,16 +1,13 @@
-//! A listed reader's waits for what another step has yet to make, or to finish.
+//! A listed reader's waits for what another step has yet to finish.
 
 use std::time::Duration;
 
 use weir_core::{Attempt, Author, Entry, Name, Outcome, Query, Refusal, Request, State, digest};
 use weir_node::Node;
-use weir_node::awaiting::gone_quiet;
-use weir_process::syscall::{self, Syscall};
 use weir_rules::FileRule;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{places, retry};
-use crate::error::{Error, Result, Why};
+use crate::error::{Result, Why};
 use crate::handles::guards::CommitInPlace;
 use crate::handles::handle::Reader;
 use crate::waits::waiters::Awaited;
@@ -18,21 +15,6 @@ use crate::waits::waiters::Awaited;
 /// The end of a task is not pushed to other nodes, so they ask, less and less often.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-
-/// Waits for a missing name. False if a directory on the way has come as a link.
-pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
-    // Only a look may be for an optional file.
-    let is_open = matches!(syscall::current(call.tid).await, Syscall::Open { .. });
-    let (place, _) = tokio::select! {
-        biased;
-        found = retry::await_entry(call, path) => found?,
-        why = gone_quiet(&call.fs.node, path), if !is_open => return Err(why.at(path).into()),
-    };
-    // To a retry, what its earlier attempt left is absent.
-    let (place, entry) = places::place_in(call, place.dir, place.name).await?;
-    let is_hidden = entry.is_none() && call.identity().is_retry;
-    if is_hidden { Err(Error::plain(libc::ENOENT)) } else { Ok(place.path == *path) }
-}
 
 /// Whether `attempt` is of the step that writes under `rule`, and that is not the caller's.
 pub(crate) fn is_writer(call: &Call, rule: &FileRule, attempt: Attempt) -> bool {

@@ -4,6 +4,7 @@ mod consumed;
 pub mod fillers;
 pub mod filling;
 pub mod inputs;
+pub mod missing;
 pub mod notes;
 pub mod places;
 pub mod programs;

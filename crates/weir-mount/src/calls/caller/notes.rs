@@ -7,13 +7,12 @@ use weir_core::{
     RootOp, ShardOp, State, Topic,
 };
 use weir_node::Node;
-use weir_node::awaiting::{Place, keeps_out, writer_of};
+use weir_node::awaiting::{Place, keeps_out};
 use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
 use crate::files::sources::awaited_by;
-use crate::tasks::listed::Owed;
 use crate::waits::waiters::Awaited;
 
 /// What a change does to a directory above it.
@@ -87,31 +86,41 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
 /// gone on without it.
 async fn check_owed(call: &Call, place: &Place) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
-    for Owed { name, readers, dir, listed } in task.listed.will_add(&place.path) {
-        call.wait(&place.path, Awaited::Cluster, node.sync(Topic::Dir(dir))).await?;
-        let pipeline = node.pipeline();
-        let late = |view: &DirView| {
-            let is_others =
-                |entry: &Entry| writer_of(entry).is_none_or(|it| !readers.contains(&it));
-            let new =
-                view.entries().filter(|(name, it)| listed.get(name).is_none() && is_others(it));
-            let is_input = |path: &Name| {
-                call.is_step(|it| pipeline.awaits_name(it, path) || pipeline.awaits_below(it, path))
-            };
-            new.map(|(name, _)| view.info().path.join(&name)).find(is_input)
-        };
-        if let Some(late) = call.look(dir, &place.path, late).await? {
-            task.fail(&format!(
-                "listed its inputs before {late} came, since their writer was polling for {name}"
-            ));
-        }
+    for owed in task.listed.will_add(&place.path) {
+        call.wait(&place.path, Awaited::Cluster, node.sync(Topic::Dir(owed.dir))).await?;
+        let (pipeline, step) = (node.pipeline(), task.step.as_deref().unwrap_or_default());
+        let late = call.look(owed.dir, &place.path, |view| owed.late_input(view, &pipeline, step));
+        late.await?.inspect(|late| task.fail(&owed.mishap(late)));
     }
     Ok(())
 }
 
-/// Refuses a new name in a folder that was taken for whole without it. A create asks again once it has
-/// been logged, since this node's view then shows any seal that came before it.
-pub(crate) async fn check_unsealed(call: &Call, place: &Place) -> Result<()> {
+/// Follows the logging of a new name. A seal may have come just before it, and not have reached this node.
+/// A create's answer has brought its own folder's view up to date, which `is_shown` says.
+pub(crate) async fn added(call: &Call, place: &Place, is_shown: bool) -> Result<()> {
+    let (node, task) = (&call.fs.node, &call.process().task);
+    let Some((step, own)) = task.step.as_deref().zip(task.identity.attempt) else { return Ok(()) };
+    let pipeline = node.pipeline();
+    let synced = async {
+        for (dir, info) in above(node, place).await {
+            // Nobody seals a folder while its maker runs.
+            if !(is_shown && dir == place.dir)
+                && info.last_maker() != Some(own)
+                && pipeline.dir_rule(&info.path).is_none()
+                && pipeline.counted_writers(&info.path).contains(&(step, false))
+            {
+                node.sync(Topic::Dir(dir)).await;
+            }
+        }
+    };
+    if pipeline.has_tasks(step) {
+        call.logged(&place.path, synced).await?;
+    }
+    check_unsealed(call, place).await
+}
+
+/// Refuses a new name in a folder that was taken for whole without it.
+async fn check_unsealed(call: &Call, place: &Place) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
     let Some((step, own)) = task.step.as_deref().zip(task.identity.attempt) else { return Ok(()) };
     for (dir, info) in call.wait(&place.path, Awaited::Cluster, above(node, place)).await? {

@@ -43,6 +43,7 @@ const MODULE_FINDERS: &[(&str, &str)] = &[
     ("pkg_resources", "safe_listdir"),
     ("pkgutil", "_iter_file_finder_modules"),
 ];
+const GLOBS: &[(&str, &str)] = &[("pathlib", "glob"), ("pathlib", "rglob")];
 const LINK_FINDERS: &[(&str, &str)] = &[
     ("posixpath", "realpath"),
     ("posixpath", "_joinrealpath"),
@@ -146,6 +147,11 @@ pub(crate) async fn is_remover(call: &Call) -> bool {
 /// Whether the caller is Python, and lists a folder only to find modules or packages in it.
 pub(crate) async fn looks_for_modules(call: &Call) -> bool {
     python::is_in(call.tid, MODULE_FINDERS).await
+}
+
+/// Whether the caller is Python's `pathlib`, which lists a folder only if `stat` finds it.
+pub(crate) async fn is_about_to_list(call: &Call) -> bool {
+    python::is_below(call.tid, GLOBS, 12).await
 }
 
 /// Whether the caller is Python, and calls `lstat` only to learn whether a name is there, or is a link.

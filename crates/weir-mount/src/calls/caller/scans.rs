@@ -1,4 +1,4 @@
-//! Whether a writer's failed task may have had more for a folder, or was at work on another scan.
+//! Whether a writer's failed task may have had more for a folder.
 
 use std::collections::BTreeSet;
 
@@ -7,6 +7,7 @@ use weir_core::{
 };
 use weir_node::Node;
 use weir_node::awaiting::{Walk, walk, writer_of};
+use weir_rules::FileRule;
 
 /// Of the folders beside it, the newest this many are looked at.
 const MOST_SIBLINGS: usize = 256;
@@ -21,13 +22,14 @@ pub(super) struct Scan<'a> {
 
 impl Scan<'_> {
     /// Whether a task that no retry has replaced may have left it short. Those from before the attempt
-    /// numbered `since` count only if they wrote in it, or the step has no other such folder.
+    /// numbered `since` count only if they wrote in it or in a scan with its writers, or the step has no
+    /// other such folder.
     pub async fn has_lost_a_task(&self, since: u64) -> bool {
         self.node.sync(Topic::Roster).await;
         if self.node.roster(|all| all.step(self.step)) != StepState::Troubled {
             return false;
         }
-        let (here, pipeline) = (self.writers(self.dir, false).await, self.node.pipeline());
+        let (here, pipeline) = (self.writers(self.dir).await, self.node.pipeline());
         for FailedTask { number, prospect, .. } in self.failed_tasks().await {
             let is_last = here.last().is_none_or(|&last| last < number);
             let counts = match prospect {
@@ -37,40 +39,46 @@ impl Scan<'_> {
                 Prospect::Awaited => {
                     here.contains(&number)
                         || is_last && pipeline.is_only_folder(self.step, self.path)
+                        || self.has_worked_with(number, &here).await
                 }
             };
-            if counts && !self.was_elsewhere(number).await {
+            if counts {
                 return true;
             }
         }
         false
     }
 
-    /// Whether a task that has written in it awaits its retry.
-    pub async fn has_lost_a_writer(&self, is_reader: impl Fn(&str) -> bool) -> bool {
-        let here = self.writers(self.dir, false).await;
+    /// Whether a task that has written in it under `rule`, and is no reader or a step after one, awaits its retry.
+    pub async fn has_lost_a_writer(&self, rule: &FileRule) -> bool {
+        let pipeline = self.node.pipeline();
+        let is_input = |name: &Name| pipeline.file_rule(&self.path.join(name)) == Some(rule);
+        let look = |view: &DirView| {
+            let inputs = view.entries().filter(|(name, _)| is_input(name));
+            BTreeSet::from_iter(inputs.filter_map(|(_, entry)| writer_of(&entry)))
+        };
+        self.node.sync(Topic::Dir(self.dir)).await;
+        let here = self.node.look(self.dir, look).await;
+        let is_later = |step: &str| rule.readers.iter().any(|it| pipeline.leads_to(it, step));
         self.failed_tasks().await.iter().any(|task| {
             task.prospect == Prospect::Awaited
                 && here.contains(&task.number)
-                && !is_reader(&task.step)
+                && !rule.is_reader(&task.step)
+                && !is_later(&task.step)
         })
     }
 
-    /// Whether this attempt started after all that wrote in it, and has gone on to a later folder beside
-    /// it, where none of those wrote.
-    pub async fn was_elsewhere(&self, number: u64) -> bool {
-        let (here, parent) = (self.writers(self.dir, true).await, Name::from(self.path.split().0));
-        if self.path.is_empty() || here.last().is_none_or(|&last| last >= number) {
+    /// Whether this attempt has written in a folder beside it, where one of those `here` wrote too.
+    async fn has_worked_with(&self, number: u64, here: &BTreeSet<u64>) -> bool {
+        let parent = Name::from(self.path.split().0);
+        if self.path.is_empty() {
             return false;
         }
         let Ok(Walk::Found(place, _)) = walk(self.node, self.path, true).await else {
             return false;
         };
         let pipeline = self.node.pipeline();
-        let is_alike = |name: &Name| {
-            (name.len(), &name[..]) > (place.name.len(), &place.name[..])
-                && pipeline.are_alike(self.step, self.path, &parent.join(name))
-        };
+        let is_alike = |name: &Name| pipeline.are_alike(self.step, self.path, &parent.join(name));
         let subdirs = |view: &DirView| {
             Vec::from_iter(view.entries().filter_map(|(name, entry)| match entry.kind {
                 Kind::Dir(dir) if is_alike(&name) => Some((entry.inode, dir)),
@@ -80,22 +88,18 @@ impl Scan<'_> {
         let mut siblings = self.node.look(place.dir, subdirs).await;
         siblings.sort_unstable();
         for (_, dir) in siblings.into_iter().rev().take(MOST_SIBLINGS) {
-            let there = self.writers(dir, true).await;
+            let there = self.writers(dir).await;
             if there.contains(&number) {
-                return there.is_disjoint(&here);
+                return !there.is_disjoint(here);
             }
         }
         false
     }
 
-    /// The attempts that have files in `dir`, `and_maker` the one of the step that made it.
-    async fn writers(&self, dir: DirId, and_maker: bool) -> BTreeSet<u64> {
+    /// The attempts that have files in `dir`.
+    async fn writers(&self, dir: DirId) -> BTreeSet<u64> {
         self.node.sync(Topic::Dir(dir)).await;
-        let look = |view: &DirView| {
-            let maker = view.info().last_maker().filter(|it| and_maker && it.is_of(self.step));
-            let files = view.entries().filter_map(|(_, entry)| writer_of(&entry));
-            files.chain(maker.map(|maker| maker.number)).collect()
-        };
+        let look = |view: &DirView| view.entries().filter_map(|(_, it)| writer_of(&it)).collect();
         self.node.look(dir, look).await
     }
 

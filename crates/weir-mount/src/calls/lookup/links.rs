@@ -6,7 +6,7 @@ use weir_process::syscall;
 use weir_rules::FileCommit;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{inputs, programs};
+use crate::calls::caller::{inputs, missing, programs};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::ids::inode::Inode;
@@ -15,7 +15,7 @@ use crate::waits::waiters::Awaited;
 pub(crate) async fn readlink(call: &Call, node_id: u64) -> Result<Name> {
     match &*call.fs.inodes.get(node_id)? {
         Inode::Placeholder(placeholder) => {
-            match inputs::await_name(call, &placeholder.path).await? {
+            match missing::await_name(call, &placeholder.path).await? {
                 true => look_again(call, &placeholder.path).await,
                 false => Err(Error::plain(libc::ESTALE)),
             }

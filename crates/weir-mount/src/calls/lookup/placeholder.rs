@@ -129,6 +129,8 @@ async fn for_look(
         return None;
     }
     let is_last = !expected.dir || ends_at(&syscall::path(call.tid, path_address).await?, path);
+    let may_be_scan = || call.is_step(|step| call.fs.node.pipeline().may_be_scan(step, path));
+    let waits = waits || is_last && may_be_scan() && programs::is_about_to_list(call).await;
     match (is_last, waits) {
         (true, _) => waits.then_some((false, OnStat::Link)),
         (false, true) => Some((true, OnStat::Waits)),

@@ -40,7 +40,10 @@ async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
     let maker = call.process().task.identity.attempt;
     let made = call.fs.node.mkdir(place.dir, place.name.clone(), new_meta(mode), maker);
     match call.logged(&place.path, made).await? {
-        Ok(entry) => saving::made(call, place, &entry).await.map(|()| entry),
+        Ok(entry) => {
+            saving::made(call, place, &entry).await?;
+            Box::pin(notes::added(call, place, false)).await.map(|()| entry)
+        }
         Err(refusal) => {
             let error = refused(call, place, refusal).await;
             retry::keep_in_sight(call, place).await.and(Err(error))
@@ -74,6 +77,7 @@ pub(crate) async fn symlink(call: &Call, parent: u64, name: Name, target: Name) 
     match call.change(&place, link).await? {
         Outcome::Entry(entry) => {
             saving::made(call, &place, &entry).await?;
+            Box::pin(notes::added(call, &place, false)).await?;
             Ok(found::found(call, place, &entry, parent))
         }
         _ => Err(Error::plain(libc::EIO)),

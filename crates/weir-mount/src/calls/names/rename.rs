@@ -36,6 +36,7 @@ pub(crate) async fn rename(
     }
     notes::will_rename(call, &from, &to, &entry).await?;
     let replaced = replaced.filter(|_| !no_replace);
+    let is_new = replaced.is_none();
     let mut below = match entry.kind {
         Kind::Dir(dir) => {
             new_rule::hold_below(call, dir, &from.path, &to.path, replaced.as_ref()).await?
@@ -71,7 +72,7 @@ pub(crate) async fn rename(
         new_rule::follow_directory(call, &from.path, &to.path);
     }
     call.fs.inodes.get(parents.1).iter().for_each(|parent| parent.note_slow_call(call.tid));
-    Ok(())
+    if is_new { Box::pin(notes::added(call, &to, false)).await } else { Ok(()) }
 }
 
 async fn move_entry(

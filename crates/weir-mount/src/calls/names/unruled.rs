@@ -6,20 +6,19 @@
 //! the C library's way of opening one waits, and after any other a listing that comes too soon is refused.
 
 use parking_lot::Mutex;
-use weir_core::{DirId, DirView, Name};
+use weir_core::{DirId, Name};
 use weir_node::awaiting::Why::StepFailed;
-use weir_node::awaiting::{Walk, walk};
 use weir_process::python;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
 use crate::calls::caller::fillers::Fillers;
 use crate::calls::caller::filling::Folder;
+use crate::calls::caller::missing::{self, complete};
 use crate::calls::caller::programs;
 use crate::error::{Error, Result, Why};
 use crate::handles::listing::{Names, Snapshot};
 use crate::listings::in_place::while_in_place;
-use crate::waits::waiters::Awaited;
 
 /// These open each folder that they make as if to list it.
 const FOLDER_MAKERS: [&str; 2] = ["mkdir", "install"];
@@ -54,7 +53,14 @@ pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> 
 
 async fn means_to_list(call: &Call) -> bool {
     const LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
+    /// GNU tar opens the folder of `-C` so, and those that it packs without `O_DIRECTORY`.
+    const ENTERING: i32 = libc::O_DIRECTORY | libc::O_NOCTTY;
     match syscall::current(call.tid).await {
+        Syscall::Open { flags, .. }
+            if flags & ENTERING == ENTERING && call.process().is_tar().await =>
+        {
+            false
+        }
         _ if FOLDER_MAKERS.contains(&&*call.process().program()) => false,
         _ if FOLDER_COPIERS.contains(&&*call.process().program()) => true,
         Syscall::Open { flags, .. } => flags & LISTING == LISTING,
@@ -73,41 +79,7 @@ pub(crate) async fn check_filled(call: &Call, dir: DirId, path: &Name) -> Result
     }
 }
 
-/// For a folder that is missing. Waits for it as long as a listing of the nearest one above it would wait
-/// for more. False if it has not come by then.
+/// For a listing of a folder that is missing. False if it is not to come.
 pub(crate) async fn await_scan(call: &Call, path: &Name) -> Result<bool> {
-    let (node, pipeline, task) = (&call.fs.node, call.fs.node.pipeline(), &call.process().task);
-    let (fillers, mut last) = (Fillers::of(task, &pipeline, path).of_steps(), None);
-    while !fillers.are_none() && means_to_list(call).await {
-        let missing = match call.wait(path, Awaited::Cluster, walk(node, path, true)).await?? {
-            Walk::Found(..) => return Ok(true),
-            Walk::Missing(place) if last.as_ref() == Some(&place.path) => break,
-            Walk::Missing(place) => place,
-        };
-        let above = Name::from(missing.path.split().0);
-        let folder = Folder {
-            call,
-            dir: missing.dir,
-            path: &above,
-            may_wait: true,
-            passed: Mutex::default(),
-        };
-        tokio::select! {
-            biased;
-            () = node.wait_for(missing.dir, Some(&missing.name), |view, _| view.get(&missing.name).map(drop)) => {}
-            filled = complete(folder, &fillers) => filled?,
-        }
-        last = Some(missing.path);
-    }
-    Ok(false)
-}
-
-async fn complete(folder: Folder<'_>, fillers: &Fillers<'_>) -> Result<()> {
-    let has_fired = |view: &DirView| view.info().fired.then_some(());
-    tokio::select! {
-        biased;
-        // By a rule that does not list the caller.
-        () = folder.call.fs.node.wait_for(folder.dir, Some(b""), |view, _| has_fired(view)) => Ok(()),
-        filled = Box::pin(folder.await_filled(fillers)) => filled,
-    }
+    Ok(means_to_list(call).await && missing::await_scan(call, path).await?)
 }

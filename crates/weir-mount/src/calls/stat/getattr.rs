@@ -8,7 +8,7 @@ use weir_rules::FileRule;
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
-use crate::calls::caller::{inputs, retry, sharing};
+use crate::calls::caller::{inputs, missing, retry, sharing};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{other_names, so_far};
@@ -46,7 +46,7 @@ pub(crate) async fn getattr(call: &Call, node_id: u64, seeks: bool) -> Result<At
             OnStat::Missing | OnStat::Creating { .. } => Err(Error::plain(libc::ENOENT)),
             OnStat::Exists => Ok(Attributes::of_placeholder(placeholder)),
             OnStat::Waits | OnStat::Link => {
-                Box::pin(inputs::await_name(call, &placeholder.path)).await?;
+                Box::pin(missing::await_name(call, &placeholder.path)).await?;
                 Err(Box::pin(await_final(call, &placeholder.path)).await?)
             }
         },
@@ -149,7 +149,7 @@ pub(crate) async fn await_final(call: &Call, path: &Name) -> Result<Error> {
         let walked = call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, false)).await??;
         match walked {
             Walk::Missing(_) if call.is_step(|step| pipeline.awaits_name(step, path)) => {
-                inputs::await_name(call, path).await?;
+                missing::await_name(call, path).await?;
             }
             Walk::Found(place, Entry { kind: Kind::File(File { current, .. }), .. })
                 if current.state == State::Growing

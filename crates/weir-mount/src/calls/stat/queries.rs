@@ -3,7 +3,7 @@
 use weir_core::State;
 
 use crate::calls::call::Call;
-use crate::calls::caller::inputs;
+use crate::calls::caller::missing;
 use crate::calls::stat::{getattr, polling};
 use crate::error::{Error, Result};
 use crate::files::sizes::safe_size;
@@ -25,7 +25,7 @@ pub(crate) async fn access(call: &Call, node_id: u64, wanted: u16) -> Result<()>
 pub(crate) async fn exists(call: &Call, node_id: u64) -> Result<()> {
     match &*call.fs.inodes.get(node_id)? {
         Inode::Placeholder(Placeholder { path, stat: OnStat::Waits | OnStat::Link, .. }) => {
-            Box::pin(inputs::await_name(call, path)).await?;
+            Box::pin(missing::await_name(call, path)).await?;
             Err(Error::plain(libc::ESTALE))
         }
         Inode::Placeholder(_) => getattr::getattr(call, node_id, false).await.map(drop),

@@ -133,7 +133,7 @@ pub(crate) async fn start(
         outdated.retain(|id| !inherited.contains(id));
         outdated.extend(inherited);
         notes::outdate(call, place, hold.growing().id, outdated).await?;
-        if is_new { Box::pin(notes::check_unsealed(call, place)).await } else { Ok(()) }
+        if is_new { Box::pin(notes::added(call, place, true)).await } else { Ok(()) }
     };
     if let Err(error) = noted.await {
         hold.growing().fail(&format!("its creation was cut short: {}", error.why));

@@ -8,7 +8,7 @@ use weir_core::{GenId, NodeId};
 use weir_node::awaiting::Source;
 use weir_process::idleness;
 use weir_rules::Keep;
-use weir_tasks::{Binding, Pass, Progress, Standstill, StepWait, Stuck, bound};
+use weir_tasks::{Binding, Pass, Progress, Script, Standstill, StepWait, Stuck, bound};
 
 use super::Mount;
 use crate::calls::caller::fillers::Fillers;
@@ -144,10 +144,22 @@ impl Mount {
             return false;
         }
         let fs = self.fs.clone();
-        // To wait in the mount for a missing name is as good as to poll for it.
-        let missing = fs.waiters.waiting.iter().filter(|it| it.awaited == Awaited::Missing);
-        for (tid, path) in Vec::from_iter(missing.map(|it| (it.tid, it.path.clone()))) {
-            fs.callers.known(tid).inspect(|process| process.task.standby.missed(&path));
+        // To wait in the mount for a missing name is as good as to poll for it. So is to wait for a reader's file.
+        let is_for_file = |it: Awaited| {
+            matches!(it, Awaited::Missing | Awaited::Commit | Awaited::Size | Awaited::Bytes)
+        };
+        let waits = fs.waiters.waiting.iter().filter(|it| is_for_file(it.awaited));
+        for (tid, awaited, path) in
+            Vec::from_iter(waits.map(|it| (it.tid, it.awaited, it.path.clone())))
+        {
+            let Some(task) = fs.callers.known(tid).map(|process| process.task.clone()) else {
+                continue;
+            };
+            if awaited == Awaited::Missing
+                || task.step.as_ref().is_some_and(|step| pipeline.may_answer(step, &path))
+            {
+                task.standby.missed(&path);
+            }
         }
         let survey = move || {
             for (pid, task) in &writers {
@@ -170,6 +182,15 @@ impl Mount {
             writers.iter().any(|(_, task)| task.standby.stance().is_suspect())
         };
         tokio::task::spawn_blocking(survey).await.unwrap_or(false)
+    }
+
+    /// Looks at the scripts that start such tasks. Whether any may wait for a lister.
+    pub async fn survey_scripts(&self) -> bool {
+        self.scripts.survey(&self.fs.node).await
+    }
+
+    pub fn scripts(&self) -> Vec<Script> {
+        self.scripts.all()
     }
 
     /// Lets this node's readers go on without the writers that `passes` name.

@@ -56,7 +56,8 @@ pub(super) async fn watch(server: Arc<Server>) {
 impl Server {
     pub(in crate::server) fn standstill(&self) -> Standstill {
         let is_bound = self.circles.is_bound.load(Relaxed);
-        Standstill { is_bound, tasks: self.mount.bindings(), progress: self.mount.progress() }
+        let (tasks, progress) = (self.mount.bindings(), self.mount.progress());
+        Standstill { is_bound, tasks, progress, scripts: self.mount.scripts() }
     }
 
     /// A listing must have been hopeless at every search for a while, which `since` remembers: the

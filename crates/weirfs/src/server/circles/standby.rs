@@ -1,12 +1,15 @@
 //! Looking for writers that wait for their own readers' listings, by means that weir is not told of.
 //!
-//! Only a node with a writer that polls, or only waits for a task that it has started, asks the others.
+//! Only a node with a writer that polls, or a writer or script that only waits for a task that it has
+//! started, asks the others.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::time::sleep;
-use weir_tasks::{Pass, Progress, behind_calm_launchers, past_launchers, past_pollers};
+use weir_tasks::{
+    Pass, Standstill, behind_calm_launchers, past_launchers, past_pollers, past_scripts,
+};
 
 use super::{LONGEST_REST, LOOK_EVERY, REST_PER_NODE};
 use crate::admin::Ask;
@@ -19,7 +22,7 @@ pub(super) async fn watch(server: Arc<Server>) {
     let (mut since, mut searched) = (Instant::now(), Instant::now());
     loop {
         sleep(LOOK_EVERY / 2).await;
-        if !server.mount.survey_writers().await {
+        if !(server.mount.survey_writers().await | server.mount.survey_scripts().await) {
             since = Instant::now();
             continue;
         }
@@ -29,8 +32,7 @@ pub(super) async fn watch(server: Arc<Server>) {
         if searched.elapsed() >= (since.elapsed() / 16).min(LONGEST_REST).max(REST_PER_NODE * nodes)
         {
             let all = server.ask_everyone(Ask::Standstill, server.standstill()).await;
-            let tasks = Vec::from_iter(all.iter().flat_map(|node| &node.progress));
-            if server.release(&tasks).await {
+            if server.release(&all).await {
                 since = Instant::now();
             }
             searched = Instant::now();
@@ -40,8 +42,11 @@ pub(super) async fn watch(server: Arc<Server>) {
 
 impl Server {
     /// Whether it found a listing to let go.
-    async fn release(&self, tasks: &[&Progress]) -> bool {
-        let passes = [past_launchers(tasks), past_pollers(tasks, &self.node.pipeline())].concat();
+    pub(super) async fn release(&self, all: &[Standstill]) -> bool {
+        let tasks = &Vec::from_iter(all.iter().flat_map(|node| &node.progress));
+        let scripts = Vec::from_iter(all.iter().flat_map(|node| &node.scripts));
+        let pollers = past_pollers(tasks, &self.node.pipeline());
+        let passes = [past_launchers(tasks), pollers, past_scripts(tasks, &scripts)].concat();
         let found = !passes.is_empty();
         self.pass_over(passes).await;
         self.end_listings_everywhere(behind_calm_launchers(tasks), CAUSE).await;

@@ -1,9 +1,9 @@
 //! Waiting for a writer's tasks, or going on without those that wait for the reader.
 
 use tokio::time::timeout;
-use weir_core::{Query, Refusal, Request, StepState};
-use weir_node::awaiting::{Walk, running, walk};
-use weir_tasks::Excuse;
+use weir_core::{Query, Refusal, Request, State, StepState};
+use weir_node::awaiting::{Walk, running, walk, writer_of};
+use weir_tasks::{Excuse, UNSTARTED};
 
 use super::Folder;
 use crate::calls::caller::inputs::{self, LONGEST_PAUSE};
@@ -34,14 +34,17 @@ impl Folder<'_> {
         self.await_tasks(Query::Attempt(number), self.until_excused_from(number)).await
     }
 
-    /// Goes on without these tasks, if it may for each. One whose name has come is at work again.
+    /// Goes on without these tasks, if it may for each. One whose name has come is at work again, unless a
+    /// reader is still writing that.
     async fn pass(&self, tasks: &[u64]) -> bool {
         let mut each = Vec::new();
         let has_passed = |task: &&u64| self.passed.lock().iter().any(|(it, _)| it == *task);
         for task in Vec::from_iter(tasks.iter().filter(|it| !has_passed(it)).copied()) {
             match self.task().listed.excuse(task) {
-                Some(Excuse::Polls { name, .. })
-                    if let Ok(Walk::Found(..)) = walk(self.node(), &name, true).await =>
+                Some(Excuse::Polls { name, readers })
+                    if let Ok(Walk::Found(_, entry)) = walk(self.node(), &name, true).await
+                        && !(entry.file().is_some_and(|it| it.current.state == State::Growing)
+                            && writer_of(&entry).is_some_and(|it| readers.contains(&it))) =>
                 {
                     return false;
                 }
@@ -65,10 +68,19 @@ impl Folder<'_> {
         let mut changes = self.task().listed.excuses.subscribe();
         drop(changes.wait_for(|all| !all.is_empty()).await);
         loop {
-            let tasks = running(self.node(), step).await.unwrap_or_default();
-            let is_open = self.node().roster(|all| all.step(step)) == StepState::Open;
+            let tasks = running(self.node(), step).await;
+            let is_open =
+                tasks.is_ok() && self.node().roster(|all| all.step(step)) == StepState::Open;
+            let tasks = tasks.unwrap_or_default();
             if is_open && !tasks.is_empty() && self.pass(&tasks).await {
                 return;
+            }
+            let scripted = Excuse::Scripted(step.into());
+            if is_open
+                && tasks.is_empty()
+                && self.task().listed.excuse(UNSTARTED) == Some(scripted.clone())
+            {
+                return self.passed.lock().push((UNSTARTED, scripted));
             }
             drop(timeout(LONGEST_PAUSE, changes.changed()).await);
         }
