@@ -67,7 +67,7 @@ A wrong guess: that a node is in one tree only. A relay whose reader had closed 
 whichever holder hashed first, got a second set of children, and sent the file up to six times. The test with
 40 nodes caught this in 3 of 16 runs. A node now goes back to the holder that it asked before.
 
-## Sending without a copy (rejected, then measured again and kept)
+## Sending without a copy (rejected, kept for a time, and removed)
 
 A C program moved 512 KiB calls over four loopback connections on 8 cores, copying each into a 256 MiB arena
 first and out of another afterwards, as weir does. Two runs, on a machine that was busy with other work:
@@ -91,9 +91,8 @@ in and out, no mount. The two builds ran alternately on a busy machine, so only 
 | 1 MiB calls | 0.51, 0.55, 0.77, 0.56 | 0.41, 0.52, 0.41, 0.39 |
 | 64 KiB calls | 0.53, 0.58 | 0.45, 0.48 |
 
-It is kept for connections without encryption. Its price: a lent slice must stay pinned until the peer has
-*read* it, which on loopback is later than TCP's acknowledgement, so links exchange marks. A sixteenth of
-memory and 8 pipes bound the loans, and past either a link copies as before.
+It was kept for connections without encryption, until it [gave a paused node another file's bytes](bugs/paused-node-keeps-another-files-bytes.md). A lent slice must stay
+pinned until the peer has *read* it, which on loopback is later than TCP's acknowledgement, and may be after the link is closed.
 
 ## What encryption cost
 

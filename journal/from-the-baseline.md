@@ -112,7 +112,7 @@ On family 25 da61ac0 falls short of those too; its close to EOF was not measured
 | Small calls through shared memory | [small-calls.md](small-calls.md) |
 | Second copies go to the nodes that will read them: about one send a byte | [where-the-second-copy-goes.md](where-the-second-copy-goes.md) |
 | Large readers skip the kernel's page cache | [node-ids.md](node-ids.md) |
-| Larger TLS writes; the arena's pages are lent to plain sockets | [data-plane.md](data-plane.md) |
+| Larger TLS writes; the arena's pages were lent to plain sockets, for a time | [data-plane.md](data-plane.md) |
 | Fewer thread hand-offs for a create | [creates.md](creates.md) |
 
 ## What is left

@@ -129,7 +129,7 @@ These agree with their documentation:
 
 - **Pages lent to an unencrypted socket.** A lent slice pins its block, which stops both reuse and a rewrite in place, until the
   peer answers a mark that follows those bytes. After a link breaks, the frame's checksum is the only guard, and it is checked
-  before anything is published.
+  before anything is published. That proved [not to be enough](bugs/paused-node-keeps-another-files-bytes.md).
 - **`unsafe`.** Every block in the server and the preloaded library was read. A ring's bytes are borrowed while a program can
   change them, which is sound only because they are copied once and checksummed in the copy.
 - **Panics.** Extreme times, sizes, offsets, locks and directory positions, a path of 76 kB and 144 absurd ring orders were sent

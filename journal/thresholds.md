@@ -32,7 +32,7 @@ of memory's worth at a time, so that they cannot evict each other's bytes.
 ## Connections
 
 Every connection is TLS 1.3, in which both ends prove that they hold the cluster's secret. With `--no-encryption`, those for files' bytes
-leave it after the greeting, and the socket is lent the arena's pages. Either way each frame carries its checksum.
+leave it after the greeting. Either way each frame carries its checksum.
 
 When a node's network is full, later steps' bytes come in first. While it receives copies that nobody reads yet, and copies from a later
 step too, the node holds the TCP windows of the first kind to about what its network carries in two round trips, and the others to four

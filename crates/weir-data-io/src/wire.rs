@@ -18,9 +18,6 @@ const MAX_MESSAGE_BYTES: u32 = FRAME_BYTES as u32 + 256;
 pub enum Message {
     Ping,
     Pong,
-    /// Asks for the same number back, once everything before it has been read.
-    Mark(u64),
-    Marked(u64),
     Bytes(Bytes),
     File(GenId, message::Message),
     /// Asks for what survives of a failed generation.

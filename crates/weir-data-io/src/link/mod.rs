@@ -3,7 +3,6 @@
 //! A link never resends. When it breaks, each file bound to it is told, and starts over on another.
 
 mod intake;
-mod lend;
 mod pool;
 mod probe;
 mod receive;
@@ -26,7 +25,6 @@ use weir_core::{GenId, NodeId};
 use weir_data_logic::{Moved, SILENT};
 use weir_net::{Conn, Lane};
 
-use self::lend::Lent;
 pub use self::pool::Links;
 use self::probe::Probe;
 pub use self::send::Batch;
@@ -56,7 +54,6 @@ pub struct Link {
     dialled: bool,
     queue: Mutex<Queue>,
     outgoing: Mutex<Option<Outgoing>>,
-    lent: Mutex<Lent>,
     probe: Probe,
     dead: AtomicBool,
     sent_bytes: AtomicU64,
@@ -96,7 +93,6 @@ impl Link {
             dialled,
             queue: Mutex::default(),
             outgoing: Mutex::default(),
-            lent: Mutex::default(),
             probe: Probe::default(),
             dead: false.into(),
             sent_bytes: 0.into(),
@@ -149,7 +145,7 @@ impl Link {
         match conn {
             Conn::Plain(tcp) => {
                 let (from, to) = tcp.into_split();
-                self.start_sending(Socket::Plain(to, None));
+                self.start_sending(Socket::Plain(to));
                 self.receive(from, window).await
             }
             encrypted => {
@@ -165,7 +161,6 @@ impl Link {
         let (mut unused_ticks, mut mute_ticks, mut moved) = (0, 0, Moved::default());
         loop {
             sleep(TICK).await;
-            self.mark_after(1);
             let before = std::mem::replace(&mut moved, weir_data_logic::Link::moved(self));
             let heard = moved.received_bytes > before.received_bytes;
             if heard && self.quiet_ticks() >= SILENT_TICKS {
@@ -202,7 +197,6 @@ impl Link {
         !(queue.bound.is_empty() && queue.calls.is_empty())
             || self.sending.load(Relaxed)
             || self.receiving.load(Relaxed)
-            || self.has_lent()
     }
 
     /// Waits for the link to be used again, and says whether it is to stay open.

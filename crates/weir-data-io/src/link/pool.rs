@@ -11,7 +11,6 @@ use weir_core::NodeId;
 use weir_net::Net;
 
 use super::intake::Intake;
-use super::lend::Loans;
 use super::{Link, Users};
 use crate::tasks::Tasks;
 
@@ -32,7 +31,6 @@ pub struct Links {
     pub(super) net: Net,
     pub(super) tasks: Tasks,
     pub(super) users: Box<dyn Users>,
-    pub(super) loans: Loans,
     open: Mutex<HashMap<NodeId, Vec<Arc<Link>>>>,
     /// When each peer last refused a call or was found silent, unless it has been heard since.
     suspects: Mutex<HashMap<NodeId, Instant>>,
@@ -41,7 +39,7 @@ pub struct Links {
 
 impl Links {
     pub fn new(net: Net, tasks: Tasks, users: Box<dyn Users>) -> Self {
-        let (sent_bytes, received_bytes, damaged, calls, loans, open, suspects, intake) =
+        let (sent_bytes, received_bytes, damaged, calls, open, suspects, intake) =
             Default::default();
         Self {
             sent_bytes,
@@ -51,7 +49,6 @@ impl Links {
             net,
             tasks,
             users,
-            loans,
             open,
             suspects,
             intake,

@@ -122,8 +122,6 @@ impl Link {
     fn dispatch(self: &Arc<Self>, message: Message) {
         match message {
             Message::Ping => self.send(&Message::Pong),
-            Message::Mark(mark) => self.send(&Message::Marked(mark)),
-            Message::Marked(mark) => self.take_back(mark),
             Message::Pong | Message::Bytes(_) => {}
             Message::File(..)
             | Message::Salvage { .. }

@@ -18,7 +18,6 @@ use weir_data_logic::message::Purpose;
 use weir_net::Conn;
 use weir_store::{Slice, Slices};
 
-use super::lend::{Piped, poll_head};
 use super::{Link, Sender};
 use crate::wire::{Bytes, Message};
 
@@ -30,7 +29,7 @@ const BATCH_PARTS: usize = 64;
 const LONE_GAP: Duration = Duration::from_micros(100);
 
 pub(super) enum Socket {
-    Plain(OwnedWriteHalf, Option<Piped>),
+    Plain(OwnedWriteHalf),
     Encrypted(WriteHalf<Conn>),
 }
 
@@ -146,9 +145,6 @@ impl Link {
             if !self.sending.load(Relaxed) {
                 self.fill(&mut outgoing.batch);
                 if outgoing.batch.parts.is_empty() {
-                    if let Socket::Plain(tcp, _) = &outgoing.socket {
-                        self.uncork(tcp.as_ref())?;
-                    }
                     return Poll::Pending;
                 }
             }
@@ -183,7 +179,10 @@ impl Link {
     ) -> Poll<io::Result<()>> {
         self.sending.store(true, Relaxed);
         while !batch.parts.is_empty() {
-            let written = ready!(self.poll_some(socket, batch, cx))?;
+            let written = ready!(match socket {
+                Socket::Plain(tcp) => Pin::new(tcp).poll_write_vectored(cx, &batch.unwritten()),
+                Socket::Encrypted(tls) => Pin::new(tls).poll_write_vectored(cx, &batch.unwritten()),
+            })?;
             if written == 0 {
                 return Poll::Ready(Err(closed()));
             }
@@ -196,37 +195,6 @@ impl Link {
         }
         self.sending.store(false, Relaxed);
         Poll::Ready(Ok(()))
-    }
-
-    /// Writes from the front of the batch, and says how much.
-    fn poll_some(
-        &self,
-        socket: &mut Socket,
-        batch: &Batch,
-        cx: &mut Context<'_>,
-    ) -> Poll<io::Result<usize>> {
-        let (tcp, piped) = match socket {
-            Socket::Plain(tcp, piped) => (tcp, piped),
-            Socket::Encrypted(tls) => {
-                return Pin::new(tls).poll_write_vectored(cx, &batch.unwritten());
-            }
-        };
-        match (batch.parts.front(), batch.parts.get(1)) {
-            _ if piped.is_some() => {}
-            (Some(Part::Slice(slice)), _) if self.may_lend(slice.len() - batch.written) => {
-                *piped = self.lend(slice.clone().part(batch.written..slice.len()));
-            }
-            (Some(head @ Part::Messages(_)), Some(Part::Slice(next)))
-                if self.may_lend(next.len()) =>
-            {
-                return poll_head(tcp.as_ref(), &batch.part(head)[batch.written..], cx);
-            }
-            _ => {}
-        }
-        match piped {
-            Some(_) => self.poll_drain(tcp.as_ref(), piped, cx),
-            None => Pin::new(tcp).poll_write_vectored(cx, &batch.unwritten()),
-        }
     }
 
     /// Gives `file` a turn to send: on this thread if the link is idle, to save waking another.
@@ -259,6 +227,5 @@ impl Drop for Closer<'_> {
     fn drop(&mut self) {
         self.0.close();
         *self.0.outgoing.lock() = None;
-        self.0.take_back(u64::MAX);
     }
 }

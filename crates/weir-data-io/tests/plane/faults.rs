@@ -236,3 +236,34 @@ async fn a_damaged_copy_is_kept_until_its_other_holder_is_listed_again() {
     rig.crash(second);
     verify(&rig.open(rig.bystander(second), id), 0, &bytes).await.unwrap();
 }
+
+/// Bytes that end in their own checksum, so that all of this length have the same one.
+fn self_checked() -> Vec<u8> {
+    let mut bytes = noise(192 << 10);
+    bytes.extend(weir_store::crc(&bytes).to_le_bytes());
+    bytes
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn what_is_still_on_a_closed_link_does_not_change_with_the_senders_memory() {
+    let (rig, chunk, at) = (Rig::new(2).await, self_checked(), 4 * MIB as u64);
+    let writing = rig.create(0, PLAIN);
+    let id = writing.id();
+    pour(&writing, 0, &noise(3 * MIB)).await;
+    soon(writing.sync()).await.unwrap();
+    rig[1].tap.freeze(true);
+    // The tap takes in a part of the first before it stops.
+    for offset in [at - MIB as u64, at] {
+        let sent_bytes = rig[0].data.stats().sent_bytes;
+        soon(writing.write(offset, &chunk)).await.unwrap();
+        until(|| rig[0].data.stats().sent_bytes > sent_bytes + chunk.len() as u64).await;
+    }
+    rig[0].data.shutdown();
+    // Its memory is changed in place once the link has let go of it, as it would be for another file.
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    rig[0].store.get(id).unwrap().write_all(at, &self_checked()).await.unwrap();
+    rig[1].tap.freeze(false);
+    until(|| rig[1].data.stats().links == 0).await;
+    let slices = rig[1].store.get(id).unwrap().read(at, chunk.len()).await.unwrap();
+    assert!(chunk.starts_with(&Vec::from_iter(slices.iter().flat_map(|it| it.iter().copied()))));
+}
