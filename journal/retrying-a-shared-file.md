@@ -17,6 +17,7 @@ These were reasoned:
 - **Nobody was told 0.** Each joiner is logged, up to 64, and the file is clean to the retry of any of them, in any order.
 - **It has no rule, and is closed when A exits.** It commits then, as it would for a reader. B's retry starts from that, as on a disk.
 - **A only appended, and saw neither bytes nor size.** Its node commits a version of the last one and A's bytes, and B's retry starts from that.
+- **A emptied it without a look, and nobody has written since.** Its node commits the whole file.
 - **Otherwise** A's bytes may depend on those of a task that failed. No version has the first without the second, so the two promises cannot both be kept. The file stays failed, which
   loses nothing silently. A joiner outside `weir run` counts as told 0 from the start.
 
@@ -33,7 +34,7 @@ A generation that has not committed may have others *behind* it (core `shard/beh
 | What is behind | Who commits it |
 |---|---|
 | Another task's growing file, which a rename has displaced | That task, under its own rule |
-| The previous version and a successful task's appends | That task, before it is told 0 |
+| The previous version and a successful task's appends, or that task's rewrite | That task, before it is told 0 |
 | A file that has only been appended to, or a database, when its task is about to remove one that it may have copied from | That task, before the removal |
 
 The last two are made while all is well, since the failure may be the loss of the node. That costs a copy each time, hence the limit of 16 MiB. Where no copy is made, the retry gets `EIO`.

@@ -11,6 +11,7 @@ use crate::Node;
 
 /// The longest range that a task may leave unread. File formats pad, and their readers skip that.
 const SLACK_BYTES: u64 = 4096;
+const HEADER_BYTES: u64 = 16 << 10;
 /// Files read past this many stay until another task reads them.
 const FILES_REMEMBERED: usize = 1 << 20;
 /// So does a file that is read in more separate ranges than this.
@@ -37,9 +38,10 @@ impl Coverage {
         self.cover(start, end, SLACK_BYTES);
     }
 
-    /// For a page of which the program may have read one byte. The next must be touched too.
+    /// For a page of which the program may have read one byte. The next must be touched too, unless it is
+    /// a part of one that ends the file. That does not go for a header.
     pub fn touched(&self, start: u64, end: u64) {
-        self.cover(start, end, 0);
+        self.cover(start, end, if start < HEADER_BYTES { 0 } else { SLACK_BYTES - 1 });
     }
 
     fn cover(&self, start: u64, end: u64, slack: u64) {

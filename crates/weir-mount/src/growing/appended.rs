@@ -15,10 +15,13 @@ pub(crate) struct Appended {
     is_kept_overwritten: bool,
     /// The tasks that may have asked for their position, unseen.
     unseen: BTreeSet<u64>,
+    /// The task that has emptied the file without a look at it, if no other has written since.
+    rewriter: Option<u64>,
 }
 
 impl Appended {
     pub fn add(&mut self, task: u64, at: Range<u64>) {
+        self.rewriter.take_if(|it| *it != task);
         let Some(ranges) = self.by_task.entry(task).or_insert(Some(Vec::new())) else { return };
         match ranges.last_mut().filter(|last| last.end == at.start) {
             Some(last) => last.end = at.end,
@@ -37,10 +40,22 @@ impl Appended {
 
     /// `task` has cut the file or written in place, perhaps over what has been appended.
     pub fn overwrite(&mut self, task: u64) {
+        self.rewriter.take_if(|it| *it != task);
         self.by_task.values_mut().for_each(|ranges| *ranges = None);
         self.by_task.insert(task, None);
         self.ranges = 0;
         self.is_kept_overwritten |= !self.kept.is_empty();
+    }
+
+    /// `task` has opened it with `O_TRUNC`.
+    pub fn empty(&mut self, task: u64) {
+        let is_blind = !self.is_mixed(task) || self.is_rewritten_by(task);
+        self.overwrite(task);
+        self.rewriter = is_blind.then_some(task);
+    }
+
+    pub fn is_rewritten_by(&self, task: u64) -> bool {
+        self.rewriter == Some(task)
     }
 
     /// The first `bytes` are in the previous version now.

@@ -1,6 +1,6 @@
 //! Keeping a part of a growing file for the retry of a task that fails it.
 //!
-//! A retry starts from the last committed version. That would drop what a successful task has appended,
+//! A retry starts from the last committed version. That would drop what a successful task has appended or rewritten,
 //! and what has been taken from a file that is gone. So an *interim* version with those bytes is
 //! committed behind the growing one. Where none can be, the failure is shown to the retry too.
 
@@ -34,6 +34,8 @@ struct Parts<'a> {
     /// Of the growing file.
     ranges: &'a [Range<u64>],
     author: Option<Author>,
+    /// They are all that this task has written, so the copy costs no more than that did.
+    is_rewrite: bool,
 }
 
 impl GrowingFile {
@@ -43,7 +45,12 @@ impl GrowingFile {
         let _turn = self.last_interim_ns.lock().await;
         let commit = self.state.borrow().growth.terms().commit.clone();
         let is_alone_in_task = self.state.borrow().borrowers.is_empty();
-        let left = self.appended.lock().leave(task.key).filter(|_| is_alone_in_task);
+        let is_rewrite = self.is_closed_rewrite_by(task);
+        let left = match self.appended.lock().leave(task.key) {
+            _ if is_rewrite => Some((vec![Range { start: 0, end: self.len() }], 0)),
+            left => left,
+        };
+        let left = left.filter(|_| is_alone_in_task);
         // A listing may have told it that another has made the name.
         let is_new = self.state.borrow().growth.start() == Start::Empty;
         let left = left.filter(|_| !is_new || !task.identity.sources.has_listed.load(Relaxed));
@@ -55,17 +62,28 @@ impl GrowingFile {
         };
         let size = |it: &Generation| it.state.sum().map_or(0, |sum| sum.bytes);
         let base = file.previous.as_deref().map(|it| (it, size(it).saturating_sub(kept_bytes)));
+        let base = base.filter(|_| !is_rewrite);
         // With nothing appended it may still have made the name.
         if bytes_in(&ranges) == kept_bytes && base.is_some() {
             return true;
         }
-        let parts =
-            Parts { base, ranges: &ranges, author: task.identity.attempt.map(Author::Task) };
+        let parts = Parts {
+            base,
+            ranges: &ranges,
+            author: task.identity.attempt.map(Author::Task),
+            is_rewrite,
+        };
         let is_kept = self.commit_interim(node, task, &entry, parts).await;
-        if is_kept {
-            self.appended.lock().keep(ranges);
+        match is_kept {
+            true if is_rewrite => self.appended.lock().forget_below(bytes_in(&ranges)),
+            true => self.appended.lock().keep(ranges),
+            false => {}
         }
         is_kept
+    }
+
+    fn is_closed_rewrite_by(&self, task: &TaskState) -> bool {
+        !self.is_open() && self.appended.lock().is_rewritten_by(task.key)
     }
 
     /// Whether it has changed since then, and since [`Self::keep_changes`].
@@ -85,7 +103,8 @@ impl GrowingFile {
         let entry = self.open_to_retries(node).await.map(|(entry, _)| entry);
         let is_whole = its_journal || !self.is_shared() && self.appended.lock().is_all_of(task.key);
         let ranges = &[Range { start: 0, end: bytes }];
-        let parts = Parts { base: None, ranges, author: Some(Author::CopiedRemains) };
+        let parts =
+            Parts { base: None, ranges, author: Some(Author::CopiedRemains), is_rewrite: false };
         let is_kept = match entry.filter(|_| is_whole) {
             Some(entry) => self.commit_interim(node, task, &entry, parts).await,
             None => false,
@@ -113,7 +132,9 @@ impl GrowingFile {
         parts: Parts<'_>,
     ) -> bool {
         let bytes = parts.base.map_or(0, |(_, bytes)| bytes) + bytes_in(parts.ranges);
-        let Some(_hold) = self.hold().filter(|_| bytes <= MOST_BYTES) else { return false };
+        let Some(_hold) = self.hold().filter(|_| bytes <= MOST_BYTES || parts.is_rewrite) else {
+            return false;
+        };
         let (place, over) = (self.named.place(), Over::Behind(self.id));
         let (shape, name) = (Shape::default(), place.name.clone());
         let created =
@@ -122,6 +143,9 @@ impl GrowingFile {
         entry.file().and_then(|it| it.previous.as_ref()).inspect(|old| writer.stand_in_for(old));
         let committed = async {
             self.fill(node, &writer, &parts).await?;
+            if parts.is_rewrite && !self.is_closed_rewrite_by(task) {
+                return Err(Why::Outdated);
+            }
             writer.commit(None).await.map_err(Why::from)
         };
         let is_committed = tokio::select! {

@@ -34,6 +34,16 @@ impl GrowingFile {
         borrowers.iter().find(|it| it.step.is_some()).is_some_and(|first| first.key == task.key)
     }
 
+    /// For a script outside `weir run` that has only opened it for a task. Its own end is not waited for.
+    pub fn dismiss(&self, script: &TaskState) {
+        self.update(|state| {
+            if script.step.is_none() && state.growth.handles() == 1 && script.disown(self.id) {
+                state.tasks.retain(|task| task.key != script.key);
+                state.tell(Event::TaskEnded(None));
+            }
+        });
+    }
+
     pub fn has_task(&self, is_it: impl Fn(&TaskState) -> bool) -> bool {
         self.state.borrow().tasks.iter().any(|task| is_it(task))
     }

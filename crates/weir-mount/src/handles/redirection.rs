@@ -20,9 +20,11 @@ enum State {
     /// By this `weir run` alone.
     Marked {
         run: Arc<Process>,
-        /// Whether all that is written until its end is its result.
-        is_result: bool,
-        /// How it has ended, if badly, and the file's size then.
+        /// Whether all that is written until its end is the task's.
+        was_empty: bool,
+        /// Whether it is the task's standard error too.
+        is_log: bool,
+        /// How it has ended, and the file's size then.
         end: Option<(Exit, u64)>,
     },
     /// Several tasks have had it, so it is their script's.
@@ -30,21 +32,17 @@ enum State {
 }
 
 impl Redirection {
-    pub fn begin(&self, run: &Arc<Process>, is_result: bool) {
+    pub fn begin(&self, run: &Arc<Process>, was_empty: bool, is_log: bool) {
         let state = &mut *self.0.lock();
         *state = match state {
-            State::Unmarked => State::Marked { run: run.clone(), is_result, end: None },
+            State::Unmarked => State::Marked { run: run.clone(), was_empty, is_log, end: None },
             _ => State::Shared,
         };
     }
 
     pub fn closed_by(&self, process: &Arc<Process>, exit: Exit, bytes: u64) {
-        let is_bad = match exit {
-            Exit::With(status) => mishap(status).is_some(),
-            _ => exit == Exit::Hidden { is_killed: true },
-        };
         if let State::Marked { run, end, .. } = &mut *self.0.lock()
-            && is_bad
+            && exit != Exit::Running
             && Arc::ptr_eq(run, process)
         {
             *end = Some((exit, bytes));
@@ -53,8 +51,19 @@ impl Redirection {
 
     /// Its only `weir run`, if that has ended badly and the file's `bytes` are all its result.
     pub fn failure(&self, bytes: u64) -> Option<(Arc<Process>, Exit)> {
-        let State::Marked { run, is_result, end } = &*self.0.lock() else { return None };
+        let State::Marked { run, was_empty, is_log, end } = &*self.0.lock() else { return None };
         let (exit, bytes_then) = (*end)?;
-        (bytes == 0 || *is_result && bytes == bytes_then).then(|| (run.clone(), exit))
+        let is_bad = match exit {
+            Exit::With(status) => mishap(status).is_some(),
+            _ => exit == Exit::Hidden { is_killed: true },
+        };
+        let is_result = bytes == 0 || *was_empty && !is_log && bytes == bytes_then;
+        (is_bad && is_result).then(|| (run.clone(), exit))
+    }
+
+    /// Whether its only `weir run` has exited 0, and the file's `bytes` are all that task's.
+    pub fn has_succeeded(&self, bytes: u64) -> bool {
+        matches!(&*self.0.lock(), State::Marked { was_empty: true, end: Some((Exit::With(status), then)), .. }
+            if status.success() && *then == bytes)
     }
 }

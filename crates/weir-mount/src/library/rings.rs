@@ -70,7 +70,7 @@ pub(crate) async fn lend_ring(
         let is_empty = handle.write_handle.get().is_some_and(|it| it.growing.len() == 0);
         let path = handle.file.named.path();
         let is_log = weir_process::descriptors::is_standard_error(process.pid, &path);
-        handle.redirection.begin(process, is_empty && !is_log);
+        handle.redirection.begin(process, is_empty, is_log);
         return Some(order);
     }
     let (ring_bytes, most_rings) = limits(fs);

@@ -148,6 +148,12 @@ impl TaskState {
         is_running
     }
 
+    /// Undoes that, unless the file has been told of its end.
+    pub fn disown(&self, id: GenId) -> bool {
+        let mut ledger = self.ledger.lock();
+        ledger.end.is_none() && ledger.growing_files.remove(&id).is_some()
+    }
+
     /// Lets go of one of its files if `rests`, which is asked while it can tell that file nothing.
     pub fn lay_to_rest(&self, id: GenId, rests: impl FnOnce() -> bool) {
         let mut ledger = self.ledger.lock();

@@ -29,6 +29,15 @@ fn a_tasks_redirected_output_fails_with_it() {
 }
 
 #[test]
+fn a_tasks_redirected_output_commits_while_its_script_goes_on() {
+    let cluster = start();
+    in_dash(&cluster, r#""$@" seq 3 > f.exit; "$@" cp f.exit copy; echo 4 >> f.exit"#);
+    assert_eq!(look(&cluster, "cat copy"), "1\n2\n3\n");
+    cluster.wait_state(0, "f.exit", "committed");
+    assert_eq!(look(&cluster, "cat f.exit"), "1\n2\n3\n4\n");
+}
+
+#[test]
 fn a_steps_shared_output_fails_with_any_task_that_wrote_to_it() {
     let cluster =
         Cluster::start(env!("CARGO_BIN_EXE_weir"), r#"files = [{ path = "all", writer = "w" }]"#);

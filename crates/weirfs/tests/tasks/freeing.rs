@@ -31,7 +31,10 @@ fn read_ahead_does_not_count_as_reading() {
     let cluster = Cluster::start(WEIR, UNTIL_READ);
     assert!(!frees(&cluster, "header", 100_000, "MAP[:80]"));
     assert!(!frees(&cluster, "strided", 1 << 20, "m = MAP; m[::8192], m[-1]"));
+    assert!(!frees(&cluster, "small", 5760, "MAP[:80]"));
+    assert!(!frees(&cluster, "cut", 1 << 20, "MAP[:-4096]"));
     assert!(frees(&cluster, "whole", 1_000_000, "MAP[:]"));
+    assert!(frees(&cluster, "padded", 1_000_000, "MAP[:-2000]"));
 }
 
 #[test]

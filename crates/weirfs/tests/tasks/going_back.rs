@@ -147,7 +147,7 @@ fn a_retry_does_not_start_from_what_another_task_worked_out_from_its_bytes() {
     let tell = "/usr/bin/python3 -c 'f = open(\"F\", \"a\"); print(f.tell(), file=f)'";
     let others = [
         "exec 4>> F; n=$(wc -l < F); echo $n >&4",
-        ": > F; echo b >> F",
+        "exec 4>> F; n=$(wc -l < F); echo $n > F",
         "echo b 1<> F",
         "[ -s F ] || echo head >> F; echo b >> F",
         "exec 4>> F; [ -s F ] || echo head >&4; echo b >&4",
@@ -300,4 +300,33 @@ fn a_retry_starts_clean_after_its_task_has_removed_a_ticket() {
     weir_testkit::known_bug("retry-gets-eio-for-good", || drop(retry.succeeds()));
     cluster.shell(0, "rm -f all").succeeds();
     named(&cluster, 1, "w", "a", job).succeeds();
+}
+
+#[test]
+fn a_retry_starts_from_what_a_successful_task_wrote_over_its_file() {
+    let cluster = Cluster::start(WEIR, ONE_RULE);
+    let ways = [
+        ("echo half > new; mv new ruled", "echo b > ruled"),
+        ("echo half >> ruled", ": > ruled; echo b >> ruled"),
+        ("echo half > ruled", "(head -c 17M /dev/zero; echo b) > ruled"),
+    ];
+    for (first, other) in ways {
+        let first = paused(named(&cluster, 0, "w", "a", &format!("{first}; {PAUSE}; exit 1")));
+        cluster.task(0, "w", other).succeeds();
+        assert_eq!(cluster.state(0, "ruled").as_deref(), Some("growing"));
+        resumed(first).fails();
+        cluster.task(2, "r", "cat ruled").fails_with(EIO);
+        let retry = named(&cluster, 1, "w", "a", "echo a >> ruled; tr -d '\\0' < ruled");
+        assert_eq!(retry.succeeds(), "b\na\n");
+    }
+    // The task that fails has written again since, so no version is the other's alone.
+    let line =
+        format!("exec 3<> ruled; echo 1 >&3; {PAUSE}; echo 2 >&3; echo again; read -r; exit 1");
+    let first = paused(named(&cluster, 0, "w", "a", &line));
+    let other = paused(cluster.task(0, "w", &format!("echo bbbb > ruled; {PAUSE}")));
+    let mut first = resumed(first);
+    first.wait_for_output("again");
+    resumed(other).succeeds();
+    resumed(first).fails();
+    named(&cluster, 1, "w", "a", "cat ruled").fails_with(EIO);
 }

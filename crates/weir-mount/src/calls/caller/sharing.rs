@@ -67,11 +67,12 @@ pub(crate) async fn will_append(call: &Call, growing: &GrowingFile) {
     }
 }
 
-/// Any lookup but that of a plain append tells the caller that another task has made the name.
+/// Any lookup but that of a plain append or rewrite tells the caller that another task has made the name.
 pub(crate) async fn will_find(call: &Call, growing: &GrowingFile) {
-    let is_append = |flags| flags & (libc::O_APPEND | libc::O_EXCL) == libc::O_APPEND;
+    let is_blind =
+        |flags| flags & (libc::O_APPEND | libc::O_TRUNC) != 0 && flags & libc::O_EXCL == 0;
     if is_apart(call, growing)
-        && !matches!(Box::pin(syscall::current(call.tid)).await, Syscall::Open { flags, .. } if is_append(flags))
+        && !matches!(Box::pin(syscall::current(call.tid)).await, Syscall::Open { flags, .. } if is_blind(flags))
     {
         growing.appended.lock().mix(call.process().task.key);
     }

@@ -97,7 +97,7 @@ pub(crate) async fn open_node(
     if let Ok(handle) = call.fs.handles.get(opened.handle) {
         match handle.file.content() {
             Content::Growing(growing) if access.truncates() => {
-                growing.appended.lock().overwrite(call.process().task.key);
+                growing.appended.lock().empty(call.process().task.key);
                 if call.fs.node.pipeline().kept_until(&growing.named.path()).is_some() {
                     call.identity().sources.emptied(growing.id);
                 }

@@ -230,10 +230,12 @@ impl Handle {
         let is_late = last.as_ref().is_some_and(|last| last.at.elapsed() > LATE);
         let is_written_since = last.is_some() && !write_handle.flushed.load(Relaxed);
         // A script that has it until its own end is judged by that.
-        if last.as_ref().is_some_and(|last| last.exit == Exit::Running)
-            && let Some((run, exit)) = self.redirection.failure(growing.len())
-        {
-            growing.judge(&run, exit);
+        if last.as_ref().is_some_and(|last| last.exit == Exit::Running) {
+            if let Some((run, exit)) = self.redirection.failure(growing.len()) {
+                growing.judge(&run, exit);
+            } else if self.redirection.has_succeeded(growing.len()) {
+                growing.dismiss(&self.opener.task);
+            }
         }
         if let Some(last) = last.filter(|last| !growing.has_author(&last.process)) {
             growing.judge(&last.process, last.exit);
