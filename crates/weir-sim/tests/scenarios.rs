@@ -9,8 +9,8 @@ use std::rc::Rc;
 
 use rayon::prelude::*;
 use weir_core::{
-    Core, DirId, Ending, GroupId, NodeId, Outcome, Over, Query, Rename, Request, RootOp, ShardId,
-    ShardOp, Topic,
+    Core, DirId, Ending, GroupId, Launch, NodeId, Outcome, Over, Query, Rename, Request, RootOp,
+    ShardId, ShardOp, Topic,
 };
 use weir_sim::ms;
 use weir_sim::night::{self, Fault, Night};
@@ -570,4 +570,30 @@ fn a_cluster_with_gateways_keeps_every_promise_through_faults() {
         });
         ended.unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
+}
+
+#[test]
+fn room_is_left_for_a_snapshot_of_the_failed_tasks_and_no_name_is_refused_for_it() {
+    const RECORDS_BYTES: usize = 250 * 4000;
+    let setup = Setup { nodes: 3, shards: 1, weather: Weather::default(), ..night::plan(0).0 };
+    let ended = Sim::run(setup, async move |sim| {
+        let night = Night::new(sim.clone(), 0);
+        night.start_all().await;
+        night.recover().await;
+        for key in 0..250 {
+            let task = night.operator().core(|it, _| it.new_task()).unwrap();
+            let command = vec![[b'x'; 4000][..].into()];
+            let launch = Some(Launch { key, command, ..Launch::default() });
+            let start = RootOp::StartTask { task, step: "r".into(), launch };
+            for op in [start, RootOp::EndTask { task, succeeded: false, ending: Ending::default() }]
+            {
+                night.ask(Request::Root(op)).await.unwrap();
+            }
+        }
+        sim.sleep(ms(1000)).await;
+        night.operator().core(|it, _| it.footprint())
+    });
+    let footprint = ended.unwrap_or_else(|broken| panic!("{broken}"));
+    assert!(footprint.burst_bytes >= 3 * RECORDS_BYTES, "{footprint:?}");
+    assert!(footprint.bytes() < 2 * RECORDS_BYTES, "{footprint:?}");
 }

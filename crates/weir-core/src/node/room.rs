@@ -17,6 +17,8 @@ pub struct Footprint {
     pub steady_bytes: usize,
     /// What snapshots may take beside that, for a moment.
     pub burst_bytes: usize,
+    /// The root group's part of that. Its records of tasks have limits of their own, and keep no name out.
+    root_burst_bytes: usize,
     /// Its share of the copies of a node that may be lost. Repair is never refused.
     pub repair_bytes: usize,
     /// [`Config::catalog_bytes`](crate::Config::catalog_bytes).
@@ -26,7 +28,7 @@ pub struct Footprint {
 impl Footprint {
     /// What counts towards the limit.
     pub fn bytes(&self) -> usize {
-        self.steady_bytes + self.burst_bytes + self.repair_bytes
+        self.steady_bytes + self.burst_bytes - self.root_burst_bytes + self.repair_bytes
     }
 
     pub fn is_full(&self) -> bool {
@@ -51,10 +53,14 @@ impl Core {
         let copy_bytes = self.copies.count() * COPY_BYTES;
         let steady_bytes = seat_bytes + copy_bytes;
         let repair_bytes = copy_bytes / (self.roster().members.len().max(MIN_NODES) - 1);
-        let burst_bytes = shards().map(|shard| shard.snapshot_bytes() * SNAPSHOT_COPIES).sum();
+        let root_bytes = self.groups.get(&GroupId::Root).map_or(0, |root| root.heap_bytes());
+        let root_burst_bytes = root_bytes * SNAPSHOT_COPIES;
+        let stored_bytes: usize = shards().map(|shard| shard.snapshot_bytes()).sum();
+        let burst_bytes = stored_bytes * SNAPSHOT_COPIES + root_burst_bytes;
         let limit_bytes = self.config.catalog_bytes;
         let was_full = self.footprint.is_full();
-        self.footprint = Footprint { steady_bytes, burst_bytes, repair_bytes, limit_bytes };
+        self.footprint =
+            Footprint { steady_bytes, burst_bytes, root_burst_bytes, repair_bytes, limit_bytes };
         let is_full = self.footprint.is_full();
         match (was_full, is_full) {
             (false, true) => tracing::error!(
