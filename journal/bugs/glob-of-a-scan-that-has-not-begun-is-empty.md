@@ -4,12 +4,12 @@
 
 **Cause.** A missing folder was waited for only if a rule spelled out its name, or took all that is in it.
 
-**Fix.** A listing of a missing folder waits for it as long as it would have waited for more inputs in it. If the writer step has `tasks`, any look waits for such a folder, since `pathlib` and `test -d` ask with `stat`.
-That leaves out names with a dot or with no digit, and those at the top of the mount, where programs look for their own files.
+**Fix.** A listing of a missing folder waits for it as long as it would have waited for more inputs in it. So does the `stat` that `pathlib`'s `glob` makes first, which is known by Python's frames.
+If the writer step has `tasks`, so does any look at a name such as `7`, `scan7` or `7.1`, below the top of the mount.
 
-**Test.** `answers listings::a_glob_waits_for_a_scan_that_has_not_begun`.
+**Test.** `answers listings::a_glob_waits_for_a_scan_that_has_not_begun`; `answers missing`: `pathlib_waits_for_a_scan_of_any_name`, `a_look_waits_for_a_scan_whose_name_has_a_dot`.
 
-**Open.** `pathlib`'s `glob` and `test -d` still find no folder if its name has a dot or no digit, or is at the top, or if the writer step has no `tasks`. Waiting for every missing name there was tried, and hung
-`[ -e raw/STOP ]` and `cp x raw/ack`. Give the scans' folders a directory rule. `a_look_waits_for_a_scan_whose_name_has_a_dot` is expected to fail.
+**Open.** `test -d` and `os.path.isdir` still find no folder if its name has no digit, has a suffix or is at the top, or if the writer step has no `tasks`. No fix is possible. `test -d raw/orion` must wait, `[ -e raw/STOP ]` must not, and
+they are the same call. Waiting for every name was tried, and hung the second. Give the scans' folders a directory rule. `a_look_waits_for_a_scan_whose_name_has_no_digit` is expected to fail.
 
 **Related.** A review of the fix found the open case, as `pathlib-glob-of-a-late-scan-is-still-empty`, and `look-for-a-plain-name-beside-scans-hangs`, which is fixed for names with no digit.

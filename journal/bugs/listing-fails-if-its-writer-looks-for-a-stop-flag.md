@@ -1,9 +1,14 @@
 # A reader fails if its writer idles and looks for a stop flag
 
-**Open.** Between two scans, a writer does nothing for over 10 s but look for a file such as `STOP`. If no other task is at work, its reader's listing goes on without it, and that reader then fails. A review of the fix found it.
+**How it showed.** Between two scans, a writer did nothing for over 10 s but look for `STOP`. Its reader's listing went on without it, and that reader then failed. A review of the fix found it.
 
-**Cause.** Those are the very calls of [a writer that polls for the reader's output](folder-reader-and-peer-wait-for-each-other.md). An error here was chosen over a wait there that never ends.
+**Cause.** Those are the very calls of [a writer that polls for the reader's output](folder-reader-and-peer-wait-for-each-other.md).
 
-**To avoid it,** give the folder a directory rule, or give the flag a rule whose `writer` is not the reader or a step after it.
+**Fix.** A look for a name with no `writer` that holds a word such as `stop`, `abort` or `pause` lets no listing go on. The name only makes it wait, so it changes no answer.
 
-**Test.** `a_glob_outlasts_a_writer_that_idles_and_looks_for_a_stop_flag`, which is expected to fail.
+**Cost.** If the reader is the one to make such a flag, and its writer only polls for it, both wait. A rule that names the reader as the flag's `writer` lets it go on.
+
+**Open.** With a flag of any other name, the reader still fails. No fix is possible: a poll for `dawn` that a person ends and a poll for `gains` that the reader ends are the same calls, and an error in one was chosen over an endless wait in the other.
+Give the folder a directory rule, or give the flag a rule whose `writer` is not the reader or a step after it.
+
+**Test.** `answers passing`: `a_glob_outlasts_a_writer_that_idles_and_looks_for_a_stop_flag`, and `…_a_flag_of_any_name`, which is expected to fail.

@@ -25,3 +25,7 @@ In a step without `tasks`, a listing that has seen its folder change lasts throu
 **Open.** A task of a step without `tasks` that starts after the reader has ended, or beside a reader that did not have to wait: `a_glob_waits_for_a_later_task_of_a_step_without_a_count`. No fix is possible.
 A script that runs a writer, then its reader, and then the writer again makes the same calls in the same order, and means the reader to get the first writer's files alone. To wait for `weir finish` would hang that script, and
 to [seal](../when-a-listing-ends.md) the folder would refuse its second writer's data. Only `tasks`, or a directory rule, says which of the two is meant.
+
+It is the same under a rule with no `writer`, where no step can be waited for: a reader that finds its inbox empty may have started first, or may be right. `a_glob_under_a_rule_with_no_writer_waits_for_one_that_has_not_begun` is expected to fail.
+The same goes for the retry of a task that died in another scan before the reader began, and had worked beside none of this folder's writers. And in a step with `tasks`, it goes for a later task of a writer that waits for its reader,
+or that reads what is made from its own files: that is how a loop's next round looks.

@@ -4,10 +4,10 @@
 
 **Cause.** A listing waited only for a step that a rule names, and such a rule names none.
 
-**Fix.** It waits for the running tasks of other steps that have written in the folder under that rule. To wait for every running task would hang a reader beside any monitor, or any step that waits for its output.
+**Fix.** It waits for the running tasks of other steps that have written in the folder under that rule, or, if it has no input yet, for the one that made it. To wait for every running task would hang a reader beside any monitor, or any step that waits for its output.
 
 A review of that fix hung two readers that both wrote there, and a writer that waited in `open` for the lister's output. The rule's own readers are now left out, and such a wait counts as [polling](../when-a-listing-ends.md).
 
-**Test.** `answers passing`, and `answers listings::a_glob_under_a_rule_with_no_writer_waits_for_those_who_have_written`.
+**Test.** `answers passing`, and `answers listings::a_glob_under_a_rule_with_no_writer_waits_for_those_who_have_written` and `…_waits_for_the_maker_of_an_empty_folder`.
 
 **Related.** The review's case was `listings-under-a-writerless-rule-wait-for-each-other`.

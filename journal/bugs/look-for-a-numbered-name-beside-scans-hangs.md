@@ -1,9 +1,11 @@
 # A look at a numbered name beside the scans waits
 
-**Open.** Under `raw/*/*.vis`, with `tasks` on the writer step, a listed reader's `test -e raw/ack1` or `cp x raw/ack1` waits until that step ends. If the writer is waiting for that name, both hang. A review of the fix found it.
+**How it showed.** Under `raw/*/*.vis`, with `tasks` on the writer step, a listed reader's `cp x raw/ack1` waited until that step ended. Its writer was polling for that name, so both hung. A review of the fix found it.
 
-**Cause.** Such a name may be [a scan that has not begun](glob-of-a-scan-that-has-not-begun-is-empty.md), and the call is the same. The wait stays, since without it `pathlib` finds no inputs and succeeds.
+**Cause.** Such a name may be [a scan that has not begun](glob-of-a-scan-that-has-not-begun-is-empty.md), and the call is the same.
 
-**To avoid it,** put a dot in the name, or keep it in another folder.
+**Fix.** The look now waits as a listing of `raw` does, so it [goes on past a writer that waits for it](../when-a-listing-ends.md), after 10 s.
 
-**Test.** `a_look_at_a_numbered_name_beside_the_scans_does_not_wait`, which is expected to fail.
+**Open.** While the writer is at work or has yet to start, the look still waits for its step. No fix is possible: `test -e raw/ack1` and `test -d raw/7` are one call, and the second must not miss its scan. Give the name a suffix such as `.txt`, or keep it in another folder.
+
+**Test.** `answers missing`: `a_reader_can_make_the_numbered_name_that_its_writer_polls_for`, and `a_look_at_a_numbered_name_beside_the_scans_does_not_wait`, which is expected to fail.

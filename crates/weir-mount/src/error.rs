@@ -341,6 +341,16 @@ impl ErrorLog {
         tracing::warn!("{path} ({rule}): process {pid} got \"{errno}\": {cause}");
     }
 
+    /// The latest with each of these causes.
+    pub fn last_for(&self, causes: &[&str]) -> Vec<Logged> {
+        let kept = self.0.lock();
+        causes
+            .iter()
+            .filter_map(|&cause| kept.iter().rfind(|it| it.cause == cause))
+            .cloned()
+            .collect()
+    }
+
     pub fn of(&self, path: &[u8]) -> Vec<Logged> {
         self.0.lock().iter().filter(|error| *error.path == *path).cloned().collect()
     }

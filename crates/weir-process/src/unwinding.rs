@@ -83,23 +83,27 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
     // Python gives up `SIGINT` before it closes what its program left open.
     let is_finalizing = (sets.caught | sets.ignored) & interrupt == 0;
     let look = async {
+        // A method that is written in Python leaves a sign of its exception too.
+        let is_in_method = python::is_in(tid, WRAPPERS).await;
         let top = syscall::Raw::of(tid).await?.stack;
         let scan = move |memory: &Memory| {
             let stack = Stack::at(memory, top, tid == pid)?;
             let drops_file = stack.drops_file();
             let drops_traceback = drops_file.is_some() && stack.drops_traceback();
-            Some((stack.exception(drops_file.is_some()), drops_file, drops_traceback, stack.words))
+            let exception = stack.exception(drops_file.is_some() || is_in_method);
+            Some((exception, drops_file, drops_traceback, is_in_method, stack.words))
         };
         Memory::examine(tid, scan).await
     };
-    let Some((exception, drops_file, drops_traceback, words)) = look.await else {
+    let Some((exception, drops_file, drops_traceback, is_in_method, words)) = look.await else {
         return is_finalizing.then_some(Closing::Unasked);
     };
     if let Some(exception) = exception {
         let is_flow = exception.is_flow && !python::is_below(tid, POOLS, JOB_FRAMES).await;
         return Some(Closing::ForException(Exception { is_flow, ..exception }));
     }
-    let is_wrapped = drops_file == Some(false) && drops_wrapper(tid, &words).await;
+    let is_wrapped =
+        drops_file == Some(false) && is_in_method && is_in_finalizer(tid, &words).await;
     let is_dropped = drops_file == Some(true) || is_wrapped;
     let depth = if is_wrapped { 1 + WRAPPER_FRAMES } else { 1 };
     if is_dropped && drops_traceback && python::is_below(tid, POOLS, depth).await {
@@ -112,10 +116,9 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
     Some(if is_unasked { Closing::Unasked } else { Closing::Asked })
 }
 
-/// Whether an object such as a `GzipFile` closes its file because its own last reference has gone.
-async fn drops_wrapper(tid: u32, words: &[u64]) -> bool {
+/// As when an object such as a `GzipFile` closes its file because its own last reference has gone.
+async fn is_in_finalizer(tid: u32, words: &[u64]) -> bool {
     is_called_from(tid, &words[..words.len().min(WRAPPER_BYTES / 8)], &FINALIZERS).await
-        && python::is_in(tid, WRAPPERS).await
 }
 
 /// Whether a stack holds an address in one of these functions. It may be left over from an earlier call.
@@ -165,7 +168,7 @@ impl<'m> Stack<'m> {
     /// They stay there after that call. While it lasts, a method of Python's has its object before them,
     /// and one of `io` has them in a tuple too. Other libraries' may leave neither sign, and nor
     /// does `async with`, whose method runs after its call.
-    fn exception(&self, is_io: bool) -> Option<Exception> {
+    fn exception(&self, needs_sign: bool) -> Option<Exception> {
         let near = &self.words[..self.words.len().min(STACK_BYTES / 8)];
         let candidates = near.array_windows().filter(|&&[_, kind, value, traceback]| {
             self.may_point(kind, 8)
@@ -181,7 +184,7 @@ impl<'m> Stack<'m> {
             };
             if found == Some(kind)
                 && is_a(self.memory, traceback, b"traceback\0")
-                && (!is_io
+                && (!needs_sign
                     || self.may_point(before, 16) && is_instance(self.memory, before)
                     || self.has_tuple([kind, value, traceback])
                     || self.has_coroutine())

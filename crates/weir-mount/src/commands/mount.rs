@@ -130,6 +130,11 @@ impl Mount {
         self.fs.errors.of(path)
     }
 
+    /// The latest listings that could neither wait for their writers nor go on without them.
+    pub fn refused_listings(&self) -> Vec<Logged> {
+        self.fs.errors.last_for(&crate::calls::caller::filling::REFUSALS)
+    }
+
     pub fn steps(&self) -> Vec<StepTotals> {
         let steps = self.fs.callers.totals.iter().map(|totals| StepTotals {
             step: totals.key().clone(),

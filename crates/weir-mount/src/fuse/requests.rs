@@ -264,6 +264,7 @@ impl Filesystem for Edge {
         let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         serve!(self, request, |mut call| {
             call.patience = Patience::Full;
+            handle.write_handle.get().inspect(|it| it.growing.check_covers_freed());
             let closed = close::flush(&call, &handle, owner.0).await;
             if let Some(write_handle) = handle.write_handle.get() {
                 let growing = &write_handle.growing;

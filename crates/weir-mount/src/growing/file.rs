@@ -81,6 +81,8 @@ pub(crate) struct GrowingFile {
     /// The end of the last zeros that were left as a hole when it was copied, or 0. They count as
     /// written, but a stream could not pass them.
     pub zeros_end: AtomicU64,
+    /// The size of the freed file that it was begun over, until it is cut. It must cover that.
+    pub freed_bytes: AtomicU64,
     pub(super) table: Weak<GrowingFiles>,
     this: Weak<Self>,
     /// Copies of parts of `state`, for the write path.
@@ -158,6 +160,7 @@ impl GrowingFile {
             is_displaced: false.into(),
             ring_slot: Default::default(),
             zeros_end: 0.into(),
+            freed_bytes: 0.into(),
             table: Arc::downgrade(table),
             this: this.clone(),
             is_decided: false.into(),
@@ -284,6 +287,16 @@ impl GrowingFile {
         let declared_bytes = self.declared_bytes();
         if declared_bytes != u64::MAX && self.len() == declared_bytes && !self.has_hole() {
             self.tell(Event::Wrote);
+        }
+    }
+
+    /// Fails it if a disk would still have some of a freed file's bytes in it.
+    pub fn check_covers_freed(&self) {
+        let freed_bytes = self.freed_bytes.load(Relaxed);
+        if freed_bytes > 0 && (self.len() < freed_bytes || self.has_hole()) {
+            self.fail(
+                "it was written over in part, and the rest had been freed by its `keep` rule",
+            );
         }
     }
 

@@ -67,8 +67,16 @@ pub(super) async fn watch(server: Arc<Server>) {
     tokio::spawn(room::watch(server.clone()));
     tokio::spawn(standby::watch(server.clone()));
     let (mut seen, mut searched) = (Seen::new(), Instant::now());
+    let mut told_until = SystemTime::UNIX_EPOCH;
     loop {
         sleep(LOOK_EVERY).await;
+        for refused in server.mount.refused_listings() {
+            if refused.at > told_until {
+                let cause = format!("{}: {}", paths::show(&refused.path), refused.cause);
+                server.circles.tell(&cause, "Its listing");
+                told_until = refused.at;
+            }
+        }
         let Some(waited) = server.mount.suspect_wait() else {
             server.circles.possible.lock().clear();
             continue;

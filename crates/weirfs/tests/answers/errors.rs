@@ -78,3 +78,35 @@ with open("out", "w") as file: file.write("0")"#;
     cluster.shell(1, &python(code)).fails_with(EIO);
     cluster.wait_state(2, "out", "failed");
 }
+
+#[test]
+fn a_freed_name_can_be_written_over_without_o_trunc_but_not_patched() {
+    let rules = r#"files = [{ path = "*", writer = "w", readers = ["r"], keep = "until-read" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "printf 12345 | tee h5 long cut patched holed").succeeds();
+    cluster.task(1, "r", "cat *").succeeds();
+    cluster.wait_status("all to be freed", |status| status.files.more["freed"] == 5);
+    cluster.task(0, "w", &python(r#"import h5py; h5py.File("h5", "a")"#)).fails();
+    cluster.task(0, "w", &python(r#"import h5py; h5py.File("h5", "w").close()"#)).succeeds();
+    let over = |name: &str, calls: &str| {
+        let open =
+            format!(r#"fd = os.open("{name}", os.O_RDWR); assert os.fstat(fd).st_size == 5"#);
+        cluster.task(0, "w", &python(&format!("{open}; {calls}; os.close(fd)")))
+    };
+    over("long", r#"os.write(fd, b"abc"); os.write(fd, b"def")"#).succeeds();
+    over("cut", r#"os.write(fd, b"xy"); os.ftruncate(fd, 2)"#).succeeds();
+    assert_eq!(cluster.task(1, "r", "cat long cut").succeeds(), "abcdefxy");
+    over("patched", r#"os.write(fd, b"xy")"#).fails_with("written over in part");
+    over("holed", r#"os.write(fd, b"x"); os.pwrite(fd, b"y", 4)"#)
+        .fails_with("written over in part");
+}
+
+#[test]
+fn h5py_can_replace_a_failed_file() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "*", writer = "w" }]"#);
+    cluster.task(0, "w", "echo half > h5; exit 1").fails();
+    let again =
+        cluster.task(0, "w", &python(r#"import h5py; h5py.File("h5", "w").close()"#)).wait();
+    let bug = "h5py-and-fortran-cannot-write-a-freed-name-again";
+    weir_testkit::known_bug(bug, || drop(again.succeeds()));
+}

@@ -307,3 +307,16 @@ fn a_later_steps_failure_does_not_fail_a_glob_under_a_rule_with_no_writer() {
     }
     assert_eq!(cluster.task(1, "r", "cat *.dat").succeeds(), "1\n");
 }
+
+#[test]
+fn a_loops_reader_can_be_run_again_after_it_has_failed_the_next_writer() {
+    let cluster = Cluster::start(WEIR, FEEDBACK);
+    cluster.task(0, "w", "mkdir open; echo a > open/a").succeeds();
+    let (read, next) =
+        ("cat open/* > sum; test -e $SCRATCH/mended", "a=$(cat sum); echo $a > open/b");
+    cluster.task(1, "r", read).fails();
+    cluster.task(0, "w", next).fails();
+    std::fs::write(cluster.scratch().join("mended"), "").unwrap();
+    cluster.task(1, "r", read).succeeds();
+    cluster.task(0, "w", next).succeeds();
+}

@@ -262,6 +262,20 @@ except ValueError:
 }
 
 #[test]
+fn an_hdf5_file_fails_for_its_own_exception_and_not_for_another_files() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import h5py, signal; signal.signal(2, signal.default_int_handler)
+try:
+    with open("/dev/null"): int("bad")
+except ValueError:
+    with h5py.File("a.close", "w") as file: file["gain"] = 1
+    with h5py.File("b.close", "w") as file: file["gain"] = 1; raise"#;
+    cluster.task(0, "w", &python(code)).fails_with("ValueError");
+    cluster.task(1, "r", "cat a.close > /dev/null").succeeds();
+    cluster.task(1, "r", "cat b.close").fails_with(EIO);
+}
+
+#[test]
 fn an_exception_that_a_pools_worker_catches_fails_no_file() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let code = r#"import multiprocessing, signal

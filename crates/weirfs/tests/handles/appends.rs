@@ -233,13 +233,19 @@ fn a_thread_that_is_ended_in_a_write_leaves_no_gap() {
 fn a_thread_that_a_raw_exit_ends_leaves_no_gap_unless_its_file_fails() {
     let cluster = start();
     let program = leaver(&cluster);
-    for name in 1..=20 {
+    // With nothing after the last write there is no gap, so none of these may fail.
+    make(&cluster, &format!("for n in {{1..20}}; do {program} 5 > last$n; done"));
+    assert_eq!(look(&cluster, r"cat last* | tr -cd '\0' | wc -c"), "0\n");
+    let is_kept = |name: &u32| {
         let end = cluster.task(0, "make", &format!("{{ {program} 5; echo; }} > {name}")).wait();
         match end.status.success() {
             true => assert_eq!(look(&cluster, &format!(r"tr -cd '\0' < {name} | wc -c")), "0\n"),
             false => assert!(end.stderr.contains("has left a gap"), "{}", end.stderr),
         }
-    }
+        end.status.success()
+    };
+    let kept = Vec::from_iter((1..=400).filter(is_kept).take(20));
+    assert_eq!(kept.len(), 20);
 }
 
 /// The library meets the bad address once it has moved the offset.

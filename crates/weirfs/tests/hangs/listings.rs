@@ -53,6 +53,10 @@ fn a_listing_with_nothing_to_free_fails_behind_a_stalled_writer() {
     glob.fails();
     let why = cluster.weir(&["why", "scan"]).stdout;
     assert!(why.contains("held up by a full node") && why.contains("poll"), "{why}");
+    wait_until("`weir status` to say so", || {
+        let status = cluster.weir(&["status"]).stdout;
+        status.contains("got EDEADLK") && status.contains("poll")
+    });
     (1..=8).for_each(|n| drop(cluster.task(1, "sum", &format!("cksum raw{n}")).succeeds()));
     writer.succeeds();
 }

@@ -228,7 +228,12 @@ fn a_folders_reader_does_not_wait_for_a_task_that_polls_for_its_output() {
     let polls = "echo paused; until [ -e gains ]; do sleep 0.1; done";
     let second = paused(named(&cluster, 1, "w", "b", polls));
     named(&cluster, 0, "w", "a", FIRST_PART).succeeds();
-    let reader = cluster.task(2, "r", "ls out/store; echo > gains");
+    let mut reader = cluster.task(2, "r", "ls out/store; echo > gains");
+    // The poll must last for 10 s, and is measured every 2 s.
+    let has_ended = || (!reader.is_running()).then_some(());
+    assert!(
+        weir_testkit::poll(std::time::Duration::from_secs(10 + 2 * 2 + 3), has_ended).is_some()
+    );
     second.succeeds();
     assert_eq!(reader.succeeds(), "a\n");
 }

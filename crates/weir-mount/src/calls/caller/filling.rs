@@ -30,6 +30,8 @@ const NO_INPUTS: &str = "the folder has no inputs yet, and its writer is held up
     open the inputs by name, give the folder a directory rule, or add the reader to `poll`";
 const BEHIND_SCRIPT: &str = "it waits for all `tasks` of its writer step, and the script that starts those \
     waits for this reader; start the reader in the background, open the inputs by name, or leave `tasks` out";
+/// Why a listing that has gone on without its writers gets `EDEADLK` all the same.
+pub(crate) const REFUSALS: [&str; 2] = [NO_INPUTS, BEHIND_SCRIPT];
 
 /// The folder of one listing.
 pub(crate) struct Folder<'a> {

@@ -43,6 +43,8 @@ const MODULE_FINDERS: &[(&str, &str)] = &[
     ("pkg_resources", "safe_listdir"),
     ("pkgutil", "_iter_file_finder_modules"),
 ];
+/// These find packages through `glob`.
+const PACKAGE_GLOBS: &[(&str, &str)] = &[("entrypoints", "iter_files_distros")];
 const GLOBS: &[(&str, &str)] = &[("pathlib", "glob"), ("pathlib", "rglob")];
 const LINK_FINDERS: &[(&str, &str)] = &[
     ("posixpath", "realpath"),
@@ -147,6 +149,7 @@ pub(crate) async fn is_remover(call: &Call) -> bool {
 /// Whether the caller is Python, and lists a folder only to find modules or packages in it.
 pub(crate) async fn looks_for_modules(call: &Call) -> bool {
     python::is_in(call.tid, MODULE_FINDERS).await
+        || python::is_below(call.tid, PACKAGE_GLOBS, 12).await
 }
 
 /// Whether the caller is Python's `pathlib`, which lists a folder only if `stat` finds it.

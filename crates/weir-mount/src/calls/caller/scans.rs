@@ -36,6 +36,10 @@ impl Scan<'_> {
                 Prospect::WrittenOff => false,
                 _ if number > since => true,
                 Prospect::MaybeRetried => false,
+                // In a loop it may have failed for want of this very reader's output.
+                Prospect::Awaited if pipeline.leads_to(self.step, self.step) => {
+                    here.contains(&number)
+                }
                 Prospect::Awaited => {
                     here.contains(&number)
                         || is_last && pipeline.is_only_folder(self.step, self.path)

@@ -105,6 +105,8 @@ async fn stat_open(call: &Call, file: &OpenFile, seeks: bool) -> Result<Attribut
             return Ok(stat_named(call, &file.named).await?.of_growing(&growing));
         }
         Content::Reader(reader) => size_for_reader(call, file, &reader, seeks).await?,
+        // Its size is final, and any read gets the error.
+        Content::Unreadable(Why::Freed) => return stat_named(call, &file.named).await,
         Content::Unreadable(why) => return Err(why.at(&file.named.path())),
     };
     Ok(Attributes { size, ..stat_named(call, &file.named).await? })

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::Topic;
+use weir_core::{State, Topic};
 use weir_node::awaiting::{Source, await_settled};
 
 use crate::calls::call::Call;
@@ -130,6 +130,10 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
         let of = &file.current;
         let (origin, end) = match (edit, committed_bytes(of)) {
             (Edit::Resize(0), _) => (Origin::Emptied { creates: false }, 0),
+            // gfortran writes from the start, and cuts off the rest afterwards.
+            (Edit::Write { offset: Some(0), len }, Err(Why::Freed)) => {
+                (Origin::Emptied { creates: false }, len)
+            }
             (_, Err(why)) => return Err(why.at(&place.path)),
             (Edit::Resize(size), Ok(old)) => {
                 (Origin::Copy { of, bytes: size.min(old), appends: false }, size)
@@ -152,6 +156,9 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
             }
             started => {
                 let hold = started?;
+                if let (State::Freed(sum), Edit::Write { .. }) = (&of.state, edit) {
+                    hold.growing().freed_bytes.store(sum.bytes, Relaxed);
+                }
                 call.fs.inodes.rekey(handle.file.node_id, Key::Writers(hold.growing().id));
                 return Ok(hold);
             }

@@ -1,0 +1,11 @@
+# h5py and gfortran could not write a freed name again
+
+**How it showed.** A tester of real programs ran a second night. `h5py.File(f, "w")` and gfortran's plain `open` failed on last night's freed names.
+
+**Cause.** Both open for reading and writing, and call `fstat`. That gave an error, since [a size of 0 had lost data](failed-file-looks-empty-and-is-replaced.md).
+
+**Fix.** `fstat` gives a freed file's real size, and reads still get `ENODATA`. A write at offset 0 starts it afresh. It then fails at `close` unless it has covered the old size or been cut.
+
+**Open.** On a failed file, h5py's `"w"` still fails its task, unless that is a retry. No fix is possible: an error from `fstat` and then `O_TRUNC` is also what a program does that starts afresh when it cannot load its results. Remove the file first.
+
+**Test.** `answers errors`: `a_freed_name_can_be_written_over_without_o_trunc_but_not_patched`, and `h5py_can_replace_a_failed_file`, which is expected to fail.
