@@ -55,7 +55,12 @@ fn python_imports_in_a_folder_of_inputs_at_once_and_waits_to_list_it() {
     like_an_import.assert_blocked();
     let line = "cd raw/1; echo 'print(1)' > own.py; /usr/bin/python3 -Bm own; rm own.py";
     assert_eq!(cluster.task(1, "r", line).succeeds(), "1\n");
-    cluster.task(1, "r", "cd raw/1; /usr/bin/python3 -c 'import zarr'").succeeds();
+    // As the package that `import zarr` uses.
+    let finder = "import glob\ndef iter_files_distros(): yield from glob.iglob('*.dist-info')";
+    std::fs::write(cluster.scratch().join("entrypoints.py"), finder).unwrap();
+    let find = "import entrypoints; list(entrypoints.iter_files_distros())";
+    let line = format!("cd raw/1; PYTHONPATH=$SCRATCH /usr/bin/python3 -c '{find}'");
+    cluster.task(1, "r", &line).succeeds();
     cluster.task(0, "two", "echo b > raw/1/b.vis").succeeds();
     assert_eq!([reader, by_full_path, like_an_import].map(Running::succeeds), ["\n2\n"; 3]);
 }
