@@ -9,4 +9,4 @@ job's half through, and a failure [lost good files](parent-waits-for-its-workers
 
 **Test.** `answers unwinding`: `an_exception_that_a_slow_job_holds_back_commits_nothing`, and `no_timer_commits_a_failed_jobs_file`, which takes 11 minutes and so runs only on request.
 
-**Cost.** A worker that catches such an exception and means to keep the file has it commit only when its owner ends. An owner that waits for another task's use of that file waits for ever, and `weir why` says what holds it. Catch inside the `with`.
+**Cost.** A worker that catches such an exception and means to keep the file has it commit only when its owner ends. An owner that waits for a reader of that file which it started earlier, or on another host, waits for ever, and `weir why` says what holds it. Catch inside the `with`.

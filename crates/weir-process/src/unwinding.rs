@@ -67,6 +67,7 @@ pub struct Exception {
     value: u64,
     /// It ends a loop, a generator or the process, and no pool will pass it on.
     pub is_flow: bool,
+    ends_a_generator: bool,
 }
 
 impl Exception {
@@ -99,7 +100,8 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
         return is_finalizing.then_some(Closing::Unasked);
     };
     if let Some(exception) = exception {
-        let is_flow = exception.is_flow && !python::is_below(tid, POOLS, JOB_FRAMES).await;
+        let is_flow = exception.is_flow
+            && (exception.ends_a_generator || !python::is_below(tid, POOLS, JOB_FRAMES).await);
         return Some(Closing::ForException(Exception { is_flow, ..exception }));
     }
     let is_wrapped =
@@ -190,7 +192,8 @@ impl<'m> Stack<'m> {
                     || self.has_coroutine())
             {
                 let is_flow = FLOW.iter().any(|name| has_name(self.memory, kind, name));
-                return Some(Exception { kind, value, is_flow });
+                let ends_a_generator = has_name(self.memory, kind, b"GeneratorExit\0");
+                return Some(Exception { kind, value, is_flow, ends_a_generator });
             }
         }
         None
@@ -260,6 +263,17 @@ pub async fn refills_buffer(tid: u32) -> Option<bool> {
         )
     };
     Memory::examine(tid, scan).await
+}
+
+/// The processes that a process's first thread has started.
+pub fn children(pid: u32) -> Vec<u32> {
+    let all = super::proc_file(pid, "children").unwrap_or_default();
+    all.split_whitespace().flat_map(str::parse).collect()
+}
+
+/// Whether a process's first thread is asleep, and not on a lock, as it is for a pool's result.
+pub fn may_await_a_child(pid: u32) -> bool {
+    super::proc_file(pid, "wchan").is_some_and(|place| place != "0" && !place.contains("futex"))
 }
 
 /// The process to which a worker of `multiprocessing` passes its exceptions on.

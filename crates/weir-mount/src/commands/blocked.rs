@@ -80,6 +80,18 @@ impl Mount {
         })
     }
 
+    /// Whether a file's commit is held back for a program that may be waiting for that file's reader.
+    pub fn take_curiosity(&self) -> bool {
+        self.fs.waiters.is_curious.swap(false, Relaxed)
+    }
+
+    /// Tells it what all nodes' tasks wait for.
+    pub fn hear(&self, all: &[Blocked]) {
+        let waits = all.iter().flat_map(|task| &task.waits);
+        let reads = waits.filter(|need| matches!(need.lacks, Lack::Bytes | Lack::Commit));
+        *self.fs.waiters.everywhere.lock() = reads.map(|it| (it.pid, it.path.clone())).collect();
+    }
+
     /// Gives a wait `EDEADLK`. False if it has ended meanwhile.
     pub fn break_circle(&self, request: u64, circle: &str) -> bool {
         self.fs.waiters.end(request, Why::Deadlock(circle.into()))

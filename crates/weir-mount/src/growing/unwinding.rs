@@ -12,6 +12,7 @@
 use std::future::pending;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -88,7 +89,7 @@ impl GrowingFile {
     }
 
     /// Returns once process `pid` has shown that it goes on with the file: that is written afresh, or a
-    /// new wait to read it comes from `pid` or below. In a task those would not wait.
+    /// new wait to read it comes from `pid` or below, or from a task that `pid` has since started and waits for.
     fn until_taken_up(
         self: Arc<Self>,
         pid: u32,
@@ -96,12 +97,7 @@ impl GrowingFile {
         waiters: Arc<Waiters>,
     ) -> impl Future<Output = ()> + use<> {
         let (closed_at, restarts) = (std::time::Instant::now(), self.state.borrow().restarts);
-        let is_own = move |tid: u32| {
-            let family = |tid| weir_process::family(tid).ok();
-            let line = std::iter::successors(family(tid), |&(_, parent)| family(parent));
-            callers.known(tid).is_some_and(|it| it.task.step.is_none())
-                && line.take(ANCESTORS_SEARCHED).any(|(process, _)| process == pid)
-        };
+        let older = unwinding::children(pid);
         async move {
             loop {
                 let path = self.named.path();
@@ -110,7 +106,17 @@ impl GrowingFile {
                         && it.path == path
                         && it.since > closed_at
                 });
-                let is_read = Vec::from_iter(waits.map(|it| it.tid)).into_iter().any(&is_own);
+                let mut is_read = Vec::from_iter(waits.map(|it| it.tid)).into_iter().any(|tid| {
+                    callers.known(tid).is_some_and(|it| it.task.step.is_none())
+                        && is_below(tid, &[pid])
+                });
+                let mut newer = unwinding::children(pid);
+                newer.retain(|child| !older.contains(child));
+                if !newer.is_empty() && unwinding::may_await_a_child(pid) {
+                    waiters.is_curious.store(true, Relaxed);
+                    let heard = waiters.everywhere.lock().clone();
+                    is_read |= heard.iter().any(|it| it.1 == path && is_below(it.0, &newer));
+                }
                 let is_over = self.until(|it| it.restarts != restarts || !it.growth.is_growing());
                 if is_read || timeout(LOOK_SELDOM, is_over).await.is_ok() {
                     return;
@@ -186,6 +192,13 @@ impl State {
             && terms.commit == FileCommit::Exit
             && self.wanted_until.is_some_and(|until| Instant::now() < until)
     }
+}
+
+/// Whether a thread is of one of these processes, or of one below them.
+fn is_below(tid: u32, processes: &[u32]) -> bool {
+    let family = |tid| weir_process::family(tid).ok();
+    let line = std::iter::successors(family(tid), |&(_, parent)| family(parent));
+    line.take(ANCESTORS_SEARCHED).any(|(process, _)| processes.contains(&process))
 }
 
 /// Why a file that is held for `process` is to fail, if it is.

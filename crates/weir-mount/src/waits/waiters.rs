@@ -2,9 +2,11 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use dashmap::DashMap;
+use parking_lot::Mutex;
 use weir_core::Name;
 use weir_tasks::Pending;
 
@@ -76,6 +78,9 @@ pub(crate) struct Waiters {
     pub for_writers: Arc<()>,
     /// Those whose callers have had a signal, each with the later ones that went to other threads.
     pub signalled: DashMap<u64, u64>,
+    /// The processes that wait for a file's bytes on any node, as last heard, and whether to ask again.
+    pub everywhere: Mutex<Vec<(u32, Name)>>,
+    pub is_curious: AtomicBool,
 }
 
 impl Patience {

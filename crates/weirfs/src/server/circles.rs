@@ -66,6 +66,7 @@ impl Circles {
 pub(super) async fn watch(server: Arc<Server>) {
     tokio::spawn(room::watch(server.clone()));
     tokio::spawn(standby::watch(server.clone()));
+    tokio::spawn(answer_curiosity(server.clone()));
     let (mut seen, mut searched) = (Seen::new(), Instant::now());
     let mut told_until = SystemTime::UNIX_EPOCH;
     loop {
@@ -87,6 +88,16 @@ pub(super) async fn watch(server: Arc<Server>) {
             seen = server.search(&seen).await.unwrap_or_default();
             searched = Instant::now();
         }
+    }
+}
+
+/// See [`weir_mount::Mount::take_curiosity`].
+async fn answer_curiosity(server: Arc<Server>) {
+    loop {
+        let nodes = server.node.roster(|roster| roster.members.len() as u32);
+        sleep(LOOK_EVERY.max(REST_PER_NODE * nodes)).await;
+        let is_curious = server.mount.take_curiosity();
+        server.mount.hear(&if is_curious { server.blocked_everywhere().await } else { Vec::new() });
     }
 }
 

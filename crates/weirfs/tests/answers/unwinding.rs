@@ -169,6 +169,25 @@ print(); input(); job.get()";
 }
 
 #[test]
+fn a_task_that_the_owner_waits_for_reads_a_kept_file_but_takes_up_no_other() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let job = r#"try:
+  with open(name, "w") as file: file.write("text"); next(iter([]))
+ except StopIteration: assert name == "good.close""#;
+    let pool = r#"import subprocess; pool = multiprocessing.Pool(1)
+jobs = [pool.apply_async(save, [it]) for it in (name, "bad.close")]; [job.wait() for job in jobs]; print(); input()
+subprocess.run("$WEIR run --step r --node n2 -- sh -c \"cat \\$WEIR_MOUNT/good.close\"", shell=True, check=True)
+jobs[1].get()"#;
+    let mut owner = started(&cluster, 0, "w", &pooled(job, pool, "good.close"));
+    let mut early = cluster.task(2, "r", "cat bad.close");
+    wait_ended_or_waiting(&cluster, &mut early, "bad.close");
+    owner.send_line("");
+    owner.wait_for_output("text");
+    owner.fails_with("AssertionError");
+    early.fails_with(EIO);
+}
+
+#[test]
 fn a_job_that_ends_well_commits_while_its_pools_owner_runs() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let dropped = r#"file = open(name, "w"); file.write("whole")
