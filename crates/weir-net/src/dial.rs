@@ -34,6 +34,8 @@ pub(crate) struct Shared {
     /// for handshakes. It is sent in the clear, so it admits nobody.
     pub ticket: String,
     addresses: RwLock<HashMap<NodeId, String>>,
+    own_name: u64,
+    names: RwLock<HashMap<NodeId, String>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -58,7 +60,12 @@ impl Net {
         let (settings, addresses) = (cluster.settings.clone(), RwLock::new(addresses));
         let bytes = cluster.secret.derive("weir ticket");
         let ticket = format!("w{:032x}", u128::from_le_bytes(std::array::from_fn(|at| bytes[at])));
-        Ok(Self(Arc::new(Shared { me, settings, acceptor, connector, ticket, addresses })))
+        let own = me.and_then(|me| cluster.node(me));
+        let (own_name, names) =
+            (own.map_or(0, |own| greeting::name_digest(&own.name)), RwLock::default());
+        let shared =
+            Shared { me, settings, acceptor, connector, ticket, addresses, own_name, names };
+        Ok(Self(Arc::new(shared)))
     }
 
     pub fn me(&self) -> Option<NodeId> {
@@ -80,6 +87,15 @@ impl Net {
         }
     }
 
+    /// Turns away whoever calls with one of these numbers under another name.
+    pub fn set_names(&self, names: HashMap<NodeId, String>) {
+        *self.0.names.write() = names;
+    }
+
+    pub(crate) fn name(&self, node: NodeId) -> Option<String> {
+        self.0.names.read().get(&node).cloned()
+    }
+
     /// Connects and authenticates, or fails within seven seconds.
     pub async fn dial(&self, node: NodeId, lane: Lane) -> Result<Conn, DialError> {
         self.dial_as(PROTOCOL_VERSION, node, lane).await
@@ -94,9 +110,16 @@ impl Net {
             }
             Err(cause) => return Err(DialError::Failed { address, cause }),
         };
-        let Shared { me, settings, connector, ticket, .. } = &*self.0;
+        let Shared { me, settings, connector, ticket, own_name, .. } = &*self.0;
         let plain = greeting::is_plain(lane, settings.encryption);
-        let hello = Hello { from: *me, to: node, lane, plain, timeout_ms: settings.timeout_ms };
+        let hello = Hello {
+            from: *me,
+            to: node,
+            lane,
+            plain,
+            timeout_ms: settings.timeout_ms,
+            name: *own_name,
+        };
         let greet = async {
             let name = ticket.clone().try_into().map_err(io::Error::other)?;
             let tls = connector.connect(name, conn::buffered(tcp)).await?;

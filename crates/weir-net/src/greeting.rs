@@ -26,6 +26,12 @@ pub(crate) struct Hello {
     pub plain: bool,
     /// Leases are safe only if all nodes have the same.
     pub timeout_ms: u64,
+    /// The caller's [`name_digest`]. Two copies of the cluster's folder may give one number twice.
+    pub name: u64,
+}
+
+pub(crate) fn name_digest(name: &str) -> u64 {
+    weir_core::digest(0, [name.as_bytes()])
 }
 
 /// In postcard.
@@ -57,9 +63,10 @@ pub(crate) async fn answer(
     mut tls: TlsStream<BufReader<TcpStream>>,
     me: NodeId,
     settings: &Settings,
+    name_of: impl FnOnce(NodeId) -> Option<String>,
 ) -> io::Result<(Hello, Conn)> {
     let hello = match tls.read_u32_le().await? {
-        PROTOCOL_VERSION => judge(read_frame(&mut tls, LIMIT_BYTES).await?, me, settings),
+        PROTOCOL_VERSION => judge(read_frame(&mut tls, LIMIT_BYTES).await?, me, settings, name_of),
         version => Err(format!(
             "the caller speaks protocol version {version} and the server version \
              {PROTOCOL_VERSION}; run one release of weir everywhere"
@@ -81,8 +88,19 @@ pub(crate) fn is_plain(lane: Lane, encryption: bool) -> bool {
     lane == Lane::Data && !encryption
 }
 
-fn judge(hello: Hello, me: NodeId, settings: &Settings) -> Result<Hello, String> {
-    if hello.to != me {
+fn judge(
+    hello: Hello,
+    me: NodeId,
+    settings: &Settings,
+    name_of: impl FnOnce(NodeId) -> Option<String>,
+) -> Result<Hello, String> {
+    let member = hello.from.and_then(name_of);
+    if let Some(member) = member.filter(|name| name_digest(name) != hello.name) {
+        Err(format!(
+            "the caller has the same number as {member}; add it again, from a copy of the cluster's \
+             folder that has {member}"
+        ))
+    } else if hello.to != me {
         Err(format!("the caller wants node {} and the server is node {}", hello.to.0, me.0))
     } else if hello.plain != is_plain(hello.lane, settings.encryption) {
         Err("the two cluster folders disagree about encryption".into())

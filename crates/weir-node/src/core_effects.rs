@@ -131,6 +131,11 @@ impl Node {
                 net.learn(node, &member.host.address);
             }
         }
+        if is_serving {
+            let members = state.core.roster().members.iter();
+            let members = members.filter(|(_, it)| it.standing != weir_core::Standing::Removed);
+            net.set_names(members.map(|(&node, it)| (node, it.host.name.clone())).collect());
+        }
         if !Arc::ptr_eq(&self.pipeline(), &known.roster.rules.pipeline) {
             self.0.store.set_ranks(ranks(&known.roster.rules.pipeline));
         }
