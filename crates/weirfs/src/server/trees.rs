@@ -26,16 +26,17 @@ impl Server {
         Ok(weir_node::awaiting::await_whole(&self.node, path, caller).await?)
     }
 
-    /// Undoes what failed tasks did to a file or to a folder's files. The files and empty folders that
-    /// those same tasks had added go too.
+    /// Undoes what failed tasks did to a file or to a folder's files. The files, links and empty folders
+    /// that those same tasks had added go too.
     pub(super) async fn restore(&self, top: &Name) -> Result<Restored> {
         let (parent, entry) = self.node.resolve(top, true).await?;
-        let (mut failed, mut folders) = (Vec::new(), Vec::new());
+        let (mut failed, mut folders, mut links) = (Vec::new(), Vec::new(), Vec::new());
         let mut sort = |found: Walked| match &found.entry.kind {
             Kind::File(file) if matches!(file.current.state, State::Failed(_)) => {
                 failed.push(found)
             }
             &Kind::Dir(child) => folders.push((found, child)),
+            Kind::Symlink(link) => links.push((link.maker, found)),
             _ => {}
         };
         match entry.kind {
@@ -55,7 +56,20 @@ impl Server {
             new.into_iter().partition(|it| is_culprit(attempt(it)));
         tracing::info!("the operator restores {}", paths::show(top));
         // In this order, the command can be run again if it is cut short.
-        let removed = self.undo_each(added).await?;
+        let mut removed = self.undo_each(added).await?;
+        for (_, Walked { dir, path, entry }) in links.into_iter().filter(|it| is_culprit(it.0)) {
+            let name = Name::from(path.split().1);
+            if self
+                .node
+                .look(dir, |view| view.get(&name))
+                .await
+                .is_some_and(|it| it.kind == entry.kind)
+            {
+                let retract = Request::Shard(dir.shard(), ShardOp::Retract { dir, name });
+                self.node.call(retract).await.with_context(|| path.to_string())?;
+                removed += 1;
+            }
+        }
         for (Walked { dir, path, .. }, child) in folders.into_iter().rev() {
             if is_culprit(self.node.look(child, |view| view.info().maker).await) {
                 // One that holds something else stays.

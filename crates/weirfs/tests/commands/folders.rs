@@ -99,3 +99,23 @@ fn rm_removes_a_tree_and_frees_its_bytes() {
         nodes.iter().all(|node| node["kept_memory_bytes"].as_u64().unwrap() < 1 << 20)
     });
 }
+
+#[test]
+fn a_restore_removes_the_links_that_the_failed_task_added() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "ingest", &format!("{TABLE}; ln -s table.dat old")).succeeds();
+    let update = "cd raw/a.ms; echo 2 >> table.f0; mkdir NEW; ln -s x NEW/x; ln -s x new; exit 1";
+    cluster.task(1, "flag", update).fails();
+    cluster.weir(&["salvage", "--restore", "raw/a.ms"]).succeeds();
+    let names = cluster.task(2, "check", "echo $(ls raw/a.ms)").succeeds();
+    assert_eq!(names, "FIELD old table.dat table.f0\n");
+}
+
+#[test]
+fn a_salvage_counts_an_accepted_file_as_incomplete() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "ingest", "mkdir raw; echo half > raw/a; exit 1").fails();
+    cluster.weir(&["accept", "raw"]).succeeds();
+    let copied = cluster.shell(0, "$WEIR salvage raw $SCRATCH").succeeds();
+    assert_says(&copied, &["0 committed", "1 incomplete"]);
+}
