@@ -3,13 +3,16 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::time::{sleep, timeout};
 use weir_core::{Attempt, DirId, Entry, Kind, Name, Note, Query, Refusal, Request, ShardOp, Topic};
 use weir_net::{Lane, write_frame};
 
+use weir_node::awaiting::await_commit;
+
 use super::Server;
 use crate::admin::{Ask, next_frame};
+use crate::paths;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
@@ -23,6 +26,12 @@ impl Server {
         ancestors: &[u32],
     ) -> Result<()> {
         self.wait(path, saved, caller).await?;
+        if let Ok((_, Entry { kind: Kind::Symlink(_), .. })) = self.node.resolve(path, true).await
+            && let Some(target) = await_commit(&self.node, path).await?
+        {
+            let wait = Box::pin(self.wait_filled((&target, saved), caller, ancestors));
+            return wait.await.with_context(|| format!("it leads to {}", paths::show(&target)));
+        }
         if path.is_empty() || self.node.pipeline().dir_rule(path).is_some() {
             return Ok(());
         }

@@ -102,3 +102,20 @@ fn a_later_version_that_the_catalog_has_lost_does_not_pass_for_the_present_one()
     cluster.shell(0, "touch out/a").succeeds();
     assert_eq!(saved(&cluster, "out"), ["a: 1", "b: 1"]);
 }
+
+#[test]
+fn a_wait_for_a_link_lasts_until_what_it_leads_to_is_saved() {
+    let rules = r#"files = [{ path = "out/*/*", save_to = "results" }, { path = "out/latest", save_to = "links" }]"#;
+    let cluster = start(Cluster::builder(WEIR, rules));
+    begin_outage(&cluster);
+    cluster.task(0, "image", "mkdir out/1; echo sky > out/1/a; ln -s 1 out/latest").succeeds();
+    weir_testkit::wait_until("the link's copy", || {
+        cluster.root().join("links/out/latest").is_symlink()
+    });
+    cluster
+        .spawn_weir(&["wait", "--saved", "out/latest", "--timeout", "2s"])
+        .fails_with("timed out");
+    end_outage(&cluster);
+    cluster.weir(&["wait", "--saved", "out/latest"]).succeeds();
+    assert!(archive(&cluster).join("out/1/a").exists());
+}
