@@ -58,7 +58,7 @@ pub async fn list(dir: &Path, args: Args) -> Result<()> {
     tasks.retain(|task| is_asked(&task.step) && is_awaited(task, &overview));
     let stage = |task: &FailedTask| weir_node::rank(&overview.rules.pipeline, &task.step);
     tasks.sort_by_cached_key(|task| (stage(task), task.number));
-    release_outputs(&client, &overview, &mut tasks).await?;
+    judge_outputs(&client, &overview, &mut tasks).await?;
     let line = |task| command_line(task, &client.cluster, &overview);
     if args.json {
         let rows = tasks.iter().map(|task| to_json(task, stage(task), line(task), &overview));
@@ -75,30 +75,32 @@ pub async fn list(dir: &Path, args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Lets a task replace an output that it may have shared, if that has nothing to lose and no earlier
-/// line prints there. To `weir run`, a plain `>` in dash looks just like a loop's.
-async fn release_outputs(
+/// Settles which lines refuse for their standard output. A task may replace a file that it seemed to share,
+/// if that has nothing to lose and no earlier line prints there: to `weir run`, a plain `>` in dash looks
+/// just like a loop's. A shell cannot append to a failed file, unless an earlier line has replaced it.
+async fn judge_outputs(
     client: &Client,
     overview: &Overview,
     tasks: &mut [FailedTask],
 ) -> Result<()> {
     let mut taken = BTreeSet::new();
     for FailedTask { launch, .. } in tasks {
-        let Some((path, _)) = &launch.setting.output else { continue };
-        let path = usable(path, launch, &client.cluster, overview);
+        let Some((path, appends)) = launch.setting.output.clone() else { continue };
+        let path = usable(&path, launch, &client.cluster, overview);
         let Ok(path) = paths::inside(&client.cluster, &path) else { continue };
-        if taken.insert(path.clone()) && launch.setting.shares_output {
-            launch.setting.shares_output = match client.query(&Ask::Inspect(path)).await? {
-                Facts::Leaf(listed) => {
-                    listed.entry.file().is_none_or(|it| match &it.current.state {
-                        State::Committed(sum) => sum.bytes > 0,
-                        State::Failed(_) => false,
-                        State::Growing | State::Freed(_) => true,
-                    })
-                }
-                Facts::Missing | Facts::Dir(_) => false,
-            };
+        if !(taken.insert(path.clone()) && (appends || launch.setting.shares_output)) {
+            continue;
         }
+        let state = match client.query(&Ask::Inspect(path)).await? {
+            Facts::Leaf(listed) => listed.entry.file().map(|file| file.current.state.clone()),
+            Facts::Missing | Facts::Dir(_) => None,
+        };
+        launch.setting.shares_output = match state {
+            None => false,
+            Some(State::Failed(_)) => appends,
+            Some(State::Committed(sum)) if sum.bytes == 0 => false,
+            Some(_) => !appends,
+        };
     }
     Ok(())
 }

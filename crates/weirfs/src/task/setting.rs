@@ -120,7 +120,8 @@ pub fn check(need: &str) -> Result<()> {
         ),
         None if need == OUTPUT => bail!(
             "the failed task's standard output was a file that other tasks may have printed into; \
-             send it there with `>>` to add to that or `>` to replace it, and leave out `--needs {OUTPUT}`"
+             send it there with `>>` to add to that or `>` to replace it, and leave out `--needs {OUTPUT}`. \
+             To add to a failed file, `weir salvage --restore` or `weir accept` it first"
         ),
         None => bail!("--needs takes the words that `weir retries` prints, not {need:?}"),
     }

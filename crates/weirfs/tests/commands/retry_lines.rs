@@ -79,6 +79,18 @@ fn a_second_task_that_began_at_the_start_does_not_empty_what_the_first_has_print
 }
 
 #[test]
+fn a_line_that_would_append_to_a_failed_file_says_how_to_mend_it() {
+    let cluster = with_broken(1, 3);
+    let job = ROW
+        .replace("! grep -qsx $0 $SCRATCH/broken && echo $0", "echo $0; ! test -e $SCRATCH/broken");
+    cluster.shell(0, &format!("i=1; echo 0 > table; {job} >> table")).fails();
+    assert_says(&retry(&cluster, "cat").fails(), &["weir salvage --restore"]);
+    cluster.weir(&["salvage", "--restore", "table"]).succeeds();
+    retry(&cluster, "cat").succeeds();
+    assert_eq!(table(&cluster), "0\n1\n");
+}
+
+#[test]
 fn redirections_leave_the_mount_of_a_node_that_has_been_drained() {
     let cluster = with_broken(1, 4);
     cluster.shell(0, &format!("i=1; echo > in; {ROW} < in > table || true")).succeeds();
