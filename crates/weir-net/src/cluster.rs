@@ -193,6 +193,12 @@ impl Cluster {
         self.write(CLUSTER_FILE, &text, 0o644)
     }
 
+    /// Has the folder hold `rules`, and changes nothing else there.
+    pub fn keep_rules(&self, rules: &str) -> Result<(), ClusterError> {
+        let held = read(&self.dir.join(RULES_FILE), |text| Ok(text.to_owned()))?;
+        if held == rules { Ok(()) } else { self.write(RULES_FILE, rules, 0o644) }
+    }
+
     /// The id for a node that is pushed onto [`Self::nodes`] next. No removed node had it.
     pub fn next_id(&self) -> NodeId {
         self.nodes

@@ -1,8 +1,7 @@
 //! A node's `data_dir`, whose lock says whether its server runs here, and as which process.
 
-use std::fs::{File, Permissions};
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -13,7 +12,8 @@ use weir_net::{Cluster, NodeSpec};
 use crate::{private, record_files, text};
 
 const FILE_NAME: &str = "lock";
-const SERVED_NAME: &str = "discarded";
+/// The last [sentence](crate::sentence) that was served here.
+pub const SERVED_NAME: &str = "discarded";
 
 /// Held until it is dropped or the process ends.
 pub struct Lock {
@@ -70,42 +70,4 @@ pub async fn wipe(data_dir: &Path) -> Result<()> {
     crate::task::preload::uninstall(data_dir);
     let _ = std::fs::remove_dir(data_dir);
     Ok(())
-}
-
-/// Leaves word in the cluster's folder that an absent node's files are discarded. Its old catalog
-/// could otherwise win an election in the cluster that is founded next.
-pub fn condemn(cluster_dir: &Path, node: &NodeSpec) -> Result<()> {
-    let path = sentence_path(cluster_dir, node);
-    private::write(&path, &fastrand::u64(..).to_string())
-        .with_context(|| format!("cannot leave word for {} in {}", node.name, text::path(&path)))
-}
-
-/// Empties a node's `data_dir`, once for each time that it was condemned. The caller holds its lock.
-pub fn serve_sentence(cluster: &Cluster, node: &NodeSpec) -> Result<()> {
-    let served = node.data_dir.join(SERVED_NAME);
-    let sentence = match weir_net::trust::read_own(&sentence_path(&cluster.dir, node)) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
-        sentence => sentence?,
-    };
-    let last = match std::fs::read(&served) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
-        last => Some(last.with_context(|| format!("cannot read {}", text::path(&served)))?),
-    };
-    if last.as_deref() != Some(sentence.as_bytes()) {
-        check(cluster, node)?;
-        weir_node::discard(&node.data_dir)?;
-        private::write(&served, &sentence)?;
-    }
-    // Were a cleaning of /var/tmp to take it, the files stored since would be discarded too.
-    let _ = std::fs::set_permissions(&served, Permissions::from_mode(weir_store::PRIVATE_MODE));
-    Ok(())
-}
-
-fn sentence_path(cluster_dir: &Path, node: &NodeSpec) -> PathBuf {
-    cluster_dir.join(sentence_name(node))
-}
-
-/// The file in the cluster's folder that condemns `node`.
-pub fn sentence_name(node: &NodeSpec) -> String {
-    format!("discarded-{}", node.id.0)
 }

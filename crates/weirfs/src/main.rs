@@ -19,6 +19,7 @@ mod paths;
 mod private;
 mod record_files;
 mod rules;
+mod sentence;
 mod server;
 mod task;
 mod text;

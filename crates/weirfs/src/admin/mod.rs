@@ -43,8 +43,8 @@ pub enum Ask {
     HoldChanges,
     /// `()`, once no new program can reach the mount.
     Unmount,
-    /// `()`, just before the server ends.
-    Stop { discard: bool },
+    /// `()`, just before the server ends. It is told whether `save_to` has every result.
+    Stop { discard: bool, is_all_saved: bool },
     /// `()`, once it is logged.
     Change(RootOp),
     /// `()`.
@@ -101,6 +101,7 @@ pub enum Ask {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Vitals {
     pub pid: u32,
+    pub data_dir: Name,
     pub version: String,
     pub incarnation: Option<Incarnation>,
     pub serving: bool,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
@@ -13,7 +13,7 @@ use weir_core::{FileCounts, Incarnation, Member, NodeId, Racks, Standing};
 use weir_net::{DialError, NodeSpec};
 
 use super::{Ask, Client, Overview, Vitals};
-use crate::data_dir;
+use crate::{data_dir, host, paths, text};
 
 /// How many nodes are asked for the catalog, in case the first is cut off from it.
 const OVERVIEWS: usize = 3;
@@ -48,6 +48,24 @@ pub enum NodeState {
 }
 
 impl Survey {
+    /// Refuses if a server on this host was started from a copy of the folder with its own disks. It
+    /// has this one's addresses and secret, but not its files.
+    pub fn check_servers_are_own(&self) -> Result<()> {
+        for (node, vitals) in self.answering().filter(|(node, _)| host::owns(&node.address)) {
+            let used = paths::as_path(&vitals.data_dir);
+            ensure!(
+                used == node.data_dir
+                    || node.data_dir.as_os_str().is_empty()
+                    || data_dir::holder(&node.data_dir).is_some(),
+                "{} runs from another copy of this folder, with its files in {}. Nothing was changed; \
+                 name that copy with --cluster, or stop it first",
+                node.name,
+                text::path(used)
+            );
+        }
+        Ok(())
+    }
+
     /// Takes a few seconds at most, whatever is dead, paused or without a quorum.
     pub async fn take(client: &Client) -> Self {
         let (mut answers, overview) = ask_all(client).await;

@@ -18,7 +18,7 @@ use crate::admin::{Ask, Client, NodeState, Refused, Seen, Survey};
 use crate::commands::steer;
 use crate::launch::local::{self, Found, Process};
 use crate::launch::remote::Launcher;
-use crate::{data_dir, folder, text};
+use crate::{data_dir, folder, sentence, text};
 
 /// How long a server is given to save its files and stop, and to discard them.
 const STOP_LIMIT: Duration = Duration::from_secs(1800);
@@ -44,7 +44,8 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         Vec::from_iter(here.iter().filter_map(|&node| Some((node, Process::of(node)?))));
     // A paused server may hold the only copy of a file.
     processes.iter().for_each(|(_, process)| process.signal(Signal::CONT));
-    let (survey, results) = Results::settle(&client).await;
+    let (survey, results) = Results::settle(&client, args.discard).await?;
+    survey.check_servers_are_own()?;
     steer::remember_rules(&client.cluster, survey.overview.as_ref());
     let running: Vec<&NodeSpec> = survey.answering().map(|(node, _)| node).collect();
     let unheard = unheard(&survey, &here)?;
@@ -66,7 +67,8 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         let saved = Vec::from_iter(running.iter().map(|node| node.id).filter(has_saved));
         account = Account::take(&client, &survey, &saved).await;
     }
-    let failures = tell(&client, &running, &Ask::Stop { discard }).await;
+    let failures =
+        tell(&client, &running, &Ask::Stop { discard, is_all_saved: results.are_saved() }).await;
     let has_failed = |node: &NodeSpec| failures.iter().any(|(failed, _)| failed.id == node.id);
     if !discard && !unheard.is_empty() {
         eprintln!("Waiting for {} to obey SIGTERM", text::count(unheard.len(), "silent server"));
@@ -105,7 +107,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         weir_node::discard_bookmarks(&client.cluster.dir)?;
         let is_wiped = |node: &&Seen| node.vitals.is_ok() && !has_failed(&node.spec);
         for node in elsewhere().filter(|node| !is_wiped(node)) {
-            data_dir::condemn(&client.cluster.dir, &node.spec)?;
+            sentence::condemn(&client.cluster.dir, &node.spec)?;
         }
     }
     if discard && !stopped.is_empty() {
@@ -178,7 +180,7 @@ async fn tell<'n>(
     ask: &Ask,
 ) -> Vec<(&'n NodeSpec, anyhow::Error)> {
     let tell = async |node: &&'n NodeSpec| {
-        let is_discard = matches!(ask, Ask::Stop { discard: true });
+        let is_discard = matches!(ask, Ask::Stop { discard: true, .. });
         let limit = if is_discard { DISCARD_LIMIT } else { STOP_LIMIT };
         let answer = client.while_alive(node.id, client.ask::<()>(node.id, ask));
         let late = |_| Err(anyhow!("its disk has not answered within {}", text::span(limit)));

@@ -42,6 +42,7 @@ pub struct DrainArgs {
 
 pub async fn add(dir: &Path, args: AddArgs) -> Result<()> {
     let mut ports = Ports::default();
+    check_is_newest(dir).await?;
     let (cluster, id) = folder::edit(dir, |cluster| {
         ensure!(
             args.host.is_some() || folder::is_local(cluster),
@@ -69,6 +70,20 @@ pub async fn add(dir: &Path, args: AddArgs) -> Result<()> {
     Ok(())
 }
 
+/// Refuses a copy of the cluster's folder that would give a new node the number of a running one.
+async fn check_is_newest(dir: &Path) -> Result<()> {
+    let Some(overview) = Survey::take(&Client::load(dir)?).await.overview else { return Ok(()) };
+    // Another command may have added to this copy meanwhile.
+    let newer = overview.members.range(Cluster::load(dir)?.next_id()..);
+    let newer = Vec::from_iter(newer.map(|(_, member)| text::safe(&member.host.name)));
+    ensure!(
+        newer.is_empty(),
+        "this copy of the cluster's folder lacks {}; run this where the last node was added, or copy the folder from there",
+        text::some_of(newer)
+    );
+    Ok(())
+}
+
 /// Each stage may be repeated, so a drain that was interrupted is finished by running it again.
 pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Result<()> {
     let client = Client::load(dir)?;
@@ -81,6 +96,7 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
     }
     client.serving_node().await?;
     let survey = Survey::take(&client).await;
+    survey.check_servers_are_own()?;
     let staying = survey
         .nodes
         .iter()
@@ -288,7 +304,10 @@ fn copies_left(survey: &Survey, node: &Seen, force: bool) -> Result<Option<Strin
 /// Stops a node that has been removed, and empties its disk.
 async fn dismiss(client: &Client, node: &NodeSpec) -> Result<()> {
     let process = Process::of(node);
-    let stop = client.while_alive(node.id, client.ask::<()>(node.id, &Ask::Stop { discard: true }));
+    let stop = client.while_alive(
+        node.id,
+        client.ask::<()>(node.id, &Ask::Stop { discard: true, is_all_saved: false }),
+    );
     let Ok(stopped) = timeout(DISMISS_LIMIT, stop).await else {
         let (name, data_dir) = (&node.name, text::path(&node.data_dir));
         eprintln!("weir: {name}'s disk does not answer; stop its server, and delete {data_dir}");

@@ -62,11 +62,7 @@ pub async fn remember(client: &Client) -> Result<()> {
 /// matters after `weir down --discard`.
 pub fn remember_rules(cluster: &Cluster, overview: Option<&Overview>) {
     let Some(overview) = overview.filter(|overview| overview.is_complete()) else { return };
-    let remembered = Cluster::load(&cluster.dir).and_then(|mut cluster| {
-        let before = std::mem::replace(&mut cluster.rules, overview.rules.text.to_string());
-        if before == cluster.rules { Ok(()) } else { cluster.save() }
-    });
-    if let Err(error) = remembered {
+    if let Err(error) = cluster.keep_rules(&overview.rules.text) {
         eprintln!("weir: the cluster's folder keeps the old rules: {error:#}");
     }
 }

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use futures_util::future::OptionFuture;
 use futures_util::future::join_all;
 use weir_net::{Cluster, NodeSpec};
 
@@ -196,11 +197,19 @@ async fn revise(
     let may_run_elsewhere = !is_local(&cluster) && old != new;
     let is_stopped = !(cluster.nodes.iter().any(is_running)
         || may_run_elsewhere && is_any_running(&Client::new(before.clone())?).await);
-    ensure!(
-        is_blank || old.shards == new.shards,
-        "the catalog keeps its {} shards until `weir down --discard`",
-        old.shards
-    );
+    if !is_blank && old.shards != new.shards {
+        let launcher = Launcher::load(&cluster.dir)?;
+        let until = match is_local(&cluster) || launcher.is_some() {
+            true => "`weir down --discard`",
+            false => "`weir init` makes a new cluster",
+        };
+        let is_blank = OptionFuture::from(launcher.as_ref().map(|it| it.is_blank(&before))).await;
+        ensure!(
+            is_blank == Some(true),
+            "the catalog keeps its {} shards until {until}",
+            old.shards
+        );
+    }
     ensure!(
         is_stopped || (old.encryption, old.timeout_ms) == (new.encryption, new.timeout_ms),
         "all nodes must agree on encryption and the timeout; run `weir down` before changing them"

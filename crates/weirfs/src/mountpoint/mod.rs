@@ -163,7 +163,7 @@ pub fn is_served(path: &Path) -> Result<bool> {
 /// Unmounts `path`, whether its server is alive, paused or dead, and leaves the link in its place.
 pub fn remove(path: &Path) -> Result<()> {
     put_back(parent_of(path))?;
-    let can_hide = path.ends_with(OWN_NAME) && is_mounted(path)? && can_exchange().is_err();
+    let can_hide = is_mounted(path)? && can_exchange().is_err();
     let aside = can_hide.then(|| put_parent_aside(path)).flatten();
     let removed = replace_by_link(aside.as_deref().unwrap_or(path));
     put_back(parent_of(path))?;

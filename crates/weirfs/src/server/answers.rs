@@ -99,8 +99,11 @@ impl Server {
                 std::future::pending().await
             }
             Ask::Unmount => self.unmount().await?,
-            Ask::Stop { discard: true } => self.stop(true).await?,
-            Ask::Stop { discard: false } => {
+            Ask::Stop { discard: true, is_all_saved } => {
+                self.stop(true).await?;
+                self.remove_mark_if(is_all_saved).await;
+            }
+            Ask::Stop { discard: false, is_all_saved } => {
                 let mut stop = std::pin::pin!(self.stop(false));
                 match self.unless_hung(&mut stop).await {
                     Ok(stopped) => stopped?,
@@ -109,6 +112,7 @@ impl Server {
                         return stop.await;
                     }
                 }
+                self.remove_mark_if(is_all_saved).await;
             }
             Ask::Change(change) => self.change(change).await?,
             Ask::Expect { dir, files } => self.expect(&dir, files).await?,
@@ -270,7 +274,9 @@ impl Server {
             }
         };
         ensure!(!generation.holders.is_empty(), "nothing of it survives on a running node");
-        reply.send(&salvaged).await?;
+        let accepted = Salvaged::Part { cause: "`weir accept` found no more of it".into() };
+        let is_accepted = generation.is_cut_short() && generation.state.sum().is_some();
+        reply.send(if is_accepted { &accepted } else { &salvaged }).await?;
         let (reading, mut offset) = (self.node.salvage(&generation), 0);
         loop {
             let piece = reading.read_vec(offset, PIECE_BYTES, false).await?;

@@ -9,6 +9,7 @@ mod metrics;
 mod metrics_port;
 mod options;
 pub mod record;
+mod rules_copy;
 pub mod saved;
 mod tasks;
 mod trees;
@@ -74,7 +75,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let spec = this_node(&cluster, args.name.as_deref())?.clone();
     let options = args.options.or_remembered(&cluster.dir)?;
     let _lock = data_dir::lock(&spec.data_dir)?;
-    data_dir::serve_sentence(&cluster, &spec).context("cannot discard this node's old files")?;
+    crate::sentence::serve(&cluster, &spec).context("cannot discard this node's old files")?;
     let record_path = record_files::path(&cluster, &spec, args.log_file.is_some());
     if options.allow_other {
         private::open_way_to(&spec.mount, &cluster.dir)?;
@@ -138,8 +139,13 @@ async fn serve(
         tokio::spawn(async move { started.wait().await.answer(conn).await });
     };
     let is_beside = |mount: &Path| mount != spec.mount && mount.parent() == spec.mount.parent();
-    let shares_parent = cluster.nodes.iter().any(|other| is_beside(&other.mount));
+    let is_on_this_host =
+        |other: &&NodeSpec| folder::host_in(&other.address) == folder::host_in(&spec.address);
+    let shares_parent =
+        cluster.nodes.iter().filter(is_on_this_host).any(|other| is_beside(&other.mount));
+    let sentences = crate::sentence::all(&cluster);
     let node = Node::start(cluster, spec.id, on_command).await?;
+    tokio::spawn(crate::sentence::forget_spent(node.clone(), sentences));
     let mount_options =
         || weir_mount::Options { allow_other: options.allow_other, ..Default::default() };
     let mount = mountpoint::take_over(&spec.mount, shares_parent, |path| {
@@ -163,6 +169,7 @@ async fn serve(
     let _ = started.set(server.clone());
     tokio::spawn(tasks::serve(server.clone(), control));
     tokio::spawn(circles::watch(server.clone()));
+    tokio::spawn(rules_copy::keep(server.node.clone()));
     tokio::spawn(saved::leave_mark(server.node.clone()));
     let sampled = server.clone();
     tokio::spawn(async move { sampled.record.sample_waits(&sampled.mount).await });

@@ -11,14 +11,11 @@ use weir_node::{Doubt, Walked};
 use weir_rules::{FileRule, Pipeline};
 
 use super::Server;
+use crate::folder::MAY_LACK_RESULTS;
 use crate::{paths, text};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const NO_RULE: &str = "no rule gives it a save_to folder";
-
-/// A file in the cluster's folder, from when a server goes by rules that save anything until `weir down`
-/// has found all saved.
-pub const MAY_LACK_RESULTS: &str = "may-lack-results";
 
 pub(super) async fn leave_mark(node: weir_node::Node) {
     let mut changes = node.roster_changes();
@@ -34,6 +31,15 @@ pub(super) async fn leave_mark(node: weir_node::Node) {
 }
 
 impl Server {
+    /// The command may have another copy of the folder than this host's.
+    pub(super) async fn remove_mark_if(&self, is_all_saved: bool) {
+        if is_all_saved {
+            let mark = tokio::fs::remove_file(self.node.cluster().dir.join(MAY_LACK_RESULTS));
+            // One that stays only has a discard refused once.
+            let _ = tokio::time::timeout(std::time::Duration::from_secs(1), mark).await;
+        }
+    }
+
     /// The top of the mount stands for all that is committed by now.
     pub(super) async fn wait_saved(&self, path: &Name, caller: Option<Attempt>) -> Result<()> {
         ensure!(self.node.pipeline().saves_within(path), NO_RULE);

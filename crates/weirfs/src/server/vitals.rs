@@ -61,6 +61,7 @@ impl Server {
         let spill_problem = store.disk_error.map(|error| format!("cannot spill to disk: {error}"));
         Vitals {
             pid: std::process::id(),
+            data_dir: self.node.spec().data_dir.as_os_str().as_encoded_bytes().into(),
             version: env!("CARGO_PKG_VERSION").into(),
             incarnation: self.node.incarnation(),
             serving: self.node.is_serving(),

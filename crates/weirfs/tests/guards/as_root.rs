@@ -176,12 +176,28 @@ fn without_namespaces_a_stopping_mount_is_never_a_bare_folder() {
 }
 
 #[test]
+fn a_mount_whose_neighbours_are_on_other_hosts_is_never_a_bare_folder() {
+    let net = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
+    // A host's name makes it a cluster of several hosts.
+    let unused = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let first = format!(
+        "$WEIR init --host {net}.1,{net}.2,localhost:{unused} --mount-dir $PWD/place --memory 64MiB; weir up --node n1"
+    );
+    // It ends with a stop, since a look at the mount waits for the other nodes.
+    let restarts = r#"for next in up up up ""; do
+        server=$(weir status --json | python3 -c 'import json, sys; print(json.load(sys.stdin)["nodes"][0]["pid"])' || true)
+        kill $server; while grep -qs '^Threads:.\([2-9]\|1[0-9]\)\|^State:.[RSD]' /proc/$server/status; do sleep 0.05; done
+        test -z $next || weir up --node n1; done"#;
+    is_never_bare(&first, "place/n1", restarts);
+}
+
+#[test]
 fn a_given_mount_among_other_names_is_never_a_bare_folder() {
     let net = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
     let first = format!(
         "weir init --host {net}.1,{net}.2,{net}.3 --mount $PWD/place --memory 64MiB; weir up --node n1"
     );
     weir_testkit::racing_bug("restarting-mount-is-a-bare-folder", || {
-        is_never_bare(&first, "place", "weir down || true; weir up --node n1");
+        is_never_bare(&first, "place", "weir down || true; weir up --node n1; weir down || true");
     });
 }

@@ -161,6 +161,14 @@ fn the_cleaning_of_var_tmp_repeats_no_old_discard() {
 }
 
 #[test]
+fn a_discard_of_an_old_copy_of_the_folder_spares_the_cluster_that_has_moved() {
+    let line = r#"up; echo mine >.weir/mnt/n1/a; weir down >&2; cp -a .weir new; weir up --cluster new >&2
+        trap 'weir down --cluster new >&2' EXIT
+        weir down --discard 2>&1 | grep -c 'another copy' || true; cat new/mnt/n2/a"#;
+    assert_eq!(bash(&sandbox(), line).succeeds(), "1\nmine\n");
+}
+
+#[test]
 fn a_discard_spares_the_users_files_in_the_clusters_folder() {
     let line = "mkdir -p .weir/{bookmarks,data,logs,mnt}; for folder in .weir/*; do echo mine >$folder/notes; done
         up; weir down --discard >&2; cat .weir/*/notes; ls .weir/bookmarks";

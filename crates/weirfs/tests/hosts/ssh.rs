@@ -153,3 +153,120 @@ fn a_host_that_missed_a_discard_empties_its_disk_when_it_is_next_started() {
     assert_eq!(site.on(LOGIN, saved).succeeds(), "");
     assert_eq!(task(&site, "h3", "any", "ls").succeeds(), "");
 }
+
+#[test]
+fn a_discard_asks_stopped_hosts_whether_results_may_be_unsaved() {
+    let site = site(3, "h1\nh2\nh3\n");
+    let archive = site.path("archive");
+    site.write("night.toml", &format!("[[files]]\npath = '*'\nsave_to = {archive:?}\n"));
+    on(&site, LOGIN, &format!("mkdir archive; {UP} --pipeline night.toml")).succeeds();
+    task(&site, "h1", "w", "echo > monday").succeeds();
+    on(&site, LOGIN, "weir down; weir down --discard; weir up").succeeds();
+    on(&site, LOGIN, "mv archive away; touch archive").succeeds();
+    task(&site, "h1", "w", "echo > tuesday").succeeds();
+    let stop = "kill $(grep -sxl weir /proc/[0-9]*/comm | cut -d/ -f3)";
+    site.hosts().for_each(|host| drop(site.on(host, stop).succeeds()));
+    site.wait_until_nothing_remains(&["h1", "h2", "h3"]);
+    assert_says(&on(&site, LOGIN, "weir down --discard").fails(), &["nothing was discarded"]);
+    on(&site, LOGIN, "rm archive; mv away archive; weir up; weir wait --saved").succeeds();
+    assert_eq!(site.read("archive/tuesday"), "\n");
+}
+
+/// Three hosts that have each started their own node, from their own copies of the folder.
+fn by_hand(hosts: usize) -> Site {
+    let site = Site::new(hosts);
+    on(&site, "h1", "weir init --host h1,h2,h3 --mount /var/tmp/weir --memory 64MiB --timeout 3s")
+        .succeeds();
+    ["h2", "h3"].iter().for_each(|host| copy_folder(&site, "h1", host));
+    up_by_hand(&site);
+    site
+}
+
+fn up_by_hand(site: &Site) {
+    for starting in ["h1", "h2", "h3"].map(|host| on(site, host, "weir up")) {
+        starting.succeeds();
+    }
+    wait_until("a healthy cluster", || {
+        on(site, "h1", "weir status --json").wait().stdout.contains(r#""healthy": true"#)
+    });
+}
+
+/// Its files, but not its folders, which hold the disk and the logs.
+fn copy_folder(site: &Site, from: &str, to: &str) {
+    let copy = format!(
+        r#"mkdir -pm 700 "disks/{to}/${{WEIR_CLUSTER##*/}}"
+        find "$WEIR_CLUSTER" -maxdepth 1 -type f -exec cp -pt "disks/{to}/${{WEIR_CLUSTER##*/}}" {{}} +"#
+    );
+    on(site, from, &copy).succeeds();
+}
+
+#[test]
+fn a_copy_of_the_folder_brings_no_old_discard() {
+    let site = by_hand(3);
+    on(&site, "h1", "weir down").succeeds();
+    site.hosts().for_each(|host| drop(on(&site, host, "weir down --discard").succeeds()));
+    on(&site, "h1", r#"cp "$WEIR_CLUSTER/discarded-1" ."#).succeeds();
+    up_by_hand(&site);
+    task(&site, "h2", "w", "for i in $(seq 20); do echo > $i; done").succeeds();
+    on(&site, "h1", "weir down").succeeds();
+    ["h2", "h3"].iter().for_each(|host| copy_folder(&site, "h1", host));
+
+    // A copy that no server has run from still has the word.
+    let refusal = on(&site, "h2", r#"cp discarded-1 "$WEIR_CLUSTER"; weir up"#).fails();
+    assert_says(&refusal, &["seem newer", "discarded-1"]);
+    on(&site, "h2", r#"rm "$WEIR_CLUSTER/discarded-1""#).succeeds();
+    up_by_hand(&site);
+    assert_eq!(task(&site, "h3", "r", "cat * | wc -l").succeeds(), "20\n");
+}
+
+#[test]
+fn a_second_node_with_one_number_is_refused_and_does_not_hinder_the_first() {
+    let site = by_hand(5);
+    on(&site, "h1", "weir add --host h4").succeeds();
+    on(&site, "h2", "weir add --host h5").succeeds();
+    copy_folder(&site, "h1", "h4");
+    on(&site, "h4", "weir up").succeeds();
+    assert_says(&on(&site, "h3", "weir add --host h5").fails(), &["folder lacks h4"]);
+
+    copy_folder(&site, "h2", "h5");
+    let mut twin = on(&site, "h5", "weir node 2>&1");
+    twin.wait_for_output("same number as h4");
+    task(&site, "h4", "w", "for i in $(seq 20); do mkdir $i; echo > $i/f; done").succeeds();
+}
+
+#[test]
+fn the_shards_change_once_every_host_has_discarded_its_files() {
+    let site = site(3, "h1\nh2\nh3\n");
+    on(&site, LOGIN, &format!("{UP} --shards 3; weir down")).succeeds();
+    assert_says(&on(&site, LOGIN, "weir up --shards 2").fails(), &["keeps its 3 shards"]);
+    let status = on(&site, LOGIN, "weir down --discard; weir up --shards 2; weir status --json");
+    assert_says(&status.succeeds(), &[r#""shards": 2"#]);
+}
+
+const OTHER_RULES: &str = "printf '[steps.new]\\ntasks = 1\\n' > new.toml; weir apply new.toml";
+
+fn wait_until_hosts_have_the_rules(site: &Site) {
+    let has_them = |host| on(site, host, r#"cmp new.toml "$WEIR_CLUSTER/pipeline.toml""#).wait();
+    wait_until("the rules on each host", || site.hosts().all(|it| has_them(it).status.success()));
+}
+
+#[test]
+fn rules_that_one_host_applied_outlive_a_discard() {
+    let site = by_hand(3);
+    on(&site, "h3", OTHER_RULES).succeeds();
+    wait_until_hosts_have_the_rules(&site);
+    on(&site, "h3", "weir down --discard").succeeds();
+    up_by_hand(&site);
+    assert_says(&on(&site, "h1", "weir apply new.toml").succeeds(), &["already"]);
+}
+
+#[test]
+fn rules_that_a_host_applied_outlive_a_discard_of_the_stopped_cluster_over_ssh() {
+    let site = site(3, "h1\nh2\nh3\n");
+    on(&site, LOGIN, UP).succeeds();
+    on(&site, "h3", OTHER_RULES).succeeds();
+    wait_until_hosts_have_the_rules(&site);
+    on(&site, "h3", "weir down").succeeds();
+    let again = on(&site, LOGIN, "weir down --discard; weir up; weir apply new.toml");
+    assert_says(&again.succeeds(), &["already"]);
+}

@@ -9,9 +9,9 @@ use weir_core::{Member, NodeId};
 use weir_net::{Cluster, Conn, NodeSpec};
 use weir_rules::Pipeline;
 
-use crate::admin::{Ask, Client, NodeState, Seen, Survey, Vitals, next_frame};
+use crate::admin::{Ask, Client, NodeState, Overview, Seen, Survey, Vitals, next_frame};
+use crate::folder::MAY_LACK_RESULTS;
 use crate::launch::remote::{Launcher, Means};
-use crate::server::saved::MAY_LACK_RESULTS;
 use crate::{folder, text};
 
 /// How long `save_to` copies are waited for while none of them finishes.
@@ -33,7 +33,7 @@ pub struct Results {
 
 impl Results {
     /// Waits for the copies, while they are being made.
-    pub async fn settle(client: &Client) -> (Survey, Self) {
+    pub async fn settle(client: &Client, asks_discard: bool) -> Result<(Survey, Self)> {
         let holds = hold_changes(client).await;
         let survey = finish_save_to(client).await;
         let may_commit = |node: &Seen| {
@@ -42,6 +42,13 @@ impl Results {
                 && node.state != NodeState::Down
                 && holds.iter().all(|it| it.0 != node.spec.id)
         };
+        if asks_discard
+            && !survey.overview.as_ref().is_some_and(Overview::is_complete)
+            && let Some(ssh @ Launcher { by: Means::Ssh(_), .. }) =
+                Launcher::load(&client.cluster.dir)?
+        {
+            ssh.gather_notes(&client.cluster).await?;
+        }
         let is_marked = client.cluster.dir.join(MAY_LACK_RESULTS).exists();
         let doubt = match &survey.overview {
             Some(overview) if overview.is_complete() => {
@@ -54,7 +61,7 @@ impl Results {
                 .then_some("the release that last ran here did not say whether all was saved"),
         };
         let unsaved = survey.files().unsaved;
-        (survey, Self { unsaved, doubt, _holds: holds })
+        Ok((survey, Self { unsaved, doubt, _holds: holds }))
     }
 
     pub fn are_saved(&self) -> bool {

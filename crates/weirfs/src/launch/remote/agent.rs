@@ -73,6 +73,15 @@ async fn obey(envelope: Envelope<Value>, host: &str, stay: &mut Option<Stay>) ->
             let found = local::clear_here(&cluster, &Vec::from_iter(&here), discard).await?;
             return Ok(serde_json::to_value(found)?);
         }
+        Order::IsBlank { nodes } => {
+            return Ok(nodes.on(host)?.1.iter().all(|node| !node.data_dir.exists()).into());
+        }
+        Order::TakeNotes { nodes } => {
+            let (cluster, _) = nodes.on(host)?;
+            let removed = fs::remove_file(cluster.dir.join(folder::MAY_LACK_RESULTS));
+            let was_marked = !removed.is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
+            return Ok(serde_json::to_value((cluster.rules, was_marked))?);
+        }
     }
     Ok(Value::Null)
 }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use weir_net::{Cluster, NodeSpec, trust};
 
 use crate::launch::local::Found;
-use crate::{data_dir, folder, private, text};
+use crate::{folder, private, sentence, text};
 
 const FILE_NAME: &str = "launch.toml";
 /// What a server needs of the cluster's folder. The file that makes it a cluster comes last.
@@ -61,6 +61,11 @@ enum Order {
     Start { nodes: Nodes, files: Vec<(String, String)>, job: Option<slurm::Job> },
     /// `()`, once they are gone with their mounts.
     Clear { nodes: Nodes, discard: bool },
+    /// What servers have left in this host's copy of the folder: the rules, and whether results may be
+    /// unsaved. That mark is taken away.
+    TakeNotes { nodes: Nodes },
+    /// Whether this host keeps nothing of these.
+    IsBlank { nodes: Nodes },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,7 +115,7 @@ impl Launcher {
     /// Starts `nodes`, and names each that does not start.
     pub async fn start(&self, cluster: &Cluster, nodes: &[&NodeSpec]) -> Result<()> {
         let read = |name: String| Some((trust::read_own(&cluster.dir.join(&name)).ok()?, name));
-        let sentences = nodes.iter().map(|node| data_dir::sentence_name(node));
+        let sentences = nodes.iter().map(|node| sentence::file_name(node));
         let files = sentences.chain(DELIVERED.map(String::from)).filter_map(read);
         let order = Order::Start {
             nodes: self.nodes(cluster, nodes),
@@ -136,6 +141,28 @@ impl Launcher {
         let outcomes = self.send::<Found>(&hosts, &order).await.unwrap_or_default();
         let found = |&node| Some((node, *outcomes.get(&self.host_of(node))?.as_ref().ok()?));
         nodes.iter().filter_map(found).collect()
+    }
+
+    /// Moves what servers have left in their hosts' own copies of the folder to this one.
+    pub async fn gather_notes(&self, cluster: &Cluster) -> Result<()> {
+        let order = Order::TakeNotes { nodes: self.nodes(cluster, &[]) };
+        let hosts = cluster.nodes.iter().map(|node| self.host_of(node)).collect();
+        let outcomes = self.send::<(String, bool)>(&hosts, &order).await.unwrap_or_default();
+        let (rules, marks): (Vec<_>, Vec<_>) = outcomes.into_values().flatten().unzip();
+        if marks.contains(&true) {
+            private::write(&cluster.dir.join(folder::MAY_LACK_RESULTS), "")?;
+        }
+        // A host that was away may have missed a change.
+        let usual = rules.iter().max_by_key(|&one| rules.iter().filter(|&it| it == one).count());
+        Ok(usual.map_or(Ok(()), |rules| cluster.keep_rules(rules))?)
+    }
+
+    /// Whether every host says that it keeps nothing of the cluster.
+    pub async fn is_blank(&self, cluster: &Cluster) -> bool {
+        let order = Order::IsBlank { nodes: self.nodes(cluster, &Vec::from_iter(&cluster.nodes)) };
+        let hosts: BTreeSet<_> = cluster.nodes.iter().map(|node| self.host_of(node)).collect();
+        let outcomes = self.send::<bool>(&hosts, &order).await.unwrap_or_default();
+        outcomes.into_values().flatten().filter(|&is_blank| is_blank).count() == hosts.len()
     }
 
     /// A node that `weir add` made is reached at its address.
