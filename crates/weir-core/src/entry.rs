@@ -113,6 +113,12 @@ pub struct Generation {
     /// For a freed file that new rules send elsewhere, a digest of the folder that has its copy. Otherwise 0.
     #[serde(default, deserialize_with = "crate::added")]
     pub left_in: u32,
+    /// The kept files that its tasks had opened, or that what they had opened was made from.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub made_from: Vec<crate::MadeFrom>,
+    /// It is unfinished, and has had another name.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub has_moved: bool,
 }
 
 /// The name and attributes that a kept generation had while it was current.
@@ -345,6 +351,8 @@ impl Generation {
             owed_at: None,
             number: 0,
             left_in: 0,
+            made_from: Vec::new(),
+            has_moved: false,
         }
     }
 

@@ -218,6 +218,8 @@ pub enum ShardOp {
     LoseInput(GenId, Name),
     /// From [`ShardId::mend_trails`].
     Trail(crate::shard::TrailOp),
+    /// Adds to this generation's [`Generation::made_from`].
+    MadeFrom(GenId, Vec<crate::MadeFrom>),
 }
 
 /// What a lock covers.

@@ -34,7 +34,8 @@ impl Shard {
             )));
         }
         (committed.state, committed.holders) = (State::Committed(sum), vec![home, second]);
-        (committed.lost_inputs, committed.brought, committed.behind) = Default::default();
+        (committed.lost_inputs, committed.brought, committed.behind, committed.has_moved) =
+            Default::default();
         if !matches!(committed.author, Some(Author::Remains(_))) {
             committed.joiners = Vec::new();
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::index::Judged;
 use super::{Dir, Shard};
 use crate::output::Output;
-use crate::{DirId, GenId, Generation, Kind, State};
+use crate::{DirId, GenId, Generation, Kind, MOST_MADE_FROM, MadeFrom, State};
 
 /// A shard forgets no names while they take less than this.
 const KEPT_NAME_BYTES: usize = 64 << 10;
@@ -26,6 +26,14 @@ impl Shard {
                 self.edit(id, output, |generation| generation.read_by.push(step.clone()));
             }
         }
+    }
+
+    pub(super) fn made_from(&mut self, id: GenId, inputs: Vec<MadeFrom>, output: &mut Output) {
+        self.edit(id, output, |Generation { made_from, .. }| {
+            made_from.retain(|it| !inputs.contains(it));
+            made_from.splice(..0, inputs);
+            made_from.truncate(MOST_MADE_FROM);
+        });
     }
 
     pub(super) fn free_awaited(&mut self, generations: &[GenId], output: &mut Output) {

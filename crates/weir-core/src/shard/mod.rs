@@ -280,6 +280,7 @@ impl Shard {
             ShardOp::LoseInput(generation, path) => {
                 self.edit(generation, output, |generation| generation.lose_input(&path))
             }
+            ShardOp::MadeFrom(generation, inputs) => self.made_from(generation, inputs, output),
             ShardOp::Outdate(generation, earlier) => {
                 self.edit(generation, output, |generation| generation.outdated.extend(earlier))
             }

@@ -209,7 +209,10 @@ impl Shard {
             (None, Some(old)) => (old.inode, Meta { mode: old.meta.mode, ..meta }, replaced),
             (None, None) => (self.new_inode(output), meta, Kept::default()),
         };
-        let file = kept.behind(Generation::growing(id, shape, author));
+        let file = kept.behind(Generation {
+            has_moved: moved_from.is_some(),
+            ..Generation::growing(id, shape, author)
+        });
         let entry =
             Entry { inode: chosen.unwrap_or(inode), version: 0, meta, kind: Kind::File(file) };
         self.enter(dir, &name, entry, output)
@@ -443,6 +446,7 @@ fn as_meant(over: Over, author: Option<Author>, old: &File) -> Over {
 fn moved(mut entry: Entry) -> Entry {
     if let Kind::File(file) = &mut entry.kind {
         file.current.read_by.clear();
+        file.current.has_moved = file.current.state.sum().is_none();
         (file.current.saved, file.current.number, file.current.left_in) = (false, 0, 0);
     }
     entry

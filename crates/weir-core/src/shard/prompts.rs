@@ -10,7 +10,7 @@ use super::Shard;
 use crate::client::Client;
 use crate::outbox::Outbox;
 use crate::view::{Moment, Proof, Views};
-use crate::{DirId, Entry, GenId, Name, Upkeep};
+use crate::{DirId, Entry, GenId, MadeFrom, Name, Upkeep};
 
 #[derive(Default)]
 pub(super) struct Prompts {
@@ -56,14 +56,18 @@ impl Prompts {
                 let Some(view) = proof.resolve(dir) else { return false };
                 let unproposed = waiting.iter().filter(|(_, id)| !self.freeing.contains(id));
                 seeming.replace(
-                    unproposed.filter(|(name, id)| frees(shard, view.get(name), *id)).collect(),
+                    unproposed
+                        .filter(|(name, id)| frees(shard, view.get(name), (dir, name), *id))
+                        .collect(),
                 );
                 true
             });
             for (name, id) in seeming.into_inner() {
                 let path = dir.join(name);
                 let since = since(earlier.remove(id), &path);
-                match prove(Some(since), &|proof| frees(shard, proof.entry(dir, name), *id)) {
+                match prove(Some(since), &|proof| {
+                    frees(shard, proof.entry(dir, name), (dir, name), *id)
+                }) {
                     Some(true) => generations.push(*id),
                     _ => _ = self.files.insert(*id, (since, path)),
                 }
@@ -95,7 +99,7 @@ impl Prompts {
 }
 
 /// Whether `awaited`, which is at the path that `kept` is kept until, lets it go.
-fn frees(shard: &Shard, awaited: Option<Entry>, kept: GenId) -> bool {
+fn frees(shard: &Shard, awaited: Option<Entry>, at: (&Name, &Name), kept: GenId) -> bool {
     let Some((entry, file)) = awaited.as_ref().and_then(|it| Some((it, it.file()?))) else {
         return false;
     };
@@ -103,11 +107,19 @@ fn frees(shard: &Shard, awaited: Option<Entry>, kept: GenId) -> bool {
     let is_outdated = |outdated: &[GenId]| {
         outdated.contains(&file.current.id) || entry.is_condensed() && !outdated.is_empty()
     };
-    file.current.state.sum().is_some()
-        && shard.place(kept).is_some_and(|(.., input)| {
-            input.generation(kept).is_some_and(|kept| {
-                !is_outdated(&kept.outdated) && (!kept.predates_keep || is_later(entry, &input))
+    let is_missed = |dir: DirId, name: &Name| {
+        let input = |path: Name| MadeFrom::new(&at.0.join(at.1), &path, Some(kept));
+        !file.current.made_from.is_empty()
+            && shard.dir(dir).is_ok_and(|dir| {
+                input(dir.info.path.join(name)).is_missed_by(&file.current.made_from)
             })
+    };
+    file.current.state.sum().is_some()
+        && shard.place(kept).is_some_and(|(dir, name, input)| {
+            !is_missed(dir, &name)
+                && input.generation(kept).is_some_and(|kept| {
+                    !is_outdated(&kept.outdated) && (!kept.predates_keep || is_later(entry, &input))
+                })
         })
 }
 

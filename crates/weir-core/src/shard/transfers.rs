@@ -180,6 +180,7 @@ impl Shard {
             | ShardOp::Join(generation, _)
             | ShardOp::Outdate(generation, _)
             | ShardOp::LoseInput(generation, _)
+            | ShardOp::MadeFrom(generation, _)
             | ShardOp::SetTwinMeta(generation, _)
             | ShardOp::Upkeep(Upkeep::Disown(generation)) => {
                 self.check_here(*generation)?;

@@ -104,6 +104,8 @@ impl Catalog for View {
                 lost_inputs: Vec::new(),
                 number: 0,
                 left_in: 0,
+                made_from: Vec::new(),
+                has_moved: false,
                 behind: Vec::new(),
                 predates_keep: false,
             }

@@ -1,24 +1,47 @@
 //! The files that a task has opened, from which its outputs may be made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use weir_core::{GenId, Name};
+use weir_core::{GenId, Inputs, MOST_MADE_FROM, MadeFrom, Name};
 use weir_rules::Pipeline;
 
 /// At least this many of the latest are remembered, and at most twice as many.
-const REMEMBERED: usize = 8192;
+const REMEMBERED: usize = 32_768;
+/// Of one input: the version that was opened, and the latest edits of it.
+const MOST_VERSIONS: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Sources {
-    /// The version that it opened last, by the path that frees the file and the file's own.
-    kept: Mutex<Latest<(Name, Name), GenId>>,
+    kept: Mutex<Kept>,
     /// When it first opened each, by inode.
-    opened_ns: Mutex<Latest<u64, i64>>,
-    /// The versions of kept files that it has begun by truncation. They are no edits of what it opened.
-    emptied: Mutex<Latest<GenId, ()>>,
+    opened_ns: Mutex<Opened>,
     pub has_listed: AtomicBool,
+}
+
+#[derive(Default)]
+struct Opened {
+    by_inode: Latest<u64, i64>,
+    /// The earliest of those that are forgotten.
+    forgotten_ns: Option<i64>,
+}
+
+/// The files under `keep = { until = … }`.
+#[derive(Default)]
+struct Kept {
+    /// By the path that frees the file, and the file's own.
+    opened: Latest<(Name, Name), Input>,
+    /// The keys of the paths that have yet to be written, and of whose inputs some are forgotten.
+    forgotten: HashSet<u32>,
+    /// What the other files that it has opened were made from.
+    inherited: BTreeSet<MadeFrom>,
+}
+
+struct Input {
+    /// The one that it opened last, and what it has made of that.
+    versions: Vec<GenId>,
+    has_output: bool,
 }
 
 /// A map that forgets its older half when it is full.
@@ -34,51 +57,131 @@ impl<K, V> Default for Latest<K, V> {
 }
 
 impl<K: Ord, V> Latest<K, V> {
-    fn insert(&mut self, key: K, value: V) {
-        if self.newer.len() >= REMEMBERED {
-            self.older = std::mem::take(&mut self.newer);
-        }
+    /// Gives what it forgets.
+    fn insert(&mut self, key: K, value: V) -> BTreeMap<K, V> {
         self.older.remove(&key);
         self.newer.insert(key, value);
+        match self.newer.len() >= REMEMBERED {
+            true => std::mem::replace(&mut self.older, std::mem::take(&mut self.newer)),
+            false => BTreeMap::new(),
+        }
+    }
+
+    fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.newer.get_mut(key).or_else(|| self.older.get_mut(key))
+    }
+
+    fn len(&self) -> usize {
+        self.newer.len() + self.older.len()
     }
 }
 
 impl Sources {
     pub fn opened(&self, inode: u64) {
-        let first_ns = self.first_opened_ns(inode).unwrap_or_else(weir_node::wall_ns);
-        self.opened_ns.lock().insert(inode, first_ns);
+        let Opened { by_inode, forgotten_ns } = &mut *self.opened_ns.lock();
+        let first_ns = by_inode.get_mut(&inode).map_or_else(weir_node::wall_ns, |ns| *ns);
+        *forgotten_ns = by_inode.insert(inode, first_ns).into_values().chain(*forgotten_ns).min();
     }
 
+    /// Once it has forgotten some, any file may be among those.
     pub fn first_opened_ns(&self, inode: u64) -> Option<i64> {
-        let Latest { newer, older } = &*self.opened_ns.lock();
-        newer.get(&inode).or(older.get(&inode)).copied()
-    }
-
-    pub fn emptied(&self, version: GenId) {
-        self.emptied.lock().insert(version, ());
-    }
-
-    pub fn has_emptied(&self, version: GenId) -> bool {
-        let Latest { newer, older } = &*self.emptied.lock();
-        newer.contains_key(&version) || older.contains_key(&version)
+        let Opened { by_inode, forgotten_ns } = &mut *self.opened_ns.lock();
+        by_inode.get_mut(&inode).copied().or(*forgotten_ns)
     }
 
     pub fn opened_kept(&self, path: Name, until: Name, version: GenId) {
-        self.kept.lock().insert((until, path), version);
+        let Kept { opened, forgotten, .. } = &mut *self.kept.lock();
+        let gone =
+            opened.insert((until, path), Input { versions: vec![version], has_output: false });
+        let unused = gone.into_iter().filter(|(_, input)| !input.has_output);
+        forgotten.extend(unused.map(|((until, _), _)| MadeFrom::key(&until)));
     }
 
-    /// Those that are kept until a file at `output` commits.
-    pub fn kept_until(&self, output: &Name) -> Vec<(Name, GenId)> {
-        let Latest { newer, older } = &*self.kept.lock();
-        let of_output = [older, newer].into_iter().flat_map(|half| {
-            let from_first = half.range((output.clone(), Name::default())..);
-            from_first.take_while(|((until, _), _)| until == output)
-        });
-        of_output.map(|((_, path), &version)| (path.clone(), version)).collect()
+    /// It has opened a file that was made from these.
+    pub fn inherit(&self, made_from: &[MadeFrom]) {
+        let inherited = &mut self.kept.lock().inherited;
+        if inherited.len() < 2 * REMEMBERED {
+            inherited.extend(made_from);
+        }
+    }
+
+    pub fn has_kept(&self) -> bool {
+        self.kept.lock().opened.len() > 0
+    }
+
+    /// It has begun version `new` of the kept file at `path` as an edit of `old`.
+    pub fn edits(&self, path: Name, until: Name, old: GenId, new: GenId) {
+        let opened = &mut self.kept.lock().opened;
+        let input = opened.get_mut(&(until, path)).filter(|it| it.versions.contains(&old));
+        if let Some(Input { versions, .. }) = input {
+            versions.insert(1, new);
+            versions.truncate(MOST_VERSIONS);
+        }
+    }
+
+    /// What it writes to this version from now on is no edit of what it has opened.
+    pub fn empties(&self, path: Name, until: Name, version: GenId) {
+        if let Some(input) = self.kept.lock().opened.get_mut(&(until, path)) {
+            input.versions.retain(|&it| it != version);
+        }
+    }
+
+    /// Adds what a file is made from, which is about to be committed at `output`.
+    pub fn add_inputs_of(&self, output: &Name, inputs: &mut Inputs) {
+        let Kept { opened, forgotten, inherited } = &mut *self.kept.lock();
+        // A task with few inputs may be the first of several, so its files pass them all on.
+        let has_few = opened.len() + inherited.len() <= MOST_MADE_FROM;
+        let (key, first) =
+            (MadeFrom::key(output), if has_few { Name::default() } else { output.clone() });
+        for half in [&mut opened.older, &mut opened.newer] {
+            let rest = half.range_mut((first.clone(), Name::default())..);
+            for ((until, path), input) in
+                rest.take_while(|((until, _), _)| has_few || until == output)
+            {
+                let versions = input.versions.iter().copied().map(Some);
+                let versions = versions.chain(input.versions.is_empty().then_some(None));
+                inputs
+                    .made_from
+                    .extend(versions.map(|version| MadeFrom::new(until, path, version)));
+                if until == output {
+                    input.has_output = true;
+                    inputs.opened.push((path.clone(), input.versions.clone()));
+                }
+            }
+        }
+        let rest = inherited.range(MadeFrom::unknown(if has_few { 0 } else { key })..);
+        inputs.made_from.extend(rest.take_while(|it| has_few || it.until == key));
+        inputs.has_forgotten |= forgotten.remove(&key);
     }
 }
 
 /// The path that a file at `path` is kept until.
 pub(crate) fn awaited_by(pipeline: &Pipeline, path: &Name) -> Option<Name> {
     Some(pipeline.kept_until(path)?[..].into())
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::{Incarnation, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn an_input_is_not_forgotten_without_trace_before_its_output_is_written() {
+        let (sources, home) = (Sources::default(), Incarnation::new(NodeId(0), 2));
+        let inputs_of = |nth: u64| {
+            let mut inputs = Inputs::default();
+            sources.add_inputs_of(&format!("cal/{nth}").as_str().into(), &mut inputs);
+            (inputs.opened.len(), inputs.has_forgotten)
+        };
+        let last = 2 * REMEMBERED as u64;
+        for serial in 0..=last {
+            let [path, until] = ["raw", "cal"].map(|dir| format!("{dir}/{serial}").as_str().into());
+            sources.opened_kept(path, until, GenId { home, serial });
+            if serial == 1 {
+                assert_eq!(inputs_of(1), (1, false));
+            }
+        }
+        assert_eq!([0, 1, last].map(inputs_of), [(0, true), (0, false), (1, false)]);
+    }
 }

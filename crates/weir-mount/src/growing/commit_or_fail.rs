@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{OptionFuture, join_all};
 use tokio::sync::Semaphore;
-use weir_core::{Attempt, Name, Refusal, Request, ShardOp, Topic};
+use weir_core::{Attempt, Inputs, Name, Refusal, Request, ShardOp, Topic};
 use weir_node::Node;
 use weir_node::awaiting::denied_by;
 use weir_tasks::{Ending, Event};
@@ -86,9 +86,9 @@ impl GrowingFile {
             let State { tasks, borrowers, .. } = &*self.state.borrow();
             [&tasks[..], borrowers].concat()
         };
-        let inputs = tasks.iter().flat_map(|task| task.identity.sources.kept_until(path));
-        let is_own = |id| tasks.iter().any(|task| task.has_edited(id));
-        node.spare_successors(self.id, &Vec::from_iter(inputs), is_own).await
+        let mut inputs = Inputs::default();
+        tasks.iter().for_each(|task| task.identity.sources.add_inputs_of(path, &mut inputs));
+        node.spare_successors(self.id, path, inputs).await
     }
 
     /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no

@@ -86,6 +86,12 @@ impl GrowingFile {
         !self.is_open() && self.appended.lock().is_rewritten_by(task.key)
     }
 
+    /// Whether `task` adds to what it has found here, and has not started it afresh.
+    pub fn is_continued_by(&self, task: &TaskState) -> bool {
+        let is_copy = self.state.borrow().growth.start() == Start::Copy;
+        is_copy || self.appended.lock().is_all_of(task.key)
+    }
+
     /// Whether it has changed since then, and since [`Self::keep_changes`].
     pub fn has_news(&self, since_ns: i64) -> bool {
         let changed_ns = self.written_ns.load(Relaxed);

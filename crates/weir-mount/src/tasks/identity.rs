@@ -13,6 +13,7 @@ use crate::files::named::NamedFile;
 use crate::files::sources::Sources;
 use crate::tasks::lineage::Lineage;
 use crate::tasks::made::Made;
+use crate::tasks::progress::Progress;
 use crate::tasks::temporaries::Temporaries;
 
 /// How many files a task may go on to write before it gives one its last name.
@@ -39,6 +40,7 @@ pub(crate) struct Identity {
     /// What it has been shown as only a retry sees it, with the number of the attempt that left it.
     shown: Mutex<BTreeMap<Name, u64>>,
     pub temporaries: Temporaries,
+    pub progress: Progress,
     /// The earlier attempts' directories that it has made again, or has seen something in.
     pub known_dirs: Mutex<HashSet<DirId>>,
     /// Whether its step had a failed task when it started.
@@ -153,6 +155,7 @@ impl Identity {
     /// `entry`, which is at `path`, as this task sees it.
     pub fn sees(&self, path: &Name, entry: Option<Entry>) -> Option<Entry> {
         entry.as_ref().inspect(|entry| self.lineage.saw(entry));
+        entry.as_ref().inspect(|entry| self.will_see(path, entry));
         match entry? {
             entry if entry.file().is_some_and(|it| it.current.growing_behind().is_some()) => {
                 Some(entry)
@@ -165,13 +168,23 @@ impl Identity {
         }
     }
 
-    /// Whether an earlier attempt of this task has failed `file`.
+    /// Comes before [`Self::has_failed`] is asked of it.
+    pub fn will_see(&self, path: &Name, entry: &Entry) {
+        if let Some(file) = entry.file().filter(|file| self.has_failed(file)) {
+            self.progress.will_see(path, entry, file.current.id);
+        }
+    }
+
+    /// Whether an earlier attempt of this task has failed `file`, and it may go back on that.
     pub fn has_failed(&self, file: &File) -> bool {
         self.failed_by(file).is_some()
     }
 
     /// That attempt.
     pub fn failed_by(&self, file: &File) -> Option<Attempt> {
-        file.current.failed_attempts().find(|&failed| self.follows(Some(failed)))
+        file.current
+            .failed_attempts()
+            .find(|&failed| self.follows(Some(failed)))
+            .filter(|_| !self.progress.withholds(file.current.id))
     }
 }

@@ -7,6 +7,7 @@ pub mod lineage;
 pub mod listed;
 pub mod locks;
 pub mod made;
+pub mod progress;
 pub mod stale;
 pub mod standby;
 pub mod task;

@@ -172,15 +172,6 @@ impl TaskState {
         (ledger.failure.clone(), ledger.end.clone())
     }
 
-    /// Whether it has written this version, and not by starting the name afresh.
-    pub fn has_edited(&self, id: GenId) -> bool {
-        let ledger = self.ledger.lock();
-        let has_written = ledger.growing_files.contains_key(&id)
-            || ledger.resting.contains(&id)
-            || self.identity.made.wrote_already(id);
-        has_written && !self.identity.sources.has_emptied(id)
-    }
-
     pub fn resting_files(&self) -> Vec<GenId> {
         self.ledger.lock().resting.iter().copied().collect()
     }

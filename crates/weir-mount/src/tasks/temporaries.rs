@@ -17,6 +17,10 @@ pub(crate) struct Temporaries(Mutex<Names>);
 struct Names {
     written: BTreeSet<Name>,
     given_up: BTreeSet<Name>,
+    /// Those of the written that it has renamed a file to.
+    renamed_to: BTreeSet<Name>,
+    /// The files that an earlier attempt failed under their first names.
+    unmoved: BTreeSet<Name>,
 }
 
 impl Temporaries {
@@ -25,20 +29,33 @@ impl Temporaries {
         written.extend((written.len() < MOST_NAMES).then(|| path.clone()));
     }
 
+    pub fn will_rename_to(&self, path: &Name) {
+        let renamed_to = &mut self.0.lock().renamed_to;
+        renamed_to.extend((renamed_to.len() < MOST_NAMES).then(|| path.clone()));
+    }
+
+    pub fn note_unmoved(&self, path: Name) {
+        let unmoved = &mut self.0.lock().unmoved;
+        unmoved.extend((unmoved.len() < MOST_NAMES).then_some(path));
+    }
+
     /// Comes before a file or folder of its own is renamed or removed.
     pub fn will_give_up(&self, path: &Name) {
-        let Names { written, given_up } = &mut *self.0.lock();
+        let Names { written, given_up, .. } = &mut *self.0.lock();
         if written.len() < MOST_NAMES {
             written.retain(|it| !it.is_within(path));
             given_up.extend((given_up.len() < MOST_NAMES).then(|| path.clone()));
         }
     }
 
-    /// Whether `path` is like a name that it has given up, and like none that it has kept.
+    /// Whether `path` is like a name that it has given up, and like none that it has kept. If a
+    /// result gets its name by a rename, then so would another worker's have.
     pub fn has_one_like(&self, path: &Name) -> bool {
-        let Names { written, given_up } = &*self.0.lock();
+        let Names { written, given_up, renamed_to, unmoved } = &*self.0.lock();
         let is_like_kept = |kept: &Name| {
-            are_alike(kept, path) || kept.ancestors().any(|it| are_alike(&it[..].into(), path))
+            let is_result = renamed_to.contains(kept) && unmoved.contains(path);
+            let mut above = kept.ancestors().filter(|it| it[..] != kept[..]);
+            are_alike(kept, path) && !is_result || above.any(|it| are_alike(&it[..].into(), path))
         };
         written.len() < MOST_NAMES
             && given_up.iter().any(|it| are_alike(it, path))

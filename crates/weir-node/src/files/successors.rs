@@ -1,6 +1,8 @@
 //! Under `keep = { until = … }`, keeping what is made from one file from freeing the next of that name.
 
-use weir_core::{GenId, Generation, Name, Refusal, Request, ShardOp, State};
+use weir_core::{
+    GenId, Generation, Inputs, MOST_MADE_FROM, MadeFrom, Name, Refusal, Request, ShardOp, State,
+};
 
 use crate::Node;
 use crate::awaiting::{Walk, walk};
@@ -30,19 +32,36 @@ impl Node {
         }
     }
 
-    /// Keeps `output`, which is made from `inputs`, from freeing the files that have taken their places.
-    /// Those that come later see for themselves that it was there first. What `is_own`, its task has written.
+    /// Keeps `output`, which is to be committed `at` this path, from freeing the files that have taken
+    /// the places of its `inputs`. Those that come later see for themselves that it was there first.
     pub async fn spare_successors(
         &self,
         output: GenId,
-        inputs: &[(Name, GenId)],
-        is_own: impl Fn(GenId) -> bool,
+        at: &Name,
+        inputs: Inputs,
     ) -> Result<(), Refusal> {
+        let (Inputs { opened, mut made_from, has_forgotten }, key) = (inputs, MadeFrom::key(at));
+        made_from.sort_unstable();
+        made_from.dedup();
+        if made_from.len() > MOST_MADE_FROM {
+            made_from.retain(|it| it.until == key);
+        }
+        // A part could lack the very version that it is to free.
+        if made_from.len() > MOST_MADE_FROM {
+            made_from.clear();
+        }
+        if has_forgotten {
+            tracing::warn!("{at} frees none of its inputs: its task has opened too many since");
+            made_from = vec![MadeFrom::unknown(key)];
+        }
+        if !made_from.is_empty() {
+            self.call(Request::Shard(output.shard(), ShardOp::MadeFrom(output, made_from))).await?;
+        }
         let mut synced_dir = None;
-        for (path, opened) in inputs {
+        for (path, versions) in &opened {
             let dir = Some(path.split().0);
             let now = self.versions(path, std::mem::replace(&mut synced_dir, dir) != dir).await;
-            let is_opened = |it: &Generation| it.id == *opened || is_own(it.id);
+            let is_opened = |it: &Generation| versions.contains(&it.id);
             if now
                 .first()
                 .is_some_and(|it| is_opened(it) && matches!(it.state, State::Committed(_)))

@@ -119,9 +119,47 @@ fn a_committed_output_that_is_renamed_late_does_not_free_its_inputs_successor() 
 #[test]
 fn an_output_that_another_task_makes_late_from_an_old_input_does_not_free_its_successor() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);
-    let copy = "$WEIR run --step first -- cp raw/a cal/half";
-    let is_kept = survives(&cluster, copy, "true", "cp cal/half cal/a");
+    let stage = |line: &str| format!("$WEIR run --step first -- {line}");
+    let stages = [stage("cp raw/a cal/half"), stage("cp cal/half cal/most")].join("; ");
+    for removal in ["true", "rm raw/a"] {
+        assert!(survives(&cluster, &stages, removal, "cp cal/most cal/a"), "{removal}");
+        cluster.task(1, "r", &format!("{stages}; cp cal/most cal/a")).succeeds();
+        wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
+    }
+}
+
+#[test]
+fn a_late_flag_for_an_old_input_does_not_free_its_successor() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    let is_kept = survives(&cluster, "$WEIR run --step first -- cat raw/a", "true", "touch cal/a");
     weir_testkit::racing_bug("until-frees-for-last-nights-output", || assert!(is_kept));
+}
+
+#[test]
+fn a_flag_frees_an_input_though_its_task_has_read_what_came_of_an_older_one() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    cluster.task(0, "w", "mkdir raw cal; echo monday > raw/a").succeeds();
+    cluster.task(1, "first", "cp raw/a monday").succeeds();
+    cluster.task(0, "w", "echo tuesday > raw/a; echo > raw/b").succeeds();
+    cluster.task(1, "first", "cp raw/a tuesday").succeeds();
+    cluster.task(2, "r", "cat monday tuesday; touch cal/{a,b}").succeeds();
+    wait_until("both to be freed", || cluster.status().files.more["freed"] == 2);
+}
+
+#[test]
+fn an_output_does_not_free_an_input_whose_rename_it_has_overtaken() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    // The rename looks at the outputs of its files in turn, and then moves them all.
+    let fill = "mkdir raw cal new; echo old > raw/a; echo new > new/a; touch new/b{1..600}";
+    cluster.task(0, "w", &format!("{fill} cal/b1")).succeeds();
+    let slow = paused(cluster.task(1, "r", &format!("cat raw/a; {PAUSE}; echo old > cal/a")));
+    let line = "rm -r raw; exec /usr/bin/python3 -c 'import os; print(\"paused\", flush=True); os.rename(\"new\", \"raw\")'";
+    let rename = paused(cluster.task(0, "w", line));
+    resumed(slow).succeeds();
+    rename.succeeds();
+    cluster.task(1, "r", "cp raw/b2 cal/b2").succeeds();
+    wait_until("a later file to be freed", || is_freed(&cluster, "raw/b2"));
+    assert!(!is_freed(&cluster, "raw/a"));
 }
 
 #[test]
@@ -189,17 +227,22 @@ fn a_look_at_a_header_through_a_large_buffer_frees_nothing() {
 #[test]
 fn an_output_does_not_free_the_next_input_that_its_own_task_has_moved_in() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);
-    cluster.task(0, "w", "mkdir raw cal; echo old | tee raw/{a,b,c}").succeeds();
-    for (name, put) in [("a", "rm raw/a; cp next raw/a"), ("b", "mv next raw/b")] {
+    cluster.task(0, "w", "mkdir raw cal; echo old | tee raw/{a,b,c,d,e}").succeeds();
+    let ways = [
+        ("a", "rm raw/a; cp next raw/a"),
+        ("b", "mv next raw/b"),
+        ("d", "t=$(mktemp raw/.XXXXXX); cat next > $t; mv $t raw/d"),
+        ("e", "echo flag >> raw/e; cat next > raw/e"),
+    ];
+    for (name, put) in ways {
         let line = format!("old=$(cat raw/{name}); echo new > next; {put}; echo $old > cal/{name}");
         cluster.task(1, "r", &line).succeeds();
     }
     cluster.task(1, "r", "cp raw/c cal/c").succeeds();
     wait_until("a later file to be freed", || is_freed(&cluster, "raw/c"));
-    let freed = ["raw/a", "raw/b"].map(|path| is_freed(&cluster, path));
-    weir_testkit::racing_bug("output-frees-a-successor-that-its-task-moved-in", || {
-        assert_eq!(freed, [false; 2])
-    });
+    for name in ["a", "b", "d", "e"] {
+        assert!(!is_freed(&cluster, &format!("raw/{name}")), "{name}");
+    }
 }
 
 #[test]

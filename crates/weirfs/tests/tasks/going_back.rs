@@ -165,17 +165,52 @@ fn a_retry_does_not_start_from_what_another_task_worked_out_from_its_bytes() {
     }
 }
 
-#[test]
-fn a_retry_finds_the_result_that_its_committed_progress_file_speaks_of() {
-    let cluster = Cluster::start(WEIR, "");
-    let line = format!("echo 1 >> results; echo 1 >> progress; {PAUSE}; exit 1");
-    let first = paused(named(&cluster, 0, "w", "a", &line));
-    cluster.shell(1, "cat progress").succeeds();
+/// Task a fails in `dir` after `line`, and after another program has read its file `progress`.
+fn watched(cluster: &Cluster, dir: &str, line: &str) {
+    cluster.shell(0, &format!("mkdir {dir}")).succeeds();
+    let first = paused(named(cluster, 0, "w", dir, &format!("cd {dir}; {line}; {PAUSE}; exit 1")));
+    cluster.shell(1, &format!("cat {dir}/progress")).succeeds();
     resumed(first).fails();
-    let retry = named(&cluster, 1, "w", "a", "cat progress; touch results; cat results").wait();
-    weir_testkit::known_bug("retry-trusts-a-progress-file", || {
-        assert!(!retry.status.success() || retry.stdout == "1\n1\n")
-    });
+}
+
+#[test]
+fn a_retry_does_not_trust_a_progress_file_whose_results_it_has_not_found() {
+    let cluster = Cluster::start(WEIR, "");
+    let retries = [
+        "cat progress; echo 2 >> results",
+        "exec 3>> results; cat progress",
+        "echo 2 >> results; cat progress",
+        "cat progress; cat res*",
+        "test -e results || cat progress",
+    ];
+    for (dir, line) in ["p", "q", "r", "s", "t"].into_iter().zip(retries) {
+        watched(&cluster, dir, "echo 0 >> progress; echo 1 >> results; echo 1 >> progress");
+        let retry = |line: &str| named(&cluster, 1, "w", dir, &format!("cd {dir}; {line}"));
+        retry(line).fails_with(EIO);
+        retry(line).fails_with(EIO);
+        cluster.shell(0, &format!("rm {dir}/progress")).succeeds();
+        assert_eq!(retry("echo 1 >> results; cat results").succeeds(), "1\n");
+    }
+    watched(&cluster, "u", "echo 1 >> results; echo 1 >> progress");
+    cluster.weir(&["accept", "u/results"]).succeeds();
+    assert_eq!(named(&cluster, 1, "w", "u", "cat u/progress u/results").succeeds(), "1\n1\n");
+}
+
+#[test]
+fn a_file_that_was_watched_does_not_keep_other_retries_from_starting_clean() {
+    let cluster = Cluster::start(WEIR, "");
+    let both = "echo 1 >> results; echo 1 >> progress";
+    let jobs = [
+        (both, both),
+        (both, "echo 0 > progress; cat progress >&2; echo 1 >> results"),
+        (both, "test -e results || echo 1 > results; cat progress >&2"),
+        ("echo 1 > progress; echo half >> results", "cat progress >> results"),
+    ];
+    for (dir, (first, retry)) in ["p", "q", "r", "s"].into_iter().zip(jobs) {
+        watched(&cluster, dir, first);
+        let retry = named(&cluster, 1, "w", dir, &format!("cd {dir}; {retry}; cat results"));
+        assert_eq!(retry.succeeds(), "1\n");
+    }
 }
 
 #[test]
@@ -329,4 +364,17 @@ fn a_retry_starts_from_what_a_successful_task_wrote_over_its_file() {
     resumed(other).succeeds();
     resumed(first).fails();
     named(&cluster, 1, "w", "a", "cat ruled").fails_with(EIO);
+}
+
+#[test]
+fn a_retry_does_not_trust_a_marker_whose_results_it_has_not_found() {
+    let cluster = Cluster::start(WEIR, "");
+    let job = "test -e progress || { echo 1 >> results; touch progress; }";
+    watched(&cluster, "p", job);
+    let retry =
+        named(&cluster, 1, "w", "p", &format!("cd p; {job}; echo 2 >> results; cat results"))
+            .wait();
+    weir_testkit::known_bug("retry-trusts-a-progress-file", || {
+        assert!(!retry.status.success() || retry.stdout == "1\n2\n")
+    });
 }

@@ -127,6 +127,5 @@ fn a_retry_may_list_a_temporary_name_that_looks_like_its_result() {
     let job = format!("t=$(mktemp result.XXXXXX); echo 1 > $t; {BROKEN}; mv $t result.txt; ls");
     cluster.task(0, "w", &job).fails();
     touch(&cluster, "mended");
-    let retry = cluster.task(0, "w", &job).wait();
-    weir_testkit::known_bug("retry-with-a-temporary-name-is-failed", || drop(retry.succeeds()));
+    assert_eq!(cluster.task(0, "w", &job).succeeds(), "result.txt\n");
 }

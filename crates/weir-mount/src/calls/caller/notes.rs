@@ -3,8 +3,8 @@
 //! the new one.
 
 use weir_core::{
-    Attempt, DirId, DirInfo, DirView, Entry, GenId, Kind, Name, Note, Query, Refusal, Request,
-    RootOp, ShardOp, State, Topic,
+    Attempt, DirId, DirInfo, DirView, Entry, GenId, Inputs, Kind, MadeFrom, Name, Note, Query,
+    Refusal, Request, RootOp, ShardOp, State, Topic,
 };
 use weir_node::Node;
 use weir_node::awaiting::{Place, keeps_out};
@@ -344,9 +344,10 @@ pub(crate) async fn will_rename(
         outdate(call, to, id, outdated(call, &path, Some(&from)).await?).await?;
         // One that grows here does this as it commits.
         if !call.fs.growing_files.contains(id) {
-            let is_own = |id| call.process().task.has_edited(id);
-            let inputs = call.identity().sources.kept_until(&path);
-            let spared = call.fs.node.spare_successors(id, &inputs, is_own);
+            let mut inputs = Inputs::default();
+            call.identity().sources.add_inputs_of(&path, &mut inputs);
+            inputs.made_from.retain(|it| it.until == MadeFrom::key(&path));
+            let spared = call.fs.node.spare_successors(id, &path, inputs);
             let spared = call.wait(&to.path, Awaited::Cluster, spared).await?;
             spared.map_err(|refusal| Why::from(refusal).at(&to.path))?;
         }

@@ -12,6 +12,7 @@
 //! shown such a thing fails unless it bears the guess out: see `Identity::false_sight`.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::TryFutureExt;
@@ -21,6 +22,7 @@ use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, Walk, walk};
 use crate::calls::call::Call;
 use crate::calls::caller::{consumed, programs};
 use crate::error::{Error, Result, Why};
+use crate::handles::handle::Handle;
 use crate::waits::waiters::Awaited;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
@@ -113,8 +115,12 @@ async fn one_level(
         return Ok((Contents { has_others: true, ..found }, subdirs));
     }
     for (name, entry) in view.entries() {
+        call.identity().will_see(&path.join(&name), &entry);
         match entry.kind {
             Kind::File(file) if file.previous.is_none() && call.identity().has_failed(&file) => {
+                if !file.current.has_moved {
+                    call.identity().temporaries.note_unmoved(path.join(&name));
+                }
                 found.hidden.insert(name, call.identity().failed_by(&file));
             }
             Kind::Dir(child) => subdirs.push((name, child)),
@@ -185,6 +191,7 @@ pub(crate) async fn roll_back_ends(
     if !call.identity().is_retry {
         return Ok(());
     }
+    call.identity().temporaries.will_rename_to(&to.path);
     let is_file = call.entry_at(from).await?.is_some_and(|entry| entry.file().is_some());
     if is_file {
         roll_back(call, from).await?;
@@ -210,6 +217,38 @@ pub(crate) async fn will_give_up(call: &Call, place: &Place) -> Result<()> {
         identity.temporaries.will_give_up(&place.path);
     }
     consumed::will_consume(call, place, &entry).await
+}
+
+/// Refuses a retry a file that may be [ahead](crate::tasks::progress) of one that it has gone back on.
+pub(crate) fn will_read(call: &Call, path: &Name, entry: &Entry) -> Result<()> {
+    let (identity, task) = (call.identity(), &call.process().task);
+    let is_earlier = |own| {
+        let signature = entry.file().and_then(|file| file.current.signature);
+        signature.is_some_and(|it| {
+            it.may_precede(own) && identity.follows(Some(Attempt { number: it.number, ..own }))
+        })
+    };
+    if !identity.attempt.is_some_and(is_earlier)
+        || call.fs.node.pipeline().file_rule(path).is_some()
+    {
+        return Ok(());
+    }
+    let outputs =
+        task.growing_files(usize::MAX).into_iter().filter_map(|id| call.fs.growing_files.get(id));
+    let appends = |it: &Handle| it.opener.task.key == task.key && it.appends.load(Relaxed);
+    let appending = call.fs.handles.matching(appends).into_iter().map(|it| it.file.named.path());
+    let continues =
+        outputs.filter(|it| it.is_continued_by(task)).map(|it| it.named.path()).chain(appending);
+    match identity.progress.will_read(path, entry, &Vec::from_iter(continues)) {
+        Some(behind) => {
+            let cause = format!(
+                "it may speak of what its task wrote to {behind}, which this retry has not found; \
+                 remove it to start afresh"
+            );
+            Err(Why::Failed(cause.into()).at(path))
+        }
+        None => Ok(()),
+    }
 }
 
 /// Empties a directory, if all that is below it is absent to the caller.
@@ -275,6 +314,7 @@ pub(crate) fn will_write_over(call: &Call, place: &Place) {
     if call.identity().may_mend {
         call.identity().forget_shown(&place.path);
         call.identity().temporaries.will_write(&place.path);
+        call.identity().progress.will_write(&place.path);
         let failed = |view: &DirView| view.get(&place.name)?.file()?.current.failed_attempt();
         let attempt = call.fs.node.try_look(place.dir, failed).flatten();
         attempt.inspect(|&attempt| call.identity().mends(attempt));

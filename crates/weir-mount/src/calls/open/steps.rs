@@ -98,8 +98,9 @@ pub(crate) async fn open_node(
         match handle.file.content() {
             Content::Growing(growing) if access.truncates() => {
                 growing.appended.lock().empty(call.process().task.key);
-                if call.fs.node.pipeline().kept_until(&growing.named.path()).is_some() {
-                    call.identity().sources.emptied(growing.id);
+                let path = growing.named.path();
+                if let Some(until) = awaited_by(&call.fs.node.pipeline(), &path) {
+                    call.identity().sources.empties(path, until, growing.id);
                 }
             }
             _ if access.reads() => note_source(call, &handle),
@@ -151,6 +152,10 @@ impl Opening<'_> {
             let wanted =
                 u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;
             call.permit(entry.meta.mode, wanted)?;
+            if self.access.reads() && !self.access.truncates() {
+                retry::will_read(call, &path, &entry)?;
+                call.identity().sources.inherit(&file.current.made_from);
+            }
             let named = call.fs.inodes.named(found.clone(), &entry);
             match self.plan(&path, &entry, &file.current, rule).map_err(|why| why.at(&path))? {
                 Some(plan) => {

@@ -1,5 +1,7 @@
 //! Starting a generation: empty, or as a copy of a committed one.
 
+use std::sync::Arc;
+
 use weir_core::{Author, Entry, Generation, Name, Over};
 use weir_node::Writer;
 use weir_node::awaiting::Place;
@@ -10,10 +12,11 @@ use crate::calls::caller::{notes, retry};
 use crate::calls::write::copy::{copy, copy_growing, while_locked};
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
+use crate::files::sources::awaited_by;
 use crate::fs::new_meta;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::growing::night_record::FileEvent;
-use crate::handles::handle::{Content, OpenFile};
+use crate::handles::handle::{Content, Handle, OpenFile};
 use crate::waits::waiters::Awaited;
 
 /// That of a file from `mkstemp`.
@@ -70,9 +73,10 @@ pub(crate) async fn start(
         Origin::Copy { of, .. } | Origin::Same { of, .. } => &of.outdated[..],
         _ => &[],
     };
+    let is_private = matches!(origin, Origin::New { mode: PRIVATE_MODE });
     let (over, moved_from, source) = match origin {
         Origin::New { mode } => {
-            if mode == PRIVATE_MODE && call.process().task.step.is_some() {
+            if is_private && call.process().task.step.is_some() {
                 terms = terms.for_private_file(&node.pipeline(), path);
             }
             meta.mode = mode;
@@ -112,6 +116,7 @@ pub(crate) async fn start(
     check_growing(call, path)?;
     let rank = call.process().task.rank.saturating_add(moves_here.into());
     retry::will_write_over(call, place);
+    meta.atime_ns = call.identity().progress.will_write(path).unwrap_or(meta.atime_ns);
     notes::will_add(call, place).await?;
     // Otherwise that is looked up after the create, so that nothing can come between the two. But
     // the source of a rename would then pass for an earlier file of this name.
@@ -125,6 +130,16 @@ pub(crate) async fn start(
     let created = call.logged(path, created).await?;
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
+    if let Some(until) = awaited_by(&node.pipeline(), path) {
+        let replaced = entry.file().and_then(|file| file.previous.as_ref()).map(|it| it.id);
+        let edits = |old| {
+            call.identity().sources.edits(path.clone(), until.clone(), old, hold.growing().id)
+        };
+        moved_from.or(replaced).into_iter().for_each(edits);
+    }
+    if is_private {
+        note_replacement(call, hold.growing());
+    }
     let noted = async {
         let mut outdated = match outdated {
             Some(outdated) => outdated,
@@ -151,6 +166,26 @@ pub(crate) async fn start(
         }
     }
     Ok(hold)
+}
+
+/// `sed -i` and its like edit a file in a temporary one beside it, which they make while they have it open.
+fn note_replacement(call: &Call, temporary: &GrowingFile) {
+    let (sources, pipeline) = (&call.identity().sources, call.fs.node.pipeline());
+    if !sources.has_kept() {
+        return;
+    }
+    let is_beside = |handle: &Handle| {
+        Arc::ptr_eq(&handle.opener, call.process())
+            && handle.file.named.dir() == temporary.named.dir()
+    };
+    for handle in call.fs.handles.matching(is_beside) {
+        let path = handle.file.named.path();
+        if let Some((until, old)) =
+            awaited_by(&pipeline, &path).zip(handle.file.content().generation())
+        {
+            sources.edits(path, until, old, temporary.id);
+        }
+    }
 }
 
 /// Makes a new generation the caller's task's, to be judged by `terms`.
