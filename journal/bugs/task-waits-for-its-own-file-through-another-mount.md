@@ -1,10 +1,13 @@
-# A task waits for its own file, if it uses two mounts
+# A task waited for its own file, if it used two mounts
 
-**Open.** On a host with several nodes, a task writes an `"exit"` file through another node's mount, and reads it through its own. It waits for ever. And once it has been given an error through the other mount, its later writes there get `EIO`,
-even with `handles_errors`. Use `WEIR_MOUNT` alone.
+On a host with several nodes, a task wrote an `"exit"` file through another node's mount, and read it through its own. It waited for ever. And once it had been given an error through the other mount, its later writes there got `EIO`,
+even with `handles_errors`. A review of [the fix that ties such files to their task](task-writes-as-a-stranger-through-another-mount.md) found it.
 
-**Cause.** A review of [the fix that ties such files to their task](task-writes-as-a-stranger-through-another-mount.md) found it, and the last release is right. The file now commits when `weir run` ends, and neither server knows that its writer and its reader are one task, or the writer's step.
+**Cause.** The file commits when `weir run` ends, and neither server knew that its writer and its reader were one task, or the writer's step.
 
-That fix was kept, since without it a reader gets a failed task's half file with status 0. Left to try: having `weir run` register its task with each of its host's nodes.
+**Fix.** The other node logs the task's tag with the file, and reads the step from the command line of its `weir run`. The task's own node then shows it, and nobody else, a symbolic link to the other mount.
+A call that does not follow links sees the file, with its size so far. To commit the file for its own task instead would have let a failed task's half file through again.
 
-**Test.** `handles outsiders::a_task_reads_what_it_has_written_through_another_mount`.
+**Tests.** `handles outsiders::a_task_reads_what_it_has_written_through_another_mount`, `a_step_that_handles_errors_does_so_through_another_mount`.
+
+**Cost.** One log entry for each such file. An `open` of it with `O_NOFOLLOW` through the task's own mount gets an error. Where nodes have mounts of different paths, a task's lookup of a file that a program outside `weir run` is writing costs a round trip.

@@ -44,6 +44,13 @@ fn is_from_srun(pid: u32) -> bool {
     steps.is_some_and(|(tasks, own)| tasks != own && job(&tasks) == job(&own))
 }
 
+/// From its command line. It only waits for its command, so that can be read at once.
+pub fn step_of_run(run: u32) -> Option<String> {
+    let line = crate::proc_file(run, "cmdline")?;
+    let mut words = line.split('\0').skip_while(|word| !word.starts_with("--step"));
+    words.next()?.strip_prefix("--step=").or_else(|| words.next()).map(str::to_owned)
+}
+
 pub struct Remnants(Mutex<Tags>);
 
 struct Tags {

@@ -6,10 +6,10 @@ use std::sync::{Arc, OnceLock};
 
 use dashmap::DashMap;
 use weir_process::life::Life;
-use weir_process::remnants::Remnants;
+use weir_process::remnants::{Remnants, step_of_run};
 
 use crate::processes::process::{Bar, Process};
-use crate::tasks::task::TaskState;
+use crate::tasks::task::{Guest, TaskState};
 use crate::tasks::totals::Totals;
 
 const THREADS_REMEMBERED: usize = 1024;
@@ -40,8 +40,7 @@ impl Callers {
         let found = weir_process::family(tid).and_then(|(pid, parent)| match self.known(pid) {
             Some(process) => Ok(process),
             None => {
-                let elsewhere =
-                    || Some(self.process(self.remnants.run_elsewhere(pid)?).task.clone());
+                let elsewhere = || self.guest(self.remnants.run_elsewhere(pid)?);
                 Ok(self.admit(pid, self.task_above(pid, parent)?.or_else(elsewhere)))
             }
         });
@@ -59,6 +58,15 @@ impl Callers {
             self.threads.insert(tid, process.clone());
         }
         process
+    }
+
+    /// The task of a `weir run` that has another node.
+    fn guest(self: &Arc<Self>, run: u32) -> Option<Arc<TaskState>> {
+        let (task, tag) = (self.process(run).task.clone(), weir_process::tag::get(run).ok()?);
+        if task.step.is_none() {
+            task.guest.get_or_init(|| Guest { tag, step: step_of_run(run) });
+        }
+        Some(task)
     }
 
     pub fn totals(&self, step: &str) -> Arc<Totals> {

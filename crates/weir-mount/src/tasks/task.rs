@@ -52,11 +52,19 @@ pub(crate) trait Output: Send + Sync {
     fn is_shared(&self) -> bool;
 }
 
+/// A task of another node of this host, which uses this node's mount too.
+pub(crate) struct Guest {
+    pub tag: u64,
+    /// It gets nothing of its step here but the policy.
+    pub step: Option<String>,
+}
+
 /// What the mount keeps about a task.
 pub(crate) struct TaskState {
     pub key: u64,
     /// `None` outside `weir run`.
     pub step: Option<Arc<str>>,
+    pub guest: OnceLock<Guest>,
     /// How many steps come before its own.
     pub rank: u8,
     pub identity: Identity,
@@ -115,6 +123,7 @@ impl TaskState {
         Arc::new(Self {
             key,
             step,
+            guest: OnceLock::new(),
             rank,
             identity,
             reads: Reads::default(),

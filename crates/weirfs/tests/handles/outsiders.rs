@@ -82,10 +82,27 @@ fn a_file_written_through_another_mount_ends_with_its_task() {
 #[test]
 fn a_task_reads_what_it_has_written_through_another_mount() {
     let cluster = start();
-    let line = format!("echo a > {:?}; cat f.exit", cluster.path(1, "f.exit"));
-    let task = cluster.task(0, "w", &line);
-    cluster.wait_state(1, "f.exit", "growing");
-    weir_testkit::known_bug("task-waits-for-its-own-file-through-another-mount", || {
-        assert_eq!(task.wait_within(std::time::Duration::from_secs(3)).succeeds(), "a\n");
-    });
+    let other = cluster.path(1, "f.exit");
+    let line = format!(
+        "echo a > {other:?}; echo ready; read -r; cat f.exit; echo b >> f.exit; stat -c '%F %s' f.exit; \
+         cp f.exit copy; cat copy; read -r; false"
+    );
+    let mut task = cluster.task(0, "w", &line);
+    task.wait_for_output("ready");
+    cluster.wait_state(0, "f.exit", "growing");
+    let reader = cluster.task(0, "look", "cat f.exit");
+    task.send_line("");
+    task.wait_for_output("a\nregular file 4\na\nb\n");
+    task.send_line("");
+    task.fails();
+    reader.fails_with(EIO);
+}
+
+#[test]
+fn a_step_that_handles_errors_does_so_through_another_mount() {
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_weir"), "steps.h.handles_errors = true");
+    cluster.task(0, "w", "echo 1 > bad; false").fails();
+    let line = format!("cd {:?}; cat bad || seq 2 > out", cluster.mount(1));
+    cluster.task(0, "h", &line).succeeds();
+    assert_eq!(look(&cluster, "cat out"), "1\n2\n");
 }

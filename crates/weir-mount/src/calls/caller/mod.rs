@@ -3,6 +3,7 @@
 mod consumed;
 pub mod fillers;
 pub mod filling;
+pub mod guests;
 pub mod inputs;
 pub mod missing;
 pub mod notes;

@@ -4,7 +4,7 @@ use weir_core::{Name, State};
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{places, sharing};
+use crate::calls::caller::{guests, places, sharing};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::placeholder;
 use crate::calls::stat::attributes::Attributes;
@@ -47,6 +47,10 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
                 let is_growing = entry.file().is_some_and(|it| it.current.state == State::Growing);
                 if let Some(growing) = is_growing.then(|| call.fs.growing_here(&entry)).flatten() {
                     sharing::will_find(call, &growing).await;
+                } else if is_growing
+                    && let Some(link) = Box::pin(guests::link_for(call, &place, &entry)).await?
+                {
+                    return Ok(found::found(call, place, &link, parent_id));
                 }
                 let own_id = found::id_for_follower(call, &place, &entry).await;
                 return Ok(own_id.unwrap_or_else(|| found::found(call, place, &entry, parent_id)));

@@ -8,7 +8,7 @@ use weir_rules::FileRule;
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
-use crate::calls::caller::{inputs, missing, retry, sharing};
+use crate::calls::caller::{guests, inputs, missing, retry, sharing};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{other_names, so_far};
@@ -263,7 +263,7 @@ pub(crate) fn polls(call: &Call, unfinished: &Generation, rule: Option<&FileRule
         _ if unfinished.state == State::Growing => false,
         _ => rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)),
     };
-    is_writing_step || is_named_in_poll(call, rule)
+    is_writing_step || guests::is_own(call, unfinished) || is_named_in_poll(call, rule)
 }
 
 pub(crate) fn is_named_in_poll(call: &Call, rule: Option<&FileRule>) -> bool {

@@ -7,6 +7,7 @@ use weir_core::{Generation, State};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
+use crate::calls::caller::guests;
 use crate::error::Result;
 use crate::waits::waiters::Awaited;
 
@@ -27,7 +28,7 @@ pub(crate) async fn written_bytes(
         }
         return Ok(Some(here.writer.progress().written_bytes));
     }
-    let is_exact = call.process().task.locks.holds(|_| true);
+    let is_exact = call.process().task.locks.holds(|_| true) || guests::is_own(call, growing);
     let in_view = async {
         loop {
             let seen = node.look(place.dir, |view| {
