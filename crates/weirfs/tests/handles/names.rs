@@ -79,3 +79,11 @@ fn links_that_have_been_moved_leave_room_for_as_many_more() {
     make(&cluster, "mv {1..33} out");
     assert_eq!(cluster.task(0, "make", "ln f last; stat -c %h f last").succeeds(), "35\n35\n");
 }
+
+#[test]
+fn a_file_that_is_moved_under_an_exit_rule_keeps_its_time() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "out/*" }]"#);
+    make(&cluster, "mkdir out; echo old > f; touch -d @1000 f");
+    assert_eq!(cluster.task(1, "move", "mv f out; stat -c %Y out/f").succeeds(), "1000\n");
+    assert_eq!(look(&cluster, "stat -c %Y out/f"), "1000\n");
+}

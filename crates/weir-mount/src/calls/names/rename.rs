@@ -51,6 +51,7 @@ pub(crate) async fn rename(
         let over = if no_replace { Over::Nothing } else { Over::Anything };
         let origin = Origin::Moved { of, entry: &entry, over };
         let hold = new_generation::start(call, &to, &from, origin).await?;
+        hold.growing().mtime_ns.store(entry.meta.mtime_ns, Relaxed);
         hold.enlist(call.process());
         hard_links::keep_twins(call, of, hold.growing()).await?;
     } else {
