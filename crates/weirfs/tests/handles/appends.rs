@@ -170,7 +170,39 @@ fn the_position_of_a_busy_appender_follows_a_cut_without_the_library() {
 
 #[test]
 fn the_position_of_an_idle_appender_follows_a_cut_with_no_lock_and_no_library() {
-    let position = position_after_a_cut("1", "");
+    assert_eq!(position_after_a_cut("1", ""), "5");
+}
+
+#[test]
+fn an_idle_appender_does_not_fail_with_another_tasks_rewrite() {
+    let cluster = start();
+    make(&cluster, "printf old > log");
+    let [mut idle, mut late, mut rewriter] =
+        ["idle", "late", "cut"].map(|step| Python::start(&cluster, 0, step));
+    for task in [&mut idle, &mut late] {
+        task.run("f = open('log', 'ab', 0)");
+    }
+    rewriter.run("f = open('log', 'wb', 0); f.write(b'half')");
+    rewriter.kill();
+    cluster.wait_state(0, "log", "failed");
+    idle.run("os.fsync(f.fileno()); f.close()");
+    idle.exit().succeeds();
+    cluster.weir(&["salvage", "--restore", "log"]).succeeds();
+    cluster.wait_state(0, "log", "committed");
+    late.run("f.write(b'!')");
+    late.exit().succeeds();
+    assert_eq!(look(&cluster, "cat log"), "old!");
+}
+
+#[test]
+fn the_position_after_an_append_follows_another_nodes_cut_with_no_lock_and_no_library() {
+    let cluster = start();
+    make(&cluster, "printf 0123456789 > log");
+    let mut task = Python::with(&cluster, 0, "a", &["--no-preload"]);
+    task.run("f = open('log', 'ab', 0)");
+    cluster.task(1, "cut", ": > log").succeeds();
+    let position = task.run("f.write(b'12345')").ask("f.tell()");
+    task.exit().succeeds();
     weir_testkit::known_bug("position-wrong-after-a-cut", || assert_eq!(position, "5"));
 }
 

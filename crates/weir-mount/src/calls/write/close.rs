@@ -1,7 +1,6 @@
 //! FLUSH, which comes with every `close` and with a process's death; RELEASE, which comes after the
 //! last; and `fsync`.
 
-use std::os::unix::process::ExitStatusExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -20,6 +19,7 @@ use crate::growing::file::GrowingFile;
 use crate::growing::write_handle::{Close, WriteHandle};
 use crate::handles::claims;
 use crate::handles::handle::{Content, Handle};
+use crate::handles::mappers::is_sent_away;
 use crate::waits::waiters::Awaited;
 
 /// A RELEASE that comes this long after the last FLUSH did not come of that `close`.
@@ -45,6 +45,7 @@ pub(crate) async fn flush(call: &Call, handle: &Handle, lock_owner: u64) -> Resu
                     .filter(|why| !matches!(why, Why::Unmet(awaiting::Why::WaitLimit(_))))
                     .cloned(),
             },
+            Content::Growing(growing) if handle.only_follows(&growing) => None,
             Content::Growing(growing) => growing.failure().map(|why| Why::Output(why.into())),
             Content::Unreadable(_) => None,
         };
@@ -114,8 +115,7 @@ async fn judge_mapper(call: &Call, handle: &Handle, growing: &Arc<GrowingFile>, 
         }
         Exit::Running => {}
         _ if is_user => growing.judge(process, exit),
-        // That is how a pool sends its workers away, whether or not they know of the mapping.
-        Exit::With(status) if status.success() || status.signal() == Some(libc::SIGTERM) => {}
+        Exit::With(status) if status.success() || is_sent_away(status) => {}
         _ if mappings::may_have_inherited(process.pid, name).await => growing.judge(process, exit),
         _ => {}
     }
@@ -140,6 +140,13 @@ pub(crate) async fn fsync(call: &Call, handle: &Handle) -> Result<()> {
 /// For the generation that the handle shows.
 async fn sync_own(call: &Call, handle: &Handle) -> Result<()> {
     match handle.file.content() {
+        Content::Growing(growing)
+            if handle.write_handle.get().is_none()
+                && handle.only_follows(&growing)
+                && growing.failure().is_some() =>
+        {
+            Ok(())
+        }
         Content::Growing(growing) => {
             let is_left_to_commit = have_commit_put_on_disk(&growing);
             sync(call, &growing).await?;
