@@ -246,12 +246,14 @@ pub(crate) async fn enlist_readers(call: &Call, task: &TaskState, named: &Arc<Na
     }
     for handle in call.fs.sharing.handles_of(task.key) {
         let file = &handle.file;
-        if !handle.may_write
-            && Arc::ptr_eq(&file.named, named)
-            && !file.is_left_behind()
-            && (is_private(call, file) || make_private(call, file.node_id, |_| true).await)
-        {
-            handle.note_sharer();
+        if !handle.may_write && Arc::ptr_eq(&file.named, named) && !file.is_left_behind() {
+            if is_private(call, file) {
+                handle.note_sharer();
+            } else if make_private(call, file.node_id, |_| true).await {
+                // Its cached reads are to ask for the attributes from now on.
+                in_kernel(&call.fs, file.node_id, |kernel, id| drop(kernel.inval_inode(id, -1, 0)))
+                    .await;
+            }
         }
     }
 }

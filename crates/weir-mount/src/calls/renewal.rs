@@ -91,6 +91,9 @@ pub(crate) async fn renew(
     if !is_listed {
         handle.track();
     }
+    if is_exclusive && handle.may_read && handle.may_write {
+        pages::enlist_readers(call, &handle.opener.task, &file.named).await;
+    }
     let renewal = move_on(call, file, is_locked, is_listed).await?;
     call.wait(&path, Awaited::Room, pages::locked(&call.fs, file, is_exclusive)).await?;
     if let Renewal::Moved = renewal {

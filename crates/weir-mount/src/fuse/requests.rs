@@ -31,7 +31,7 @@ use crate::calls::stat::setattr::{self, Changes};
 use crate::calls::stat::{getattr, queries};
 use crate::calls::write::{bytes, close};
 use crate::calls::xattr;
-use crate::calls::{create, directory_locks, give_error, lock, signals};
+use crate::calls::{create, directory_locks, give_error, lock, pages, signals};
 use crate::error::Why;
 use crate::files::locks::Lock;
 use crate::fuse::dispatch::{Edge, serve};
@@ -89,8 +89,9 @@ impl Filesystem for Edge {
     }
 
     fn getattr(&self, request: &Request, ino: INodeNo, fh: Option<FileHandle>, reply: ReplyAttr) {
-        if let Some(handle) = fh.and_then(|fh| self.fs.handles.get(fh.0).ok()) {
-            // A cached read asks this before it gives end-of-file.
+        let handle = fh.and_then(|fh| self.fs.handles.get(fh.0).ok());
+        if let Some(handle) = &handle {
+            // A cached read asks this first.
             if handle.file.is_left_behind() {
                 let error = Why::Outdated.at(&handle.file.named.path());
                 return reply.refuse(give_error::report(&self.fs, request.pid(), &error));
@@ -98,9 +99,13 @@ impl Filesystem for Edge {
             handle.file.note_look(false);
         }
         serve!(self, request, |call| {
+            if let Some(handle) = handle.filter(|it| it.file.has_pages() && !it.may_write) {
+                Box::pin(pages::will_read(&call.fs, handle.mappings_ahead(), 0, pages::ALL.end)).await;
+            }
             let found = stale::noted(&call, ino.0, getattr::getattr(&call, ino.0, fh.is_some()).await).await;
             replies::answer(&call, reply, found, |reply, found| {
-                reply.attr(NO_CACHING, &replies::file_attr(&call, found, None));
+                let life = if fh.is_some() { replies::life(&call, ino.0, &found) } else { NO_CACHING };
+                reply.attr(life, &replies::file_attr(&call, found, None));
             });
         });
     }

@@ -66,7 +66,7 @@ fn unsynced_reads(cluster: &Cluster, calls: &[&str]) -> [String; 5] {
     let mut task = Python::start(cluster, 0, "w");
     calls.iter().for_each(|call| _ = task.run(call));
     let unsynced = CHANGES.map(|value| {
-        task.run(&format!("m[:] = b'{value}'; unsynced = os.pread(fd, 9, 0); m.flush()"));
+        task.run(&format!("m[:] = b'{value}'; unsynced = os.pread(fd, 1, 0); m.flush()"));
         assert_eq!(task.ask("os.pread(fd, 9, 0)"), value, "{calls:?}");
         task.ask("unsynced")
     });
@@ -84,11 +84,13 @@ fn a_handle_that_only_reads_shows_what_its_task_has_left_in_a_mapping() {
     let (lock, lock_file) =
         ("flock(fd, LOCK_EX)", "lock = open('lock', 'a'); flock(lock, LOCK_EX)");
     let locked_before = "g = open('f'); flock(g, LOCK_EX); flock(g, LOCK_UN)";
-    let orders: [&[&str]; 6] = [
+    let orders: [&[&str]; 8] = [
         &[READ, lock, MAP],
         &[lock_file, READ, MAP],
         &[lock_file, MAP, "m[0]", READ],
         &[MAP, "m[0]", READ, lock],
+        &[READ, MAP, lock],
+        &[READ, MAP, lock_file],
         &[locked_before, READ, MAP, lock],
         &[locked_before, MAP, READ, lock],
     ];
@@ -98,8 +100,16 @@ fn a_handle_that_only_reads_shows_what_its_task_has_left_in_a_mapping() {
 }
 
 #[test]
-fn a_handle_shows_a_mapping_although_both_are_older_than_the_files_first_lock() {
-    let unsynced = unsynced_reads(&start(), &[READ, MAP, "flock(fd, LOCK_EX)"]);
+fn a_read_only_mapping_shows_another_although_both_are_older_than_the_files_first_lock() {
+    let cluster = start();
+    make(&cluster, "printf 0 > f");
+    let mut task = Python::start(&cluster, 0, "w");
+    task.run(READ).run("view = mmap.mmap(fd, 0, prot=mmap.PROT_READ)").run(MAP);
+    task.run("flock(fd, LOCK_EX)");
+    let unsynced =
+        CHANGES.map(|it| task.run(&format!("view[0]; m[:] = b'{it}'; got = view[:]")).ask("got"));
+    assert_eq!(task.run("m.flush()").ask("view[:]"), "5");
+    task.exit().succeeds();
     let name = "older-handle-misses-an-unsynced-page";
     weir_testkit::known_bug(name, || assert_eq!(unsynced, CHANGES));
 }
