@@ -6,18 +6,31 @@ Half of a file committed.
 
 **Fix.** Once pages have been written back, a process is judged if it has asked for a page or synced. So is one that forked from a process with the mapping and ran no new program, unless SIGTERM ended it: pools send their workers away with that, whether or not they know of the mapping.
 
-**Test.** `handles mappings::a_forked_worker_that_is_killed…`, and for what is left, `a_worker_that_is_sent_away_after…`.
+A worker that has the mapping and no descriptor sends no FLUSH. But as it ends it waits for the changed pages to be written back, so each write-back looks for such a process below the handle's opener.
 
-**Open.** A forked worker that touched only pages which others had read in, never synced, and got SIGTERM or had closed its descriptor, is not seen, so its half-made change can commit. It sends no request that tells it from an idle worker
-of a pool. A parent that checks its workers' statuses avoids it, under `"exit"`.
+**Test.** `handles mappings::a_forked_worker_that_is_killed…`, `a_killed_worker_that_has_no_descriptor…` and `a_pool_fills_a_mapping…`. `a_worker_that_is_sent_away_after…` is expected to fail.
 
-An idle worker's death must fail nothing, so a fix needs a sign that this one touched a page. These were reasoned, and none was built:
+**Cost.** A look in `/proc` at the opener's threads and descendants, shared by the write-backs that arrive together.
 
-| Sign | Why not |
+**Open.** A forked worker that touched only pages which others had read in, never synced, and got SIGTERM, is not seen, so its half-made change can commit. Nor is one with no descriptor, if it leaves no changed page to wait for.
+A parent that checks its workers' statuses avoids it, under `"exit"`.
+
+No fix is possible for SIGTERM. In both of these a parent clears a mapping and forks, the worker stores a byte, the parent sends it SIGTERM and waits for it, and the parent closes the file and exits 0:
+
+| History | Right answer |
 |---|---|
-| A request | A fault on a cached page sends none |
-| Its `smaps` | Its mappings are gone before its first FLUSH |
-| A write-back as it dies | That takes its parent's changed pages too |
-| `write_bytes` in `/proc/PID/io` | It counts all files, and leaves out a page that was changed already |
-| Who sent the signal | That says nothing of what it touched |
-| A handler in the library, to look before it dies | A caught SIGTERM interrupts its calls in the mount, which fails the task of any pool that is sent away |
+| The worker has done all its jobs, and Python's `with Pool()` ends | Commit |
+| The worker had more to store, and the parent has given up on it | Fail |
+
+They differ only in what the worker would have done next, so even a perfect sign of its stores cannot part them. Two remedies were built, and each was run ten times on six programs. These runs failed their file:
+
+| Program | As it is | Judge every heir of the mapping | Judge one whose `write_bytes` is not 0 |
+|---|---|---|---|
+| Half-made change to a synced page (should fail) | 0 | 10 | 10 |
+| The same, to a page that was changed already (should fail) | 0 | 10 | 0 |
+| A pool only computes, and its parent stores | 0 | 2 | 0 |
+| A pool fills the mapping | 0 | 3 | 0 |
+| A pool fills it after `flush` | 0 | 4 | 3 |
+| A pool logs to a disk | 0 | 2 | 0 |
+
+So each fails a common, correct program at random.

@@ -7,10 +7,16 @@ An append landed at the true end, but the position followed the old one.
 **Fix.** The library asks for the size after each lock on a handle that only appends. Before each seek on a descriptor that appends, it also asks the server where the last append really ended,
 and moves the offset there. That covers cuts with no lock, and appends on other nodes.
 
-**Test.** `handles appends::the_position_after_an_append_to_a_file_that_was_cut_is_the_end` and `…_with_no_lock`, and for what is left, `the_position_after_a_cut_is_the_end_without_the_library`.
+Without the library, the server has a shell call `stat` on the appender's descriptor in `/proc`, since it must not call its own mount. That comes before a cut returns, and before a lock that moves the handle.
+So that a cut reaches them, handles that only append move to each generation that starts on their node. At first that gave an idle one `EIO` at its `close` when another task's rewrite failed. Now it has no part in that generation until it writes.
 
-**Open.** Without the library, the position after an append is too far on once another handle has shortened the file. The bytes are right. `fstat` or `SEEK_END` before the write avoids it.
-Refusing such an append would fail a logger whose log is emptied. Giving a truncation the appenders' node id would cover `: > log`, but not `ftruncate` or another node,
-and would tie an idle appender to a generation that may fail. Left to try: a second process that calls `stat` on the appender's descriptor after a cut. The server must not call its own mount.
+**Test.** `handles appends::the_position_…` and `an_idle_appender_does_not_fail…`. `the_position_after_an_append_follows_another_nodes_cut…` is expected to fail.
 
-**Cost.** One more system call for each seek on a descriptor with no ring, and a request if it appends to a file in the mount.
+**Open.** With no library and no lock, the position is wrong after the first append that follows another node's change, or another step's change beside a handle that also reads and has yet to write. So it is for a program whose descriptors the server may not see.
+The bytes are right. A lock before the write avoids it.
+
+The mount cannot mend this. The kernel has fixed the position before it sends the write, the answer has no field for another, and `lseek` sends no request. So a logger that never asks for its position and an indexer that does send the same requests:
+the first must succeed, and the second could only be refused. To act sooner, every writer would have to wait for all nodes on which the file might be open, and so for any node that is paused. That was not built.
+A handle that also reads cannot be moved along, since it [would show uncommitted bytes](large-appends-interleave.md).
+
+**Cost.** One more system call for each seek on a descriptor with no ring, and a request if it appends to a file in the mount. A cut beside an appender starts `/bin/sh`, and a file's writer has no ring while an idle appender has it open.
