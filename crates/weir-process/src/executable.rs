@@ -98,11 +98,17 @@ fn find_function(file: File, name: &str) -> Option<Range<u64>> {
     let bytes = ReadCache::new(file);
     let elf = object::File::parse(&bytes).ok()?;
     let mut symbols = elf.dynamic_symbols().chain(elf.symbols());
-    let symbol = symbols.find(|symbol| symbol.is_definition() && symbol.name() == Ok(name))?;
+    let symbol =
+        symbols.find(|it| it.is_definition() && it.name().is_ok_and(|it| is_named(it, name)))?;
     let section = elf.section_by_index(symbol.section_index()?).ok()?;
     let start = symbol.address().checked_sub(section.address())?;
     let start = start.checked_add(section.file_range()?.0)?;
     Some(start..start.checked_add(symbol.size())?)
+}
+
+/// An optimiser adds suffixes, as in `close.lto_priv.0`, and sets a function's rare paths apart.
+fn is_named(symbol: &str, name: &str) -> bool {
+    symbol.split('.').next() == Some(name) && !symbol.contains(".cold")
 }
 
 /// Those after its name. None if they are hidden.
@@ -114,6 +120,12 @@ pub async fn arguments(pid: u32) -> Vec<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_function_is_known_under_an_optimisers_suffix() {
+        assert!(is_named("exit", "exit") && is_named("exit.constprop.0", "exit"));
+        assert!(!is_named("exit.constprop.0.cold", "exit") && !is_named("exit_group", "exit"));
+    }
 
     #[test]
     fn text_is_found_across_two_pieces() {

@@ -1,4 +1,4 @@
-//! Whose code called `fstat`.
+//! Whose code called `fstat`, or `stat`.
 //!
 //! A library that opens a file calls it to choose a buffer, and a program calls it to learn the
 //! size. The requests are alike, but the return addresses are not.
@@ -14,6 +14,7 @@ use super::{executable, sight, syscall};
 const STACK_WORDS: usize = 4;
 /// Python's `FileIO.__init__` keeps its object within this much of the top of the stack.
 const FRAME_BYTES: usize = 1024;
+const CALLERS_BYTES: usize = 2 << 10;
 
 pub struct Site {
     pub descriptor: u64,
@@ -56,6 +57,31 @@ pub async fn of_fstat(tid: u32) -> Option<Site> {
         })
     };
     sight::aside(find).await
+}
+
+/// Whether a thread's `stat` or `lstat` comes from the library whose file's name starts so. The preloaded
+/// one may stand between them.
+pub async fn is_stat_from(tid: u32, library: &'static str) -> bool {
+    let look = async {
+        let call = syscall::Raw::of(tid).await.filter(|call| call.number != libc::SYS_statx)?;
+        let stack = sight::memory(tid, call.stack, CALLERS_BYTES).await?;
+        let find = move || {
+            let maps = Process::new(tid as i32).ok()?.maps().ok()?;
+            let is_it = |map: &MemoryMap| {
+                let is_named = |path: &PathBuf| {
+                    path.file_name()
+                        .is_some_and(|it| it.as_encoded_bytes().starts_with(library.as_bytes()))
+                };
+                map.perms.contains(MMPermissions::EXECUTE)
+                    && matches!(&map.pathname, MMapPath::Path(path) if is_named(path))
+            };
+            let (start, end) = maps.into_iter().find(is_it)?.address;
+            let mut words = stack.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word));
+            words.any(|word| (start..end).contains(&word)).then_some(())
+        };
+        sight::aside(find).await
+    };
+    look.await.is_some()
 }
 
 impl Site {

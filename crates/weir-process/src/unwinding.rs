@@ -24,7 +24,11 @@ const MOST_CANDIDATES: usize = 128;
 const MARGIN_BYTES: u64 = 1 << 20;
 
 /// The start of a file's name, and a function in it. These are called only at the end.
-const WAYS_OUT: [(&str, &str); 6] = [
+const WAYS_OUT: [(&str, &str); 10] = [
+    ("python", "_Py_Finalize"),
+    ("python", "_Py_HandleSystemExitAndKeyboardInterrupt"),
+    ("libpython", "_Py_Finalize"),
+    ("libpython", "_Py_HandleSystemExitAndKeyboardInterrupt"),
     ("python", "Py_FinalizeEx"),
     ("python", "_Py_HandleSystemExit"),
     ("libpython", "Py_FinalizeEx"),
@@ -281,7 +285,7 @@ pub fn pool_owner(pid: u32) -> Option<u32> {
     let command = |pid: u32| Process::new(pid as i32).and_then(|it| it.cmdline()).ok();
     let (own, (_, parent)) = (command(pid)?, super::family(pid).ok()?);
     let is_spawned = own.last().is_some_and(|word| word == "--multiprocessing-fork");
-    if own.iter().any(|word| word.starts_with("from multiprocessing.forkserver import")) {
+    if own.iter().any(|word| word.contains("from multiprocessing.forkserver import")) {
         return super::family(parent).ok().map(|(_, servers_parent)| servers_parent);
     }
     (is_spawned || command(parent)? == own).then_some(parent)

@@ -165,6 +165,19 @@ fn git_and_busybox_wait_for_the_final_size() {
 }
 
 #[test]
+fn libarchive_waits_for_the_final_size_in_any_program() {
+    // It stands in for that library, which need not be installed.
+    let source = r#"#include <sys/stat.h>
+long size(void) { struct stat found; return lstat("a", &found) ? -1 : found.st_size; }"#;
+    let call =
+        r#"import ctypes; library = ctypes.CDLL(sys.argv[1]); print(); print(library.size())"#;
+    let library = "$SCRATCH/libarchive.so.13";
+    let line =
+        format!("cc -shared -fPIC -xc -o {library} - <<< '{source}'; {} {library}", python(call));
+    assert_eq!(beside_a_writer(&line), "100000");
+}
+
+#[test]
 fn git_add_does_not_wait_for_a_file_that_it_was_not_given() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let git = "export GIT_DIR=$SCRATCH/git GIT_WORK_TREE=.; git init -q";

@@ -249,6 +249,20 @@ with multiprocessing.get_context("forkserver").Pool(1) as pool:
 }
 
 #[test]
+fn so_it_is_with_the_fork_servers_command_line_of_python_3_14() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import multiprocessing, multiprocessing.util as util
+spawn = util.spawnv_passfds
+def newer(path, words, fds): return spawn(path, [*words[:-1], "import sys; " + words[-1]], fds)
+util.spawnv_passfds = newer
+with multiprocessing.get_context("forkserver").Pool(1) as pool:
+    job = pool.apply_async(exec, ["with open(name, name[0]) as file: file.write(name); 1 / 0", dict(name="w")])
+    pool.close(); pool.join(); job.get()"#;
+    cluster.shell(0, &python(code)).fails_with("ZeroDivisionError");
+    cluster.task(1, "r", "cat w").fails_with(EIO);
+}
+
+#[test]
 fn an_exception_that_a_slow_job_holds_back_commits_nothing() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let writers = ["Thread", "Process"].map(|kind| {
