@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use weir_core::{GenId, Generation, Incarnation, Name, Sum};
+use weir_core::{GenId, Generation, Incarnation, Name, NodeId, Sum};
 
 /// The node's knowledge of the cluster.
 ///
@@ -16,6 +16,10 @@ pub trait Catalog: Send + Sync + 'static {
     /// Those of them that may hold the second copy of a file which is written here.
     fn second_holders(&self) -> Arc<[Incarnation]>;
     fn is_retired(&self, who: Incarnation) -> bool;
+    /// Whether its latest incarnation is live, even if it is being drained.
+    fn is_member(&self, node: NodeId) -> bool {
+        self.candidates().iter().any(|member| member.node() == node)
+    }
     /// This node keeps a copy, which is whole if there is a sum.
     fn holding(&self, generation: GenId, sum: Option<Sum>);
     /// This node has come by a part of a generation that may have failed, and is to be listed for it.

@@ -46,7 +46,7 @@ pub struct Troubles {
     /// How many files are open here that one more loss could take from their readers.
     pub exposed_files: u64,
     /// How many copies here are not yet as safe as the catalog takes them to be: repaired and not on
-    /// disk, or the best of a failed file and not on another node.
+    /// disk, or synced bytes of a growing or failed file and not on another node.
     pub unsettled_copies: u64,
 }
 
@@ -209,6 +209,8 @@ impl Data {
         let nodes = members.iter().map(|member| member.node());
         let unreachable = nodes.filter(|&node| self.0.host.is_suspect(node)).collect();
         let (node, now) = (&self.0.host.node, self.0.host.now());
+        let lags = |file: &Decider| file.is_growing() && file.second_lags();
+        let lagging = self.0.growing_files().iter().filter(|file| file.look(lags)).count();
         Troubles {
             unreachable,
             slow: node.slow_peers(now),
@@ -216,7 +218,7 @@ impl Data {
             repair_lacks_room: node.repair_lacks_room(now),
             exposed_files: rescue::exposed(&self.0).len() as u64,
             unsettled_copies: self.0.arrivals.standing_in()
-                + spread::unmatched(&self.0).len() as u64,
+                + (spread::unmatched(&self.0).len() + lagging) as u64,
         }
     }
 

@@ -58,6 +58,10 @@ impl Host for Server {
         self.catalog.is_retired(who)
     }
 
+    fn is_member(&self, node: NodeId) -> bool {
+        self.catalog.is_member(node)
+    }
+
     fn link_to(&self, peer: NodeId) -> Arc<Link> {
         self.links.to(peer)
     }

@@ -35,6 +35,8 @@ pub trait Host: Sized {
     /// Those of them that may hold the second copy of a file which is written here.
     fn second_holders(&self) -> Arc<[Incarnation]>;
     fn is_retired(&self, who: Incarnation) -> bool;
+    /// Whether its latest incarnation is live, even if it is being drained.
+    fn is_member(&self, node: NodeId) -> bool;
 
     /// The least used link to `peer`. It takes messages at once, even while it is being made.
     fn link_to(&self, peer: NodeId) -> Arc<Self::Link>;

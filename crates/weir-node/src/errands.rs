@@ -1,15 +1,16 @@
 //! What the rest of a server asks of `save_to`. The saver itself is in `save`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use weir_core::{
     Action, Answer, Attempt, DirId, ERRANDS_SHARD, Errand, Name, NewFolder, Outcome, Query,
-    Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, Topic, Unsaved,
+    Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, State, Topic, Unsaved,
     finish_move, take_number,
 };
 
-use crate::Node;
+use crate::{Node, Walked};
 
 const ASK_EVERY: Duration = Duration::from_millis(20);
 
@@ -73,6 +74,24 @@ impl Node {
             self.tell_saver(dir.shard(), SavingOp::RaiseFloor { dir, number }).await?;
         }
         Ok(())
+    }
+
+    /// Comes before the directory `top` moves to `to`. The versions from before the edits that are under
+    /// way in it are not to be saved there.
+    pub async fn withhold_unedited(&self, top: DirId, to: &Name) -> Result<(), Refusal> {
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        let visit = |Walked { dir, entry, .. }| {
+            let edited = entry.file().filter(|file| file.current.state == State::Growing);
+            if let Some(old) = edited.and_then(|it| it.previous.as_ref()).filter(|it| !it.saved) {
+                by_shard.entry(dir.shard()).or_default().push(old.id);
+            }
+        };
+        if self.pipeline().saves_within(to) {
+            self.walk(top, visit).await;
+        }
+        let each =
+            by_shard.into_iter().map(|(at, ids)| self.tell_saver(at, SavingOp::Withhold(ids)));
+        try_join_all(each).await.map(drop)
     }
 
     /// What is saved at `path` is an earlier version of `dir`, which is in `parent`.

@@ -255,6 +255,10 @@ impl weir_data_io::Catalog for Shell {
         self.known.read().roster.is_retired(who)
     }
 
+    fn is_member(&self, node: weir_core::NodeId) -> bool {
+        self.known.read().roster.members.get(&node).is_some_and(|member| member.is_live())
+    }
+
     fn holding(&self, generation: GenId, sum: Option<Sum>) {
         self.copy_news.lock().push(Input::Holding { generation, sum });
         if self.awaits_copies.load(Ordering::Acquire) {

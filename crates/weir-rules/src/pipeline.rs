@@ -155,6 +155,16 @@ impl Pipeline {
         paths.find_map(|path| self.file_rule(path).filter(|_| !path.is_empty()))
     }
 
+    /// The same for a folder, which may be one product. Under `out/*.zarr/**` each store is, as it would be
+    /// under `out/**`, though the rule matches only what is in it.
+    pub fn product_saved_to(&self, folder: &[u8]) -> Option<&str> {
+        self.save_to(folder).or_else(|| {
+            let rule = self.saving_rule(&[folder, b"/_"].concat())?;
+            let is_tree = rule.path.as_str().ends_with("/**") && rule.path.wildcards() > 1;
+            rule.save_to.as_deref().filter(|_| is_tree && !folder.is_empty())
+        })
+    }
+
     /// Whether `path`, or something below it, may be saved.
     pub fn saves_within(&self, path: &[u8]) -> bool {
         self.save_to(path).is_some()

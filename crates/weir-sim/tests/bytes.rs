@@ -462,3 +462,19 @@ fn the_whole_cluster_repairs_a_lost_node() {
         assert!(took * 10 < one_link, "it took {took:?}, and one link would take {one_link:?}");
     });
 }
+
+#[test]
+fn a_read_waits_out_an_outage_of_the_whole_network() {
+    on_stage([ROOMY; 5], async |stage| {
+        let file = stage.put(0, 8 * MIB).await;
+        let is_holder = |node: &u16| file.holders.iter().any(|it| it.node() == NodeId(*node));
+        let reader = (0..5).find(|node| !is_holder(node)).unwrap();
+        for pair in 0..25 {
+            stage.sim.world().network.cut(NodeId(pair / 5), NodeId(pair % 5));
+        }
+        stage.read(reader, &file);
+        stage.sim.sleep(ms(100_000)).await;
+        stage.sim.world().heal_cuts();
+        stage.join().await;
+    });
+}

@@ -76,6 +76,8 @@ pub enum SavingOp {
         dir: DirId,
         number: u64,
     },
+    /// These are kept behind their edits, and are about to be taken along to saved names that they never had.
+    Withhold(Vec<GenId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -258,6 +260,16 @@ impl Shard {
                     let earlier = self.saving.earlier.entry(id).or_default();
                     earlier.extend(listed);
                     joined.iter().for_each(|name| _ = earlier.remove(name));
+                }
+            }
+            SavingOp::Withhold(ids) => {
+                for id in ids {
+                    let is_kept = self.place(id).is_some_and(|(.., entry)| {
+                        entry.file().is_some_and(|it| it.current.id != id)
+                    });
+                    if is_kept && self.debt_of(id).is_none() {
+                        self.edit(id, output, |generation| generation.saved = true);
+                    }
                 }
             }
             SavingOp::Overtake(id) => self.overtake(id, output),

@@ -153,6 +153,14 @@ impl Errand {
         Self { path, save_to: String::new(), action, number, unless_running: None, at: None }
     }
 
+    /// The folder in which it is to be done. Before edition 4, a product's rule had to match its own name.
+    fn target<'a>(&self, rules: &'a Pipeline, edition: u32) -> Option<&'a str> {
+        match self.action {
+            Action::NewFolder(_) if edition >= 4 => rules.product_saved_to(&self.path),
+            _ => rules.save_to(&self.path),
+        }
+    }
+
     /// Names its path, and which kind of thing it makes or withdraws there.
     pub fn subject(&self) -> Option<u64> {
         let kind = match self.action {
@@ -225,7 +233,10 @@ impl Errands {
 impl Shard {
     /// Does nothing if no rule saves its path.
     pub(super) fn add_errand(&mut self, errand: Errand, version: u64) {
-        let Some(save_to) = self.save_to(&errand.path).map(str::to_owned) else { return };
+        let save_to = errand.target(&self.rules.pipeline, self.following.edition);
+        let Some(save_to) = save_to.filter(|_| self.keeps_debts()).map(str::to_owned) else {
+            return;
+        };
         let last = self.errands.0.last_key_value().filter(|(id, _)| id.0 == version);
         let id = (version, last.map_or(0, |(id, _)| id.1 + 1));
         self.errands.0.insert(id, Errand { save_to, ..errand });
@@ -285,9 +296,9 @@ impl Shard {
 
     /// Sends each errand to the folder that these rules give its path, or drops it.
     pub(super) fn redirect_errands(&mut self, rules: &Pipeline) {
-        let earlier = &mut self.saving.earlier;
+        let (earlier, edition) = (&mut self.saving.earlier, self.following.edition);
         self.errands.0.retain(|id, errand| {
-            let save_to = rules.save_to(&errand.path);
+            let save_to = errand.target(rules, edition);
             if save_to != Some(&errand.save_to) {
                 earlier.remove(id);
                 errand.save_to = save_to.unwrap_or_default().to_owned();

@@ -62,6 +62,11 @@ impl Shard {
             // would pile them up.
             brought = target.brought;
         }
+        // None of them has met the rule whose `save_to` would publish it. Before edition 4, the first was
+        // saved all the same if the name was free.
+        let has_previous = target.previous.is_some() && self.following.edition > 0;
+        let owed = usize::from(self.following.edition < 4 && !has_previous);
+        brought.iter_mut().skip(owed).for_each(|generation| generation.saved = true);
         let mut previous = target.previous.filter(|_| self.following.edition > 0);
         if previous.is_none() && !brought.is_empty() {
             previous = Some(Box::new(brought.remove(0)));
@@ -69,8 +74,6 @@ impl Shard {
         if !self.keeps_all() {
             brought.drain(..).for_each(|source| output.release(&source));
         }
-        // None of them has met the rule whose `save_to` would publish it.
-        brought.iter_mut().for_each(|generation| generation.saved = true);
         Kept { previous, brought, unfinished: target.unfinished }
     }
 

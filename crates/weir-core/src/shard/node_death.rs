@@ -166,7 +166,7 @@ impl Following {
             rules_version: roster.rules.version,
             rules: roster.rules.text.clone(),
             at_ns,
-            edition: 3,
+            edition: 4,
             racks: roster.racks(),
         }
     }

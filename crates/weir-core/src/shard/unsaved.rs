@@ -208,7 +208,12 @@ impl Shard {
             if !info.exists || !new.saves_within(&info.path) {
                 continue;
             }
-            if is_sent_anew(&info.path) {
+            let is_resent_tree = self.following.edition >= 4
+                && new.save_to(&info.path).is_none()
+                && new
+                    .product_saved_to(&info.path)
+                    .is_some_and(|now| old.product_saved_to(&info.path) != Some(now));
+            if is_sent_anew(&info.path) || is_resent_tree {
                 self.owe_resent_dir(id, &info, output.version);
             }
             let first_change = output.changes.len();

@@ -150,7 +150,7 @@ impl Files {
         while let Some((id, late)) = queue.next().await {
             late.into_iter().for_each(|late| host.node.rang_late(host.now(), late));
             host.node.lingering.fetch_sub(u64::from(timer == Some(Timer::Linger)), Relaxed);
-            let resting = |file: &File| file.look(|file| file.resting(host.now()));
+            let resting = |file: &File| file.look(|file| file.resting());
             if !(timer == Some(Timer::Rest) && self.table.lay_to_rest(id, resting)) {
                 // One that has been forgotten or laid to rest has no use for it.
                 self.awake(id).into_iter().for_each(|file| file.timer_rang(timer));

@@ -42,3 +42,41 @@ async fn a_deleted_file_that_is_open_outlives_both_holders_in_turn() {
     }
     verify(&reading, 0, &bytes).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_deleted_file_that_is_open_outlasts_an_outage_that_retires_nobody() {
+    let (rig, bytes) = (Rig::new(3).await, noise(8 * MIB));
+    let (id, second) = rig.put(0, &bytes).await;
+    let reading = rig.open(rig.bystander(second), id);
+    assert!(reading.held().await);
+    rig.book.lock().committed.remove(&id);
+    [0, second].into_iter().for_each(|holder| rig[holder].data.discard(id));
+    rig.nodes.iter().for_each(|node| node.tap.freeze(true));
+    rig.nodes.iter().for_each(|node| node.tap.cut());
+    // Longer than the timeout.
+    tokio::time::sleep(std::time::Duration::from_secs(13)).await;
+    rig.nodes.iter().for_each(|node| node.tap.freeze(false));
+    verify(&reading, 0, &bytes).await.unwrap();
+    drop(reading);
+    until(|| [0, second].iter().all(|&it| rig[it].store.usage().kept_memory_bytes == 0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn synced_bytes_are_short_of_a_copy_until_the_next_second_has_them() {
+    let (rig, bytes) = (Rig::new(3).await, noise(MIB));
+    let writing = rig.create(0, PLAIN);
+    writing.write(0, &bytes).await.unwrap();
+    rig.sync_unraced(&writing).await;
+    assert_eq!(rig[0].data.troubles().unsettled_copies, 0);
+    let first = writing.second().unwrap().node().0.into();
+    let next = rig.bystander(first);
+    rig[next].tap.freeze(true);
+    rig.crash(first);
+    rig.retire(first);
+    until(|| rig[0].data.troubles().unsettled_copies == 1).await;
+    rig[next].tap.freeze(false);
+    until(|| rig[0].data.troubles().unsettled_copies == 0).await;
+    rig.crash(0);
+    let source = Source::Failed { holders: vec![rig[next].me] };
+    verify(&rig[next].data.open(writing.id(), PLAIN, source), 0, &bytes).await.unwrap();
+}

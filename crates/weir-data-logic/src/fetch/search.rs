@@ -156,7 +156,8 @@ impl Search {
                 is_hopeless.then_some(lost)
             }
             Some(_) => (!has_hope).then_some(ReadError::Gone),
-            None => None,
+            // While the catalog is out of reach too, nobody can have been found lost.
+            None => return self.since.take().and(None),
         };
         let limit = cx.node.settings.timeout * UNREACHABLE_TIMEOUTS;
         error.or((spent >= limit).then_some(ReadError::Lost))

@@ -21,6 +21,7 @@ impl<H: Host> File<H> {
             .chain(self.sources.holding.link())
             .chain(self.sources.fetch.iter().flat_map(|fetch| fetch.links()))
             .chain(self.serves.iter().map(|serve| &serve.flow.link))
+            .chain(self.away.links())
             .chain(self.repair.as_ref().and_then(|repair| repair.link()))
             .chain(self.sendings.iter().map(|sending| &sending.link))
     }
@@ -120,6 +121,7 @@ impl<H: Host> File<H> {
         }
         let mut serve = Serve::new(cx, link, route, is_early, pushed);
         serve.flow.owed.add(if pushed { 0..0 } else { first });
+        self.away.came_back(link.peer());
         self.serves.reserve_exact(1);
         self.serves.push(serve);
         Ok(())

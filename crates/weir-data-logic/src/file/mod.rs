@@ -3,6 +3,7 @@
 //! No event works out whom it affects. It records its fact, and [`File::tend`] then brings every part
 //! in line with the others. Only writes, reads and frames take a shorter path.
 
+mod away;
 mod links;
 mod reader;
 mod writer;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use weir_core::{Fate, Generation, Incarnation, State, Sum};
 
+use self::away::Away;
 pub use self::reader::Gather;
 use self::writer::Writer;
 use crate::copy_holder::{Copy, Holding, Remains, Role};
@@ -49,8 +51,7 @@ pub struct File<H: Host> {
     askers: Option<Box<Askers>>,
     repair: Option<Box<Repair<H>>>,
     sendings: Vec<Sending<H>>,
-    /// A reader's link has broken. It has until then to come back, even if the file is deleted.
-    spared_until: Duration,
+    away: Away<H>,
     unused_since: Option<Duration>,
     timers_set: [bool; Timer::ALL.len()],
     is_forgotten: bool,
@@ -84,7 +85,7 @@ impl<H: Host> Default for File<H> {
             askers: None,
             repair: None,
             sendings: Vec::new(),
-            spared_until: Duration::ZERO,
+            away: Away::new(),
             unused_since: None,
             timers_set: Default::default(),
             is_forgotten: false,
@@ -103,12 +104,12 @@ impl<H: Host> File<H> {
     }
 
     /// None unless its copy may rest and nothing is being done with it.
-    pub fn resting(&self, now: Duration) -> Option<Resting<H>> {
+    pub fn resting(&self) -> Option<Resting<H>> {
         let is_busy = self.is_in_use()
             || self.sources.fetch.is_some()
             || self.askers.is_some()
             || !self.sendings.is_empty()
-            || now < self.spared_until;
+            || !self.away.is_empty();
         let copy = self.sources.holding.0.as_ref().filter(|copy| !is_busy && may_rest(copy))?;
         Some(Resting { blob: copy.blob.clone(), sum: copy.sum(), series: self.series })
     }
@@ -321,9 +322,10 @@ impl<H: Host> File<H> {
         }
         self.tend_writer(cx);
         self.sendings.retain_mut(|sending| sending.tend(cx, &self.sources.holding));
-        if self.serves.extract_if(.., |serve| serve.flow.link.is_dead()).count() > 0 {
-            self.spared_until = cx.now + cx.node.settings.timeout;
+        for serve in self.serves.extract_if(.., |serve| serve.flow.link.is_dead()) {
+            self.away.left(cx, serve.flow.link.clone());
         }
+        self.away.tend(cx);
         self.tend_fetch(cx);
         self.refuse_serves(cx, false, |serve, sources| !can_serve(sources, serve.route));
         self.pass_on(cx);
@@ -422,8 +424,8 @@ impl<H: Host> File<H> {
         self.serves.shrink_to_fit();
         self.sendings.shrink_to_fit();
         let copy = &mut self.sources.holding.0;
-        if copy.as_ref().is_some_and(|copy| copy.discarded) && cx.now < self.spared_until {
-            return cx.set(Timer::Rest);
+        if copy.as_ref().is_some_and(|copy| copy.discarded) && !self.away.is_empty() {
+            return;
         }
         copy.take_if(|copy| copy.discarded);
         if self.sources.fetch.is_some() || self.askers.is_some() {
@@ -438,7 +440,7 @@ impl<H: Host> File<H> {
             (self.sources.fetch, self.askers) = (None, None);
         }
         if copy.is_none() && self.sendings.is_empty() {
-            self.is_forgotten = true;
+            (self.is_forgotten, self.away) = (true, Away::new());
             cx.emit(Effect::Forget);
         } else if copy.as_ref().is_some_and(may_rest) {
             cx.set(Timer::Rest);

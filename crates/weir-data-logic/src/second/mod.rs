@@ -269,6 +269,7 @@ impl<H: Host> Second<H> {
     /// No copy of it is wanted any more.
     pub fn deleted(&mut self, cx: &mut Context<H>) {
         self.settled(cx, self.version);
+        self.confirmed_version = 0;
         self.attempts.drain(..).for_each(|mut attempt| attempt.stop(cx, false));
         self.replaced.drain(..).for_each(|(push, _)| push.end(cx, false));
     }

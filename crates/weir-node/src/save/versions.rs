@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use weir_core::{Action, Name, NewFolder, Seen};
+use weir_core::{Action, Generation, Name, NewFolder, Seen};
 
 use super::order::{Debt, Order};
 use super::target::{file_key, link_key, name_key};
@@ -77,7 +77,9 @@ pub(super) fn review<'a>(
         (seen.has_joined, is_idle) = (true, false);
         let below = Name::from(debt.path().get(top.len() + 1..).unwrap_or_default());
         joined.extend(below.ancestors().map(name_key).filter(|name| earlier.contains(name)));
-        if !seen.is_moving && debt.file().is_some_and(|it| !it.generation.is_by(folder.maker)) {
+        // What `weir accept` has kept is signed by nobody. A task that made the folder is the likeliest.
+        let is_makers = |file: &Generation| file.is_by(folder.maker) || file.is_cut_short();
+        if !seen.is_moving && debt.file().is_some_and(|it| !is_makers(&it.generation)) {
             is_shared = true;
         } else if debt.is_leaf() {
             let same = copy_keys(debt, &below).into_iter().find(|key| earlier.contains(key));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use weir_core::{GenId, Input, Outcome, Query, Refusal, Request};
 use weir_data_logic::message::Purpose;
-use weir_data_logic::{Context, Effect, File, Host, Timer};
+use weir_data_logic::{Context, Effect, File, Timer};
 
 use super::host::{Awake, Known, Plane};
 use super::link::{Link, Packet};
@@ -156,8 +156,7 @@ impl World {
         self.later(Some(pid), timer.delay(), move |world| {
             let Some(plane) = world.plane(pid) else { return };
             plane.node.lingering.fetch_sub(lingers, Relaxed);
-            let resting =
-                plane.awake.borrow().get(&id).map(|awake| awake.file.resting(plane.now()));
+            let resting = plane.awake.borrow().get(&id).map(|awake| awake.file.resting());
             match resting {
                 Some(Some(resting)) if timer == Timer::Rest => {
                     plane.awake.borrow_mut().remove(&id);

@@ -113,6 +113,10 @@ impl Host for Plane {
         self.known(|known| known.roster.is_retired(who))
     }
 
+    fn is_member(&self, node: NodeId) -> bool {
+        self.known(|known| known.roster.members.get(&node).is_some_and(|member| member.is_live()))
+    }
+
     fn link_to(&self, peer: NodeId) -> Arc<Link> {
         self.links.to(self.pid, peer)
     }

@@ -230,3 +230,44 @@ fn a_tasks_own_results_are_saved_though_it_removes_them_with_weir_rm() {
     end_outage(&cluster);
     assert_eq!(saved(&cluster, "closed"), ["a: 1", "z/b: 2"]);
 }
+
+#[test]
+fn what_is_accepted_of_a_failed_product_is_a_new_version() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir out/z; echo 1 | tee out/z/{a,b,c}").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.weir(&["rm", "-r", "out/z"]).succeeds();
+    cluster.task(0, "image", "mkdir out/z; echo 2 | tee out/z/{a,b}; false").fails();
+    cluster.weir(&["accept", "out/z"]).succeeds();
+    let mut saved = saved(&cluster, "out/z");
+    saved.retain(|it| !it.contains("cut-short"));
+    assert_eq!(saved, ["a: 2", "b: 2"]);
+    assert_eq!(set_aside(&cluster, "out/z"), ["a: 1", "b: 1", "c: 1"]);
+}
+
+#[test]
+fn a_failed_task_does_not_save_its_input_under_its_results_name() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir out/z; echo good | tee out/a out/z/a").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.weir(&["rm", "-r", "out/a", "out/z"]).succeeds();
+    cluster.task(0, "ingest", "mkdir other/z; echo raw | tee other/a other/z/a").succeeds();
+    let line = "echo edit | tee -a other/a other/z/a; mv other/{a,z} out; false";
+    cluster.task(0, "image", line).fails();
+    assert_eq!(saved(&cluster, "out"), ["a: good", "z/a: good"]);
+    cluster.weir(&["salvage", "--restore", "out/z/a"]).succeeds();
+    assert_eq!(saved(&cluster, "out"), ["a: good", "z/a: raw"]);
+}
+
+#[test]
+fn a_folder_is_one_product_under_a_rule_for_all_that_is_in_each() {
+    let rules = "files = [{ path = 'out/*.zarr/**', save_to = 'results' }]";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    let write = "mkdir out/{a,b}.zarr; echo 1 | tee out/{a,b}.zarr/{0,1} out/file.zarr";
+    cluster.task(0, "image", write).succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    let again = "rm -r out/a.zarr out/b.zarr/1; mkdir out/a.zarr; echo 2 | tee out/{a,b}.zarr/0";
+    cluster.task(1, "image", again).succeeds();
+    assert_eq!(saved(&cluster, "out"), ["a.zarr/0: 2", "b.zarr/0: 2"]);
+    assert_eq!(set_aside(&cluster, "out/a.zarr"), ["0: 1", "1: 1"]);
+}

@@ -100,6 +100,10 @@ pub(crate) async fn hold_below(
             return Err(Why::from(Refusal::NotEmpty).at(to));
         }
     }
+    if call.fs.growing_files.within(from).next().is_some() {
+        let withheld = call.logged(to, call.fs.node.withhold_unedited(top, to)).await?;
+        withheld.map_err(|refusal| Why::from(refusal).at(to))?;
+    }
     let (mut held, mut pending) = (HeldBelow::default(), vec![(top, from.clone(), to.clone())]);
     while let Some((dir, from, to)) = pending.pop() {
         if !has_rules(&to) {

@@ -54,10 +54,14 @@ pub(crate) async fn unmade(call: &Call, place: &Place, entry: &Entry) -> Result<
 }
 
 fn note_removed(call: &Call, path: &Name, entry: &Entry) {
-    if matches!(entry.kind, Kind::Dir(_)) && call.fs.node.save_to(path).is_some() {
+    if matches!(entry.kind, Kind::Dir(_)) && is_product(&call.fs.node, path) {
         let removed = &mut call.process().task.identity.made.names.lock().removed_folders;
         removed.extend((removed.len() < REMEMBERED).then(|| path.clone()));
     }
+}
+
+fn is_product(node: &Node, folder: &[u8]) -> bool {
+    node.pipeline().product_saved_to(folder).is_some()
 }
 
 fn is_lost_unsaved(call: &Call, place: &Place, entry: &Entry) -> bool {
@@ -122,7 +126,7 @@ async fn note_thinned_in(
 ) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
     if task.step.is_none()
-        || node.save_to(place.path.split().0).is_none()
+        || !is_product(node, place.path.split().0)
         || task.identity.made.has(entry)
     {
         return Ok(());
@@ -155,7 +159,7 @@ async fn product_of(node: &Node, place: &Place) -> (DirId, Option<Attempt>) {
         match node.resolve(&path, false).await.map(|(_, entry)| entry.kind) {
             Ok(Kind::Dir(dir))
                 if !path.is_empty()
-                    && node.save_to(&path).is_some()
+                    && is_product(node, &path)
                     && maker_of(dir).await.map(|it| it.key) == maker.map(|it| it.key) =>
             {
                 top = dir
