@@ -4,7 +4,6 @@
 
 **Cause.** The word for an absent node, `discarded-N`, stayed for ever, and named no date.
 
-**Fix.** A server removes that word from its folder once the node has joined. The word also has its date. A node whose catalog was made later refuses to start, and says how to keep its files or delete them: two clocks may differ, so weir does neither by itself.
-Where the disk does not record when a folder was made, there is no such refusal.
+**Fix.** A `weir down` that saves the files removes the word for every member, from each host's folder. The word also has its date, and a node notes when it joins. One that has joined since refuses to start, and says how to keep its files or delete them: two clocks may differ, so weir does neither by itself.
 
 **Test.** `hosts ssh::a_copy_of_the_folder_brings_no_old_discard`.

@@ -36,6 +36,7 @@ mod tasks;
 mod waits;
 mod weak_collections;
 
+pub use calls::xattr::CALLERS_PID;
 pub use commands::mount::{Mount, StepTotals};
 pub use commands::run::{Task, TaskEnd};
 pub use error::{Error, Logged};

@@ -58,11 +58,6 @@ pub fn check_data_dir(cluster: &Cluster, node: &NodeSpec) -> io::Result<()> {
     Log::check_owner(&node.data_dir.join(CATALOG_DIR), owner)
 }
 
-/// When a server first kept anything in `data_dir`, if one has and the storage knows.
-pub fn first_used(data_dir: &Path) -> Option<std::time::SystemTime> {
-    data_dir.join(CATALOG_DIR).metadata().and_then(|found| found.created()).ok()
-}
-
 /// How many parts of unfinished files a stopped server has saved in `data_dir`.
 pub fn count_remains(data_dir: &Path) -> io::Result<usize> {
     weir_store::count_remains(&data_dir.join(SPILL_DIR))

@@ -31,7 +31,7 @@ mod views;
 mod watchers;
 
 pub use clock::wall_ns;
-pub use data_dir::{check_data_dir, count_remains, discard, first_used};
+pub use data_dir::{check_data_dir, count_remains, discard};
 pub use files::{Reader, RestingWriter, Short, Writer};
 pub use gather::Gatherer;
 pub use linger::Linger;

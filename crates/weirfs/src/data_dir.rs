@@ -14,6 +14,8 @@ use crate::{private, record_files, text};
 const FILE_NAME: &str = "lock";
 /// The last [sentence](crate::sentence) that was served here.
 pub const SERVED_NAME: &str = "discarded";
+/// When its server last became a member.
+pub const JOINED_NAME: &str = "joined";
 
 /// Held until it is dropped or the process ends.
 pub struct Lock {
@@ -39,8 +41,17 @@ pub fn lock(data_dir: &Path) -> Result<Lock> {
 
 /// The process that holds the lock. The holder itself must not ask: closing the file would unlock it.
 pub fn holder(data_dir: &Path) -> Option<Pid> {
+    lock_on(data_dir)?.pid
+}
+
+/// Also from a container, in which the holder has no id.
+pub fn is_held(data_dir: &Path) -> bool {
+    lock_on(data_dir).is_some()
+}
+
+fn lock_on(data_dir: &Path) -> Option<Flock> {
     let file = File::open(data_dir.join(FILE_NAME)).ok()?;
-    fcntl_getlk(file, &Flock::from(FlockType::WriteLock)).ok()??.pid
+    fcntl_getlk(file, &Flock::from(FlockType::WriteLock)).ok()?
 }
 
 /// Refuses a `data_dir` that another user owns, or in which another cluster or node keeps its files.
@@ -63,8 +74,13 @@ pub async fn wipe(data_dir: &Path) -> Result<()> {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     record_files::delete(&data_dir.join(record_files::NAME));
-    for name in [crate::task::SOCKET_NAME, crate::task::sight::SOCKET_NAME, SERVED_NAME, FILE_NAME]
-    {
+    for name in [
+        crate::task::SOCKET_NAME,
+        crate::task::sight::SOCKET_NAME,
+        SERVED_NAME,
+        JOINED_NAME,
+        FILE_NAME,
+    ] {
         let _ = std::fs::remove_file(data_dir.join(name));
     }
     crate::task::preload::uninstall(data_dir);

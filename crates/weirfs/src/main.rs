@@ -7,6 +7,7 @@ macro_rules! eprintln {
 }
 
 mod admin;
+mod catch_up;
 mod commands;
 mod data_dir;
 mod folder;

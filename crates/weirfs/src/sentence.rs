@@ -7,19 +7,17 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use weir_net::{Cluster, NodeSpec, trust};
+use weir_store::PRIVATE_MODE;
 
-use crate::data_dir::{self, SERVED_NAME};
+use crate::data_dir::{self, JOINED_NAME, SERVED_NAME};
 use crate::{private, text};
 
 /// Leaves word in the cluster's folder that an absent node's files are discarded. Its old catalog
 /// could otherwise win an election in the cluster that is founded next.
 pub fn condemn(cluster_dir: &Path, node: &NodeSpec) -> Result<()> {
     let path = path_of(cluster_dir, node);
-    private::write(
-        &path,
-        &format!("{} {}", fastrand::u64(..), humantime::format_rfc3339_nanos(SystemTime::now())),
-    )
-    .with_context(|| format!("cannot leave word for {} in {}", node.name, text::path(&path)))
+    private::write(&path, &format!("{} {}", fastrand::u64(..), now()))
+        .with_context(|| format!("cannot leave word for {} in {}", node.name, text::path(&path)))
 }
 
 /// Empties a node's `data_dir`, once for each time that it was condemned. The caller holds its lock.
@@ -37,8 +35,10 @@ pub fn serve(cluster: &Cluster, node: &NodeSpec) -> Result<()> {
         data_dir::check(cluster, node)?;
         // Two hosts' clocks may differ, so their word alone neither deletes files nor keeps them.
         let date = date_of(&sentence, &path)?;
+        let joined = std::fs::read_to_string(node.data_dir.join(JOINED_NAME)).ok();
+        let joined = joined.and_then(|joined| humantime::parse_rfc3339(&joined).ok());
         ensure!(
-            weir_node::first_used(&node.data_dir).is_none_or(|used| used <= date),
+            joined.is_none_or(|joined| joined <= date),
             "they seem newer than the `weir down --discard` that left {}; remove that file to keep \
              them, or {} to delete them",
             text::path(&path),
@@ -48,7 +48,7 @@ pub fn serve(cluster: &Cluster, node: &NodeSpec) -> Result<()> {
         private::write(&served, &sentence)?;
     }
     // Were a cleaning of /var/tmp to take it, the files stored since would be discarded too.
-    let _ = std::fs::set_permissions(&served, Permissions::from_mode(weir_store::PRIVATE_MODE));
+    let _ = std::fs::set_permissions(&served, Permissions::from_mode(PRIVATE_MODE));
     Ok(())
 }
 
@@ -69,19 +69,20 @@ fn date_of(sentence: &str, path: &Path) -> Result<SystemTime> {
     }
 }
 
-/// Removes the sentences of nodes that have joined since. Their hosts may have other copies of the
-/// folder, and this one may yet be copied there.
-pub async fn forget_spent(node: weir_node::Node, mut pending: Vec<(NodeSpec, String)>) {
-    let mut changes = node.roster_changes();
-    while !pending.is_empty() {
+/// Notes the time whenever `node` becomes a member. One that has run on through a discard may have joined
+/// the next cluster.
+pub async fn note_joins(node: weir_node::Node) {
+    let (mut changes, mut noted) = (node.roster_changes(), None);
+    loop {
         node.serving().await;
-        let has_joined = |(other, _): &mut (NodeSpec, String)| {
-            node.roster(|roster| roster.members.get(&other.id).is_some_and(|it| it.is_live()))
-        };
-        for (other, sentence) in Vec::from_iter(pending.extract_if(.., has_joined)) {
-            let path = path_of(&node.cluster().dir, &other);
-            if tokio::fs::read_to_string(&path).await.is_ok_and(|now| now == sentence) {
-                let _ = tokio::fs::remove_file(path).await;
+        if std::mem::replace(&mut noted, node.incarnation()) != node.incarnation() {
+            let path = node.spec().data_dir.join(JOINED_NAME);
+            let note = move || {
+                private::write(&path, &now())?;
+                anyhow::Ok(std::fs::set_permissions(path, Permissions::from_mode(PRIVATE_MODE))?)
+            };
+            if let Ok(Err(cause)) = tokio::task::spawn_blocking(note).await {
+                tracing::warn!("cannot note that this node has joined: {cause:#}");
             }
         }
         if changes.changed().await.is_err() {
@@ -90,9 +91,11 @@ pub async fn forget_spent(node: weir_node::Node, mut pending: Vec<(NodeSpec, Str
     }
 }
 
-/// Those that the folder holds now.
-pub fn all(cluster: &Cluster) -> Vec<(NodeSpec, String)> {
-    let read =
-        |node: &NodeSpec| Some((node.clone(), trust::read_own(&path_of(&cluster.dir, node)).ok()?));
-    cluster.nodes.iter().filter_map(read).collect()
+fn now() -> String {
+    humantime::format_rfc3339_nanos(SystemTime::now()).to_string()
+}
+
+/// For a member that is about to save its files.
+pub fn lift(cluster_dir: &Path, node: &NodeSpec) {
+    let _ = std::fs::remove_file(path_of(cluster_dir, node));
 }

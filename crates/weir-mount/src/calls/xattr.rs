@@ -5,12 +5,17 @@ use crate::calls::names::{make, postponed};
 use crate::calls::stat::queries;
 use crate::error::Result;
 
+/// Gives the caller's id as the server knows it, which differs in a container.
+pub const CALLERS_PID: &str = "user.weir.callers_pid";
+
 pub(crate) async fn get(call: &Call, node_id: u64, name: &[u8]) -> Result<Vec<u8>> {
     let inode = call.fs.inodes.get(node_id)?;
     if let Some(path) = name.strip_prefix(weir_preload::WILL_MKDIR) {
         Box::pin(postponed::announce(call, &inode, path)).await.map(|()| Vec::new())
     } else if name == weir_preload::FINISH_MKDIR.to_bytes() {
         Box::pin(make::finish_mkdir(call)).await.map(|()| Vec::new())
+    } else if name == CALLERS_PID.as_bytes() {
+        Ok(call.process().pid.to_le_bytes().into())
     } else {
         queries::getxattr(call, node_id, name).await
     }

@@ -24,6 +24,8 @@ pub use survey::{NodeState, Seen, Survey};
 
 /// The most that a frame may hold: room for a large pipeline file.
 pub const FRAME_BYTES: usize = 16 << 20;
+/// Begins the temporary name of the copy that [`Ask::Accept`] makes.
+pub const DRAFT: &str = ".weir-accept-";
 
 #[derive(Serialize, Deserialize)]
 pub enum Ask {

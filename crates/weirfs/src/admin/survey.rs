@@ -56,7 +56,7 @@ impl Survey {
             ensure!(
                 used == node.data_dir
                     || node.data_dir.as_os_str().is_empty()
-                    || data_dir::holder(&node.data_dir).is_some(),
+                    || data_dir::is_held(&node.data_dir),
                 "{} runs from another copy of this folder, with its files in {}. Nothing was changed; \
                  name that copy with --cluster, or stop it first",
                 node.name,

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use weir_core::{File, Name, NodeId, State};
 
-use crate::admin::{Ask, Client, Facts, NodeState, Seen, Survey};
+use crate::admin::{Ask, Client, DRAFT, Facts, Listed, NodeState, Seen, Survey};
 use crate::{paths, text};
 
 /// How long a lost node's second copies may go without any of them being claimed.
@@ -67,7 +67,26 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     }
     let refused = answers.len() - sizes.len();
     ensure!(refused == 0, "{} could not be accepted", text::count(refused, "file"));
+    remove_drafts(&client, &tops).await?;
     accept_folders(&client, tops).await
+}
+
+/// Those that an earlier run left half made, of files that have since been written again or deleted.
+async fn remove_drafts(client: &Client, tops: &[Name]) -> Result<()> {
+    let (node, mut drafts) = (client.serving_node().await?, Vec::new());
+    for top in tops {
+        let note = |path: Name, listed: &Listed| {
+            let current = listed.entry.file().map(|file| &file.current);
+            let is_failed =
+                current.is_some_and(|it| matches!(it.state, State::Failed(_)) && it.is_cut_short());
+            drafts.extend((is_failed && listed.name.starts_with(DRAFT.as_bytes())).then_some(path));
+        };
+        client.walk(node, top, true, note).await?;
+    }
+    for path in drafts {
+        client.ask_catalog::<u64>(node, &Ask::Remove { path, recursive: false }).await?;
+    }
+    Ok(())
 }
 
 async fn accept_folders(client: &Client, tops: Vec<Name>) -> Result<()> {

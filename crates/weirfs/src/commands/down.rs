@@ -18,7 +18,7 @@ use crate::admin::{Ask, Client, NodeState, Refused, Seen, Survey};
 use crate::commands::steer;
 use crate::launch::local::{self, Found, Process};
 use crate::launch::remote::Launcher;
-use crate::{data_dir, folder, sentence, text};
+use crate::{catch_up, data_dir, folder, sentence, text};
 
 /// How long a server is given to save its files and stop, and to discard them.
 const STOP_LIMIT: Duration = Duration::from_secs(1800);
@@ -52,6 +52,11 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     here.iter().try_for_each(|node| data_dir::check(&client.cluster, node))?;
     // A script that ends in this command must not delete its results because their disk was full.
     let discard = args.discard && results.are_saved();
+    if let Some(overview) = survey.overview.as_ref().filter(|overview| overview.is_complete())
+        && let Err(error) = catch_up::with(&client.cluster, &overview.members, discard)
+    {
+        eprintln!("weir: the cluster's folder stays out of date: {error:#}");
+    }
     let mut account = Account::of(&survey, &[]);
     if !args.discard {
         let failures = tell(&client, &running, &Ask::Persist).await;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::{Name, RootOp};
 use weir_net::{Cluster, NodeSpec};
@@ -91,7 +91,9 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
     if host::owns(&node.address) {
         data_dir::check(&client.cluster, node)?;
     }
-    if force {
+    if force && is_unfounded(&client, node).await {
+        return drop_founder(dir, node);
+    } else if force {
         crate::admin::loss::give_up(&client, node).await;
     }
     client.serving_node().await?;
@@ -138,6 +140,38 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
     cluster.nodes.retain(|other| other.id != node.id);
     cluster.save()?;
     println!("{name} is drained and out of the cluster.");
+    Ok(())
+}
+
+/// Whether all the other nodes run, and none has ever had a catalog. A new one waits for its founders.
+async fn is_unfounded(client: &Client, absent: &NodeSpec) -> bool {
+    let is_blank = async |node: &NodeSpec| {
+        let overview = client.overview(node.id).await;
+        match node.id == absent.id {
+            true => overview.is_err(),
+            false => overview.is_ok_and(|it| it.members.is_empty()),
+        }
+    };
+    Survey::take(client).await.overview.is_none_or(|it| it.members.is_empty())
+        && join_all(client.cluster.nodes.iter().map(is_blank))
+            .await
+            .into_iter()
+            .all(|is_blank| is_blank)
+}
+
+fn drop_founder(dir: &Path, node: &NodeSpec) -> Result<()> {
+    folder::edit(dir, |cluster| {
+        cluster.nodes.retain(|other| other.id != node.id);
+        ensure!(
+            cluster.nodes.len() >= LEAST_NODES,
+            "a cluster needs {LEAST_NODES} nodes; `weir add` one first"
+        );
+        Ok(())
+    })?;
+    println!(
+        "{} is out of the cluster's folder. The cluster has not begun: run `weir down`, and `weir up` with this folder on every host.",
+        node.name
+    );
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use weir_core::{Kind, Name, NodeId};
 
-use super::wait::node_of_task;
+use super::wait::{node_of_task, own_pid};
 use crate::admin::{Ask, Client, Facts, Listed, in_doubt};
 use crate::{paths, text};
 
@@ -53,7 +53,8 @@ async fn remove_as_task(client: &Client, top: &Name, recursive: bool) -> Result<
     let own = node_of_task(&client.cluster);
     let own = client.cluster.nodes.iter().find(|it| Some(it.id) == own && !top.is_empty());
     let Some(own) = own else { return Ok((0, false)) };
-    if !client.ask_catalog::<bool>(own.id, &Ask::KeepCopies { pid: std::process::id() }).await? {
+    let pid = client.while_alive(own.id, async { Ok(own_pid(client, own.id).await) }).await?;
+    if !client.ask_catalog::<bool>(own.id, &Ask::KeepCopies { pid }).await? {
         return Ok((0, false));
     }
     let mut names = Vec::new();

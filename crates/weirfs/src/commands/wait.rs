@@ -55,8 +55,8 @@ async fn wait_for(client: &Client, path: &Name, saved: bool) -> Result<()> {
     let ancestors = Vec::from_iter(std::iter::successors(Some(std::process::id()), parent));
     let ask = |pid| Ask::Wait { path: path.clone(), saved, pid, ancestors: ancestors.clone() };
     if let Some(node) = node_of_task(&client.cluster) {
-        let ask = ask(Some(std::process::id()));
-        match client.while_alive(node, client.ask(node, &ask)).await {
+        let wait = async { client.ask(node, &ask(Some(own_pid(client, node).await))).await };
+        match client.while_alive(node, wait).await {
             Err(error) if !error.is::<Refused>() => {}
             answer => return answer,
         }
@@ -73,9 +73,22 @@ async fn wait_for(client: &Client, path: &Name, saved: bool) -> Result<()> {
     }
 }
 
+/// This process's id as the server of `node` knows it.
+pub(super) async fn own_pid(client: &Client, node: NodeId) -> u32 {
+    let mount = client.cluster.node(node).map(|node| node.mount.clone());
+    let (tell, told) = tokio::sync::oneshot::channel();
+    // A paused server never answers.
+    std::thread::spawn(move || {
+        let mut pid = [0; 4];
+        rustix::fs::getxattr(mount?, weir_mount::CALLERS_PID, &mut pid).ok()?;
+        tell.send(u32::from_le_bytes(pid)).ok()
+    });
+    told.await.unwrap_or(std::process::id())
+}
+
 /// The node that runs the task that this command is in. It counts the wait among that task's.
 pub(super) fn node_of_task(cluster: &Cluster) -> Option<NodeId> {
     let mount = std::env::var_os("WEIR_MOUNT")?;
     let mut nodes = cluster.nodes.iter().filter(|node| node.mount == mount);
-    nodes.find(|node| data_dir::holder(&node.data_dir).is_some()).map(|node| node.id)
+    nodes.find(|node| data_dir::is_held(&node.data_dir)).map(|node| node.id)
 }

@@ -15,11 +15,11 @@ use weir_core::{
 use weir_node::{Node, Reading, Writer};
 
 use super::Server;
+use crate::admin::DRAFT;
 
 const HOLDER_LIMIT: Duration = Duration::from_secs(2);
 const FILES_AT_ONCE: usize = 16;
 const PIECE_BYTES: usize = 256 << 10;
-const TEMPORARY: &str = ".weir-accept-";
 
 impl Server {
     pub(super) async fn survivors(&self, failed: &[Generation]) -> Vec<Option<u64>> {
@@ -55,7 +55,7 @@ impl Server {
             survivor.is_certain || force,
             "a node that may have more of it is silent, or cannot read its copy; try again, or add --force"
         );
-        let name = Name::from(format!("{TEMPORARY}{}", file.current.id).as_str());
+        let name = Name::from(format!("{DRAFT}{}", file.current.id).as_str());
         let (shape, author) = (Shape::default(), Some(Author::Remains(file.current.id)));
         // It is what lets later steps go on, so it comes first when memory is short.
         let (over, rank) = (Over::Anything, u8::MAX);

@@ -100,10 +100,12 @@ impl Server {
             }
             Ask::Unmount => self.unmount().await?,
             Ask::Stop { discard: true, is_all_saved } => {
+                self.catch_up(true).await;
                 self.stop(true).await?;
                 self.remove_mark_if(is_all_saved).await;
             }
             Ask::Stop { discard: false, is_all_saved } => {
+                self.catch_up(false).await;
                 let mut stop = std::pin::pin!(self.stop(false));
                 match self.unless_hung(&mut stop).await {
                     Ok(stopped) => stopped?,

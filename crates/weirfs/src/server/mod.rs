@@ -8,8 +8,8 @@ mod logs;
 mod metrics;
 mod metrics_port;
 mod options;
+mod own_folder;
 pub mod record;
-mod rules_copy;
 pub mod saved;
 mod tasks;
 mod trees;
@@ -143,9 +143,8 @@ async fn serve(
         |other: &&NodeSpec| folder::host_in(&other.address) == folder::host_in(&spec.address);
     let shares_parent =
         cluster.nodes.iter().filter(is_on_this_host).any(|other| is_beside(&other.mount));
-    let sentences = crate::sentence::all(&cluster);
     let node = Node::start(cluster, spec.id, on_command).await?;
-    tokio::spawn(crate::sentence::forget_spent(node.clone(), sentences));
+    tokio::spawn(crate::sentence::note_joins(node.clone()));
     let mount_options =
         || weir_mount::Options { allow_other: options.allow_other, ..Default::default() };
     let mount = mountpoint::take_over(&spec.mount, shares_parent, |path| {
@@ -169,7 +168,7 @@ async fn serve(
     let _ = started.set(server.clone());
     tokio::spawn(tasks::serve(server.clone(), control));
     tokio::spawn(circles::watch(server.clone()));
-    tokio::spawn(rules_copy::keep(server.node.clone()));
+    tokio::spawn(own_folder::keep_rules(server.node.clone()));
     tokio::spawn(saved::leave_mark(server.node.clone()));
     let sampled = server.clone();
     tokio::spawn(async move { sampled.record.sample_waits(&sampled.mount).await });

@@ -200,6 +200,24 @@ fn an_accept_that_is_interrupted_leaves_nothing_growing() {
 }
 
 #[test]
+fn an_accept_clears_up_after_one_whose_node_died() {
+    let cluster = cluster(4, "").spill("0").start();
+    cluster.task(0, "w", "mkdir d; head -c 40M /dev/zero > d/f; exit 1").fails();
+    let accept = cluster.spawn_weir(&["accept", "d"]);
+    cluster.wait_status("a copy to grow", |status| status.files.growing == 1);
+    let listed = cluster.weir(&["ls", "d"]).succeeds();
+    let growing = listed.lines().find(|line| line.starts_with("growing")).unwrap();
+    let home = (0..4).find(|&node| growing.contains(&format!(" {} ", cluster.name(node)))).unwrap();
+    cluster.kill(home);
+    accept.fails();
+    let other = (home + 1) % 4;
+    cluster.wait_status("the copy to fail", |status| status.files.failed == 2);
+    cluster.task(other, "w", "echo again > d/f").succeeds();
+    cluster.weir(&["accept", "d"]).succeeds();
+    assert_eq!(cluster.task(other, "r", "ls -A d").succeeds(), "f\n");
+}
+
+#[test]
 fn salvage_turns_to_the_second_if_the_home_cannot_read_its_copy() {
     let cluster = cluster(3, "").memory("32MiB").start();
     make_data(&cluster, 60_000_000);

@@ -201,3 +201,13 @@ fn a_given_mount_among_other_names_is_never_a_bare_folder() {
         is_never_bare(&first, "place", "weir down || true; weir up --node n1; weir down || true");
     });
 }
+
+#[test]
+fn weir_rm_in_a_container_removes_as_its_task() {
+    let line = r#"echo 'files = [{ path = "out/*.z", save_to = "results" }]' > rules.toml; up --pipeline rules.toml
+        task() { weir run --step w -- bash -ec "cd \$WEIR_MOUNT; $1" >&2; weir wait --saved; }
+        task 'mkdir -p out/a.z; echo 1 | tee out/a.z/{a,b}'
+        task "unshare --pid --fork $WEIR rm --cluster $PWD/.weir out/a.z/b; echo 2 > out/a.z/a"
+        ls results/out/a.z"#;
+    assert_eq!(bash(&sandbox(), line).succeeds(), "a\n");
+}

@@ -270,3 +270,37 @@ fn rules_that_a_host_applied_outlive_a_discard_of_the_stopped_cluster_over_ssh()
     let again = on(&site, LOGIN, "weir down --discard; weir up; weir apply new.toml");
     assert_says(&again.succeeds(), &["already"]);
 }
+
+#[test]
+fn a_first_host_that_has_died_since_the_discard_can_be_drained() {
+    let site = site(4, "h1\nh2\nh3\nh4\n");
+    on(&site, LOGIN, &format!("{UP}; weir down --discard")).succeeds();
+    on(&site, LOGIN, "ip route add unreachable 198.18.0.101; weir up").fails();
+    on(&site, LOGIN, "weir drain --force h1; weir down; weir up").succeeds();
+    task(&site, "h2", "w", "echo > f").succeeds();
+}
+
+#[test]
+fn a_node_that_another_host_has_drained_is_no_founder_after_a_discard() {
+    let site = by_hand(4);
+    on(&site, "h1", "weir add --host h4").succeeds();
+    ["h2", "h3", "h4"].iter().for_each(|host| copy_folder(&site, "h1", host));
+    on(&site, "h4", "weir up").succeeds();
+    on(&site, "h3", "weir drain h1; weir down --discard").succeeds();
+    for starting in ["h2", "h3", "h4"].map(|host| on(&site, host, "weir up")) {
+        starting.succeeds();
+    }
+    task(&site, "h2", "w", "echo > f").succeeds();
+}
+
+#[test]
+fn a_discard_that_a_running_node_has_missed_does_not_take_the_files_that_it_saves_later() {
+    let site = site(3, "h1\nh2\nh3\n");
+    on(&site, LOGIN, UP).succeeds();
+    // The word that a discard leaves for nodes that it cannot reach.
+    let condemn = r#"umask 077; for id in 0 1 2; do echo 7 > "$WEIR_CLUSTER/discarded-$id"; done"#;
+    on(&site, LOGIN, &format!("{condemn}; weir up")).succeeds();
+    task(&site, "h1", "w", "echo kept > f").succeeds();
+    on(&site, LOGIN, "weir down; weir up").succeeds();
+    assert_eq!(task(&site, "h2", "r", "cat f").succeeds(), "kept\n");
+}
