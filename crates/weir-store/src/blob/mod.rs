@@ -25,6 +25,7 @@ pub(crate) use self::shared::Shared;
 pub use self::write::Buffer;
 use crate::blob::extents::{Extents, PIECE};
 use crate::disk::index::Vouched;
+use crate::memory::free_list::GRAIN_BYTES;
 use crate::memory::free_list::Pool;
 use crate::{Class, MAX_CALL_BYTES, PAGE_BYTES};
 
@@ -254,7 +255,9 @@ impl Blob {
     /// Counts what its last page will waste on disk, while that is only in memory. Tiny files share
     /// pages, which are half full at worst.
     pub(crate) fn set_padding(&self, state: &mut State, is_on_disk: bool) {
-        let waste = (state.len.next_multiple_of(PAGE_BYTES as u64) - state.len).min(state.len);
+        // Its last grain counts whole already.
+        let held_bytes = state.len.next_multiple_of(GRAIN_BYTES as u64);
+        let waste = (state.len.next_multiple_of(PAGE_BYTES as u64) - held_bytes).min(state.len);
         let new = if is_on_disk || state.class == Class::Cache { 0 } else { waste };
         let old = std::mem::replace(&mut state.padding_bytes, new as u16);
         if new != u64::from(old) {

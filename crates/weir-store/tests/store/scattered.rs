@@ -7,7 +7,7 @@ use super::*;
 const LIMIT: Duration = Duration::from_secs(60);
 
 #[tokio::test]
-async fn small_files_take_no_more_room_once_they_are_on_disk() {
+async fn small_files_take_the_same_room_once_they_are_on_disk() {
     let (store, _dir) = open(32, 64);
     for serial in 0..2000 {
         let blob = store.create(id(serial), HOME);
@@ -16,7 +16,7 @@ async fn small_files_take_no_more_room_once_they_are_on_disk() {
     }
     let room_bytes = store.room_bytes(HOME);
     store.persist_all().await.unwrap();
-    assert!(store.room_bytes(HOME) >= room_bytes);
+    assert_eq!(store.room_bytes(HOME), room_bytes);
 }
 
 #[tokio::test]
