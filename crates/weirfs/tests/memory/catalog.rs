@@ -158,7 +158,9 @@ fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one(
     let look = format!("test -e night{}/any.vis || true", forgetful[0]);
     cluster.task(1, "r", &look).fails_with("may have been freed");
     // A folder with no rule tells a freed name from one that is still to come.
-    cluster.task(1, "r", "cat flat/a.vis").fails_with("No data available");
+    let reader = cluster.task(1, "r", "cat flat/a.vis");
+    let said = reader.wait_within(std::time::Duration::from_secs(3)).fails();
+    assert!(said.contains("No data available"), "{said}");
     let mut reader = cluster.task(1, "r", "test -e flat/b.vis");
     reader.assert_blocked();
     cluster.task(0, "w", "echo > flat/b.vis").succeeds();
