@@ -54,3 +54,14 @@ Nothing was measured on separate hosts, where each round trip to the log costs m
 | 64 KiB | 2.70, 2.48, 2.77 | 2.48, 3.14, 2.51 |
 | Four pairs, plain, 64 KiB | 5.17, 4.80, 4.66 | **4.38, 4.40, 4.28** |
 | A small record to a remote reader, p50, µs | 122, 137, 134 | 137, 127, 121 |
+
+Two long tests took 200 s on one run of 0.5.0 and over 300 on one of 0.6.0. That was the host's load. They make 10,000 and 20,000 files in a row, each of which waits for the log,
+and a create took 4 to 6 ms beside 50 busy threads. These are debug builds on the idle machine, four runs each, in ms for each file:
+
+| | 1c3e282 | ca0fa05 |
+|---|---|---|
+| Create | 1.21 to 1.35 | 1.29 to 1.44 |
+| Python's `os.close` | 1.78 to 1.96 | 0.72 to 0.85 |
+| Python writes a small file | 3.87 to 4.70 | 2.53 to 3.02 |
+| A small file under `keep = { until = … }` | 3.08 to 3.51 | 3.13 to 3.80 |
+| One thread reads a small file from another node | 0.52 to 0.61 | 0.48 to 0.62 |

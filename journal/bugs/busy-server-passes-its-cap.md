@@ -1,29 +1,36 @@
 # A busy server passed its cap
 
-**How it showed.** Under crowds of tasks and repeated faults, servers of 64 MiB peaked at up to 166, where 160 are allowed. The outside check found it, and saw 179 with 10,000 open files. The soak saw 165 after 50 minutes.
-A full node of 32 MiB with 10,200 open files had 133 of 128, and 163 when their tasks ended.
+**How it showed.** Under crowds of tasks and repeated faults, servers of 64 MiB peaked at up to 166, where 160 are allowed. The outside check found it, and saw 179 with 10,000 open files and 210 when a cut between all nodes healed.
+The soak saw 165 after 50 minutes. A node of 32 MiB with 10,000 open files had 163 of 128 when their tasks ended, and 148 when they ended while it was cut off.
 
-**Cause.** There were four.
+**Cause.** The store gives up memory for what the heap takes, but only after it has measured that, and spilled. So the cap broke when the heap jumped, or when the store had nothing left to give.
+The first four rows come from sampling every server's allocations during the outside check, and from its mappings at each peak.
 
-- The store gave up half of its memory at most. A server that has run for long has 104 MiB outside the store even when idle, which left 24 for all that a fault brings.
-- The store gives up memory for what the heap takes, but only after it has measured that, and spilled.
-- A node past its first share gives up next to none, since later steps need that room to drain it. The limits on open files and waiting calls counted on half of `--memory` all the same.
-- Each commit takes 2.7 kB while it is logged, and only one task's were limited.
+| What took the memory | MiB | Fix |
+|---|---|---|
+| Requests for a lock that [signals had abandoned](lock-is-never-taken-under-a-quick-timer.md) during a cut, and the voters' answers to them | 30 to 130 in a second | A node has 128 under way for each shard at most |
+| The program's own pages. The kernel maps all that it has cached around one in use, so unmapping them helped for 20 ms | 34 | Under 4 GiB of `--memory`, each page is a mapping of its own, and 15 MiB are resident |
+| A snapshot of the root group, with its records of failed tasks. Only the shards' snapshots were expected | Up to 22 for a moment | The store leaves room for it |
+| 10,000 open files. No one record is over a seventh of that | 65 | The limits on files and waiting calls count only on what the store has given up, or still can |
+| Commits while they are logged | 27 for 10,000 | A few hundred are logged at a time, and as many failures |
 
-**Fix.** A node with room to spare begins to give memory up 16 MiB sooner, and if it must, gives up all but 10 MiB or an eighth.
-It then unmaps the program's own pages too, which are a third of the allowance. 8 MiB of them stay out.
-The limits count only on what the store has given up, or still can. A few hundred commits are logged at a time, and as many failures. One that takes over a second gives up its place,
-since it may be waiting for room that the next will make. So thousands of commits that are all stalled still take 1.3 kB each.
+A commit that takes over a second gives up its place, since it may be waiting for room that the next will make. It does so only once the catalog has answered.
+The store used to give up half of its memory at most. It now begins 16 MiB sooner if it has room to spare, and if it must, gives up all but 10 MiB or an eighth.
 
-Tried in vain: fewer heaps of glibc's changed nothing.
-A profile showed no one record to trim: the largest is 0.9 kB of a file's 6.5.
+Fewer heaps of glibc's changed nothing.
 
-**Open.** When a cut between all nodes heals, a server's heap can grow by 30 MiB in a few seconds, before the store has spilled as much. The outside check saw 168 MiB of 160 in a debug build with these fixes,
-and 191 without the last of them: `python3 -m promises --seed 90417 --faults kill_with_open_files,cut_all`. Leave 32 MiB more than the cap.
-What grows was not measured. The catalog's queue for each peer may hold 32 MiB, and is counted only once it is resident.
-A node of 32 MiB also reaches 148 of 128 if its 10,000 open files all end while it is cut off, since their commits stall and give up their places.
-`a_node_whose_open_files_all_end_while_it_is_cut_off_stays_within_the_cap` shows that, and is expected to fail.
+**Result.** Single runs of a debug build, on a busy host:
 
-**Test.** `a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap`, `more_than_half_is_given_up_only_for_a_heap_that_needs_it`.
+| | Peak, MiB | Allowed |
+|---|---|---|
+| The outside check's 17 faults of the six worst kinds: with 10,000 open files | 151 | 160 |
+| Its other servers | 142 | 160 |
+| A node of 32 MiB with 10,000 open files that end at once | 107 | 128 |
+| The same, while the records of failed tasks are at their limit and are stored again | 123 | 128 |
+
+**Test.** `waits_for_a_lock_that_signals_end_during_a_cut_leave_nothing_behind`, `the_parts_of_the_program_that_a_server_does_not_run_are_not_resident`,
+`room_is_left_for_a_snapshot_of_the_failed_tasks_and_no_name_is_refused_for_it`, `a_node_whose_open_files_all_end_while_it_is_cut_off_stays_within_the_cap`,
+`a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap`, `more_than_half_is_given_up_only_for_a_heap_that_needs_it`.
 
 **Cost.** A full node with little spill refuses new files sooner: from 6,300 that grow, where the smallest took 10,240. A small node with a large heap spills more.
+A small server has about 10,000 more mappings, of the 65,530 that Linux allows by default.
