@@ -119,6 +119,17 @@ pub struct Generation {
     /// It is unfinished, and has had another name.
     #[serde(default, deserialize_with = "crate::added")]
     pub has_moved: bool,
+    /// Set while a task that has given it another time has yet to succeed.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub touch: Option<Box<Touch>>,
+}
+
+/// A change of a committed file's modification time, which its task's retry is not shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Touch {
+    pub by: Attempt,
+    pub from_ns: i64,
+    pub to_ns: i64,
 }
 
 /// The name and attributes that a kept generation had while it was current.
@@ -353,6 +364,7 @@ impl Generation {
             left_in: 0,
             made_from: Vec::new(),
             has_moved: false,
+            touch: None,
         }
     }
 

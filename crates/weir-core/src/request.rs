@@ -220,6 +220,10 @@ pub enum ShardOp {
     Trail(crate::shard::TrailOp),
     /// Adds to this generation's [`Generation::made_from`].
     MadeFrom(GenId, Vec<crate::MadeFrom>),
+    /// Sets this generation's [`Generation::touch`].
+    Touch(GenId, crate::Touch),
+    /// Clears that, if it is this attempt's.
+    KeepTouch(GenId, Attempt),
 }
 
 /// What a lock covers.

@@ -281,6 +281,12 @@ impl Shard {
                 self.edit(generation, output, |generation| generation.lose_input(&path))
             }
             ShardOp::MadeFrom(generation, inputs) => self.made_from(generation, inputs, output),
+            ShardOp::Touch(generation, touch) => {
+                self.edit(generation, output, |generation| generation.touch = Some(touch.into()))
+            }
+            ShardOp::KeepTouch(generation, by) => self.edit(generation, output, |generation| {
+                drop(generation.touch.take_if(|it| it.by == by))
+            }),
             ShardOp::Outdate(generation, earlier) => {
                 self.edit(generation, output, |generation| generation.outdated.extend(earlier))
             }

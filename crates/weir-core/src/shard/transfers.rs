@@ -180,6 +180,8 @@ impl Shard {
             | ShardOp::Join(generation, _)
             | ShardOp::Outdate(generation, _)
             | ShardOp::LoseInput(generation, _)
+            | ShardOp::Touch(generation, _)
+            | ShardOp::KeepTouch(generation, _)
             | ShardOp::MadeFrom(generation, _)
             | ShardOp::SetTwinMeta(generation, _)
             | ShardOp::Upkeep(Upkeep::Disown(generation)) => {

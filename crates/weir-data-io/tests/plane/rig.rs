@@ -106,6 +106,7 @@ impl Catalog for View {
                 left_in: 0,
                 made_from: Vec::new(),
                 has_moved: false,
+                touch: None,
                 behind: Vec::new(),
                 predates_keep: false,
             }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use futures_util::future::{OptionFuture, join_all};
-use weir_core::{Ending, Launch, Outcome, Refusal, Request, RootOp, Started, TaskId, Topic};
+use weir_core::{
+    Ending, GenId, Launch, Outcome, Refusal, Request, RootOp, ShardOp, Started, TaskId, Topic,
+};
 use weir_node::awaiting::WANTED_FOR;
 use weir_node::coverage::mark;
 
@@ -108,6 +110,13 @@ impl Task {
         if end == TaskEnd::Exited(0) {
             self.await_closes().await;
             self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));
+            let continues = || self.fs.growing_files.continued_by(&self.state);
+            if let Some((ahead, behind)) = self.state.identity.progress.false_look(continues) {
+                self.state.fail(&format!(
+                    "found {ahead}, which may speak of what its failed attempt wrote to {behind}, \
+                     and did not find that; remove {ahead} to start afresh"
+                ));
+            }
             let judged = async { Ok(false_listing(&self.fs.node, &self.state).await) };
             let cause = self.while_member(judged).await.ok().flatten();
             cause.inspect(|cause| self.state.fail(cause));
@@ -154,6 +163,9 @@ impl Task {
             has_no_others.then(|| redirected.hold(&self.fs, read.len(), read_bytes)).flatten();
         // The root group is not told of these, so they stay if this node is lost.
         let held = held.map(|held| (held, std::mem::take(&mut read)));
+        if report.ok {
+            self.keep_touches().await;
+        }
         let is_provisional = report.ok && !unfinished.is_empty();
         let ending = Ending {
             read: if report.ok && !is_provisional { read.clone() } else { Vec::new() },
@@ -210,6 +222,17 @@ impl Task {
             }
         });
         join_all(closed).await;
+    }
+
+    /// Its files have committed, so a repeat is to see the times that it has set.
+    async fn keep_touches(&self) {
+        let touched = Vec::from_iter(self.state.identity.progress.take_touched());
+        for some in touched.chunks(ENDED_AT_ONCE) {
+            let keep = |&id: &GenId| {
+                Request::Shard(id.shard(), ShardOp::KeepTouch(id, self.started.attempt))
+            };
+            join_all(some.iter().map(|id| self.fs.node.call(keep(id)))).await;
+        }
     }
 
     fn fail_if_no_retry(&self) -> bool {
@@ -291,7 +314,7 @@ impl Task {
         if can_commit {
             growing.want(tokio::time::Instant::now() + WANTED_FOR);
         }
-        let share = Request::Shard(growing.id.shard(), weir_core::ShardOp::Share(growing.id));
+        let share = Request::Shard(growing.id.shard(), ShardOp::Share(growing.id));
         // Only a retired node is refused, and then the task's end is too.
         drop(self.fs.node.call(share).await);
         // Should it fail with another writer, this task's bytes can then be salvaged.

@@ -108,7 +108,11 @@ fn system_time(ns: i64) -> SystemTime {
 
 /// How long the kernel may keep a node id's attributes. Only a `stat` that comes here counts links exactly.
 pub(crate) fn life(call: &Call, node_id: u64, attributes: &Attributes) -> &'static Duration {
-    let is_committed = call.fs.inodes.get(node_id).is_ok_and(|inode| inode.committed().is_some());
+    let is_committed = call
+        .fs
+        .inodes
+        .get(node_id)
+        .is_ok_and(|inode| inode.committed().is_some_and(|it| !it.is_touched()));
     if is_committed && attributes.links == 1 { COMMITTED_LIFE } else { NO_CACHING }
 }
 

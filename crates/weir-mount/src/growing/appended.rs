@@ -17,10 +17,13 @@ pub(crate) struct Appended {
     unseen: BTreeSet<u64>,
     /// The task that has emptied the file without a look at it, if no other has written since.
     rewriter: Option<u64>,
+    /// Whether its bytes are to follow what was under its name, once that is known.
+    pub continues: Option<bool>,
 }
 
 impl Appended {
     pub fn add(&mut self, task: u64, at: Range<u64>) {
+        self.continues.get_or_insert(true);
         self.rewriter.take_if(|it| *it != task);
         let Some(ranges) = self.by_task.entry(task).or_insert(Some(Vec::new())) else { return };
         match ranges.last_mut().filter(|last| last.end == at.start) {
@@ -40,6 +43,7 @@ impl Appended {
 
     /// `task` has cut the file or written in place, perhaps over what has been appended.
     pub fn overwrite(&mut self, task: u64) {
+        self.continues.get_or_insert(false);
         self.rewriter.take_if(|it| *it != task);
         self.by_task.values_mut().for_each(|ranges| *ranges = None);
         self.by_task.insert(task, None);
@@ -51,7 +55,7 @@ impl Appended {
     pub fn empty(&mut self, task: u64) {
         let is_blind = !self.is_mixed(task) || self.is_rewritten_by(task);
         self.overwrite(task);
-        self.rewriter = is_blind.then_some(task);
+        (self.rewriter, self.continues) = (is_blind.then_some(task), Some(false));
     }
 
     pub fn is_rewritten_by(&self, task: u64) -> bool {

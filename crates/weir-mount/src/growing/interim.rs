@@ -10,14 +10,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use weir_core::{Author, Entry, File, Generation, Over, Shape};
+use weir_core::{Author, Entry, File, Generation, Name, Over, Shape};
 use weir_node::{Node, Writer};
 use weir_rules::FileCommit;
 use weir_tasks::Start;
 
 use crate::error::Why;
 use crate::growing::appended::bytes_in;
-use crate::growing::file::GrowingFile;
+use crate::growing::file::{GrowingFile, GrowingFiles};
 use crate::tasks::task::TaskState;
 
 /// Each is a whole copy, and a file may need one for every task or every removal.
@@ -84,12 +84,6 @@ impl GrowingFile {
 
     fn is_closed_rewrite_by(&self, task: &TaskState) -> bool {
         !self.is_open() && self.appended.lock().is_rewritten_by(task.key)
-    }
-
-    /// Whether `task` adds to what it has found here, and has not started it afresh.
-    pub fn is_continued_by(&self, task: &TaskState) -> bool {
-        let is_copy = self.state.borrow().growth.start() == Start::Copy;
-        is_copy || self.appended.lock().is_all_of(task.key)
     }
 
     /// Whether it has changed since then, and since [`Self::keep_changes`].
@@ -190,6 +184,18 @@ impl GrowingFile {
             }
         }
         Ok(())
+    }
+}
+
+impl GrowingFiles {
+    /// The files in which `task` adds to what it has found, and that it has not started afresh.
+    pub fn continued_by(self: &Arc<Self>, task: &TaskState) -> Vec<Name> {
+        let is_continued = |it: &Arc<GrowingFile>| {
+            let is_copy = it.state.borrow().growth.start() == Start::Copy;
+            is_copy || it.appended.lock().continues == Some(true)
+        };
+        let outputs = task.growing_files(usize::MAX).into_iter().filter_map(|id| self.get(id));
+        outputs.filter(is_continued).map(|it| it.named.path()).collect()
     }
 }
 

@@ -156,16 +156,26 @@ impl Identity {
     pub fn sees(&self, path: &Name, entry: Option<Entry>) -> Option<Entry> {
         entry.as_ref().inspect(|entry| self.lineage.saw(entry));
         entry.as_ref().inspect(|entry| self.will_see(path, entry));
-        match entry? {
-            entry if entry.file().is_some_and(|it| it.current.growing_behind().is_some()) => {
-                Some(entry)
-            }
+        let entry = match entry? {
+            entry if entry.file().is_some_and(|it| it.current.growing_behind().is_some()) => entry,
             entry if let Some(failed) = entry.file().and_then(|file| self.failed_by(file)) => {
                 self.note_shown(path, Some(failed));
-                entry.rolled_back()
+                entry.rolled_back()?
             }
-            entry => Some(entry),
+            entry => entry,
+        };
+        Some(self.untouched(entry))
+    }
+
+    /// Without the time that an earlier attempt gave it before it failed.
+    pub fn untouched(&self, mut entry: Entry) -> Entry {
+        if let Some(&touch) = entry.file().and_then(|file| file.current.touch.as_deref())
+            && touch.to_ns == entry.meta.mtime_ns
+            && self.follows(Some(touch.by))
+        {
+            entry.meta.mtime_ns = touch.from_ns;
         }
+        entry
     }
 
     /// Comes before [`Self::has_failed`] is asked of it.

@@ -10,6 +10,7 @@ use weir_core::{Entry, GenId, Name};
 
 /// Of each kind.
 const REMEMBERED: usize = 4096;
+const MOST_TOUCHED: usize = 1 << 16;
 
 #[derive(Default)]
 pub(crate) struct Progress(Mutex<Known>);
@@ -18,10 +19,14 @@ pub(crate) struct Progress(Mutex<Known>);
 struct Known {
     /// The last written of the files that it has read, and that an earlier attempt committed.
     read: Option<(i64, Name)>,
+    /// Those that it has only looked at, each with the time of its last write, and whether it is empty.
+    looked_at: BTreeMap<Name, (i64, bool)>,
     /// The failed files that it has been shown as they were before.
     taken_back: BTreeMap<Name, TakenBack>,
     /// Those that it is shown as failed.
     withheld: HashSet<GenId>,
+    /// The committed files whose times it has set.
+    touched: HashSet<GenId>,
 }
 
 struct TakenBack {
@@ -37,7 +42,7 @@ fn begun_ns(failed: &Entry) -> i64 {
 impl Progress {
     /// Decides whether the retry is shown `failed`, which is at `path`, as it was before.
     pub fn will_see(&self, path: &Name, failed: &Entry, id: GenId) {
-        let (Known { read, taken_back, withheld }, begun_ns) =
+        let (Known { read, taken_back, withheld, .. }, begun_ns) =
             (&mut *self.0.lock(), begun_ns(failed));
         match read.as_ref().filter(|(written_ns, ahead)| begun_ns <= *written_ns && ahead != path) {
             Some((_, ahead)) if withheld.insert(id) => tracing::warn!(
@@ -58,17 +63,60 @@ impl Progress {
     /// If `path` has been taken back, gives the time that its next version is to have as that of its
     /// last access. Should this attempt fail too, the next one then finds the same.
     pub fn will_write(&self, path: &Name) -> Option<i64> {
-        let taken_back = &mut self.0.lock().taken_back;
+        let Known { taken_back, looked_at, .. } = &mut *self.0.lock();
+        looked_at.remove(path);
         let file = taken_back.get_mut(path)?;
         file.is_written = true;
         Some(file.begun_ns)
+    }
+
+    /// False if it has touched too many.
+    pub fn will_touch(&self, id: GenId) -> bool {
+        let touched = &mut self.0.lock().touched;
+        touched.extend((touched.len() < MOST_TOUCHED).then_some(id));
+        touched.contains(&id)
+    }
+
+    pub fn take_touched(&self) -> HashSet<GenId> {
+        std::mem::take(&mut self.0.lock().touched)
+    }
+
+    pub fn will_give_up(&self, path: &Name) {
+        let Known { taken_back, looked_at, .. } = &mut *self.0.lock();
+        looked_at.remove(path);
+        taken_back.remove(path);
+    }
+
+    pub fn looks_at(&self, path: &Name, ahead: &Entry, is_empty: bool) {
+        let looked_at = &mut self.0.lock().looked_at;
+        if looked_at.len() < REMEMBERED {
+            looked_at.insert(path.clone(), (ahead.meta.ctime_ns, is_empty));
+        }
+    }
+
+    /// For a retry that has exited 0: a file that it has looked at and left as it was, and one that it
+    /// has gone back on. An empty one is a marker, which may speak of files that were never written again.
+    pub fn false_look(&self, continues: impl FnOnce() -> Vec<Name>) -> Option<(Name, Name)> {
+        if self.0.lock().looked_at.is_empty() {
+            return None;
+        }
+        let continues = continues();
+        let Known { taken_back, looked_at, .. } = &*self.0.lock();
+        looked_at.iter().find_map(|(ahead, &(written_ns, is_empty))| {
+            let (behind, _) = taken_back.iter().find(|(other, file)| {
+                *other != ahead
+                    && file.begun_ns <= written_ns
+                    && (is_empty && !file.is_written || continues.contains(other))
+            })?;
+            Some((ahead.clone(), behind.clone()))
+        })
     }
 
     /// For a file that an earlier attempt committed. Gives one that it may be ahead of, which has been
     /// taken back and not written afresh since. Those that the retry `continues` were not.
     pub fn will_read(&self, path: &Name, ahead: &Entry, continues: &[Name]) -> Option<Name> {
         let (Known { read, taken_back, .. }, written_ns) =
-            (&mut *self.0.lock(), ahead.meta.mtime_ns);
+            (&mut *self.0.lock(), ahead.meta.ctime_ns);
         let behind = taken_back.iter().find(|(other, file)| {
             *other != path
                 && file.begun_ns <= written_ns

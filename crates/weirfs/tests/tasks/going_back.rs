@@ -204,9 +204,12 @@ fn a_file_that_was_watched_does_not_keep_other_retries_from_starting_clean() {
         (both, both),
         (both, "echo 0 > progress; cat progress >&2; echo 1 >> results"),
         (both, "test -e results || echo 1 > results; cat progress >&2"),
+        (both, ": > results; echo 1 >> results; cat progress >&2"),
+        (both, "test ! -e progress || rm progress; echo 1 >> results"),
+        ("echo 1 >> results; touch progress", "flock progress echo 1 >> results"),
         ("echo 1 > progress; echo half >> results", "cat progress >> results"),
     ];
-    for (dir, (first, retry)) in ["p", "q", "r", "s"].into_iter().zip(jobs) {
+    for (dir, (first, retry)) in ["p", "q", "r", "s", "t", "u", "v"].into_iter().zip(jobs) {
         watched(&cluster, dir, first);
         let retry = named(&cluster, 1, "w", dir, &format!("cd {dir}; {retry}; cat results"));
         assert_eq!(retry.succeeds(), "1\n");
@@ -371,10 +374,50 @@ fn a_retry_does_not_trust_a_marker_whose_results_it_has_not_found() {
     let cluster = Cluster::start(WEIR, "");
     let job = "test -e progress || { echo 1 >> results; touch progress; }";
     watched(&cluster, "p", job);
-    let retry =
-        named(&cluster, 1, "w", "p", &format!("cd p; {job}; echo 2 >> results; cat results"))
-            .wait();
-    weir_testkit::known_bug("retry-trusts-a-progress-file", || {
-        assert!(!retry.status.success() || retry.stdout == "1\n2\n")
-    });
+    let line = format!("cd p; {job}; echo 2 >> results; cat results");
+    for _ in 0..2 {
+        named(&cluster, 1, "w", "p", &line).fails_with("remove p/progress");
+    }
+    cluster.shell(0, "rm p/progress").succeeds();
+    assert_eq!(named(&cluster, 1, "w", "p", &line).succeeds(), "1\n2\n");
+}
+
+#[test]
+fn a_folder_with_only_a_failed_attempts_files_and_links_is_absent_to_its_retry() {
+    let cluster = Cluster::start(WEIR, "");
+    let fill = "echo 1 > $d/sub/a; ln -s sub/a $d/latest; ln -s a $d/sub/b";
+    let ways = [
+        format!("test -d $n || {{ d=$n; mkdir -p $d/sub; {fill}; }}"),
+        format!("test -d $n || {{ d=$n.new; mkdir -p $d/sub; {fill}; mv $d $n; }}"),
+        format!("rm -rf $n; d=$n; mkdir $d $d/sub; {fill}"),
+    ];
+    for (name, way) in ["p", "q", "r"].into_iter().zip(ways) {
+        let job = format!("n={name}; {way}; test -e $SCRATCH/$n; cat $n/latest $n/sub/b");
+        named(&cluster, 0, "w", name, &job).fails();
+        touch(&cluster, name);
+        assert_eq!(named(&cluster, 1, "w", name, &job).succeeds(), "1\n1\n");
+    }
+    // A link that a successful attempt has made is no leftover.
+    let job =
+        "read -r next; mkdir -p s; test -L s/link || ln -s $next s/link; echo 1 > s/$next; $next";
+    for (next, succeeds) in [("true", true), ("false", false), (":", true)] {
+        let mut task = named(&cluster, 0, "w", "s", &format!("{job}; rm s/$next"));
+        task.send_line(next);
+        assert_eq!(task.wait().status.success(), succeeds);
+    }
+    assert_eq!(cluster.shell(0, "readlink s/link").succeeds(), "true\n");
+}
+
+#[test]
+fn a_retry_does_not_find_the_time_that_its_task_gave_to_a_stamp() {
+    let cluster = Cluster::builder(WEIR, "").nodes(4).start();
+    let job = "test stamp -nt src || { cp src result; touch stamp stamp; echo made; }";
+    cluster.task(0, "prep", "echo old | tee src result; touch -d yesterday stamp").succeeds();
+    named(&cluster, 0, "w", "a", &format!("{job}; exit 1")).fails();
+    cluster.task(1, "r", "test stamp -nt src").succeeds();
+    let _lost = paused(named(&cluster, 3, "w", "a", &format!("{job} | grep made; {PAUSE}")));
+    cluster.kill(3);
+    cluster.wait_state(1, "result", "failed");
+    assert_eq!(named(&cluster, 1, "w", "a", job).succeeds(), "made\n");
+    assert_eq!(named(&cluster, 2, "w", "a", job).succeeds(), "");
 }

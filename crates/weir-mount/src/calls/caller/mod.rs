@@ -1,5 +1,6 @@
 //! What a caller sees. That depends on its program, its task's earlier attempts and its locks.
 
+pub mod ahead;
 mod consumed;
 pub mod fillers;
 pub mod filling;

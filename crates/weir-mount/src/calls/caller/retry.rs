@@ -3,7 +3,7 @@
 //! To a retry, a file that an earlier attempt failed is as it was before: its last committed version,
 //! or absent. Nothing changes for anyone else until the retry writes or removes it.
 //!
-//! A directory that an earlier attempt made, and that holds only such files, is left out of listings:
+//! A directory that an earlier attempt made, and that holds only such files and its links, is left out of listings:
 //! casacore would take a table's folder for a stranger's. If the command line is the same, it is absent
 //! altogether until it is made again: `mv new.ms x.ms` would move into it. Another command line may
 //! rely on finding it.
@@ -12,17 +12,17 @@
 //! shown such a thing fails unless it bears the guess out: see `Identity::false_sight`.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::TryFutureExt;
-use weir_core::{Attempt, DirId, DirView, Entry, File, Kind, Name, ShardOp, State, StepState};
+use weir_core::{
+    Attempt, DirId, DirView, Entry, File, Kind, Name, ShardOp, State, StepState, Symlink,
+};
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, Walk, walk};
 
 use crate::calls::call::Call;
 use crate::calls::caller::{consumed, programs};
 use crate::error::{Error, Result, Why};
-use crate::handles::handle::Handle;
 use crate::waits::waiters::Awaited;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
@@ -36,6 +36,14 @@ struct Contents {
     has_others: bool,
     /// Whether an earlier attempt made it.
     is_own: bool,
+    /// The symbolic links that earlier attempts made in it or below, each with its attempt's number.
+    links: Vec<(Place, u64)>,
+}
+
+/// Whether such links are as much leftovers as the files of the `failed` attempts.
+fn are_left_over(links: &[(Place, u64)], failed: impl Iterator<Item = Option<Attempt>>) -> bool {
+    let first = failed.flatten().map(|it| it.number).min();
+    links.iter().all(|&(_, maker)| first.is_some_and(|first| first <= maker))
 }
 
 /// The names that the caller's listing of `dir` leaves out.
@@ -62,9 +70,10 @@ pub(crate) async fn is_absent_dir(call: &Call, entry: Option<&Entry>, path: &Nam
     if programs::is_remover(call).await {
         return Ok(false);
     }
-    let Contents { has_others, hidden, is_own, .. } =
+    let Contents { has_others, hidden, is_own, links } =
         Box::pin(contents(call, dir, path, false)).await?;
-    let is_absent = !has_others && !hidden.is_empty();
+    let is_absent =
+        !has_others && !hidden.is_empty() && are_left_over(&links, hidden.values().copied());
     call.identity().known_dirs.lock().extend((is_own && !is_absent).then_some(dir));
     match is_absent {
         true => call.identity().note_shown(path, hidden.into_values().next().flatten()),
@@ -82,6 +91,9 @@ pub(crate) async fn make_again(call: &Call, place: &Place) -> Result<Option<Entr
     match raw_entry(call, place).await? {
         Some(entry @ Entry { kind: Kind::Dir(dir), .. }) => {
             let was_absent = is_absent_dir(call, Some(&entry), &place.path).await?;
+            if was_absent {
+                remove_links(call, contents(call, dir, &place.path, false).await?.links).await?;
+            }
             call.identity().known_dirs.lock().extend(was_absent.then_some(dir));
             call.identity().forget_shown(&place.path);
             Ok(was_absent.then_some(entry))
@@ -123,6 +135,11 @@ async fn one_level(
                 }
                 found.hidden.insert(name, call.identity().failed_by(&file));
             }
+            Kind::Symlink(Symlink { maker: Some(maker), .. })
+                if call.identity().follows(Some(maker)) =>
+            {
+                found.links.push((Place { dir, path: path.join(&name), name }, maker.number));
+            }
             Kind::Dir(child) => subdirs.push((name, child)),
             _ => found.has_others = true,
         }
@@ -139,6 +156,7 @@ async fn contents(call: &Call, dir: DirId, path: &Name, is_top: bool) -> Result<
         }
         // Each says whether the caller knows of a directory above it, which is then not hidden.
         let (mut unseen, mut failed) = (vec![(child, path.join(&name), false)], None);
+        let mut links = Vec::new();
         while let Some((dir, path, is_known)) = unseen.pop() {
             let (below, deeper) = one_level(call, dir, &path, false).await?;
             if below.has_others {
@@ -146,10 +164,13 @@ async fn contents(call: &Call, dir: DirId, path: &Name, is_top: bool) -> Result<
                 continue 'subdirs;
             }
             let is_known = is_known || call.identity().known_dirs.lock().contains(&dir);
+            links.extend(below.links);
             failed = failed.or(below.hidden.into_values().next().filter(|_| !is_known));
             unseen.extend(deeper.into_iter().map(|(name, dir)| (dir, path.join(&name), is_known)));
         }
+        let failed = failed.filter(|&failed| are_left_over(&links, [failed].into_iter()));
         found.hidden.extend(failed.map(|failed| (name, failed)));
+        found.links.extend(links);
     }
     Ok(found)
 }
@@ -196,7 +217,11 @@ pub(crate) async fn roll_back_ends(
     if is_file {
         roll_back(call, from).await?;
     }
-    if is_absent_dir(call, call.entry_at(to).await?.as_ref(), &to.path).await? {
+    let target = call.entry_at(to).await?;
+    if is_absent_dir(call, target.as_ref(), &to.path).await? {
+        if let Some(Entry { kind: Kind::Dir(dir), .. }) = target {
+            remove_links(call, contents(call, dir, &to.path, false).await?.links).await?;
+        }
         roll_back(call, to).await?;
         return remove_dir(call, to).await;
     }
@@ -210,6 +235,7 @@ pub(crate) async fn will_give_up(call: &Call, place: &Place) -> Result<()> {
     if identity.attempt.is_none() {
         return Ok(());
     }
+    identity.progress.will_give_up(&place.path);
     let Some(entry) = raw_entry(call, place).await? else { return Ok(()) };
     let growing = call.fs.growing_here(&entry);
     let own = growing.filter(|it| it.is_written_by(call.process()));
@@ -219,40 +245,14 @@ pub(crate) async fn will_give_up(call: &Call, place: &Place) -> Result<()> {
     consumed::will_consume(call, place, &entry).await
 }
 
-/// Refuses a retry a file that may be [ahead](crate::tasks::progress) of one that it has gone back on.
-pub(crate) fn will_read(call: &Call, path: &Name, entry: &Entry) -> Result<()> {
-    let (identity, task) = (call.identity(), &call.process().task);
-    let is_earlier = |own| {
-        let signature = entry.file().and_then(|file| file.current.signature);
-        signature.is_some_and(|it| {
-            it.may_precede(own) && identity.follows(Some(Attempt { number: it.number, ..own }))
-        })
-    };
-    if !identity.attempt.is_some_and(is_earlier)
-        || call.fs.node.pipeline().file_rule(path).is_some()
-    {
-        return Ok(());
-    }
-    let outputs =
-        task.growing_files(usize::MAX).into_iter().filter_map(|id| call.fs.growing_files.get(id));
-    let appends = |it: &Handle| it.opener.task.key == task.key && it.appends.load(Relaxed);
-    let appending = call.fs.handles.matching(appends).into_iter().map(|it| it.file.named.path());
-    let continues =
-        outputs.filter(|it| it.is_continued_by(task)).map(|it| it.named.path()).chain(appending);
-    match identity.progress.will_read(path, entry, &Vec::from_iter(continues)) {
-        Some(behind) => {
-            let cause = format!(
-                "it may speak of what its task wrote to {behind}, which this retry has not found; \
-                 remove it to start afresh"
-            );
-            Err(Why::Failed(cause.into()).at(path))
-        }
-        None => Ok(()),
-    }
-}
-
 /// Empties a directory, if all that is below it is absent to the caller.
 async fn remove_leftovers(call: &Call, top: DirId, path: &Name) -> Result<()> {
+    let Contents { has_others, hidden, links, .. } = contents(call, top, path, true).await?;
+    let is_hidden = |link: &Place| hidden.keys().any(|name| link.path.is_within(&path.join(name)));
+    if has_others || !links.iter().all(|(link, _)| is_hidden(link)) {
+        return Ok(());
+    }
+    remove_links(call, links).await?;
     let (mut unseen, mut files, mut dirs) = (vec![(top, path.clone())], Vec::new(), Vec::new());
     while let Some((dir, path)) = unseen.pop() {
         let (found, subdirs) = one_level(call, dir, &path, dir == top).await?;
@@ -271,6 +271,13 @@ async fn remove_leftovers(call: &Call, top: DirId, path: &Name) -> Result<()> {
     }
     for place in dirs.iter().rev() {
         remove_dir(call, place).await?;
+    }
+    Ok(())
+}
+
+async fn remove_links(call: &Call, links: Vec<(Place, u64)>) -> Result<()> {
+    for (place, _) in links {
+        call.change(&place, ShardOp::Unlink { dir: place.dir, name: place.name.clone() }).await?;
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use weir_node::awaiting::Place;
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
-use crate::calls::caller::{retry, sharing};
+use crate::calls::caller::{ahead, retry, sharing};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{new_file, small};
 use crate::calls::pages;
@@ -153,7 +153,7 @@ impl Opening<'_> {
                 u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;
             call.permit(entry.meta.mode, wanted)?;
             if self.access.reads() && !self.access.truncates() {
-                retry::will_read(call, &path, &entry)?;
+                ahead::will_read(call, &path, &entry)?;
                 call.identity().sources.inherit(&file.current.made_from);
             }
             let named = call.fs.inodes.named(found.clone(), &entry);

@@ -353,5 +353,5 @@ pub(crate) async fn measure(call: &Call, named: &NamedFile, id: GenId) -> Result
     });
     let (entry, safe_bytes) = seen.await?;
     call.fs.polled.showing(&place, id, safe_bytes);
-    Ok((entry.unwrap_or_else(|| named.last_entry()), safe_bytes))
+    Ok((call.identity().untouched(entry.unwrap_or_else(|| named.last_entry())), safe_bytes))
 }
