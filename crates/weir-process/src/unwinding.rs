@@ -45,7 +45,7 @@ const FINALIZERS: [(&str, &str); 4] = [
 ];
 
 /// Functions of Python's, each after a part of its file's path. In these a wrapper closes its file.
-const WRAPPERS: &[(&str, &str)] = &[("", "close"), ("zipfile", "_fpclose")];
+const WRAPPERS: &[(&str, &str)] = &[("", "close"), ("gzip", "_close"), ("zipfile", "_fpclose")];
 /// These run a pool's jobs, and pass all their exceptions on.
 const POOLS: &[(&str, &str)] =
     &[("multiprocessing/pool", "worker"), ("", "_process_worker"), ("futures/thread", "_worker")];
