@@ -17,6 +17,9 @@ use crate::handles::handle::{Handle, Mapping, OpenFile};
 use crate::processes::process::Process;
 use crate::weak_collections::push_pruning;
 
+/// How a child ends that has closed its descriptors to run a program, and could not. Python's gives the last.
+const COULD_NOT_EXEC: [i32; 3] = [126, 127, 255];
+
 /// A ring may keep a handle for a while after its RELEASE.
 pub(super) fn still_open(handles: &Mutex<Vec<Weak<Handle>>>) -> Vec<Arc<Handle>> {
     let mut handles = Vec::from_iter(handles.lock().iter().filter_map(Weak::upgrade));
@@ -54,6 +57,7 @@ impl OpenFile {
             for (pid, exit) in mappings::ending_below(opener).await {
                 if let Exit::With(status) = exit
                     && let Some(mishap) = mishap(status).filter(|_| !is_sent_away(status))
+                    && !status.code().is_some_and(|code| COULD_NOT_EXEC.contains(&code))
                     && mappings::may_have_inherited(pid, self.named.place().name.to_vec()).await
                 {
                     growing

@@ -371,6 +371,18 @@ os.wait(); m.close(); f.close()"
     }
 }
 
+/// With `preexec_fn` Python forks, as it always did before 3.10.
+#[test]
+fn a_program_that_cannot_be_started_does_not_fail_its_parents_mapping() {
+    let cluster = start();
+    make(&cluster, "printf old > f");
+    let mut task = Python::start(&cluster, 0, "fill");
+    task.run(MAP).run("import subprocess; m[:] = b'new'");
+    assert_eq!(task.ask("subprocess.run(['/no/such/program'], preexec_fn=int)"), "ENOENT");
+    task.exit().succeeds();
+    assert_eq!(look(&cluster, "cat f"), "new");
+}
+
 /// The end of `with` sends the workers SIGTERM, when they have done all that they were given.
 #[test]
 fn a_pool_fills_a_mapping_that_its_parent_has_cleared() {
