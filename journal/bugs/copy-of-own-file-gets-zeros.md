@@ -11,5 +11,9 @@ as the kernel itself does for `copy_file_range`.
 
 **Test.** `handles sizes::sendfile_beside_its_tasks_writes_gives_no_zeros`, and for what is left, `…_without_the_library`.
 
-**Open.** Without the library that window remains. It is known from reading the kernel, and has not been seen. The copier sends no request for a cached page, and the kernel drops that page before the write
-reaches the server, which so cannot mend it. Refusing short pages would close it, but makes `cp` of an open file fail, and a mapping of its last page give `SIGBUS`.
+**Open.** Without the library that window remains. It is known from reading the kernel, and has not been seen: a copier at idle priority that shared one core with its writer and server made 2.7 million
+copies beside 13,000 writes, and got no zeros. That kernel ran with `preempt=none`, so only one that preempts itself, or a host that stops a virtual core, is likely to open it.
+
+The copier sends no request for a cached page, and the kernel drops that page before the write reaches the server, which so cannot mend it. The server can only keep the padded page from being made.
+That was built: while the file was open for writing, `sendfile` and `splice` were refused its short last page. Python's `shutil.copy` of an open file of 10,000 bytes then got `EINVAL` after two pages, and its task failed.
+Refusing that page to all callers also gives a mapping of it `SIGBUS`. Copy the file between writes, or with `read`.
