@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
-use weir_core::{Fate, GenId, Incarnation, State, Sum};
+use weir_core::{GenId, Incarnation, State, Sum};
 use weir_data_logic::Host;
 
 use crate::files::{File, Files};
@@ -20,8 +20,7 @@ const AT_ONCE: usize = 16;
 pub fn exposed(files: &Arc<Files>) -> Vec<(GenId, Sum, Vec<Incarnation>)> {
     let staying = files.host.members();
     let look = |file: Arc<File>| {
-        let (sum, mut holders) =
-            file.look(|it| it.read_from().map(|(sum, by)| (sum, by.to_vec())))?;
+        let (sum, mut holders) = file.look(|it| it.read_from())?;
         holders.retain(|&holder| !files.host.is_retired(holder));
         let is_safe = holders.iter().filter(|holder| staying.contains(holder)).count() >= 2;
         (!is_safe && !holders.is_empty()).then_some((file.id, sum, holders))
@@ -33,8 +32,9 @@ pub async fn run(files: Arc<Files>) {
     let rescue = async |(id, sum, holders): (GenId, Sum, Vec<Incarnation>)| {
         match files.host.catalog.locate(id).await {
             Some(found) if found.state == State::Committed(sum) => {
-                let fate = Fate::Committed { sum, holders: found.holders };
-                files.awake(id).inspect(|file| file.update(|file, _| file.settle(fate)));
+                files
+                    .awake(id)
+                    .inspect(|file| file.update(|file, _| file.relocate(sum, found.holders)));
             }
             // After a failure it is still exposed, and is tried again.
             _ => drop(files.fetch_copy(id, sum, holders).await),

@@ -80,3 +80,17 @@ async fn synced_bytes_are_short_of_a_copy_until_the_next_second_has_them() {
     let source = Source::Failed { holders: vec![rig[next].me] };
     verify(&rig[next].data.open(writing.id(), PLAIN, source), 0, &bytes).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_holder_that_drops_a_file_before_it_hears_of_a_reader_is_not_counted_on() {
+    let (rig, bytes) = (Rig::new(3).await, noise(8 * MIB));
+    let (id, second) = rig.put(0, &bytes).await;
+    let reader = rig.bystander(second);
+    rig[second].data.discard(id);
+    let reading = rig.open(reader, id);
+    rig.book.lock().committed.remove(&id);
+    until(|| rig[reader].store.get(id).is_some_and(|copy| copy.sum().is_some())).await;
+    rig.crash(0);
+    rig.retire(0);
+    verify(&reading, 0, &bytes).await.unwrap();
+}

@@ -84,6 +84,15 @@ impl<H: Host> Pins<H> {
         });
     }
 
+    pub fn is_denied_by(&self, holder: Incarnation) -> bool {
+        self.0.iter().any(|pin| pin.holder == holder && pin.link.is_none())
+    }
+
+    /// Has the holders that said they have no copy asked again.
+    pub fn forget_denials(&mut self) {
+        self.0.retain(|pin| pin.link.is_some());
+    }
+
     /// Whether every holder has answered, but for those that seem to be lost.
     pub fn are_answered(&self, host: &H) -> bool {
         let is_lost = |link: &Arc<H::Link>| {

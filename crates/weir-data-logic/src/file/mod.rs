@@ -158,12 +158,24 @@ impl<H: Host> File<H> {
     }
 
     /// The sum and the known holders of a committed file that programs here read from other nodes.
-    pub fn read_from(&self) -> Option<(Sum, &[Incarnation])> {
+    /// One that dropped it before it heard of them is none.
+    pub fn read_from(&self) -> Option<(Sum, Vec<Incarnation>)> {
+        let has_it = |holder: &Incarnation| {
+            !self.sources.fetch.iter().any(|fetch| fetch.pins.is_denied_by(*holder))
+        };
         let is_remote = self.readers > 0 && !self.sources.holding.is_holder();
         match self.sources.fate.as_ref().filter(|_| is_remote)? {
-            Fate::Committed { sum, holders } if sum.bytes > 0 => Some((*sum, holders)),
+            Fate::Committed { sum, holders } if sum.bytes > 0 => {
+                Some((*sum, holders.iter().copied().filter(has_it).collect()))
+            }
             _ => None,
         }
+    }
+
+    /// The catalog still has it, with these holders.
+    pub fn relocate(&mut self, sum: Sum, holders: Vec<Incarnation>) {
+        self.sources.settle(Fate::Committed { sum, holders });
+        self.sources.fetch.iter_mut().for_each(|fetch| fetch.pins.forget_denials());
     }
 
     /// Keeps these in place of any other part that it has. False if it has a whole copy or a writer.
