@@ -29,8 +29,17 @@ pub fn are_used_up(error: &std::io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
 }
 
-/// Whether a process's standard error is a file whose path ends with `path`.
-pub fn is_standard_error(pid: u32, path: &[u8]) -> bool {
-    let link = std::fs::read_link(format!("/proc/{pid}/fd/2"));
+fn leads_to(pid: u32, descriptor: u8, path: &[u8]) -> bool {
+    let link = std::fs::read_link(format!("/proc/{pid}/fd/{descriptor}"));
     link.is_ok_and(|link| link.ends_with(OsStr::from_bytes(path)))
+}
+
+/// Whether a process's standard input is a file whose path ends with `path`.
+pub fn is_standard_input(pid: u32, path: &[u8]) -> bool {
+    leads_to(pid, 0, path)
+}
+
+/// The same for its standard error.
+pub fn is_standard_error(pid: u32, path: &[u8]) -> bool {
+    leads_to(pid, 2, path)
 }

@@ -1,6 +1,6 @@
-//! The files that a task has written through a descriptor that another opened, as a shell does.
+//! The files that a task uses through a descriptor that another opened, as a shell does.
 //!
-//! Such a file may be the task's result, or the log of a job that runs all night, and both get the same
+//! One that it writes may be the task's result, or the log of a job that runs all night, and both get the same
 //! calls. So the bytes are made safe in either case, and the task's inputs stay until the file commits
 //! for as long as that cannot fill the cluster.
 
@@ -9,11 +9,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
-use weir_process::descriptors::is_standard_error;
+use weir_process::descriptors::{is_standard_error, is_standard_input};
+use weir_rules::{FileRule, Keep};
 
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::growing::interim::has_stalled;
+use crate::handles::handle::Handle;
 use crate::tasks::task::TaskState;
 
 /// The inputs that a node's tasks hold may take its memory divided by this, with each of their copies.
@@ -98,5 +100,31 @@ impl Held {
 impl Drop for Held {
     fn drop(&mut self) {
         HELD_BYTES.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// Counts what is read of the standard input of `weir run`, which has `pid`, towards `"until-read"`.
+pub(super) async fn count_input(fs: &Arc<Fs>, task: &TaskState, pid: u32) {
+    let (pipeline, Some(step)) = (fs.node.pipeline(), task.step.as_deref()) else { return };
+    let counts = |rule: &FileRule| rule.keep == Keep::UntilRead && rule.is_reader(step);
+    if !pipeline.files.iter().any(counts) {
+        return;
+    }
+    // A shell opens it before or after it forks.
+    let parent = weir_process::family(pid).ok().map(|(_, parent)| parent);
+    let is_near = |it: &Handle| it.opener.pid == pid || Some(it.opener.pid) == parent;
+    let mut handles = fs.handles.matching(is_near);
+    handles.retain(|handle| {
+        let path = handle.file.named.path();
+        pipeline.file_rule(&path).is_some_and(counts) && is_standard_input(pid, &path)
+    });
+    if let [handle] = &handles[..]
+        && let Some(reader) = handle.file.reader().filter(|it| it.coverage.get().is_none())
+        && let Some(Ok(size)) = reader.try_size()
+        && let Some(coverage) = task.reads.open(reader.reading.id(), Some(size))
+        && reader.coverage.set(coverage).is_ok()
+    {
+        // No read of what the kernel has cached would come here.
+        fs.drop_pages(handle.file.node_id).await;
     }
 }

@@ -11,7 +11,7 @@ use weir_node::coverage::mark;
 
 use crate::calls::names::saving;
 use crate::commands::outcome::{report, settle_success, shortened};
-use crate::commands::redirected::Redirected;
+use crate::commands::redirected::{Redirected, count_input};
 use crate::commands::verdict::false_listing;
 use crate::fs::Fs;
 use crate::growing::after_close::LINGER_LIMIT;
@@ -78,6 +78,7 @@ impl Task {
             true,
         );
         state.gatherer.get_or_init(|| fs.node.gatherer(step.clone()));
+        count_input(&fs, &state, pid).await;
         fs.callers.tasks.insert(pid, state.clone());
         let tag = fs.callers.remnants.tag(pid);
         Ok(Self { fs, id, pid, tag, step, state, started })

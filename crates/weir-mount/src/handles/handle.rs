@@ -118,7 +118,7 @@ pub(crate) struct Reader {
     /// The thread that was last told a stand-in for the size, and when.
     pub misstated: Mutex<Option<(u32, Instant)>>,
     /// Under `keep = "until-read"`.
-    pub coverage: Option<Arc<Coverage>>,
+    pub coverage: OnceLock<Arc<Coverage>>,
     /// A read has failed, so `close` must as well: `numpy.fromfile` ignores a failed read.
     pub broke: OnceLock<Why>,
     /// Its reads bypass the page cache.

@@ -62,7 +62,7 @@ impl Inlet {
             // What is read ahead would count towards `until-read`.
             Content::Reader(reader) => {
                 reader.is_direct
-                    && reader.coverage.is_none()
+                    && reader.coverage.get().is_none()
                     && matches!(reader.try_size(), Some(Ok(_)))
             }
             Content::Unreadable(_) => false,

@@ -273,3 +273,19 @@ fn a_loop_frees_what_it_cannot_hold_once_its_output_is_on_two_nodes() {
     cluster.weir(&["salvage", "all", "saved"]).succeeds();
     assert!(std::fs::read_to_string(cluster.root().join("saved")).unwrap().ends_with(" raw3\n"));
 }
+
+#[test]
+fn a_tasks_standard_input_is_freed_if_it_is_read_through() {
+    let cluster = Cluster::start(WEIR, UNTIL_READ);
+    let task = format!("$WEIR run --step r --node {} --", cluster.name(1));
+    for (shell, bytes) in [("bash", 100), ("dash", 100), ("bash", 300_000), ("dash", 300_000)] {
+        cluster.task(0, "w", &format!("head -c {bytes} /dev/urandom > raw")).succeeds();
+        for (program, frees) in [("true", false), ("tail -c 1", bytes == 100), ("md5sum", true)] {
+            if !is_freed(&cluster, "raw") {
+                let line = format!("cat raw | wc; {shell} -c '{task} {program} < raw | wc; true'");
+                cluster.shell(1, &line).succeeds();
+            }
+            assert_eq!(is_freed(&cluster, "raw"), frees, "{shell}, {bytes}, {program}");
+        }
+    }
+}

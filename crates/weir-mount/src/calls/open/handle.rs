@@ -204,6 +204,7 @@ impl Opening<'_> {
             }
         }
         let counts = rule.is_some_and(|rule| rule.keep == Keep::UntilRead) && self.is_listed(rule);
+        let coverage = counts.then(|| call.process().task.reads.open(id, size)).flatten();
         Reader {
             reading,
             shape,
@@ -212,7 +213,7 @@ impl Opening<'_> {
             sizes_asked: 0.into(),
             is_oversized: self.node.is_none_or(|node| node.role == Role::Private),
             misstated: None.into(),
-            coverage: counts.then(|| call.process().task.reads.open(id, size)).flatten(),
+            coverage: coverage.map_or_else(OnceLock::new, OnceLock::from),
             broke: OnceLock::new(),
             is_direct: true,
             followed_at: None,
@@ -248,7 +249,7 @@ impl Opening<'_> {
         }
         self.call.process().task.listed.opens(|| named.path());
         // Reads from the page cache would not count towards `until-read`.
-        let keep_cache = node.role != Role::Private && reader.coverage.is_none();
+        let keep_cache = node.role != Role::Private && reader.coverage.get().is_none();
         let is_cold = node.opens.fetch_add(1, Relaxed) < OPENS_BEFORE_CACHING;
         let direct = match self.call.fs.maps_direct_files.load(Relaxed) {
             true => {

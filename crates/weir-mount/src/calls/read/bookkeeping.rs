@@ -51,7 +51,7 @@ impl ReadRequest {
 
     /// Read-ahead would pass for reading, so it is refused.
     pub fn would_count_wrongly(self, reader: &Reader) -> bool {
-        self.is_ahead() && reader.coverage.is_some()
+        self.is_ahead() && reader.coverage.get().is_some()
     }
 
     /// Read-ahead past what has been written would keep a program from the pages that have. It is
@@ -78,7 +78,7 @@ impl Handle {
                 if !read.for_cache && !read.is_probe {
                     totals.note_read_call(read.len as u64);
                 }
-                if let Some(coverage) = &reader.coverage {
+                if let Some(coverage) = reader.coverage.get() {
                     match read.for_cache {
                         true => coverage.touched(read.offset, end),
                         false => coverage.read(read.offset, end),

@@ -215,7 +215,7 @@ pub(crate) fn release(fs: &Arc<Fs>, number: u64) {
     handle.file.named.locks.release(|lock| lock.handle == number);
     let _runtime = fs.runtime.enter();
     if let Content::Reader(reader) = handle.file.content()
-        && let (Some(coverage), Some(Ok(size))) = (&reader.coverage, reader.try_size())
+        && let (Some(coverage), Some(Ok(size))) = (reader.coverage.get(), reader.try_size())
     {
         coverage.committed(size);
     }
