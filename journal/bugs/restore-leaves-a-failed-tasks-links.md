@@ -4,6 +4,8 @@
 
 **Cause.** The restore looked only at files and folders.
 
-**Fix.** It removes that task's links too. One that the task put in another's place goes as well, like any name that it deleted.
+**Fix.** It removes that task's links to the files and folders that go, and those in such folders. Its other links stay, since a link keeps no earlier version.
+
+**Failed attempt.** Removing all of its links. A review found that this deleted those that the task had only made again, as `ln -sfn` and `tar` do.
 
 **Test.** `commands folders::a_restore_removes_the_links_that_the_failed_task_added`.

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use weir_core::{Attempt, Entry, Kind, Name, Refusal, Request, ShardOp, State};
+use weir_core::{Attempt, Entry, Kind, Name, Refusal, Request, ShardOp, State, Symlink};
 use weir_node::Walked;
 
 use super::Server;
@@ -26,8 +26,8 @@ impl Server {
         Ok(weir_node::awaiting::await_whole(&self.node, path, caller).await?)
     }
 
-    /// Undoes what failed tasks did to a file or to a folder's files. The files, links and empty folders
-    /// that those same tasks had added go too.
+    /// Undoes what failed tasks did to a file or to a folder's files. The files and empty folders that
+    /// those same tasks had added go too, with their links to them.
     pub(super) async fn restore(&self, top: &Name) -> Result<Restored> {
         let (parent, entry) = self.node.resolve(top, true).await?;
         let (mut failed, mut folders, mut links) = (Vec::new(), Vec::new(), Vec::new());
@@ -36,7 +36,7 @@ impl Server {
                 failed.push(found)
             }
             &Kind::Dir(child) => folders.push((found, child)),
-            Kind::Symlink(link) => links.push((link.maker, found)),
+            Kind::Symlink(link) => links.push((link.clone(), found)),
             _ => {}
         };
         match entry.kind {
@@ -55,26 +55,34 @@ impl Server {
         let (added, left): (Vec<_>, Vec<_>) =
             new.into_iter().partition(|it| is_culprit(attempt(it)));
         tracing::info!("the operator restores {}", paths::show(top));
-        // In this order, the command can be run again if it is cut short.
-        let mut removed = self.undo_each(added).await?;
-        for (_, Walked { dir, path, entry }) in links.into_iter().filter(|it| is_culprit(it.0)) {
-            let name = Name::from(path.split().1);
-            if self
-                .node
-                .look(dir, |view| view.get(&name))
-                .await
-                .is_some_and(|it| it.kind == entry.kind)
-            {
-                let retract = Request::Shard(dir.shard(), ShardOp::Retract { dir, name });
-                self.node.call(retract).await.with_context(|| path.to_string())?;
-                removed += 1;
-            }
+        let mut made = Vec::new();
+        for (found, child) in folders {
+            made.extend(
+                is_culprit(self.node.look(child, |view| view.info().maker).await).then_some(found),
+            );
         }
-        for (Walked { dir, path, .. }, child) in folders.into_iter().rev() {
-            if is_culprit(self.node.look(child, |view| view.info().maker).await) {
-                // One that holds something else stays.
-                drop(self.node.rmdir(dir, path.split().1.into()).await);
-            }
+        // Any other link may have taken the place of one that the last version had.
+        let going = HashSet::<&Name>::from_iter(added.iter().chain(&made).map(|it| &it.path));
+        links.retain(|(link, found): &(Symlink, Walked)| {
+            let (folder, target) = (Name::from(found.path.split().0), paths::as_path(&link.target));
+            let reached = paths::normalize(&paths::as_path(&folder).join(target)).ok();
+            is_culprit(link.maker)
+                && (going.contains(&folder)
+                    || target.is_relative() && reached.is_some_and(|it| going.contains(&it)))
+        });
+        // In this order, the command can be run again if it is cut short.
+        let mut removed = links.len() as u64;
+        for (_, Walked { dir, path, .. }) in links {
+            let retract = ShardOp::Retract { dir, name: path.split().1.into() };
+            self.node
+                .call(Request::Shard(dir.shard(), retract))
+                .await
+                .with_context(|| path.to_string())?;
+        }
+        removed += self.undo_each(added).await?;
+        for Walked { dir, path, .. } in made.into_iter().rev() {
+            // One that holds something else stays.
+            drop(self.node.rmdir(dir, path.split().1.into()).await);
         }
         Ok(Restored { files: self.undo_each(rewritten).await?, removed, left: left.len() as u64 })
     }

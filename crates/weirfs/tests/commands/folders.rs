@@ -104,7 +104,8 @@ fn rm_removes_a_tree_and_frees_its_bytes() {
 fn a_restore_removes_the_links_that_the_failed_task_added() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.task(0, "ingest", &format!("{TABLE}; ln -s table.dat old")).succeeds();
-    let update = "cd raw/a.ms; echo 2 >> table.f0; mkdir NEW; ln -s x NEW/x; ln -s x new; exit 1";
+    let update = "cd raw/a.ms; echo 2 | tee -a table.f0 f1; mkdir NEW; ln -s x NEW/x; ln -s f1 new
+        ln -sfn table.dat old; exit 1";
     cluster.task(1, "flag", update).fails();
     cluster.weir(&["salvage", "--restore", "raw/a.ms"]).succeeds();
     let names = cluster.task(2, "check", "echo $(ls raw/a.ms)").succeeds();
