@@ -4,6 +4,6 @@
 
 **Cause.** A new catalog waits for its first five nodes, since an absent one may hold an old catalog. Nothing could take one out before then.
 
-**Fix.** If all the others run and have never had a catalog, `weir drain --force` takes the node out of the folder. They begin at their next start.
+**Fix.** If all the others run and have never had a catalog, `weir drain --force` takes the node out of the folder. It stops them, and they begin at the next `weir up`.
 
 **Test.** `hosts ssh::a_first_host_that_has_died_since_the_discard_can_be_drained`.

@@ -45,7 +45,9 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     // A paused server may hold the only copy of a file.
     processes.iter().for_each(|(_, process)| process.signal(Signal::CONT));
     let (survey, results) = Results::settle(&client, args.discard).await?;
-    survey.check_servers_are_own()?;
+    if args.discard {
+        survey.check_servers_are_own()?;
+    }
     steer::remember_rules(&client.cluster, survey.overview.as_ref());
     let running: Vec<&NodeSpec> = survey.answering().map(|(node, _)| node).collect();
     let unheard = unheard(&survey, &here)?;

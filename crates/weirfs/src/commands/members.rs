@@ -92,7 +92,7 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
         data_dir::check(&client.cluster, node)?;
     }
     if force && is_unfounded(&client, node).await {
-        return drop_founder(dir, node);
+        return drop_founder(&client, node).await;
     } else if force {
         crate::admin::loss::give_up(&client, node).await;
     }
@@ -159,8 +159,9 @@ async fn is_unfounded(client: &Client, absent: &NodeSpec) -> bool {
             .all(|is_blank| is_blank)
 }
 
-fn drop_founder(dir: &Path, node: &NodeSpec) -> Result<()> {
-    folder::edit(dir, |cluster| {
+/// The others read the list of founders only when they start.
+async fn drop_founder(client: &Client, node: &NodeSpec) -> Result<()> {
+    let (cluster, ()) = folder::edit(&client.cluster.dir, |cluster| {
         cluster.nodes.retain(|other| other.id != node.id);
         ensure!(
             cluster.nodes.len() >= LEAST_NODES,
@@ -168,8 +169,13 @@ fn drop_founder(dir: &Path, node: &NodeSpec) -> Result<()> {
         );
         Ok(())
     })?;
+    let stop = Ask::Stop { discard: false, is_all_saved: false };
+    let stop = |other: &NodeSpec| client.while_alive(other.id, client.ask::<()>(other.id, &stop));
+    try_join_all(cluster.nodes.iter().map(stop))
+        .await
+        .context("run `weir down`, and then `weir up`")?;
     println!(
-        "{} is out of the cluster's folder. The cluster has not begun: run `weir down`, and `weir up` with this folder on every host.",
+        "{} is out. The cluster had not begun, and is stopped: run `weir up` with this folder.",
         node.name
     );
     Ok(())

@@ -276,7 +276,7 @@ fn a_first_host_that_has_died_since_the_discard_can_be_drained() {
     let site = site(4, "h1\nh2\nh3\nh4\n");
     on(&site, LOGIN, &format!("{UP}; weir down --discard")).succeeds();
     on(&site, LOGIN, "ip route add unreachable 198.18.0.101; weir up").fails();
-    on(&site, LOGIN, "weir drain --force h1; weir down; weir up").succeeds();
+    on(&site, LOGIN, "weir drain --force h1; weir up").succeeds();
     task(&site, "h2", "w", "echo > f").succeeds();
 }
 
