@@ -489,6 +489,8 @@ pub enum Query {
     Trails(ShardId, crate::shard::TrailQuery),
     /// As [`Query::Attempt`], for the maker of a folder, which an earlier release may have forgotten.
     Maker(crate::Attempt),
+    /// As [`Query::Attempt`], for that attempt alone, whatever its retries have done.
+    OwnEnd(u64),
 }
 
 /// How a request ended.
@@ -686,6 +688,7 @@ impl Request {
                 Query::Steps
                 | Query::Attempt(_)
                 | Query::Maker(_)
+                | Query::OwnEnd(_)
                 | Query::Peers(_)
                 | Query::Running(_)
                 | Query::FailedTasks { .. }

@@ -379,6 +379,9 @@ impl Leader {
             (Request::Query(Query::Attempt(number)), State::Root(root), _) => {
                 root.check_over(*number).map(|()| Outcome::Done)
             }
+            (Request::Query(Query::OwnEnd(number)), State::Root(root), _) => {
+                root.check_own_end(*number).map(|()| Outcome::Done)
+            }
             (Request::Query(Query::Maker(maker)), State::Root(root), _) => {
                 root.check_maker(*maker).map(|()| Outcome::Done)
             }

@@ -225,6 +225,10 @@ impl Root {
         self.steps.check_over(attempt)
     }
 
+    pub fn check_own_end(&self, attempt: u64) -> Result<(), Refusal> {
+        self.steps.check_own_end(attempt)
+    }
+
     pub fn check_maker(&self, maker: Attempt) -> Result<(), Refusal> {
         self.steps.check_maker(maker)
     }

@@ -9,7 +9,7 @@ mod peers;
 mod provisional;
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ use crate::{
 const FAILURE_BYTES: usize = 8 << 20;
 /// For the ids of those that are only counted.
 const OVERFLOW_BYTES: usize = 1 << 20;
+/// More than can fail in the seconds for which a `weir run` asks how its own task has ended.
+const LATELY_FAILED: usize = 1 << 16;
 const PAGE_BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -51,6 +53,9 @@ pub(super) struct Steps {
     /// ends with the attempt that answers for them.
     #[serde(default, deserialize_with = "crate::added")]
     inherited: BTreeMap<u64, std::ops::Range<u64>>,
+    /// The attempts that failed last, oldest first, whatever has become of their tasks since.
+    #[serde(default, deserialize_with = "crate::added")]
+    lately_failed: VecDeque<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -78,7 +83,7 @@ struct Step {
     doubtful: u64,
     /// The numbers of the successes beside which a task that still runs may have run, and their ends.
     #[serde(default, deserialize_with = "crate::added")]
-    overlaps: std::collections::VecDeque<(u64, u64)>,
+    overlaps: VecDeque<(u64, u64)>,
     #[serde(default, deserialize_with = "crate::added")]
     overflow: Overflow,
 }
@@ -149,6 +154,11 @@ impl Steps {
             step.count_unlisted(u64::from(!succeeded));
             return Ok(name);
         };
+        if !succeeded {
+            self.lately_failed
+                .drain(..(self.lately_failed.len() + 1).saturating_sub(LATELY_FAILED));
+            self.lately_failed.push_back(number);
+        }
         if ending.has_left_input {
             launch.setting.input = crate::Stdin::Empty;
         }
@@ -326,6 +336,19 @@ impl Steps {
             bytes <= PAGE_BYTES
         };
         later.into_iter().take_while(fits).cloned().collect()
+    }
+
+    /// See [`Query::OwnEnd`](crate::Query::OwnEnd).
+    pub fn check_own_end(&self, attempt: u64) -> Result<(), Refusal> {
+        match self.launches.iter().find(|(_, (number, _))| *number == attempt) {
+            Some((task, _)) => Err(Refusal::Busy { home: task.node }),
+            None if self.lately_failed.contains(&attempt)
+                || self.unmended.key_of(attempt).is_some() =>
+            {
+                Err(Refusal::Invalid("it has failed".into()))
+            }
+            None => Ok(()),
+        }
     }
 
     /// See [`Query::Attempt`](crate::Query::Attempt).

@@ -52,7 +52,15 @@ pub fn may_be_freed(history: &History, attempts: &Attempts, attempt: &Attempt, a
         }
 }
 
-/// Whether `output` surely was growing, and `kept` surely took the place of a file that could be read.
+/// The last time that the task which made `output` opened `path`.
+fn last_open<'h>(history: &'h History, output: &Attempt, path: &str) -> Option<&'h Call> {
+    let own =
+        history.handles.values().filter(|it| it.task == output.handle.task && it.path == path);
+    let opens = own.filter_map(|it| it.calls.first()).filter(|it| it.op == Op::Open);
+    opens.max_by_key(|open| open.ended_ns)
+}
+
+/// Whether `output` surely was growing or its task had done opening `kept`'s name, and `kept` surely took the place of a file that could be read.
 fn is_from_predecessor(
     history: &History,
     attempts: &Attempts,
@@ -64,7 +72,8 @@ fn is_from_predecessor(
         history.surely_precedes(old.proved_ns, began_ns)
             && !attempts.may_be_nameless(history, old.handle.id, began_ns - 1)
     };
-    history.surely_precedes(output.create.ended_ns, began_ns)
+    let opened_ns = last_open(history, output, path).map_or(NEVER, |open| open.ended_ns);
+    history.surely_precedes(output.create.ended_ns.min(opened_ns), began_ns)
         && !attempts.at(&successor(path)).any(|any| any.may_be_committed(history, ended_ns))
         && attempts.at(path).any(was_there)
 }
@@ -103,9 +112,17 @@ fn check_not_overdue(
             let named_ns = kept.create.ended_ns;
             let replaces = (attempts.at(&handle.path))
                 .any(|old| old.handle.id != id && old.may_be_committed(history, named_ns));
-            // An output that was already growing may be made from the version that this replaces.
+            // An output may be made from the version that this replaces: if it was already growing, or
+            // if its task had the name open before and never since.
+            let has_opened_earlier = |next: &Attempt| {
+                last_open(history, next, &handle.path)
+                    .is_some_and(|it| history.may_precede(it.ended_ns, named_ns))
+            };
             let is_later = |next: &&Attempt| match replaces {
-                true => history.surely_precedes(named_ns, next.create.began_ns),
+                true => {
+                    history.surely_precedes(named_ns, next.create.began_ns)
+                        && !has_opened_earlier(next)
+                }
                 false => !next.may_be_committed(history, named_ns),
             };
             let first = attempts.at(&awaited).filter(is_later).map(|next| next.proved_ns).min();

@@ -553,6 +553,22 @@ fn a_file_that_is_freed_early_or_never_is_caught() {
         [FreedByRule],
         "by what was made from the old one"
     );
+
+    // The output is begun after the rewrite, by a task that opened the name before it or after.
+    let made = |is_from_old: bool| {
+        let mut story = Story::default();
+        story.committed(2, until, 9);
+        match is_from_old {
+            true => story.reader(3, Step::Calibrate, until).committed(1, until, 100),
+            false => story.committed(1, until, 100).reader(3, Step::Calibrate, until),
+        };
+        story.close(3).note(Event::Handle { task: 3, handle: 30, path: "a/b/c.close".into() });
+        story.call(30, Op::Create, Outcome::Done).close(30).end(3, 0).clone()
+    };
+    assert_eq!(is_there(made(true).pass(6), until), []);
+    assert_eq!(is_gone(&mut made(true), until), [FreedByRule]);
+    assert_eq!(is_there(made(false).pass(6), until), [FreedByRule]);
+    assert_eq!(is_gone(&mut made(false), until), []);
     assert_eq!(is_there(rewritten().committed(4, "a/b/c.close", 9).pass(6), until), [FreedByRule]);
 }
 

@@ -179,7 +179,7 @@ impl Server {
     }
 
     async fn has_succeeded(&self, attempt: u64) -> Result<Option<bool>> {
-        match self.node.call(Request::Query(Query::Attempt(attempt))).await {
+        match self.node.call(Request::Query(Query::OwnEnd(attempt))).await {
             Ok(_) => Ok(Some(true)),
             Err(weir_core::Refusal::Invalid(_)) => Ok(Some(false)),
             Err(weir_core::Refusal::Busy { .. }) => Ok(None),

@@ -177,7 +177,8 @@ def forward():
     for line in caller.makefile("rb"): back.sendall(line)
 threading.Thread(target=forward, daemon=True).start()
 answers = back.makefile("rb")
-caller.sendall(answers.readline()); answers.readline(); caller.shutdown(socket.SHUT_WR)
+caller.sendall(answers.readline()); answers.readline()
+subprocess.run(os.environ.get("MEANWHILE", ""), shell=True, check=True); caller.shutdown(socket.SHUT_WR)
 os._exit(run.wait())
 "#;
 
@@ -197,6 +198,21 @@ fn a_task_whose_report_is_lost_learns_from_the_cluster_how_it_ended() {
     unreported("sh -c 'exec > a.out; kill -9 $$' || true").fails_with("the task has failed");
     unreported("cat raw > a.out").succeeds();
     assert!(is_freed(&cluster, "raw"));
+}
+
+#[test]
+fn a_task_whose_report_is_lost_does_not_take_its_retrys_success_for_its_own() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let task = run(&cluster, 0, "w", &["--task", "1"], "sh -c 'exec > a.out; kill -9 $$' || true");
+    let mut relay = cluster.command("/usr/bin/python3");
+    relay.current_dir(cluster.data_dir(0));
+    relay.env(
+        "MEANWHILE",
+        format!("$WEIR run --step w --node {} --task 1 -- true", cluster.name(1)),
+    );
+    relay.args(["-c", &DROPS_THE_REPORT.replace("SOCKET", "control.sock")]);
+    relay.arg(task.get_program()).args(task.get_args());
+    cluster.spawn(relay).fails_with("the task has failed");
 }
 
 #[test]
