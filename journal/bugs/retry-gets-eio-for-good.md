@@ -20,7 +20,7 @@ If it had not looked at the file, and nobody else has written since, all of it i
 **Cost.** A displaced file takes room until its successor commits, and that successor goes to disk first. If the displaced file fails meanwhile, so does its task.
 A task that leaves a shared file copies it, up to 16 MiB. Its bytes may be at a lower offset for the retry.
 
-**Open.** The retry still gets `EIO` in three cases. Use `weir accept`, remove the file, or give each task its own.
+**Open.** The retry still gets `EIO` in four cases. Use `weir accept`, remove the file, or give each task its own.
 
 - *The successful task had read the file, seen its size (as `fopen` and Python do when they append), or written in place.* No fix is possible. `n=$(wc -l < log); echo $n >> log` and `wc -l < log; echo 7 >> log` make the same calls.
   The first's line is false without the failed task's, and the second's must be kept.
@@ -29,3 +29,5 @@ A task that leaves a shared file copies it, up to 16 MiB. Its bytes may be at a 
 - *The task had read another's file, written this one, and removed the first:* `a_retry_starts_clean_after_its_task_has_removed_a_ticket`. No fix is possible. `cat ticket; test -e all || work > all; rm ticket` must find `all` absent.
   A job that makes `all` from its first part, and appends the others, makes the same calls until it dies, and [loses that part](retry-loses-parts-consumed-into-a-new-archive.md) if it finds `all` absent.
   A tester of ordinary programs reported it as `retry-of-make-fails-for-good-after-a-ticket-is-removed`.
+- *The task has appended to a log, and then made a file with no rule that another has read and that the retry uses again:* `a_retry_that_appends_to_its_log_may_use_its_own_file_that_another_has_read`. No fix is possible.
+  These are the calls of [results and their progress file](retry-trusts-a-progress-file.md), where going on gives a wrong answer. Remove the log. A review found it, as `retry-with-a-log-cannot-read-its-own-earlier-file`.

@@ -12,4 +12,6 @@ The other remedy was an interim version of the results at each early commit. But
 
 **Tests.** `tasks going_back::a_retry_does_not_trust_a_progress_file_whose_results_it_has_not_found`, `a_file_that_was_watched_does_not_keep_other_retries_from_starting_clean`, `a_retry_does_not_trust_a_marker_whose_results_it_has_not_found`.
 
-**Cost.** A retry that relies on any file of its own which has no rule and committed early fails for an older failed file, even if that is only its log.
+**Cost.** A retry that relies on any file of its own which has no rule and committed early fails for an older failed file, [even if that is only its log](retry-gets-eio-for-good.md).
+
+**Related.** The first fix went by times that `cp -p` sets, and so refused a successful attempt's file. A review found that: `a_retry_may_read_what_a_successful_attempt_has_written`.

@@ -37,7 +37,7 @@ impl GrowingFile {
     /// For a script outside `weir run` that has only opened it for a task. Its own end is not waited for.
     pub fn dismiss(&self, script: &TaskState) {
         self.update(|state| {
-            if script.step.is_none() && state.growth.handles() == 1 && script.disown(self.id) {
+            if script.step.is_none() && state.growth.handles() == 0 && script.disown(self.id) {
                 state.tasks.retain(|task| task.key != script.key);
                 state.tell(Event::TaskEnded(None));
             }

@@ -180,8 +180,10 @@ impl Identity {
 
     /// Comes before [`Self::has_failed`] is asked of it.
     pub fn will_see(&self, path: &Name, entry: &Entry) {
-        if let Some(file) = entry.file().filter(|file| self.has_failed(file)) {
-            self.progress.will_see(path, entry, file.current.id);
+        if let Some(file) = entry.file()
+            && let Some(failed) = self.failed_by(file)
+        {
+            self.progress.will_see(path, entry, file.current.id, failed.number);
         }
     }
 

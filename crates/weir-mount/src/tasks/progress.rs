@@ -17,10 +17,10 @@ pub(crate) struct Progress(Mutex<Known>);
 
 #[derive(Default)]
 struct Known {
-    /// The last written of the files that it has read, and that an earlier attempt committed.
-    read: Option<(i64, Name)>,
-    /// Those that it has only looked at, each with the time of its last write, and whether it is empty.
-    looked_at: BTreeMap<Name, (i64, bool)>,
+    /// The files that it has read, and that an earlier attempt committed.
+    read: BTreeMap<Name, Written>,
+    /// Those that it has only looked at, each with whether it is empty.
+    looked_at: BTreeMap<Name, (Written, bool)>,
     /// The failed files that it has been shown as they were before.
     taken_back: BTreeMap<Name, TakenBack>,
     /// Those that it is shown as failed.
@@ -29,28 +29,41 @@ struct Known {
     touched: HashSet<GenId>,
 }
 
+/// The number of the attempt that committed a file, and the time of its last change.
+#[derive(Clone, Copy)]
+struct Written(u64, i64);
+
+impl Written {
+    fn of(ahead: &Entry) -> Self {
+        let signature = ahead.file().and_then(|file| file.current.signature);
+        Self(signature.map_or(0, |it| it.number), ahead.meta.ctime_ns)
+    }
+
+    /// It says nothing of what an attempt before its own has left.
+    fn is_ahead_of(self, file: &TakenBack) -> bool {
+        self.0 <= file.failed_by && file.begun_ns <= self.1
+    }
+}
+
 struct TakenBack {
+    failed_by: u64,
+    /// When the first of the attempts that have failed it began it. See [`Progress::will_write`].
     begun_ns: i64,
     is_written: bool,
 }
 
-/// When the first of the attempts that have failed a file began it. See [`Progress::will_write`].
-fn begun_ns(failed: &Entry) -> i64 {
-    failed.meta.atime_ns.min(failed.meta.ctime_ns)
-}
-
 impl Progress {
     /// Decides whether the retry is shown `failed`, which is at `path`, as it was before.
-    pub fn will_see(&self, path: &Name, failed: &Entry, id: GenId) {
-        let (Known { read, taken_back, withheld, .. }, begun_ns) =
-            (&mut *self.0.lock(), begun_ns(failed));
-        match read.as_ref().filter(|(written_ns, ahead)| begun_ns <= *written_ns && ahead != path) {
-            Some((_, ahead)) if withheld.insert(id) => tracing::warn!(
+    pub fn will_see(&self, path: &Name, failed: &Entry, id: GenId, failed_by: u64) {
+        let Known { read, taken_back, withheld, .. } = &mut *self.0.lock();
+        let file = TakenBack { failed_by, begun_ns: failed.meta.ctime_ns, is_written: false };
+        match read.iter().find(|(ahead, written)| written.is_ahead_of(&file) && *ahead != path) {
+            Some((ahead, _)) if withheld.insert(id) => tracing::warn!(
                 "{path} stays failed for its retry, which has read {ahead}: that may speak of it; \
                  remove {ahead} to start afresh, or use `weir accept {path}`"
             ),
             None if taken_back.len() < REMEMBERED => {
-                taken_back.insert(path.clone(), TakenBack { begun_ns, is_written: false });
+                taken_back.insert(path.clone(), file);
             }
             _ => {}
         }
@@ -60,8 +73,8 @@ impl Progress {
         self.0.lock().withheld.contains(&id)
     }
 
-    /// If `path` has been taken back, gives the time that its next version is to have as that of its
-    /// last access. Should this attempt fail too, the next one then finds the same.
+    /// If `path` has been taken back, gives the time that its next version is to have as its `ctime`.
+    /// Should this attempt fail too, the next one then finds the same.
     pub fn will_write(&self, path: &Name) -> Option<i64> {
         let Known { taken_back, looked_at, .. } = &mut *self.0.lock();
         looked_at.remove(path);
@@ -90,7 +103,7 @@ impl Progress {
     pub fn looks_at(&self, path: &Name, ahead: &Entry, is_empty: bool) {
         let looked_at = &mut self.0.lock().looked_at;
         if looked_at.len() < REMEMBERED {
-            looked_at.insert(path.clone(), (ahead.meta.ctime_ns, is_empty));
+            looked_at.insert(path.clone(), (Written::of(ahead), is_empty));
         }
     }
 
@@ -102,10 +115,10 @@ impl Progress {
         }
         let continues = continues();
         let Known { taken_back, looked_at, .. } = &*self.0.lock();
-        looked_at.iter().find_map(|(ahead, &(written_ns, is_empty))| {
+        looked_at.iter().find_map(|(ahead, &(written, is_empty))| {
             let (behind, _) = taken_back.iter().find(|(other, file)| {
                 *other != ahead
-                    && file.begun_ns <= written_ns
+                    && written.is_ahead_of(file)
                     && (is_empty && !file.is_written || continues.contains(other))
             })?;
             Some((ahead.clone(), behind.clone()))
@@ -115,15 +128,14 @@ impl Progress {
     /// For a file that an earlier attempt committed. Gives one that it may be ahead of, which has been
     /// taken back and not written afresh since. Those that the retry `continues` were not.
     pub fn will_read(&self, path: &Name, ahead: &Entry, continues: &[Name]) -> Option<Name> {
-        let (Known { read, taken_back, .. }, written_ns) =
-            (&mut *self.0.lock(), ahead.meta.ctime_ns);
+        let (Known { read, taken_back, .. }, written) = (&mut *self.0.lock(), Written::of(ahead));
         let behind = taken_back.iter().find(|(other, file)| {
             *other != path
-                && file.begun_ns <= written_ns
+                && written.is_ahead_of(file)
                 && (!file.is_written || continues.contains(other))
         });
-        if behind.is_none() && read.as_ref().is_none_or(|(last_ns, _)| *last_ns < written_ns) {
-            *read = Some((written_ns, path.clone()));
+        if behind.is_none() && read.len() < REMEMBERED {
+            read.insert(path.clone(), written);
         }
         behind.map(|(other, _)| other.clone())
     }

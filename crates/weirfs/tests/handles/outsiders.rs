@@ -38,6 +38,19 @@ fn a_tasks_redirected_output_commits_while_its_script_goes_on() {
 }
 
 #[test]
+fn a_reader_waits_for_all_that_a_script_adds_to_its_tasks_output() {
+    let cluster = start();
+    let reader = r#""$@" cp f.exit other &"#;
+    let line = format!(
+        r#""$@" seq 2 > f.exit; {reader} sleep 2; "$@" sleep 2; "$@" echo 3 >> f.exit; wait"#
+    );
+    in_dash(&cluster, &line);
+    assert_eq!(look(&cluster, "cat other"), "1\n2\n3\n");
+    in_dash(&cluster, r#""$@" seq 2 > g.exit; cat g.exit > copy.close"#);
+    assert_eq!(look(&cluster, "cat copy.close"), "1\n2\n");
+}
+
+#[test]
 fn a_steps_shared_output_fails_with_any_task_that_wrote_to_it() {
     let cluster =
         Cluster::start(env!("CARGO_BIN_EXE_weir"), r#"files = [{ path = "all", writer = "w" }]"#);

@@ -421,3 +421,26 @@ fn a_retry_does_not_find_the_time_that_its_task_gave_to_a_stamp() {
     assert_eq!(named(&cluster, 1, "w", "a", job).succeeds(), "made\n");
     assert_eq!(named(&cluster, 2, "w", "a", job).succeeds(), "");
 }
+
+#[test]
+fn a_retry_may_read_what_a_successful_attempt_has_written() {
+    let cluster = Cluster::start(WEIR, "");
+    let attempt = |line: &str| named(&cluster, 0, "w", "a", line);
+    attempt("echo half > leftover; exit 1").fails();
+    attempt("echo 1 | tee state template; touch -d '3 days ago' template").succeeds();
+    let job = "ls; cat state; cp -p template work";
+    attempt(&format!("{job}; exit 1")).fails();
+    attempt(job).succeeds();
+}
+
+#[test]
+fn a_retry_that_appends_to_its_log_may_use_its_own_file_that_another_has_read() {
+    let cluster = Cluster::start(WEIR, "");
+    let job = "echo start >> log; test -e progress || seq 5 > progress";
+    watched(&cluster, "p", job);
+    let retry = || named(&cluster, 1, "w", "p", &format!("cd p; {job}; cat progress"));
+    let first = retry().wait();
+    weir_testkit::known_bug("retry-gets-eio-for-good", || drop(first.succeeds()));
+    cluster.shell(0, "rm p/log").succeeds();
+    retry().succeeds();
+}

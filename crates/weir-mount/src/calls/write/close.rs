@@ -13,6 +13,7 @@ use weir_process::mappings;
 use crate::calls::call::Call;
 use crate::calls::caller::inputs;
 use crate::calls::read::recycle;
+use crate::calls::write::scripts;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
@@ -228,6 +229,13 @@ pub(crate) fn release(fs: &Arc<Fs>, number: u64) {
     }
     handle.judge_release(write_handle);
     write_handle.growing.release(write_handle);
+    let (growing, script) = (&write_handle.growing, &handle.opener);
+    if script.task.step.is_none()
+        && !growing.is_decided()
+        && handle.redirection.has_succeeded(growing.len())
+    {
+        fs.runtime.spawn(scripts::commit_if_awaited(fs.clone(), growing.clone(), script.clone()));
+    }
 }
 
 impl Handle {
@@ -237,12 +245,10 @@ impl Handle {
         let is_late = last.as_ref().is_some_and(|last| last.at.elapsed() > LATE);
         let is_written_since = last.is_some() && !write_handle.flushed.load(Relaxed);
         // A script that has it until its own end is judged by that.
-        if last.as_ref().is_some_and(|last| last.exit == Exit::Running) {
-            if let Some((run, exit)) = self.redirection.failure(growing.len()) {
-                growing.judge(&run, exit);
-            } else if self.redirection.has_succeeded(growing.len()) {
-                growing.dismiss(&self.opener.task);
-            }
+        if last.as_ref().is_some_and(|last| last.exit == Exit::Running)
+            && let Some((run, exit)) = self.redirection.failure(growing.len())
+        {
+            growing.judge(&run, exit);
         }
         if let Some(last) = last.filter(|last| !growing.has_author(&last.process)) {
             growing.judge(&last.process, last.exit);

@@ -8,3 +8,4 @@ pub mod current_entry;
 pub mod first_write;
 pub mod new_generation;
 mod resize;
+mod scripts;
