@@ -11,6 +11,8 @@ The first fix kept nothing, so the error came only when the writer step ended. E
 
 **Test.** `a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one`, `forgotten_names_are_still_known_and_take_at_most_eight_bytes_each`.
 
+A listed reader's listing of such a folder gets `ENODATA` too. At first it did so only if no input was left, and otherwise gave the rest.
+
 **Cost.** 8 bytes for each such name stay until its folder is removed. Nothing exact can keep any names in no memory.
 
 **Related.** The fix's author repeated the case as `forgotten-freed-name-with-done-rewritten`, since `until` ignores an output that is older than its input.

@@ -165,6 +165,7 @@ fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one(
     reader.assert_blocked();
     cluster.task(0, "w", "echo > flat/b.vis").succeeds();
     reader.succeeds();
+    cluster.task(1, "r", "ls flat").fails_with("No data available");
     shell(&cluster, 2, "rm -r night* flat").succeeds();
     cluster.wait_status("no names", |status| status.files.more["freed"] == 0);
 }
