@@ -27,6 +27,16 @@ const PIECE_BYTES: usize = 1 << 20;
 const TIME_LIMIT: Duration = Duration::from_secs(20);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
+/// What may be kept of a file that a removed one has fed.
+#[derive(Clone, Copy)]
+pub(crate) enum Kept {
+    /// It is a database, and has taken in its journal.
+    All,
+    /// Any other change may as well be half of an update that the retry will make again.
+    Appends,
+    Nothing,
+}
+
 /// What an interim version is made of.
 struct Parts<'a> {
     /// A committed generation, and how many of its bytes come first.
@@ -94,14 +104,16 @@ impl GrowingFile {
     }
 
     /// For a task that is about to remove a file which it may have copied to here.
-    /// What it has appended is kept, and so is a database that has taken in `its_journal`. Any other
-    /// change may as well be half of an update that the retry will make again.
-    pub async fn keep_changes(self: &Arc<Self>, node: &Node, task: &TaskState, its_journal: bool) {
+    pub async fn keep_changes(self: &Arc<Self>, node: &Node, task: &TaskState, kept: Kept) {
         let mut kept_ns = self.last_interim_ns.lock().await;
         *kept_ns = self.written_ns.load(Relaxed);
         let bytes = self.len();
         let entry = self.open_to_retries(node).await.map(|(entry, _)| entry);
-        let is_whole = its_journal || !self.is_shared() && self.appended.lock().is_all_of(task.key);
+        let is_whole = match kept {
+            Kept::All => true,
+            Kept::Appends => !self.is_shared() && self.appended.lock().is_all_of(task.key),
+            Kept::Nothing => false,
+        };
         let ranges = &[Range { start: 0, end: bytes }];
         let parts =
             Parts { base: None, ranges, author: Some(Author::CopiedRemains), is_rewrite: false };

@@ -3,7 +3,14 @@
 use std::collections::{BTreeSet, HashMap};
 
 use parking_lot::Mutex;
-use weir_core::GenId;
+use weir_core::{DirId, GenId};
+
+/// The removal or renaming of another task's file.
+pub(crate) struct Claim {
+    pub dir: DirId,
+    pub inode: u64,
+    pub at_ns: i64,
+}
 
 #[derive(Default)]
 pub(crate) struct Fed(Mutex<Files>);
@@ -15,6 +22,10 @@ struct Files {
     /// The resting files that are not exposed, by the time of their last change.
     resting: BTreeSet<(i64, GenId)>,
     has_consumed: bool,
+    /// The last, if nothing had been made of its file by then.
+    claim: Option<Claim>,
+    /// When one of its files last committed or failed.
+    ended_ns: i64,
 }
 
 impl Fed {
@@ -24,6 +35,19 @@ impl Fed {
         files.has_consumed = true;
         let changed = files.resting.iter().rev().take_while(|(at_ns, _)| *at_ns >= opened_ns);
         changed.map(|&(_, id)| id).collect()
+    }
+
+    /// Gives the claim before this one, if that was of the same folder and all that came of it still grows.
+    /// Something has been made already of a file that `is_spent`.
+    pub fn claims(&self, new: Claim, is_spent: bool) -> Option<Claim> {
+        let Files { claim, ended_ns, .. } = &mut *self.0.lock();
+        let (last, dir) = (claim.take(), new.dir);
+        *claim = (!is_spent).then_some(new);
+        last.filter(|last| !is_spent && last.dir == dir && *ended_ns < last.at_ns)
+    }
+
+    pub fn has_ended_one_since(&self, since_ns: i64) -> bool {
+        self.0.lock().ended_ns >= since_ns
     }
 
     pub fn has_consumed(&self) -> bool {
@@ -52,7 +76,11 @@ impl Fed {
         self.0.lock().resting.remove(&(changed_ns, id));
     }
 
-    pub fn ended(&self, id: GenId) {
-        self.0.lock().fed.remove(&id);
+    pub fn ended(&self, id: GenId, is_deleted: bool) {
+        let mut files = self.0.lock();
+        files.fed.remove(&id);
+        if !is_deleted {
+            files.ended_ns = weir_node::wall_ns();
+        }
     }
 }

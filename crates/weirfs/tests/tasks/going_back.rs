@@ -444,3 +444,40 @@ fn a_retry_that_appends_to_its_log_may_use_its_own_file_that_another_has_read() 
     cluster.shell(0, "rm p/log").succeeds();
     retry().succeeds();
 }
+
+/// What a retry leaves in `all`, if it succeeds, after its task has done `work` on each part before `last`.
+fn after_parts(cluster: &Cluster, dir: &str, work: &str, last: u32) -> Option<String> {
+    let parts =
+        format!("mkdir -p {dir}/{{in,taken}}; for n in 1 2 3; do echo $n > {dir}/in/$n; done");
+    cluster.task(0, "w", &parts).succeeds();
+    let job = |end: &str| format!("cd {dir}; for n in $(ls in); do {end} {work}; done; cat all");
+    named(cluster, 0, "w", dir, &job(&format!("test $n != {last};"))).fails();
+    let retry = named(cluster, 1, "w", dir, &job("")).wait();
+    retry.status.success().then_some(retry.stdout)
+}
+
+const CLAIMS: &str = "mv in/$n taken; cat taken/$n >> all";
+
+#[test]
+fn a_retry_does_not_lose_the_parts_that_its_task_claimed_before_it_wrote() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "*/done*", commit = "close" }]"#);
+    assert_eq!(after_parts(&cluster, "p", CLAIMS, 3), None);
+    assert_eq!(after_parts(&cluster, "q", "x=$(cat in/$n); rm in/$n; echo $x >> all", 3), None);
+    let sound = [
+        &format!("{CLAIMS}; rm taken/$n"),
+        "cat in/$n >> all; rm in/$n; echo $n >> log",
+        "mv in/$n taken; cp taken/$n done$n; $WEIR wait done$n; echo $n >> log; cat done* > all",
+        "mv in/$n taken; echo $n >> log; ls taken > all",
+    ];
+    for (dir, work) in ["r", "s", "t", "u"].into_iter().zip(sound) {
+        assert_eq!(after_parts(&cluster, dir, work, 3).as_deref(), Some("1\n2\n3\n"), "{work}");
+    }
+}
+
+#[test]
+fn a_retry_does_not_lose_the_one_part_that_its_task_had_claimed() {
+    let all = after_parts(&Cluster::start(WEIR, ""), "p", CLAIMS, 2);
+    weir_testkit::known_bug("retry-loses-parts-that-it-claimed-before-reading", || {
+        assert!(all.is_none_or(|all| all == "1\n2\n3\n"))
+    });
+}

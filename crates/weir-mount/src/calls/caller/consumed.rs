@@ -1,14 +1,20 @@
 //! Removing a file that a task has read, and that its retry cannot make again.
 //!
 //! Whatever the task has written since may be all that is left of it. So none of that is taken back
-//! silently: the retry finds it, or gets an error.
+//! silently: the retry finds it, or gets an error. A worker may also *claim* each part first, and write what
+//! comes of it afterwards. That shows when it claims the next.
 
 use futures_util::future::join_all;
-use weir_core::{Entry, Generation};
+use std::sync::Arc;
+
+use weir_core::{Entry, GenId, Generation};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::error::Result;
+use crate::growing::file::GrowingFile;
+use crate::growing::interim::Kept;
+use crate::tasks::fed::Claim;
 
 /// Each may be one that rested, and takes memory while it is awake.
 const OUTPUTS_AT_ONCE: usize = 128;
@@ -39,29 +45,56 @@ pub(super) async fn will_consume(call: &Call, place: &Place, entry: &Entry) -> R
             ids.extend(task.fed.will_consume(opened_ns));
         }
     }
-    task.fed.drop_exposed(&mut ids);
     ids.retain(|&id| entry.record(id).is_none());
+    let is_fed = |output: &GrowingFile| match twins.contains(&output.id) {
+        true => output.is_written_by(call.process()),
+        false => {
+            database.is_none_or(|database| *output.named.path() == *database)
+                && opened_ns.is_some_and(|opened_ns| output.has_news(opened_ns))
+        }
+    };
+    let kept = if its_journal { Kept::All } else { Kept::Appends };
+    let has_fed = keep(call, place, ids, is_fed, kept).await?;
+    if its_journal {
+        return Ok(());
+    }
+    let is_spent =
+        has_fed || opened_ns.is_some_and(|opened_ns| task.fed.has_ended_one_since(opened_ns));
+    let claim = Claim { dir: place.dir, inode: entry.inode, at_ns: weir_node::wall_ns() };
+    let Some(last) = task.fed.claims(claim, is_spent) else { return Ok(()) };
+    if identity.sources.first_opened_ns(last.inode).is_some() {
+        // It will write on after this removal too, so no version that is kept now would do.
+        let ids = [task.growing_files(usize::MAX), task.fed.will_consume(last.at_ns)].concat();
+        keep(call, place, ids, |output| output.has_news(last.at_ns), Kept::Nothing).await?;
+    }
+    Ok(())
+}
+
+/// Keeps or exposes each of these files that `is_fed`. True if there was any.
+async fn keep(
+    call: &Call,
+    place: &Place,
+    mut ids: Vec<GenId>,
+    is_fed: impl Fn(&GrowingFile) -> bool,
+    kept: Kept,
+) -> Result<bool> {
+    let (task, mut has_fed) = (&call.process().task, false);
+    task.fed.drop_exposed(&mut ids);
     for some in ids.chunks(OUTPUTS_AT_ONCE) {
-        let mut outputs =
-            Vec::from_iter(some.iter().filter_map(|&id| call.fs.growing_files.get(id)));
-        outputs.retain(|output| database.is_none_or(|database| *output.named.path() == *database));
+        let outputs = Vec::from_iter(some.iter().filter_map(|&id| call.fs.growing_files.get(id)));
         for output in &outputs {
             call.drain(output).await?;
         }
-        let fed = outputs.into_iter().filter(|output| match twins.contains(&output.id) {
-            true => output.is_written_by(call.process()),
-            false => opened_ns.is_some_and(|opened_ns| output.has_news(opened_ns)),
-        });
-        let kept = Vec::from_iter(fed.map(|output| {
+        let keep = |output: Arc<GrowingFile>| {
             let (node, task) = (call.fs.node.clone(), task.clone());
             // An interim version that was given up half way would grow for ever.
-            call.fs
-                .runtime
-                .spawn(async move { output.keep_changes(&node, &task, its_journal).await })
-        }));
-        if !kept.is_empty() {
-            call.logged(&place.path, join_all(kept)).await?;
+            call.fs.runtime.spawn(async move { output.keep_changes(&node, &task, kept).await })
+        };
+        let keeping = Vec::from_iter(outputs.into_iter().filter(|it| is_fed(it)).map(keep));
+        if !keeping.is_empty() {
+            has_fed = true;
+            call.logged(&place.path, join_all(keeping)).await?;
         }
     }
-    Ok(())
+    Ok(has_fed)
 }
