@@ -17,7 +17,7 @@ exact, so nothing is guessed. It lives inside `Entries`, and neither shards nor 
 With 5,000 such names and then 5,000 more, the second lot costs 0 bytes each. Names that do not count up, or whose sizes differ, still cost a small record
 each, which was not measured. A directory costs what it did. A condensed entry has no times, and a new inode number.
 
-The size is kept because `stat` must not give a wrong one.
+The size is kept because `stat` must not give a wrong one. A file that was saved also keeps [what its copy is known by](bugs/saved-copy-is-taken-for-another-with-its-own-crc.md), and so joins no run.
 
 ## Names that do not count up
 

@@ -15,5 +15,4 @@ in place and among all that has been set aside.
 
 **Tests.** `saving parked::`, but for the two about a copy of the same size and about new rules.
 
-**Cost.** An errand and an empty file for each such rename, and a look for the mark whenever a copy is overwritten. A name that has been [condensed](../freed-names.md) forgets where it came from.
-Its copy stays in the archive, but is not given the new name, and `weir wait --saved` gives 1.
+**Cost.** An errand and an empty file for each such rename, and a look for the mark whenever a copy is overwritten.

@@ -1,8 +1,8 @@
 //! A directory's entries, by name.
 //!
 //! A freed file's name must go on giving an error and counting towards its directory's rule, for
-//! as many nights as nobody deletes it. So its entry is in the end *condensed* to its size and mode,
-//! and condensed names that count up, as `chunk-08.vis` to `chunk-99.vis` do, are kept as one *run*.
+//! as many nights as nobody deletes it. So its entry is in the end *condensed* to its size, its mode and
+//! what its saved copy is known by. Condensed names that count up, as `chunk-08.vis` to `chunk-99.vis` do, are kept as one *run*.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
@@ -13,7 +13,10 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::packed::{Pack, Packed};
-use crate::{DirId, Entry, File, GenId, Generation, Incarnation, Kind, Meta, Name, State, Sum};
+use crate::{
+    DirId, Entry, File, Fingerprint, GenId, Generation, Incarnation, Kind, Meta, Name, OwedAt,
+    State, Sum,
+};
 
 /// The bits of a condensed entry's inode that are a hash. Those below are its shard, and the one
 /// above is set, as it is in no other inode.
@@ -43,7 +46,7 @@ struct Forgotten {
 }
 
 /// All that is kept of a condensed entry.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Trace {
     /// With the hash of its name, this makes its inode.
     seed: u64,
@@ -55,6 +58,9 @@ pub(crate) struct Trace {
     /// See [`Generation::left_in`].
     #[serde(default, deserialize_with = "crate::added")]
     left_in: u32,
+    /// For a file that has been saved, what its copy is known by, and [`Generation::owed_at`].
+    #[serde(default, deserialize_with = "crate::added")]
+    copy: Option<Box<(Fingerprint, Option<Box<OwedAt>>)>>,
 }
 
 /// `count` names that end with `last`.
@@ -68,10 +74,12 @@ struct Run {
 impl Entry {
     /// What is kept of it, if it is a freed file's. The entry is that of `name` in `dir`.
     pub(crate) fn condensed(&self, dir: DirId, name: &[u8], is_uncopied: bool) -> Option<Self> {
-        let State::Freed(Sum { bytes, .. }) = self.file()?.current.state else { return None };
+        let current = self
+            .file()
+            .map(|file| &file.current)
+            .filter(|it| matches!(it.state, State::Freed(_)))?;
         let seed = 1 << 62 | FxBuildHasher.hash_one(dir) & HASHED | u64::from(dir.shard().0);
-        let left_in = self.file()?.current.left_in;
-        Some(Trace { seed, mode: self.meta.mode, bytes, is_uncopied, left_in }.entry(name))
+        Some(Trace::new(seed, self.meta.mode, current, is_uncopied)?.entry(name))
     }
 
     /// Such an entry has no times, no version, and a generation that no node ever had.
@@ -82,25 +90,26 @@ impl Entry {
 }
 
 impl Trace {
-    fn of(entry: &Entry, name: &[u8]) -> Option<Self> {
-        let bytes = entry.file().filter(|_| entry.is_condensed())?.current.state.sum()?.bytes;
-        let (is_uncopied, left_in) = (entry.uncopied().is_some(), entry.file()?.current.left_in);
-        Some(Self {
-            seed: entry.inode ^ hash(name),
-            mode: entry.meta.mode,
-            bytes,
-            is_uncopied,
-            left_in,
-        })
+    fn new(seed: u64, mode: u16, freed: &Generation, is_uncopied: bool) -> Option<Self> {
+        let (bytes, left_in) = (freed.state.sum()?.bytes, freed.left_in);
+        let copy = freed.fingerprint.map(|fingerprint| (fingerprint, freed.owed_at.clone()).into());
+        Some(Self { seed, mode, bytes, is_uncopied, left_in, copy })
     }
 
-    fn entry(self, name: &[u8]) -> Entry {
+    fn of(entry: &Entry, name: &[u8]) -> Option<Self> {
+        let current = &entry.file().filter(|_| entry.is_condensed())?.current;
+        Self::new(entry.inode ^ hash(name), entry.meta.mode, current, entry.uncopied().is_some())
+    }
+
+    fn entry(&self, name: &[u8]) -> Entry {
         let inode = self.seed ^ hash(name);
         let id = GenId { home: Incarnation(0), serial: inode };
         let current = Generation {
             state: State::Freed(Sum { bytes: self.bytes, crc: 0 }),
             saved: !self.is_uncopied,
             left_in: self.left_in,
+            fingerprint: self.copy.as_ref().map(|copy| copy.0),
+            owed_at: self.copy.as_ref().and_then(|copy| copy.1.clone()),
             ..Generation::growing(id, Default::default(), None)
         };
         let meta = Meta { mode: self.mode, ..Meta::default() };
@@ -232,7 +241,7 @@ impl Entries {
             Err(nth) => (nth, run.count - nth),
         };
         if before > 0 {
-            self.runs.set(&run.name(before - 1), Some(&(run.trace, before)));
+            self.runs.set(&run.name(before - 1), Some(&(run.trace.clone(), before)));
         }
         if after < run.count {
             self.runs.set(&run.last, Some(&(run.trace, after)).filter(|_| after > 0));
@@ -329,7 +338,7 @@ mod tests {
     use super::*;
 
     fn condensed(name: &str, bytes: u64) -> Entry {
-        Trace { seed: 1 << 62, mode: 0o644, bytes, is_uncopied: false, left_in: 0 }
+        Trace { seed: 1 << 62, mode: 0o644, bytes, is_uncopied: false, left_in: 0, copy: None }
             .entry(name.as_bytes())
     }
 

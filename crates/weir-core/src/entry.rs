@@ -122,6 +122,9 @@ pub struct Generation {
     /// Set while a task that has given it another time has yet to succeed.
     #[serde(default, deserialize_with = "crate::added")]
     pub touch: Option<Box<Touch>>,
+    /// That of its latest `save_to` copy, unless that was made before log format 7.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub fingerprint: Option<Fingerprint>,
 }
 
 /// A change of a committed file's modification time, which its task's retry is not shown.
@@ -130,6 +133,14 @@ pub struct Touch {
     pub by: Attempt,
     pub from_ns: i64,
     pub to_ns: i64,
+}
+
+/// What the saver has noted of a copy that it made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    /// A [`Digester`](crate::Digester)'s, of all its bytes.
+    pub digest: u64,
+    pub mtime_ns: i64,
 }
 
 /// The name and attributes that a kept generation had while it was current.
@@ -362,6 +373,7 @@ impl Generation {
             owed_at: None,
             number: 0,
             left_in: 0,
+            fingerprint: None,
             made_from: Vec::new(),
             has_moved: false,
             touch: None,

@@ -27,6 +27,7 @@ mod entry;
 mod group;
 mod ids;
 mod io;
+mod likeness;
 mod lost_majority;
 mod made_from;
 mod message;
@@ -54,6 +55,7 @@ pub(crate) use entries::Entries;
 pub use entry::*;
 pub use ids::*;
 pub use io::*;
+pub use likeness::{Digester, Likeness};
 pub use lost_majority::Obstacle;
 pub use made_from::{Inputs, MOST_MADE_FROM, MadeFrom};
 pub use message::Message;
@@ -63,8 +65,8 @@ pub use racks::Racks;
 pub use request::*;
 pub use roster::*;
 pub use shard::{
-    Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, NewFolder, OwedFile, Rank, SavingOp,
-    SavingQuery, Seen, Site, Transfer, Unsaved, finish_move, take_number,
+    Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, Gone, MOST_THINNED, NewFolder,
+    OwedFile, Rank, SavingOp, SavingQuery, Seen, Site, Transfer, Unsaved, finish_move, take_number,
 };
 pub use standby::{Standby, StandbyEffect};
 pub use task::*;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use weir_core::{
-    Action, Answer, Attempt, DirId, ERRANDS_SHARD, Errand, Name, NewFolder, Outcome, Query,
+    Action, Answer, Attempt, DirId, ERRANDS_SHARD, Errand, Gone, Name, NewFolder, Outcome, Query,
     Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, State, Topic, Unsaved,
     finish_move, take_number,
 };
@@ -155,6 +155,39 @@ impl Node {
         };
         let answers = try_join_all(self.shards().into_iter().map(ask)).await?;
         Ok(answers.into_iter().flat_map(errands).map(|(_, errand)| errand).collect())
+    }
+
+    pub async fn note_thinned(&self, by: Attempt, names: Vec<Gone>) -> Result<(), Refusal> {
+        for batch in names.chunks(1024) {
+            self.tell_saver(ERRANDS_SHARD, SavingOp::Thin(by, batch.into())).await?;
+        }
+        Ok(())
+    }
+
+    /// What the attempts before `retry` have deleted from saved folders.
+    pub async fn thinned_before(&self, retry: Attempt) -> Result<Vec<Gone>, Refusal> {
+        let query = Query::Saving(ERRANDS_SHARD, SavingQuery::ThinnedBefore(retry));
+        match self.call(Request::Query(query)).await? {
+            Outcome::Debts(debts) => Ok(debts.thinned),
+            _ => Err(Refusal::Invalid("the catalog gave no names".into())),
+        }
+    }
+
+    /// See [`SavingOp::EndThinning`].
+    pub async fn end_thinning(
+        &self,
+        by: Attempt,
+        is_retry: bool,
+        edited: Vec<(Name, Gone)>,
+    ) -> Result<(), Refusal> {
+        for batch in edited.chunks(1024).chain(edited.is_empty().then_some(&[][..])) {
+            self.tell_saver(
+                ERRANDS_SHARD,
+                SavingOp::EndThinning { by, is_retry, edited: batch.into() },
+            )
+            .await?;
+        }
+        Ok(())
     }
 
     /// Ends the renames of directories that are half done. Until then, what is below one goes by its

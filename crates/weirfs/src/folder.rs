@@ -18,6 +18,9 @@ pub const LEAST_NODES: usize = 3;
 /// A file in the cluster's folder, from when a server goes by rules that save anything until `weir down`
 /// has found all saved.
 pub const MAY_LACK_RESULTS: &str = "may-lack-results";
+
+/// How a wait for `save_to` says that a file has no copy there, and no bytes left to make one from.
+pub const FREED_UNSAVED: &str = "was freed before it was saved";
 pub const MOST_NODES: usize = 4096;
 const LEAST_MEMORY_BYTES: u64 = 32 << 20;
 /// Stands in a cluster's settings for the default of whichever host a node is on.

@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::Shard;
 use super::errands::{Action, Departure, Errand, ErrandId, Seen, file_subject};
 use super::index::{Owing, target_key};
+use super::thinned::{Gone, Thinned};
 use crate::output::Output;
 use crate::{
-    Answer, Attempt, DirId, GenId, Generation, Incarnation, Meta, Name, Outcome, OwedAt, Refusal,
-    Request, ShardId, ShardOp,
+    Answer, Attempt, DirId, Fingerprint, GenId, Generation, Incarnation, Meta, Name, Outcome,
+    OwedAt, Refusal, Request, ShardId, ShardOp,
 };
 
 /// The shard whose leader is the saver. It gives the numbers, and holds tasks' errands.
@@ -48,6 +49,9 @@ pub enum SavingOp {
         /// Errands that are over too, though they found no copy to carry.
         #[serde(default, deserialize_with = "crate::added")]
         missed: Vec<ErrandId>,
+        /// Those of the `saved`, in their order.
+        #[serde(default, deserialize_with = "crate::added")]
+        fingerprints: Vec<Fingerprint>,
     },
     /// It counts only as the next review. Names are given by their digests.
     Review {
@@ -78,6 +82,14 @@ pub enum SavingOp {
     },
     /// These are kept behind their edits, and are about to be taken along to saved names that they never had.
     Withhold(Vec<GenId>),
+    /// A task is deleting these from saved folders.
+    Thin(Attempt, Vec<Gone>),
+    /// That task has succeeded, and has changed these folders in place, each by deleting this name.
+    EndThinning {
+        by: Attempt,
+        is_retry: bool,
+        edited: Vec<(Name, Gone)>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,8 +108,14 @@ pub enum SavingQuery {
     /// Answered with [`Outcome::Debts`]. Its errands are not logged: they would save the links and empty
     /// folders that this attempt and the earlier ones of its task have left.
     LeftBy(Attempt),
+    /// Answered with [`Outcome::Debts`], which has only [`Debts::thinned`].
+    ThinnedBefore(Attempt),
     /// Answered with [`Outcome::Doubtful`].
-    Doubtful { top: Name },
+    Doubtful {
+        top: Name,
+        /// The version of the roster at which the asker joined.
+        started_at: u64,
+    },
 }
 
 /// The first of a shard's debts to one folder.
@@ -116,6 +134,9 @@ pub struct Debts {
     pub has_moves: bool,
     /// From [`SavingOp::Reached`].
     pub site: Option<Site>,
+    /// What a retry's earlier attempts have deleted from saved folders.
+    #[serde(default)]
+    pub thinned: Vec<Gone>,
 }
 
 /// Where a `save_to` folder was found.
@@ -165,6 +186,8 @@ pub(crate) struct Saving {
     /// The folders that have been reached.
     pub(super) targets: BTreeMap<String, Site>,
     pub(super) arrived_at: u64,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub(super) thinned: Thinned,
 }
 
 /// A number for a directory that is coming to a saved path, with `call` to make the request.
@@ -179,7 +202,8 @@ pub async fn take_number<F: Future<Output = Answer>>(
 
 impl Saving {
     pub fn heap_bytes(&self) -> usize {
-        self.earlier.values().map(|names| 24 * names.len()).sum()
+        self.earlier.values().map(|names| 24 * names.len()).sum::<usize>()
+            + self.thinned.heap_bytes()
     }
 }
 
@@ -243,13 +267,13 @@ impl Shard {
                     self.touched.push(dir);
                 }
             }
-            SavingOp::Report { save_to, saved, mut done, missed } => {
+            SavingOp::Report { save_to, saved, mut done, missed, fingerprints } => {
                 for id in missed {
                     let errand =
                         self.errands.0.get(&id).filter(|it| it.save_to == save_to).cloned();
                     done.extend(errand.is_some_and(|it| self.miss_copy(&it, output)).then_some(id));
                 }
-                self.report(&save_to, saved, done, output)
+                self.report(&save_to, saved, &fingerprints, done, output)
             }
             SavingOp::Review { id, seen, listed, joined } => {
                 if let Some(Errand { action: Action::NewFolder(folder), .. }) =
@@ -272,6 +296,10 @@ impl Shard {
                     }
                 }
             }
+            SavingOp::Thin(by, names) => self.saving.thinned.note(by, names),
+            SavingOp::EndThinning { by, is_retry, edited } => {
+                self.saving.thinned.end(by, is_retry, edited, &self.rules.pipeline)
+            }
             SavingOp::Overtake(id) => self.overtake(id, output),
             SavingOp::Excuse(top) => {
                 let lost = Vec::from_iter(self.lost_debts().filter(|it| it.path.is_within(&top)));
@@ -279,7 +307,7 @@ impl Shard {
             }
             SavingOp::Forgive(id, path) => {
                 if self.owed(id).is_some_and(|it| it.left_at.is_some() && it.path == path) {
-                    self.settle(id, output);
+                    self.settle(id, None, output);
                 }
             }
             SavingOp::GiveUp(top) => {
@@ -290,7 +318,7 @@ impl Shard {
                 let lost = overtaken.filter(|it| it.is_overtaken && it.generation.is_lost());
                 let lost = lost.chain(self.lost_debts()).filter(|it| it.left_at.is_some());
                 let lost = Vec::from_iter(lost.filter(|it| it.path.is_within(&top)));
-                lost.iter().for_each(|file| self.settle(file.generation.id, output));
+                lost.iter().for_each(|file| self.settle(file.generation.id, None, output));
                 return Ok(Outcome::Cleared { count: lost.len() as u64, subdirs: None });
             }
             SavingOp::Reached { save_to, site } => {
@@ -311,6 +339,7 @@ impl Shard {
         &mut self,
         save_to: &str,
         saved: Vec<(GenId, u64)>,
+        fingerprints: &[Fingerprint],
         done: Vec<ErrandId>,
         output: &mut Output,
     ) {
@@ -320,11 +349,11 @@ impl Shard {
                 self.saving.earlier.remove(&id);
             }
         }
-        for (id, version) in saved {
+        for (nth, (id, version)) in saved.into_iter().enumerate() {
             let debt = self.debt_of(id).filter(|_| self.elsewhere(id).is_none());
             if debt.is_some_and(|(_, entry, it)| entry.version == version && it.save_to == save_to)
             {
-                self.settle(id, output);
+                self.settle(id, fingerprints.get(nth).copied(), output);
             }
         }
     }
@@ -337,8 +366,13 @@ impl Shard {
                 self.saving.earlier.get(id).into_iter().flatten().copied().collect(),
             ),
             SavingQuery::Unsaved { top } => Outcome::Unsaved(self.unsaved(top)),
-            SavingQuery::Doubtful { top } => {
-                Outcome::Doubtful { dirs: self.doubtful_within(top), reformed_ns: self.reformed_ns }
+            SavingQuery::Doubtful { top, started_at } => Outcome::Doubtful {
+                dirs: self.doubtful_within(top, *started_at),
+                reformed_ns: self.reformed_ns,
+            },
+            SavingQuery::ThinnedBefore(retry) => {
+                let thinned = self.saving.thinned.before(*retry);
+                Outcome::Debts(Box::new(Debts { thinned, ..Debts::default() }))
             }
             SavingQuery::LeftBy(last) => {
                 let errands = self.left_by(*last).into_iter().map(|it| ((0, 0), it)).collect();
@@ -432,6 +466,7 @@ impl Shard {
             horizon: files_end.into_iter().chain(errands_end).min(),
             has_moves: !self.moves.open.is_empty(),
             site: self.saving.targets.get(save_to).cloned(),
+            thinned: Vec::new(),
         }
     }
 

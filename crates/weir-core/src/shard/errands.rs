@@ -36,6 +36,9 @@ pub struct Errand {
     /// A version of its directory's shard at which its link was there, or its name was gone.
     #[serde(default, deserialize_with = "crate::added")]
     pub at: Option<u64>,
+    /// It is void unless the mount has this name.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub only_with: Option<Name>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +82,11 @@ pub enum Action {
         dir: Option<DirId>,
         #[serde(default, deserialize_with = "crate::added")]
         is_cut_short: bool,
+        /// These two and the sum make up its [`Likeness`](crate::Likeness).
+        #[serde(default, deserialize_with = "crate::added")]
+        digest: Option<u64>,
+        #[serde(default, deserialize_with = "crate::added")]
+        mtime_ns: Option<i64>,
     },
     /// A directory has come to this path. It stays open until it is known whether what is saved
     /// there is an earlier version.
@@ -150,7 +158,15 @@ impl Generation {
 
 impl Errand {
     pub fn new(path: Name, number: u64, action: Action) -> Self {
-        Self { path, save_to: String::new(), action, number, unless_running: None, at: None }
+        Self {
+            path,
+            save_to: String::new(),
+            action,
+            number,
+            unless_running: None,
+            at: None,
+            only_with: None,
+        }
     }
 
     /// The folder in which it is to be done. Before edition 4, a product's rule had to match its own name.

@@ -8,7 +8,7 @@ use std::path::Path;
 use super::errands::{Action, Departure, Errand};
 use super::{Dir, Shard};
 use crate::output::Output;
-use crate::{DirId, DirInfo, Entry, Generation, Kind, Name, OwedAt, State, Sum, digest};
+use crate::{DirId, DirInfo, Entry, Generation, Kind, Likeness, Name, OwedAt, State, Sum, digest};
 
 impl Shard {
     /// Before edition 3, a copy was not protected, and one that was missing was not noted.
@@ -21,7 +21,7 @@ impl Shard {
         &self,
         (to, name): (&DirInfo, &Name),
         dir: DirId,
-        freed: &mut Generation,
+        (freed, likeness): (&mut Generation, Likeness),
         at: u64,
     ) -> Option<Errand> {
         let (path, follows) = (to.path.join(name), self.follows_freed_copies());
@@ -42,9 +42,10 @@ impl Shard {
             is_protected: is_overtaken,
         };
         freed.saved = follows;
-        let (sum, dir) = (freed.state.sum()?, follows.then_some(dir));
+        let (Likeness { sum, digest, mtime_ns }, dir) = (likeness, follows.then_some(dir));
         let is_cut_short = follows && freed.is_cut_short();
-        let carry = Action::Carry { from, sum, arrived_at: at, dir, is_cut_short };
+        let carry =
+            Action::Carry { from, sum, arrived_at: at, dir, is_cut_short, digest, mtime_ns };
         Some(Errand::new(path, to.next_number(), carry))
     }
 
@@ -68,16 +69,15 @@ impl Shard {
         true
     }
 
-    /// The directories that may have such a file at or below `top`. After a re-forming, so may any.
-    pub(super) fn doubtful_within(&self, top: &Name) -> Vec<DirId> {
-        let is_near =
-            |Dir { info, .. }: &Dir| info.path.is_within(top) || info.path[..] == *top.split().0;
-        if self.reformed_ns.is_some() {
-            let dirs = self.dirs.iter().filter(|(_, dir)| dir.info.exists && is_near(dir));
-            return dirs.filter(|it| self.saves_within(&it.1.info.path)).map(|it| *it.0).collect();
-        }
-        let dirs = self.index.uncopied.iter().copied();
-        dirs.filter(|dir| self.dirs.get(dir).is_some_and(is_near)).collect()
+    /// The directories that may have such a file at or below `top`, or one whose copy a lost catalog has
+    /// overwritten: all after a re-forming, and otherwise those that were made before `started_at`.
+    pub(super) fn doubtful_within(&self, top: &Name, started_at: u64) -> Vec<DirId> {
+        let is_doubtful = |(id, Dir { info, .. }): &(&DirId, &Dir)| {
+            let is_old = info.exists && (self.reformed_ns.is_some() || info.made_at < started_at);
+            (info.path.is_within(top) || info.path[..] == *top.split().0)
+                && (self.index.uncopied.contains(id) || is_old && self.saves_within(&info.path))
+        };
+        self.dirs.iter().filter(is_doubtful).map(|(&id, _)| id).collect()
     }
 }
 

@@ -11,7 +11,8 @@ use super::freed_copies::folder_key;
 use super::index::{Debt, Judged};
 use crate::output::Output;
 use crate::{
-    DirId, DirInfo, Entry, File, GenId, Generation, Incarnation, Kind, Name, OwedAt, State,
+    DirId, DirInfo, Entry, File, Fingerprint, GenId, Generation, Incarnation, Kind, Name, OwedAt,
+    State,
 };
 
 impl Shard {
@@ -53,8 +54,10 @@ impl Shard {
         let path = from.path.join(name);
         if let Some(save_to) = self.save_to(&path).filter(|_| from.exists) {
             // Another file's copy may have that size, which is all that is known of it.
-            let is_unknown =
-                entry.is_condensed() && entry.uncopied().is_some() && !entry.was_saved_to(save_to);
+            let is_unknown = entry.is_condensed()
+                && entry.uncopied().is_some()
+                && !entry.was_saved_to(save_to)
+                && entry.file().is_some_and(|file| file.current.fingerprint.is_none());
             each_generation(&mut entry, |generation| {
                 let number = match generation.state {
                     State::Committed(_) if !generation.saved => from.number.max(generation.number),
@@ -80,13 +83,16 @@ impl Shard {
     /// An entry that a rename is about to give this name.
     pub(super) fn arriving(&mut self, dir: DirId, name: &Name, mut entry: Entry, at: u64) -> Entry {
         let was_saved = entry.is_condensed() && !self.follows_freed_copies();
+        let likeness = entry.likeness();
         let (Kind::File(File { current, .. }), Ok(to)) = (&mut entry.kind, self.dir(dir)) else {
             return entry;
         };
         let is_saved_here = self.save_to(&to.info.path.join(name)).is_some();
         if !matches!(current.state, State::Freed(_)) {
             current.owed_at.take_if(|_| is_saved_here);
-        } else if let Some(errand) = self.freed_arrival((&to.info, name), dir, current, at) {
+        } else if let Some(errand) =
+            likeness.and_then(|it| self.freed_arrival((&to.info, name), dir, (current, it), at))
+        {
             self.add_errand(errand, at);
         }
         current.saved |= was_saved;
@@ -147,9 +153,12 @@ impl Shard {
     }
 
     /// Strikes off what is owed of a generation. One without a name then goes.
-    pub(super) fn settle(&mut self, id: GenId, output: &mut Output) {
+    pub(super) fn settle(&mut self, id: GenId, copy: Option<Fingerprint>, output: &mut Output) {
         let Some((dir, name, _)) = self.place(id) else { return };
-        self.edit(id, output, |generation| generation.saved |= generation.owed_at.take().is_none());
+        self.edit(id, output, |generation| {
+            generation.saved |= generation.owed_at.take().is_none();
+            generation.fingerprint = copy.or(generation.fingerprint);
+        });
         if dir == self.nameless() {
             self.replace(dir, &name, None, output);
         }
@@ -196,6 +205,7 @@ impl Shard {
         self.reindex();
         self.drop_all_settled(output);
         self.redirect_errands(&new);
+        self.thin_new_targets(old, &new, output.version);
         // All that a folder has there is owed with it, since an earlier version may be set aside.
         let is_sent_anew = |path: &Name| {
             new.save_to(path).is_some_and(|now| {

@@ -104,6 +104,7 @@ impl Catalog for View {
                 lost_inputs: Vec::new(),
                 number: 0,
                 left_in: 0,
+                fingerprint: None,
                 made_from: Vec::new(),
                 has_moved: false,
                 touch: None,

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use weir_core::{DirId, Entry, Errand, GenId, Name};
+use weir_core::{DirId, Entry, GenId, Generation, Gone, Name, Signature};
 
 use crate::files::named::NamedFile;
 
@@ -27,15 +27,35 @@ pub(crate) struct Names {
     /// By the top of each saved folder from which it has taken other tasks' names.
     pub thinned: HashMap<DirId, Thinned>,
     pub thinned_names: usize,
+    /// Whether the log has names that it or an earlier attempt has so taken.
+    pub has_logged_thinning: bool,
+    /// Whether those of earlier attempts have been taken up.
+    pub has_recalled: bool,
 }
 
 /// A saved folder that a task may be changing in place.
 #[derive(Default)]
 pub(crate) struct Thinned {
-    /// Whether one of the names that went was a file of the folder's maker.
-    pub had_makers_file: bool,
-    /// What takes those names out of its copy, each with the directory that it was in.
-    pub errands: Vec<(DirId, Errand)>,
+    /// The names that went, each with the directory that it was in, if that is known.
+    pub names: Vec<(Option<DirId>, Gone)>,
+    /// Who signed the first of the other tasks' files that it has or had.
+    first: Option<Option<Signature>>,
+    files: usize,
+    has_two_signers: bool,
+}
+
+impl Thinned {
+    pub fn note_file(&mut self, file: &Generation) {
+        if file.state.sum().is_some() {
+            self.files += 1;
+            self.has_two_signers |= *self.first.get_or_insert(file.signature) != file.signature;
+        }
+    }
+
+    /// Whether those files are several, and all one task's.
+    pub fn is_one_tasks(&self) -> bool {
+        self.files > 1 && !self.has_two_signers && self.first != Some(None)
+    }
 }
 
 impl Made {

@@ -6,11 +6,12 @@ use std::io;
 use std::os::fd::OwnedFd;
 
 use rustix::fs::{self, AtFlags, FileType};
-use weir_core::{Action, Debts, Departure, Name, Rank, ShardId, Sum};
+use weir_core::{Action, Debts, Departure, Likeness, Name, Rank, ShardId};
 
-use super::fence::{ASIDE, kind_of, list, open_file};
+use super::fence::{ASIDE, list, open_file};
+use super::likeness::{Match, compare};
 use super::order::Debt;
-use super::target::{Target, descend, has_sum, place_aside};
+use super::target::{Target, descend, place_aside};
 
 /// The copies that are yet to be carried, by their paths.
 #[derive(Default)]
@@ -70,21 +71,21 @@ impl Target {
         }
     }
 
-    /// Saves under `path` the copy that `from` has left. False if none has this sum.
+    /// Saves under `path` the copy that `from` has left. False if there is none.
     pub fn carry(
         &self,
         path: &Name,
         from: &Departure,
-        sum: Sum,
+        file: Likeness,
         is_cut_short: bool,
     ) -> io::Result<bool> {
         let is_back = (path, &self.save_to) == (&from.path, &from.save_to);
-        if is_back && self.holds(path, sum)? {
+        if is_back && self.holds(path, file)? {
             return Ok(true);
         }
         let top = OwnedFd::from(File::open(&from.save_to)?);
         let shelter = Name::from(ASIDE).join(&place_aside(&from.path, from.at_ns));
-        let fetch = |source| self.fetch(&top, source, sum, from.is_protected);
+        let fetch = |source| self.fetch(&top, source, file, from.is_protected);
         let mut draft = fetch(&shelter)?;
         if draft.is_none() {
             // Another folder's round may give the path to a newer file meanwhile.
@@ -93,7 +94,7 @@ impl Target {
         }
         if draft.is_none() {
             let places = places_aside(&top, &from.path)?;
-            let mut drafts = places.iter().map(|place| self.fetch(&top, place, sum, true));
+            let mut drafts = places.iter().map(|place| self.fetch(&top, place, file, true));
             draft = drafts.find_map(Result::transpose).transpose()?;
         }
         let Some(draft) = draft else {
@@ -101,19 +102,19 @@ impl Target {
             tracing::warn!("{path} has been freed, and {save_to:?} has no copy of it at {from}");
             return Ok(false);
         };
-        self.install_file(&draft, path, sum, is_cut_short, false).map(|()| true)
+        self.install_file(&draft, path, file, is_cut_short, false).map(|()| true)
     }
 
-    /// Makes a draft of the file at `path` below `top`, if it has this sum. Unless that `needs_proof`, the
-    /// size will do for a file that cannot be read or a checksum that is not known.
+    /// Makes a draft of the file at `path` below `top`, if it is a copy of `file`. Unless that `needs_proof`, the
+    /// size will do for one that cannot be read, or if no more is known.
     fn fetch(
         &self,
         top: &OwnedFd,
         path: &Name,
-        sum: Sum,
+        file: Likeness,
         needs_proof: bool,
     ) -> io::Result<Option<String>> {
-        let found = compare(top, path, sum)?;
+        let found = find_like(top, path, file)?;
         let Some((dir, _)) = found.filter(|(_, is_proved)| *is_proved || !needs_proof) else {
             return Ok(None);
         };
@@ -130,19 +131,16 @@ impl Target {
     }
 }
 
-/// If the file at `path` may have this sum, its folder, and whether it is proved to.
-pub(super) fn compare(top: &OwnedFd, path: &Name, sum: Sum) -> io::Result<Option<(OwnedFd, bool)>> {
+/// If the file at `path` may be a copy of `file`, its folder, and whether it is proved to be.
+pub(super) fn find_like(
+    top: &OwnedFd,
+    path: &Name,
+    file: Likeness,
+) -> io::Result<Option<(OwnedFd, bool)>> {
     let (above, name) = path.split();
     let Some(dir) = descend(top.try_clone()?, above)? else { return Ok(None) };
-    if kind_of(&dir, name)? != Some(FileType::RegularFile)
-        || fs::statat(&dir, name, AtFlags::SYMLINK_NOFOLLOW)?.st_size as u64 != sum.bytes
-    {
-        return Ok(None);
-    }
-    // A condensed name has kept only its size.
-    let is_known = sum.crc != 0 || sum.bytes == 0;
-    let has_sum = if is_known { has_sum(&dir, name, sum)? } else { None };
-    Ok((has_sum != Some(false)).then_some((dir, has_sum.is_some())))
+    let found = compare(&dir, name, file)?;
+    Ok((found != Match::No).then_some((dir, found == Match::Proved)))
 }
 
 /// Where a file at `path` may have been set aside, alone or with a folder that it was in.
@@ -180,7 +178,9 @@ mod tests {
         let target = Target { fence, save_to, rules, changed };
         let [same, other] = [b"sky", b"sea"].map(|bytes| weir_store::crc(bytes));
         for (name, crc) in [("same", same), ("other", other), ("condensed", 0)] {
-            target.carry(&name.into(), &from, Sum { bytes: 3, crc }, false).unwrap();
+            target
+                .carry(&name.into(), &from, weir_core::Sum { bytes: 3, crc }.into(), false)
+                .unwrap();
             assert_eq!(top.path().join(name).exists(), name != "other", "{name}");
         }
     }

@@ -6,34 +6,46 @@ use std::os::fd::OwnedFd;
 
 use rustix::fs::{self, AtFlags};
 use tokio::task::spawn_blocking;
-use weir_core::{DirView, Entry, Name, Outcome, Query, Refusal, Request, SavingQuery, Sum, Topic};
+use weir_core::{
+    DirView, Entry, Likeness, Name, Outcome, Query, Refusal, Request, SavingQuery, Sum, Topic,
+};
 
-use super::carry::compare;
-use super::target::{descend, time_of};
+use super::carry::find_like;
+use super::likeness::has_time;
+use super::target::descend;
 use crate::Node;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Doubt {
     /// It was freed under another name or other rules, and can have no copy but an earlier one.
     Freed,
-    /// Its shard has lost commits since it was saved, and one of those may have been a later version.
+    /// The catalog may have lost commits since it was saved, and one of those may have been a later version.
+    /// Nothing need show that a cluster was restored from a backup, so that goes for any start.
     WentBack,
 }
 
 impl Node {
-    /// A file at or below `top` that is not owed, and that its `save_to` folder does not have.
+    /// A file at or below `top` that is not owed, and that its `save_to` folder does not have. One that went
+    /// back comes first.
     pub async fn find_uncopied(&self, top: &Name) -> Result<Option<(Name, Doubt)>, Refusal> {
+        self.serving().await;
+        let joined = self.roster(|roster| roster.members.get(&self.spec().id).cloned());
+        let (started_at, started_ns) =
+            joined.map_or((u64::MAX, i64::MAX), |it| (it.incarnation.ordinal(), it.since_ns));
+        let mut freed = None;
         for shard in self.shards() {
-            let query = Query::Saving(shard, SavingQuery::Doubtful { top: top.clone() });
+            let query =
+                Query::Saving(shard, SavingQuery::Doubtful { top: top.clone(), started_at });
             let Outcome::Doubtful { dirs, reformed_ns } = self.call(Request::Query(query)).await?
             else {
                 return Err(Refusal::Invalid("the catalog gave no directories".into()));
             };
+            let since_ns = reformed_ns.map_or(started_ns, |it| it.max(started_ns));
             for dir in dirs {
                 self.sync(Topic::Dir(dir)).await;
                 let list = |view: &DirView| {
                     let doubtful = |(name, entry): (Name, Entry)| {
-                        let doubt = doubt_about(&entry, reformed_ns)?;
+                        let doubt = doubt_about(&entry, since_ns)?;
                         Some((view.info().path.join(&name), doubt, entry))
                     };
                     Vec::from_iter(view.entries().filter_map(doubtful))
@@ -44,8 +56,7 @@ impl Node {
                     };
                     let copy = path.clone();
                     let look = move || is_cleared(&save_to, &copy, doubt, &entry);
-                    let stays =
-                        |(_, now): (_, Entry)| doubt_about(&now, reformed_ns) == Some(doubt);
+                    let stays = |(_, now): (_, Entry)| doubt_about(&now, since_ns) == Some(doubt);
                     let is_cleared =
                         match spawn_blocking(look).await.unwrap_or_else(|it| Err(it.into())) {
                             Err(cause) if cause.kind() == ErrorKind::NotFound => {
@@ -56,43 +67,51 @@ impl Node {
                             })?,
                         };
                     if !is_cleared && self.resolve(&path, true).await.is_ok_and(stays) {
-                        return Ok(Some((path, doubt.0)));
+                        match doubt.0 {
+                            Doubt::WentBack => return Ok(Some((path, doubt.0))),
+                            Doubt::Freed => freed = freed.or(Some((path, doubt.0))),
+                        }
                     }
                 }
             }
         }
-        Ok(None)
+        Ok(freed)
     }
 }
 
-fn doubt_about(entry: &Entry, reformed_ns: Option<i64>) -> Option<(Doubt, Sum)> {
-    let current = &entry.file()?.current;
-    let is_older = current.saved && Some(entry.meta.ctime_ns) <= reformed_ns;
-    let went_back = current.state.sum().filter(|_| is_older).map(|sum| (Doubt::WentBack, sum));
-    entry.uncopied().map(|sum| (Doubt::Freed, sum)).or(went_back)
+fn doubt_about(entry: &Entry, since_ns: i64) -> Option<(Doubt, Likeness)> {
+    let doubt = match entry.uncopied() {
+        Some(_) => Doubt::Freed,
+        None if entry.file()?.current.saved && entry.meta.ctime_ns <= since_ns => Doubt::WentBack,
+        None => return None,
+    };
+    Some((doubt, entry.likeness()?))
 }
 
 fn is_cleared(
     save_to: &str,
     path: &Name,
-    (doubt, sum): (Doubt, Sum),
+    (doubt, file): (Doubt, Likeness),
     entry: &Entry,
 ) -> io::Result<bool> {
     let top = OwnedFd::from(File::open(save_to)?);
     if doubt == Doubt::Freed {
-        // The size will do in the folder that it was saved to.
+        // In the folder that it was saved to, the size will do for want of a digest.
         let real = std::fs::canonicalize(save_to)?;
         let is_back =
             [Some(save_to), real.to_str()].into_iter().flatten().any(|it| entry.was_saved_to(it));
-        let sum = if is_back { Sum { crc: 0, ..sum } } else { sum };
-        return Ok(compare(&top, path, sum)?.is_some_and(|(_, is_proved)| is_proved || is_back));
+        if is_back && file.digest.is_none() {
+            return Ok(find_like(&top, path, Sum { crc: 0, ..file.sum }.into())?.is_some());
+        }
+        return Ok(find_like(&top, path, file)?.is_some_and(|(_, is_proved)| is_proved || is_back));
     }
     // Like any other, its copy may have been moved away. One with its very time need not be read.
     let (above, name) = path.split();
     let found = descend(top.try_clone()?, above)?
         .and_then(|dir| fs::statat(dir, name, AtFlags::SYMLINK_NOFOLLOW).ok());
     let is_it = |found: fs::Stat| {
-        (found.st_size as u64, time_of(&found)) == (sum.bytes, entry.meta.mtime_ns)
+        found.st_size as u64 == file.sum.bytes
+            && file.mtime_ns.is_some_and(|it| has_time(&found, it))
     };
-    Ok(found.is_none_or(is_it) || compare(&top, path, sum)?.is_some())
+    Ok(found.is_none_or(is_it) || find_like(&top, path, file)?.is_some())
 }

@@ -8,6 +8,7 @@ mod carry;
 mod doubts;
 mod fence;
 mod inherited;
+mod likeness;
 mod marks;
 mod order;
 mod round;

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs::{File, Permissions};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
@@ -12,12 +12,13 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, FileType};
 use rustix::io::Errno;
-use weir_core::{Meta, Name, Sum, digest};
+use weir_core::{Likeness, Meta, Name, Sum, digest};
 use weir_rules::Pipeline;
 
 use super::fence::{
-    ASIDE, Fence, WORK, deliver, enter, kind_of, list, open_dir, open_file, taken_over, unless,
+    ASIDE, Fence, WORK, deliver, enter, kind_of, list, open_dir, taken_over, unless,
 };
+use super::likeness::{Match, compare, time_of};
 use crate::wall_ns;
 
 /// Ends the name of the note beside a copy of what `weir accept` has committed. Not every storage
@@ -90,17 +91,17 @@ impl Target {
         Ok(fs::renameat(&self.fence.work, draft, dir, name)?)
     }
 
-    /// The same for a file with this sum. One that is cut short gets a note, and overwrites no other.
+    /// The same for a file. One that is cut short gets a note, and overwrites no other.
     pub fn install_file(
         &self,
         draft: &str,
         path: &Name,
-        sum: Sum,
+        file: Likeness,
         is_cut_short: bool,
         is_aside: bool,
     ) -> io::Result<()> {
         if is_cut_short {
-            if !is_aside && !self.holds(path, sum)? {
+            if !is_aside && !self.holds(path, file)? {
                 self.retire(path)?;
             }
             self.note_cut_short(path, is_aside)?;
@@ -123,7 +124,7 @@ impl Target {
     /// Whether the note at `note` is one that a saver wrote.
     pub fn has_note(&self, note: &Name) -> io::Result<bool> {
         let sum = Sum { bytes: CUT_SHORT_TEXT.len() as u64, crc: weir_store::crc(CUT_SHORT_TEXT) };
-        self.holds(note, sum)
+        self.holds(note, sum.into())
     }
 
     pub fn make_link(&self, path: &Name, target: &Name) -> io::Result<()> {
@@ -139,7 +140,7 @@ impl Target {
     /// Removes the file at `path` if it has this sum. Any other is set aside.
     pub fn withdraw(&self, path: &Name, sum: Sum) -> io::Result<()> {
         match self.find(path)? {
-            Some((_, FileType::RegularFile)) if self.holds(path, sum)? => self.remove(path),
+            Some((_, FileType::RegularFile)) if self.holds(path, sum.into())? => self.remove(path),
             Some((_, FileType::RegularFile)) => self.retire(path),
             _ => Ok(()),
         }
@@ -275,9 +276,9 @@ impl Target {
         self.changed.lock().extend(above);
     }
 
-    pub fn holds(&self, path: &Name, sum: Sum) -> io::Result<bool> {
+    pub fn holds(&self, path: &Name, file: Likeness) -> io::Result<bool> {
         let Some((dir, FileType::RegularFile)) = self.find(path)? else { return Ok(false) };
-        Ok(has_sum(&dir, path.split().1, sum)? == Some(true))
+        Ok(compare(&dir, path.split().1, file)? == Match::Proved)
     }
 
     /// The folder that has `path`, and what that is.
@@ -319,28 +320,6 @@ impl Target {
             dir = enter(dir, name)?;
         }
         Ok(dir)
-    }
-}
-
-pub(super) fn time_of(found: &fs::Stat) -> i64 {
-    found.st_mtime.wrapping_mul(1_000_000_000).wrapping_add(found.st_mtime_nsec as i64)
-}
-
-/// `None` if the file's mode does not let it be read.
-pub(super) fn has_sum(dir: &OwnedFd, name: &[u8], sum: Sum) -> io::Result<Option<bool>> {
-    let mut file = match open_file(dir, name) {
-        Err(cause) if cause.kind() == ErrorKind::PermissionDenied => return Ok(None),
-        file => file?,
-    };
-    if file.metadata()?.len() != sum.bytes {
-        return Ok(Some(false));
-    }
-    let (mut crc, mut buffer) = (weir_store::crc(&[]), vec![0; 1 << 18]);
-    loop {
-        match file.read(&mut buffer)? {
-            0 => return Ok(Some(crc == sum.crc)),
-            len => crc = weir_store::crc_join(crc, weir_store::crc(&buffer[..len]), len as u64),
-        }
     }
 }
 

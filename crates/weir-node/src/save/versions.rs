@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use weir_core::{Action, Generation, Name, NewFolder, Seen};
 
+use super::likeness::as_stored;
 use super::order::{Debt, Order};
 use super::target::{file_key, link_key, name_key};
 
@@ -55,9 +56,7 @@ fn copy_keys(debt: &Debt, below: &Name) -> Vec<u64> {
         (Some(file), _) => {
             let (bytes, at_ns) =
                 (file.generation.state.sum().map_or(0, |sum| sum.bytes), file.meta.mtime_ns);
-            let key =
-                |grain: i64| file_key(below, bytes, at_ns.wrapping_sub(at_ns.rem_euclid(grain)));
-            [1, 100, 1_000, 1_000_000_000].map(key).into()
+            as_stored(at_ns).map(|at_ns| file_key(below, bytes, at_ns)).into()
         }
         (_, Some(Action::MakeLink { target })) => vec![link_key(below, target)],
         _ => Vec::new(),

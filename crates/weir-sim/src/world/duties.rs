@@ -44,7 +44,13 @@ impl Server {
                 (Vec::from_iter(saved), Vec::from_iter(debts.errands.iter().map(|it| it.0)));
             if !saved.is_empty() || !done.is_empty() {
                 // If this is refused, they are listed again.
-                let report = SavingOp::Report { save_to, saved, done, missed: Vec::new() };
+                let report = SavingOp::Report {
+                    save_to,
+                    saved,
+                    done,
+                    missed: Vec::new(),
+                    fingerprints: Vec::new(),
+                };
                 self.alter(shard, ShardOp::Saving(report)).await.ok();
             }
         }

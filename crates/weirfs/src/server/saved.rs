@@ -65,12 +65,13 @@ impl Server {
         let folder = self.node.save_to(&path).unwrap_or_default();
         match doubt {
             Doubt::Freed => bail!(
-                "{path} was freed before it was saved to {folder:?} under that name, and weir has no copy \
-                 that it can put there; write it again, or remove it"
+                "{path} {} to {folder:?} under that name, and weir has no copy \
+                 that it can put there; write it again, or remove it",
+                crate::folder::FREED_UNSAVED
             ),
             Doubt::WentBack => bail!(
-                "{folder:?} has another version of {path}, which the catalog may have lost; copy that into \
-                 the mount, or `touch` the mount's to save it over that"
+                "{folder:?} has another version of {path}, which was put there by hand or by a catalog \
+                 that has been lost; copy that into the mount, or `touch` the mount's to save it over that"
             ),
         }
     }

@@ -97,3 +97,29 @@ fn removing_a_result_that_is_known_to_be_lost_clears_it() {
     cluster.wait_healthy();
     assert_eq!(saved(&cluster, "out"), [""; 0]);
 }
+
+#[test]
+fn a_cluster_that_is_restored_from_a_backup_does_not_take_a_later_version_for_its_own() {
+    let cluster = cluster();
+    let while_down = |line: &str| {
+        cluster.weir(&["wait", "--saved"]).succeeds();
+        cluster.weir(&["down"]).succeeds();
+        let mut shell = cluster.command("bash");
+        shell.args(["-ec", line]).current_dir(cluster.folder());
+        cluster.spawn(shell).succeeds();
+        cluster.restart();
+        cluster.wait_healthy();
+    };
+    cluster.task(0, "image", "echo 1 | tee out/a out/b").succeeds();
+    while_down("mkdir $SCRATCH/backup; cp -a . $SCRATCH/backup");
+    cluster.task(0, "image", "echo 2 > out/a").succeeds();
+    while_down("rm -r ./*; cp -a $SCRATCH/backup/. .");
+    assert_eq!(cluster.task(1, "check", "cat out/a").succeeds(), "1\n");
+    cluster.weir(&["wait", "--saved", "out/b"]).succeeds();
+    for asked in [&["wait", "--saved", "out/a"][..], &["down", "--discard"]] {
+        assert_says(&cluster.weir(asked).fails(), "another version of out/a");
+    }
+    cluster.restart();
+    cluster.task(0, "image", "touch out/a").succeeds();
+    assert_eq!(saved(&cluster, "out"), ["a: 1", "b: 1"]);
+}

@@ -1,6 +1,7 @@
 //! What `save_to` has confirmed is in the archive.
 
 mod discarding;
+mod edits;
 mod faults;
 mod folders;
 mod model;

@@ -117,15 +117,48 @@ fn a_condensed_name_counts_as_saved_again_once_the_rules_name_its_own_folder() {
 }
 
 #[test]
-fn a_condensed_name_keeps_its_copy_and_is_missed_when_it_comes_back() {
+fn a_condensed_name_keeps_its_copy_and_gets_it_when_it_comes_back() {
     let cluster = with_condensed_name();
     cluster.task(1, "tidy", "mv raw/a out").succeeds();
     cluster.task(0, "ingest", "echo 2 > raw/a").succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
     assert_eq!(set_aside(&cluster, "raw/a"), [": 1"]);
     cluster.task(1, "tidy", "mv out/a raw/a; mv raw/a raw/b").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    assert_eq!(fs::read_to_string(archive(&cluster).join("raw/b")).unwrap(), "1\n");
+}
+
+#[test]
+fn a_condensed_name_is_not_given_another_copy_of_its_size() {
+    let cluster = with_condensed_name();
+    fs::write(archive(&cluster).join("raw/a"), "0\n").unwrap();
+    cluster.task(1, "tidy", "mv raw/a raw/b").succeeds();
     assert_lacks(&cluster, "raw/b");
     assert!(!archive(&cluster).join("raw/b").exists());
+}
+
+#[test]
+fn files_that_end_in_their_own_checksums_are_told_apart() {
+    let scratch = "[[files]]\npath = 'other/*'\nreaders = ['calibrate']\nkeep = 'until-read'";
+    let cluster = start(Cluster::builder(WEIR, &format!("{RULES}{scratch}")));
+    let [one, two] = [r"'night-1\x11\xf9\xf5\x78'", r"'night-2\xe5\x0a\xa5\x6b'"];
+    let free = |text: &str, path: &str| {
+        cluster.task(0, "ingest", &format!("mkdir -p raw; printf {text} > {path}")).succeeds();
+        cluster.task(1, "calibrate", &format!("cat {path} > /dev/null")).succeeds();
+        wait_until("a freed file", || cluster.weir(&["ls", path]).succeeds().contains("freed"));
+    };
+    free(one, "raw/a");
+    cluster.task(1, "tidy", "mv raw/a out").succeeds();
+    free(two, "raw/a");
+    cluster.task(1, "tidy", "mv out/a raw/b").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    assert!(fs::read(archive(&cluster).join("raw/b")).unwrap().starts_with(b"night-1"));
+
+    free(two, "other/b");
+    cluster.task(1, "tidy", "mv other/b raw").succeeds();
+    assert_lacks(&cluster, "raw/b");
+    cluster.task(1, "tidy", "mv raw/b raw/c").succeeds();
+    assert_lacks(&cluster, "raw/c");
 }
 
 #[test]

@@ -11,6 +11,7 @@ use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{notes, places, programs, retry};
+use crate::calls::names::thinning;
 use crate::calls::names::{hard_links, saving};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
@@ -42,7 +43,7 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
     let removed = call.logged(&place.path, removed).await?;
     removed.map_err(|refusal| Why::from(refusal).at(&place.path))?;
     if let Some(entry) = &entry {
-        saving::note_thinned(call, &place, &place.path, entry).await?;
+        thinning::note(call, &place, entry).await?;
     }
     deleted(call, &place, entry).await
 }
@@ -69,7 +70,7 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
             || saving::may_withdraw(call, &place, entry)
     };
     if let Some(entry) = &entry {
-        saving::note_thinned(call, &place, &place.path, entry).await?;
+        thinning::note(call, &place, entry).await?;
     }
     match entry {
         Some(entry) if process.removals.is_emptying(place.dir) && !has_sequel(&entry) => {

@@ -3,22 +3,23 @@
 //! A task's links and empty folders are saved when it succeeds, under the names that they have by
 //! then. Outside `weir run` they are saved at once, and taken back if their maker renames them.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{
-    Action, Attempt, DirId, DirView, Entry, Errand, Generation, Kind, Name, Outcome, Query,
-    Refusal, Request, State, Topic,
+    Action, DirId, DirView, Entry, Errand, Generation, Kind, Name, Outcome, Query, Refusal,
+    Request, State, Topic,
 };
 use weir_node::awaiting::Place;
 use weir_node::{Node, Walked};
 
 use crate::calls::call::Call;
+use crate::calls::names::thinning::{self, is_product};
 use crate::error::{Result, Why};
 use crate::files::named::NamedFile;
 use crate::fs::Fs;
-use crate::tasks::made::{Names, REMEMBERED};
+use crate::tasks::made::REMEMBERED;
 use crate::tasks::task::TaskState;
 use crate::waits::waiters::Awaited;
 
@@ -60,10 +61,6 @@ fn note_removed(call: &Call, path: &Name, entry: &Entry) {
     }
 }
 
-fn is_product(node: &Node, folder: &[u8]) -> bool {
-    node.pipeline().product_saved_to(folder).is_some()
-}
-
 fn is_lost_unsaved(call: &Call, place: &Place, entry: &Entry) -> bool {
     entry.generations().any(|it| it.is_lost() && !it.saved)
         && call.fs.node.save_to(&place.path).is_some()
@@ -86,10 +83,9 @@ pub(crate) async fn moved(call: &Call, from: &Place, to: &Place, entry: &Entry) 
     if node.pipeline().saves_within(&from.path) {
         // Only now, since files may have committed under their old paths until the rename was over.
         let tree = tree(node, from.dir, &from.path, entry);
-        for Walked { dir, path, entry } in call.wait(&to.path, Awaited::Cluster, tree).await? {
-            errands.extend(to_withdraw(call, &path, &entry));
-            note_thinned_in(call, from, dir, &path, &entry).await?;
-        }
+        let tree = call.wait(&to.path, Awaited::Cluster, tree).await?;
+        errands.extend(tree.iter().flat_map(|it| to_withdraw(call, &it.path, &it.entry)));
+        thinning::note_all(call, from, &tree).await?;
     }
     errands.reverse();
     add_errands(call, &to.path, errands).await
@@ -98,75 +94,17 @@ pub(crate) async fn moved(call: &Call, from: &Place, to: &Place, entry: &Entry) 
 /// A folder comes where this task has removed one, or moved one away.
 async fn mark_replacing(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
     let Kind::Dir(dir) = entry.kind else { return Ok(()) };
+    if call.identity().is_retry && is_product(&call.fs.node, &place.path) {
+        let recall = thinning::recall(&call.fs.node, &call.process().task);
+        call.logged(&place.path, recall)
+            .await?
+            .map_err(|refusal| Why::from(refusal).at_output(&place.path))?;
+    }
     if !call.identity().made.names.lock().removed_folders.remove(&place.path) {
         return Ok(());
     }
     let marked = call.logged(&place.path, call.fs.node.mark_replacing(place.dir, dir, &place.path));
     marked.await?.map_err(|refusal| Why::from(refusal).at_output(&place.path))
-}
-
-/// Notes that another task's name goes from `path`, which is `place` or below it. Should this task also
-/// write in the same saved folder, it is changing that in place, and the name must leave its copy.
-pub(crate) async fn note_thinned(
-    call: &Call,
-    place: &Place,
-    path: &Name,
-    entry: &Entry,
-) -> Result<()> {
-    note_thinned_in(call, place, place.dir, path, entry).await
-}
-
-/// The same for a name in `dir`. One that has moved has a number beyond those of its old path's debts.
-async fn note_thinned_in(
-    call: &Call,
-    place: &Place,
-    dir: DirId,
-    path: &Name,
-    entry: &Entry,
-) -> Result<()> {
-    let (node, task) = (&call.fs.node, &call.process().task);
-    if task.step.is_none()
-        || !is_product(node, place.path.split().0)
-        || task.identity.made.has(entry)
-    {
-        return Ok(());
-    }
-    let (top, maker) = call.wait(path, Awaited::Cluster, product_of(node, place)).await?;
-    let number = call.wait(path, Awaited::Cluster, node.number_of(dir)).await?;
-    // The view may not have the floor yet that its file came at.
-    let number = entry.generations().map(|it| it.number).fold(number, u64::max);
-    let action = match entry.kind {
-        Kind::Dir(_) => Action::WithdrawFolder,
-        _ => Action::SetAside,
-    };
-    let names = &mut *task.identity.made.names.lock();
-    if names.thinned_names < REMEMBERED {
-        names.thinned_names += 1;
-        let thinned = names.thinned.entry(top).or_default();
-        thinned.had_makers_file |= entry.generations().any(|it| it.is_by(maker));
-        thinned.errands.push((dir, Errand::new(path.clone(), number, action)));
-    }
-    Ok(())
-}
-
-/// The topmost saved folder above `place` down from which one task has made all, and that task.
-async fn product_of(node: &Node, place: &Place) -> (DirId, Option<Attempt>) {
-    let maker_of = async |dir| node.look(dir, |view| view.info().maker).await;
-    let (maker, mut top) = (maker_of(place.dir).await, place.dir);
-    let mut path = Name::from(place.path.split().0);
-    loop {
-        path = path.split().0.into();
-        match node.resolve(&path, false).await.map(|(_, entry)| entry.kind) {
-            Ok(Kind::Dir(dir))
-                if !path.is_empty()
-                    && is_product(node, &path)
-                    && maker_of(dir).await.map(|it| it.key) == maker.map(|it| it.key) =>
-            {
-                top = dir
-            }
-            _ => return (top, maker),
-        }
-    }
 }
 
 /// Takes back what may have been saved of one of this task's own names. The copy of a freed file stays.
@@ -215,10 +153,7 @@ async fn add_errands(call: &Call, path: &Name, errands: Vec<Errand>) -> Result<(
 
 /// For a task that has exited 0.
 pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Result<(), Refusal> {
-    let (others, thinned) = {
-        let Names { others, thinned, .. } = &mut *task.identity.made.names.lock();
-        (std::mem::take(others), std::mem::take(thinned))
-    };
+    let others = std::mem::take(&mut task.identity.made.names.lock().others);
     let dir_of = |named: &Arc<NamedFile>| match named.last_entry().kind {
         Kind::Dir(dir) => Some(dir),
         _ => None,
@@ -240,20 +175,7 @@ pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Resu
             errands.extend(to_make(node, leaf.dir, &leaf.path, &leaf.entry).await);
         }
     }
-    for (top, mut thinned) in thinned {
-        let (maker, mut is_written) = (node.look(top, |view| view.info().maker).await, false);
-        let visit = |Walked { entry, .. }| {
-            is_written |= entry.file().is_some_and(|it| has_written(fs, task, &it.current));
-            thinned.had_makers_file |= entry.generations().any(|it| it.is_by(maker));
-        };
-        node.walk(top, visit).await;
-        if is_written && thinned.had_makers_file {
-            // A folder goes once it is empty.
-            thinned.errands.sort_by(|(_, one), (_, other)| other.path.cmp(&one.path));
-            errands.extend(still_thinned(fs, task, thinned.errands).await?);
-        }
-    }
-    node.add_errands(&errands).await
+    thinning::finish(fs, task, errands, |file| has_written(fs, task, file)).await
 }
 
 /// What saves the links and empty folders that a task has no note of: those of its earlier attempts, and its
@@ -275,28 +197,6 @@ async fn unnoted(node: &Node, task: &TaskState) -> std::result::Result<Vec<Erran
         left.retain_mut(|it| it.unless_running.take().is_some_and(|it| !running.contains(&it)));
     }
     Ok(left)
-}
-
-/// Leaves out the names that have been used again, and ranks the others before any file that comes later.
-async fn still_thinned(
-    fs: &Fs,
-    task: &TaskState,
-    thinned: Vec<(DirId, Errand)>,
-) -> std::result::Result<Vec<Errand>, Refusal> {
-    let (mut versions, mut errands) = (BTreeMap::new(), Vec::new());
-    for (dir, errand) in thinned {
-        let at = match versions.get(&dir.shard()) {
-            Some(&at) => at,
-            None => fs.node.next_version(dir.shard()).await?,
-        };
-        versions.insert(dir.shard(), at);
-        let is_used = fs.node.resolve(&errand.path, false).await.is_ok_and(|(_, entry)| {
-            let is_saved = |it: &Generation| it.state.sum().is_some() || has_written(fs, task, it);
-            matches!(entry.kind, Kind::Symlink(_)) || entry.generations().any(is_saved)
-        });
-        errands.extend((!is_used).then_some(Errand { at: Some(at), ..errand }));
-    }
-    Ok(errands)
 }
 
 /// `entry`, which is in `dir`, and all below it, parents first, by their paths if it is at `top`.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use rustix::fs::AtFlags;
 use tokio::time::timeout;
-use weir_core::{Meta, OwedFile, Sum};
+use weir_core::{Digester, Fingerprint, Likeness, Meta, OwedFile, Sum};
 
 use super::{Change, Round};
 use crate::save::order::Debt;
@@ -49,19 +49,22 @@ impl Round<'_> {
         }
         let mut removals = Vec::<(_, Change<_>)>::new();
         let mut saved = Vec::new();
-        for (debt, (version, has_stale_note)) in self.change(installs).await {
+        for (debt, (copy, has_stale_note)) in self.change(installs).await {
             let note = note_of(debt.path());
             // A file of that name in the mount is somebody's own.
             if has_stale_note && !self.has_name(&note).await {
-                removals.push((debt, Box::new(move |it| it.remove(&note).map(|()| version))));
+                removals.push((debt, Box::new(move |it| it.remove(&note).map(|()| copy))));
             } else {
-                saved.push((debt, version));
+                saved.push((debt, copy));
             }
         }
         saved.extend(self.change(removals).await);
-        for (debt, version) in saved {
-            let id = debt.file().map(|file| (file.generation.id, version));
-            self.settled.entry(debt.shard).or_default().saved.extend(id);
+        for (debt, (version, fingerprint)) in saved {
+            if let Some(file) = debt.file() {
+                let settled = self.settled.entry(debt.shard).or_default();
+                settled.saved.push((file.generation.id, version));
+                settled.fingerprints.push(fingerprint);
+            }
         }
         Ok(())
     }
@@ -82,8 +85,8 @@ impl Round<'_> {
         chosen
     }
 
-    /// Gives the draft's name.
-    async fn draft(&self, file: &OwedFile) -> io::Result<String> {
+    /// Gives the draft's name and digest.
+    async fn draft(&self, file: &OwedFile) -> io::Result<(String, u64)> {
         let name = self.target.fence.new_name();
         let filled = self.fill(file, name.clone()).await;
         if filled.is_err() {
@@ -93,14 +96,15 @@ impl Round<'_> {
                 move || Ok(rustix::fs::unlinkat(&target.fence.work, name, AtFlags::empty())?);
             drop(self.saver.node.on_target(&self.saver.save_to, remove).await);
         }
-        filled.map(|()| name)
+        filled.map(|digest| (name, digest))
     }
 
-    async fn fill(&self, file: &OwedFile, name: String) -> io::Result<()> {
+    async fn fill(&self, file: &OwedFile, name: String) -> io::Result<u64> {
         let (node, save_to, target) = (&self.saver.node, &self.saver.save_to, self.target.clone());
         let reader = node.open(file.dir, &file.generation).map_err(io::Error::other)?;
         let draft = Arc::new(node.on_target(save_to, move || target.fence.create(&name)).await?);
         let (mut offset, end) = (0, file.generation.state.sum().map_or(0, |sum| sum.bytes));
+        let mut digester = Digester::default();
         while offset < end {
             let read = timeout(READ_WITHIN, reader.read_vec(offset, CHUNK_BYTES, false)).await;
             let bytes = read.map_err(|_| io::Error::other("its holders are silent"))?;
@@ -114,12 +118,17 @@ impl Round<'_> {
             let draft = draft.clone();
             let write = move || {
                 (&*draft).write_all(&bytes)?;
-                if syncs { draft.sync_data() } else { Ok(()) }
+                digester.add(&bytes);
+                if syncs {
+                    draft.sync_data()?;
+                }
+                Ok(digester)
             };
-            node.on_target(save_to, write).await?;
+            digester = node.on_target(save_to, write).await?;
         }
         let meta = file.meta;
-        node.on_target(save_to, move || finish_draft(&draft, meta)).await
+        node.on_target(save_to, move || finish_draft(&draft, meta)).await?;
+        Ok(digester.digest())
     }
 }
 
@@ -132,13 +141,16 @@ fn is_alike(one: &OwedFile, other: &OwedFile) -> bool {
     one == other
 }
 
-/// It gives the entry's version, and whether a note says that the file is cut short though it is not.
-fn install(file: &OwedFile, draft: String) -> Change<(u64, bool)> {
+/// It gives the entry's version and the copy's fingerprint, and whether a note says that the file is cut short
+/// though it is not.
+fn install(file: &OwedFile, (draft, digest): (String, u64)) -> Change<((u64, Fingerprint), bool)> {
     let (path, version, is_aside) = (file.path.clone(), file.version, file.is_overtaken);
     let is_cut_short = file.generation.is_cut_short();
     let sum = file.generation.state.sum().unwrap_or(Sum { bytes: 0, crc: 0 });
+    let copy = (version, Fingerprint { digest, mtime_ns: file.meta.mtime_ns });
     Box::new(move |target| {
-        target.install_file(&draft, &path, sum, is_cut_short, is_aside)?;
-        Ok((version, !is_cut_short && !is_aside && target.has_note(&note_of(&path))?))
+        let file = Likeness { digest: Some(digest), ..sum.into() };
+        target.install_file(&draft, &path, file, is_cut_short, is_aside)?;
+        Ok((copy, !is_cut_short && !is_aside && target.has_note(&note_of(&path))?))
     })
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use weir_core::{Action, GenId, Kind, Name, Query, Refusal, Request, SavingOp, State};
+use weir_core::{Action, GenId, Kind, Likeness, Query, Refusal, Request, SavingOp, State};
 
 use super::{Change, Round, Settled};
 use crate::save::order::{Debt, Order, contested_names};
@@ -73,7 +73,7 @@ impl Round<'_> {
 
     pub(super) async fn run_errands(&mut self, due: &[&Debt]) {
         let errands = Vec::from_iter(due.iter().filter_map(|&debt| Some((debt, debt.action()?))));
-        let steps = Vec::from_iter(errands.iter().map(|(debt, it)| self.step(debt.path(), it)));
+        let steps = Vec::from_iter(errands.iter().map(|(debt, it)| self.step(debt, it)));
         let steps: Vec<_> = stream::iter(steps).buffered(LOOKS_AT_ONCE).collect().await;
         let mut changes = Vec::<(_, Change<_>)>::new();
         for ((debt, _), step) in errands.into_iter().zip(steps) {
@@ -90,8 +90,13 @@ impl Round<'_> {
         }
     }
 
-    async fn step(&self, path: &Name, action: &Action) -> Step {
-        let path = path.clone();
+    async fn step(&self, debt: &Debt, action: &Action) -> Step {
+        if let Some(top) = debt.errand().and_then(|(_, it)| it.only_with.as_ref())
+            && !self.has_name(top).await
+        {
+            return Step::Drop;
+        }
+        let path = debt.path().clone();
         Step::Make(match action.clone() {
             Action::NewFolder(_) => return Step::Wait,
             Action::ReplaceFolder { if_it_has, at_ns, stays, is_alone, .. } => {
@@ -101,12 +106,13 @@ impl Round<'_> {
             }
             Action::MakeFolder => Box::new(move |it| it.make_folder(&path)),
             Action::MakeLink { target } => Box::new(move |it| it.make_link(&path, &target)),
-            Action::Carry { from, sum, is_cut_short, .. } => {
+            Action::Carry { from, sum, is_cut_short, digest, mtime_ns, .. } => {
                 // A file of that name in the mount is somebody's own.
                 let note = note_of(&path);
                 let ends_note = !is_cut_short && !self.has_name(&note).await;
                 return Step::Carry(Box::new(move |it| {
-                    let is_carried = it.carry(&path, &from, sum, is_cut_short)?;
+                    let is_carried =
+                        it.carry(&path, &from, Likeness { sum, digest, mtime_ns }, is_cut_short)?;
                     if is_carried && ends_note && it.has_note(&note)? {
                         it.remove(&note)?;
                     }

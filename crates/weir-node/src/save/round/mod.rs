@@ -61,6 +61,7 @@ struct Settled {
     saved: Vec<(GenId, u64)>,
     done: Vec<ErrandId>,
     missed: Vec<ErrandId>,
+    fingerprints: Vec<weir_core::Fingerprint>,
 }
 
 type Change<T> = Box<dyn FnOnce(&Target) -> io::Result<T> + Send>;
@@ -124,9 +125,9 @@ impl Saver {
         let lower = move || target.sync().and(target.fence.lower());
         ran.and(self.node.on_target(&self.save_to, lower).await)?;
 
-        for (shard, Settled { saved, done, missed }) in settled {
+        for (shard, Settled { saved, done, missed, fingerprints }) in settled {
             let save_to = self.save_to.clone();
-            ops.push((shard, SavingOp::Report { save_to, saved, done, missed }));
+            ops.push((shard, SavingOp::Report { save_to, saved, done, missed, fingerprints }));
         }
         let has_advanced = !ops.is_empty();
         // What is refused is listed again.

@@ -5,12 +5,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
-use weir_core::{Member, NodeId};
+use weir_core::{Member, Name, NodeId};
 use weir_net::{Cluster, Conn, NodeSpec};
 use weir_rules::Pipeline;
 
 use crate::admin::{Ask, Client, NodeState, Overview, Seen, Survey, Vitals, next_frame};
-use crate::folder::MAY_LACK_RESULTS;
+use crate::folder::{FREED_UNSAVED, MAY_LACK_RESULTS};
 use crate::launch::remote::{Launcher, Means};
 use crate::{folder, text};
 
@@ -18,6 +18,8 @@ use crate::{folder, text};
 const SAVE_PATIENCE: Duration = Duration::from_secs(600);
 /// The same, when copies are known to be failing or to have no source.
 const FAILING_SAVE_PATIENCE: Duration = Duration::from_secs(5);
+/// How long the copies that are there may take to be looked at.
+const CHECK_LIMIT: Duration = Duration::from_secs(120);
 
 /// A file in the cluster's folder, from when `weir down` has first accounted for its results. Until then a
 /// missing [`MAY_LACK_RESULTS`] proves nothing, since 0.4.0 never made one.
@@ -61,6 +63,9 @@ impl Results {
                 .then_some("the release that last ran here did not say whether all was saved"),
         };
         let unsaved = survey.files().unsaved;
+        let saves = survey.overview.iter().any(|it| !it.rules.pipeline.targets().is_empty());
+        let is_due = asks_discard && saves && unsaved == 0 && doubt.is_none();
+        let doubt = if is_due { check_copies(client, &survey).await } else { doubt };
         Ok((survey, Self { unsaved, doubt, _holds: holds }))
     }
 
@@ -91,6 +96,22 @@ impl Results {
         }
         let launcher = Launcher::load(&cluster.dir)?;
         Ok(!self.are_saved() && launcher.is_some_and(|it| matches!(it.by, Means::Slurm(_))))
+    }
+}
+
+/// Has a server look at the copies that a lost catalog may have overwritten. A freed file has nothing to lose.
+async fn check_copies(client: &Client, survey: &Survey) -> Option<&'static str> {
+    let (node, _) = survey.answering().find(|(_, vitals)| vitals.serving)?;
+    let ask =
+        Ask::Wait { path: Name::default(), saved: true, pid: None, ancestors: Default::default() };
+    match timeout(CHECK_LIMIT, client.while_alive(node.id, client.ask(node.id, &ask))).await {
+        Ok(Ok(())) => None,
+        Ok(Err(error)) if error.to_string().contains(FREED_UNSAVED) => None,
+        Ok(Err(error)) => {
+            eprintln!("weir: {error:#}");
+            Some("not every copy is known to be the present version")
+        }
+        Err(_) => Some("the copies could not be looked at in time"),
     }
 }
 

@@ -1,0 +1,69 @@
+//! What is deleted from a product leaves its copy, whichever attempt deleted it and wherever the copy is.
+
+use super::*;
+
+fn with_store() -> Cluster {
+    let cluster = cluster();
+    cluster.task(0, "make", "mkdir -p out/z/sub; echo 1 | tee out/z/{a,b,c,sub/d}").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster
+}
+
+fn apply_target(cluster: &Cluster, folder: &str) {
+    let (rules, folder) = (cluster.root().join("new.toml"), cluster.root().join(folder));
+    fs::write(&rules, PIPELINE.replace("\"results\"", &format!("{folder:?}"))).unwrap();
+    cluster.weir(&["apply", rules.to_str().unwrap()]).succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+}
+
+#[test]
+fn what_an_attempt_deleted_before_its_node_died_is_set_aside_by_its_retry() {
+    let (cluster, line) = (with_store(), "rm -rf out/z/{b,sub}; echo 2 > out/z/e");
+    let mut first = named_task(&cluster, 2, "z", &format!("{line}; echo deleted; read -r"));
+    first.wait_for_output("deleted");
+    cluster.kill(2);
+    cluster.wait_state(1, "out/z/e", "failed");
+    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "b: 1", "c: 1", "sub/d: 1"]);
+    named_task(&cluster, 1, "z", line).succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "c: 1", "e: 2"]);
+}
+
+#[test]
+fn a_folder_that_a_retry_makes_where_its_task_has_removed_one_is_a_new_version() {
+    let cluster = with_store();
+    named_task(&cluster, 0, "z", "rm -rf out/z; false").fails();
+    named_task(&cluster, 1, "z", "rm -rf out/z; mkdir out/z; echo 2 > out/z/e").succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["e: 2"]);
+}
+
+#[test]
+fn what_a_task_only_cleared_stays_saved_when_it_runs_again() {
+    let cluster = with_store();
+    named_task(&cluster, 0, "z", "rm out/z/a; false").fails();
+    named_task(&cluster, 1, "z", "rm out/z/b").succeeds();
+    named_task(&cluster, 1, "z", "echo 2 > out/z/e").succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "b: 1", "c: 1", "e: 2", "sub/d: 1"]);
+}
+
+#[test]
+fn a_product_whose_makers_files_have_all_been_rewritten_is_still_one() {
+    let cluster = with_store();
+    cluster.task(1, "calibrate", "echo 2 | tee out/z/{a,b,c,sub/d}").succeeds();
+    cluster.task(2, "flag", "rm out/z/{b,c}; echo 3 > out/z/a").succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["a: 3", "sub/d: 2"]);
+}
+
+#[test]
+fn a_target_that_the_rules_name_again_loses_what_was_deleted_meanwhile() {
+    let cluster = with_store();
+    cluster.task(0, "make", "mkdir out/y; echo 1 | tee out/y/{a,b}").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    apply_target(&cluster, "new");
+    cluster.task(1, "flag", "rm -r out/z/{b,sub} out/y/b; echo 2 | tee out/{y,z}/e").succeeds();
+    // The first target is never to get this one's new version, so it keeps the old one whole.
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.weir(&["rm", "-r", "out/y"]).succeeds();
+    apply_target(&cluster, "results");
+    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "c: 1", "e: 2"]);
+    assert_eq!(saved(&cluster, "out/y"), ["a: 1", "b: 1"]);
+}
