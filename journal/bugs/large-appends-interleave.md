@@ -8,6 +8,7 @@ Records of 3 MiB from two steps were mixed.
 
 Read-write handles of different steps cannot: one id for all was tried, and showed an idle one uncommitted bytes. So an append waits until the thread that made the latest one, under another id, has left its call.
 The thread's count of writes shows that, or the call that it is in. Where those are hidden, it has left once it sleeps with no request, or has worked for 20 ms.
+At first an append to any file passed for that call, so two steps that appended to each other's logs waited 10 s (`two-appenders-wait-ten-seconds-for-each-other`; test `two_steps_append_to_each_others_logs_at_once`).
 After 10 s with no piece the rival goes on, and a later piece of that call is refused if it can be recognised.
 
 At first the server read the length of the caller's system call, and only for a large piece or beside a known rival. A tester of real programs mixed records of 30 KB that were written with `writev`, which the kernel cuts after 256 buffers however small.

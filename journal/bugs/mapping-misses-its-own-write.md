@@ -11,3 +11,6 @@ Ten additions through a second descriptor left a counter at 1. LMDB lost keys th
 **A failed attempt.** Every lock first had other ids' pages written back. That stored LMDB's mutex while it was locked, and in 4 of 23 rounds a task waited on it for ever. Pages are collected only once their task has unlocked.
 
 **Cost.** Across nodes, 9 of 40 rounds of LMDB left the database failed, with errors. No key of a successful task was missing from a readable one.
+
+**A race that remained.** Two ids' pages that were written back at the same moment were both found up to date, since a change was counted only once it had been made. LMDB's reproducer showed it in about one round of 75,
+once a look in `/proc` had come between the two. Now a file's write-backs take turns from the check to the count, and skip the bytes of any write that is under way. `mappings::two_steps_that_write_back_one_page_at_once…` shows it.

@@ -12,7 +12,7 @@ use super::syscall::Raw;
 pub enum Activity {
     /// It is gone, or is seen to be in some other call.
     Elsewhere,
-    /// It waits in a write to a descriptor that appends, or for the kernel in a call that is hidden.
+    /// It waits in an append to that file, or for the kernel in a call that is hidden.
     Appending,
     /// In a call that is hidden, or stopped.
     Asleep,
@@ -21,7 +21,8 @@ pub enum Activity {
     Unseen,
 }
 
-pub async fn activity(tid: u32) -> Activity {
+/// The kernel knows its file by one of `inodes`.
+pub async fn activity(tid: u32, inodes: [u64; 2]) -> Activity {
     let stat = aside(move || super::parsed::<Stat>(&format!("/proc/{tid}/task/{tid}/stat")).ok());
     // The kernel gives 0 for a caller in a namespace that the server cannot see into.
     let Some(stat) = stat.await else {
@@ -46,8 +47,13 @@ pub async fn activity(tid: u32) -> Activity {
             | libc::SYS_pwritev
             | libc::SYS_pwritev2
     );
-    let appends = || aside(move || Some(appends(tid, &fd.to_string())));
-    match is_write && !matches!(stat.state, 'T' | 't') && appends().await != Some(Some(false)) {
+    let appends = || {
+        aside(move || {
+            let is_same = inodes.contains(&remembered(&format!("/proc/{tid}/fd/{fd}"))?.stx_ino);
+            Some(is_same && appends(tid, &fd.to_string())?)
+        })
+    };
+    match is_write && !matches!(stat.state, 'T' | 't') && appends().await != Some(false) {
         true => Activity::Appending,
         false => Activity::Elsewhere,
     }

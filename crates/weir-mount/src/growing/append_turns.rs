@@ -43,6 +43,7 @@ pub(crate) struct AppendTurns {
 #[derive(Clone)]
 pub(crate) struct Append {
     pub node_id: u64,
+    pub inode: u64,
     pub tid: u32,
     /// How many writes its thread had made before it, which tells that thread's calls apart.
     pub writes_before: Option<u64>,
@@ -128,7 +129,7 @@ impl AppendTurns {
                     since = Instant::now();
                     false
                 }
-                false => match appends::activity(tid).await {
+                false => match appends::activity(tid, [append.node_id, append.inode]).await {
                     Activity::Elsewhere => break,
                     Activity::Appending => false,
                     // It may be waiting for a page of its buffer, and the count will show its end.

@@ -83,6 +83,8 @@ pub(crate) struct Openers {
     /// What has been on a generation that grows here.
     pub(super) followers: RwLock<Vec<Weak<OpenFile>>>,
     pub(super) left_behind: Mutex<Vec<Weak<Handle>>>,
+    /// Held from finding a node id's pages up to date until their write-back has outdated the others'.
+    pub writing_back: tokio::sync::Mutex<()>,
 }
 
 /// What the handles on one private node id see. A first write moves them all to the new generation.

@@ -107,6 +107,29 @@ fn an_append_stays_whole_although_its_rival_opens_the_file_between_two_pieces() 
     assert_eq!(look(&cluster, "tr -s a < records"), "-ab");
 }
 
+#[test]
+fn two_steps_append_to_each_others_logs_at_once() {
+    let cluster = start();
+    let mut tasks = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
+    for (task, own) in tasks.iter_mut().zip(["a", "b"]) {
+        task.run(&format!(
+            "own = os.open('{own}', O_RDWR | O_APPEND | O_CREAT); os.write(own, b'1')"
+        ));
+    }
+    for (task, other) in tasks.iter_mut().zip(["b", "a"]) {
+        task.run(&format!("other = os.open('{other}', O_RDWR | O_APPEND)"));
+    }
+    cluster.pause(0);
+    tasks.iter_mut().for_each(|task| task.send("os.write(other, b'2')"));
+    tasks[1].assert_blocked();
+    cluster.resume(0);
+    let resumed = std::time::Instant::now();
+    tasks.iter_mut().for_each(|task| assert_eq!(task.answer(), "1"));
+    assert!(resumed.elapsed().as_secs() < 8, "they waited for each other");
+    drop(tasks.map(|task| task.exit().succeeds()));
+    assert_eq!(look(&cluster, "cat a b"), "1212");
+}
+
 fn position_after_a_cut(no_library: &str, lock: &str) -> String {
     let cluster = Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", no_library).start();
     make(&cluster, "printf 0123456789 > log");

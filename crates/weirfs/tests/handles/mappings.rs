@@ -197,6 +197,31 @@ fn a_busy_mapping_writes_nothing_back_into_what_its_task_has_cut_off() {
     task.exit().succeeds();
 }
 
+/// Neither takes a lock, so each has pages of its own, and one may be refused.
+#[test]
+fn two_steps_that_write_back_one_page_at_once_lose_nothing_silently() {
+    let cluster = start();
+    for name in 0..8 {
+        make(&cluster, &format!("printf ... > {name}"));
+        let mut tasks = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
+        for (at, task) in tasks.iter_mut().enumerate() {
+            task.run(&MAP.replace("'f'", &format!("'{name}'")));
+            task.run(&format!("os.pwrite(f.fileno(), b'.', 2); at = {at}"));
+        }
+        tasks.iter_mut().for_each(|task| _ = task.run("m[at] = 65"));
+        // Both write-backs are waiting when the server goes on.
+        cluster.pause(0);
+        tasks.iter_mut().for_each(|task| task.send("m.flush()"));
+        tasks[1].assert_blocked();
+        cluster.resume(0);
+        let told = tasks.each_mut().map(Python::answer);
+        let ends = tasks.map(|task| task.exit().status.success());
+        if ends == [true; 2] {
+            assert_eq!(look(&cluster, &format!("cat {name}")), "AA.", "{told:?}");
+        }
+    }
+}
+
 /// The header outgrows its block on the way, so that astropy writes the file anew.
 #[test]
 fn a_mapping_that_was_closed_is_not_held_against_its_task() {

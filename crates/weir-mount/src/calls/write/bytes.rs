@@ -105,7 +105,13 @@ impl Handle {
 
     fn append(&self, tid: u32, writes_before: Option<u64>) -> Append {
         let requests = Arc::downgrade(&self.file.appends);
-        Append { node_id: self.file.node_id, tid, writes_before, requests }
+        Append {
+            node_id: self.file.node_id,
+            inode: self.file.named.inode,
+            tid,
+            writes_before,
+            requests,
+        }
     }
 
     async fn turn_to_append<'a>(
@@ -159,12 +165,13 @@ pub(crate) async fn write(
             first_write::write_handle(call, handle, Edit::Write { offset: write.offset, len }).await
         }
     };
-    let write_handle = write_handle.inspect_err(|error| {
+    let refuse_mappers = |error: &Error| {
         // The page may have any of their changes.
         for mapper in handle.file.mappable_handles().iter().filter(|_| write.from_cache) {
             first_write::refuse_update(call, mapper, error.clone());
         }
-    })?;
+    };
+    let write_handle = write_handle.inspect_err(refuse_mappers)?;
     let (growing, path) = (&write_handle.growing, handle.file.named.path());
     call.drain(growing).await?;
     growing.check_offset(write.offset).map_err(|why| growing.refuse(why))?;
@@ -175,13 +182,13 @@ pub(crate) async fn write(
             growing.appended.lock().overwrite(mapper.opener.task.key);
         }
         let offset = write.offset.unwrap_or_default();
-        call.wait(&path, Awaited::Room, write_back(&handle.file, growing, offset, bytes)).await??;
+        let written = call.wait(&path, Awaited::Room, write_back(handle, growing, offset, bytes));
+        written.await?.inspect_err(refuse_mappers)?;
         // A dying process gives up its mappings after its last `close`, so this is the only sign.
         if let exit @ Exit::With(_) = handle.opener.life.now() {
             growing.judge(&handle.opener, exit);
         }
         Box::pin(handle.file.judge_forks(growing)).await;
-        handle.wrote(growing, bytes.len());
         pages::written_back(&call.fs, &handle.file, growing, offset..offset + len).await;
         return Ok(());
     }
@@ -189,8 +196,10 @@ pub(crate) async fn write(
         Box::pin(sharing::will_append(call, growing)).await;
     }
     write_handle.sign(call.process(), call.tid);
+    // Other tasks' pages will be out of date, but do not count as that until it has been made.
     let (mappable, mut passed_at) = (handle.mappable_peers(growing.id), None);
-    let passed = || mappable.iter().chain([&handle.file]).map(|file| &file.seen.passing);
+    let peers = handle.file.peers(growing.id);
+    let passed = || peers.iter().chain([&handle.file]).map(|file| &file.seen.passing);
     let written = async {
         let turn = match write.offset {
             None => Some(Box::pin(handle.turn_to_append(growing, call.tid, len)).await?),
@@ -226,13 +235,17 @@ pub(crate) async fn write(
 
 /// Writes the kernel's pages, except for any bytes that are passing them by.
 async fn write_back(
-    file: &OpenFile,
+    handle: &Handle,
     growing: &GrowingFile,
     offset: u64,
     bytes: &Held,
 ) -> Result<()> {
-    let pages = offset..offset + bytes.len() as u64;
+    let (file, pages) = (&handle.file, offset..offset + bytes.len() as u64);
+    let _turn = file.openers.writing_back.lock().await;
     let (parts, _passing) = file.seen.passing.spare(pages.clone()).await;
+    if file.has_outdated_pages() {
+        return Err(Why::Outdated.at(&file.named.path()));
+    }
     growing.check_open(pages.end)?;
     let written = async {
         if parts == [pages] {
@@ -245,7 +258,9 @@ async fn write_back(
         }
         Ok(())
     };
-    written.await.map_err(|error| growing.refuse(error.into()))
+    written.await.map_err(|error| growing.refuse(error.into()))?;
+    handle.wrote(growing, bytes.len());
+    Ok(())
 }
 
 /// Returns the new size.
