@@ -29,8 +29,6 @@ pub(crate) fn negotiate(config: &mut KernelConfig, memory_bytes: u64) -> io::Res
         | InitFlags::FUSE_DO_READDIRPLUS
         | InitFlags::FUSE_PARALLEL_DIROPS;
     let welcome = InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
-        // A cached read then asks for the attributes first, unless the kernel may keep those.
-        | InitFlags::FUSE_AUTO_INVAL_DATA
         | InitFlags::FUSE_HANDLE_KILLPRIV_V2
         | InitFlags::FUSE_CACHE_SYMLINKS;
     (config.add_capabilities(required | welcome & config.capabilities()))

@@ -106,22 +106,14 @@ fn system_time(ns: i64) -> SystemTime {
     if ns < 0 { SystemTime::UNIX_EPOCH - distance } else { SystemTime::UNIX_EPOCH + distance }
 }
 
-/// How long the kernel may keep a node id's attributes. Only a `stat` that comes here counts links exactly.
-pub(crate) fn life(call: &Call, node_id: u64, attributes: &Attributes) -> &'static Duration {
-    let is_committed = call
-        .fs
-        .inodes
-        .get(node_id)
-        .is_ok_and(|inode| inode.committed().is_some_and(|it| !it.is_touched()));
-    if is_committed && attributes.links == 1 { COMMITTED_LIFE } else { NO_CACHING }
-}
-
 pub(crate) fn entry(call: &Call, reply: ReplyEntry, found: Result<Found>) {
     answer(call, reply, found, |reply, found| {
         let attr = file_attr(call, found.attributes, Some(found.node_id));
-        let has_own_number = found.node_id == found.attributes.inode;
-        let life =
-            if has_own_number { life(call, found.node_id, &found.attributes) } else { NO_CACHING };
+        let is_committed = found.node_id == found.attributes.inode
+            // Only GETATTR counts its other names exactly.
+            && found.attributes.links == 1
+            && call.fs.inodes.get(found.node_id).is_ok_and(|inode| inode.committed().is_some_and(|it| !it.is_touched()));
+        let life = if is_committed { COMMITTED_LIFE } else { NO_CACHING };
         reply.entry_with_ttls(life, NO_CACHING, &attr, Generation(0));
     });
 }

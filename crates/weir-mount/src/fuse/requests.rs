@@ -91,7 +91,7 @@ impl Filesystem for Edge {
     fn getattr(&self, request: &Request, ino: INodeNo, fh: Option<FileHandle>, reply: ReplyAttr) {
         let handle = fh.and_then(|fh| self.fs.handles.get(fh.0).ok());
         if let Some(handle) = &handle {
-            // A cached read asks this first.
+            // A cached read asks this before it gives end-of-file.
             if handle.file.is_left_behind() {
                 let error = Why::Outdated.at(&handle.file.named.path());
                 return reply.refuse(give_error::report(&self.fs, request.pid(), &error));
@@ -104,8 +104,7 @@ impl Filesystem for Edge {
             }
             let found = stale::noted(&call, ino.0, getattr::getattr(&call, ino.0, fh.is_some()).await).await;
             replies::answer(&call, reply, found, |reply, found| {
-                let life = if fh.is_some() { replies::life(&call, ino.0, &found) } else { NO_CACHING };
-                reply.attr(life, &replies::file_attr(&call, found, None));
+                reply.attr(NO_CACHING, &replies::file_attr(&call, found, None));
             });
         });
     }

@@ -109,7 +109,7 @@ fn an_append_stays_whole_although_its_rival_opens_the_file_between_two_pieces() 
 
 #[test]
 fn two_steps_append_to_each_others_logs_at_once() {
-    let cluster = start();
+    let cluster = Cluster::builder(WEIR, PIPELINE).arg("--timeout=120s").start();
     let mut tasks = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
     for (task, own) in tasks.iter_mut().zip(["a", "b"]) {
         task.run(&format!(

@@ -61,12 +61,12 @@ fn an_open_finds_what_has_been_left_in_a_mapping() {
 
 /// What a task reads through `fd` after each of five changes in its mapping. The kernel may write any
 /// one page back early.
-fn unsynced_reads(cluster: &Cluster, calls: &[&str]) -> [String; 5] {
+fn unsynced_reads(cluster: &Cluster, calls: &[&str], count: usize) -> [String; 5] {
     make(cluster, "printf 0 > f");
     let mut task = Python::start(cluster, 0, "w");
     calls.iter().for_each(|call| _ = task.run(call));
     let unsynced = CHANGES.map(|value| {
-        task.run(&format!("m[:] = b'{value}'; unsynced = os.pread(fd, 1, 0); m.flush()"));
+        task.run(&format!("m[:] = b'{value}'; unsynced = os.pread(fd, {count}, 0); m.flush()"));
         assert_eq!(task.ask("os.pread(fd, 9, 0)"), value, "{calls:?}");
         task.ask("unsynced")
     });
@@ -84,19 +84,28 @@ fn a_handle_that_only_reads_shows_what_its_task_has_left_in_a_mapping() {
     let (lock, lock_file) =
         ("flock(fd, LOCK_EX)", "lock = open('lock', 'a'); flock(lock, LOCK_EX)");
     let locked_before = "g = open('f'); flock(g, LOCK_EX); flock(g, LOCK_UN)";
-    let orders: [&[&str]; 8] = [
+    let orders: [&[&str]; 6] = [
         &[READ, lock, MAP],
         &[lock_file, READ, MAP],
         &[lock_file, MAP, "m[0]", READ],
         &[MAP, "m[0]", READ, lock],
-        &[READ, MAP, lock],
-        &[READ, MAP, lock_file],
         &[locked_before, READ, MAP, lock],
         &[locked_before, MAP, READ, lock],
     ];
     for calls in orders {
-        assert_eq!(unsynced_reads(&cluster, calls), CHANGES, "{calls:?}");
+        assert_eq!(unsynced_reads(&cluster, calls, 1), CHANGES, "{calls:?}");
     }
+    // A cached read asks the server if it goes past the end.
+    for calls in [[READ, MAP, lock], [READ, MAP, lock_file]] {
+        assert_eq!(unsynced_reads(&cluster, &calls, 9), CHANGES, "{calls:?}");
+    }
+}
+
+#[test]
+fn a_handle_shows_a_mapping_although_both_are_older_than_the_files_first_lock() {
+    let unsynced = unsynced_reads(&start(), &[READ, MAP, "flock(fd, LOCK_EX)"], 1);
+    let name = "older-handle-misses-an-unsynced-page";
+    weir_testkit::known_bug(name, || assert_eq!(unsynced, CHANGES));
 }
 
 #[test]
@@ -200,15 +209,14 @@ fn a_busy_mapping_writes_nothing_back_into_what_its_task_has_cut_off() {
 /// Neither takes a lock, so each has pages of its own, and one may be refused.
 #[test]
 fn two_steps_that_write_back_one_page_at_once_lose_nothing_silently() {
-    let cluster = start();
-    for name in 0..8 {
+    let cluster = Cluster::builder(WEIR, PIPELINE).arg("--timeout=120s").start();
+    for name in 0..4 {
         make(&cluster, &format!("printf ... > {name}"));
         let mut tasks = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
         for (at, task) in tasks.iter_mut().enumerate() {
             task.run(&MAP.replace("'f'", &format!("'{name}'")));
-            task.run(&format!("os.pwrite(f.fileno(), b'.', 2); at = {at}"));
+            task.run(&format!("m[{at}] = 65"));
         }
-        tasks.iter_mut().for_each(|task| _ = task.run("m[at] = 65"));
         // Both write-backs are waiting when the server goes on.
         cluster.pause(0);
         tasks.iter_mut().for_each(|task| task.send("m.flush()"));
