@@ -74,6 +74,10 @@ pub(crate) async fn renew(
 ) -> Result<Renewal> {
     let (file, path) = (&handle.file, handle.file.named.path());
     let is_listed = sharing::is_listed_for(call, &file.named);
+    // The kernel keeps a committed generation's attributes, such as its count of links. This waits for no page.
+    if let Some(kernel) = call.fs.kernel.get().filter(|_| !pages::is_private(call, file)) {
+        drop(kernel.inval_inode(fuser::INodeNo(file.node_id), -1, 0));
+    }
     if is_listed && !(is_locked && handle.may_write) {
         return Ok(Renewal::Current);
     }

@@ -267,3 +267,28 @@ fn a_first_lock_moves_the_handles_of_two_readers_that_share_pages() {
         assert_eq!(got, ["new and long"; 2]);
     });
 }
+
+#[test]
+fn a_lock_shows_that_its_file_has_been_removed_or_replaced() {
+    let cluster = start();
+    let changes = [
+        ("os.remove('f')", "0"),
+        ("put('g', b'new'); os.rename('g', 'f')", "0"),
+        ("os.rename('f', 'h')", "1"),
+    ];
+    for node in [0, 1] {
+        for (change, links) in changes {
+            make(&cluster, "printf old > f");
+            let [mut next, mut first] =
+                [0, node].map(|node| Python::start(&cluster, node, "update"));
+            next.run("fd = os.open('f', O_RDONLY)");
+            first.run(&format!("f = open('f'); flock(f, LOCK_EX); {change}; f.close()"));
+            assert_eq!(
+                next.ask("flock(fd, LOCK_EX) or os.fstat(fd).st_nlink"),
+                links,
+                "{node}: {change}"
+            );
+            drop([first, next].map(|task| task.exit().succeeds()));
+        }
+    }
+}

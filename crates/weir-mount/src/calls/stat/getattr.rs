@@ -56,7 +56,7 @@ pub(crate) async fn getattr(call: &Call, node_id: u64, seeks: bool) -> Result<At
                 None => stat_name(call, node).await?,
             };
             // The kernel wants only the size for a seek or a read.
-            if !seeks && found.links > u32::from(!node.named.unlinked.load(Relaxed)) {
+            if !seeks {
                 found.links = Box::pin(count_links(call, &node.named)).await?;
             }
             Ok(found)
@@ -64,10 +64,17 @@ pub(crate) async fn getattr(call: &Call, node_id: u64, seeks: bool) -> Result<At
     }
 }
 
+/// Programs ask it after a lock, to learn whether the last holder has removed or replaced the file.
 async fn count_links(call: &Call, named: &NamedFile) -> Result<u32> {
-    let entry = call.entry_of(named).await?.unwrap_or_else(|| named.last_entry());
-    let twins = current_entry::named_twins(call, &named.path(), other_names::twins(&entry)).await?;
-    Ok(twins.len() as u32 + u32::from(!named.unlinked.load(Relaxed)))
+    let in_place = call.entry_of(named).await?;
+    let (is_in_place, entry) = (in_place.is_some(), in_place.unwrap_or_else(|| named.last_entry()));
+    let mut unsure = other_names::twins(&entry).to_vec();
+    // Another node has either moved it or removed it.
+    if !is_in_place && !named.unlinked.load(Relaxed) {
+        unsure.extend(entry.file().map(|file| file.current.id));
+    }
+    let elsewhere = current_entry::named_twins(call, &named.path(), &unsure).await?;
+    Ok(elsewhere.len() as u32 + u32::from(is_in_place))
 }
 
 pub(crate) async fn stat_named(call: &Call, named: &NamedFile) -> Result<Attributes> {
