@@ -8,15 +8,16 @@ An append landed at the true end, but the position followed the old one.
 and moves the offset there. That covers cuts with no lock, and appends on other nodes.
 
 Without the library, the server has a shell call `stat` on the appender's descriptor in `/proc`, since it must not call its own mount. That comes before a cut returns, and before a lock that moves the handle.
-So that a cut reaches them, handles that only append move to each generation that starts on their node. At first that gave an idle one `EIO` at its `close` when another task's rewrite failed. Now it has no part in that generation until it writes.
 
-**Test.** `handles appends::the_position_…` and `an_idle_appender_does_not_fail…`. `the_position_after_an_append_follows_another_nodes_cut…` is expected to fail.
+**Test.** `handles appends::the_position_…` and `an_idle_appender_does_not_fail…`. `the_position_of_an_idle_appender…` and `the_position_after_an_append_follows_another_nodes_cut…` are expected to fail.
 
-**Open.** With no library and no lock, the position is wrong after the first append that follows another node's change, or another step's change beside a handle that also reads and has yet to write. So it is for a program whose descriptors the server may not see.
+**Open.** With no library and no lock, the position is wrong after the first append that follows another node's change, or another task's change beside a handle that has yet to write. So it is for a program whose descriptors the server may not see.
 The bytes are right. A lock before the write avoids it.
 
 The mount cannot mend this. The kernel has fixed the position before it sends the write, the answer has no field for another, and `lseek` sends no request. So a logger that never asks for its position and an indexer that does send the same requests:
 the first must succeed, and the second could only be refused. To act sooner, every writer would have to wait for all nodes on which the file might be open, and so for any node that is paused. That was not built.
-A handle that also reads cannot be moved along, since it [would show uncommitted bytes](large-appends-interleave.md).
 
-**Cost.** One more system call for each seek on a descriptor with no ring, and a request if it appends to a file in the mount. A cut beside an appender starts `/bin/sh`, and a file's writer has no ring while an idle appender has it open.
+On one node, moving idle appenders to each generation that another task starts was built. It mended the position, and was undone: such a handle's `fstat` gave the other task's uncommitted or failed size,
+and its append got `EIO` once that file had been removed (`idle-appender-gets-another-tasks-failed-draft`). The kernel has one size for both uses.
+
+**Cost.** One more system call for each seek on a descriptor with no ring, and a request if it appends to a file in the mount. A cut beside an appender starts `/bin/sh`.

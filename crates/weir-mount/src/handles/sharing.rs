@@ -67,13 +67,6 @@ impl Handle {
         self.note_sharer();
     }
 
-    /// Whether it only appends, and has been moved to `growing` for another task's sake. It is not to fail with that.
-    pub fn only_follows(&self, growing: &GrowingFile) -> bool {
-        !self.may_read
-            && self.appends.load(Relaxed)
-            && !growing.has_task(|task| task.key == self.opener.task.key)
-    }
-
     pub fn note_sibling(self: &Arc<Self>) {
         push_pruning(&mut self.siblings.lock(), Arc::downgrade(self), |it| it.strong_count() > 0);
     }
@@ -122,9 +115,8 @@ impl Handle {
             || openers > 1 && self.task_handles().iter().filter(is_same).any(|it| holds(&it.file))
     }
 
-    /// It has begun to write `growing`. Its task's other handles move there, with all that track, and those
-    /// that only append, whose position follows the size. But one that tracks and has missed a generation stays
-    /// behind, so that its write is refused until its next lock.
+    /// It has begun to write `growing`. Its task's other handles move there, with all that track. But
+    /// one that has missed a generation stays behind, so that its write is refused until its next lock.
     pub fn joined(&self, growing: &Arc<GrowingFile>) {
         self.note_guards(growing);
         let Some(openers) = self.file.openers.sibling(growing.named.inode) else { return };
@@ -136,9 +128,7 @@ impl Handle {
         };
         for (file, task) in &*openers.tasks.lock() {
             let moves = |file: &Arc<OpenFile>| {
-                *task == self.opener.task.key
-                    || file.is_for_appenders()
-                    || file.is_tracking() && !has_missed(file)
+                *task == self.opener.task.key || file.is_tracking() && !has_missed(file)
             };
             if let Some(file) = file.upgrade().filter(moves) {
                 file.move_to(Content::Growing(growing.clone()));

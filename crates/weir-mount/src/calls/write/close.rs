@@ -46,7 +46,6 @@ pub(crate) async fn flush(call: &Call, handle: &Handle, lock_owner: u64) -> Resu
                     .filter(|why| !matches!(why, Why::Unmet(awaiting::Why::WaitLimit(_))))
                     .cloned(),
             },
-            Content::Growing(growing) if handle.only_follows(&growing) => None,
             Content::Growing(growing) => growing.failure().map(|why| Why::Output(why.into())),
             Content::Unreadable(_) => None,
         };
@@ -141,13 +140,6 @@ pub(crate) async fn fsync(call: &Call, handle: &Handle) -> Result<()> {
 /// For the generation that the handle shows.
 async fn sync_own(call: &Call, handle: &Handle) -> Result<()> {
     match handle.file.content() {
-        Content::Growing(growing)
-            if handle.write_handle.get().is_none()
-                && handle.only_follows(&growing)
-                && growing.failure().is_some() =>
-        {
-            Ok(())
-        }
         Content::Growing(growing) => {
             let is_left_to_commit = have_commit_put_on_disk(&growing);
             sync(call, &growing).await?;

@@ -67,12 +67,6 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
         return Err(refuse_update(call, handle, Why::Outdated.at(&path)));
     }
     let joined = match file.content() {
-        // It must not join a file that it may not write, nor fail with one that has been replaced.
-        Content::Growing(growing)
-            if handle.only_follows(&growing) && !file.named.unlinked.load(Relaxed) =>
-        {
-            None
-        }
         Content::Growing(growing) if growing.failure().is_some() => {
             return Err(growing.refuse(Why::Gone));
         }
