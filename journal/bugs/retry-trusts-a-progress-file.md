@@ -14,4 +14,4 @@ The other remedy was an interim version of the results at each early commit. But
 
 **Cost.** A retry that relies on any file of its own which has no rule and committed early fails for an older failed file, [even if that is only its log](retry-gets-eio-for-good.md).
 
-**Related.** The first fix went by times that `cp -p` sets, and so refused a successful attempt's file. A review found that: `a_retry_may_read_what_a_successful_attempt_has_written`.
+**Related.** The first fix went by times that `cp -p` and `touch` set, and so refused a successful attempt's file. Reviews found that, and the retry now asks the root group how that attempt ended: `a_retry_may_read_what_a_successful_attempt_has_written`.

@@ -428,7 +428,7 @@ fn a_retry_may_read_what_a_successful_attempt_has_written() {
     let attempt = |line: &str| named(&cluster, 0, "w", "a", line);
     attempt("echo half > leftover; exit 1").fails();
     attempt("echo 1 | tee state template; touch -d '3 days ago' template").succeeds();
-    let job = "ls; cat state; cp -p template work";
+    let job = "ls; echo start >> log; touch state; test -s state; cat state; cp -p template work";
     attempt(&format!("{job}; exit 1")).fails();
     attempt(job).succeeds();
 }

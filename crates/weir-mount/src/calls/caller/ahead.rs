@@ -2,27 +2,40 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Attempt, Entry, Name, Request, ShardOp, State, Touch};
+use weir_core::{Attempt, Entry, Name, Query, Request, ShardOp, State, Touch};
 use weir_node::awaiting::Place;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
 use crate::handles::handle::Handle;
+use crate::waits::waiters::Awaited;
 
-/// Its size, if an earlier attempt of the caller's task committed it, and it has no rule.
-fn size_if_early(call: &Call, path: &Name, entry: &Entry) -> Option<u64> {
-    let (identity, current) = (call.identity(), &entry.file()?.current);
-    let (own, signature) = identity.attempt.zip(current.signature)?;
-    let is_early = signature.may_precede(own)
-        && identity.follows(Some(Attempt { number: signature.number, ..own }))
-        && call.fs.node.pipeline().file_rule(path).is_none();
-    Some(current.state.sum().filter(|_| is_early)?.bytes)
+/// Its size, if it has no rule, and an attempt of the caller's task committed it and then failed.
+async fn size_if_early(call: &Call, path: &Name, entry: &Entry) -> Result<Option<u64>> {
+    let identity = call.identity();
+    let earlier = || {
+        let current = &entry.file()?.current;
+        let (own, signature) = identity.attempt.zip(current.signature)?;
+        let is_earlier = signature.may_precede(own)
+            && identity.follows(Some(Attempt { number: signature.number, ..own }))
+            && call.fs.node.pipeline().file_rule(path).is_none();
+        Some((signature.number, current.state.sum().filter(|_| is_earlier)?.bytes))
+    };
+    let Some((attempt, bytes)) = earlier().filter(|it| !identity.lineage.is_sound(it.0)) else {
+        return Ok(None);
+    };
+    let ending = call.fs.node.call(Request::Query(Query::Attempt(attempt)));
+    let has_failed = call.wait(path, Awaited::Cluster, ending).await?.is_err();
+    if !has_failed {
+        identity.lineage.found_sound(attempt);
+    }
+    Ok(has_failed.then_some(bytes))
 }
 
 /// Refuses a retry such a file, if it has gone back on one of the others.
-pub(crate) fn will_read(call: &Call, path: &Name, entry: &Entry) -> Result<()> {
-    if size_if_early(call, path, entry).is_none_or(|bytes| bytes == 0) {
+pub(crate) async fn will_read(call: &Call, path: &Name, entry: &Entry) -> Result<()> {
+    if size_if_early(call, path, entry).await?.is_none_or(|bytes| bytes == 0) {
         return Ok(());
     }
     let task = &call.process().task;
@@ -40,12 +53,13 @@ pub(crate) fn will_read(call: &Call, path: &Name, entry: &Entry) -> Result<()> {
 }
 
 /// Comes with a lookup. A look may as well lead to a rewrite, so it is judged when the task ends.
-pub(crate) async fn will_find(call: &Call, path: &Name, entry: &Entry) {
-    if let Some(bytes) = size_if_early(call, path, entry)
+pub(crate) async fn will_find(call: &Call, path: &Name, entry: &Entry) -> Result<()> {
+    if let Some(bytes) = size_if_early(call, path, entry).await?
         && matches!(Box::pin(syscall::current(call.tid)).await, Syscall::Look { .. })
     {
         call.identity().progress.looks_at(path, entry, bytes == 0);
     }
+    Ok(())
 }
 
 /// Comes before a file is given another time. That of a stamp tells `make` that the task's other files

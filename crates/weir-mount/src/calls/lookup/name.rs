@@ -44,7 +44,7 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         }
         Ok(dir) => match places::place_below(call, &parent, dir, name).await? {
             (place, Some(entry)) => {
-                ahead::will_find(call, &place.path, &entry).await;
+                ahead::will_find(call, &place.path, &entry).await?;
                 let is_growing = entry.file().is_some_and(|it| it.current.state == State::Growing);
                 if let Some(growing) = is_growing.then(|| call.fs.growing_here(&entry)).flatten() {
                     sharing::will_find(call, &growing).await;

@@ -153,7 +153,7 @@ impl Opening<'_> {
                 u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;
             call.permit(entry.meta.mode, wanted)?;
             if self.access.reads() && !self.access.truncates() {
-                ahead::will_read(call, &path, &entry)?;
+                ahead::will_read(call, &path, &entry).await?;
                 call.identity().sources.inherit(&file.current.made_from);
             }
             let named = call.fs.inodes.named(found.clone(), &entry);
