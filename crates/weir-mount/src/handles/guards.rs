@@ -20,6 +20,8 @@ pub(crate) struct Guards {
     /// Where the last read would have ended, if it was cut at `told_bytes`.
     pub uncut_end: Mutex<Option<u64>>,
     pub commit: Option<CommitInPlace>,
+    /// Where a read has last found no sound copy. Its program may have got only a short count.
+    pub unreadable_at: Mutex<Option<u64>>,
 }
 
 /// Whether a file that is followed has committed under the name by which it was opened.

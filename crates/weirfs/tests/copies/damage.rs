@@ -38,6 +38,32 @@ fn an_error_that_passes_costs_no_copy() {
     (0..3).for_each(|node| drop(cluster.task(node, "r", "cmp f $SCRATCH/data").succeeds()));
 }
 
+/// The kernel turns an error in a later piece of a large read into a short count, so the next read
+/// must not go on as if that had been all.
+#[test]
+fn a_read_that_has_met_damage_meets_it_again_on_the_same_handle() {
+    let cluster = cluster(3, "").start();
+    make_data(&cluster, 3_000_000);
+    cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
+    cluster.restart();
+    cluster.wait_healthy();
+    let code = r#"
+import os
+file = os.open("f", os.O_RDONLY | os.O_DIRECT)
+for _ in 1, 2:
+    try: print(len(os.pread(file, 4096, 1 << 20)), flush=True)
+    except OSError: print("error", flush=True)
+    input()"#;
+    let mut reader = cluster.shell(0, &format!("python3 -c '{code}'"));
+    reader.wait_for_output("error");
+    (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
+    cluster.task(0, "r", "cmp f $SCRATCH/data").succeeds();
+    reader.send(b"\n\n");
+    assert_eq!(reader.wait().stdout, "error\nerror\n");
+}
+
 #[test]
 fn damage_that_nobody_reads_is_found_and_mended() {
     let cluster = cluster(4, "").start();

@@ -43,6 +43,13 @@ impl ReadRequest {
         self.offset >= UNKNOWN_SIZE / 2 && reader.sizes_asked.load(Relaxed) > 0
     }
 
+    /// The error that a read from here has met. The kernel may have made a short count of that, and
+    /// if this one went on, the count would pass for the file's end.
+    pub fn repeated_error(self, reader: &Reader) -> Option<Why> {
+        let why = reader.broke.get().filter(|_| !self.for_cache)?;
+        (*reader.guards.unreadable_at.lock() == Some(self.offset)).then(|| why.clone())
+    }
+
     /// Whether no program can get its error: the kernel then asks for those pages one by one, as the
     /// program comes to them.
     pub fn is_ahead(self) -> bool {
@@ -87,7 +94,12 @@ impl Handle {
             }
             Err(Why::Interrupted | Why::Plain(_)) => {}
             Err(_) if read.is_ahead() => {}
-            Err(why) => drop(reader.broke.set(why.clone())),
+            Err(why) => {
+                if matches!(why, Why::Damaged | Why::Lost) && !read.for_cache {
+                    *reader.guards.unreadable_at.lock() = Some(read.offset);
+                }
+                drop(reader.broke.set(why.clone()));
+            }
         }
     }
 

@@ -38,6 +38,9 @@ pub(crate) async fn read(call: &Call, handle: &Handle, read: ReadRequest) -> Res
         reader.ring_slot.close_unless_log();
     }
     let bytes = async {
+        if let Some(why) = read.repeated_error(&reader) {
+            return Err(why);
+        }
         if read.is_misled(&reader) {
             return Err(Why::SizeUnknown);
         }

@@ -20,6 +20,7 @@ impl Handle {
         let is_simple = reader.pace != Pace::AfterCommit && reader.wait_limit.is_none()
             || reader.try_size().is_some();
         let is_safe = !(read.is_misled(&reader)
+            || read.repeated_error(&reader).is_some()
             || read.would_count_wrongly(&reader)
             || read.needs_guarding(&reader)
             || read.outruns_writer(&reader)
