@@ -58,6 +58,9 @@ pub struct Setting {
     /// Whether it printed from the start of that file, which others may have gone on with.
     #[serde(default)]
     pub shares_output: bool,
+    /// Whether they may have done so while it ran.
+    #[serde(default)]
+    pub shares_at_once: bool,
 }
 
 /// Where a task's standard input came from.

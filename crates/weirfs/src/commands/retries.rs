@@ -97,7 +97,8 @@ async fn judge_outputs(
         };
         launch.setting.shares_output = match state {
             None => false,
-            Some(State::Failed(_)) => appends,
+            // It may hold the rows of tasks that have succeeded, and will not run again.
+            Some(State::Failed(_)) => appends || launch.setting.shares_at_once,
             Some(State::Committed(sum)) if sum.bytes == 0 => false,
             Some(_) => !appends,
         };

@@ -12,24 +12,52 @@ pub fn appends() -> bool {
         || rustix::fs::seek(stdout(), SeekFrom::Current(0)).is_ok_and(|offset| offset > 0)
 }
 
-/// Whether `path` was opened for more than this command: its caller has it open, or another of that
-/// one's children. A wrapper such as `timeout` is taken for a part of the command.
-pub fn is_shared(path: &Path) -> bool {
-    let of = |pid: u32, name: &str| PathBuf::from(format!("/proc/{pid}/{name}"));
-    let parent = |pid| weir_process::family(pid).map_or(0, |(_, parent)| parent);
+/// Who else may print into a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sharing {
+    Nobody,
+    /// The later commands of a shell that waits for this one. In dash, a plain `>` looks so too.
+    InTurn,
+    AtOnce,
+}
+
+/// A wrapper such as `timeout` is taken for a part of the command.
+pub fn sharing(path: &Path) -> Sharing {
     let words = |pid| fs::read(of(pid, "cmdline")).unwrap_or_default();
     let is_file = |link: PathBuf| fs::read_link(link).is_ok_and(|target| target == path);
+    let has_it = |pid| {
+        fs::read_dir(of(pid, "fd")).into_iter().flatten().flatten().any(|it| is_file(it.path()))
+    };
     let mut top = std::process::id();
     while !words(top).is_empty() && words(parent(top)).ends_with(&words(top)) {
         top = parent(top);
     }
     let caller = parent(top);
-    let mut descriptors = fs::read_dir(of(caller, "fd")).into_iter().flatten().flatten();
     // A caller that closes the file has started all who share it, so they are looked for second.
-    descriptors.any(|descriptor| is_file(descriptor.path())) || {
-        let children = fs::read_to_string(of(caller, &format!("task/{caller}/children")));
-        let children = children.unwrap_or_default();
-        let mut children = children.split(' ').filter_map(|child| child.parse().ok());
-        children.any(|child| child != top && is_file(of(child, "fd/1")))
+    let is_callers = has_it(caller);
+    let children = fs::read_to_string(of(caller, &format!("task/{caller}/children")));
+    let children = children.unwrap_or_default();
+    let mut children = children.split(' ').filter_map(|child| child.parse().ok());
+    let has_peers = children.any(|child| child != top && is_file(of(child, "fd/1")));
+    match (is_callers, has_peers) {
+        (false, false) => Sharing::Nobody,
+        (true, false) if is_awaited_by_shell(top) && !has_it(parent(caller)) => Sharing::InTurn,
+        _ => Sharing::AtOnce,
     }
+}
+
+/// A shell has the commands that it starts with `&` ignore `SIGQUIT`.
+fn is_awaited_by_shell(pid: u32) -> bool {
+    let quit = |pid| weir_process::signals::of(pid).map(|it| it.ignored & 1 << (libc::SIGQUIT - 1));
+    let shell = fs::read_link(of(parent(pid), "exe")).unwrap_or_default();
+    ["dash", "busybox", "bash"].iter().any(|name| shell.ends_with(name))
+        && quit(pid) <= quit(parent(pid))
+}
+
+fn of(pid: u32, name: &str) -> PathBuf {
+    format!("/proc/{pid}/{name}").into()
+}
+
+fn parent(pid: u32) -> u32 {
+    weir_process::family(pid).map_or(0, |(_, parent)| parent)
 }

@@ -11,7 +11,7 @@ use rustix::stdio::stdin;
 use weir_core::{Name, Setting, Stdin, digest};
 use weir_net::Cluster;
 
-use super::output;
+use super::output::{self, Sharing};
 
 /// What `--needs` takes for standard input. No variable's word lacks a `=`.
 pub const INPUT: &str = "stdin";
@@ -86,6 +86,8 @@ pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
         }
     }
     let printed = output(cluster).map(|path| (path, output::appends()));
+    let from_start = printed.as_ref().filter(|(_, appends)| !appends);
+    let sharing = from_start.map_or(Sharing::Nobody, |(path, _)| output::sharing(path));
     let in_mount = inside(dir);
     Setting {
         place: digest(0, [&in_mount.clone().unwrap_or_else(|| name(dir))[..]]),
@@ -93,7 +95,8 @@ pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
         launcher: Vec::new(),
         variables,
         input: input(),
-        shares_output: matches!(&printed, Some((path, false)) if output::is_shared(path)),
+        shares_output: sharing != Sharing::Nobody,
+        shares_at_once: sharing == Sharing::AtOnce,
         output: printed.map(|(path, appends)| (name(&path), appends)),
     }
 }

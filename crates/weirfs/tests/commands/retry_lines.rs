@@ -91,6 +91,19 @@ fn a_line_that_would_append_to_a_failed_file_says_how_to_mend_it() {
 }
 
 #[test]
+fn a_failed_table_of_parallel_tasks_is_not_replaced_by_one_row() {
+    let cluster = with_broken(1, 3);
+    let run = "$WEIR run --step w --task";
+    let first = "touch $SCRATCH/begun; until test -e $SCRATCH/done; do sleep 0.05; done; echo 1; ! test -e $SCRATCH/broken";
+    let line = format!(
+        "{{ {run} 1 -- sh -c '{first}' & until test -e $SCRATCH/begun; do sleep 0.05; done
+        {run} 2 -- echo 2; touch $SCRATCH/done; wait; }} > table || true"
+    );
+    cluster.shell(0, &line).wait();
+    assert_says(&retry(&cluster, "cat").fails(), &["--needs stdout"]);
+}
+
+#[test]
 fn redirections_leave_the_mount_of_a_node_that_has_been_drained() {
     let cluster = with_broken(1, 4);
     cluster.shell(0, &format!("i=1; echo > in; {ROW} < in > table || true")).succeeds();
