@@ -6,4 +6,6 @@
 
 **Fix.** If all the others run and have never had a catalog, `weir drain --force` takes the node out of the folder. It stops them, and they begin at the next `weir up`.
 
-**Test.** `hosts ssh::a_first_host_that_has_died_since_the_discard_can_be_drained`.
+**Failed attempt.** Taking an empty roster for the sign of that. A review found that a stored cluster has one too, until its catalog is back.
+
+**Test.** `hosts ssh::a_first_host_that_has_died_since_the_discard_can_be_drained`, `commands members::a_forced_drain_does_not_take_a_stored_cluster_for_one_that_has_not_begun`.

@@ -28,6 +28,11 @@ impl Node {
         obstacles.iter().any(|(_, obstacle)| *obstacle == Obstacle::MayLackCommits)
     }
 
+    /// Whether nothing here shows that there has ever been a catalog.
+    pub fn is_blank(&self) -> bool {
+        self.0.shell.state.lock().core.is_blank()
+    }
+
     pub(crate) fn disk_problems(&self) -> Vec<String> {
         let (stalled_for, mut obstacles) = {
             let core = &self.0.shell.state.lock().core;

@@ -78,6 +78,10 @@ impl Founding {
         None
     }
 
+    pub fn is_blank(&self) -> bool {
+        !self.is_founded && !self.has_past
+    }
+
     /// A roll call has counted this node, so it must neither found the cluster nor take a first seat.
     pub fn close(&mut self) {
         (self.is_founded, self.has_seat) = (true, true);

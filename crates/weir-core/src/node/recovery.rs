@@ -24,6 +24,11 @@ impl Core {
         self.rolls.obstacles().chain(of_seats).collect()
     }
 
+    /// Whether nothing here shows that there has ever been a catalog.
+    pub fn is_blank(&self) -> bool {
+        self.founding.is_blank()
+    }
+
     pub(super) fn accept_loss(&mut self) {
         self.accepts_loss_until = self.out.now + ACCEPTED_FOR;
     }

@@ -117,6 +117,8 @@ pub struct Vitals {
     pub cannot_save: bool,
     /// Whether one is a group that waits for [`Ask::AcceptLoss`].
     pub may_lack_commits: bool,
+    /// Whether nothing there shows that there has ever been a catalog.
+    pub is_blank: bool,
     /// The nodes that it can reach only through another.
     #[serde(default)]
     pub cut_links: Vec<NodeId>,

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::{Name, RootOp};
 use weir_net::{Cluster, NodeSpec};
@@ -145,18 +145,10 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
 
 /// Whether all the other nodes run, and none has ever had a catalog. A new one waits for its founders.
 async fn is_unfounded(client: &Client, absent: &NodeSpec) -> bool {
-    let is_blank = async |node: &NodeSpec| {
-        let overview = client.overview(node.id).await;
-        match node.id == absent.id {
-            true => overview.is_err(),
-            false => overview.is_ok_and(|it| it.members.is_empty()),
-        }
-    };
-    Survey::take(client).await.overview.is_none_or(|it| it.members.is_empty())
-        && join_all(client.cluster.nodes.iter().map(is_blank))
-            .await
-            .into_iter()
-            .all(|is_blank| is_blank)
+    Survey::take(client).await.nodes.iter().all(|node| match &node.vitals {
+        Ok(vitals) => vitals.is_blank && node.spec.id != absent.id,
+        Err(_) => node.spec.id == absent.id,
+    })
 }
 
 /// The others read the list of founders only when they start.

@@ -76,6 +76,7 @@ impl Server {
                 .chain(self.circles.problems())
                 .collect(),
             cannot_save: self.node.cannot_save(),
+            is_blank: self.node.is_blank(),
             may_lack_commits: self.node.may_lack_commits(),
             is_full: store.stalls.iter().any(is_full),
             unreachable: troubles.unreachable,

@@ -92,3 +92,17 @@ fn a_dead_node_can_be_taken_out() {
     assert_eq!(cluster.sandbox().mounts().len(), 3);
     check_files(&cluster, 0);
 }
+
+#[test]
+fn a_forced_drain_does_not_take_a_stored_cluster_for_one_that_has_not_begun() {
+    let cluster = Cluster::builder(WEIR, "").nodes(4).arg("--shards=1").start();
+    cluster.task(3, "w", "echo kept > f").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    (0..2).for_each(|node| std::fs::remove_dir_all(cluster.data_dir(node)).unwrap());
+    let _up = cluster.spawn_weir(&["up", "--node", "n2", "--node", "n3", "--node", "n4"]);
+    cluster.wait_status("three servers", |status| {
+        status.nodes.iter().filter(|node| node.state == "down").count() == 1
+    });
+    let said = cluster.weir(&["drain", "--force", "n1"]).succeeds();
+    assert_says(&said, &["n1 is drained"]);
+}
