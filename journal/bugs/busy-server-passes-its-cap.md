@@ -12,6 +12,7 @@ The first four rows come from sampling every server's allocations during the out
 | The program's own pages. The kernel maps all that it has cached around one in use, so unmapping them helped for 20 ms | 34 | Under 4 GiB of `--memory`, each page is a mapping of its own, and 15 MiB are resident |
 | A snapshot of the root group, with its records of failed tasks. Only the shards' snapshots were expected | Up to 22 for a moment | The store leaves room for it |
 | 10,000 open files. No one record is over a seventh of that | 65 | The limits on files and waiting calls count only on what the store has given up, or still can |
+| Locks, which had no limit, and their unlocks when their programs ended | 29 for 20,000, and then 56 more | Unlocks are logged 128 at a time. More locks than fit get `ENOLCK` |
 | Commits while they are logged | 27 for 10,000 | A few hundred are logged at a time, and as many failures |
 
 A commit that takes over a second gives up its place, since it may be waiting for room that the next will make. It does so only once the catalog has answered.
@@ -30,7 +31,7 @@ Fewer heaps of glibc's changed nothing.
 
 **Test.** `waits_for_a_lock_that_signals_end_during_a_cut_leave_nothing_behind`, `the_parts_of_the_program_that_a_server_does_not_run_are_not_resident`,
 `room_is_left_for_a_snapshot_of_the_failed_tasks_and_no_name_is_refused_for_it`, `a_node_whose_open_files_all_end_while_it_is_cut_off_stays_within_the_cap`,
-`a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap`, `more_than_half_is_given_up_only_for_a_heap_that_needs_it`.
+`a_full_node_with_all_the_locks_that_it_takes_stays_within_the_cap`, `a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap`, `more_than_half_is_given_up_only_for_a_heap_that_needs_it`.
 
-**Cost.** A full node with little spill refuses new files sooner: from 6,300 that grow, where the smallest took 10,240. A small node with a large heap spills more.
+**Cost.** A full node with little spill refuses new files sooner: from 6,300 that grow, where the smallest took 10,240. It refuses locks from four times as many. A small node with a large heap spills more.
 A small server has about 10,000 more mappings, of the 65,530 that Linux allows by default.

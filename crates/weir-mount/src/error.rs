@@ -89,6 +89,10 @@ pub(crate) enum Why {
         "{0} calls are waiting on this node, which is all that its memory can keep track of; give it more"
     )]
     TooManyWaiting(u64),
+    #[error(
+        "{0} locks are held on this node, which is all that its memory can keep track of; give it more"
+    )]
+    TooManyLocks(u64),
     #[error("weir has no way to change a file in place while it has a second name")]
     Linked,
     #[error(
@@ -190,6 +194,7 @@ impl Why {
             | Self::MemberFailed
             | Self::Remnant
             | Self::TooManyWaiting(_)
+            | Self::TooManyLocks(_)
             | Self::LockLost(_)
             | Self::Outdated
             | Self::Unidentified
@@ -214,6 +219,7 @@ impl Why {
             Self::Linked | Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,
             Self::TooManyWaiting(_) => libc::ENOMEM,
+            Self::TooManyLocks(_) => libc::ENOLCK,
             Self::SizeUnknown => libc::ESPIPE,
             Self::Crowded
             | Self::NoRoom

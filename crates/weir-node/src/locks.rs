@@ -1,5 +1,6 @@
 //! Keeping other nodes out of a range of a file.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,16 +16,54 @@ use crate::Node;
 const FIRST_REST: Duration = Duration::from_millis(1);
 const LONGEST_REST: Duration = Duration::from_millis(128);
 
-/// A request outlives a caller that a signal has taken away, so a shard is asked for this many at most.
-const ASKED_AT_ONCE: usize = 128;
+/// A shard is asked for this many at most, and told of as many unlocks. A request outlives a caller that
+/// a signal has taken away, and a process that ends gives up all its locks at once.
+const AT_ONCE: usize = 128;
 
-/// The turns at asking each shard for a lock.
+/// This node's requests about locks.
 #[derive(Default)]
-pub(crate) struct LockTurns(Mutex<FxHashMap<ShardId, Arc<Semaphore>>>);
+pub(crate) struct LockRequests {
+    by_shard: Mutex<FxHashMap<ShardId, Arc<ToShard>>>,
+    /// Each lock has a clone.
+    held: Arc<()>,
+}
 
-impl LockTurns {
-    fn of(&self, shard: ShardId) -> Arc<Semaphore> {
-        self.0.lock().entry(shard).or_insert_with(|| Semaphore::new(ASKED_AT_ONCE).into()).clone()
+struct ToShard {
+    turns_to_lock: Arc<Semaphore>,
+    unlocks: Mutex<Unlocks>,
+}
+
+#[derive(Default)]
+struct Unlocks {
+    /// Inodes, and the locks' ids.
+    queue: VecDeque<(u64, u64)>,
+    senders: usize,
+}
+
+impl LockRequests {
+    fn to(&self, shard: ShardId) -> Arc<ToShard> {
+        let new =
+            || ToShard { turns_to_lock: Semaphore::new(AT_ONCE).into(), unlocks: Mutex::default() };
+        self.by_shard.lock().entry(shard).or_insert_with(|| new().into()).clone()
+    }
+}
+
+impl ToShard {
+    /// Says whether there is to be one more sender.
+    fn queue_unlock(&self, inode: u64, id: u64) -> bool {
+        let mut unlocks = self.unlocks.lock();
+        unlocks.queue.push_back((inode, id));
+        let has_room = unlocks.senders < AT_ONCE;
+        unlocks.senders += usize::from(has_room);
+        has_room
+    }
+
+    /// A sender that gets none must end.
+    fn next_unlock(&self) -> Option<ShardOp> {
+        let mut unlocks = self.unlocks.lock();
+        let next = unlocks.queue.pop_front();
+        unlocks.senders -= usize::from(next.is_none());
+        next.map(|(inode, id)| ShardOp::Unlock { inode, id })
     }
 }
 
@@ -36,6 +75,7 @@ pub struct NodeLock {
     holder: Option<Incarnation>,
     grant: Grant,
     was_held: bool,
+    _counted: Arc<()>,
 }
 
 impl Node {
@@ -43,7 +83,8 @@ impl Node {
     pub async fn lock(&self, span: LockSpan, patience: Duration) -> Option<NodeLock> {
         let (mut rest, mut rested) = (FIRST_REST, Duration::ZERO);
         loop {
-            let turn = self.0.lock_turns.of(span.shard()).acquire_owned().await;
+            let turns = self.0.lock_requests.to(span.shard()).turns_to_lock.clone();
+            let turn = turns.acquire_owned().await;
             let attempt = self.clone().try_lock(span).inspect(move |_| drop(turn));
             match self.to_the_end(attempt).await {
                 Ok(mut lock) => {
@@ -57,6 +98,10 @@ impl Node {
         }
     }
 
+    pub fn locks_held(&self) -> u64 {
+        Arc::strong_count(&self.0.lock_requests.held) as u64 - 1
+    }
+
     async fn try_lock(self, span: LockSpan) -> Result<NodeLock, Refusal> {
         self.serving().await;
         let (id, holder) = (crate::random::random(), self.incarnation());
@@ -64,7 +109,8 @@ impl Node {
         let Outcome::Locked(grant) = answer else {
             return Err(Refusal::Invalid(format!("the catalog gave {answer:?} for a lock")));
         };
-        let lock = NodeLock { node: self, span, id, holder, grant, was_held: false };
+        let _counted = self.0.lock_requests.held.clone();
+        let lock = NodeLock { node: self, span, id, holder, grant, was_held: false, _counted };
         if lock.node.incarnation() == holder { Ok(lock) } else { Err(Refusal::Retired) }
     }
 }
@@ -100,9 +146,15 @@ impl NodeLock {
 
 impl Drop for NodeLock {
     fn drop(&mut self) {
-        let unlock = ShardOp::Unlock { inode: self.span.inode, id: self.id };
-        let (node, request) = (self.node.clone(), Request::Shard(self.span.shard(), unlock));
-        // Only a retired node is refused, and its locks go with it.
-        self.node.spawn(async move { drop(node.call(request).await) });
+        let (node, shard) = (self.node.clone(), self.span.shard());
+        let to_shard = node.0.lock_requests.to(shard);
+        if to_shard.queue_unlock(self.span.inode, self.id) {
+            self.node.spawn(async move {
+                while let Some(unlock) = to_shard.next_unlock() {
+                    // Only a retired node is refused, and its locks go with it.
+                    drop(node.call(Request::Shard(shard, unlock)).await);
+                }
+            });
+        }
     }
 }

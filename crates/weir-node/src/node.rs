@@ -47,7 +47,7 @@ pub(crate) struct Parts {
     pub saves: Saves,
     pub gathering: crate::gather::Room,
     pub replacing: Replacing,
-    pub lock_turns: crate::locks::LockTurns,
+    pub lock_requests: crate::locks::LockRequests,
     /// The renames of directories that this node is finishing for others.
     pub adopted_moves: parking_lot::Mutex<rustc_hash::FxHashSet<(DirId, Name)>>,
     /// The shards whose trails it is mending.
@@ -112,7 +112,7 @@ impl Node {
         let node = Self(Arc::new(Parts {
             shell, links, log, bookmarks, data, store, saves, adopted_moves, created, repairs_from, tasks, net, cluster,
             spec, data_dir, mending: Default::default(), replacing: Replacing::default(),
-            gathering: crate::gather::Room::new(memory_bytes), lock_turns: Default::default(),
+            gathering: crate::gather::Room::new(memory_bytes), lock_requests: Default::default(),
         }));
 
         let served = node.clone();

@@ -23,6 +23,8 @@ use crate::waits::waiters::Awaited;
 /// How long a lock that is free waits for another node's commit. That node's task may in turn be
 /// waiting for this one, in a way that weir cannot see.
 const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
+/// What a node needs to keep track of a lock.
+const LOCK_BYTES: u64 = 2 << 10;
 
 pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
     let handle = call.fs.handles.get(lock.handle)?;
@@ -132,6 +134,10 @@ pub(crate) async fn claim(
     span: LockSpan,
     sleep: bool,
 ) -> Result<Option<NodeLock>> {
+    let held = call.fs.node.locks_held();
+    if !call.fs.growing_files.has_room_for(held * LOCK_BYTES) {
+        return Err(Why::TooManyLocks(held).at(path));
+    }
     if sleep && let Some(taken) = call.attempt_lock(path, span).await? {
         return Ok(Some(taken));
     }

@@ -88,6 +88,11 @@ impl GrowingFiles {
         self.fits(bytes, self.heap_bytes())
     }
 
+    /// The same beside the catalog alone, for what each of these files may bring with it.
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        self.fits(bytes, 0)
+    }
+
     /// The others have limits of their own, so a little always fits.
     fn fits(&self, bytes: u64, other_bytes: u64) -> bool {
         let catalog_bytes = || (self.node.footprint().bytes() as u64).saturating_sub(CATALOG_BYTES);

@@ -91,6 +91,38 @@ print(flush=True), input()";
 }
 
 #[test]
+fn a_full_node_with_all_the_locks_that_it_takes_stays_within_the_cap() {
+    let rules = r#"files = [{ path = "raw", writer = "ingest", readers = ["w"] }, { path = "out", writer = "w" }]"#;
+    let cluster = small(rules, "64MiB").start();
+    cluster.task(0, "ingest", "head -c 56M /dev/zero > raw").succeeds();
+    cluster.shell(0, "touch lock{0..29}").succeeds();
+    let lock = "
+import errno, fcntl
+file, taken = os.open(input(), os.O_RDONLY), 0
+for turn in range(6):
+    try:
+        for _ in range(200): fcntl.lockf(file, fcntl.LOCK_SH, 1, 2 * taken); taken += 1
+    except OSError as error: assert error.errno == errno.ENOLCK
+    os.write(1, f'turn {turn} {taken}\\n'.encode())
+input()";
+    let mut lockers = Vec::from_iter((0..30).map(|_| python(&cluster, 0, "w", lock)));
+    lockers.iter_mut().zip(0..).for_each(|(locker, n)| locker.send_line(&format!("lock{n}")));
+    let mut taken = 0;
+    for turn in 0..6 {
+        let said = lockers.iter_mut().map(|it| it.wait_for_output(&format!("turn {turn} ")));
+        taken = said.map(|it| it.split_whitespace().last().unwrap().parse::<u64>().unwrap()).sum();
+    }
+    lockers.iter_mut().for_each(|locker| locker.send_line(""));
+    lockers.into_iter().for_each(|locker| drop(locker.wait()));
+    let take_all = "
+import fcntl
+for n in range(30): fcntl.lockf(os.open(f'lock{n}', os.O_RDWR), fcntl.LOCK_EX)";
+    python(&cluster, 1, "other", take_all).succeeds();
+    assert_within_cap(&cluster, 32);
+    assert!((20_000..36_000).contains(&taken), "{taken} locks were taken");
+}
+
+#[test]
 fn a_node_whose_open_files_all_end_while_it_is_cut_off_stays_within_the_cap() {
     let rules = r#"files = [{ path = "*/*", writer = "w", readers = ["r"], commit = "close", stream = true }]"#;
     let cluster = small(rules, "1GiB").arg("--timeout=120s").start();
