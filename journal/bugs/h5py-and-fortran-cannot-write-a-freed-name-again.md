@@ -4,7 +4,9 @@
 
 **Cause.** Both open for reading and writing, and call `fstat`. That gave an error, since [a size of 0 had lost data](failed-file-looks-empty-and-is-replaced.md).
 
-**Fix.** `fstat` gives a freed file's real size, and reads still get `ENODATA`. A write at offset 0 starts it afresh. It then fails at `close` unless it has covered the old size or been cut.
+**Fix.** `fstat` gives a freed file's real size, and reads still get `ENODATA`. gfortran's write at offset 0 starts it afresh. It then fails at a read or a `close`, unless it has covered the old size or been cut.
+
+A first version let any program do so. A review of it rewrote a header, went to the end and added records, and committed a file without the old ones (`update-of-a-freed-file-commits-without-its-old-records`). gfortran keeps the size that it was first told.
 
 **Open.** On a failed file, h5py's `"w"` still fails its task, unless that is a retry. No fix is possible: an error from `fstat` and then `O_TRUNC` is also what a program does that starts afresh when it cannot load its results. Remove the file first.
 

@@ -59,9 +59,9 @@ pub async fn of_fstat(tid: u32) -> Option<Site> {
     sight::aside(find).await
 }
 
-/// Whether a thread's `stat` or `lstat` comes from the library whose file's name starts so. The preloaded
+/// Whether a thread's call, other than `statx`, comes from the library whose file's name starts so. The preloaded
 /// one may stand between them.
-pub async fn is_stat_from(tid: u32, library: &'static str) -> bool {
+pub async fn is_call_from(tid: u32, library: &'static str) -> bool {
     let look = async {
         let call = syscall::Raw::of(tid).await.filter(|call| call.number != libc::SYS_statx)?;
         let stack = sight::memory(tid, call.stack, CALLERS_BYTES).await?;

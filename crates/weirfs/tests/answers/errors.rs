@@ -83,22 +83,26 @@ with open("out", "w") as file: file.write("0")"#;
 fn a_freed_name_can_be_written_over_without_o_trunc_but_not_patched() {
     let rules = r#"files = [{ path = "*", writer = "w", readers = ["r"], keep = "until-read" }]"#;
     let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "printf 12345 | tee h5 long cut patched holed").succeeds();
+    cluster.task(0, "w", "printf 12345 | tee h5 long cut patched holed updated").succeeds();
     cluster.task(1, "r", "cat *").succeeds();
-    cluster.wait_status("all to be freed", |status| status.files.more["freed"] == 5);
+    cluster.wait_status("all to be freed", |status| status.files.more["freed"] == 6);
     cluster.task(0, "w", &python(r#"import h5py; h5py.File("h5", "a")"#)).fails();
     cluster.task(0, "w", &python(r#"import h5py; h5py.File("h5", "w").close()"#)).succeeds();
-    let over = |name: &str, calls: &str| {
-        let open =
-            format!(r#"fd = os.open("{name}", os.O_RDWR); assert os.fstat(fd).st_size == 5"#);
-        cluster.task(0, "w", &python(&format!("{open}; {calls}; os.close(fd)")))
+    let fortran = |body: &str| {
+        let build = format!("gfortran -ffree-form -x f95 -o $SCRATCH/w - <<< \"{body}; end\"");
+        cluster.task(0, "w", &format!("{build}; $SCRATCH/w"))
     };
-    over("long", r#"os.write(fd, b"abc"); os.write(fd, b"def")"#).succeeds();
-    over("cut", r#"os.write(fd, b"xy"); os.ftruncate(fd, 2)"#).succeeds();
-    assert_eq!(cluster.task(1, "r", "cat long cut").succeeds(), "abcdefxy");
-    over("patched", r#"os.write(fd, b"xy")"#).fails_with("written over in part");
-    over("holed", r#"os.write(fd, b"x"); os.pwrite(fd, b"y", 4)"#)
-        .fails_with("written over in part");
+    let stream = |name| format!("open(9, file='{name}', access='stream'); write(9) 'xy'");
+    fortran(&format!("{}, 'abcd'", stream("long"))).succeeds();
+    fortran("open(9, file='cut'); write(9, '(a)') 'z'").succeeds();
+    assert_eq!(cluster.task(1, "r", "cat long cut").succeeds(), "xyabcdz\n");
+    fortran(&stream("patched")).fails();
+    fortran(&format!("{}; flush(9); write(9, pos=6) 'more'", stream("holed"))).fails();
+    let update = r#"file = open("updated", "r+b", 0); file.write(b"9"); file.seek(0, 2); file.write(b"longer")"#;
+    cluster.task(0, "w", &python(update)).fails_with("No data available");
+    for name in ["patched", "holed", "updated"] {
+        cluster.task(1, "r", &format!("cat {name}")).fails();
+    }
 }
 
 #[test]

@@ -366,9 +366,11 @@ fn tar_waits_for_a_folder_of_inputs() {
     cluster.task(0, "two", "mkdir -p raw/1; echo a > raw/1/a.vis").succeeds();
     assert_eq!(cluster.task(1, "r", "tar -C raw/1 -c a.vis | tar -xO").succeeds(), "a\n");
     let packer = lister(&cluster, "raw", "tar -c --sort=name raw | tar -xO");
+    let mut by_increments = cluster.task(2, "r", "tar -g $SCRATCH/state -c raw/1 | tar -xO");
+    by_increments.assert_blocked();
     let inside = lister(&cluster, "raw/1", "tar -C raw/1 -c --sort=name . | tar -xO");
     cluster.task(0, "two", "echo b > raw/1/b.vis").succeeds();
-    assert_eq!([packer, inside].map(Running::succeeds), ["a\nb\n"; 2]);
+    assert_eq!([packer, by_increments, inside].map(Running::succeeds), ["a\nb\n"; 3]);
 }
 
 #[test]

@@ -75,6 +75,21 @@ fn pathlib_waits_for_a_scan_of_any_name() {
 }
 
 #[test]
+fn a_glob_of_an_optional_folder_beside_the_scans_does_not_wait() {
+    let rules = r#"steps.w.tasks = 1
+        files = [{ path = "*/*.vis", writer = "w", readers = ["r"] }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let code = r#"import pathlib; print(); list(pathlib.Path("cache").glob("*.npy"))"#;
+    let mut reader = started(&cluster, 1, "r", &python(code));
+    let has_ended = || (!reader.is_running()).then_some(());
+    let ended = weir_testkit::poll(std::time::Duration::from_secs(3), has_ended);
+    let bug = "pathlib-glob-of-an-optional-folder-waits-for-the-night";
+    weir_testkit::known_bug(bug, || assert!(ended.is_some()));
+    cluster.task(0, "w", "true").succeeds();
+    reader.succeeds();
+}
+
+#[test]
 fn a_look_waits_for_a_scan_whose_name_has_no_digit() {
     let rules = r#"steps.w.tasks = 1
         files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;

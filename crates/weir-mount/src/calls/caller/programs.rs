@@ -90,7 +90,7 @@ pub(crate) async fn is_archiver(call: &Call) -> bool {
         || process.is_tar().await
         || packs(call, &process.program()).await
         || python::is_in(call.tid, TARFILE).await
-        || Box::pin(site::is_stat_from(call.tid, "libarchive.")).await
+        || Box::pin(site::is_call_from(call.tid, "libarchive.")).await
 }
 
 async fn packs(call: &Call, program: &str) -> bool {

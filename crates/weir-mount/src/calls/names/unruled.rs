@@ -53,11 +53,12 @@ pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> 
 
 async fn means_to_list(call: &Call) -> bool {
     const LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
-    /// GNU tar opens the folder of `-C` so, and those that it packs without `O_DIRECTORY`.
+    /// GNU tar opens the folder of `-C` so, and those that it packs with `O_NOFOLLOW` or without `O_DIRECTORY`.
     const ENTERING: i32 = libc::O_DIRECTORY | libc::O_NOCTTY;
     match syscall::current(call.tid).await {
         Syscall::Open { flags, .. }
-            if flags & ENTERING == ENTERING && call.process().is_tar().await =>
+            if flags & (ENTERING | libc::O_NOFOLLOW) == ENTERING
+                && call.process().is_tar().await =>
         {
             false
         }

@@ -30,6 +30,7 @@ pub(crate) async fn read(call: &Call, handle: &Handle, read: ReadRequest) -> Res
                 return Err(Why::Plain(libc::EINVAL).at(&path));
             }
             growing.appended.lock().mix(handle.opener.task.key);
+            growing.check_covers_freed();
             let bytes = growing.writer.read(read.offset, read.len).await.map_err(Why::from);
             return growing.failure().map_or(bytes, Err).map_err(|why| why.at(&path));
         }

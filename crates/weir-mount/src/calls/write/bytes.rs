@@ -319,6 +319,9 @@ async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
     let growing = &write_handle.growing;
     call.drain(growing).await?;
     handle.file.kernel_end.resized(size, true);
+    if size > growing.len() {
+        growing.check_covers_freed();
+    }
     growing.freed_bytes.fetch_min(size, std::sync::atomic::Ordering::Relaxed);
     // Many programs finish by cutting a file to the size that it has.
     if size == growing.len() && growing.failure().is_none() {

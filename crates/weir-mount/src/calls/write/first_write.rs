@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{State, Topic};
 use weir_node::awaiting::{Source, await_settled};
+use weir_process::site;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{inputs, sharing};
@@ -130,8 +131,11 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
         let of = &file.current;
         let (origin, end) = match (edit, committed_bytes(of)) {
             (Edit::Resize(0), _) => (Origin::Emptied { creates: false }, 0),
-            // gfortran writes from the start, and cuts off the rest afterwards.
-            (Edit::Write { offset: Some(0), len }, Err(Why::Freed)) => {
+            // gfortran writes from the start, and cuts off the rest afterwards. Others may go on to ask
+            // for the end, or to append.
+            (Edit::Write { offset: Some(0), len }, Err(Why::Freed))
+                if Box::pin(site::is_call_from(call.tid, "libgfortran")).await =>
+            {
                 (Origin::Emptied { creates: false }, len)
             }
             (_, Err(why)) => return Err(why.at(&place.path)),
