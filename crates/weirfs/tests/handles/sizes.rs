@@ -108,5 +108,7 @@ fn sendfile_beside_its_tasks_writes_gives_no_zeros() {
 #[test]
 fn sendfile_beside_its_tasks_writes_gives_no_zeros_without_the_library() {
     let spoilt = copies_with_zeros(&["--no-preload"]);
+    // Before a write dropped its page, at least one copy in seven had zeros. That part is fixed.
+    assert!(spoilt <= 2, "{spoilt} of 60 copies had zeros");
     weir_testkit::racing_bug("copy-of-own-file-gets-zeros", || assert_eq!(spoilt, 0));
 }
