@@ -17,9 +17,6 @@ use crate::handles::handle::{Handle, Mapping, OpenFile};
 use crate::processes::process::Process;
 use crate::weak_collections::push_pruning;
 
-/// How a child ends that has closed its descriptors to run a program, and could not. Python's gives the last.
-const COULD_NOT_EXEC: [i32; 3] = [126, 127, 255];
-
 /// A ring may keep a handle for a while after its RELEASE.
 pub(super) fn still_open(handles: &Mutex<Vec<Weak<Handle>>>) -> Vec<Arc<Handle>> {
     let mut handles = Vec::from_iter(handles.lock().iter().filter_map(Weak::upgrade));
@@ -43,7 +40,8 @@ impl OpenFile {
     }
 
     /// Comes before a write-back is answered. A forked child that has no descriptor sends no FLUSH, but as it
-    /// ends it waits for the changed pages to be written back.
+    /// ends it waits for the changed pages to be written back. Only a signal counts: one that could not run
+    /// its program has closed its descriptors too, and may exit with any status.
     pub async fn judge_forks(&self, growing: &GrowingFile) {
         let arrived = Instant::now();
         let mut sought_at = self.seen.forks_sought_at.lock().await;
@@ -57,7 +55,7 @@ impl OpenFile {
             for (pid, exit) in mappings::ending_below(opener).await {
                 if let Exit::With(status) = exit
                     && let Some(mishap) = mishap(status).filter(|_| !is_sent_away(status))
-                    && !status.code().is_some_and(|code| COULD_NOT_EXEC.contains(&code))
+                    && status.signal().is_some()
                     && mappings::may_have_inherited(pid, self.named.place().name.to_vec()).await
                 {
                     growing

@@ -387,7 +387,7 @@ fn a_killed_worker_that_has_no_descriptor_fails_the_file() {
     let cases = [
         ("m[0] = 1; os.kill(os.getpid(), 9)", "failed"),
         ("m[0] = 1; threading.Timer(9, int).start(); os.kill(os.getpid(), 9)", "failed"),
-        ("m[0] = 1; os._exit(1)", "failed"),
+        ("os._exit(1)", "committed"),
         ("m[0] = 1; os._exit(0)", "committed"),
         ("os.kill(os.getpid(), 15)", "committed"),
         ("os.execv('/bin/false', ['false'])", "committed"),
