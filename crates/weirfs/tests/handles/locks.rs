@@ -292,3 +292,36 @@ fn a_lock_shows_that_its_file_has_been_removed_or_replaced() {
         }
     }
 }
+
+#[test]
+fn a_shared_lock_shows_the_last_commit_beside_a_rewrite_under_no_lock() {
+    let cluster = start();
+    for (name, is_updated, whole) in [("f", false, "old"), ("g.listed", true, "new and long")] {
+        make(&cluster, &format!("printf old > {name}"));
+        let [mut a, mut b, mut writer] =
+            ["a", "b", "w"].map(|step| Python::start(&cluster, 0, step));
+        for reader in [&mut a, &mut b] {
+            reader.run(&format!("fd = os.open('{name}', O_RDONLY)"));
+        }
+        if is_updated {
+            update(&cluster, 0, name);
+        }
+        writer.run(&format!("f = open('{name}', 'wb', 0); f.write(b'HALF')"));
+        for mut reader in [a, b] {
+            assert_eq!(reader.ask("flock(fd, LOCK_SH) or os.pread(fd, 99, 0)"), whole);
+            reader.exit().succeeds();
+        }
+        writer.kill();
+    }
+}
+
+#[test]
+fn a_shared_lock_does_not_show_a_rewrite_under_no_lock_to_a_later_open() {
+    let cluster = start();
+    make(&cluster, "printf old > f");
+    let [mut reader, mut writer] = ["r", "w"].map(|step| Python::start(&cluster, 0, step));
+    reader.run("fd = os.open('f', O_RDONLY); flock(fd, LOCK_SH)");
+    writer.run("f = open('f', 'wb', 0); f.write(b'HALF')");
+    let got = reader.ask("get('f')");
+    weir_testkit::known_bug("lock-shows-half-of-an-unlocked-rewrite", || assert_ne!(got, "HALF"));
+}
