@@ -239,28 +239,41 @@ A file is named like the case that first showed the bug. One marked open is fixe
 |---|---|---|
 | [a-pin-leaves-a-file-open](a-pin-leaves-a-file-open.md) | A holder kept a file open for a reader that had gone |  |
 | [accept-overwrites-only-whole-copy](accept-overwrites-only-whole-copy.md) | What `weir accept` kept overwrote a whole copy, and lost its note in a rename |  |
+| [accepted-folder-mixes-two-versions](accepted-folder-mixes-two-versions.md) | An accepted product was saved mixed with last night's |  |
+| [add-from-a-second-host-hangs-the-first-added](add-from-a-second-host-hangs-the-first-added.md) | A second node with one number hung the first |  |
 | [applied-directory-rule-fires-on-last-nights-success](applied-directory-rule-fires-on-last-nights-success.md) | A rule that was applied tonight fired a directory on last night's success |  |
 | [applied-keep-frees-for-last-nights-output](applied-keep-frees-for-last-nights-output.md) | A rule that was applied late freed tonight's input for last night's output |  |
 | [apply-and-back-mixes-two-versions](apply-and-back-mixes-two-versions.md) | Going back to a target mixed two versions of a folder |  |
+| [astropy-reads-a-whole-image-and-it-is-never-freed](astropy-reads-a-whole-image-and-it-is-never-freed.md) | An image that was read through a mapping was never freed |  |
 | [async-with-commits-half](async-with-commits-half.md) | An exception in `async with` committed half a file |  |
 | [backup-with-its-bookmarks-undoes-commits](backup-with-its-bookmarks-undoes-commits.md) **(open)** | A backup that its bookmarks do not give away can undo commits |  |
 | [busy-holders-update-dies-with-the-next](busy-holders-update-dies-with-the-next.md) | A lock holder's closed update was lost with the next holder |  |
-| [busy-mapping-refused-beside-own-change](busy-mapping-refused-beside-own-change.md) **(open)** | A busy mapping was refused beside its own task's change |  |
-| [busy-server-passes-its-cap](busy-server-passes-its-cap.md) **(open)** | A busy server passed its cap |  |
+| [busy-mapping-refused-beside-own-change](busy-mapping-refused-beside-own-change.md) | A busy mapping was refused beside its own task's change |  |
+| [busy-server-passes-its-cap](busy-server-passes-its-cap.md) | A busy server passed its cap |  |
 | [caught-exception-fails-a-workers-file](caught-exception-fails-a-workers-file.md) | A caught exception failed a worker's file |  |
 | [checker-misjudges-a-restore](checker-misjudges-a-restore.md) | The simulator's checker took a restore for a view that went back |  |
 | [checkpoint-saved-in-an-except-block-fails](checkpoint-saved-in-an-except-block-fails.md) | A file that was saved in an `except` block failed |  |
 | [circle-of-after-rules-aborts-server](circle-of-after-rules-aborts-server.md) | A directory that fired after itself aborted a server |  |
 | [cleaning-repeats-old-discard](cleaning-repeats-old-discard.md) | The cleaning of `/var/tmp` repeated an old discard |  |
 | [closed-handle-refuses-an-update](closed-handle-refuses-an-update.md) | A handle that had been closed got its task's write refused |  |
+| [command-fails-when-its-node-is-lost](command-fails-when-its-node-is-lost.md) | A command failed when the node that it had chosen was lost |  |
+| [copied-folder-brings-an-old-discard](copied-folder-brings-an-old-discard.md) | A copy of the folder brought an old discard, and wiped a later night |  |
 | [copy-misses-a-mapped-change](copy-misses-a-mapped-change.md) | A copy missed what its task had just changed in a mapping |  |
+| [crashed-accept-leaves-a-failed-draft](crashed-accept-leaves-a-failed-draft.md) | A node's death in `weir accept` left a failed draft |  |
+| [dead-first-host-blocks-the-next-night](dead-first-host-blocks-the-next-night.md) | A dead founder blocked the next night |  |
 | [deleted-folder-lands-on-deleted-file](deleted-folder-lands-on-deleted-file.md) | A deleted folder took the place of the deleted file that followed it |  |
 | [deleted-folder-lands-on-its-successor](deleted-folder-lands-on-its-successor.md) | A deleted folder pushed aside the file or link that had replaced it |  |
+| [discard-brings-back-old-rules-on-other-hosts](discard-brings-back-old-rules-on-other-hosts.md) | A discard brought back the old rules |  |
+| [discard-of-the-old-copy-wipes-the-moved-cluster](discard-of-the-old-copy-wipes-the-moved-cluster.md) | A discard of an old copy of the folder wiped the cluster that had moved |  |
+| [discard-over-ssh-deletes-unsaved-results](discard-over-ssh-deletes-unsaved-results.md) | Over ssh, `down --discard` deleted unsaved results |  |
 | [disk-mounted-late-is-not-missed](disk-mounted-late-is-not-missed.md) | A disk that was mounted after the saver's first look was not missed when it went |  |
+| [drain-then-discard-leaves-no-founder](drain-then-discard-leaves-no-founder.md) | After a drain and a discard, no node founded the catalog |  |
 | [drain-wipes-version-kept-behind-a-rewrite](drain-wipes-version-kept-behind-a-rewrite.md) | A drain wiped the version that was kept behind a failed rewrite |  |
 | [dropped-file-waits-while-its-writer-polls](dropped-file-waits-while-its-writer-polls.md) | A dropped file waited while its writer polled |  |
 | [failed-folder-stays-failed](failed-folder-stays-failed.md) | A failed task's folder could never be used again |  |
 | [failed-rename-removes-the-empty-target](failed-rename-removes-the-empty-target.md) **(open)** | A rename that failed removed the empty folder that it was to replace |  |
+| [failed-task-saves-its-input-as-the-result](failed-task-saves-its-input-as-the-result.md) | A failed task saved its input as its result |  |
+| [failed-tasks-redirected-output-commits-half](failed-tasks-redirected-output-commits-half.md) | A failed task's redirected output was committed, half written |  |
 | [fenced-saver-sets-good-copies-aside](fenced-saver-sets-good-copies-aside.md) | A saver that was being fenced out moved good copies aside |  |
 | [file-vanishes-for-a-task-that-ran-beside](file-vanishes-for-a-task-that-ran-beside.md) | A failed file vanished for a task that had run beside its writer |  |
 | [first-lock-of-two-readers-gets-estale](first-lock-of-two-readers-gets-estale.md) **(open)** | Two tasks that opened a file before its first lock got `ESTALE` |  |
@@ -272,27 +285,40 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [forkserver-pools-exception-commits-half](forkserver-pools-exception-commits-half.md) | An exception in a fork server's worker committed half a file |  |
 | [freed-file-misses-third-target](freed-file-misses-third-target.md) | A freed file that was renamed twice never reached the third `save_to` folder |  |
 | [gathered-copy-meets-a-reused-node-id](gathered-copy-meets-a-reused-node-id.md) | A gathered copy could have filled a later generation's pages |  |
-| [git-add-waits-for-a-file-that-it-was-not-given](git-add-waits-for-a-file-that-it-was-not-given.md) **(open)** | `git add` waits for a file that it was not given |  |
+| [git-add-waits-for-a-file-that-it-was-not-given](git-add-waits-for-a-file-that-it-was-not-given.md) | `git add` waited for a file that it was not given |  |
 | [git-and-busybox-pack-the-size-so-far](git-and-busybox-pack-the-size-so-far.md) | `git add` and `busybox tar` packed a part of a growing file |  |
 | [glob-of-a-scan-that-has-not-begun-is-empty](glob-of-a-scan-that-has-not-begun-is-empty.md) **(open)** | A glob of a scan that had not begun was empty |  |
+| [good-hdf5-file-is-held-for-another-files-exception](good-hdf5-file-is-held-for-another-files-exception.md) | A good HDF5 file was held for another file's exception |  |
+| [growing-files-synced-bytes-are-not-counted](growing-files-synced-bytes-are-not-counted.md) | A growing file's synced bytes were on one node, and nothing said so |  |
+| [h5py-and-fortran-cannot-write-a-freed-name-again](h5py-and-fortran-cannot-write-a-freed-name-again.md) **(open)** | h5py and gfortran could not write a freed name again |  |
 | [header-after-lstat-gets-an-error](header-after-lstat-gets-an-error.md) | Reading a header after `lstat` gets an error |  |
 | [holders-chase-a-ring-of-forwards](holders-chase-a-ring-of-forwards.md) | Holders chased a file round a ring of forwards |  |
-| [inotify-misses-folders-made-in-a-crowd](inotify-misses-folders-made-in-a-crowd.md) **(open)** | inotify misses folders that are made in a long queue |  |
+| [import-zarr-waits-for-the-writers-task](import-zarr-waits-for-the-writers-task.md) | `import zarr` waited for the writer's task |  |
+| [inotify-misses-folders-made-in-a-crowd](inotify-misses-folders-made-in-a-crowd.md) | inotify misses folders that are made in a long queue |  |
+| [input-on-a-tasks-standard-input-is-never-freed](input-on-a-tasks-standard-input-is-never-freed.md) | An input on a task's standard input was never freed |  |
 | [kept-appends-move-to-another-offset](kept-appends-move-to-another-offset.md) | A successful task's appends moved for a retry |  |
 | [last-nights-success-fires-tonights-directory](last-nights-success-fires-tonights-directory.md) | Last night's success fired a directory that was in use tonight |  |
+| [late-discard-wipes-the-next-night](late-discard-wipes-the-next-night.md) | A late discard wiped the next night |  |
 | [late-joiners-retry-drops-an-update](late-joiners-retry-drops-an-update.md) | A late joiner's retry dropped a finished task's bytes |  |
+| [late-name-slips-past-a-seal](late-name-slips-past-a-seal.md) | A late name slipped past a seal |  |
 | [late-withdrawal-removes-later-copy](late-withdrawal-removes-later-copy.md) | A withdrawal took away the copy of a later file |  |
+| [lesser-remains-count-as-a-second-copy](lesser-remains-count-as-a-second-copy.md) | A holder with less of a failed file counted as its second copy |  |
+| [libarchive-packs-the-size-so-far](libarchive-packs-the-size-so-far.md) | libarchive packed the size so far |  |
+| [listing-does-not-pass-a-writer-that-awaits-its-output](listing-does-not-pass-a-writer-that-awaits-its-output.md) | A listing did not go on past a writer that waited for its output |  |
 | [listing-does-not-wait-for-a-choice-of-names](listing-does-not-wait-for-a-choice-of-names.md) | A listing did not wait for inputs that the rules spell out |  |
 | [listing-fails-for-another-scans-task](listing-fails-for-another-scans-task.md) **(open)** | A listing fails with another scan's task |  |
 | [listing-fails-if-its-writer-looks-for-a-stop-flag](listing-fails-if-its-writer-looks-for-a-stop-flag.md) **(open)** | A reader fails if its writer idles and looks for a stop flag |  |
 | [listing-misses-a-writer-that-died](listing-misses-a-writer-that-died.md) | A listing passed over a writer that had died |  |
 | [listing-skips-writers-that-the-rule-does-not-name](listing-skips-writers-that-the-rule-does-not-name.md) | A listing did not wait under a rule with no writer |  |
+| [listing-waits-for-a-writer-that-polls-unseen](listing-waits-for-a-writer-that-polls-unseen.md) **(open)** | A listing waits for a writer that polls in a way that is not seen |  |
 | [listing-waits-for-its-launcher](listing-waits-for-its-launcher.md) | A listing waited for the writer that had started it |  |
 | [listing-waits-for-stalled-writer](listing-waits-for-stalled-writer.md) | A listing waited for a writer that only its reader could give room |  |
 | [lock-holder-misses-its-own-write](lock-holder-misses-its-own-write.md) | A lock's holder did not read its own write |  |
+| [lock-is-never-taken-under-a-quick-timer](lock-is-never-taken-under-a-quick-timer.md) | A free lock was never taken under a quick timer |  |
 | [look-for-a-numbered-name-beside-scans-hangs](look-for-a-numbered-name-beside-scans-hangs.md) **(open)** | A look at a numbered name beside the scans waits |  |
-| [loop-into-one-file-frees-inputs-before-its-output](loop-into-one-file-frees-inputs-before-its-output.md) **(open)** | A loop of tasks with one output frees its inputs too soon |  |
+| [loop-into-one-file-frees-inputs-before-its-output](loop-into-one-file-frees-inputs-before-its-output.md) | A loop of tasks with one output freed its inputs too soon |  |
 | [lost-rename-leaves-two-names](lost-rename-leaves-two-names.md) | A rename that half of the catalog had lost left two names |  |
+| [lost-task-takes-its-retrys-success](lost-task-takes-its-retrys-success.md) | `weir run` gave 0 for a lost task, whose files had failed |  |
 | [many-failures-slow-every-start](many-failures-slow-every-start.md) | Thousands of failed tasks stalled the catalog |  |
 | [missing-disks-are-erased-on-return](missing-disks-are-erased-on-return.md) | Disks that were missing at a start were erased when they came back |  |
 | [mkdir-of-a-bad-address-crashes](mkdir-of-a-bad-address-crashes.md) | `mkdir` of a bad address crashed its program |  |
@@ -300,43 +326,66 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [moved-folder-is-freed-by-last-nights-output](moved-folder-is-freed-by-last-nights-output.md) | Inputs that came with their folder were freed for last night's outputs |  |
 | [moved-folder-loses-cut-short-marks](moved-folder-loses-cut-short-marks.md) | A file that was cut short passed for whole once its folder had moved |  |
 | [moved-hard-link-hides-a-change](moved-hard-link-hides-a-change.md) | A hard link that was moved hid a change |  |
-| [moved-links-count-their-old-selves](moved-links-count-their-old-selves.md) **(open)** | Hard links that are moved count their old selves |  |
+| [moved-links-count-their-old-selves](moved-links-count-their-old-selves.md) | Hard links that were moved counted their old selves |  |
 | [new-file-overwrites-freed-files-copy](new-file-overwrites-freed-files-copy.md) | A new file overwrote the only copy of a freed file that had been renamed |  |
 | [new-target-says-freed-file-is-saved](new-target-says-freed-file-is-saved.md) | A freed file counted as saved in a folder that had never had it |  |
 | [old-disk-trusts-a-trailing-bookmark](old-disk-trusts-a-trailing-bookmark.md) | A disk that was known to be old voted by a bookmark that trailed |  |
 | [older-handle-misses-an-unsynced-page](older-handle-misses-an-unsynced-page.md) **(open)** | A read-only handle missed what its task had not synced in a mapping |  |
-| [output-frees-a-successor-that-its-task-moved-in](output-frees-a-successor-that-its-task-moved-in.md) **(open)** | An output frees the next input, if its own task put that there |  |
+| [outage-drops-an-open-replaced-file](outage-drops-an-open-replaced-file.md) | An outage dropped a replaced file that a task had open |  |
+| [output-frees-a-successor-that-its-task-moved-in](output-frees-a-successor-that-its-task-moved-in.md) | An output freed the next input, if its own task had put that there |  |
 | [own-mapping-and-second-descriptor-disagree](own-mapping-and-second-descriptor-disagree.md) | One task's mapping and its other descriptors disagreed |  |
-| [parent-waits-for-its-workers-good-file-until-it-fails](parent-waits-for-its-workers-good-file-until-it-fails.md) **(open)** | A parent waits for its worker's good file |  |
+| [parent-waits-for-its-workers-good-file-until-it-fails](parent-waits-for-its-workers-good-file-until-it-fails.md) | A parent waits for its worker's good file |  |
 | [parked-freed-file-loses-its-copy](parked-freed-file-loses-its-copy.md) | A freed file under an unsaved name lost its only copy |  |
+| [paused-node-keeps-another-files-bytes](paused-node-keeps-another-files-bytes.md) | A paused node kept another file's bytes |  |
 | [pool-that-ends-well-fails-its-last-files](pool-that-ends-well-fails-its-last-files.md) | A pool that ended well failed its last files |  |
 | [pool-with-a-slow-job-commits-half](pool-with-a-slow-job-commits-half.md) | A pool with a slow job committed half a file |  |
+| [pool-workers-sys-exit-commits-half](pool-workers-sys-exit-commits-half.md) | A pool's job that ended by `sys.exit` committed half |  |
 | [position-wrong-after-a-cut](position-wrong-after-a-cut.md) **(open)** | The position after an append is wrong once the file has been cut |  |
 | [power-cut-leaves-drafts-in-products](power-cut-leaves-drafts-in-products.md) | Power cuts left empty `.weir-*` folders in saved products |  |
 | [prepared-directory-fires-a-night-early](prepared-directory-fires-a-night-early.md) **(open)** | A directory that was prepared ahead fired a night early |  |
 | [published-folder-mixes-two-versions](published-folder-mixes-two-versions.md) | A folder that another task published by a rename was mixed with its last version |  |
+| [python-3-14s-default-pool-commits-half](python-3-14s-default-pool-commits-half.md) | Python 3.14 committed half a file in two more ways |  |
 | [python-drops-a-gzip-or-a-workers-file-and-half-commits](python-drops-a-gzip-or-a-workers-file-and-half-commits.md) **(open)** | A wrapper's or a worker's dropped file commits half |  |
 | [python-gets-a-short-record-in-mid-file](python-gets-a-short-record-in-mid-file.md) **(open)** | Python got a short record in the middle of a file |  |
 | [python-in-the-background-commits-half](python-in-the-background-commits-half.md) | A file that Python dropped on its way out committed half |  |
 | [read-ahead-fails-a-task](read-ahead-fails-a-task.md) | A task failed for an error that it never saw |  |
+| [read-goes-on-after-a-hidden-error](read-goes-on-after-a-hidden-error.md) | A read went on after an error that the kernel had hidden |  |
 | [reader-cannot-open-a-wal-database](reader-cannot-open-a-wal-database.md) | A listed reader could not open a database in WAL mode |  |
 | [reader-cannot-remove-its-own-scratch-folder](reader-cannot-remove-its-own-scratch-folder.md) | A reader could not remove its own scratch folder |  |
 | [redirected-output-fails-after-its-input-is-freed](redirected-output-fails-after-its-input-is-freed.md) | An input was freed before the output that a shell had opened was committed |  |
 | [redirected-output-of-a-dead-task-commits-empty](redirected-output-of-a-dead-task-commits-empty.md) | The redirected output of a dead task was committed, empty |  |
 | [refused-folder-rename-fails-its-committed-files](refused-folder-rename-fails-its-committed-files.md) | A folder's rename that was refused failed the files in it |  |
+| [removed-file-keeps-its-link-count-under-a-lock](removed-file-keeps-its-link-count-under-a-lock.md) | A removed file kept its count of links under a lock |  |
+| [rename-into-a-rule-makes-an-old-file-look-new](rename-into-a-rule-makes-an-old-file-look-new.md) | A rename into a rule made an old file look new |  |
 | [rename-refused-beside-silent-holders](rename-refused-beside-silent-holders.md) | A rename got `EINVAL` while the file's holders were silent |  |
-| [repair-leaves-a-disk-file-in-memory](repair-leaves-a-disk-file-in-memory.md) **(open)** | A repair leaves a saved file in memory |  |
+| [repair-leaves-a-disk-file-in-memory](repair-leaves-a-disk-file-in-memory.md) | A repair left a saved file in memory |  |
+| [restore-leaves-a-failed-tasks-links](restore-leaves-a-failed-tasks-links.md) | `salvage --restore` left a failed task's links |  |
+| [restored-backup-says-old-version-is-saved](restored-backup-says-old-version-is-saved.md) | After a restore from a backup, a later version's copy passed for the restored file's |  |
 | [restored-catalog-says-old-version-is-saved](restored-catalog-says-old-version-is-saved.md) | After an accepted loss, a later version's copy passed for the restored file's |  |
+| [retries-block-each-other-in-a-feedback-loop](retries-block-each-other-in-a-feedback-loop.md) | Retries blocked each other in a loop |  |
+| [retries-block-each-other-under-a-rule-with-no-writer](retries-block-each-other-under-a-rule-with-no-writer.md) | Retries blocked each other under a rule with no writer |  |
+| [retries-line-redirects-into-a-lost-nodes-mount](retries-line-redirects-into-a-lost-nodes-mount.md) | A line from `weir retries` redirected into a lost node's mount |  |
+| [retries-line-that-appends-always-fails](retries-line-that-appends-always-fails.md) | A line from `weir retries` that appends got `EIO` |  |
+| [retries-line-truncates-a-shared-output](retries-line-truncates-a-shared-output.md) | A line from `weir retries` emptied a file that several tasks had printed into |  |
+| [retry-finds-its-folder-with-only-a-link-in-it](retry-finds-its-folder-with-only-a-link-in-it.md) | A retry found its folder, with only a link in it |  |
 | [retry-finds-old-bytes-under-the-finished-name](retry-finds-old-bytes-under-the-finished-name.md) | A retry found an unedited input under its output's name |  |
+| [retry-leaves-deleted-chunks-in-the-saved-folder](retry-leaves-deleted-chunks-in-the-saved-folder.md) | A store's deleted chunks stayed in its copy, after a retry or a change of target |  |
 | [retry-leaves-empty-folders-unsaved](retry-leaves-empty-folders-unsaved.md) | Links and empty folders that a task had no note of were never saved |  |
 | [retry-loses-another-tasks-sqlite-rows](retry-loses-another-tasks-sqlite-rows.md) | A retry lost what its task had taken from another task's file |  |
-| [retry-loses-parts-consumed-into-a-new-archive](retry-loses-parts-consumed-into-a-new-archive.md) **(open)** | A retry loses the parts that its task had put in a new archive |  |
-| [retry-trusts-a-progress-file](retry-trusts-a-progress-file.md) **(open)** | A retry trusts a progress file that is ahead of its results |  |
-| [retry-with-a-temporary-name-is-failed](retry-with-a-temporary-name-is-failed.md) **(open)** | A retry was failed for listing its own temporary file's folder |  |
+| [retry-loses-parts-consumed-into-a-new-archive](retry-loses-parts-consumed-into-a-new-archive.md) | A retry lost the parts that its task had put in a new archive |  |
+| [retry-loses-parts-that-it-claimed-before-reading](retry-loses-parts-that-it-claimed-before-reading.md) **(open)** | A retry lost the parts that its task had claimed first |  |
+| [retry-of-make-trusts-a-touched-stamp](retry-of-make-trusts-a-touched-stamp.md) | A retry of `make` trusted a stamp that its failed task had touched |  |
+| [retry-trusts-a-progress-file](retry-trusts-a-progress-file.md) | A retry trusted a progress file that was ahead of its results |  |
+| [retry-with-a-temporary-name-is-failed](retry-with-a-temporary-name-is-failed.md) | A retry was failed for listing its own temporary file's folder |  |
 | [rewritten-name-leaves-saved-product](rewritten-name-leaves-saved-product.md) | A name that was deleted from a product and written again was missing from its copy |  |
 | [rmdir-succeeds-for-a-folder-that-was-renamed](rmdir-succeeds-for-a-folder-that-was-renamed.md) | Two nodes both removed one folder, or one removed what another had renamed |  |
+| [salvage-calls-a-cut-short-file-whole](salvage-calls-a-cut-short-file-whole.md) | `weir salvage` called an accepted file whole |  |
+| [saved-copy-is-taken-for-another-with-its-own-crc](saved-copy-is-taken-for-another-with-its-own-crc.md) | One saved copy was taken for another |  |
+| [saved-store-mixes-two-versions-under-a-tree-rule](saved-store-mixes-two-versions-under-a-tree-rule.md) | Under `out/*.zarr/**`, a store was saved mixed with last night's |  |
 | [scan-by-scan-script-hangs-in-a-listing](scan-by-scan-script-hangs-in-a-listing.md) **(open)** | A script that writes and reads scan by scan hangs |  |
 | [second-re-forming-repeats-versions](second-re-forming-repeats-versions.md) | A shard ignored the roster after a second re-forming |  |
+| [sh-script-hangs-on-its-tasks-redirected-exit-file](sh-script-hangs-on-its-tasks-redirected-exit-file.md) | A script hung on the file that its own task had written |  |
+| [shards-cannot-change-on-several-hosts](shards-cannot-change-on-several-hosts.md) | `--shards` could not be changed on several hosts |  |
 | [short-pause-makes-drain-fail-tasks](short-pause-makes-drain-fail-tasks.md) | A short pause made a drain fail a task |  |
 | [signal-lost-between-two-waits](signal-lost-between-two-waits.md) | A signal did not end a read that the library had begun |  |
 | [sqlite-waits-for-a-new-journal](sqlite-waits-for-a-new-journal.md) | SQLite hung in `stat` of its journal, on one node |  |
@@ -344,14 +393,15 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [stopping-node-hides-files](stopping-node-hides-files.md) | A task on a stopping node took committed files for absent |  |
 | [storm-leaves-the-root-waiting](storm-leaves-the-root-waiting.md) **(open)** | A storm of faults leaves the root waiting for the operator |  |
 | [synced-bytes-die-with-nodes-lost-in-turn](synced-bytes-die-with-nodes-lost-in-turn.md) | A failed file's synced bytes died with nodes that were lost in turn |  |
+| [tar-with-a-folder-option-waits-for-the-whole-step](tar-with-a-folder-option-waits-for-the-whole-step.md) | `tar -C` waited for a whole step |  |
 | [task-told-it-failed-has-freed-its-input](task-told-it-failed-has-freed-its-input.md) | A task was told that it had failed, and had freed its input |  |
-| [task-waits-for-its-own-file-through-another-mount](task-waits-for-its-own-file-through-another-mount.md) **(open)** | A task waits for its own file, if it uses two mounts |  |
+| [task-waits-for-its-own-file-through-another-mount](task-waits-for-its-own-file-through-another-mount.md) | A task waited for its own file, if it used two mounts |  |
 | [task-writes-as-a-stranger-through-another-mount](task-writes-as-a-stranger-through-another-mount.md) | A failed task's file committed, because it was written through another node's mount |  |
 | [term-gives-up-on-a-hung-disk](term-gives-up-on-a-hung-disk.md) | A server that was told to stop gave up on a disk that hung for a while |  |
 | [thinned-directory-never-fires](thinned-directory-never-fires.md) | A directory whose writer only removed files did not fire |  |
 | [timer-ends-wait-when-short-of-descriptors](timer-ends-wait-when-short-of-descriptors.md) | A timer ended a wait while the server was short of descriptors |  |
 | [truncate-brings-back-a-removed-name](truncate-brings-back-a-removed-name.md) | Cutting a file to nothing brought its removed name back |  |
-| [truncate-that-loses-a-race-fails-its-task](truncate-that-loses-a-race-fails-its-task.md) **(open)** | A truncation that loses to a removal fails its task |  |
+| [truncate-that-loses-a-race-fails-its-task](truncate-that-loses-a-race-fails-its-task.md) | A truncation that lost to a removal failed its task |  |
 | [two-dead-seconds-in-a-row](two-dead-seconds-in-a-row.md) | A lost rack delayed a scan by over three seconds |  |
 | [unlisted-failure-counts-twice](unlisted-failure-counts-twice.md) | A step failed though all its failed tasks had been retried |  |
 | [up-after-killed-down-fails](up-after-killed-down-fails.md) | `weir up` failed once after a killed `weir down` |  |
@@ -362,7 +412,9 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [upgrade-saves-a-failed-tasks-links](upgrade-saves-a-failed-tasks-links.md) **(open)** | An upgrade saves a failed task's links |  |
 | [upgrade-saves-folder-without-its-links](upgrade-saves-folder-without-its-links.md) | After an upgrade, a folder was saved without its links and empty folders |  |
 | [upgrade-then-discard-deletes-unsaved-results](upgrade-then-discard-deletes-unsaved-results.md) | A discard straight after an upgrade deleted unsaved results |  |
+| [wait-saved-passes-a-link-to-unsaved-results](wait-saved-passes-a-link-to-unsaved-results.md) | `weir wait --saved` passed a link to unsaved results |  |
 | [wait-saved-takes-old-copy-of-same-size](wait-saved-takes-old-copy-of-same-size.md) | `weir wait --saved` took last night's copy for a freed file's |  |
+| [weir-rm-in-a-container-mixes-two-versions](weir-rm-in-a-container-mixes-two-versions.md) | In a container, `weir rm` mixed two versions of a saved folder |  |
 | [weir-rm-in-a-task-mixes-two-versions](weir-rm-in-a-task-mixes-two-versions.md) | `weir rm` in a task did not count as that task's removal |  |
 | [why-asks-only-a-mute-node](why-asks-only-a-mute-node.md) | `weir why` gave up with one node cut off |  |
 | [wipe-during-founding-asks-the-operator](wipe-during-founding-asks-the-operator.md) | One wiped disk during the first start asked for `--accept-loss` |  |
