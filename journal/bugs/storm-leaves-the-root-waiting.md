@@ -1,9 +1,10 @@
-# A storm of faults leaves the root waiting for the operator
+# A storm of faults left the root waiting for the operator
 
-**How it showed.** In 2 of 20,000 fresh nights of the simulator, seeds 99008041 and 99015596, a node never served again. Both fail on 0.5.0 too. It has not been seen on real servers.
+**How it showed.** In 2 of 20,000 fresh nights of the simulator, seeds 99008041 and 99015596, a node never served again.
 
-**Cause.** Not traced. In the first, the cluster is filled, held up, wiped and crashed within eight seconds of its start, and the root then says that most of its disks are old or empty.
+**Cause.** The wait is right. In each, a power cut came before some founders had synced any of the root's log: two of five in the first, and one of three in the second. One wipe then left most voters with no log.
+That cannot be told from a majority that committed something and was wiped. The simulator's operator answered only after two wipes.
 
-**Open.** No wrong answer is given: the catalog waits for `weir up --accept-loss`. Whether it has reason to is not known, and no fix has been tried.
+**Fix.** It also answers the root when a wipe and such power cuts have left most founders without a log. Nothing may be forgotten on those nights, as before.
 
-**Test.** `weir-sim nights::the_root_recovers_from_a_storm_by_itself`, which is expected to fail.
+**Test.** `weir-sim nights::a_root_that_most_founders_have_no_log_of_goes_on_whole_once_the_operator_lets_it`.

@@ -47,7 +47,8 @@ fn garbled_messages_and_logs_cause_no_panic() {
 
 /// journal/bugs/storm-leaves-the-root-waiting.md
 #[test]
-#[should_panic = "no recovery"]
-fn the_root_recovers_from_a_storm_by_itself() {
-    night::run(99_008_041).unwrap_or_else(|broken| panic!("{broken}"));
+fn a_root_that_most_founders_have_no_log_of_goes_on_whole_once_the_operator_lets_it() {
+    for seed in [99_008_041, 99_015_596] {
+        night::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
 }

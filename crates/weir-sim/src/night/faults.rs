@@ -120,7 +120,11 @@ impl Night {
             RestartAll => self.outage(&self.members(), Stop::Clean, span).await,
             PowerCutAll => self.outage(&self.members(), Stop::PowerCut, span).await,
             Wipe if self.is_last_trace(node) => {}
-            Wipe | OldDisk => self.swap_disk(node, fault == OldDisk, span).await,
+            Wipe | OldDisk => {
+                let is_blank = fault == Wipe && self.leaves_root_blank(node);
+                self.sim.world().ledger.is_root_blank |= is_blank;
+                self.swap_disk(node, fault == OldDisk, span).await
+            }
             Pause | HoldUp => {
                 self.sim.with(|it| if fault == Pause { it.pause(node) } else { it.hold_up(node) });
                 self.sim.sleep(span).await;
@@ -176,6 +180,15 @@ impl Night {
         let world = self.sim.world();
         let mut others = world.founders_first().into_iter().take(5).filter(|&other| other != node);
         others.all(|other| world.machine(other).disk.logs.is_empty())
+    }
+
+    /// Whether most of the root's founders have no log of it once `node` is wiped. The others lost theirs
+    /// to a power cut before it was first synced, which nothing can tell from a wipe.
+    fn leaves_root_blank(&self, node: NodeId) -> bool {
+        let world = self.sim.world();
+        let founders = Vec::from_iter(world.founders_first().into_iter().take(5));
+        let has_log = |it: NodeId| !world.ledger.cut_unseated.contains(&it);
+        founders.iter().filter(|&&it| it == node || !has_log(it)).count() * 2 > founders.len()
     }
 
     pub fn destroy(&self, node: NodeId, how: Stop) {

@@ -237,9 +237,13 @@ impl Night {
             let (pids, may_forget) = (self.pids(), self.sim.with(|it| it.ledger.may_forget));
             let asks = |pid: &Pid| {
                 let obstacles = self.sim.server(*pid).core(|core, _| core.obstacles());
-                obstacles.iter().any(|(_, obstacle)| *obstacle == Obstacle::MayLackCommits)
+                let is_root_blank = self.sim.with(|it| it.ledger.is_root_blank);
+                obstacles.iter().any(|(group, obstacle)| {
+                    *obstacle == Obstacle::MayLackCommits
+                        && (may_forget || is_root_blank && *group == weir_core::GroupId::Root)
+                })
             };
-            for pid in pids.into_iter().filter(|pid| may_forget && asks(pid)) {
+            for pid in pids.into_iter().filter(asks) {
                 let accept = move |world: &mut World| world.input(pid, Input::AcceptLoss);
                 self.sim.world().later(Some(pid), Duration::ZERO, accept);
             }

@@ -232,6 +232,9 @@ impl World {
         self.stop_plane(node, how != Stop::PowerCut);
         let machine = &mut self.machines[usize::from(node.0)];
         machine.disk.crash(&mut self.rng);
+        if !machine.disk.logs.contains_key(&weir_core::GroupId::Root) {
+            self.ledger.cut_unseated.insert(node);
+        }
         machine.is_on = how != Stop::PowerCut;
         if how == Stop::Clean {
             machine.bookmarks = process.core.last_bookmarks();

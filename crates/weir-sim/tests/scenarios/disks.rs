@@ -179,8 +179,7 @@ fn nights_that_once_failed_keep_every_promise() {
 }
 
 /// Renames `a` to `b` in another shard, and has the first shard forget that, and `a` too unless it
-/// `is_known`. Returns how many holders each name has, after a user who `tidies` has deleted `a` at
-/// once, if it was still there.
+/// `is_known`. Returns how many holders each name has, after a user who `tidies` has deleted `a`.
 fn forget_a_rename(seed: u64, is_known: bool, tidies: bool) -> [Option<usize>; 2] {
     let setup = Setup { is_checked: true, ..weir_sim::measure::setup(seed, 3, "") };
     let ended = Sim::run(setup, async move |sim| {
@@ -201,12 +200,24 @@ fn forget_a_rename(seed: u64, is_known: bool, tidies: bool) -> [Option<usize>; 2
         sim.sleep(ms(500)).await;
         let old = if is_known { log() } else { before };
         rename(&night, (from_dir, "a"), (to_dir, "b")).await;
-        go_back_to(&night, old).await;
+        start_with(&night, old).await;
         if tidies {
+            // It is asked for before the shard has a leader, and so comes before the mending.
             let unlink = ShardOp::Unlink { dir: from_dir, name: "a".into() };
-            let unlinked = night.operator().alter(from_dir.shard(), unlink).await;
-            assert!(matches!(unlinked, Ok(_) | Err(weir_core::Refusal::NotFound)));
+            let (operator, shard) = (night.operator(), from_dir.shard());
+            let unlink = async {
+                loop {
+                    match operator.alter(shard, unlink.clone()).await {
+                        Err(weir_core::Refusal::Retired) => sim.sleep(ms(1)).await,
+                        answer => break answer,
+                    }
+                }
+            };
+            let recover = night.clone();
+            sim.spawn(async move { recover.recover().await });
+            unlink.await.unwrap();
         }
+        night.recover().await;
         sim.sleep(ms(30_000)).await;
         let (reader, mut holders) = (night.operator(), [None; 2]);
         for (count, (dir, name)) in holders.iter_mut().zip([(from_dir, b"a"), (to_dir, b"b")]) {
@@ -267,12 +278,16 @@ async fn dir_in(night: &Night, shard: ShardId) -> DirId {
 
 /// Two of three nodes are wiped, and the first has only this log of the first shard.
 async fn go_back_to(night: &Night, log: Vec<Vec<u8>>) {
+    start_with(night, log).await;
+    night.recover().await;
+}
+
+async fn start_with(night: &Night, log: Vec<Vec<u8>>) {
     stop(night, &[NodeId(0)], Stop::Clean);
     wipe(night, &[NodeId(1), NodeId(2)]);
     night.sim.world().machine_mut(NodeId(0)).disk.logs.insert(SHARD, log);
     night.sim.world().ledger.may_forget = true;
     night.start_all().await;
-    night.recover().await;
 }
 
 async fn rename(night: &Night, (from_dir, from): (DirId, &str), (to_dir, to): (DirId, &str)) {
