@@ -39,6 +39,9 @@ pub struct Errand {
     /// It is void unless the mount has this name.
     #[serde(default, deserialize_with = "crate::added")]
     pub only_with: Option<Name>,
+    /// It is void if this task has failed, whose retry brings its own.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub unless_failed: Option<Attempt>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -166,6 +169,7 @@ impl Errand {
             unless_running: None,
             at: None,
             only_with: None,
+            unless_failed: None,
         }
     }
 
@@ -269,6 +273,23 @@ impl Shard {
     pub(super) fn owe_folder(&mut self, id: DirId, version: u64) {
         if let Some(errand) = self.dirs.get(&id).and_then(folder_errand) {
             self.add_errand(errand, version);
+        }
+    }
+
+    /// Owes a link, or with none an empty directory, that an earlier release did not save. Before edition 4,
+    /// even if its maker had failed.
+    pub(super) fn owe_inherited(&mut self, id: DirId, link: Option<(&Name, &Entry)>, version: u64) {
+        let Some(dir) = self.dirs.get(&id) else { return };
+        let (errand, maker) = match link {
+            Some((name, entry @ Entry { kind: Kind::Symlink(link), .. })) => {
+                (link_errand(&dir.info, name, entry, version), link.maker)
+            }
+            Some(_) => return,
+            None => (folder_errand(dir), dir.info.maker),
+        };
+        if let Some(errand) = errand {
+            let unless_failed = maker.filter(|_| self.following.edition >= 4);
+            self.add_errand(Errand { unless_failed, ..errand }, version);
         }
     }
 

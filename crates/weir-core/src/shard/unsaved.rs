@@ -185,11 +185,11 @@ impl Shard {
                 continue;
             }
             if has_no_rule(&info.path) {
-                self.owe_folder(id, version);
+                self.owe_inherited(id, None, version);
             }
             for (name, entry) in entries.iter() {
                 if has_no_rule(&info.path.join(&name)) {
-                    self.owe_link(&info, &name, &entry, version);
+                    self.owe_inherited(id, Some((&name, &entry)), version);
                 }
             }
         }

@@ -67,3 +67,25 @@ fn a_target_that_the_rules_name_again_loses_what_was_deleted_meanwhile() {
     assert_eq!(saved(&cluster, "out/z"), ["a: 1", "c: 1", "e: 2"]);
     assert_eq!(saved(&cluster, "out/y"), ["a: 1", "b: 1"]);
 }
+
+#[test]
+fn a_store_that_several_tasks_have_filled_loses_what_is_deleted_from_it() {
+    let cluster = cluster();
+    cluster.task(0, "make", "mkdir out/z").succeeds();
+    cluster.task(0, "fill", "echo 1 > out/z/a").succeeds();
+    cluster.task(1, "fill", "echo 1 > out/z/b").succeeds();
+    cluster.task(2, "flag", "rm out/z/b; echo 2 > out/z/c").succeeds();
+    let saved = saved(&cluster, "out/z");
+    let check = || assert_eq!(saved, ["a: 1", "c: 2"]);
+    weir_testkit::known_bug("folder-is-not-known-for-one-product", check);
+}
+
+#[test]
+fn so_does_one_that_is_made_again_under_a_rule_that_spells_it_out() {
+    let rules = "files = [{ path = 'out/z/**', save_to = 'results' }]";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    cluster.task(0, "make", "mkdir out/z; echo 1 | tee out/z/{a,b}").succeeds();
+    cluster.task(1, "make", "rm -r out/z; mkdir out/z; echo 2 > out/z/c").succeeds();
+    let saved = saved(&cluster, "out/z");
+    weir_testkit::known_bug("folder-is-not-known-for-one-product", || assert_eq!(saved, ["c: 2"]));
+}

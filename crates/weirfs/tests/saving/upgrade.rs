@@ -36,6 +36,5 @@ fn what_the_last_release_had_yet_to_save_is_saved_as_it_would_have_been() {
 fn the_links_of_a_task_that_failed_under_the_last_release_are_not_saved() {
     let cluster = upgraded("failed");
     assert_eq!(saved(&cluster, "sets/good.ms"), ["E/", "link -> table", "table: 1"]);
-    let is_saved = archive(&cluster).join("sets/bad.ms").exists();
-    weir_testkit::racing_bug("upgrade-saves-a-failed-tasks-links", || assert!(!is_saved));
+    assert!(!archive(&cluster).join("sets/bad.ms").exists());
 }

@@ -96,6 +96,13 @@ impl Round<'_> {
         {
             return Step::Drop;
         }
+        if let Some(maker) = debt.errand().and_then(|(_, it)| it.unless_failed) {
+            match self.saver.node.call(Request::Query(Query::Maker(maker))).await {
+                Ok(_) => {}
+                Err(Refusal::Retired) => return Step::Wait,
+                Err(_) => return Step::Drop,
+            }
+        }
         let path = debt.path().clone();
         Step::Make(match action.clone() {
             Action::NewFolder(_) => return Step::Wait,
