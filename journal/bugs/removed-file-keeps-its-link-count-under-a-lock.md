@@ -8,4 +8,4 @@
 
 **Test.** `handles locks::a_lock_shows_that_its_file_has_been_removed_or_replaced`.
 
-**Cost.** `fstat` of a file that another node has moved or removed asks the catalog. One that was moved there and has since begun a new generation shows 0 too.
+**Cost.** `fstat` of a file that another node has moved or removed asks the catalog. One that was moved there and has since begun a new generation [shows 0 too](moved-and-changed-file-counts-no-links.md).

@@ -325,3 +325,14 @@ fn a_shared_lock_does_not_show_a_rewrite_under_no_lock_to_a_later_open() {
     let got = reader.ask("get('f')");
     weir_testkit::known_bug("lock-shows-half-of-an-unlocked-rewrite", || assert_ne!(got, "HALF"));
 }
+
+#[test]
+fn a_file_that_another_node_has_moved_and_changed_still_counts_its_name() {
+    let cluster = start();
+    make(&cluster, "printf old > f");
+    let mut reader = Python::start(&cluster, 0, "r");
+    reader.run("fd = os.open('f', O_RDONLY)");
+    cluster.task(1, "move", "mv f g; echo more >> g").succeeds();
+    let links = reader.ask("flock(fd, LOCK_SH) or os.fstat(fd).st_nlink");
+    weir_testkit::known_bug("moved-and-changed-file-counts-no-links", || assert_eq!(links, "1"));
+}

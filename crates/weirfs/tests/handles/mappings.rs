@@ -213,8 +213,10 @@ fn two_steps_that_write_back_one_page_at_once_lose_nothing_silently() {
     for name in 0..4 {
         make(&cluster, &format!("printf ... > {name}"));
         let mut tasks = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
+        tasks.iter_mut().for_each(|it| _ = it.run(&MAP.replace("'f'", &format!("'{name}'"))));
+        // First writes take turns in any case.
+        tasks.iter_mut().for_each(|it| _ = it.run("os.pwrite(f.fileno(), b'.', 2)"));
         for (at, task) in tasks.iter_mut().enumerate() {
-            task.run(&MAP.replace("'f'", &format!("'{name}'")));
             task.run(&format!("m[{at}] = 65"));
         }
         // Both write-backs are waiting when the server goes on.
