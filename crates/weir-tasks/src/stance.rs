@@ -53,7 +53,7 @@ pub enum Excuse {
     /// files. That comes too late to fail the reader, so the folder is sealed against it.
     Stalled,
     /// The script that has started this step's tasks so far waits for the reader. Others may still come
-    /// from elsewhere, so the folder is sealed.
+    /// from elsewhere, so the listing ends in an error.
     Scripted(String),
 }
 

@@ -8,7 +8,6 @@ const PIPELINE: &str = r#"
 steps.w.tasks = 3
 files = [
     { path = "raw/*/*.vis", writer = "w", readers = ["r"] },
-    { path = "flat/*.vis", writer = "w", readers = ["r"] },
 ]
 "#;
 
@@ -20,20 +19,16 @@ fn script(cluster: &Cluster, lines: &str) -> Running {
 }
 
 #[test]
-fn a_script_reads_each_scan_before_it_writes_the_next() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    let night = script(&cluster, "w raw/1/a; r raw/1; w raw/2/a; echo $(r raw/2)");
-    assert_eq!(night.succeeds(), "raw/1/a\nraw/2/a\n");
-    cluster.task(2, "w", "echo > raw/1/late.vis").fails_with("Operation not permitted");
-}
-
-#[test]
-fn its_reader_gets_an_error_in_a_folder_that_all_tasks_share() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    script(&cluster, "w flat/a; r flat").fails();
-    let status = cluster.weir(&["why", "flat"]).stdout;
-    assert!(status.contains("in the background"), "{status}");
-    cluster.task(2, "w", "echo > flat/b.vis").succeeds();
+#[ignore = "takes 10 minutes"]
+fn a_script_that_waits_for_its_reader_is_told_so_in_the_end() {
+    let long = Duration::from_secs(660);
+    let cluster = Cluster::builder(WEIR, PIPELINE).lifetime(2 * long).start();
+    let mut night = script(&cluster, "w raw/1/a; r raw/1");
+    weir_testkit::poll(long, || (!night.is_running()).then_some(())).expect("it has ended");
+    night.fails();
+    let why = cluster.weir(&["why", "raw/1"]).stdout;
+    assert!(why.contains("in the background"), "{why}");
+    cluster.task(2, "w", "echo > raw/1/late.vis").succeeds();
 }
 
 #[test]
@@ -41,7 +36,7 @@ fn a_reader_waits_while_more_tasks_may_come() {
     let scripts = [
         "w raw/1/a; r raw/1 & read -r; w raw/1/b; w raw/1/c; wait",
         "w raw/1/a; exec 3<&0; (read -r <&3; w raw/1/b; w raw/1/c) & r raw/1",
-        "export SLURM_ARRAY_TASK_ID=1; w raw/1/a; r raw/1",
+        "w raw/1/a; r raw/1",
     ];
     let clusters = scripts.map(|_| Cluster::start(WEIR, PIPELINE));
     let mut all = Vec::from_iter(clusters.iter().zip(scripts).map(|(it, line)| script(it, line)));

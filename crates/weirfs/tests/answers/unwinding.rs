@@ -188,6 +188,23 @@ jobs[1].get()"#;
 }
 
 #[test]
+fn a_job_that_catches_its_exception_commits_while_its_pools_owner_runs() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let job = r#"try:
+  with open(name, "w") as file: file.write("whole"); next(iter([]))
+ except StopIteration: pass"#;
+    let pool = "pool = multiprocessing.Pool(1); pool.apply(save, [name]); print(); input()";
+    let owner = started(&cluster, 0, "w", &pooled(job, pool, "a.close"));
+    let mut reader = cluster.task(1, "r", "cat a.close");
+    let has_ended = || (!reader.is_running()).then_some(());
+    let ended = weir_testkit::poll(std::time::Duration::from_secs(15), has_ended);
+    let bug = "pool-jobs-caught-stopiteration-holds-a-good-file";
+    weir_testkit::known_bug(bug, || assert!(ended.is_some()));
+    finish(owner);
+    assert_eq!(reader.succeeds(), "whole");
+}
+
+#[test]
 fn a_job_that_ends_well_commits_while_its_pools_owner_runs() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let dropped = r#"file = open(name, "w"); file.write("whole")

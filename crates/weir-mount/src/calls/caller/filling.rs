@@ -29,7 +29,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const NO_INPUTS: &str = "the folder has no inputs yet, and its writer is held up by a full node, or by a later step; \
     open the inputs by name, give the folder a directory rule, or add the reader to `poll`";
 const BEHIND_SCRIPT: &str = "it waits for all `tasks` of its writer step, and the script that starts those \
-    waits for this reader; start the reader in the background, open the inputs by name, or leave `tasks` out";
+    has waited for this reader for 10 minutes; start the reader in the background, open the inputs by name, or leave `tasks` out";
 /// Why a listing that has gone on without its writers gets `EDEADLK` all the same.
 pub(crate) const REFUSALS: [&str; 2] = [NO_INPUTS, BEHIND_SCRIPT];
 
@@ -100,10 +100,8 @@ impl Folder<'_> {
         if !passed.is_empty() {
             node.sync(Topic::Dir(dir)).await;
         }
-        for (_, excuse) in &passed {
-            if let Excuse::Scripted(step) = excuse {
-                self.seal_scan(step).await?;
-            }
+        if passed.iter().any(|(_, excuse)| matches!(excuse, Excuse::Scripted(_))) {
+            return Err(Why::Deadlock(BEHIND_SCRIPT.into()).at(self.path));
         }
         match stalled.map(|&(number, _)| number).max() {
             Some(_) if !self.has_input().await => {
@@ -112,20 +110,6 @@ impl Folder<'_> {
             Some(newest) => seal(node, dir, newest).await.map_err(|it| Why::from(it).at(self.path)),
             None => Ok(()),
         }
-    }
-
-    /// Takes a scan's folder for whole, ahead of the tasks that `step` has yet to start. Those would
-    /// surely be refused in a folder that all share, so there the reader gets the error.
-    async fn seal_scan(&self, step: &str) -> Result<()> {
-        let is_scan = self.node().pipeline().counted_writers(self.path).contains(&(step, false));
-        let Some(reader) = self.task().identity.attempt.filter(|_| is_scan) else {
-            return Err(Why::Deadlock(BEHIND_SCRIPT.into()).at(self.path));
-        };
-        if !self.has_input().await {
-            return Err(Why::Deadlock(BEHIND_SCRIPT.into()).at(self.path));
-        }
-        let sealed = seal(self.node(), self.dir, reader.number).await;
-        sealed.map_err(|refusal| Why::from(refusal).at(self.path))
     }
 
     fn task(&self) -> &TaskState {

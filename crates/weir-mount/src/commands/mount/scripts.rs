@@ -1,18 +1,15 @@
 //! The processes that start the tasks of steps with `tasks`. One that runs a writer, then a reader and
-//! only then the next writer would wait for ever behind that reader's listing.
+//! only then the next writer would wait for ever behind that reader's listing, which gets an error instead.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use weir_core::{Launch, StepState};
 use weir_node::Node;
 use weir_process::idleness::{self, Survey};
-use weir_tasks::Script;
-
-/// Longer than the same script's starts on several hosts are apart.
-const STILL_FOR: Duration = Duration::from_secs(5);
+use weir_tasks::{CALM_FOR, Script};
 
 /// By step.
 #[derive(Clone, Default)]
@@ -69,7 +66,7 @@ impl Scripts {
     pub fn all(&self) -> Vec<Script> {
         let describe = |(step, Known { survey, since, .. }): (&String, &Known)| {
             let only_waits =
-                survey.is_asleep && survey.launched_afar.is_empty() && since.elapsed() >= STILL_FOR;
+                survey.is_asleep && survey.launched_afar.is_empty() && since.elapsed() >= CALM_FOR;
             let awaits = if only_waits { survey.launched.clone() } else { Vec::new() };
             Script { step: step.clone(), awaits }
         };
