@@ -31,6 +31,8 @@ struct Covered {
     /// Each reaches [`SLACK_BYTES`] further than its reads, so that near ones merge.
     ranges: RangeSet<u64>,
     size: Option<u64>,
+    /// The task's key, if it has one of those handles from a process outside it.
+    borrower: Option<u64>,
 }
 
 impl Coverage {
@@ -49,6 +51,16 @@ impl Coverage {
         if start < end && (ranges.len() < RANGES_REMEMBERED || ranges.contains(&start)) {
             ranges.insert(start..end.saturating_add(slack));
         }
+    }
+
+    /// Others than the task with this key can read through one of its handles.
+    pub fn share(&self, task: u64) {
+        self.0.lock().borrower = Some(task);
+    }
+
+    /// That key, if so.
+    pub fn borrower(&self) -> Option<u64> {
+        self.0.lock().borrower
     }
 
     /// Spares a question to the catalog when the task ends.

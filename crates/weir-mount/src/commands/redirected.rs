@@ -122,8 +122,9 @@ pub(super) async fn count_input(fs: &Arc<Fs>, task: &TaskState, pid: u32) {
         && let Some(reader) = handle.file.reader().filter(|it| it.coverage.get().is_none())
         && let Some(Ok(size)) = reader.try_size()
         && let Some(coverage) = task.reads.open(reader.reading.id(), Some(size))
-        && reader.coverage.set(coverage).is_ok()
+        && reader.coverage.set(coverage.clone()).is_ok()
     {
+        coverage.share(task.key);
         // No read of what the kernel has cached would come here.
         fs.drop_pages(handle.file.node_id).await;
     }

@@ -289,3 +289,16 @@ fn a_tasks_standard_input_is_freed_if_it_is_read_through() {
         }
     }
 }
+
+#[test]
+fn a_scripts_own_read_of_its_tasks_standard_input_frees_nothing() {
+    let cluster = Cluster::start(WEIR, UNTIL_READ);
+    cluster.task(0, "w", "seq 50000 > raw").succeeds();
+    let waits = "sh -c 'echo > $SCRATCH/up; cat $SCRATCH/go'";
+    let task = format!("$WEIR run --step r --node {} -- {waits}", cluster.name(1));
+    let line = format!(
+        "mkfifo $SCRATCH/{{up,go}}; exec 3< raw; {task} <&3 & cat $SCRATCH/up; md5sum <&3; echo > $SCRATCH/go; wait $!"
+    );
+    cluster.shell(1, &line).succeeds();
+    assert!(!is_freed(&cluster, "raw"));
+}

@@ -385,7 +385,7 @@ fn a_retry_does_not_trust_a_marker_whose_results_it_has_not_found() {
 #[test]
 fn a_folder_with_only_a_failed_attempts_files_and_links_is_absent_to_its_retry() {
     let cluster = Cluster::start(WEIR, "");
-    let fill = "echo 1 > $d/sub/a; ln -s sub/a $d/latest; ln -s a $d/sub/b";
+    let fill = "echo 1 > $d/sub/a; ln -sf sub/a $d/latest; ln -sf a $d/sub/b";
     let ways = [
         format!("test -d $n || {{ d=$n; mkdir -p $d/sub; {fill}; }}"),
         format!("test -d $n || {{ d=$n.new; mkdir -p $d/sub; {fill}; mv $d $n; }}"),
@@ -480,4 +480,14 @@ fn a_retry_does_not_lose_the_one_part_that_its_task_had_claimed() {
     weir_testkit::known_bug("retry-loses-parts-that-it-claimed-before-reading", || {
         assert!(all.is_none_or(|all| all == "1\n2\n3\n"))
     });
+}
+
+#[test]
+fn a_retry_that_makes_its_folder_again_finds_the_links_in_it() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "echo 1 > data; echo ../data > queued").succeeds();
+    let job = "mkdir -p w; if [ -e queued ]; then ln -s $(cat queued) w/in; rm queued; fi; cat w/in > w/out";
+    named(&cluster, 0, "w", "a", &format!("{job}; exit 1")).fails();
+    named(&cluster, 1, "w", "a", job).succeeds();
+    assert_eq!(cluster.task(2, "r", "cat w/out").succeeds(), "1\n");
 }

@@ -91,9 +91,6 @@ pub(crate) async fn make_again(call: &Call, place: &Place) -> Result<Option<Entr
     match raw_entry(call, place).await? {
         Some(entry @ Entry { kind: Kind::Dir(dir), .. }) => {
             let was_absent = is_absent_dir(call, Some(&entry), &place.path).await?;
-            if was_absent {
-                remove_links(call, contents(call, dir, &place.path, false).await?.links).await?;
-            }
             call.identity().known_dirs.lock().extend(was_absent.then_some(dir));
             call.identity().forget_shown(&place.path);
             Ok(was_absent.then_some(entry))

@@ -63,7 +63,11 @@ pub(crate) async fn read(call: &Call, handle: &Handle, read: ReadRequest) -> Res
     let bytes = call
         .wait_within(&reader.awaited_path(&handle.file), Awaited::Bytes, reader.wait_limit, bytes)
         .await;
-    handle.note_read(&reader, read, bytes.as_ref().map(Vec::len).map_err(|error| &error.why));
+    // A script's own reads of its task's standard input count for nothing.
+    let borrower = reader.coverage.get().and_then(|coverage| coverage.borrower());
+    if bytes.is_err() || borrower.is_none_or(|task| task == call.process().task.key) {
+        handle.note_read(&reader, read, bytes.as_ref().map(Vec::len).map_err(|error| &error.why));
+    }
     bytes
 }
 

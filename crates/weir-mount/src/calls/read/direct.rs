@@ -22,6 +22,7 @@ impl Handle {
         let is_safe = !(read.is_misled(&reader)
             || read.repeated_error(&reader).is_some()
             || read.would_count_wrongly(&reader)
+            || reader.coverage.get().is_some_and(|it| it.borrower().is_some())
             || read.needs_guarding(&reader)
             || read.outruns_writer(&reader)
             || read.for_cache && reader.is_oversized);
