@@ -76,7 +76,7 @@ every heartbeat of its pause at once. While the Raft library is probing a seat, 
 
 Measured before the entries of freed files were condensed.
 
-These live on the heap. When they, sockets' queues and the program itself pass 72 MiB, the server leaves as much of `--memory` unused, up to half
+These live on the heap. When they, sockets' queues and the program itself pass 56 MiB, the server leaves as much of `--memory` unused, up to half
 of it.
 
 | On | Bytes | Measured with |

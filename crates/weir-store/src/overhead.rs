@@ -18,8 +18,11 @@ use crate::{Class, OVERHEAD_BYTES, PIECE_BYTES};
 const RECORD_BYTES: usize = 160;
 /// The part of the allowance that is for such records.
 const FREE_RECORD_BYTES: usize = 16 << 20;
-/// The allowance, less what the heap may grow by before it is measured again.
-const ALLOWED_BYTES: usize = OVERHEAD_BYTES as usize - (24 << 20);
+/// The allowance, less what the heap may grow by before it is measured again. A node that is given a
+/// seat cannot foresee the snapshot that comes with it.
+const ALLOWED_BYTES: usize = OVERHEAD_BYTES as usize - (40 << 20);
+/// What of that margin is left by writes that have nowhere else to wait.
+const LAST_MARGIN_BYTES: usize = 12 << 20;
 /// A crowd of tasks can outgrow that before anything is spilled. With spill to spare, this is added.
 const WIDER_MARGIN_BYTES: usize = 16 << 20;
 /// The arena gives up more than half, for as much as the excess is over this.
@@ -131,7 +134,7 @@ pub fn can_take(shared: &Shared, bytes: usize) -> bool {
     let Shared { arena, budget, caps_process, .. } = shared;
     let untouched_bytes = budget.memory_bytes - arena.free.lock().touched_bytes();
     let needed_bytes = resident_bytes().unwrap_or(0) + untouched_bytes + bytes;
-    let limit_bytes = budget.memory_bytes + ALLOWED_BYTES + FREE_BURST_BYTES;
+    let limit_bytes = budget.memory_bytes + OVERHEAD_BYTES as usize - LAST_MARGIN_BYTES;
     !caps_process.load(Relaxed) || needed_bytes <= limit_bytes
 }
 

@@ -66,6 +66,22 @@ print(len(files), flush=True), input()";
     assert_within_cap(&cluster, 128);
 }
 
+/// Taking a seat in the root group can take 30 MiB at once, with no warning.
+#[test]
+fn a_busy_server_with_little_spill_leaves_room_for_a_snapshot_that_it_cannot_foresee() {
+    let rules = r#"files = [{ path = "*/*", writer = "w", commit = "close" }]"#;
+    let cluster = small(rules, "128MiB").memory("64MiB").start();
+    cluster.task(0, "w", "head -c 70M /dev/zero > raw").succeeds();
+    let open = "
+os.mkdir(str(os.getpid()))
+for n in range(400): os.write(os.open(f'{os.getpid()}/{n}', os.O_WRONLY | os.O_CREAT), b'x')
+print(flush=True), input()";
+    let mut tasks = Vec::from_iter((0..20).map(|_| python(&cluster, 0, "w", open)));
+    tasks.iter_mut().for_each(|task| drop(task.wait_for_output("\n")));
+    let is_too_near = || (cluster.resident_bytes(0) > (160 - 34) << 20).then_some(());
+    wait_until("room to be left", || poll(Duration::from_secs(3), is_too_near).is_none());
+}
+
 /// Its store can give up no memory for them.
 #[test]
 fn a_full_node_with_all_the_open_files_that_it_takes_stays_within_the_cap() {
