@@ -73,7 +73,8 @@ async fn renew_holder(
             has_settled.then_some(()).ok_or_else(|| Why::Busy.at(&place.path))?;
         }
     }
-    Ok(())
+    // The node may have lost its membership meanwhile, and the lock with it.
+    call.admit(path).await
 }
 
 /// A directory has been opened under a node id, and may be about to be locked.

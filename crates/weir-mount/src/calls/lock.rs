@@ -68,6 +68,11 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
         drop(claim);
         let is_same_taker = named.locks.kept.note_taker(taker);
         let renewal = renew_all(call, &handle, is_exclusive, !(is_kept && is_same_taker)).await;
+        // The node may have lost its membership meanwhile, and the lock with it.
+        let renewal = match renewal {
+            Ok(renewal) => call.admit(&path).await.map(|()| renewal),
+            failed => failed,
+        };
         match renewal {
             Ok(Renewal::Moved) if is_too_late => {}
             Ok(Renewal::Current | Renewal::Moved) => {

@@ -1,4 +1,4 @@
-//! Waits for locks that signals keep ending.
+//! Waits for locks, under signals and through cuts.
 
 use super::*;
 
@@ -44,4 +44,35 @@ fcntl.flock(file, fcntl.LOCK_EX)";
     [1, 2].into_iter().for_each(|node| cluster.resume(node));
     lockers.iter_mut().for_each(|locker| locker.send_line(""));
     lockers.into_iter().for_each(|locker| drop(locker.succeeds()));
+}
+
+mod as_root {
+    use super::*;
+
+    /// The cut finds about half of them with the catalog's grant, and yet to see their files afresh.
+    #[test]
+    fn a_lock_is_not_granted_once_its_node_has_been_lost() {
+        let cluster = small("", "1GiB").separate_networks().start();
+        cluster.shell(0, "touch lock held").succeeds();
+        // This one is free only once the node has been retired.
+        let mut holder = cluster.shell(0, "flock held sh -c 'echo held; read -r _'");
+        holder.wait_for_output("held");
+        let lost = cluster.scratch().join("lost");
+        let lock = format!(
+            "import fcntl
+file = open('lock')
+for turn in range(1 << 30):
+    fcntl.flock(file, fcntl.LOCK_SH)
+    if os.path.exists({lost:?}): print('granted', flush=True); break
+    if turn == 20: print('locking', flush=True)
+    fcntl.flock(file, fcntl.LOCK_UN)"
+        );
+        let mut lockers = [(); 16].map(|()| python(&cluster, 0, "w", &lock));
+        lockers.iter_mut().for_each(|locker| drop(locker.wait_for_output("locking")));
+        cluster.network().partition(&[0], &[1, 2]);
+        cluster.shell(1, "flock held true").succeeds();
+        std::fs::write(lost, "").unwrap();
+        cluster.network().heal();
+        lockers.into_iter().for_each(|locker| assert_eq!(locker.wait().stdout, "locking\n"));
+    }
 }
