@@ -322,7 +322,21 @@ fn a_shared_lock_does_not_show_a_rewrite_under_no_lock_to_a_later_open() {
     let [mut reader, mut writer] = ["r", "w"].map(|step| Python::start(&cluster, 0, step));
     reader.run("fd = os.open('f', O_RDONLY); flock(fd, LOCK_SH)");
     writer.run("f = open('f', 'wb', 0); f.write(b'HALF')");
-    let got = reader.ask("get('f')");
+    reader.send("get('f')");
+    reader.assert_blocked();
+    writer.run("f.write(b' and more')");
+    writer.exit().succeeds();
+    assert_eq!(reader.answer(), "HALF and more");
+}
+
+#[test]
+fn an_exclusive_lock_does_not_show_a_rewrite_under_no_lock() {
+    let cluster = start();
+    make(&cluster, "printf old > f");
+    let [mut reader, mut writer] = ["r", "w"].map(|step| Python::start(&cluster, 0, step));
+    reader.run("fd = os.open('f', O_RDONLY)");
+    writer.run("f = open('f', 'wb', 0); f.write(b'HALF')");
+    let got = reader.ask("flock(fd, LOCK_EX) or os.pread(fd, 99, 0)");
     weir_testkit::known_bug("lock-shows-half-of-an-unlocked-rewrite", || assert_ne!(got, "HALF"));
 }
 
