@@ -309,6 +309,15 @@ pub fn edit<T>(dir: &Path, change: impl FnOnce(&mut Cluster) -> Result<T>) -> Re
     Ok((cluster, result))
 }
 
+/// Leaves [`MAY_LACK_RESULTS`] if `rules` save anything. No server may be running from this copy.
+pub fn mark_if_saving(cluster: &Cluster, rules: &str) {
+    let saves = weir_rules::Pipeline::parse("pipeline.toml", rules)
+        .is_ok_and(|it| !it.targets().is_empty());
+    if saves && let Err(error) = private::write(&cluster.dir.join(MAY_LACK_RESULTS), "") {
+        eprintln!("weir: cannot note that results may be unsaved: {error:#}");
+    }
+}
+
 pub fn node_named<'c>(cluster: &'c Cluster, name: &str) -> Result<&'c NodeSpec> {
     cluster.node_named(name).ok_or_else(|| {
         let names = text::some_of(cluster.nodes.iter().map(|node| &node.name));

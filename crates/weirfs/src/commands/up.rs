@@ -54,7 +54,10 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     // Hosts that share the folder start their own nodes at the same time.
     let lock = lock.filter(|_| is_local(&client.cluster) || launcher.is_some());
     match &launcher {
-        Some(launcher) => start_elsewhere(&client, launcher, &nodes, is_new).await?,
+        Some(launcher) => {
+            start_elsewhere(&client, launcher, &nodes, is_new).await?;
+            folder::mark_if_saving(&client.cluster, &client.cluster.rules);
+        }
         None => start_here(&client, &nodes, is_new).await?,
     }
     drop((lock, ports));

@@ -156,6 +156,22 @@ fn a_host_that_missed_a_discard_empties_its_disk_when_it_is_next_started() {
 
 #[test]
 fn a_discard_asks_stopped_hosts_whether_results_may_be_unsaved() {
+    // Only the hosts know of this night, as when they were started by a service manager.
+    discard_is_refused(r#"rm "$WEIR_CLUSTER/may-lack-results"; weir down --discard"#);
+}
+
+#[test]
+fn a_discard_that_reaches_no_host_is_refused_while_results_may_be_unsaved() {
+    let routes =
+        |verb| format!("for n in 1 2 3; do ip route {verb} unreachable 198.18.0.10$n; done");
+    discard_is_refused(&format!(
+        "{}; trap '{}' EXIT; weir down --discard",
+        routes("add"),
+        routes("delete")
+    ));
+}
+
+fn discard_is_refused(discard: &str) {
     let site = site(3, "h1\nh2\nh3\n");
     let archive = site.path("archive");
     site.write("night.toml", &format!("[[files]]\npath = '*'\nsave_to = {archive:?}\n"));
@@ -167,7 +183,7 @@ fn a_discard_asks_stopped_hosts_whether_results_may_be_unsaved() {
     let stop = "kill $(grep -sxl weir /proc/[0-9]*/comm | cut -d/ -f3)";
     site.hosts().for_each(|host| drop(site.on(host, stop).succeeds()));
     site.wait_until_nothing_remains(&["h1", "h2", "h3"]);
-    assert_says(&on(&site, LOGIN, "weir down --discard").fails(), &["nothing was discarded"]);
+    assert_says(&on(&site, LOGIN, discard).fails(), &["save_to may lack some files"]);
     on(&site, LOGIN, "rm archive; mv away archive; weir up; weir wait --saved").succeeds();
     assert_eq!(site.read("archive/tuesday"), "\n");
 }
