@@ -78,7 +78,12 @@ for n in range(400): os.write(os.open(f'{os.getpid()}/{n}', os.O_WRONLY | os.O_C
 print(flush=True), input()";
     let mut tasks = Vec::from_iter((0..20).map(|_| python(&cluster, 0, "w", open)));
     tasks.iter_mut().for_each(|task| drop(task.wait_for_output("\n")));
-    let is_too_near = || (cluster.resident_bytes(0) > (160 - 34) << 20).then_some(());
+    // The program's pages come and go, and are 14 MiB at least.
+    let is_too_near = || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(0))).unwrap();
+        let own = status.split_once("RssAnon:").unwrap().1.split_whitespace().next().unwrap();
+        (own.parse::<u64>().unwrap() / 1024 > 160 - 40 - 14).then_some(())
+    };
     wait_until("room to be left", || poll(Duration::from_secs(3), is_too_near).is_none());
 }
 
