@@ -277,6 +277,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [fenced-saver-sets-good-copies-aside](fenced-saver-sets-good-copies-aside.md) | A saver that was being fenced out moved good copies aside |  |
 | [file-vanishes-for-a-task-that-ran-beside](file-vanishes-for-a-task-that-ran-beside.md) | A failed file vanished for a task that had run beside its writer |  |
 | [first-lock-of-two-readers-gets-estale](first-lock-of-two-readers-gets-estale.md) **(open)** | Two tasks that opened a file before its first lock got `ESTALE` |  |
+| [folder-is-not-known-for-one-product](folder-is-not-known-for-one-product.md) **(open)** | A folder that is one product is taken for a night's separate results |  |
 | [folder-reader-and-peer-wait-for-each-other](folder-reader-and-peer-wait-for-each-other.md) | A folder's reader and a task of its writer wait for each other |  |
 | [folder-reader-waits-for-its-own-reader](folder-reader-waits-for-its-own-reader.md) | A folder's reader waited for a task that was waiting for it |  |
 | [forced-drains-vouch-for-an-old-log](forced-drains-vouch-for-an-old-log.md) | Forced drains let an old log go on without `--accept-loss` |  |
@@ -314,7 +315,9 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [listing-waits-for-its-launcher](listing-waits-for-its-launcher.md) | A listing waited for the writer that had started it |  |
 | [listing-waits-for-stalled-writer](listing-waits-for-stalled-writer.md) | A listing waited for a writer that only its reader could give room |  |
 | [lock-holder-misses-its-own-write](lock-holder-misses-its-own-write.md) | A lock's holder did not read its own write |  |
+| [lock-is-granted-to-a-node-that-was-lost-meanwhile](lock-is-granted-to-a-node-that-was-lost-meanwhile.md) | A lock was granted after its node had been lost |  |
 | [lock-is-never-taken-under-a-quick-timer](lock-is-never-taken-under-a-quick-timer.md) | A free lock was never taken under a quick timer |  |
+| [lock-shows-half-of-an-unlocked-rewrite](lock-shows-half-of-an-unlocked-rewrite.md) **(open)** | A lock showed half of a rewrite that was made under none |  |
 | [look-for-a-numbered-name-beside-scans-hangs](look-for-a-numbered-name-beside-scans-hangs.md) **(open)** | A look at a numbered name beside the scans waits |  |
 | [loop-into-one-file-frees-inputs-before-its-output](loop-into-one-file-frees-inputs-before-its-output.md) | A loop of tasks with one output freed its inputs too soon |  |
 | [lost-rename-leaves-two-names](lost-rename-leaves-two-names.md) | A rename that half of the catalog had lost left two names |  |
@@ -322,6 +325,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [many-failures-slow-every-start](many-failures-slow-every-start.md) | Thousands of failed tasks stalled the catalog |  |
 | [missing-disks-are-erased-on-return](missing-disks-are-erased-on-return.md) | Disks that were missing at a start were erased when they came back |  |
 | [mkdir-of-a-bad-address-crashes](mkdir-of-a-bad-address-crashes.md) | `mkdir` of a bad address crashed its program |  |
+| [moved-and-changed-file-counts-no-links](moved-and-changed-file-counts-no-links.md) **(open)** | A file that another node has moved and changed counts no links |  |
 | [moved-folder-counts-as-fired-under-its-new-rule](moved-folder-counts-as-fired-under-its-new-rule.md) | A renamed folder passed for fired under its new rule |  |
 | [moved-folder-is-freed-by-last-nights-output](moved-folder-is-freed-by-last-nights-output.md) | Inputs that came with their folder were freed for last night's outputs |  |
 | [moved-folder-loses-cut-short-marks](moved-folder-loses-cut-short-marks.md) | A file that was cut short passed for whole once its folder had moved |  |
@@ -336,7 +340,9 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [own-mapping-and-second-descriptor-disagree](own-mapping-and-second-descriptor-disagree.md) | One task's mapping and its other descriptors disagreed |  |
 | [parent-waits-for-its-workers-good-file-until-it-fails](parent-waits-for-its-workers-good-file-until-it-fails.md) | A parent waits for its worker's good file |  |
 | [parked-freed-file-loses-its-copy](parked-freed-file-loses-its-copy.md) | A freed file under an unsaved name lost its only copy |  |
+| [pathlib-glob-of-an-optional-folder-waits-for-the-night](pathlib-glob-of-an-optional-folder-waits-for-the-night.md) **(open)** | A glob of an optional folder beside the scans waits |  |
 | [paused-node-keeps-another-files-bytes](paused-node-keeps-another-files-bytes.md) | A paused node kept another file's bytes |  |
+| [pool-jobs-caught-stopiteration-holds-a-good-file](pool-jobs-caught-stopiteration-holds-a-good-file.md) **(open)** | A file whose job caught its exception waits for the pool's owner |  |
 | [pool-that-ends-well-fails-its-last-files](pool-that-ends-well-fails-its-last-files.md) | A pool that ended well failed its last files |  |
 | [pool-with-a-slow-job-commits-half](pool-with-a-slow-job-commits-half.md) | A pool with a slow job committed half a file |  |
 | [pool-workers-sys-exit-commits-half](pool-workers-sys-exit-commits-half.md) | A pool's job that ended by `sys.exit` committed half |  |
@@ -391,7 +397,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [sqlite-waits-for-a-new-journal](sqlite-waits-for-a-new-journal.md) | SQLite hung in `stat` of its journal, on one node |  |
 | [starved-leader-stalls-every-node](starved-leader-stalls-every-node.md) | A starved leader kept its place, and every node waited |  |
 | [stopping-node-hides-files](stopping-node-hides-files.md) | A task on a stopping node took committed files for absent |  |
-| [storm-leaves-the-root-waiting](storm-leaves-the-root-waiting.md) **(open)** | A storm of faults leaves the root waiting for the operator |  |
+| [storm-leaves-the-root-waiting](storm-leaves-the-root-waiting.md) | A storm of faults left the root waiting for the operator |  |
 | [synced-bytes-die-with-nodes-lost-in-turn](synced-bytes-die-with-nodes-lost-in-turn.md) | A failed file's synced bytes died with nodes that were lost in turn |  |
 | [tar-with-a-folder-option-waits-for-the-whole-step](tar-with-a-folder-option-waits-for-the-whole-step.md) | `tar -C` waited for a whole step |  |
 | [task-told-it-failed-has-freed-its-input](task-told-it-failed-has-freed-its-input.md) | A task was told that it had failed, and had freed its input |  |
@@ -409,7 +415,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [upgrade-fires-other-nights-directories](upgrade-fires-other-nights-directories.md) | The first night after an upgrade fired other nights' directories |  |
 | [upgrade-forgets-a-failed-folder](upgrade-forgets-a-failed-folder.md) | A folder that had failed before an upgrade passed for whole |  |
 | [upgrade-mixes-unsaved-folder](upgrade-mixes-unsaved-folder.md) | An upgrade mixed a folder that was yet to be saved with its last version |  |
-| [upgrade-saves-a-failed-tasks-links](upgrade-saves-a-failed-tasks-links.md) **(open)** | An upgrade saves a failed task's links |  |
+| [upgrade-saves-a-failed-tasks-links](upgrade-saves-a-failed-tasks-links.md) | An upgrade saved a failed task's links |  |
 | [upgrade-saves-folder-without-its-links](upgrade-saves-folder-without-its-links.md) | After an upgrade, a folder was saved without its links and empty folders |  |
 | [upgrade-then-discard-deletes-unsaved-results](upgrade-then-discard-deletes-unsaved-results.md) | A discard straight after an upgrade deleted unsaved results |  |
 | [wait-saved-passes-a-link-to-unsaved-results](wait-saved-passes-a-link-to-unsaved-results.md) | `weir wait --saved` passed a link to unsaved results |  |

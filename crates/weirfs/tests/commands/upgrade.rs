@@ -73,6 +73,11 @@ fn a_cluster_stored_in_format_6_comes_back_whole() {
     comes_back_whole(6);
 }
 
+#[test]
+fn a_cluster_stored_in_format_7_comes_back_whole() {
+    comes_back_whole(7);
+}
+
 fn comes_back_whole(format: u32) {
     let cluster = stored(&format!("format-{format}"));
     // The second start reads what the first has written anew.
