@@ -1,4 +1,4 @@
-# What the fixes of 0.5.0 and 0.6.0 cost
+# What the fixes of 0.5.0 to 0.7.0 cost
 
 ## 0.5.0
 
@@ -65,3 +65,36 @@ and a create took 4 to 6 ms beside 50 busy threads. These are debug builds on th
 | Python writes a small file | 3.87 to 4.70 | 2.53 to 3.02 |
 | A small file under `keep = { until = … }` | 3.08 to 3.51 | 3.13 to 3.80 |
 | One thread reads a small file from another node | 0.52 to 0.61 | 0.48 to 0.62 |
+
+## 0.7.0
+
+**The image of a scan of 1,600 chunks comes about 0.25 s later when it is read shuffled or by a pool.** The cause was not looked for. Small files through the mount are 3 to 10% slower, and the rest is level.
+Plain links no longer use `vmsplice`, and no cost of that shows: plain pairs were faster in every run, but so was bare TCP at 64 KiB.
+The method is the same, but `pairs` ran with `--systems weir,weir-plain,tcp`.
+
+**One measurement failed.** In the third run of 5326598, a reader of the encrypted pairs at 64 KiB ended with `cannot read`, though no node was made to fail.
+The rest of the message was not kept, so it is not known whether a call gave an error or the contents were wrong. No run of ca0fa05 failed.
+
+| | ca0fa05 | 5326598 |
+|---|---|---|
+| Real scans, last close to the image, s: listed | 1.73, 2.12, 1.96 | 1.92, 1.80, 1.98 |
+| Sorted | 2.00, 2.20, 2.14 | 2.25, 2.11, 2.20 |
+| Shuffled | 2.08, 2.03, 2.19 | **2.35, 2.37, 2.32** |
+| Pool | 0.91, 1.01, 0.84 | **1.16, 1.23, 1.14** |
+| Real scans, longest create, s | 1.16, 2.35, 1.21 | 1.26, 1.28, 2.33 |
+| Paced: last close to last image, s | 0.78, 0.61, 0.78 | 0.63, 0.60, 0.79 |
+| Paced: longest writer stall, ms | 33, 38, 43 | 35, 32, 40 |
+| Flat out, GB/s | 0.99, 0.92, 0.93 | 0.90, 1.01, 0.78 |
+| Flat out: last close to last image, s | 0.45, 0.43, 0.55 | 0.41, 0.41, 0.57 |
+| Flat out: longest writer stall, ms | 69, 94, 93 | 64, 68, 84 |
+| Small files a second | 1,372, 1,397, 1,415 | 1,435, 1,427, 1,286 |
+| Through the mount | 1,528, 1,521, 1,347 | **1,372, 1,469, 1,249** |
+| Four pairs, encrypted, GB/s: 4 KiB | 2.74, 2.19, 2.65 | 2.37, 2.78, 2.18 |
+| 64 KiB | 2.58, 2.39, 2.59 | 2.78, 2.84, failed |
+| 1 MiB | 2.73, 2.03, 2.58 | 2.38, 2.46, 2.10 |
+| Four pairs, plain, GB/s: 4 KiB | 3.59, 3.40, 3.57 | 3.66, 3.45, 3.78 |
+| 64 KiB | 4.07, 3.59, 4.24 | 4.39, 4.20, 4.52 |
+| 1 MiB | 3.78, 3.36, 3.59 | 4.17, 4.15, 3.69 |
+| Four pairs on bare TCP, without weir, 64 KiB | 8.07, 7.18, 7.16 | 10.2, 8.16, 10.6 |
+| A small record to a remote reader, p50, µs | 132, 116, 136 | 132, 113, 148 |
+| Close to remote EOF, p99, ms | 6.37, 5.81, 6.39 | 7.01, 9.26, 5.94 |
