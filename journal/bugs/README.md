@@ -365,7 +365,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [rename-into-a-rule-makes-an-old-file-look-new](rename-into-a-rule-makes-an-old-file-look-new.md) | A rename into a rule made an old file look new |  |
 | [rename-refused-beside-silent-holders](rename-refused-beside-silent-holders.md) | A rename got `EINVAL` while the file's holders were silent |  |
 | [repair-leaves-a-disk-file-in-memory](repair-leaves-a-disk-file-in-memory.md) | A repair left a saved file in memory |  |
-| [restore-leaves-a-failed-tasks-links](restore-leaves-a-failed-tasks-links.md) | `salvage --restore` left a failed task's links |  |
+| [restore-leaves-a-failed-tasks-links](restore-leaves-a-failed-tasks-links.md) **(open)** | `salvage --restore` left a failed task's links |  |
 | [restored-backup-says-old-version-is-saved](restored-backup-says-old-version-is-saved.md) | After a restore from a backup, a later version's copy passed for the restored file's |  |
 | [restored-catalog-says-old-version-is-saved](restored-catalog-says-old-version-is-saved.md) | After an accepted loss, a later version's copy passed for the restored file's |  |
 | [retries-block-each-other-in-a-feedback-loop](retries-block-each-other-in-a-feedback-loop.md) | Retries blocked each other in a loop |  |
@@ -383,6 +383,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [retry-of-make-trusts-a-touched-stamp](retry-of-make-trusts-a-touched-stamp.md) | A retry of `make` trusted a stamp that its failed task had touched |  |
 | [retry-trusts-a-progress-file](retry-trusts-a-progress-file.md) | A retry trusted a progress file that was ahead of its results |  |
 | [retry-with-a-temporary-name-is-failed](retry-with-a-temporary-name-is-failed.md) | A retry was failed for listing its own temporary file's folder |  |
+| [retrys-new-folder-has-the-failed-attempts-links](retrys-new-folder-has-the-failed-attempts-links.md) **(open)** | A retry's new folder has the failed attempt's links |  |
 | [rewritten-name-leaves-saved-product](rewritten-name-leaves-saved-product.md) | A name that was deleted from a product and written again was missing from its copy |  |
 | [rmdir-succeeds-for-a-folder-that-was-renamed](rmdir-succeeds-for-a-folder-that-was-renamed.md) | Two nodes both removed one folder, or one removed what another had renamed |  |
 | [salvage-calls-a-cut-short-file-whole](salvage-calls-a-cut-short-file-whole.md) | `weir salvage` called an accepted file whole |  |

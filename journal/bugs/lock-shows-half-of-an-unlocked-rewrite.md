@@ -4,13 +4,11 @@
 
 **Cause.** A lock moved its handle to whatever generation grew on its node, as it must for one that the last holder has written.
 
-**Fix.** A shared lock moves handles that only read to the last commit instead, if the growing generation has never been written under a lock. They do not wait for it, since a lock file that others open with `>` grows so for as long as they run.
+**Open.** A lock's holder sees such a rewrite as a disk would show it. Have the writer take the lock too, or rename a new file into place.
 
-A new `open` by a task that holds only shared `flock`s waits for such a generation's commit, once it has bytes.
+**Failed attempt.** A shared lock gave the last commit instead, if the growing generation had never been written under a lock. A review found that a reader then missed, with status 0, what Python writes when it closes a file just after unlocking it.
+That is common, and right on a disk, so the attempt was undone.
 
-**Test.** `handles locks::a_shared_lock_…`. `an_exclusive_lock_does_not_show_a_rewrite…` is expected to fail.
+**Left to try.** The same, only while the writer has the file open and has never locked it. The kernel reports a close late, so the reader would have to wait for that report.
 
-**Open.** The holder still sees such a rewrite as a disk would show it: if its lock is exclusive, if it opens the file under a record lock or before the rewrite's first byte, or through a handle that a lock has moved before the rewrite begins.
-Have the writer take the lock too, or rename a new file into place.
-
-Left to try: the same test for an exclusive lock, and in `Handle::joined`. Both risk old bytes under a lock, for a writer that fills a file first and locks it afterwards.
+**Test.** `handles locks::a_lock_does_not_show_a_rewrite_under_no_lock`, which is expected to fail. `a_shared_lock_shows_what_a_holder_wrote_as_it_closed_the_file` fails with the attempt.

@@ -12,7 +12,6 @@ use crate::calls::open::opening::Opening;
 use crate::calls::pages;
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
-use crate::growing::file::GrowingFile;
 use crate::handles::handle::{Content, Handle, OpenFile, Pace};
 use crate::ids::inode::Key;
 use crate::processes::process::Process;
@@ -99,7 +98,7 @@ pub(crate) async fn renew(
     if is_exclusive && handle.may_read && handle.may_write {
         pages::enlist_readers(call, &handle.opener.task, &file.named).await;
     }
-    let renewal = move_on(call, file, is_locked, is_listed, is_exclusive).await?;
+    let renewal = move_on(call, file, is_locked, is_listed).await?;
     call.wait(&path, Awaited::Room, pages::locked(&call.fs, file, is_exclusive)).await?;
     if let Renewal::Moved = renewal {
         let lowered = pages::lower_sizes(vec![file.clone()], Some(call.process().pid));
@@ -131,24 +130,12 @@ async fn leaves_shared_id(call: &Call, handle: &Arc<Handle>, is_locked: bool) ->
     if is_locked { Err(Why::Outdated.at(&named.path())) } else { Ok(false) }
 }
 
-/// Whether a generation grows here under no lock, and is nothing to those who only read `file`. Their lock
-/// does not keep its writer out, so they would read half of it.
-fn is_unlocked_draft(call: &Call, file: &OpenFile, generation: GenId) -> bool {
-    let is_others =
-        |growing: Arc<GrowingFile>| !growing.is_decided() && !growing.is_written_by(call.process());
-    file.content().generation() != Some(generation)
-        && !file.named.sharers.is_guarded(generation)
-        && file.handles().iter().all(|handle| !handle.may_write)
-        && call.fs.growing_files.get(generation).is_some_and(is_others)
-}
-
 /// Moves what is open to its name's current generation.
 async fn move_on(
     call: &Call,
     file: &Arc<OpenFile>,
     is_locked: bool,
     is_listed: bool,
-    is_exclusive: bool,
 ) -> Result<Renewal> {
     let named = &file.named;
     if matches!(file.content(), Content::Growing(growing) if !growing.is_decided() && !is_locked) {
@@ -158,18 +145,8 @@ async fn move_on(
     let _starting = call.wait(&place.path, Awaited::Room, named.starting.lock()).await?;
     loop {
         let entry = call.entry_of(named).await?;
-        let Some(versions) = entry.as_ref().and_then(|entry| entry.file()) else {
+        let Some(current) = entry.as_ref().and_then(|entry| Some(&entry.file()?.current)) else {
             return Ok(Renewal::Current);
-        };
-        let current = match &versions.previous {
-            Some(previous)
-                if !is_exclusive
-                    && committed_bytes(previous).is_ok()
-                    && is_unlocked_draft(call, file, versions.current.id) =>
-            {
-                previous
-            }
-            _ => &versions.current,
         };
         let is_current = file.content().generation() == Some(current.id);
         let growing = call.fs.growing_files.get(current.id);

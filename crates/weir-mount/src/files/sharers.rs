@@ -54,11 +54,6 @@ impl Sharers {
         }
     }
 
-    pub fn is_guarded(&self, generation: GenId) -> bool {
-        let (guarded, guards) = &*self.guards.lock();
-        *guarded == Some(generation) && !guards.is_empty()
-    }
-
     pub fn is_guarded_by(&self, generation: GenId, inode: u64) -> bool {
         let (guarded, guards) = &*self.guards.lock();
         *guarded == Some(generation) && guards.contains(&inode)

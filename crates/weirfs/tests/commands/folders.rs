@@ -120,3 +120,13 @@ fn a_salvage_counts_an_accepted_file_as_incomplete() {
     let copied = cluster.shell(0, "$WEIR salvage raw $SCRATCH").succeeds();
     assert_says(&copied, &["0 committed", "1 incomplete"]);
 }
+
+#[test]
+fn a_restore_removes_a_new_link_to_an_old_file() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "ingest", TABLE).succeeds();
+    cluster.task(1, "flag", "cd raw/a.ms; echo 2 >> table.f0; ln -s table.dat new; exit 1").fails();
+    cluster.weir(&["salvage", "--restore", "raw/a.ms"]).succeeds();
+    let is_left = cluster.path(2, "raw/a.ms/new").is_symlink();
+    weir_testkit::known_bug("restore-leaves-a-failed-tasks-links", || assert!(!is_left));
+}

@@ -134,17 +134,7 @@ pub(crate) fn committed_key(call: &Call, named: &NamedFile, generation: GenId, b
 pub(crate) fn shares(call: &Call, growing: &GrowingFile) -> bool {
     let (process, named) = (call.process(), &growing.named);
     growing.is_written_by(process)
-        || guards(&process.task, named, growing.id)
-            && !is_listed_for(call, named)
-            && !ignores_readers_lock(&process.task, growing)
-}
-
-/// Whether a task has only shared `flock`s, and the file's writer has taken no lock. One that has merely
-/// emptied it may be waiting for that task's.
-fn ignores_readers_lock(task: &TaskState, growing: &GrowingFile) -> bool {
-    !task.locks.holds(|claim| claim.is_exclusive || !claim.is_flock)
-        && !growing.named.sharers.is_guarded(growing.id)
-        && growing.len() > 0
+        || guards(&process.task, named, growing.id) && !is_listed_for(call, named)
 }
 
 /// Whether a task holds a lock on a file, or one under which this generation was written here.
