@@ -88,28 +88,32 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
     // Python gives up `SIGINT` before it closes what its program left open.
     let is_finalizing = (sets.caught | sets.ignored) & interrupt == 0;
     let look = async {
-        // A method that is written in Python leaves a sign of its exception too.
-        let is_in_method = python::is_in(tid, WRAPPERS).await;
         let top = syscall::Raw::of(tid).await?.stack;
         let scan = move |memory: &Memory| {
             let stack = Stack::at(memory, top, tid == pid)?;
             let drops_file = stack.drops_file();
             let drops_traceback = drops_file.is_some() && stack.drops_traceback();
-            let exception = stack.exception(drops_file.is_some() || is_in_method);
-            Some((exception, drops_file, drops_traceback, is_in_method, stack.words))
+            let any = stack.exception(drops_file.is_some());
+            let signed =
+                if drops_file.is_some() { any } else { any.and_then(|_| stack.exception(true)) };
+            Some(((any, signed), drops_file, drops_traceback, stack.words))
         };
         Memory::examine(tid, scan).await
     };
-    let Some((exception, drops_file, drops_traceback, is_in_method, words)) = look.await else {
+    let Some(((any, signed), drops_file, drops_traceback, words)) = look.await else {
         return is_finalizing.then_some(Closing::Unasked);
     };
-    if let Some(exception) = exception {
+    // The look at Python's frames is slow, so it is taken only where its answer counts.
+    let is_in_method = async || python::is_in(tid, WRAPPERS).await;
+    // A method that is written in Python leaves a sign of its exception too.
+    let needs_sign = drops_file.is_none() && any.is_some() && is_in_method().await;
+    if let Some(exception) = if needs_sign { signed } else { any } {
         let is_flow = exception.is_flow
             && (exception.ends_a_generator || !python::is_below(tid, POOLS, JOB_FRAMES).await);
         return Some(Closing::ForException(Exception { is_flow, ..exception }));
     }
     let is_wrapped =
-        drops_file == Some(false) && is_in_method && is_in_finalizer(tid, &words).await;
+        drops_file == Some(false) && is_in_method().await && is_in_finalizer(tid, &words).await;
     let is_dropped = drops_file == Some(true) || is_wrapped;
     let depth = if is_wrapped { 1 + WRAPPER_FRAMES } else { 1 };
     if is_dropped && drops_traceback && python::is_below(tid, POOLS, depth).await {
