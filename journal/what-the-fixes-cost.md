@@ -98,3 +98,5 @@ The rest of the message was not kept, so it is not known whether a call gave an 
 | Four pairs on bare TCP, without weir, 64 KiB | 8.07, 7.18, 7.16 | 10.2, 8.16, 10.6 |
 | A small record to a remote reader, p50, µs | 132, 116, 136 | 132, 113, 148 |
 | Close to remote EOF, p99, ms | 6.37, 5.81, 6.39 | 7.01, 9.26, 5.94 |
+
+Python's `close` of a file that this commits now costs a look at its frames. Beside other work, 6,000 calls of `os.close` took 9 s on ca0fa05 and 20 s on 6a6232a, in one run each. That call has since been spared the look, but a file object's `close` has not.

@@ -295,6 +295,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [header-after-lstat-gets-an-error](header-after-lstat-gets-an-error.md) | Reading a header after `lstat` gets an error |  |
 | [holders-chase-a-ring-of-forwards](holders-chase-a-ring-of-forwards.md) | Holders chased a file round a ring of forwards |  |
 | [import-zarr-waits-for-the-writers-task](import-zarr-waits-for-the-writers-task.md) | `import zarr` waited for the writer's task |  |
+| [incremental-tar-that-follows-links-fails](incremental-tar-that-follows-links-fails.md) **(open)** | `tar -h -g` fails on a folder that is still being filled |  |
 | [inotify-misses-folders-made-in-a-crowd](inotify-misses-folders-made-in-a-crowd.md) | inotify misses folders that are made in a long queue |  |
 | [input-on-a-tasks-standard-input-is-never-freed](input-on-a-tasks-standard-input-is-never-freed.md) | An input on a task's standard input was never freed |  |
 | [kept-appends-move-to-another-offset](kept-appends-move-to-another-offset.md) | A successful task's appends moved for a retry |  |
@@ -413,6 +414,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [unlisted-failure-counts-twice](unlisted-failure-counts-twice.md) | A step failed though all its failed tasks had been retried |  |
 | [up-after-killed-down-fails](up-after-killed-down-fails.md) | `weir up` failed once after a killed `weir down` |  |
 | [up-one-node-drops-its-pipeline](up-one-node-drops-its-pipeline.md) | `weir up --node` dropped its new rules |  |
+| [upgrade-doubts-a-freed-file-that-was-touched](upgrade-doubts-a-freed-file-that-was-touched.md) **(open)** | After an upgrade, a freed file that was touched does not count as saved |  |
 | [upgrade-fires-other-nights-directories](upgrade-fires-other-nights-directories.md) | The first night after an upgrade fired other nights' directories |  |
 | [upgrade-forgets-a-failed-folder](upgrade-forgets-a-failed-folder.md) | A folder that had failed before an upgrade passed for whole |  |
 | [upgrade-mixes-unsaved-folder](upgrade-mixes-unsaved-folder.md) | An upgrade mixed a folder that was yet to be saved with its last version |  |

@@ -374,6 +374,18 @@ fn tar_waits_for_a_folder_of_inputs() {
 }
 
 #[test]
+fn an_incremental_tar_that_follows_links_waits_for_a_folder_of_inputs() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "two", "mkdir -p raw/1; echo a > raw/1/a.vis").succeeds();
+    let mut packer = cluster.task(2, "r", "tar -h -g $SCRATCH/state -c raw/1 | tar -xO");
+    weir_testkit::racing_bug("incremental-tar-that-follows-links-fails", move || {
+        packer.assert_blocked();
+        cluster.task(0, "two", "echo b > raw/1/b.vis").succeeds();
+        assert_eq!(packer.succeeds(), "a\nb\n");
+    });
+}
+
+#[test]
 fn a_glob_waits_for_a_later_task_of_a_step_without_a_count() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.task(0, "w", "mkdir open; echo a > open/a.vis").succeeds();

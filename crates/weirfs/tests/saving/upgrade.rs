@@ -1,4 +1,4 @@
-//! What 0.4.0 had yet to save. The scripts in `stored/` write the archives, and say what is in them.
+//! What earlier releases had yet to save. The scripts in `stored/` write the archives, and say what is in them.
 
 use super::*;
 
@@ -37,4 +37,12 @@ fn the_links_of_a_task_that_failed_under_the_last_release_are_not_saved() {
     let cluster = upgraded("failed");
     assert_eq!(saved(&cluster, "sets/good.ms"), ["E/", "link -> table", "table: 1"]);
     assert!(!archive(&cluster).join("sets/bad.ms").exists());
+}
+
+#[test]
+fn a_freed_file_that_was_touched_under_an_earlier_release_still_counts_as_saved() {
+    let waited = upgraded("touched").weir(&["wait", "--saved"]);
+    weir_testkit::known_bug("upgrade-doubts-a-freed-file-that-was-touched", || {
+        drop(waited.succeeds())
+    });
 }
