@@ -73,7 +73,7 @@ Plain links no longer use `vmsplice`, and no cost of that shows: plain pairs wer
 The method is the same, but `pairs` ran with `--systems weir,weir-plain,tcp`.
 
 **One measurement failed.** In the third run of 5326598, a reader of the encrypted pairs at 64 KiB ended with `cannot read`, though no node was made to fail.
-The rest of the message was not kept, so it is not known whether a call gave an error or the contents were wrong. No run of ca0fa05 failed.
+The rest of the message was not kept. In 147 more runs, ca0fa05 failed once, by [a race in the library's ring](bugs/fast-writer-is-blamed-for-its-ring.md).
 
 | | ca0fa05 | 5326598 |
 |---|---|---|

@@ -274,6 +274,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [failed-rename-removes-the-empty-target](failed-rename-removes-the-empty-target.md) **(open)** | A rename that failed removed the empty folder that it was to replace |  |
 | [failed-task-saves-its-input-as-the-result](failed-task-saves-its-input-as-the-result.md) | A failed task saved its input as its result |  |
 | [failed-tasks-redirected-output-commits-half](failed-tasks-redirected-output-commits-half.md) | A failed task's redirected output was committed, half written |  |
+| [fast-writer-is-blamed-for-its-ring](fast-writer-is-blamed-for-its-ring.md) | A fast writer's file failed, for memory that it had not overwritten |  |
 | [fenced-saver-sets-good-copies-aside](fenced-saver-sets-good-copies-aside.md) | A saver that was being fenced out moved good copies aside |  |
 | [file-vanishes-for-a-task-that-ran-beside](file-vanishes-for-a-task-that-ran-beside.md) | A failed file vanished for a task that had run beside its writer |  |
 | [first-lock-of-two-readers-gets-estale](first-lock-of-two-readers-gets-estale.md) **(open)** | Two tasks that opened a file before its first lock got `ESTALE` |  |

@@ -129,7 +129,8 @@ impl Flow {
     pub fn extend(&self, change: impl FnOnce(Ring<'_>) -> u64) {
         let mut state = self.state.lock();
         if !state.is_closed {
-            state.window.end = change(self.ring());
+            // The program may have gone by the earlier bound already.
+            state.window.end = change(self.ring()).max(state.window.end);
             self.ring().header.raise_bound(state.window.end);
         }
     }
@@ -164,5 +165,21 @@ pub(crate) struct Voucher(pub Arc<Flow>);
 impl Drop for Voucher {
     fn drop(&mut self) {
         self.0.tell(|header| header.log.lock.clear());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bound_that_a_program_has_seen_is_not_taken_back() {
+        let memory = Arc::new(Memory::for_ring(1 << 16).unwrap());
+        let flow = Flow::open(Space { memory, capacity: 1 << 16 }, 0..MAX_OFFSET, false, |_| ());
+        flow.extend(|_| 100);
+        flow.extend(|_| 50);
+        assert!(flow.ring().header.advance(0, 80));
+        let position = flow.position();
+        assert_eq!((position.offset, position.is_garbled), (80, false));
     }
 }
