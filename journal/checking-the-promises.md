@@ -384,6 +384,21 @@ All are release builds, on one machine that was building and testing too.
 Testers who read the code and tried it as users wrote 94 cases beside these. About half were faults of 1c3e282, and the rest were faults of the fixes, or gaps in them. Reading each fix found more than the checks did.
 The fixes that read a program's intent, such as when a listing may end or what a retry may see, drew the most.
 
+## The ninth check
+
+All are release builds, on one machine that was building and testing too. The runs on ca0fa05 shared six cores, and those on 6a6232a had eight each.
+
+| Commit | Run | Violations |
+|---|---|---|
+| ca0fa05 | The first outside check, seed 4711 | 297, all `crowd` |
+| ca0fa05 | `promises`, seed 10071 | 190: `crowd` 141, `dirlock` 49 |
+| ca0fa05 | The soak, seed 1550 with racks, an hour: 210 faults, 162,176 tasks | 3 rounds of 70. Two were [one bug](bugs/lost-task-takes-its-retrys-success.md), and the third was the checker's. Memory stayed under 155 MiB of 160 |
+| 6a6232a | The first outside check, seed 4711 | None |
+| 6a6232a | `promises`, seed 33784 | 98, all `dirlock`. Memory stayed under 144 MiB |
+
+Only the soak met the worst bug: it needs a node's death within milliseconds of a task's exit, beside tasks with the same command line.
+Three testers found some 50 bugs in an hour, most of them in 0.4.0 too. Four more tried the fixes and found 28, most of them new faults. Those of hosts with their own copies of the folder had been out of every check's reach.
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.
