@@ -393,6 +393,7 @@ All are release builds, on one machine that was building and testing too. The ru
 | ca0fa05 | The first outside check, seed 4711 | 297, all `crowd` |
 | ca0fa05 | `promises`, seed 10071 | 190: `crowd` 141, `dirlock` 49 |
 | ca0fa05 | The soak, seed 1550 with racks, an hour: 210 faults, 162,176 tasks | 3 rounds of 70. Two were [one bug](bugs/lost-task-takes-its-retrys-success.md), and the third was the checker's. Memory stayed under 155 MiB of 160 |
+| 92b3b3e | The soak, seed 1550 | None in five rounds. It then stopped, since the `rm -r` of a round took over 60 s at a load of about 120. That has not been traced |
 | 6a6232a | The first outside check, seed 4711 | None |
 | 6a6232a | `promises`, seed 33784 | 98, all `dirlock`. Memory stayed under 144 MiB |
 

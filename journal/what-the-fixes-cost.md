@@ -99,4 +99,4 @@ The rest of the message was not kept. In 147 more runs, ca0fa05 failed once, by 
 | A small record to a remote reader, p50, µs | 132, 116, 136 | 132, 113, 148 |
 | Close to remote EOF, p99, ms | 6.37, 5.81, 6.39 | 7.01, 9.26, 5.94 |
 
-Python's `close` of a file that this commits now costs a look at its frames. Beside other work, 6,000 calls of `os.close` took 9 s on ca0fa05 and 20 s on 6a6232a, in one run each. That call has since been spared the look, but a file object's `close` has not.
+For a while, Python's `close` of a file that this commits cost a look at its frames. Beside other work, 6,000 calls of `os.close` took 9 s on ca0fa05 and 20 s on 6a6232a, in one run each. That made `ten_thousand_open_files_fit_under_the_smallest_cap` fail. The look is now taken only below a finalizer, and 1,000 calls are level with ca0fa05, at 3.9 s against 3.7.

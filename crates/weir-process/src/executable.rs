@@ -41,17 +41,17 @@ pub async fn holds_text(file: PathBuf, text: &'static str) -> bool {
         file.metadata().ok().filter(|found| found.len() <= LARGEST_SEARCHED_BYTES)?;
         find_text(file, text)
     };
-    find(file, text, search).await.is_some()
+    !find(file, vec![text], search).await.is_empty()
 }
 
 /// Whether the code at `offset` in `file` belongs to the function of that name.
 pub async fn is_in_function(file: PathBuf, offset: u64, name: &'static str) -> bool {
-    function(file, name).await.is_some_and(|code| code.contains(&offset))
+    functions(file, vec![name]).await.iter().any(|code| code.contains(&offset))
 }
 
-/// Where in `file` the function of that name lies.
-pub(super) async fn function(file: PathBuf, name: &'static str) -> Option<Range<u64>> {
-    find(file, name, find_function).await
+/// Where in `file` the functions of these names lie.
+pub(super) async fn functions(file: PathBuf, names: Vec<&'static str>) -> Vec<Range<u64>> {
+    find(file, names, find_function).await
 }
 
 /// The file that a thread has mapped, by a path that the server can open.
@@ -62,24 +62,27 @@ pub(super) fn mapped(tid: u32, map: &MemoryMap) -> Option<PathBuf> {
 
 async fn find(
     file: PathBuf,
-    what: &'static str,
+    wanted: Vec<&'static str>,
     search: fn(File, &'static str) -> Option<Range<u64>>,
-) -> Option<Range<u64>> {
+) -> Vec<Range<u64>> {
     let look = move || {
         let file = File::open(file).ok()?;
         let found = file.metadata().ok()?;
-        let question = (found.dev(), found.ino(), found.ctime(), found.ctime_nsec(), what);
-        if let Some(known) = FOUND.get(&question) {
-            return known.clone();
-        }
-        let answer = search(file, what);
-        if FOUND.len() >= ANSWERS_REMEMBERED {
-            FOUND.clear();
-        }
-        FOUND.insert(question, answer.clone());
-        answer
+        let find_one = |what| {
+            let question = (found.dev(), found.ino(), found.ctime(), found.ctime_nsec(), what);
+            if let Some(known) = FOUND.get(&question) {
+                return known.clone();
+            }
+            let answer = search(file.try_clone().ok()?, what);
+            if FOUND.len() >= ANSWERS_REMEMBERED {
+                FOUND.clear();
+            }
+            FOUND.insert(question, answer.clone());
+            answer
+        };
+        Some(wanted.into_iter().filter_map(find_one).collect())
     };
-    aside(look).await
+    aside(look).await.unwrap_or_default()
 }
 
 /// In pieces, since many new processes may ask at once.

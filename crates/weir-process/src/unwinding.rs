@@ -6,7 +6,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use procfs::process::{MMPermissions, Process, Stat};
+use procfs::process::{MMPermissions, MemoryMap, Process, Stat};
 
 use super::sight::Memory;
 use super::{executable, python, sight, signals, syscall};
@@ -92,15 +92,14 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
         let scan = move |memory: &Memory| {
             let stack = Stack::at(memory, top, tid == pid)?;
             let drops_file = stack.drops_file();
-            let drops_traceback = drops_file.is_some() && stack.drops_traceback();
             let any = stack.exception(drops_file.is_some());
             let signed =
                 if drops_file.is_some() { any } else { any.and_then(|_| stack.exception(true)) };
-            Some(((any, signed), drops_file, drops_traceback, stack.words))
+            Some(((any, signed), drops_file, top, stack.words))
         };
         Memory::examine(tid, scan).await
     };
-    let Some(((any, signed), drops_file, drops_traceback, words)) = look.await else {
+    let Some(((any, signed), drops_file, top, words)) = look.await else {
         return is_finalizing.then_some(Closing::Unasked);
     };
     // The look at Python's frames is slow, so it is taken only where its answer counts.
@@ -112,38 +111,53 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
             && (exception.ends_a_generator || !python::is_below(tid, POOLS, JOB_FRAMES).await);
         return Some(Closing::ForException(Exception { is_flow, ..exception }));
     }
-    let is_wrapped =
-        drops_file == Some(false) && is_in_method().await && is_in_finalizer(tid, &words).await;
-    let is_dropped = drops_file == Some(true) || is_wrapped;
-    let depth = if is_wrapped { 1 + WRAPPER_FRAMES } else { 1 };
-    if is_dropped && drops_traceback && python::is_below(tid, POOLS, depth).await {
-        return Some(Closing::WithFailedJob);
-    }
     // A shell has what it starts with `&` ignore the signal, which then tells nothing.
     let is_hidden = sets.ignored & interrupt != 0 || drops_file.is_some();
+    let code = if is_hidden { code_of(tid).await } else { Vec::new() };
+    // An object such as a `GzipFile` closes its file because its own last reference has gone.
+    let near = &words[..words.len().min(WRAPPER_BYTES / 8)];
+    let is_wrapped = drops_file == Some(false)
+        && is_called_from(tid, &code, near, &FINALIZERS).await
+        && is_in_method().await;
+    let is_dropped = drops_file == Some(true) || is_wrapped;
+    let depth = if is_wrapped { 1 + WRAPPER_FRAMES } else { 1 };
+    let drops_traceback =
+        move |memory: &Memory| Some(Stack::at(memory, top, tid == pid)?.drops_traceback());
+    if is_dropped
+        && Memory::examine(tid, drops_traceback).await == Some(true)
+        && python::is_below(tid, POOLS, depth).await
+    {
+        return Some(Closing::WithFailedJob);
+    }
     let is_unasked =
-        is_finalizing || is_dropped || is_hidden && is_called_from(tid, &words, &WAYS_OUT).await;
+        is_finalizing || is_dropped || is_called_from(tid, &code, &words, &WAYS_OUT).await;
     Some(if is_unasked { Closing::Unasked } else { Closing::Asked })
 }
 
-/// As when an object such as a `GzipFile` closes its file because its own last reference has gone.
-async fn is_in_finalizer(tid: u32, words: &[u64]) -> bool {
-    is_called_from(tid, &words[..words.len().min(WRAPPER_BYTES / 8)], &FINALIZERS).await
+async fn code_of(tid: u32) -> Vec<MemoryMap> {
+    let maps = sight::aside(move || Process::new(tid as i32).ok()?.maps().ok()).await;
+    maps.into_iter().flatten().filter(|it| it.perms.contains(MMPermissions::EXECUTE)).collect()
 }
 
 /// Whether a stack holds an address in one of these functions. It may be left over from an earlier call.
-async fn is_called_from(tid: u32, words: &[u64], functions: &[(&str, &'static str)]) -> bool {
-    let maps = sight::aside(move || Process::new(tid as i32).ok()?.maps().ok()).await;
-    for map in maps.into_iter().flatten().filter(|it| it.perms.contains(MMPermissions::EXECUTE)) {
-        let Some(file) = executable::mapped(tid, &map) else { continue };
+async fn is_called_from(
+    tid: u32,
+    code: &[MemoryMap],
+    words: &[u64],
+    functions: &[(&str, &'static str)],
+) -> bool {
+    for map in code {
+        let Some(file) = executable::mapped(tid, map) else { continue };
         let name = file.file_name().unwrap_or_default().to_string_lossy().into_owned();
         // A call that never returns may be its function's last instruction.
         let calls = words.iter().map(|word| word.wrapping_sub(1));
         let calls = calls.filter(|call| (map.address.0..map.address.1).contains(call));
         let offsets = Vec::from_iter(calls.map(|call| call - map.address.0 + map.offset));
-        for (_, function) in functions.iter().filter(|(start, _)| name.starts_with(start)) {
-            let code = executable::function(file.clone(), function).await;
-            if code.is_some_and(|code| offsets.iter().any(|at| code.contains(at))) {
+        let names = functions.iter().filter(|(start, _)| name.starts_with(start)).map(|it| it.1);
+        let names = Vec::from_iter(names);
+        if !offsets.is_empty() && !names.is_empty() {
+            let found = executable::functions(file, names).await;
+            if found.iter().any(|code| offsets.iter().any(|at| code.contains(at))) {
                 return true;
             }
         }
