@@ -26,6 +26,8 @@ fn drain_holders(cluster: &Cluster, before: impl Fn(usize)) -> usize {
     for &node in &drained {
         before(node);
         cluster.weir(&["drain", cluster.name(node)]).succeeds();
+        // Its server has ended, and by the crash its id may be another process's.
+        cluster.kill_together(&[node]);
     }
     (0..cluster.node_count()).find(|node| !drained.contains(node)).unwrap()
 }
