@@ -362,10 +362,16 @@ fn a_retry_never_drops_what_another_task_added_to_its_file() {
     first.send_line("");
     first.fails();
     named(&cluster, "b", "echo b >> left").fails_with(EIO);
-    assert_eq!(
-        named(&cluster, "b", "echo b >> blind; cat blind; false").wait().stdout,
-        "0\na\nb\n"
-    );
+    // Without the library, an appender may have asked for its position unseen, so none is blind.
+    let has_library = std::env::var_os("WEIR_NO_PRELOAD").is_none();
+    let finds = |id: &str, line: &str, bytes: &str| {
+        let retry = named(&cluster, id, line);
+        match has_library {
+            true => assert_eq!(retry.wait().stdout, bytes),
+            false => drop(retry.fails_with(EIO)),
+        }
+    };
+    finds("b", "echo b >> blind; cat blind; false", "0\na\nb\n");
     for name in ["left", "blind"] {
         assert_eq!(cluster.state(1, name).as_deref(), Some("failed"));
     }
@@ -374,11 +380,12 @@ fn a_retry_never_drops_what_another_task_added_to_its_file() {
         named(&cluster, id, &line.replace('F', "left")).fails();
         named(&cluster, id, "echo more >> left").fails_with(EIO);
         named(&cluster, id, &line.replace('F', "blind")).fails();
-        let retry = named(&cluster, id, "echo more >> blind; cat blind; false").wait();
-        assert_eq!(retry.stdout, "0\na\nmore\n");
+        finds(id, "echo more >> blind; cat blind; false", "0\na\nmore\n");
     }
-    named(&cluster, "e", "echo e >> blind").succeeds();
-    assert_eq!(cluster.task(1, "r", "cat blind").succeeds(), "0\na\ne\n");
+    if has_library {
+        named(&cluster, "e", "echo e >> blind").succeeds();
+        assert_eq!(cluster.task(1, "r", "cat blind").succeeds(), "0\na\ne\n");
+    }
     named(&cluster, "b", "echo b > stayed").succeeds();
     staying.send_line("");
     staying.fails_with("stayed failed");
