@@ -495,10 +495,12 @@ fn a_retry_that_makes_its_folder_again_finds_the_links_in_it() {
 #[test]
 fn a_folder_that_a_retry_was_told_is_absent_is_empty_once_it_has_made_it() {
     let cluster = Cluster::start(WEIR, "");
-    let job = "mkdir w; ls w; echo 1 > w/a; ln -sf a w/latest";
-    named(&cluster, 0, "w", "a", &format!("{job}; exit 1")).fails();
-    let found = named(&cluster, 1, "w", "a", job).succeeds();
+    let job = "test ! -d w; mkdir w; readlink w/latest || true; echo 1 > w/a; ln -sf a w/latest
+        test -e $SCRATCH/mended";
+    named(&cluster, 0, "w", "a", job).fails();
+    touch(&cluster, "mended");
+    let retry = named(&cluster, 1, "w", "a", job).wait();
     weir_testkit::known_bug("retrys-new-folder-has-the-failed-attempts-links", || {
-        assert_eq!(found, "")
+        assert_eq!(retry.succeeds(), "")
     });
 }
