@@ -7,6 +7,7 @@ That cannot be told from a majority that committed something and was wiped. The 
 
 **Fix.** It also answers the root when a wipe and such power cuts have left most founders without a log. Nothing may be forgotten on those nights, as before.
 
-A review found this looser than its reason: a founder that stopped early counts as blank for the whole night, and the answer reaches waiting shards too. Counting only founders with no log at the wipe made one of the two seeds fail again, which has not been traced.
+A review found the first form looser than its reason: a founder that stopped early counted as blank for the whole night, and the answer reached waiting shards too.
+Now a founder counts only until it has a log again, and a node on which a shard asks too is not answered. An earlier try at that failed the first seed, because it took a seatless member's mark for a log.
 
 **Test.** `weir-sim nights::a_root_that_most_founders_have_no_log_of_goes_on_whole_once_the_operator_lets_it`.

@@ -183,11 +183,17 @@ impl Night {
     }
 
     /// Whether most of the root's founders have no log of it once `node` is wiped. The others lost theirs
-    /// to a power cut before it was first synced, which nothing can tell from a wipe.
+    /// to a power cut before it was first synced, which nothing can tell from a wipe, and have not
+    /// been given a seat since.
     fn leaves_root_blank(&self, node: NodeId) -> bool {
         let world = self.sim.world();
         let founders = Vec::from_iter(world.founders_first().into_iter().take(5));
-        let has_log = |it: NodeId| !world.ledger.cut_unseated.contains(&it);
+        // A member with no seat stores a mark in place of the log.
+        let has_log = |it: NodeId| {
+            let log = world.machine(it).disk.logs.get(&weir_core::GroupId::Root);
+            !world.ledger.cut_unseated.contains(&it)
+                || log.is_some_and(|records| !records[0].starts_with(b"member"))
+        };
         founders.iter().filter(|&&it| it == node || !has_log(it)).count() * 2 > founders.len()
     }
 

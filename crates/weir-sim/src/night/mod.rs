@@ -238,10 +238,13 @@ impl Night {
             let asks = |pid: &Pid| {
                 let obstacles = self.sim.server(*pid).core(|core, _| core.obstacles());
                 let is_root_blank = self.sim.with(|it| it.ledger.is_root_blank);
-                obstacles.iter().any(|(group, obstacle)| {
-                    *obstacle == Obstacle::MayLackCommits
-                        && (may_forget || is_root_blank && *group == weir_core::GroupId::Root)
-                })
+                let asking = obstacles.iter().filter(|(_, it)| *it == Obstacle::MayLackCommits);
+                match Vec::from_iter(asking.map(|(group, _)| *group))[..] {
+                    [] => false,
+                    // The answer reaches every group that asks.
+                    [weir_core::GroupId::Root] => may_forget || is_root_blank,
+                    _ => may_forget,
+                }
             };
             for pid in pids.into_iter().filter(asks) {
                 let accept = move |world: &mut World| world.input(pid, Input::AcceptLoss);
