@@ -4,6 +4,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use procfs::process::{MMPermissions, MemoryMap, Process, Stat};
@@ -22,6 +23,8 @@ const JOB_FRAMES: usize = 64;
 const MOST_CANDIDATES: usize = 128;
 /// No object lies this close to the first thread's stack, or to 0. Other stacks lie among the objects.
 const MARGIN_BYTES: u64 = 1 << 20;
+/// glibc ends those with the thread's record. In it, an empty list of locks points to itself, and this follows.
+const LOCK_OFFSET: i64 = -32;
 
 /// The start of a file's name, and a function in it. These are called only at the end.
 const WAYS_OUT: [(&str, &str); 10] = [
@@ -168,23 +171,30 @@ async fn is_called_from(
 /// The top of a waiting thread's stack.
 struct Stack<'m> {
     memory: &'m Memory,
-    top: u64,
-    margin_bytes: u64,
+    /// No object lies here.
+    span: RangeInclusive<u64>,
     words: Vec<u64>,
 }
 
 impl<'m> Stack<'m> {
     fn at(memory: &'m Memory, top: u64, is_first_thread: bool) -> Option<Self> {
         let bytes = memory.read(top, sight::MOST_BYTES)?;
-        let words = bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect();
+        let mut words =
+            Vec::from_iter(bytes.as_chunks().0.iter().map(|it| u64::from_ne_bytes(*it)));
         let margin_bytes = if is_first_thread { MARGIN_BYTES } else { STACK_BYTES as u64 };
-        Some(Self { memory, top, margin_bytes, words })
+        let mut end = top.saturating_add(margin_bytes);
+        let is_record = |&(&pair, at): &(&[u64; 2], u64)| pair == [at, LOCK_OFFSET.cast_unsigned()];
+        if let Some((_, at)) = words.array_windows().zip((top..end).step_by(8)).find(is_record) {
+            words.truncate((at - top) as usize / 8);
+            end = at;
+        }
+        Some(Self { memory, span: top.saturating_sub(margin_bytes)..=end, words })
     }
 
     fn may_point(&self, word: u64, alignment: u64) -> bool {
         word.is_multiple_of(alignment)
             && (MARGIN_BYTES..1 << 48).contains(&word)
-            && word.abs_diff(self.top) > self.margin_bytes
+            && !self.span.contains(&word)
     }
 
     /// The arguments of `__exit__` lie side by side: a type, an object of that type, and a traceback.

@@ -240,6 +240,27 @@ with futures.{kind}PoolExecutor(1) as pool: list(pool.map(save, sys.argv[1:]))"#
     }
 }
 
+/// A thread's stack is mapped just below Python's newest objects, so this also comes about by chance.
+#[test]
+fn an_exception_that_lies_just_above_its_threads_stack_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let code = r#"import ctypes as c, signal; signal.signal(2, signal.default_int_handler)
+libc, size, M_MMAP_THRESHOLD = c.CDLL(None), 1 << 18, -3
+libc.mallopt(M_MMAP_THRESHOLD, 4 * size)
+class Large(Exception): __slots__ = [f"s{n}" for n in range(4000)]
+pairs = [(c.create_string_buffer(size), Large()) for _ in range(100)]
+stack, error = next(it for it in pairs if 0 < id(it[1]) - c.addressof(it[0]) - size < 256)
+@c.CFUNCTYPE(None)
+def save():
+    with open("a.close", "w") as file: file.write("half"); raise error
+options, thread = c.create_string_buffer(128), c.c_ulong()
+libc.pthread_attr_init(options); libc.pthread_attr_setstack(options, stack, c.c_size_t(size))
+assert libc.pthread_create(c.byref(thread), options, save, None) == 0
+libc.pthread_join(thread, None); sys.exit("joined")"#;
+    cluster.task(0, "w", &python(code)).fails_with("joined");
+    cluster.task(1, "r", "cat a.close").fails_with(EIO);
+}
+
 #[test]
 fn an_exception_that_leaves_an_async_with_commits_nothing() {
     let cluster = Cluster::start(WEIR, PIPELINE);
