@@ -377,12 +377,15 @@ fn tar_waits_for_a_folder_of_inputs() {
 fn an_incremental_tar_that_follows_links_waits_for_a_folder_of_inputs() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.task(0, "two", "mkdir -p raw/1; echo a > raw/1/a.vis").succeeds();
-    let mut packer = cluster.task(2, "r", "tar -h -g $SCRATCH/state -c raw/1 | tar -xO");
-    weir_testkit::racing_bug("incremental-tar-that-follows-links-fails", move || {
+    let named = "tar -h -g $SCRATCH/named -C raw/1 -c a.vis | tar -xO";
+    assert_eq!(cluster.task(1, "r", named).succeeds(), "a\n");
+    let packers = ["-h -g $SCRATCH/state -c raw/1", "cGh -C raw 1"].map(|arguments| {
+        let mut packer = cluster.task(2, "r", &format!("tar {arguments} | tar -xO"));
         packer.assert_blocked();
-        cluster.task(0, "two", "echo b > raw/1/b.vis").succeeds();
-        assert_eq!(packer.succeeds(), "a\nb\n");
+        packer
     });
+    cluster.task(0, "two", "echo b > raw/1/b.vis").succeeds();
+    assert_eq!(packers.map(Running::succeeds), ["a\nb\n"; 2]);
 }
 
 #[test]

@@ -14,3 +14,4 @@ pub mod retry;
 mod scans;
 pub mod sharing;
 pub mod stale;
+pub mod tar;

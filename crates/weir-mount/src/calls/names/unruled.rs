@@ -8,14 +8,14 @@
 use parking_lot::Mutex;
 use weir_core::{DirId, Name};
 use weir_node::awaiting::Why::StepFailed;
-use weir_process::python;
 use weir_process::syscall::{self, Syscall};
+use weir_process::{executable, python};
 
 use crate::calls::call::Call;
 use crate::calls::caller::fillers::Fillers;
 use crate::calls::caller::filling::Folder;
 use crate::calls::caller::missing::{self, complete};
-use crate::calls::caller::programs;
+use crate::calls::caller::{programs, tar};
 use crate::error::{Error, Result, Why};
 use crate::handles::listing::{Names, Snapshot};
 use crate::listings::in_place::while_in_place;
@@ -53,14 +53,16 @@ pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> 
 
 async fn means_to_list(call: &Call) -> bool {
     const LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
-    /// GNU tar opens the folder of `-C` so, and those that it packs with `O_NOFOLLOW` or without `O_DIRECTORY`.
+    /// GNU tar opens the folder of `-C` so, and with `-h -g` those that it packs.
     const ENTERING: i32 = libc::O_DIRECTORY | libc::O_NOCTTY;
     match syscall::current(call.tid).await {
-        Syscall::Open { flags, .. }
+        Syscall::Open { flags, path_address }
             if flags & (ENTERING | libc::O_NOFOLLOW) == ENTERING
                 && call.process().is_tar().await =>
         {
-            false
+            let arguments = executable::arguments(call.process().pid).await;
+            let path = syscall::path(call.tid, path_address).await;
+            path.is_some_and(|path| tar::lists(&arguments, &String::from_utf8_lossy(&path)))
         }
         _ if FOLDER_MAKERS.contains(&&*call.process().program()) => false,
         _ if FOLDER_COPIERS.contains(&&*call.process().program()) => true,
