@@ -72,9 +72,10 @@ impl<F: Future<Output = Answer>, C: Fn(Request) -> F> Catalog<C> {
             for (nth, id) in ids.into_iter().enumerate() {
                 let [before, trail]: [Trail; 2] =
                     [&first, &second].map(|all| all.iter().map(|it| it.steps[nth].1).collect());
+                let entries = Vec::from_iter(second.iter().map(|it| &it.entries[nth][..]));
                 if before != trail || trail.contains(&Some(Step::Leaving)) {
                     again.push(id);
-                } else if let Some((shard, to)) = flaw(id, &trail, &is_reformed) {
+                } else if let Some((shard, to)) = flaw(id, &trail, &entries, &is_reformed) {
                     redirects.entry(shard).or_default().push((id, trail[index(shard)], to));
                     again.push(id);
                 }
@@ -149,8 +150,14 @@ fn index(shard: ShardId) -> usize {
     shard.0.into()
 }
 
-/// A shard that is to send those who ask for `id` on to another, and that other.
-fn flaw(id: GenId, trail: &[Option<Step>], is_reformed: &[bool]) -> Option<(ShardId, ShardId)> {
+/// A shard that is to send those who ask for `id` on to another, and that other. `entries` has the
+/// generations that each lists with it.
+fn flaw(
+    id: GenId,
+    trail: &[Option<Step>],
+    entries: &[&[GenId]],
+    is_reformed: &[bool],
+) -> Option<(ShardId, ShardId)> {
     let listings = (0..).map(ShardId).zip(trail).filter_map(|(shard, step)| match step {
         Some(Step::Listed(listing)) => Some((shard, *listing)),
         _ => None,
@@ -159,16 +166,29 @@ fn flaw(id: GenId, trail: &[Option<Step>], is_reformed: &[bool]) -> Option<(Shar
     let merit = |&(shard, Listing { is_current, is_committed, .. }): &(ShardId, Listing)| {
         (!is_reformed[index(shard)], is_current, is_committed, shard != id.shard(), shard)
     };
-    let (best, _) = listings.clone().max_by_key(merit)?;
+    let (best, kept) = listings.clone().max_by_key(merit)?;
+    let is_within = |one: ShardId, other: ShardId| {
+        entries[index(one)].iter().all(|it| entries[index(other)].contains(it))
+    };
     // Its entry's other generations have gone the same way, if it is known to be the one that is behind.
     let may_go = |&(shard, listing): &(ShardId, Listing)| {
+        let is_behind = !is_reformed[index(best)] || kept.is_committed && !listing.is_committed;
         shard != best
             && is_reformed[index(shard)]
             && listing.is_current
-            && (listing.is_alone || !is_reformed[index(best)])
+            && (is_behind || is_within(shard, best))
     };
     if let Some((shard, _)) = listings.clone().find(may_go) {
         return Some((shard, best));
+    }
+    // Another name has all that this one has, and a later version.
+    let has_more =
+        |&(shard, _): &(ShardId, Listing)| is_within(best, shard) && !is_within(shard, best);
+    if let Some((shard, _)) = listings.clone().find(has_more)
+        && is_reformed[index(best)]
+        && kept.is_current
+    {
+        return Some((best, shard));
     }
     let next = |shard: &ShardId| match trail.get(index(*shard))? {
         Some(Step::Forward(to, _)) => Some(*to),
@@ -195,7 +215,15 @@ mod tests {
 
     fn flaw_in(trail: [Option<Step>; 3], reformed: &[usize]) -> Option<(u16, u16)> {
         let is_reformed = [0, 1, 2].map(|shard| reformed.contains(&shard));
-        flaw(FILE, &trail, &is_reformed).map(|(shard, to)| (shard.0, to.0))
+        // No two entries have the same earlier version.
+        let entries = [0, 1, 2].map(|shard| match trail[shard] {
+            Some(Step::Listed(it)) if !it.is_alone => {
+                vec![FILE, GenId { serial: shard as u64, ..FILE }]
+            }
+            _ => vec![FILE],
+        });
+        flaw(FILE, &trail, &entries.each_ref().map(|it| &it[..]), &is_reformed)
+            .map(|(shard, to)| (shard.0, to.0))
     }
 
     #[test]
@@ -216,6 +244,7 @@ mod tests {
         assert_eq!(flaw_in([named, failed, None], &[0, 1]), Some((1, 0)));
         let with_previous = Some(Step::Listed(Listing { is_alone: false, ..NAMED }));
         assert_eq!(flaw_in([with_previous, named, None], &[0]), Some((0, 1)));
-        assert_eq!(flaw_in([with_previous, named, None], &[0, 1]), None);
+        assert_eq!(flaw_in([with_previous, named, None], &[0, 1]), Some((1, 0)));
+        assert_eq!(flaw_in([with_previous, with_previous, None], &[0, 1]), None);
     }
 }

@@ -47,6 +47,8 @@ pub struct Trails {
     /// The same two for [`TrailQuery::Names`].
     pub names: Vec<Named>,
     pub next_dir: Option<DirId>,
+    /// For each step of [`TrailQuery::Of`], all the generations of the entry that lists it.
+    pub entries: Vec<Vec<GenId>>,
 }
 
 /// The entry of a folder or link, which has no generation to be followed by.
@@ -74,7 +76,7 @@ pub struct Listing {
     /// Whether it is what the readers of a name get.
     pub is_current: bool,
     pub is_committed: bool,
-    /// Whether its entry has no other.
+    /// Whether its entry has no other. Stored redirects are compared by it.
     pub is_alone: bool,
 }
 
@@ -94,9 +96,25 @@ impl Shard {
             TrailQuery::Names { from } => self.names(*from),
             _ => Default::default(),
         };
+        let entry_of = |&id: &GenId| match self.place(id) {
+            Some((_, _, entry)) => entry.generations().map(|it| it.id).collect(),
+            None => Vec::new(),
+        };
+        let entries = match query {
+            TrailQuery::Of(ids) => ids.iter().map(entry_of).collect(),
+            _ => Vec::new(),
+        };
         let steps = ids.into_iter().map(|id| (id, self.step(id))).collect();
         let (reformed_ns, needs_mending) = (self.reformed_ns, self.needs_mending());
-        Outcome::Trails(Trails { reformed_ns, needs_mending, steps, next, names, next_dir })
+        Outcome::Trails(Trails {
+            reformed_ns,
+            needs_mending,
+            steps,
+            next,
+            names,
+            next_dir,
+            entries,
+        })
     }
 
     fn travellers(&self, after: Option<GenId>) -> (Vec<GenId>, Option<GenId>) {

@@ -244,6 +244,67 @@ fn a_rename_that_half_of_the_catalog_has_lost_leaves_one_name() {
     });
 }
 
+/// What a second version of a file does, before or after a rename that is then lost.
+#[derive(Clone, Copy, Debug)]
+enum Rewrite {
+    CommitsAfter,
+    FailsBefore,
+    BeginsAfter,
+}
+
+/// Both shards are formed again. Returns how many holders each name's last committed version has.
+fn forget_a_rewritten_files_rename(seed: u64, rewrite: Rewrite) -> [Option<usize>; 2] {
+    let setup = Setup { is_checked: true, ..weir_sim::measure::setup(seed, 3, "") };
+    let ended = Sim::run(setup, async move |sim| {
+        let night = Night::new(sim.clone(), 0);
+        night.start_all().await;
+        night.recover().await;
+        let (from, to) = ((DirId::ROOT, "a"), (dir_in(&night, ShardId(1)).await, "b"));
+        let writer = night.operator();
+        let create = async |(dir, name): (DirId, &str)| {
+            writer.create(dir, name.into(), Over::Anything, None).await.unwrap()
+        };
+        writer.commit(create(from).await).await.unwrap();
+        let second = match rewrite {
+            Rewrite::BeginsAfter => None,
+            _ => Some(create(from).await),
+        };
+        if let (Rewrite::FailsBefore, Some(second)) = (rewrite, second) {
+            writer.fail(second).await.unwrap();
+        }
+        sim.sleep(ms(500)).await;
+        let old = back_up(&night, NodeId(0)).logs.remove(&SHARD).unwrap();
+        rename(&night, from, to).await;
+        match (rewrite, second) {
+            (Rewrite::CommitsAfter, Some(second)) => writer.commit(second).await.unwrap(),
+            (Rewrite::BeginsAfter, _) => drop(create(to).await),
+            _ => {}
+        }
+        sim.sleep(ms(500)).await;
+        go_back_to(&night, old).await;
+        sim.sleep(ms(30_000)).await;
+        let mut holders = [None; 2];
+        for (count, (dir, name)) in holders.iter_mut().zip([from, to]) {
+            let entry = night.operator().look(dir, |view| view.get(name.as_bytes())).await;
+            let is_committed = |it: &&weir_core::Generation| it.state.sum().is_some();
+            *count = entry.map(|it| it.generations().find(is_committed).unwrap().holders.len());
+        }
+        holders
+    });
+    ended.unwrap()
+}
+
+#[test]
+fn so_it_does_to_a_file_that_is_being_written_again() {
+    use Rewrite::*;
+    let ended = [CommitsAfter, FailsBefore, BeginsAfter].map(|rewrite| {
+        let names =
+            (0..4).into_par_iter().map(|seed| forget_a_rewritten_files_rename(seed, rewrite));
+        names.collect::<Vec<_>>()
+    });
+    assert_eq!(ended, [[[None, Some(2)]; 4]; 3]);
+}
+
 #[test]
 fn so_it_does_to_a_folder() {
     (0..8).into_par_iter().for_each(|seed| {
