@@ -113,5 +113,15 @@ fn is_cleared(
         found.st_size as u64 == file.sum.bytes
             && file.mtime_ns.is_some_and(|it| has_time(&found, it))
     };
-    Ok(found.is_none_or(is_it) || find_like(&top, path, file)?.is_some())
+    // An earlier release did not note the copy's time, which a freed file's `touch` leaves as it was. No
+    // later version can be in a copy that was last changed before the entry.
+    let is_older = |found: fs::Stat| changed_at(&found) < entry.meta.ctime_ns;
+    let mtime_ns = file.mtime_ns.filter(|_| !found.is_some_and(is_older));
+    Ok(found.is_none_or(is_it) || find_like(&top, path, Likeness { mtime_ns, ..file })?.is_some())
+}
+
+/// On storage that keeps whole seconds, the end of that second.
+fn changed_at(found: &fs::Stat) -> i64 {
+    let nanos = if found.st_ctime_nsec == 0 { 1_000_000_000 } else { found.st_ctime_nsec as i64 };
+    found.st_ctime.saturating_mul(1_000_000_000).saturating_add(nanos)
 }

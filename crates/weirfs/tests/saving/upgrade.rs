@@ -39,8 +39,21 @@ fn the_links_of_a_task_that_failed_under_the_last_release_are_not_saved() {
     assert!(!archive(&cluster).join("sets/bad.ms").exists());
 }
 
+/// Unpacking has changed the copy after the stored `touch`, so that is done again.
 #[test]
-fn a_freed_file_that_was_touched_under_an_earlier_release_still_counts_as_saved() {
+fn a_freed_file_that_was_touched_after_an_earlier_release_had_saved_it_still_counts_as_saved() {
+    let cluster = upgraded("touched");
+    cluster.task(0, "t", "touch -c -d @1100000000 k").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    (0..3).for_each(|node| cluster.spawn_node(node, &[]));
+    cluster.wait_healthy();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    fs::write(archive(&cluster).join("k"), "2\n").unwrap();
+    assert!(cluster.weir(&["wait", "--saved"]).fails().contains("another version"));
+}
+
+#[test]
+fn so_it_does_if_the_archive_has_been_copied_since() {
     let waited = upgraded("touched").weir(&["wait", "--saved"]);
     weir_testkit::known_bug("upgrade-doubts-a-freed-file-that-was-touched", || {
         drop(waited.succeeds())
