@@ -19,6 +19,8 @@ pub struct Config {
     pub nodes: Vec<NodeId>,
     /// The pipeline file as TOML. Used only when the cluster is founded.
     pub rules: Arc<str>,
+    /// Hosts may have different ones. The founders take those for which this is greatest.
+    pub rules_date: u64,
     /// How many shards to found the cluster with. See [`Config::default_shards`].
     pub shards: u16,
     /// How long a node may be silent before it is retired.

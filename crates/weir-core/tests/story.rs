@@ -24,6 +24,7 @@ impl Cluster {
                 host: Host { name: format!("n{node}"), ..Host::default() },
                 nodes: (0..count).map(NodeId).collect(),
                 rules: RULES.into(),
+                rules_date: 0,
                 shards: 4,
                 timeout: Duration::from_secs(10),
                 catalog_bytes: 1 << 30,

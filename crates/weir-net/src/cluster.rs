@@ -7,7 +7,7 @@ use std::fs::{self, DirBuilder};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use weir_core::NodeId;
@@ -19,6 +19,7 @@ const FORMAT: u32 = 1;
 const CLUSTER_FILE: &str = "cluster.toml";
 const SECRET_FILE: &str = "secret";
 const RULES_FILE: &str = "pipeline.toml";
+const RULES_DATE_FILE: &str = "pipeline.date";
 /// Marks the files of a cluster that is half made, or half removed, as weir's to replace.
 const UNFINISHED_FILE: &str = ".weir-unfinished";
 
@@ -30,6 +31,8 @@ pub struct Cluster {
     pub nodes: Vec<NodeSpec>,
     /// The pipeline file, as TOML, that the cluster is founded with.
     pub rules: String,
+    /// When this copy of the folder was given them, in nanoseconds since 1970. 0 for those that it was made with.
+    pub rules_date: u64,
     pub(crate) secret: Secret,
     /// Above every id that the folder has ever held.
     next_id: NodeId,
@@ -125,7 +128,7 @@ impl Cluster {
             Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(failed(dir)(cause)),
             _ => Ok(()),
         };
-        let names = [CLUSTER_FILE, RULES_FILE, SECRET_FILE];
+        let names = [CLUSTER_FILE, RULES_FILE, RULES_DATE_FILE, SECRET_FILE];
         unfinished_during(dir, || names.into_iter().try_for_each(remove))
     }
 
@@ -142,7 +145,8 @@ impl Cluster {
         DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(failed(dir))?;
         let dir = fs::canonicalize(dir).map_err(failed(dir))?;
         let secret = Secret::generate().map_err(failed(&dir))?;
-        let cluster = Self { dir, settings, nodes, rules, secret, next_id: NodeId(0) };
+        let cluster =
+            Self { dir, settings, nodes, rules, rules_date: 0, secret, next_id: NodeId(0) };
         cluster.check()?;
         Self::fill(&cluster.dir, || {
             cluster.write(SECRET_FILE, &cluster.secret.to_text(), 0o600)?;
@@ -164,13 +168,15 @@ impl Cluster {
         let secret = read(&dir.join(SECRET_FILE), |text| {
             Secret::parse(text).ok_or_else(|| "a secret is 64 hexadecimal digits".into())
         })?;
+        // It is written after the rules, so it is read before them.
+        let rules_date = rules_date_in(&dir);
         let rules = read(&dir.join(RULES_FILE), |text| Ok(text.to_owned()))?;
         for node in &mut nodes {
             // A slash at the end would follow the link that a stopped server leaves.
             node.mount = dir.join(&node.mount).components().collect();
             node.data_dir = dir.join(&node.data_dir).components().collect();
         }
-        let cluster = Self { dir, settings, nodes, rules, secret, next_id };
+        let cluster = Self { dir, settings, nodes, rules, rules_date, secret, next_id };
         cluster.check()?;
         Ok(cluster)
     }
@@ -193,10 +199,22 @@ impl Cluster {
         self.write(CLUSTER_FILE, &text, 0o644)
     }
 
-    /// Has the folder hold `rules`, and changes nothing else there.
+    /// Has the folder hold `rules`, which are in force, and changes nothing else there.
     pub fn keep_rules(&self, rules: &str) -> Result<(), ClusterError> {
         let held = read(&self.dir.join(RULES_FILE), |text| Ok(text.to_owned()))?;
-        if held == rules { Ok(()) } else { self.write(RULES_FILE, rules, 0o644) }
+        if held == rules { Ok(()) } else { self.choose_rules(rules) }
+    }
+
+    /// Has the folder hold `rules` as of now, so that they go before those of other copies.
+    pub fn choose_rules(&self, rules: &str) -> Result<(), ClusterError> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        self.keep_dated_rules(rules, now.max(rules_date_in(&self.dir).saturating_add(1)))
+    }
+
+    /// Has the folder hold the `rules` of another copy, with their `date`.
+    pub fn keep_dated_rules(&self, rules: &str, date: u64) -> Result<(), ClusterError> {
+        self.write(RULES_FILE, rules, 0o644)?;
+        self.write(RULES_DATE_FILE, &date.to_string(), 0o644)
     }
 
     /// The id for a node that is pushed onto [`Self::nodes`] next. No removed node had it.
@@ -277,6 +295,11 @@ fn unfinished_during<E: From<ClusterError>>(
     made.map_err(failed(&mark))?;
     change()?;
     Ok(fs::remove_file(&mark).map_err(failed(&mark))?)
+}
+
+fn rules_date_in(dir: &Path) -> u64 {
+    let text = trust::read_own(&dir.join(RULES_DATE_FILE)).unwrap_or_default();
+    text.trim().parse().unwrap_or(0)
 }
 
 fn failed(path: &Path) -> impl FnOnce(io::Error) -> ClusterError {

@@ -322,6 +322,7 @@ fn config(cluster: &Cluster, spec: &NodeSpec, catalog_bytes: usize) -> Config {
         host: Host { name, address, pid: std::process::id(), rack: spec.rack.clone() },
         nodes: racks.founders_first(&ids),
         rules: cluster.rules.as_str().into(),
+        rules_date: cluster.rules_date,
         shards: cluster.settings.shards,
         timeout: cluster.settings.timeout(),
         catalog_bytes,

@@ -3,14 +3,18 @@
 //! An empty disk may be a first start or a wiped node. So the first node founds the cluster only
 //! when every node says that it has never seen it. After a timeout, all the founders and most of
 //! all nodes will do, unless bookmarks show that there has been a cluster.
+//!
+//! A host with its own copy of the cluster's folder may have missed a change of the rules. So the
+//! first node collects them, and the founders take the newest.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::message::{Body, Genesis};
 use crate::outbox::Outbox;
 use crate::seat::Seat;
-use crate::{Config, Incarnation, MAX_VOTERS, NodeId, TICK};
+use crate::{Config, Incarnation, MAX_VOTERS, NodeId, TICK, digest};
 
 /// How long the founders are reminded of their seats.
 const REMIND_FOR: Duration = Duration::from_secs(3);
@@ -24,6 +28,9 @@ pub(crate) struct Founding {
     has_seat: bool,
     /// On the first node: the nonces of those that have said that they are blank.
     blank: BTreeMap<NodeId, u64>,
+    /// The newest of their rules, with the date, and whether any has other rules than this node.
+    newest: Option<(u64, Arc<str>)>,
+    rules_differ: bool,
     started_at: Duration,
     founded_at: Option<Duration>,
 }
@@ -36,6 +43,8 @@ impl Founding {
             nonce: out.rng.u64(..),
             has_seat: false,
             blank: BTreeMap::new(),
+            newest: None,
+            rules_differ: false,
             started_at: out.now,
             founded_at: None,
         }
@@ -46,31 +55,39 @@ impl Founding {
         &mut self,
         from: NodeId,
         message: Genesis,
-        config: &Config,
+        config: &mut Config,
         out: &mut Outbox,
     ) -> Option<Vec<Seat>> {
         match message {
-            Genesis::Probe => out.send(
-                from,
-                Body::Genesis(if self.is_founded {
-                    Genesis::Founded
-                } else {
-                    Genesis::Blank(self.nonce)
-                }),
-            ),
+            Genesis::Probe(_) if self.is_founded => out.send(from, Body::Genesis(Genesis::Founded)),
+            Genesis::Probe(theirs) => {
+                let (nonce, rules_date) = (self.nonce, config.rules_date);
+                let rules = (theirs != digest_of_rules(config)).then(|| config.rules.clone());
+                out.send(from, Body::Genesis(Genesis::Blank { nonce, rules_date, rules }));
+            }
             Genesis::Founded => self.is_founded = true,
-            Genesis::Blank(nonce) if !self.is_founded => {
+            Genesis::Blank { nonce, rules_date, rules } if !self.is_founded => {
+                self.rules_differ |= rules.is_some();
+                if self.newest.as_ref().is_none_or(|(date, _)| *date < rules_date) {
+                    self.newest = Some((rules_date, rules.unwrap_or_else(|| config.rules.clone())));
+                }
                 self.blank.insert(from, nonce);
                 if self.blank.len() == config.nodes.len() {
                     self.tick(config, out);
                 }
             }
-            Genesis::Blank(_) => {}
-            Genesis::Found(founders) => {
+            Genesis::Blank { .. } => {}
+            Genesis::Found(founders, rules) => {
                 self.is_founded = true;
                 if founders.contains(&(out.me, self.nonce))
                     && !std::mem::replace(&mut self.has_seat, true)
                 {
+                    if let Some(rules) = rules.filter(|rules| *rules != config.rules) {
+                        tracing::info!(
+                            "another host has newer rules, and the cluster starts with those"
+                        );
+                        config.rules = rules;
+                    }
                     return Some(founders.iter().map(|&(node, _)| Self::seat(node)).collect());
                 }
             }
@@ -109,15 +126,21 @@ impl Founding {
             (self.is_founded, self.founded_at) = (true, Some(out.now));
         }
         if !self.is_founded && config.nodes.first() == Some(&out.me) {
+            let probe = Genesis::Probe(digest_of_rules(config));
             for &node in config.nodes.iter().filter(|node| !self.blank.contains_key(node)) {
-                out.send(node, Body::Genesis(Genesis::Probe));
+                out.send(node, Body::Genesis(probe.clone()));
             }
         } else if let Some(founders) =
             founders.filter(|_| self.founded_at.is_some_and(|at| out.since(at) < REMIND_FOR + TICK))
         {
+            let rules = self.newest.clone().filter(|_| self.rules_differ).map(|(_, rules)| rules);
             for &(node, _) in &founders {
-                out.send(node, Body::Genesis(Genesis::Found(founders.clone())));
+                out.send(node, Body::Genesis(Genesis::Found(founders.clone(), rules.clone())));
             }
         }
     }
+}
+
+fn digest_of_rules(config: &Config) -> u64 {
+    digest(0, [config.rules.as_bytes()])
 }

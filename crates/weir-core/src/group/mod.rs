@@ -416,6 +416,7 @@ mod tests {
             host: Host::default(),
             nodes: vec![NodeId(0)],
             rules: "".into(),
+            rules_date: 0,
             shards: 1,
             timeout: Duration::from_secs(10),
             catalog_bytes: usize::MAX,

@@ -96,12 +96,19 @@ pub(crate) enum Bypass {
 /// Founding the root group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Genesis {
-    Probe,
+    /// With a digest of the sender's rules.
+    Probe(u64),
     /// The sender, known by this nonce, has never seen the cluster.
-    Blank(u64),
+    Blank {
+        nonce: u64,
+        rules_date: u64,
+        /// Unless they are those of the probe.
+        rules: Option<Arc<str>>,
+    },
     Founded,
-    /// The processes with these nonces take the root group's first seats.
-    Found(Vec<(NodeId, u64)>),
+    /// The processes with these nonces take the root group's first seats. They are given the newest rules,
+    /// unless all have the same.
+    Found(Vec<(NodeId, u64)>, Option<Arc<str>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

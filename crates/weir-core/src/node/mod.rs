@@ -452,7 +452,7 @@ impl Core {
         let out = &mut self.out;
         match body {
             Body::Genesis(message) => {
-                if let Some(voters) = self.founding.handle(from, message, &self.config, out)
+                if let Some(voters) = self.founding.handle(from, message, &mut self.config, out)
                     && !self.groups.contains_key(&GroupId::Root)
                 {
                     self.take_seat(GroupId::Root, Founding::seat(self.config.node), &voters);

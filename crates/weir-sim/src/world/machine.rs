@@ -181,6 +181,7 @@ impl World {
             },
             nodes: self.founders_first(),
             rules: self.setup.rules.clone(),
+            rules_date: 0,
             catalog_bytes: usize::MAX,
             shards: self.setup.shards,
             timeout: self.setup.timeout,

@@ -251,6 +251,12 @@ async fn revise(
     {
         cluster.save()?;
     }
+    // Other hosts may have rules that are newer than this copy's were.
+    if let Some(rules) = rules.filter(|_| !has_catalog && !is_local(&cluster))
+        && let Err(error) = cluster.choose_rules(rules)
+    {
+        eprintln!("weir: an empty cluster may start with another host's rules: {error}");
+    }
     Ok(cluster)
 }
 

@@ -287,6 +287,35 @@ fn rules_that_a_host_applied_outlive_a_discard_of_the_stopped_cluster_over_ssh()
     assert_says(&again.succeeds(), &["already"]);
 }
 
+/// The first host is the one that founds the next catalog.
+#[test]
+fn a_host_that_was_away_from_new_rules_until_a_discard_does_not_bring_the_old_ones_back() {
+    let site = by_hand(3);
+    on(&site, "h1", "kill -KILL $(grep -sxl weir /proc/[0-9]*/comm | cut -d/ -f3)").succeeds();
+    on(&site, "h3", &format!("{OTHER_RULES}; weir down --discard")).succeeds();
+    on(&site, "h1", "weir down --discard").succeeds();
+    up_by_hand(&site);
+    assert_says(&on(&site, "h1", "weir apply new.toml").succeeds(), &["already"]);
+}
+
+#[test]
+fn rules_that_one_host_is_started_with_after_a_discard_are_the_new_catalogs() {
+    let site = by_hand(3);
+    site.write("new.toml", "[steps.new]\ntasks = 1\n");
+    on(&site, "h1", "weir down --discard").succeeds();
+    on(&site, "h3", "weir up --pipeline new.toml").succeeds();
+    up_by_hand(&site);
+    assert_says(&on(&site, "h1", "weir apply new.toml").succeeds(), &["already"]);
+}
+
+#[test]
+fn rules_that_a_host_applied_and_discarded_with_outlive_a_start_over_ssh() {
+    let site = site(3, "h1\nh2\nh3\n");
+    on(&site, LOGIN, UP).succeeds();
+    on(&site, "h3", &format!("{OTHER_RULES}; weir down --discard")).succeeds();
+    assert_says(&on(&site, LOGIN, "weir up; weir apply new.toml").succeeds(), &["already"]);
+}
+
 #[test]
 fn a_first_host_that_has_died_since_the_discard_can_be_drained() {
     let site = site(4, "h1\nh2\nh3\nh4\n");

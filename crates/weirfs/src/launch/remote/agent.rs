@@ -54,9 +54,9 @@ async fn obey(envelope: Envelope<Value>, host: &str, stay: &mut Option<Stay>) ->
         Order::Describe { interface, data_dir } => {
             return Ok(serde_json::to_value(describe(interface.as_deref(), &data_dir)?)?);
         }
-        Order::Start { nodes, files, job } => {
+        Order::Start { nodes, files, rules_date, job } => {
             let is_job = job.is_some();
-            deliver(&nodes, &files)?;
+            deliver(&nodes, files, rules_date)?;
             let (cluster, here) = nodes.on(host)?;
             if let Some(job) = job {
                 ignore_warnings()?;
@@ -80,7 +80,7 @@ async fn obey(envelope: Envelope<Value>, host: &str, stay: &mut Option<Stay>) ->
             let (cluster, _) = nodes.on(host)?;
             let removed = fs::remove_file(cluster.dir.join(folder::MAY_LACK_RESULTS));
             let was_marked = !removed.is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
-            return Ok(serde_json::to_value((cluster.rules, was_marked))?);
+            return Ok(serde_json::to_value(((cluster.rules_date, cluster.rules), was_marked))?);
         }
     }
     Ok(Value::Null)
@@ -130,7 +130,7 @@ fn address_on(interface: &str) -> Result<IpAddr> {
 }
 
 /// Brings this host's copy of the folder up to date. On a shared disk there is nothing to do.
-fn deliver(nodes: &Nodes, files: &[(String, String)]) -> Result<()> {
+fn deliver(nodes: &Nodes, mut files: Vec<(String, String)>, rules_date: u64) -> Result<()> {
     if let Ok(other) = Cluster::load(&nodes.dir)
         && other.fingerprint() != nodes.fingerprint
     {
@@ -143,6 +143,10 @@ fn deliver(nodes: &Nodes, files: &[(String, String)]) -> Result<()> {
         record_files::delete_all(&nodes.dir);
     }
     private::make(&nodes.dir)?;
+    // The sender's copy learns nothing of commands that are run on the hosts.
+    if Cluster::load(&nodes.dir).is_ok_and(|held| held.rules_date > rules_date) {
+        files.retain(|(name, _)| name != "pipeline.toml");
+    }
     let is_held = |(name, content): &(String, String)| {
         trust::read_own(&nodes.dir.join(name)).is_ok_and(|held| held == *content)
     };
@@ -151,7 +155,12 @@ fn deliver(nodes: &Nodes, files: &[(String, String)]) -> Result<()> {
         lacking.try_for_each(|(name, content)| private::write(&nodes.dir.join(name), content))
     };
     let is_ours = files.iter().any(|file| file.0 == "secret" && is_held(file));
-    if is_ours { write() } else { Cluster::fill(&nodes.dir, write) }
+    if is_ours { write() } else { Cluster::fill(&nodes.dir, write) }?;
+    let held = Cluster::load(&nodes.dir)?;
+    if held.rules_date < rules_date {
+        held.keep_dated_rules(&held.rules, rules_date)?;
+    }
+    Ok(())
 }
 
 impl Nodes {

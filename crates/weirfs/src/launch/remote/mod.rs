@@ -58,11 +58,11 @@ enum Order {
     /// [`Facts`].
     Describe { interface: Option<String>, data_dir: PathBuf },
     /// `()`, once this host's servers answer.
-    Start { nodes: Nodes, files: Vec<(String, String)>, job: Option<slurm::Job> },
+    Start { nodes: Nodes, files: Vec<(String, String)>, rules_date: u64, job: Option<slurm::Job> },
     /// `()`, once they are gone with their mounts.
     Clear { nodes: Nodes, discard: bool },
-    /// What servers have left in this host's copy of the folder: the rules, and whether results may be
-    /// unsaved. That mark is taken away.
+    /// What servers have left in this host's copy of the folder: the rules' date, the rules, and whether
+    /// results may be unsaved. That mark is taken away.
     TakeNotes { nodes: Nodes },
     /// Whether this host keeps nothing of these.
     IsBlank { nodes: Nodes },
@@ -115,11 +115,13 @@ impl Launcher {
     /// Starts `nodes`, and names each that does not start.
     pub async fn start(&self, cluster: &Cluster, nodes: &[&NodeSpec]) -> Result<()> {
         let read = |name: String| Some((trust::read_own(&cluster.dir.join(&name)).ok()?, name));
+        let rules_date = Cluster::load(&cluster.dir)?.rules_date;
         let sentences = nodes.iter().map(|node| sentence::file_name(node));
         let files = sentences.chain(DELIVERED.map(String::from)).filter_map(read);
         let order = Order::Start {
             nodes: self.nodes(cluster, nodes),
             files: files.map(|(content, name)| (name, content)).collect(),
+            rules_date,
             job: match &self.by {
                 Means::Slurm(job) => Some(job.clone()),
                 Means::Ssh(_) => None,
@@ -147,14 +149,20 @@ impl Launcher {
     pub async fn gather_notes(&self, cluster: &Cluster) -> Result<()> {
         let order = Order::TakeNotes { nodes: self.nodes(cluster, &[]) };
         let hosts = cluster.nodes.iter().map(|node| self.host_of(node)).collect();
-        let outcomes = self.send::<(String, bool)>(&hosts, &order).await.unwrap_or_default();
+        let outcomes = self.send::<((u64, String), bool)>(&hosts, &order).await.unwrap_or_default();
         let (rules, marks): (Vec<_>, Vec<_>) = outcomes.into_values().flatten().unzip();
         if marks.contains(&true) {
             private::write(&cluster.dir.join(folder::MAY_LACK_RESULTS), "")?;
         }
-        // A host that was away may have missed a change.
-        let usual = rules.iter().max_by_key(|&one| rules.iter().filter(|&it| it == one).count());
-        Ok(usual.map_or(Ok(()), |rules| cluster.keep_rules(rules))?)
+        // A host that was away may have missed a change. Earlier releases left no dates.
+        let count = |one: &str| rules.iter().filter(|(_, it)| it == one).count();
+        let newest = rules.iter().max_by_key(|(date, one)| (date, count(one)));
+        let is_news =
+            |(date, it): &&(u64, String)| *date >= cluster.rules_date && *it != cluster.rules;
+        if let Some((date, rules)) = newest.filter(is_news) {
+            cluster.keep_dated_rules(rules, *date)?;
+        }
+        Ok(())
     }
 
     /// Whether every host says that it keeps nothing of the cluster.
