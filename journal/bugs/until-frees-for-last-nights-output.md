@@ -9,23 +9,26 @@ The old file may also be removed or moved away first, even with its folder. So t
 
 A task may also begin its output only after the new input has come. So it remembers which version of each input it last opened, moved or edited. Before its output commits or is renamed into place, it marks any other version that is there.
 
-The output also records those versions in `made_from`, if they are at most 16, and the shard frees no other. That holds in any order of events, such as an output that commits during its successor's rename.
+The output also records those versions in `made_from`, if they are at most 4,096, and the shard frees no other. That holds in any order of events, such as an output that commits during its successor's rename.
 A task that opens a file takes over that file's record, so it passes through any number of stages.
+A file passes on at most 16. If its task has more, as one that runs all night does, those are the ones that it opened last before it wrote the file, each with all the versions that it has come upon.
 A task remembers at least its last 32,768 inputs. An output for which it has forgotten one frees nothing, and the log says so.
 
 **Test.** `tasks freeing::an_earlier_output_does_not_free_a_new_input`, `what_is_being_made_from_an_input_does_not_free_its_successor`, `what_is_being_made_from_a_removed_input_does_not_free_its_successor`, `an_output_that_has_lost_one_input_frees_its_others`,
 `an_output_that_is_begun_late_from_an_old_input_does_not_free_its_successor`, `an_output_of_a_claimed_input_does_not_free_its_successor`, `an_input_that_its_own_task_edits_is_freed`,
 `an_output_that_another_task_makes_late_from_an_old_input_does_not_free_its_successor`, `an_output_does_not_free_an_input_whose_rename_it_has_overtaken`, `a_flag_frees_an_input_though_its_task_has_read_what_came_of_an_older_one`,
+`what_came_through_tasks_with_many_inputs_frees_those_and_not_their_successors`, `an_output_of_many_inputs_does_not_free_their_successors`, `an_output_of_many_inputs_does_not_free_those_whose_rename_it_has_overtaken`,
 and weir-mount's `an_input_is_not_forgotten_without_trace_before_its_output_is_written`.
 
-**Cost.** A create, removal or rename under such a rule syncs each directory on the awaited path, and an output's commit those on its inputs'. A file that is written after the one that it awaits stays until that is written again. So does one that is written while an output grows that has lost 64 inputs. A file with a `made_from` costs one more log entry. An output whose task has opened only what came of an older version frees nothing. Three stored fields and three log entries are new.
+**Cost.** A create, removal or rename under such a rule syncs each directory on the awaited path, and an output's commit those on its inputs'. A file that is written after the one that it awaits stays until that is written again. So does one that is written while an output grows that has lost 64 inputs. A file with a `made_from` costs one more log entry, and 16 bytes of the catalog for each input. Records of over 16 need log format 8. An output whose task has opened only what came of an older version frees nothing. Three stored fields and three log entries are new.
 
 **Open.** An output with no record of the input frees whichever version is there: `a_late_flag_for_an_old_input_does_not_free_its_successor`. No fix is possible for a flag.
 One job copies the old `raw/a` to tape, a new one comes, a second job copies that, and then `touch cal/a` runs. If it speaks for the first job, and the second copy proves bad, the file must stay. If the first was abandoned, it must go. The calls are the same.
 Keeping a rewritten file until somebody has opened it would keep every checkpoint that is never needed.
 
-There is no record either if the bytes went through a place outside the mount, through separate processes outside `weir run`, or through a task with over 16 such inputs, whose files would each carry them all.
-An output with over 16 inputs of its own may still be overtaken by a rename. Give each night its own folder, or use `until-read`.
+There is no record either if the bytes went through a place outside the mount, through separate processes outside `weir run`, or through a file that was written over 16 inputs later: `what_came_of_a_whole_batch_of_inputs_does_not_free_their_successors`.
+To have each of a task's files carry all of its inputs would take the square of their number. A bound on the inputs' times would rest on the hosts' clocks, and keep files whose names were never used again.
+An output with over 4,096 inputs of its own has no record either, and is spared only what its own task finds replaced at its commit. Give each night its own folder, or use `until-read`.
 
 **Related.** A tester of the operator's commands found `weir-rm-lets-old-output-free-new-input`. Reviews of the fixes found `renamed-output-of-an-old-input-frees-the-new`, `input-edited-in-place-is-never-freed` and
 `output-of-an-old-input-frees-its-own-tasks-new-one`. Those are fixed, as is [an input that the task moves in](output-frees-a-successor-that-its-task-moved-in.md).

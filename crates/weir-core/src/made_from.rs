@@ -4,8 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{GenId, Name, digest};
 
-/// The most that a generation records. Past this, its maker marks the inputs' successors instead.
+/// The most that a generation passes on to what is made from it.
 pub const MOST_MADE_FROM: usize = 16;
+/// The most that it records of the files that are kept until its own commit.
+pub const MOST_OWN_INPUTS: usize = 4096;
 
 /// Three digests, none of which is 0. They sort by the first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,10 +36,18 @@ impl MadeFrom {
         (digest(0, [bytes]) as u32).max(1)
     }
 
-    /// Whether what is made from `all` was made from another version of this input, and not from this.
+    /// The same for all versions of one input, and less than any.
+    pub fn input(self) -> Self {
+        Self { version: 0, ..self }
+    }
+
+    /// Whether what is made from `all`, which is sorted, was made from another version of this input,
+    /// and not from this.
     pub fn is_missed_by(self, all: &[Self]) -> bool {
-        let is_same_input = |it: &Self| it.until == self.until && [0, self.path].contains(&it.path);
-        all.iter().any(is_same_input) && !all.contains(&self)
+        let has = |input: Self| {
+            all.get(all.partition_point(|&it| it < input)).is_some_and(|it| it.input() == input)
+        };
+        (has(self.input()) || has(Self::unknown(self.until))) && all.binary_search(&self).is_err()
     }
 }
 
@@ -47,6 +57,8 @@ pub struct Inputs {
     /// Those that are kept until it commits, each with the versions that it may free.
     pub opened: Vec<(Name, Vec<GenId>)>,
     pub made_from: Vec<MadeFrom>,
+    /// As many as can be passed on of those that were opened last before it was written, latest first.
+    pub latest: Vec<MadeFrom>,
     /// Some are missing from `opened`.
     pub has_forgotten: bool,
 }

@@ -1,6 +1,7 @@
 //! Dropping a committed file's bytes by its `keep` rule, later most of its record, and its name
 //! when the catalog would otherwise refuse new ones.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::index::Judged;
@@ -30,9 +31,10 @@ impl Shard {
 
     pub(super) fn made_from(&mut self, id: GenId, inputs: Vec<MadeFrom>, output: &mut Output) {
         self.edit(id, output, |Generation { made_from, .. }| {
-            made_from.retain(|it| !inputs.contains(it));
+            let (new, most) = (BTreeSet::from_iter(&inputs), inputs.len().max(MOST_MADE_FROM));
+            made_from.retain(|it| !new.contains(it));
             made_from.splice(..0, inputs);
-            made_from.truncate(MOST_MADE_FROM);
+            made_from.truncate(most);
         });
     }
 

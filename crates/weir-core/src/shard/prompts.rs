@@ -4,13 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use weir_rules::DirCommit;
 
 use super::Shard;
 use crate::client::Client;
 use crate::outbox::Outbox;
 use crate::view::{Moment, Proof, Views};
-use crate::{DirId, Entry, GenId, MadeFrom, Name, Upkeep};
+use crate::{DirId, Entry, GenId, Kind, MadeFrom, Name, Upkeep};
 
 #[derive(Default)]
 pub(super) struct Prompts {
@@ -55,19 +56,22 @@ impl Prompts {
             prove(None, &|proof| {
                 let Some(view) = proof.resolve(dir) else { return false };
                 let unproposed = waiting.iter().filter(|(_, id)| !self.freeing.contains(id));
-                seeming.replace(
-                    unproposed
-                        .filter(|(name, id)| frees(shard, view.get(name), (dir, name), *id))
-                        .collect(),
-                );
+                // Thousands may wait for one file, whose entry then lists them all.
+                for (name, kept) in &unproposed.chunk_by(|&(name, _)| name) {
+                    let Some(mut awaited) = view.get(name) else { continue };
+                    if let Kind::File(file) = &mut awaited.kind {
+                        file.current.made_from.sort_unstable();
+                    }
+                    let freed = kept.filter(|(_, id)| frees(shard, &awaited, (dir, name), *id));
+                    seeming.borrow_mut().extend(freed);
+                }
                 true
             });
             for (name, id) in seeming.into_inner() {
                 let path = dir.join(name);
                 let since = since(earlier.remove(id), &path);
-                match prove(Some(since), &|proof| {
-                    frees(shard, proof.entry(dir, name), (dir, name), *id)
-                }) {
+                // The views are those in which it has just seemed due.
+                match prove(Some(since), &|proof| proof.resolve(dir).is_some()) {
                     Some(true) => generations.push(*id),
                     _ => _ = self.files.insert(*id, (since, path)),
                 }
@@ -98,11 +102,9 @@ impl Prompts {
     }
 }
 
-/// Whether `awaited`, which is at the path that `kept` is kept until, lets it go.
-fn frees(shard: &Shard, awaited: Option<Entry>, at: (&Name, &Name), kept: GenId) -> bool {
-    let Some((entry, file)) = awaited.as_ref().and_then(|it| Some((it, it.file()?))) else {
-        return false;
-    };
+/// Whether `entry`, which is at the path that `kept` is kept until, lets it go. Its `made_from` is sorted.
+fn frees(shard: &Shard, entry: &Entry, at: (&Name, &Name), kept: GenId) -> bool {
+    let Some(file) = entry.file() else { return false };
     // A condensed entry has lost its generation's id.
     let is_outdated = |outdated: &[GenId]| {
         outdated.contains(&file.current.id) || entry.is_condensed() && !outdated.is_empty()

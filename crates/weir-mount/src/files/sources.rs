@@ -1,6 +1,6 @@
 //! The files that a task has opened, from which its outputs may be made.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
@@ -11,6 +11,8 @@ use weir_rules::Pipeline;
 const REMEMBERED: usize = 32_768;
 /// Of one input: the version that was opened, and the latest edits of it.
 const MOST_VERSIONS: usize = 8;
+/// Enough of a [`Trail`] for as many opens as a file can pass on.
+const LOOKED_BACK: usize = MOST_MADE_FROM * MOST_MADE_FROM;
 
 #[derive(Default)]
 pub(crate) struct Sources {
@@ -36,6 +38,60 @@ struct Kept {
     forgotten: HashSet<u32>,
     /// What the other files that it has opened were made from.
     inherited: BTreeSet<MadeFrom>,
+    trail: Trail,
+}
+
+/// The order in which it has come upon them, for files that cannot pass on all.
+#[derive(Default)]
+struct Trail {
+    /// Oldest first: when, which input, and its place in the record that it came with.
+    steps: VecDeque<(i64, MadeFrom, u8)>,
+    /// By input. A file that lacked one of these might keep the very version that it is to free.
+    versions: Latest<MadeFrom, Vec<MadeFrom>>,
+}
+
+impl Trail {
+    fn add_version(&mut self, version: MadeFrom) {
+        let mut all =
+            self.versions.get_mut(&version.input()).map(std::mem::take).unwrap_or_default();
+        if !all.contains(&version) {
+            // The first may be the one that it has opened itself.
+            if all.len() == MOST_VERSIONS {
+                all.remove(1);
+            }
+            all.reserve_exact(1);
+            all.push(version);
+        }
+        self.versions.insert(version.input(), all);
+    }
+
+    fn step(&mut self, version: MadeFrom, place: u8) {
+        if self.steps.len() == 4 * REMEMBERED {
+            self.steps.pop_front();
+        }
+        self.steps.push_back((weir_node::wall_ns(), version.input(), place));
+    }
+
+    fn latest_before(&mut self, written_ns: i64) -> Vec<MadeFrom> {
+        let end = self.steps.partition_point(|&(at_ns, ..)| at_ns <= written_ns);
+        // So one long record does not crowd out the files that were opened just before it.
+        let mut opens = 0;
+        let by_age = self.steps.range(..end).rev().take(LOOKED_BACK).map(|&(_, input, place)| {
+            opens += usize::from(place == 0);
+            (opens + usize::from(place), input)
+        });
+        let (mut by_age, mut latest) = (Vec::from_iter(by_age), Vec::<MadeFrom>::new());
+        by_age.sort_by_key(|&(age, _)| age);
+        for (_, input) in by_age {
+            if let Some(versions) = self.versions.get_mut(&input)
+                && latest.len() + versions.len() <= MOST_MADE_FROM
+                && latest.iter().all(|it| it.input() != input)
+            {
+                latest.extend(&*versions);
+            }
+        }
+        latest
+    }
 }
 
 struct Input {
@@ -90,19 +146,36 @@ impl Sources {
     }
 
     pub fn opened_kept(&self, path: Name, until: Name, version: GenId) {
-        let Kept { opened, forgotten, .. } = &mut *self.kept.lock();
+        let Kept { opened, forgotten, trail, .. } = &mut *self.kept.lock();
+        let record = MadeFrom::new(&until, &path, Some(version));
+        trail.versions.insert(record.input(), vec![record]);
+        trail.step(record, 0);
         let gone =
             opened.insert((until, path), Input { versions: vec![version], has_output: false });
         let unused = gone.into_iter().filter(|(_, input)| !input.has_output);
         forgotten.extend(unused.map(|((until, _), _)| MadeFrom::key(&until)));
     }
 
-    /// It has opened a file that was made from these.
-    pub fn inherit(&self, made_from: &[MadeFrom]) {
-        let inherited = &mut self.kept.lock().inherited;
+    /// It has opened the file at `path`, which was made from these.
+    pub fn inherit(&self, path: &Name, made_from: &[MadeFrom]) {
+        // A longer record has only the inputs that were kept for that very file.
+        if made_from.is_empty() || made_from.len() > MOST_MADE_FROM {
+            return;
+        }
+        let (Kept { inherited, trail, .. }, key) = (&mut *self.kept.lock(), MadeFrom::key(path));
+        made_from.iter().for_each(|&version| trail.add_version(version));
+        let still_kept = Vec::from_iter(made_from.iter().filter(|it| it.until != key));
+        for (place, &version) in still_kept.into_iter().enumerate().rev() {
+            trail.step(version, place as u8);
+        }
         if inherited.len() < 2 * REMEMBERED {
             inherited.extend(made_from);
         }
+    }
+
+    /// For [`Inputs::latest`].
+    pub fn latest_before(&self, written_ns: i64) -> Vec<MadeFrom> {
+        self.kept.lock().trail.latest_before(written_ns)
     }
 
     pub fn has_kept(&self) -> bool {
@@ -111,9 +184,11 @@ impl Sources {
 
     /// It has begun version `new` of the kept file at `path` as an edit of `old`.
     pub fn edits(&self, path: Name, until: Name, old: GenId, new: GenId) {
-        let opened = &mut self.kept.lock().opened;
+        let Kept { opened, trail, .. } = &mut *self.kept.lock();
+        let edit = MadeFrom::new(&until, &path, Some(new));
         let input = opened.get_mut(&(until, path)).filter(|it| it.versions.contains(&old));
         if let Some(Input { versions, .. }) = input {
+            trail.add_version(edit);
             versions.insert(1, new);
             versions.truncate(MOST_VERSIONS);
         }
@@ -121,14 +196,19 @@ impl Sources {
 
     /// What it writes to this version from now on is no edit of what it has opened.
     pub fn empties(&self, path: Name, until: Name, version: GenId) {
-        if let Some(input) = self.kept.lock().opened.get_mut(&(until, path)) {
+        let Kept { opened, trail, .. } = &mut *self.kept.lock();
+        let emptied = MadeFrom::new(&until, &path, Some(version));
+        if let Some(versions) = trail.versions.get_mut(&emptied.input()) {
+            versions.retain(|&it| it != emptied);
+        }
+        if let Some(input) = opened.get_mut(&(until, path)) {
             input.versions.retain(|&it| it != version);
         }
     }
 
     /// Adds what a file is made from, which is about to be committed at `output`.
     pub fn add_inputs_of(&self, output: &Name, inputs: &mut Inputs) {
-        let Kept { opened, forgotten, inherited } = &mut *self.kept.lock();
+        let Kept { opened, forgotten, inherited, .. } = &mut *self.kept.lock();
         // A task with few inputs may be the first of several, so its files pass them all on.
         let has_few = opened.len() + inherited.len() <= MOST_MADE_FROM;
         let (key, first) =

@@ -87,7 +87,12 @@ impl GrowingFile {
             [&tasks[..], borrowers].concat()
         };
         let mut inputs = Inputs::default();
-        tasks.iter().for_each(|task| task.identity.sources.add_inputs_of(path, &mut inputs));
+        for task in &tasks {
+            task.identity.sources.add_inputs_of(path, &mut inputs);
+            if inputs.latest.is_empty() {
+                inputs.latest = task.identity.sources.latest_before(self.written_ns.load(Relaxed));
+            }
+        }
         node.spare_successors(self.id, path, inputs).await
     }
 

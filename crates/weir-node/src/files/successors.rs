@@ -1,7 +1,8 @@
 //! Under `keep = { until = … }`, keeping what is made from one file from freeing the next of that name.
 
 use weir_core::{
-    GenId, Generation, Inputs, MOST_MADE_FROM, MadeFrom, Name, Refusal, Request, ShardOp, State,
+    GenId, Generation, Inputs, MOST_MADE_FROM, MOST_OWN_INPUTS, MadeFrom, Name, Refusal, Request,
+    ShardOp, State,
 };
 
 use crate::Node;
@@ -40,15 +41,20 @@ impl Node {
         at: &Name,
         inputs: Inputs,
     ) -> Result<(), Refusal> {
-        let (Inputs { opened, mut made_from, has_forgotten }, key) = (inputs, MadeFrom::key(at));
+        let Inputs { opened, mut made_from, latest, has_forgotten } = inputs;
+        let key = MadeFrom::key(at);
         made_from.sort_unstable();
         made_from.dedup();
         if made_from.len() > MOST_MADE_FROM {
             made_from.retain(|it| it.until == key);
         }
         // A part could lack the very version that it is to free.
-        if made_from.len() > MOST_MADE_FROM {
+        if made_from.len() > MOST_OWN_INPUTS {
             made_from.clear();
+        }
+        made_from.sort_by_cached_key(|it| latest.iter().take_while(|&other| other != it).count());
+        if made_from.is_empty() {
+            made_from = latest;
         }
         if has_forgotten {
             tracing::warn!("{at} frees none of its inputs: its task has opened too many since");

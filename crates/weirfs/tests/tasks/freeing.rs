@@ -128,6 +128,80 @@ fn an_output_that_another_task_makes_late_from_an_old_input_does_not_free_its_su
     }
 }
 
+/// Which of 40 inputs are left once `first` and then `last` have worked on them, if `raw/3` and `raw/40`
+/// are written again in between.
+fn left_of_many(cluster: &Cluster, first: &[&str], last: &str) -> String {
+    let fill = "rm -rf raw cal half most sum; mkdir raw cal half most; echo old | tee raw/{1..40}";
+    cluster.task(0, "w", fill).succeeds();
+    first.iter().for_each(|line| drop(cluster.task(1, "first", line).succeeds()));
+    cluster.task(0, "w", "echo new | tee raw/{3,40}; echo > raw/later").succeeds();
+    cluster.task(2, "r", last).succeeds();
+    cluster.task(2, "r", "touch cal/later").succeeds();
+    let left =
+        || cluster.shell(0, "$WEIR ls raw | grep ^committed | grep -o '[^ /]*$' | xargs || :");
+    wait_until("the others to be freed", || {
+        left().succeeds().split_whitespace().all(|it| ["3", "40"].contains(&it))
+    });
+    left().succeeds().trim().into()
+}
+
+const EACH_TO_HALF: &str = "for n in {1..40}; do cp raw/$n half/$n; done";
+
+#[test]
+fn what_came_through_tasks_with_many_inputs_frees_those_and_not_their_successors() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    assert_eq!(left_of_many(&cluster, &[EACH_TO_HALF], "cp half/* cal"), "3 40");
+    let next = "for n in {40..1}; do cat half/$n half/20 > most/$n; done";
+    assert_eq!(left_of_many(&cluster, &[EACH_TO_HALF, next], "cp most/* cal"), "3 40");
+    // Nor does what it reads of the old ones keep the new.
+    let again = "for n in 3 40; do cat raw/$n half/* > most/$n; done";
+    cluster.task(1, "first", again).succeeds();
+    cluster.task(2, "r", "cp most/* cal").succeeds();
+    wait_until("both to be freed", || is_freed(&cluster, "raw/3") && is_freed(&cluster, "raw/40"));
+}
+
+#[test]
+fn a_task_with_many_inputs_frees_those_that_it_edits_on_their_way() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    let edits = "for n in {1..40}; do sed -i s/old/OLD/ raw/$n; echo $n > half/$n; done";
+    assert_eq!(left_of_many(&cluster, &[edits], "cp half/* cal"), "3 40");
+}
+
+#[test]
+fn an_output_of_many_inputs_does_not_free_their_successors() {
+    let rules = r#"files = [{ path = "raw/later", keep = { until = "cal/later" } },
+        { path = "raw/*", keep = { until = "sum" } }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let each_in_a_task = "for n in {1..40}; do $WEIR run --step one -- cp raw/$n half/$n; done";
+    assert_eq!(left_of_many(&cluster, &[each_in_a_task], "cat half/* > sum"), "3 40");
+}
+
+#[test]
+fn what_came_of_a_whole_batch_of_inputs_does_not_free_their_successors() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    let batch = "cat raw/{1..40} > half/all";
+    let left = left_of_many(&cluster, &[batch], "tee cal/{1..40} < half/all");
+    assert!(left.ends_with("40"));
+    weir_testkit::racing_bug("until-frees-for-last-nights-output", || assert_eq!(left, "3 40"));
+}
+
+#[test]
+fn an_output_of_many_inputs_does_not_free_those_whose_rename_it_has_overtaken() {
+    let rules = r#"files = [{ path = "raw/a*", keep = { until = "sum" } },
+        { path = "raw/*", keep = { until = "cal/{1}" } }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let fill = "mkdir raw cal new; echo 1 | tee {raw,new}/a{1..20}; touch new/b{1..600} cal/b1";
+    cluster.task(0, "w", fill).succeeds();
+    let slow = paused(cluster.task(1, "r", &format!("cat raw/*; {PAUSE}; echo old > sum")));
+    let line = "rm -r raw; exec /usr/bin/python3 -c 'import os; print(\"paused\", flush=True); os.rename(\"new\", \"raw\")'";
+    let rename = paused(cluster.task(0, "w", line));
+    resumed(slow).succeeds();
+    rename.succeeds();
+    cluster.task(1, "r", "cp raw/b2 cal/b2").succeeds();
+    wait_until("a later file to be freed", || is_freed(&cluster, "raw/b2"));
+    cluster.task(2, "r", "cat raw/a*").succeeds();
+}
+
 #[test]
 fn a_late_flag_for_an_old_input_does_not_free_its_successor() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);

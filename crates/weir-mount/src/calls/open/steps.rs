@@ -154,7 +154,7 @@ impl Opening<'_> {
             call.permit(entry.meta.mode, wanted)?;
             if self.access.reads() && !self.access.truncates() {
                 ahead::will_read(call, &path, &entry).await?;
-                call.identity().sources.inherit(&file.current.made_from);
+                call.identity().sources.inherit(&path, &file.current.made_from);
             }
             let named = call.fs.inodes.named(found.clone(), &entry);
             match self.plan(&path, &entry, &file.current, rule).map_err(|why| why.at(&path))? {
