@@ -79,7 +79,9 @@ fn is_from_predecessor(
 }
 
 pub fn check(history: &History, attempts: &Attempts, readings: &[Reading], verdict: &mut Verdict) {
-    readings.iter().for_each(|reading| check_not_overdue(history, attempts, reading, verdict));
+    for reading in readings {
+        check_not_overdue(history, attempts, readings, reading, verdict);
+    }
     let mut settled: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for handle in history.handles.values() {
         let [call @ Call { op: Op::ReadSaved { settled: is_settled }, .. }] = &handle.calls[..]
@@ -101,6 +103,7 @@ pub fn check(history: &History, attempts: &Attempts, readings: &[Reading], verdi
 fn check_not_overdue(
     history: &History,
     attempts: &Attempts,
+    readings: &[Reading],
     reading: &Reading,
     verdict: &mut Verdict,
 ) {
@@ -113,10 +116,19 @@ fn check_not_overdue(
             let replaces = (attempts.at(&handle.path))
                 .any(|old| old.handle.id != id && old.may_be_committed(history, named_ns));
             // An output may be made from the version that this replaces: if it was already growing, or
-            // if its task had the name open before and never since.
+            // if its task opened the name only before, and got no byte that shows it to be this version.
             let has_opened_earlier = |next: &Attempt| {
-                last_open(history, next, &handle.path)
-                    .is_some_and(|it| history.may_precede(it.ended_ns, named_ns))
+                let is_own = |it: &&Reading| {
+                    it.handle.task == next.handle.task
+                        && it.handle.path == handle.path
+                        && it.handle.calls[0].errno().is_none()
+                };
+                let is_earlier = |it: &Reading| {
+                    history.may_precede(it.handle.calls[0].ended_ns, named_ns)
+                        && it.fitting.iter().any(|&other| other != id)
+                };
+                let mut own = readings.iter().filter(is_own).peekable();
+                own.peek().is_some() && own.all(is_earlier)
             };
             let is_later = |next: &&Attempt| match replaces {
                 true => {

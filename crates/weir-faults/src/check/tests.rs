@@ -569,6 +569,21 @@ fn a_file_that_is_freed_early_or_never_is_caught() {
     assert_eq!(is_gone(&mut made(true), until), [FreedByRule]);
     assert_eq!(is_there(made(false).pass(6), until), [FreedByRule]);
     assert_eq!(is_gone(&mut made(false), until), []);
+
+    // The open returns before the rewrite's create does, so only its bytes tell which version it got.
+    let raced = |version: u64| {
+        let mut story = Story::default();
+        story.committed(2, until, 100).launch(1, Step::Ingest, until);
+        let began_ns = story.note(Event::Call { handle: 1, op: Op::Create }).now_ns;
+        story.reader(3, Step::Calibrate, until);
+        story.note(Event::Return { handle: 1, began_ns, outcome: Outcome::Done });
+        story.call(1, Op::Write { offset: 0, length: 100 }, Outcome::Done).close(1).end(1, 0);
+        story.read(3, version, 0, 100).close(3);
+        story.note(Event::Handle { task: 3, handle: 30, path: "a/b/c.close".into() });
+        story.call(30, Op::Create, Outcome::Done).close(30).end(3, 0).clone()
+    };
+    assert_eq!(is_there(raced(2).pass(6), until), []);
+    assert_eq!(is_there(raced(1).pass(6), until), [FreedByRule]);
     assert_eq!(is_there(rewritten().committed(4, "a/b/c.close", 9).pass(6), until), [FreedByRule]);
 }
 
