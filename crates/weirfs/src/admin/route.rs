@@ -18,6 +18,8 @@ use crate::text;
 const STAGGER: Duration = Duration::from_millis(50);
 /// How many nodes may be lost under one question.
 const MOST_DETOURS: usize = 3;
+/// A node with a long wait is asked this often whether it reaches the catalog, and given as long to answer.
+const DOUBT_EVERY: Duration = Duration::from_millis(1500);
 
 impl Client {
     /// Runs `work` through a serving node, and again through another if that one is lost meanwhile.
@@ -101,7 +103,19 @@ impl Client {
         if !self.ask_soon::<Vitals>(node, &Ask::Vitals).await?.serving {
             return Ok(false);
         }
+        self.ask_root(node).await.map(|()| true)
+    }
+
+    /// Returns once `node` has been slow to reach the catalog, as when it is paused or cut off.
+    pub async fn doubt(&self, node: NodeId) {
+        sleep(DOUBT_EVERY).await;
+        while let Ok(Ok(())) = timeout(DOUBT_EVERY, self.ask_root(node)).await {
+            sleep(DOUBT_EVERY).await;
+        }
+    }
+
+    async fn ask_root(&self, node: NodeId) -> Result<()> {
         let empty_page = Ask::FailedTasks { after: u64::MAX };
-        self.ask::<Vec<FailedTask>>(node, &empty_page).await.map(|_| true)
+        self.ask::<Vec<FailedTask>>(node, &empty_page).await.map(drop)
     }
 }

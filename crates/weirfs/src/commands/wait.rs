@@ -4,6 +4,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use futures_util::StreamExt;
+use futures_util::future::Either;
+use futures_util::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 use weir_core::{Name, NodeId};
 use weir_net::Cluster;
@@ -61,14 +64,34 @@ async fn wait_for(client: &Client, path: &Name, saved: bool) -> Result<()> {
             answer => return answer,
         }
     }
+    let ask = ask(None);
+    // A node that seems lost may only be slow, so its wait goes on beside the next one's.
+    let mut doubted = FuturesUnordered::new();
     loop {
-        let node = match client.serving_node().await {
-            Err(error) if error.is::<NoQuorum>() => continue,
-            node => node?,
+        let next = async {
+            let node = loop {
+                match client.serving_node().await {
+                    Err(error) if error.is::<NoQuorum>() => {}
+                    node => break node?,
+                }
+            };
+            let mut wait = Box::pin(client.ask(node, &ask));
+            tokio::select! {
+                answer = &mut wait => anyhow::Ok(Either::Left(answer)),
+                () = client.doubt(node) => Ok(Either::Right(client.while_alive(node, wait))),
+            }
         };
-        match client.while_alive(node, client.ask(node, &ask(None))).await {
-            Err(error) if !error.is::<Refused>() => sleep(Duration::from_millis(100)).await,
-            answer => return answer,
+        let next = tokio::select! {
+            Some(answer) = doubted.next() => Either::Left(answer),
+            next = next => next?,
+        };
+        match next {
+            Either::Left(Err(error)) if !error.is::<Refused>() => {
+                sleep(Duration::from_millis(100)).await
+            }
+            Either::Left(answer) => return answer,
+            Either::Right(wait) if doubted.is_empty() => doubted.push(wait),
+            Either::Right(_) => {}
         }
     }
 }

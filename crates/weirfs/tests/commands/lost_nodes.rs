@@ -82,6 +82,21 @@ fn a_question_goes_on_through_another_node() {
 }
 
 #[test]
+fn a_wait_is_held_up_by_a_paused_node_for_less_than_five_seconds() {
+    let cluster = night_with_files();
+    // Load only ever adds time, so the quickest shows what the pause costs.
+    let is_prompt = |_| {
+        let began = std::time::Instant::now();
+        let (finished, has_lost) =
+            weir_losing(&cluster, Loss::Paused, FIRST_QUESTION, "wait kept/a");
+        finished.succeeds();
+        assert!(has_lost);
+        began.elapsed().as_secs() < 5
+    };
+    assert!((0..3).any(is_prompt));
+}
+
+#[test]
 fn a_salvage_goes_on_through_another_node() {
     let cluster = night_with_files();
     let kills = (FIRST_QUESTION..FIRST_QUESTION + 4).map(|fatal| (Loss::Killed, fatal));
