@@ -66,7 +66,8 @@ pub use request::*;
 pub use roster::*;
 pub use shard::{
     Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, Gone, MOST_THINNED, NewFolder,
-    OwedFile, Rank, SavingOp, SavingQuery, Seen, Site, Transfer, Unsaved, finish_move, take_number,
+    OwedFile, Rank, Replacement, SavingOp, SavingQuery, Seen, Site, Transfer, Unsaved, finish_move,
+    take_number,
 };
 pub use standby::{Standby, StandbyEffect};
 pub use task::*;

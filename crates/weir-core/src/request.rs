@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Attempt, Author, Debts, DirId, DirInfo, Ending, Entry, Errand, ErrandId, FailedTask, Failure,
-    GenId, Generation, GroupId, Incarnation, Launch, Meta, Name, NodeId, SavingOp, SavingQuery,
-    Shape, ShardId, Started, StepState, Sum, Symlink, TaskId, Topic, Transfer, Unsaved,
+    GenId, Generation, GroupId, Incarnation, Launch, Meta, Name, NodeId, Replacement, SavingOp,
+    SavingQuery, Shape, ShardId, Started, StepState, Sum, Symlink, TaskId, Topic, Transfer,
+    Unsaved,
 };
 
 /// The core retries a request until it is answered, and it takes effect once.
@@ -224,6 +225,14 @@ pub enum ShardOp {
     Touch(GenId, crate::Touch),
     /// Clears that, if it is this attempt's.
     KeepTouch(GenId, Attempt),
+    /// Comes before the rename that replaces a directory, in that one's shard. Refused unless it is empty.
+    BeginReplacing(Box<Replacement>),
+    /// Comes after it, and drops the directory if it has been replaced.
+    EndReplacing {
+        dir: DirId,
+        by: Incarnation,
+        is_replaced: bool,
+    },
 }
 
 /// What a lock covers.
@@ -302,7 +311,7 @@ pub struct Rename {
     pub to_dir: DirId,
     pub to: Name,
     pub no_replace: bool,
-    /// The directory under the new name, which the caller has already dropped.
+    /// The directory under the new name, which the caller has [begun to replace](ShardOp::BeginReplacing).
     pub replaces_dir: Option<DirId>,
     /// A growing file's shape under its new rule.
     pub shape: Option<Shape>,
@@ -491,6 +500,8 @@ pub enum Query {
     Maker(crate::Attempt),
     /// As [`Query::Attempt`], for that attempt alone, whatever its retries have done.
     OwnEnd(u64),
+    /// Answered with [`Outcome::Replaced`]. Refused with [`Refusal::Busy`] while its rename may yet happen.
+    Replaced(Box<Replacement>),
 }
 
 /// How a request ended.
@@ -559,6 +570,8 @@ pub enum Outcome {
         dirs: Vec<DirId>,
         reformed_ns: Option<i64>,
     },
+    /// The core follows this up itself.
+    Replaced(bool),
 }
 
 /// When a lock was granted, in versions of its shard.
@@ -695,6 +708,7 @@ impl Request {
                 | Query::RootSettled,
             ) => GroupId::Root,
             Self::Query(Query::Sync(topic)) => topic.group(),
+            Self::Query(Query::Replaced(it)) => GroupId::Shard(it.from.0.shard()),
             Self::Query(Query::Paths { dir, .. }) => GroupId::Shard(dir.shard()),
             Self::Query(Query::Locate(generation) | Query::Fate(generation)) => {
                 GroupId::Shard(generation.shard())

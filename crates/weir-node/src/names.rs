@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use weir_core::{
-    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, Request, ShardId, ShardOp,
-    State, Topic, digest, finish_move,
+    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, Replacement, Request,
+    ShardId, ShardOp, State, Topic, digest, finish_move,
 };
 use weir_rules::DirCommit;
 
@@ -153,7 +153,7 @@ impl Node {
             let turn = if is_dir { node.prepare_move(&mut rename).await? } else { Vec::new() };
             node.outlast_target(&rename).await?;
             let (dir, name) = (rename.to_dir, rename.to.clone());
-            let entry = entry_of(node.alter(rename.from_dir, ShardOp::Rename(rename)).await?)?;
+            let entry = entry_of(node.log_rename(rename).await?)?;
             node.0.replacing.note(&entry);
             drop(turn);
             if let Kind::Dir(_) = entry.kind {
@@ -164,8 +164,28 @@ impl Node {
         .await
     }
 
-    /// Readies the rename of a directory, which is to be logged while the locks live. An empty one that it
-    /// replaces is dropped last, when nothing can refuse the rename any more.
+    async fn log_rename(&self, rename: Rename) -> Result<Outcome, Refusal> {
+        let Some(dir) = rename.replaces_dir else {
+            return self.alter(rename.from_dir, ShardOp::Rename(rename)).await;
+        };
+        let by = self.incarnation().ok_or(Refusal::Retired)?;
+        let (from, to) =
+            ((rename.from_dir, rename.from.clone()), (rename.to_dir, rename.to.clone()));
+        let replacement = Replacement { dir, pin: pin_of(dir).inode, by, from, to };
+        match self.alter(dir, ShardOp::BeginReplacing(replacement.into())).await {
+            // One that is gone already is the first half of an `rmdir` whose node died.
+            Ok(_) | Err(Refusal::NotFound) => {}
+            Err(refusal) => return Err(refusal),
+        }
+        let answer = self.alter(rename.from_dir, ShardOp::Rename(rename)).await;
+        // A retired node does not know how it ended.
+        if answer != Err(Refusal::Retired) {
+            self.alter(dir, ShardOp::EndReplacing { dir, by, is_replaced: answer.is_ok() }).await?;
+        }
+        answer
+    }
+
+    /// Readies the rename of a directory, which is to be logged while the locks live.
     async fn prepare_move(&self, rename: &mut Rename) -> Result<Vec<NodeLock>, Refusal> {
         let mut turn = None;
         if ![rename.from_dir, DirId::ROOT].contains(&rename.to_dir) {
@@ -180,10 +200,7 @@ impl Node {
             locks.push(turn);
         }
         self.raise_floor(rename.from_dir, &rename.from).await?;
-        if let Some(replaced) = replaced.ok().filter(|&it| it != moved && !rename.no_replace) {
-            self.drop_dir(replaced).await?;
-            rename.replaces_dir = Some(replaced);
-        }
+        rename.replaces_dir = replaced.ok().filter(|&it| it != moved && !rename.no_replace);
         Ok(locks)
     }
 

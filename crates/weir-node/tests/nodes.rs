@@ -189,6 +189,43 @@ async fn a_dead_nodes_rename_of_a_directory_brings_the_new_rules_by_itself() {
     assert_eq!(read(&nodes[2], "new/inner/a").await, b"image");
 }
 
+/// Its steps are logged by hand. Each kind of death is tried in folders of several shards.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_nodes_rename_onto_an_empty_directory_has_happened_or_has_not() {
+    let top = tempfile::tempdir().unwrap();
+    let nodes = start(&cluster(top.path(), 4, "[[files]]\npath = '*/*/*'")).await;
+    let (dying, other, mut cases) = (&nodes[0], &nodes[1], Vec::new());
+    let log = |dir: DirId, op| dying.call(Request::Shard(dir.shard(), op));
+    for nth in 0..12 {
+        let here = mkdir(dying, DirId::ROOT, &format!("from{nth}")).await;
+        let there = mkdir(dying, DirId::ROOT, &format!("to{nth}")).await;
+        let (moved, dir) = (mkdir(dying, here, "a").await, mkdir(dying, there, "b").await);
+        let (by, from, to) =
+            (dying.incarnation().unwrap(), (here, "a".into()), (there, "b".into()));
+        let replacement = weir_core::Replacement { dir, pin: 0, by, from, to };
+        log(dir, ShardOp::BeginReplacing(replacement.into())).await.unwrap();
+        let is_renamed = nth % 2 == 0;
+        if is_renamed {
+            let rename = Rename { replaces_dir: Some(dir), ..renaming(here, "a", there, "b") };
+            log(here, ShardOp::Rename(rename)).await.unwrap();
+        }
+        let (other, name, meta) = (other.clone(), "in".into(), META);
+        let pipe = Request::Shard(dir.shard(), ShardOp::MakePipe { dir, name, meta });
+        let made = tokio::spawn(async move { other.call(pipe).await.map(drop) });
+        cases.push((nth, if is_renamed { moved } else { dir }, is_renamed, made));
+    }
+    assert!(cases.iter().all(|(.., made)| !made.is_finished()));
+    dying.shutdown(false).await.unwrap();
+
+    for (nth, named, is_renamed, made) in cases {
+        let made = tokio::time::timeout(Duration::from_secs(60), made).await.unwrap().unwrap();
+        assert_eq!(made, if is_renamed { Err(weir_core::Refusal::NotFound) } else { Ok(()) });
+        let find = async |path: String| other.resolve(path.as_bytes(), true).await;
+        assert_eq!(find(format!("to{nth}/b")).await.unwrap().1.kind, Kind::Dir(named));
+        assert_eq!(find(format!("from{nth}/a")).await.is_err(), is_renamed);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_late_walk_does_not_bring_back_a_directorys_earlier_path() {
     let top = tempfile::tempdir().unwrap();

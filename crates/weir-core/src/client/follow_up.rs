@@ -2,7 +2,7 @@
 //! file that has been renamed out of the shard that made it.
 
 use super::{Asker, Client, Pending};
-use crate::{Answer, GroupId, Outcome, Refusal, Request, RequestId, ShardOp};
+use crate::{Answer, GroupId, Outcome, Query, Refusal, Request, RequestId, ShardOp};
 
 /// A file's forwards never lead in a circle, but it may be renamed while they are followed.
 const MAX_HOPS: u32 = 256;
@@ -39,6 +39,10 @@ impl Client {
                 let see_off = ShardOp::SeeOff { id: transfer.id, answer: answer.clone() };
                 (GroupId::Shard(transfer.from), Request::Shard(transfer.from, see_off))
             }
+            (&Ok(Outcome::Replaced(is_replaced)), Request::Query(Query::Replaced(it))) => {
+                let end = ShardOp::EndReplacing { dir: it.dir, by: it.by, is_replaced };
+                (GroupId::Shard(it.dir.shard()), Request::Shard(it.dir.shard(), end))
+            }
             (Err(Refusal::Elsewhere(shard)), request) if origin.hops < MAX_HOPS => {
                 (GroupId::Shard(*shard), request)
             }
@@ -61,7 +65,7 @@ impl Client {
 fn calls_for_more(answer: &Answer) -> bool {
     matches!(
         answer,
-        Ok(Outcome::Leaving(_) | Outcome::Arrived(_))
+        Ok(Outcome::Leaving(_) | Outcome::Arrived(_) | Outcome::Replaced(_))
             | Err(Refusal::Elsewhere(_) | Refusal::Leaving)
     )
 }

@@ -412,6 +412,9 @@ impl Leader {
             (Request::Query(Query::Paths { dir, name }), State::Shard(shard), _) => {
                 Ok(shard.paths(*dir, name.as_ref()))
             }
+            (Request::Query(Query::Replaced(replacement)), State::Shard(shard), _) => {
+                shard.is_replaced(replacement)
+            }
             (Request::Query(Query::Audit(_, copies)), State::Shard(shard), Some(holder)) => {
                 shard.audit(holder, copies)
             }

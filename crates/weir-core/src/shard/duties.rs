@@ -122,6 +122,10 @@ impl Duties {
             client.ask_unless_asking(Asker::Transfer(shard.id, transfer.id), arrive);
         }
         self.last_transfer = shard.transfers.open().map(|open| open.id).max().unwrap_or(0);
+        for (open, id) in shard.replacements.values().filter(|(it, _)| shard.is_retired(it.by)) {
+            let ask = Request::Query(Query::Replaced(open.clone().into()));
+            client.ask_unless_asking(Asker::Transfer(shard.id, *id), ask);
+        }
         // New rules may name a folder that the saver has yet to look for.
         let has_news = shard.id == ERRANDS_SHARD && self.rules_told != shard.rules.version;
         if has_news && !shard.rules.pipeline.targets().is_empty() || shard.needs_saver() {

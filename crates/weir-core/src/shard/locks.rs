@@ -37,6 +37,9 @@ impl Releases {
 
 impl Shard {
     pub(super) fn lock(&mut self, by: Incarnation, id: u64, span: LockSpan, at: u64) -> Answer {
+        if let Some(home) = self.replacer(span.inode).filter(|&home| home != by) {
+            return Err(Refusal::Busy { home });
+        }
         let slot = self.releases.slot(span.inode);
         let mut last_rival_at =
             slot.exclusive_at.max(if span.is_shared { 0 } else { slot.shared_at });

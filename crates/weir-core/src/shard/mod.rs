@@ -20,6 +20,7 @@ mod notes;
 mod places;
 mod prompts;
 mod repairs;
+mod replacements;
 mod size;
 mod thinned;
 mod trails;
@@ -46,6 +47,7 @@ use self::locks::Releases;
 pub(crate) use self::moves::Moves;
 pub use self::moves::finish_move;
 use self::places::Places;
+pub use self::replacements::Replacement;
 pub use self::thinned::{Gone, MOST_THINNED};
 pub use self::trails::{TrailOp, TrailQuery, Trails};
 pub use self::transfers::Transfer;
@@ -91,6 +93,9 @@ pub(crate) struct Shard {
     /// The re-forming whose broken trails were last mended.
     #[serde(default, deserialize_with = "crate::added")]
     mended_ns: Option<i64>,
+    /// By the empty directory, each with the version at which it began.
+    #[serde(default, deserialize_with = "crate::added")]
+    replacements: BTreeMap<DirId, (Replacement, u64)>,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -134,6 +139,7 @@ impl Shard {
             dropped_at: 0,
             reformed_ns: None,
             mended_ns: None,
+            replacements: BTreeMap::new(),
             moves: Moves::default(),
             locks: Locks::default(),
             content_bytes: 0,
@@ -228,6 +234,12 @@ impl Shard {
                 self.make_dir(dir, DirInfo { made_at, maker, ..Dir::at(path).info })?
             }
             ShardOp::DropDir { dir } => self.drop_dir(dir, output)?,
+            ShardOp::BeginReplacing(replacement) => {
+                self.begin_replacing(*replacement, output.version)?
+            }
+            ShardOp::EndReplacing { dir, by, is_replaced } => {
+                self.end_replacing(dir, by, is_replaced, output)?
+            }
             ShardOp::UnlinkDir { dir, name, child } => {
                 self.unlink(dir, name, Some(child), output)?
             }

@@ -33,6 +33,7 @@ impl Shard {
     /// A directory that is already gone is dropped again without complaint, so that an `rmdir`
     /// that was cut off between its halves can be repeated.
     pub(super) fn drop_dir(&mut self, dir: DirId, output: &mut Output) -> Result<(), Refusal> {
+        self.check_thawed(dir)?;
         if dir == DirId::ROOT || self.dirs.get(&dir).is_some_and(|dir| !dir.entries.is_empty()) {
             return Err(Refusal::NotEmpty);
         }
@@ -405,6 +406,7 @@ impl Shard {
         if self.is_leaving(id, name) {
             return Err(Refusal::Leaving);
         }
+        self.check_thawed(id)?;
         let dir = self.dir(id)?;
         let old = dir.entries.get(name);
         let adds_file = for_file && old.as_ref().and_then(Entry::file).is_none();

@@ -138,6 +138,7 @@ impl Shard {
             };
             Some(Generation { state, holders: Vec::new(), ..old.clone() })
         });
+        self.force_replacements(output);
         self.touched.clear();
         for dir in self.dirs.values_mut() {
             (dir.version, dir.info.removed_at) = (output.version, output.version);

@@ -68,10 +68,23 @@ for n in range(10**6):
     cluster.kill(0);
     cluster.restart();
     let look = "for d in d*; do [ ! -d $d/a ] || mkdir $d/b/in 2> /dev/null || echo $d; done";
-    let without_target = cluster.task(1, "check", look).succeeds();
-    weir_testkit::racing_bug("failed-rename-removes-the-empty-target", || {
-        assert_eq!(without_target, "")
-    });
+    assert_eq!(cluster.task(1, "check", look).succeeds(), "");
+}
+
+#[test]
+fn a_folder_that_is_being_replaced_is_never_missing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.shell(0, "mkdir b").succeeds();
+    let code = r#"print()
+while not os.path.exists("done"):
+    try: os.listdir("b")
+    except FileNotFoundError: pass
+    os.stat("b")"#;
+    let lookers = [1, 2].map(|node| started(&cluster, node, "check", &python(code)));
+    let code = r#"for n in range(150): os.mkdir("a"); os.rename("a", "b")
+os.mkdir("done")"#;
+    cluster.task(0, "w", &python(code)).succeeds();
+    drop(lookers.map(Running::succeeds));
 }
 
 #[test]
