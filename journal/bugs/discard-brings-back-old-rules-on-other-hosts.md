@@ -4,6 +4,6 @@
 
 **Cause.** Only the host that ran the command wrote the rules down, and a new catalog takes them from whichever founder leads.
 
-**Fix.** Each server keeps the rules in force in its host's copy. A discard of a stopped cluster over ssh fetches them from the hosts. A host that is away from the change until the discard, or whose folder is read-only, still has the old ones: give `weir up` the file there.
+**Fix.** Each server keeps the rules in force in its host's copy. A discard of a stopped cluster over ssh fetches them from the hosts. [A host that has missed the change](away-host-brings-back-old-rules.md) needed more.
 
 **Test.** `hosts ssh::rules_that_one_host_applied_outlive_a_discard`, and `rules_that_a_host_applied_outlive_a_discard_of_the_stopped_cluster_over_ssh`.

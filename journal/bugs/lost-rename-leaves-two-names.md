@@ -8,6 +8,8 @@
 A shard that has lost nothing keeps its name. Between two re-formed ones, a committed file goes before a failed one, and then the one that did not make it.
 Folders and links are compared by their inodes, and the name with the later version stays.
 
-**Tests.** The simulator's `a_rename_that_half_of_the_catalog_has_lost_leaves_one_name` and `so_it_does_to_a_folder`, and `of_two_names_only_one_that_can_be_spared_goes` in `weir-core`.
+Between two re-formed shards, a name at first stayed if it also kept an earlier version, so a file that had committed under its new name counted as lost. Now a name goes if the other has all its generations, or has committed the one that has failed here.
 
-**Limits.** Both names show for the few seconds that mending takes. Between two re-formed shards, a name stays if it also keeps an earlier version, since either may be the one that is behind.
+**Tests.** The simulator's `a_rename_that_half_of_the_catalog_has_lost_leaves_one_name`, `so_it_does_to_a_file_that_is_being_written_again` and `so_it_does_to_a_folder`, and `of_two_names_only_one_that_can_be_spared_goes` in `weir-core`.
+
+**Limits.** Both names show for the few seconds that mending takes. A failed file's name stays if it keeps a generation that the other name lacks, since either may be the one that is behind. Their common generation is then readable under one of them only.
