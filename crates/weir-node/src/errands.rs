@@ -1,15 +1,16 @@
 //! What the rest of a server asks of `save_to`. The saver itself is in `save`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use weir_core::{
-    Action, Answer, Attempt, DirId, ERRANDS_SHARD, Errand, Gone, Name, NewFolder, Outcome, Query,
-    Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, State, Topic, Unsaved,
-    finish_move, take_number,
+    Action, Answer, Attempt, DirId, ERRANDS_SHARD, Errand, Gone, Kind, Name, NewFolder, Outcome,
+    Query, Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, State, Topic,
+    Unsaved, finish_move, take_number,
 };
 
+use crate::save::brought_key;
 use crate::{Node, Walked};
 
 const ASK_EVERY: Duration = Duration::from_millis(20);
@@ -109,6 +110,26 @@ impl Node {
         try_join_all([parent, dir].map(tell)).await.map(drop)
     }
 
+    /// Comes before `mover` renames what others have written to `path`. In the new folders on the way that it
+    /// has made, that counts as its own.
+    pub async fn note_brought(&self, mover: Option<Attempt>, path: &Name) -> Result<(), Refusal> {
+        let pipeline = self.pipeline();
+        let is_product =
+            |it: &&[u8]| it.len() < path.len() && pipeline.product_saved_to(it).is_some();
+        for folder in Vec::from_iter(path.ancestors().filter(is_product).map(Name::from)) {
+            let Ok((parent, entry)) = self.resolve(&folder, false).await else { continue };
+            let Kind::Dir(dir) = entry.kind else { continue };
+            let (maker, number) = self.look(dir, |it| (it.info().maker, it.info().number)).await;
+            if maker.map(|it| it.key) == mover.map(|it| it.key) {
+                let key = brought_key(&path[folder.len() + 1..]);
+                let op = SavingOp::Bring { path: folder, number, key };
+                let shards = BTreeSet::from([parent.shard(), dir.shard()]);
+                try_join_all(shards.into_iter().map(|it| self.tell_saver(it, op.clone()))).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// See [`weir_core::DirInfo::next_number`].
     pub async fn number_of(&self, dir: DirId) -> u64 {
         self.look(dir, |view| view.info().next_number()).await
@@ -169,6 +190,15 @@ impl Node {
         let query = Query::Saving(ERRANDS_SHARD, SavingQuery::ThinnedBefore(retry));
         match self.call(Request::Query(query)).await? {
             Outcome::Debts(debts) => Ok(debts.thinned),
+            _ => Err(Refusal::Invalid("the catalog gave no names".into())),
+        }
+    }
+
+    /// See [`SavingQuery::Thinners`].
+    pub async fn thinners(&self, top: &Name) -> Result<Vec<(Attempt, Vec<Gone>)>, Refusal> {
+        let query = Query::Saving(ERRANDS_SHARD, SavingQuery::Thinners { top: top.clone() });
+        match self.call(Request::Query(query)).await? {
+            Outcome::Debts(debts) => Ok(debts.thinners),
             _ => Err(Refusal::Invalid("the catalog gave no names".into())),
         }
     }
@@ -234,6 +264,10 @@ impl Node {
     /// While the result lives, this node adds nothing to what is owed. Its commits and renames wait.
     pub async fn hold_changes(&self) -> impl Send + 'static {
         self.0.shell.gate.clone().write_owned().await
+    }
+
+    pub fn holds_changes(&self) -> bool {
+        self.0.shell.gate.try_read().is_err()
     }
 
     pub(crate) fn shards(&self) -> Vec<ShardId> {

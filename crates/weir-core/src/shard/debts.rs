@@ -90,6 +90,12 @@ pub enum SavingOp {
         is_retry: bool,
         edited: Vec<(Name, Gone)>,
     },
+    /// This new folder's maker is moving a name into it. The `key` joins those of [`SavingQuery::Earlier`].
+    Bring {
+        path: Name,
+        number: u64,
+        key: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,6 +122,9 @@ pub enum SavingQuery {
         /// The version of the roster at which the asker joined.
         started_at: u64,
     },
+    /// Answered with [`Outcome::Debts`], which has only [`Debts::thinners`]: those that have deleted a name at
+    /// or below `top`.
+    Thinners { top: Name },
 }
 
 /// The first of a shard's debts to one folder.
@@ -137,6 +146,9 @@ pub struct Debts {
     /// What a retry's earlier attempts have deleted from saved folders.
     #[serde(default)]
     pub thinned: Vec<Gone>,
+    /// Tasks that have not succeeded, each with all that it has so deleted.
+    #[serde(default)]
+    pub thinners: Vec<(Attempt, Vec<Gone>)>,
 }
 
 /// Where a `save_to` folder was found.
@@ -261,6 +273,15 @@ impl Shard {
                     }
                 }
             }
+            SavingOp::Bring { path, number, key } => {
+                for (&id, errand) in &self.errands.0 {
+                    if (errand.number, &errand.path) == (number, &path)
+                        && matches!(errand.action, Action::NewFolder(_))
+                    {
+                        self.saving.earlier.entry(id).or_default().insert(key);
+                    }
+                }
+            }
             SavingOp::RaiseFloor { dir, number } => {
                 if let Some(parent) = self.dirs.get_mut(&dir) {
                     parent.info.floor = number.max(parent.info.floor);
@@ -374,6 +395,10 @@ impl Shard {
                 let thinned = self.saving.thinned.before(*retry);
                 Outcome::Debts(Box::new(Debts { thinned, ..Debts::default() }))
             }
+            SavingQuery::Thinners { top } => {
+                let thinners = self.saving.thinned.within(top);
+                Outcome::Debts(Box::new(Debts { thinners, ..Debts::default() }))
+            }
             SavingQuery::LeftBy(last) => {
                 let errands = self.left_by(*last).into_iter().map(|it| ((0, 0), it)).collect();
                 Outcome::Debts(Box::new(Debts { errands, ..Debts::default() }))
@@ -466,7 +491,7 @@ impl Shard {
             horizon: files_end.into_iter().chain(errands_end).min(),
             has_moves: !self.moves.open.is_empty(),
             site: self.saving.targets.get(save_to).cloned(),
-            thinned: Vec::new(),
+            ..Debts::default()
         }
     }
 

@@ -4,7 +4,7 @@
 //! what was done meanwhile. Either would keep those names beside the new version's. The
 //! [`ERRANDS_SHARD`](super::ERRANDS_SHARD) remembers the latest.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
@@ -28,6 +28,9 @@ pub struct Gone {
     pub is_folder: bool,
     /// Whether it was a file of the task that made its folder.
     pub was_makers: bool,
+    /// Nothing has gone: this is a folder that the task has both deleted from and written in.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub is_mark: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -59,7 +62,18 @@ impl Thinned {
     /// What the attempts before `retry` have deleted.
     pub fn before(&self, retry: Attempt) -> Vec<Gone> {
         let earlier = self.pending.iter().filter(|it| it.0 == retry.key && it.1 < retry.number);
-        earlier.map(|(.., gone)| gone.clone()).collect()
+        earlier.map(|(.., gone)| gone.clone()).filter(|gone| !gone.is_mark).collect()
+    }
+
+    /// See [`SavingQuery::Thinners`](super::SavingQuery::Thinners). The attempts lack their steps.
+    pub fn within(&self, top: &Name) -> Vec<(Attempt, Vec<Gone>)> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for (key, number, gone) in &self.pending {
+            all.entry((*number, *key)).or_default().push(gone.clone());
+        }
+        all.retain(|_, names| names.iter().any(|gone| gone.path.is_within(top)));
+        let by_attempt = |((number, key), names)| (Attempt { key, number, step: 0 }, names);
+        all.into_iter().map(by_attempt).collect()
     }
 
     /// A task has succeeded, and with `is_retry` has dealt with its earlier attempts' names too.

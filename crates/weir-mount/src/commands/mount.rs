@@ -144,6 +144,11 @@ impl Mount {
         steps.collect()
     }
 
+    /// Has `save_to` set aside what failed tasks have deleted at or below `top`, where newer files have come.
+    pub async fn finish_failed_edits(&self, top: &weir_core::Name) -> Result<(), Refusal> {
+        crate::calls::names::thinning::finish_failed(&self.fs.node, top).await
+    }
+
     /// What `path` still needs in order to commit, if it is growing on this node.
     pub fn growing(&self, path: &[u8]) -> Option<String> {
         let mut growing_files = self.fs.growing_files.within(path);

@@ -55,6 +55,11 @@ pub(super) fn link_key(below: &[u8], target: &[u8]) -> u64 {
     digest(2, [below, target])
 }
 
+/// How it is known beside those that the folder's maker has moved this name in.
+pub(crate) fn brought_key(below: &[u8]) -> u64 {
+    digest(3, [below])
+}
+
 /// Where it is said that the copy at `path` is cut short.
 pub(super) fn note_of(path: &Name) -> Name {
     let (dir, name) = path.split();

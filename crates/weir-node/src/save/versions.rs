@@ -9,7 +9,7 @@ use weir_core::{Action, Generation, Name, NewFolder, Seen};
 
 use super::likeness::as_stored;
 use super::order::{Debt, Order};
-use super::target::{file_key, link_key, name_key};
+use super::target::{brought_key, file_key, link_key, name_key, note_of};
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Verdict {
@@ -63,7 +63,7 @@ fn copy_keys(debt: &Debt, below: &Name) -> Vec<u64> {
     }
 }
 
-/// `earlier` are the listed names that no new one has taken yet.
+/// `earlier` are the listed names that no new one has taken yet, and those that the maker has moved in.
 pub(super) fn review<'a>(
     (top, folder): (&Name, NewFolder),
     earlier: &HashSet<u64>,
@@ -78,7 +78,17 @@ pub(super) fn review<'a>(
         joined.extend(below.ancestors().map(name_key).filter(|name| earlier.contains(name)));
         // What `weir accept` has kept is signed by nobody. A task that made the folder is the likeliest.
         let is_makers = |file: &Generation| file.is_by(folder.maker) || file.is_cut_short();
-        if !seen.is_moving && debt.file().is_some_and(|it| !is_makers(&it.generation)) {
+        let is_brought = below.ancestors().any(|it| earlier.contains(&brought_key(it)));
+        let is_cut_short = debt.file().is_some_and(|it| it.generation.is_cut_short())
+            || matches!(debt.action(), Some(Action::Carry { is_cut_short: true, .. }));
+        // An earlier note would stand for this file's, and then be set aside.
+        let note =
+            Some(note_of(&below)).filter(|it| is_cut_short && earlier.contains(&name_key(it)));
+        joined.extend(note.as_deref().map(name_key));
+        if !seen.is_moving
+            && !is_brought
+            && debt.file().is_some_and(|it| !is_makers(&it.generation))
+        {
             is_shared = true;
         } else if debt.is_leaf() {
             let same = copy_keys(debt, &below).into_iter().find(|key| earlier.contains(key));
@@ -86,6 +96,7 @@ pub(super) fn review<'a>(
             if same.is_none() && earlier.contains(&name_key(&below)) {
                 seen.has_taken_name = true;
                 namesakes.push(below.clone());
+                namesakes.extend(note);
             }
             let carried = debt.is_carry().then(|| name_key(&below));
             if let Some(inode) = debt.file().map(|file| file.inode).or(carried) {

@@ -69,6 +69,51 @@ fn a_target_that_the_rules_name_again_loses_what_was_deleted_meanwhile() {
 }
 
 #[test]
+fn a_part_that_another_task_has_added_to_a_store_leaves_its_copy() {
+    let cluster = with_store();
+    cluster
+        .task(1, "add", "mkdir out/z/{more,less}; echo 2 | tee out/z/{more,less}/{0,1}")
+        .succeeds();
+    cluster.task(2, "drop", "rm -r out/z/more out/z/less/1; echo 3 > out/z/a").succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["a: 3", "b: 1", "c: 1", "less/0: 2", "sub/d: 1"]);
+}
+
+#[test]
+fn another_tasks_result_in_a_nights_folder_stays_saved() {
+    let cluster = cluster();
+    for scan in [1, 2] {
+        let line = format!("mkdir -p out/night/{scan}; echo {scan} > out/night/{scan}/image");
+        cluster.task(0, "image", &line).succeeds();
+    }
+    cluster.task(1, "mosaic", "echo 3 > out/night/mosaic; rm -r out/night/2").succeeds();
+    assert_eq!(saved(&cluster, "out/night"), ["1/image: 1", "2/image: 2", "mosaic: 3"]);
+}
+
+#[test]
+fn what_a_failed_edit_deleted_leaves_the_copy_once_that_has_newer_files() {
+    let cluster = with_store();
+    cluster.task(0, "flag", "rm out/z/a; echo 2 > out/z/e; false").fails();
+    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "b: 1", "c: 1", "sub/d: 1"]);
+    cluster.task(1, "flag", "rm -f out/z/a; echo 3 > out/z/e").succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["b: 1", "c: 1", "e: 3", "sub/d: 1"]);
+
+    cluster.task(2, "flag", "rm out/z/b; echo 4 > out/z/f; false").fails();
+    cluster.weir(&["accept", "out/z"]).succeeds();
+    cluster.weir(&["down", "--discard"]).succeeds();
+    let mut saved = contents(&archive(&cluster).join("out/z"));
+    saved.retain(|it| !it.contains("cut-short"));
+    assert_eq!(saved, ["c: 1", "e: 3", "f: 4", "sub/d: 1"]);
+}
+
+#[test]
+fn what_a_failed_task_only_cleared_stays_saved_when_another_writes_there() {
+    let cluster = with_store();
+    cluster.task(0, "clear", "rm out/z/a; false").fails();
+    cluster.task(1, "image", "echo 2 > out/z/e").succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "b: 1", "c: 1", "e: 2", "sub/d: 1"]);
+}
+
+#[test]
 fn a_store_that_several_tasks_have_filled_loses_what_is_deleted_from_it() {
     let cluster = cluster();
     cluster.task(0, "make", "mkdir out/z").succeeds();
@@ -88,4 +133,14 @@ fn so_does_one_that_is_made_again_under_a_rule_that_spells_it_out() {
     cluster.task(1, "make", "rm -r out/z; mkdir out/z; echo 2 > out/z/c").succeeds();
     let saved = saved(&cluster, "out/z");
     weir_testkit::known_bug("folder-is-not-known-for-one-product", || assert_eq!(saved, ["c: 2"]));
+}
+
+#[test]
+fn and_one_that_is_changed_outside_weir_run() {
+    let cluster = with_store();
+    let edit = "import os; os.remove('out/z/b'); open('out/z/a', 'w').write('2')";
+    cluster.shell(0, &format!("python3 -c \"{edit}\"")).succeeds();
+    let saved = saved(&cluster, "out/z");
+    let check = || assert_eq!(saved, ["a: 2", "c: 1", "sub/d: 1"]);
+    weir_testkit::known_bug("folder-is-not-known-for-one-product", check);
 }

@@ -271,3 +271,57 @@ fn a_folder_is_one_product_under_a_rule_for_all_that_is_in_each() {
     assert_eq!(saved(&cluster, "out"), ["a.zarr/0: 2", "b.zarr/0: 2"]);
     assert_eq!(set_aside(&cluster, "out/a.zarr"), ["0: 1", "1: 1"]);
 }
+
+#[test]
+fn a_folder_that_its_maker_fills_by_renames_is_a_new_version() {
+    let cluster = cluster();
+    cluster
+        .task(0, "image", "mkdir -p closed/{y,z}/sub; echo 1 | tee closed/{y,z}/{a,b,sub/{c,d}}")
+        .succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.weir(&["rm", "-r", "closed/y", "closed/z"]).succeeds();
+    cluster.task(0, "stage", "mkdir other/sub; echo 2 | tee other/{a,e,sub/{c,f}}").succeeds();
+    cluster
+        .task(1, "publish", "mkdir closed/{y,z}; mv other/{a,e} closed/y; mv other/sub closed/z")
+        .succeeds();
+    assert_eq!(saved(&cluster, "closed"), ["y/a: 2", "y/e: 2", "z/sub/c: 2", "z/sub/f: 2"]);
+}
+
+#[test]
+fn links_and_empty_folders_are_saved_though_another_node_moves_them_while_their_task_runs() {
+    let rules = "files = [{ path = 'other/**', commit = 'close' }, { path = 'out/*.ms', save_to = 'results' }]";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    let line = "mkdir -p other/a.ms/empty; cd other/a.ms; echo 1 > t; ln -s t link; $WEIR wait t; echo made; read -r
+        mkdir later; ln -s t latest";
+    let mut image = cluster.task(0, "image", line);
+    image.wait_for_output("made");
+    cluster.task(1, "publish", "mv other/a.ms out").succeeds();
+    assert_eq!(saved(&cluster, "out/a.ms"), ["empty/", "link -> t", "t: 1"]);
+    image.send_line("");
+    image.succeeds();
+    assert_eq!(
+        saved(&cluster, "out/a.ms"),
+        ["empty/", "later/", "latest -> t", "link -> t", "t: 1"]
+    );
+}
+
+#[test]
+fn a_file_that_is_cut_short_on_two_nights_keeps_a_note_in_each_version() {
+    let cluster = cluster();
+    for night in [1, 2] {
+        let line = format!("mkdir out/z; echo {night} | tee out/z/{{a,b}}; false");
+        cluster.task(0, "image", &line).fails();
+        for name in ["out/z/a", "out/z/b"] {
+            cluster.weir(&["accept", name]).succeeds();
+            cluster.weir(&["wait", "--saved"]).succeeds();
+        }
+        cluster.weir(&["rm", "-r", "out/z"]).succeeds();
+    }
+    for version in [saved(&cluster, "out/z"), set_aside(&cluster, "out/z")] {
+        assert_eq!(
+            version.iter().filter(|it| it.contains(".weir-cut-short")).count(),
+            2,
+            "{version:?}"
+        );
+    }
+}

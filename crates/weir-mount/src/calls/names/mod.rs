@@ -8,5 +8,5 @@ pub mod postponed;
 pub mod remove;
 pub mod rename;
 pub mod saving;
-mod thinning;
+pub mod thinning;
 pub mod unruled;

@@ -43,6 +43,7 @@ pub(crate) async fn rename(
         }
         _ => HeldBelow::default(),
     };
+    Box::pin(saving::will_move(call, &to, &entry)).await?;
     let mut terms = call.terms(&to.path);
     let current = entry.file().map(|file| &file.current);
     if let Some(of) = current.filter(|_| hold.is_none())

@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures_util::{StreamExt, stream};
 use weir_core::{
     Action, DirId, DirView, Entry, Errand, Generation, Kind, Name, Outcome, Query, Refusal,
     Request, State, Topic,
@@ -22,6 +23,8 @@ use crate::fs::Fs;
 use crate::tasks::made::REMEMBERED;
 use crate::tasks::task::TaskState;
 use crate::waits::waiters::Awaited;
+
+const LOOKS_AT_ONCE: usize = 16;
 
 /// Notes a new folder or link.
 pub(crate) async fn made(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
@@ -54,6 +57,20 @@ pub(crate) async fn unmade(call: &Call, place: &Place, entry: &Entry) -> Result<
     add_errands(call, &place.path, to_withdraw(call, &place.path, entry)).await
 }
 
+/// Comes before a rename of `entry`.
+pub(crate) async fn will_move(call: &Call, to: &Place, entry: &Entry) -> Result<()> {
+    let (node, mover) = (&call.fs.node, call.identity().attempt);
+    let may_be_others = match &entry.kind {
+        Kind::File(file) => file.current.state.sum().is_some() && !file.current.is_by(mover),
+        kind => matches!(kind, Kind::Dir(_)),
+    };
+    if !may_be_others || !is_product(node, to.path.split().0) {
+        return Ok(());
+    }
+    let noted = call.logged(&to.path, node.note_brought(mover, &to.path)).await?;
+    noted.map_err(|refusal| Why::from(refusal).at_output(&to.path))
+}
+
 fn note_removed(call: &Call, path: &Name, entry: &Entry) {
     if matches!(entry.kind, Kind::Dir(_)) && is_product(&call.fs.node, path) {
         let removed = &mut call.process().task.identity.made.names.lock().removed_folders;
@@ -66,7 +83,8 @@ fn is_lost_unsaved(call: &Call, place: &Place, entry: &Entry) -> bool {
         && call.fs.node.save_to(&place.path).is_some()
 }
 
-/// Follows a rename of what was `entry`. The shards see to what is owed at the new path, but for a link.
+/// Follows a rename of what was `entry`. The shards see to what is owed at the new path, but for a link,
+/// and for the links and empty folders of a task that runs.
 pub(crate) async fn moved(call: &Call, from: &Place, to: &Place, entry: &Entry) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
     mark_replacing(call, to, entry).await?;
@@ -80,6 +98,10 @@ pub(crate) async fn moved(call: &Call, from: &Place, to: &Place, entry: &Entry) 
         let make = to_make(node, to.dir, &to.path, entry);
         errands.extend(call.wait(&to.path, Awaited::Cluster, make).await?);
     }
+    if matches!(entry.kind, Kind::Dir(_)) && node.pipeline().saves_within(&to.path) {
+        let others = others_leaves(node, task, to, entry);
+        errands.extend(call.wait(&to.path, Awaited::Cluster, others).await?);
+    }
     if node.pipeline().saves_within(&from.path) {
         // Only now, since files may have committed under their old paths until the rename was over.
         let tree = tree(node, from.dir, &from.path, entry);
@@ -89,6 +111,24 @@ pub(crate) async fn moved(call: &Call, from: &Place, to: &Place, entry: &Entry) 
     }
     errands.reverse();
     add_errands(call, &to.path, errands).await
+}
+
+/// What saves the links and empty folders that other tasks have made in a folder that has come to `to`. One that
+/// is ending may have looked for its own already.
+async fn others_leaves(node: &Node, task: &TaskState, to: &Place, entry: &Entry) -> Vec<Errand> {
+    let (tree, mut errands) = (tree(node, to.dir, &to.path, entry).await, Vec::new());
+    let parents: HashSet<&[u8]> = tree.iter().map(|it| it.path.split().0).collect();
+    for leaf in tree.iter().filter(|it| !parents.contains(&it.path[..])) {
+        let maker = match &leaf.entry.kind {
+            Kind::Symlink(link) => link.maker,
+            &Kind::Dir(dir) => node.look(dir, |view| view.info().maker).await,
+            Kind::File(_) | Kind::Pipe => None,
+        };
+        if maker.is_some() && maker != task.identity.attempt {
+            errands.extend(to_make(node, leaf.dir, &leaf.path, &leaf.entry).await);
+        }
+    }
+    errands
 }
 
 /// A folder comes where this task has removed one, or moved one away.
@@ -161,6 +201,8 @@ pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Resu
     let dirs: HashSet<_> = others.values().filter_map(dir_of).collect();
     let (node, mut errands) = (&fs.node, unnoted(&fs.node, task).await?);
     let is_own = |entry: &Entry| others.contains_key(&entry.inode);
+    let mut unseen = others.clone();
+    unseen.retain(|_, it| !it.unlinked.load(Relaxed));
     for named in
         others.values().filter(|it| !it.unlinked.load(Relaxed) && !dirs.contains(&it.dir()))
     {
@@ -170,12 +212,34 @@ pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Resu
         let entry = entry.filter(|it| it.inode == named.inode);
         let Some(entry) = entry.filter(|_| node.pipeline().saves_within(&top)) else { continue };
         let tree = tree(node, dir, &top, &entry).await;
+        tree.iter().for_each(|it| drop(unseen.remove(&it.entry.inode)));
         let parents: HashSet<&[u8]> = tree.iter().map(|it| it.path.split().0).collect();
         for leaf in tree.iter().filter(|it| is_own(&it.entry) && !parents.contains(&it.path[..])) {
             errands.extend(to_make(node, leaf.dir, &leaf.path, &leaf.entry).await);
         }
     }
+    let strays = Vec::from_iter(unseen.values().map(|named| to_make_if_moved(node, named)));
+    let strays: Vec<_> = stream::iter(strays).buffered(LOOKS_AT_ONCE).collect().await;
+    errands.extend(strays.into_iter().flatten());
     thinning::finish(fs, task, errands, |file| has_written(fs, task, file)).await
+}
+
+/// For a link or empty folder that another node may have moved to a saved path, of which this one is not told.
+async fn to_make_if_moved(node: &Node, named: &NamedFile) -> Option<Errand> {
+    let entry = named.last_entry();
+    if let Kind::Dir(dir) = entry.kind {
+        let path_if_empty = |view: &DirView| {
+            let is_empty = view.info().exists && view.entries().next().is_none();
+            is_empty.then(|| view.info().path.clone())
+        };
+        node.look(dir, path_if_empty).await?;
+        node.sync(Topic::Dir(dir)).await;
+        return to_make(node, dir, &node.look(dir, path_if_empty).await?, &entry).await;
+    }
+    let Place { dir, name, .. } = named.place();
+    node.sync(Topic::Dir(dir)).await;
+    let (path, now) = node.look(dir, |view| (view.info().path.join(&name), view.get(&name))).await;
+    to_make(node, dir, &path, &now.filter(|it| it.inode == named.inode)?).await
 }
 
 /// What saves the links and empty folders that a task has no note of: those of its earlier attempts, and its
