@@ -58,6 +58,12 @@ impl Redirected {
         all
     }
 
+    /// Tells the log which of them a loop has given to an earlier task too, whose retry must not empty them.
+    pub async fn log_sharing(&self, fs: &Fs, task: &TaskState) {
+        let shared = self.logs.iter().chain(&self.others).filter(|it| it.is_second_of_loop(task));
+        join_all(shared.map(|it| it.log_joiner(&fs.node, task.identity.attempt))).await;
+    }
+
     /// Takes those on which the task's success depends. If it `has_no_others`, that goes for any that it
     /// is the first to write.
     pub fn take_outputs(&mut self, task: &TaskState, has_no_others: bool) -> Vec<Arc<GrowingFile>> {

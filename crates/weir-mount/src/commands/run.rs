@@ -156,6 +156,9 @@ impl Task {
             report.cause = Some(cause.unwrap_or_else(|| "a file that it wrote has failed".into()));
         }
         let has_no_others = report.committed_count == 0 && !read.is_empty();
+        if report.ok {
+            redirected.log_sharing(&self.fs, &self.state).await;
+        }
         unfinished.extend(redirected.take_outputs(&self.state, has_no_others));
         if !read.is_empty() {
             redirected.sync(&self.fs).await;

@@ -34,6 +34,14 @@ impl GrowingFile {
         borrowers.iter().find(|it| it.step.is_some()).is_some_and(|first| first.key == task.key)
     }
 
+    /// Whether `task` is the second, and the descriptor is that of a script outside `weir run`.
+    pub fn is_second_of_loop(&self, task: &TaskState) -> bool {
+        let state = self.state.borrow();
+        let second = state.borrowers.iter().filter(|it| it.step.is_some()).nth(1);
+        second.is_some_and(|it| it.key == task.key)
+            && state.tasks.iter().all(|it| it.step.is_none())
+    }
+
     /// For a script outside `weir run` that has only opened it for a task. Its own end is not waited for.
     pub fn dismiss(&self, script: &TaskState) {
         self.update(|state| {

@@ -91,14 +91,15 @@ async fn judge_outputs(
         if !(taken.insert(path.clone()) && (appends || launch.setting.shares_output)) {
             continue;
         }
-        let state = match client.query(&Ask::Inspect(path)).await? {
-            Facts::Leaf(listed) => listed.entry.file().map(|file| file.current.state.clone()),
+        let file = match client.query(&Ask::Inspect(path)).await? {
+            Facts::Leaf(listed) => listed.entry.file().map(|file| file.current.clone()),
             Facts::Missing | Facts::Dir(_) => None,
         };
-        launch.setting.shares_output = match state {
+        let has_joiners = file.as_ref().is_some_and(|file| !file.joiners.is_empty());
+        launch.setting.shares_output = match file.map(|file| file.state) {
             None => false,
             // It may hold the rows of tasks that have succeeded, and will not run again.
-            Some(State::Failed(_)) => appends || launch.setting.shares_at_once,
+            Some(State::Failed(_)) => appends || launch.setting.shares_at_once || has_joiners,
             Some(State::Committed(sum)) if sum.bytes == 0 => false,
             Some(_) => !appends,
         };

@@ -104,6 +104,32 @@ fn a_failed_table_of_parallel_tasks_is_not_replaced_by_one_row() {
 }
 
 #[test]
+fn the_failed_table_of_a_loop_is_not_replaced_by_its_first_row() {
+    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
+    for loses_node in [false, true] {
+        let cluster = Cluster::builder(WEIR, rules).nodes(4).start();
+        cluster.task(1, "w", "echo 1 | tee raw{1,2,3}").succeeds();
+        let task = format!("$WEIR run --step r --node {} -- cat raw$n", cluster.name(0));
+        let line = format!(
+            "exec 3> table; for n in 1 2 3; do {task} >&3; done; echo done; read -r; kill -9 $$"
+        );
+        let mut script = cluster.shell(0, &line);
+        script.wait_for_output("done");
+        match loses_node {
+            true => cluster.kill(0),
+            false => script.send_line(""),
+        }
+        cluster.wait_state(1, "table", "failed");
+        weir_testkit::wait_until("its first task to fail", || {
+            cluster.weir(&["retries"]).stdout.contains("raw1")
+        });
+        assert_says(&retry(&cluster, "cat").fails(), &["--needs stdout"]);
+        cluster.weir(&["accept", "table"]).succeeds();
+        assert_eq!(table(&cluster), "1\n1\n1\n");
+    }
+}
+
+#[test]
 fn redirections_leave_the_mount_of_a_node_that_has_been_drained() {
     let cluster = with_broken(1, 4);
     cluster.shell(0, &format!("i=1; echo > in; {ROW} < in > table || true")).succeeds();
