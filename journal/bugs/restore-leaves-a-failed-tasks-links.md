@@ -4,10 +4,9 @@
 
 **Cause.** The restore looked only at files and folders.
 
-**Fix.** It removes that task's links to the files and folders that go, and those in such folders. Its other links stay, since a link keeps no earlier version.
-
-**Open.** So a new link to anything else is left in the restored folder: `a_restore_removes_a_new_link_to_an_old_file`, which is expected to fail. Remove it by hand. Left to try: having the log say whether a link took the place of another.
+**Fix.** A link records the place where it was made, unless its task had taken something away from there. The restore removes the failed task's links that are still in that place, those to the files and folders that go, and those in such folders.
+Its other links may have replaced one of the last version, so they stay: a link keeps no earlier version. So do those from before log format 8, which added the field.
 
 **Failed attempt.** Removing all of its links. A review found that this deleted those that the task had only made again, as `ln -sfn` and `tar` do.
 
-**Test.** `commands folders::a_restore_removes_the_links_that_the_failed_task_added`.
+**Tests.** `commands folders::a_restore_removes_the_links_that_the_failed_task_added`, `a_restore_removes_a_new_link_to_an_old_file`.

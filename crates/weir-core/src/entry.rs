@@ -43,11 +43,25 @@ pub struct Symlink {
     /// The task that made it.
     #[serde(default, deserialize_with = "crate::added")]
     pub maker: Option<Attempt>,
+    /// The [`Self::place`] where it was made, unless its task had taken something else away from there.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub new_at: Option<u64>,
+}
+
+impl Symlink {
+    pub fn place(dir: DirId, name: &[u8]) -> u64 {
+        crate::digest(dir.maker.0, [&dir.serial.to_le_bytes()[..], name])
+    }
+
+    /// Whether this place, where it is now, was free before its task.
+    pub fn is_new(&self, dir: DirId, name: &[u8]) -> bool {
+        self.new_at == Some(Self::place(dir, name))
+    }
 }
 
 impl<T: Into<Name>> From<T> for Symlink {
     fn from(target: T) -> Self {
-        Self { target: target.into(), maker: None }
+        Self { target: target.into(), maker: None, new_at: None }
     }
 }
 

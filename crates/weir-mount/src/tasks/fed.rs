@@ -5,10 +5,11 @@ use std::collections::{BTreeSet, HashMap};
 use parking_lot::Mutex;
 use weir_core::{DirId, GenId};
 
-/// The removal or renaming of another task's file.
+/// The removal or renaming of another task's file or folder.
 pub(crate) struct Claim {
     pub dir: DirId,
-    pub inode: u64,
+    /// Its own, or those of the files in a folder.
+    pub inodes: Vec<u64>,
     pub at_ns: i64,
 }
 

@@ -12,6 +12,7 @@ use weir_core::{
 use crate::files::named::NamedFile;
 use crate::files::sources::Sources;
 use crate::tasks::lineage::Lineage;
+use crate::tasks::links::Links;
 use crate::tasks::made::Made;
 use crate::tasks::progress::Progress;
 use crate::tasks::temporaries::Temporaries;
@@ -47,6 +48,7 @@ pub(crate) struct Identity {
     pub may_mend: bool,
     pub waits_for_retries: bool,
     pub made: Made,
+    pub links: Links,
     pub sources: Sources,
     outputs: Mutex<Outputs>,
 }

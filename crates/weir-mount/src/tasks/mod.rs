@@ -4,6 +4,7 @@ pub mod fed;
 pub mod folders;
 pub mod identity;
 pub mod lineage;
+pub mod links;
 pub mod listed;
 pub mod locks;
 pub mod made;

@@ -27,7 +27,7 @@ impl Server {
     }
 
     /// Undoes what failed tasks did to a file or to a folder's files. The files and empty folders that
-    /// those same tasks had added go too, with their links to them.
+    /// those same tasks had added go too, with their new links.
     pub(super) async fn restore(&self, top: &Name) -> Result<Restored> {
         let (parent, entry) = self.node.resolve(top, true).await?;
         let (mut failed, mut folders, mut links) = (Vec::new(), Vec::new(), Vec::new());
@@ -67,7 +67,8 @@ impl Server {
             let (folder, target) = (Name::from(found.path.split().0), paths::as_path(&link.target));
             let reached = paths::normalize(&paths::as_path(&folder).join(target)).ok();
             is_culprit(link.maker)
-                && (going.contains(&folder)
+                && (link.is_new(found.dir, found.path.split().1)
+                    || going.contains(&folder)
                     || target.is_relative() && reached.is_some_and(|it| going.contains(&it)))
         });
         // In this order, the command can be run again if it is cut short.

@@ -124,9 +124,14 @@ fn a_salvage_counts_an_accepted_file_as_incomplete() {
 #[test]
 fn a_restore_removes_a_new_link_to_an_old_file() {
     let cluster = Cluster::start(WEIR, PIPELINE);
-    cluster.task(0, "ingest", TABLE).succeeds();
-    cluster.task(1, "flag", "cd raw/a.ms; echo 2 >> table.f0; ln -s table.dat new; exit 1").fails();
+    cluster
+        .task(0, "ingest", &format!("{TABLE}; ln -s table.dat again; ln -s table.dat moved"))
+        .succeeds();
+    let update = "cd raw/a.ms; echo 2 >> table.f0; ln -s table.dat new
+        rm again; ln -s table.dat again; rm again; ln -s table.dat again
+        ln -s table.dat tmp; rm moved; mv tmp moved; exit 1";
+    cluster.task(1, "flag", update).fails();
     cluster.weir(&["salvage", "--restore", "raw/a.ms"]).succeeds();
-    let is_left = cluster.path(2, "raw/a.ms/new").is_symlink();
-    weir_testkit::known_bug("restore-leaves-a-failed-tasks-links", || assert!(!is_left));
+    let names = cluster.task(2, "check", "echo $(ls raw/a.ms)").succeeds();
+    assert_eq!(names, "FIELD again moved table.dat table.f0\n");
 }

@@ -499,8 +499,121 @@ fn a_folder_that_a_retry_was_told_is_absent_is_empty_once_it_has_made_it() {
         test -e $SCRATCH/mended";
     named(&cluster, 0, "w", "a", job).fails();
     touch(&cluster, "mended");
+    assert_eq!(named(&cluster, 1, "w", "a", job).succeeds(), "");
+}
+
+#[test]
+fn a_lost_tasks_retry_unpacks_its_links_again() {
+    let cluster = Cluster::builder(WEIR, "").nodes(4).start();
+    let fill = "mkdir -p src/sub; echo 1 > src/sub/a; ln -s a src/sub/b; ln -s sub/b src/c; tar cf src.tar -C src .";
+    cluster.task(0, "prep", fill).succeeds();
+    let job = format!("mkdir w; tar xkf src.tar -C w; ln -s c w/d; {PAUSE}; cat w/d");
+    let _lost = paused(named(&cluster, 3, "w", "a", &job));
+    cluster.kill(3);
+    cluster.wait_state(1, "w/sub/a", "failed");
+    wait_until("its task to fail", || awaited(&cluster) == 1);
+    assert!(resumed(paused(named(&cluster, 1, "w", "a", &job))).succeeds().ends_with("1\n"));
+}
+
+#[test]
+fn a_retry_finds_the_links_that_a_committed_file_may_speak_of() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "linked", commit = "close" }]"#);
+    cluster.task(0, "w", "echo 1 > data").succeeds();
+    let job =
+        "mkdir -p w; test -e linked || { ln -s ../data w/in; touch linked; $WEIR wait linked; }
+        cat w/in > w/out; test -e $SCRATCH/mended";
+    named(&cluster, 0, "w", "a", job).fails();
+    touch(&cluster, "mended");
+    named(&cluster, 1, "w", "a", job).succeeds();
+}
+
+#[test]
+fn a_retry_can_make_its_link_again_after_its_task_has_removed_a_ticket() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "echo job > ticket").succeeds();
+    let job = "rm -f ticket; mkdir w; echo 1 > w/a; ln -s a w/b; test -e $SCRATCH/mended";
+    named(&cluster, 0, "w", "a", job).fails();
+    touch(&cluster, "mended");
     let retry = named(&cluster, 1, "w", "a", job).wait();
     weir_testkit::known_bug("retrys-new-folder-has-the-failed-attempts-links", || {
-        assert_eq!(retry.succeeds(), "")
+        drop(retry.succeeds())
+    });
+}
+
+/// What the retry prints, if it succeeds, of a `job` in a folder that has been given `fill`. Its first attempt
+/// fails at its second `stop`.
+fn after_stop(cluster: &Cluster, dir: &str, fill: &str, job: &str) -> Option<String> {
+    cluster.task(0, "prep", &format!("mkdir {dir}; cd {dir}; {fill}")).succeeds();
+    let stop = format!(
+        "stop() {{ echo >> $SCRATCH/{dir}; test $(wc -l < $SCRATCH/{dir}) != 2 || exit 1; }}"
+    );
+    let job = format!("{stop}; cd {dir}; {job}");
+    named(cluster, 0, "w", dir, &job).fails();
+    let retry = named(cluster, 1, "w", dir, &job).wait();
+    retry.status.success().then_some(retry.stdout)
+}
+
+#[test]
+fn a_retry_does_not_lose_the_work_on_folders_that_its_task_has_moved() {
+    let cluster = Cluster::start(WEIR, "");
+    let fill = "mkdir -p in/{1,2,3} done; for n in 1 2 3; do echo $n > in/$n/d; done";
+    let after = |dir, work: &str, end: &str| {
+        after_stop(&cluster, dir, fill, &format!("for n in $(ls in); do {work}; stop; done; {end}"))
+    };
+    let all = Some("1\n2\n3\n".into());
+    assert_eq!(after("p", "cat in/$n/d >> all; mv in/$n done", "cat all"), all);
+    assert_eq!(after("q", "sort in/$n/d > in/$n/out; mv in/$n done", "cat done/*/out"), None);
+    assert_eq!(after("r", "sed -i s/^/cal/ in/$n/d; mv in/$n done", "cat done/*/d"), None);
+    assert_eq!(after("s", "mv in/$n done; cat done/$n/d >> all", "cat all"), None);
+    // Neither its own folder nor one that it has only moved aside takes anything from it.
+    let own = "mkdir new; cat in/*/d > new/all; mv new out; stop; stop; cat out/all";
+    assert_eq!(after_stop(&cluster, "t", fill, own), all);
+    let aside = "echo 1 >> all; test -e old || mv in old; seq 2 3 >> all; stop; stop; cat all";
+    assert_eq!(after_stop(&cluster, "u", fill, aside), all);
+}
+
+#[test]
+fn a_retry_finds_what_its_task_took_from_a_file_that_it_renamed_another_over() {
+    let cluster = Cluster::start(WEIR, "");
+    let fill = "echo 1 > all; echo 2 > now; echo 3 > next";
+    let job = "if test -e next; then cat now >> all; mv next now; fi; stop; stop; cat all now";
+    assert_eq!(after_stop(&cluster, "p", fill, job).as_deref(), Some("1\n2\n3\n"));
+    let edit = "cat now >> all; sed -i s/2/3/ now; stop; stop; cat all now";
+    assert_eq!(after_stop(&cluster, "q", fill, edit).as_deref(), Some("1\n2\n3\n"));
+}
+
+#[test]
+fn a_retry_finds_what_its_task_read_through_the_links_that_it_removed() {
+    let fill = "mkdir in; for n in 1 2 3; do echo $n > d$n; ln -s ../d$n in/$n; done";
+    let job = "for f in in/*; do cat $f >> all; rm $f; stop; done; cat all";
+    assert_eq!(after_stop(&Cluster::start(WEIR, ""), "p", fill, job).as_deref(), Some("1\n2\n3\n"));
+}
+
+#[test]
+fn a_retry_does_not_lose_the_work_whose_tickets_its_task_removed_unread() {
+    let job = "for n in $(ls in); do echo $n >> all; rm in/$n; stop; done; cat all";
+    let all = after_stop(&Cluster::start(WEIR, ""), "p", "mkdir in; touch in/{1,2,3}", job);
+    weir_testkit::known_bug("retry-loses-work-of-empty-or-linked-tickets", || {
+        assert!(all.is_none_or(|all| all == "1\n2\n3\n"))
+    });
+}
+
+const STALE_STAMPS: &str =
+    "mkdir cal; echo old > cal/f; touch -d yesterday cal stamp; echo new > raw";
+
+#[test]
+fn a_retry_does_not_trust_a_stamp_that_its_task_touched_before_the_work() {
+    let job = "test stamp -nt raw || { touch stamp; cp raw cal/f; }; stop; stop; cat cal/f";
+    let made = after_stop(&Cluster::start(WEIR, ""), "p", STALE_STAMPS, job);
+    assert_eq!(made.as_deref(), Some("new\n"));
+}
+
+#[test]
+fn a_retry_does_not_trust_the_time_that_its_task_gave_to_a_folder() {
+    let job = "test cal -nt raw || { cp raw cal/f; touch cal; }; stop; stop; cat cal/f";
+    let cluster = Cluster::start(WEIR, "");
+    let made = after_stop(&cluster, "p", &format!("{STALE_STAMPS}; touch -d yesterday cal"), job);
+    weir_testkit::known_bug("retry-of-make-trusts-a-folders-time", || {
+        assert!(made.is_none_or(|made| made == "new\n"))
     });
 }

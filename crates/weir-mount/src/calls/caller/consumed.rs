@@ -7,7 +7,8 @@
 use futures_util::future::join_all;
 use std::sync::Arc;
 
-use weir_core::{Entry, GenId, Generation};
+use weir_core::{Author, DirId, Entry, GenId, Generation, Kind, State};
+use weir_node::Walked;
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
@@ -15,26 +16,76 @@ use crate::error::Result;
 use crate::growing::file::GrowingFile;
 use crate::growing::interim::Kept;
 use crate::tasks::fed::Claim;
+use crate::waits::waiters::Awaited;
 
 /// Each may be one that rested, and takes memory while it is awake.
 const OUTPUTS_AT_ONCE: usize = 128;
 
 /// Comes before `entry` is removed from `place`, or renamed.
 pub(super) async fn will_consume(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
+    match feed(call, place, entry).await? {
+        Some(is_spent) => claim(call, place, vec![entry.inode], is_spent).await,
+        None => Ok(()),
+    }
+}
+
+/// Comes before a file that the task has not made is renamed over `entry`.
+pub(super) async fn will_replace(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
+    feed(call, place, entry).await.map(drop)
+}
+
+/// Comes before another task's folder is renamed. That moves each file below it.
+pub(super) async fn will_move_folder(call: &Call, place: &Place, dir: DirId) -> Result<()> {
+    let (identity, task) = (call.identity(), &call.process().task);
+    let (mut inodes, mut inside) = (Vec::new(), Vec::new());
+    let walked = call.fs.node.walk(dir, |Walked { entry, .. }| {
+        if entry.generations().any(|it| is_for_good(call, it)) {
+            inodes.push(entry.inode);
+        }
+        let current = entry.file().map(|file| &file.current);
+        let own = identity.attempt.map(Author::Task);
+        inside.extend(
+            current.filter(|it| it.state == State::Growing && it.author == own).map(|it| it.id),
+        );
+    });
+    call.wait(&place.path, Awaited::Cluster, walked).await?;
+    if inodes.is_empty() {
+        return Ok(());
+    }
+    // The retry will not come back to what the task has done in there. No part of that may pass for a commit.
+    let mut is_spent = keep(call, place, inside, |it| it.has_news(0), Kept::Nothing).await?;
+    if let Some(opened_ns) =
+        inodes.iter().filter_map(|&it| identity.sources.first_opened_ns(it)).min()
+    {
+        let ids = [task.growing_files(usize::MAX), task.fed.will_consume(opened_ns)].concat();
+        is_spent |= keep(call, place, ids, |it| it.has_news(opened_ns), Kept::Appends).await?
+            || task.fed.has_ended_one_since(opened_ns);
+    }
+    claim(call, place, inodes, is_spent).await
+}
+
+/// Whether it has committed bytes that a retry cannot make again.
+fn is_for_good(call: &Call, file: &Generation) -> bool {
+    file.state.sum().is_some_and(|sum| sum.bytes > 0)
+        && (!call.identity().made.wrote_already(file.id) || call.process().task.fed.has_consumed())
+}
+
+/// Keeps what may be made from `entry`. If its loss can be a claim, says whether anything has been made of it.
+async fn feed(call: &Call, place: &Place, entry: &Entry) -> Result<Option<bool>> {
     let (identity, task) = (call.identity(), &call.process().task);
     let own = call.fs.growing_here(entry).filter(|it| it.is_written_by(call.process()));
     let is_irreplaceable = |it: &Generation| match &own {
         Some(own) if own.id == it.id => own.is_shared() || task.fed.contains(it.id),
-        _ => {
-            it.state.sum().is_some_and(|sum| sum.bytes > 0)
-                && (!identity.made.wrote_already(it.id) || task.fed.has_consumed())
-        }
+        _ => is_for_good(call, it),
     };
     // SQLite removes these once it has copied the journal into its database, and nowhere else.
     let database = place.path.strip_suffix(b"-wal").or(place.path.strip_suffix(b"-shm"));
     let opened_ns = database.map(|_| 0).or_else(|| identity.sources.first_opened_ns(entry.inode));
-    if !entry.generations().any(is_irreplaceable) {
-        return Ok(());
+    // To follow a link is to open it.
+    let is_anothers_link = matches!(&entry.kind, Kind::Symlink(link)
+        if link.maker != identity.attempt && !identity.follows(link.maker));
+    if !is_anothers_link && !entry.generations().any(is_irreplaceable) {
+        return Ok(None);
     }
     // A hard link has the bytes, though nobody has opened them.
     let twins = entry.file().map_or(&[][..], |file| &file.current.twins);
@@ -55,14 +106,15 @@ pub(super) async fn will_consume(call: &Call, place: &Place, entry: &Entry) -> R
     };
     let kept = if its_journal { Kept::All } else { Kept::Appends };
     let has_fed = keep(call, place, ids, is_fed, kept).await?;
-    if its_journal {
-        return Ok(());
-    }
-    let is_spent =
-        has_fed || opened_ns.is_some_and(|opened_ns| task.fed.has_ended_one_since(opened_ns));
-    let claim = Claim { dir: place.dir, inode: entry.inode, at_ns: weir_node::wall_ns() };
+    let has_ended_one = opened_ns.is_some_and(|opened_ns| task.fed.has_ended_one_since(opened_ns));
+    Ok((!its_journal).then_some(has_fed || has_ended_one))
+}
+
+async fn claim(call: &Call, place: &Place, inodes: Vec<u64>, is_spent: bool) -> Result<()> {
+    let (identity, task) = (call.identity(), &call.process().task);
+    let claim = Claim { dir: place.dir, inodes, at_ns: weir_node::wall_ns() };
     let Some(last) = task.fed.claims(claim, is_spent) else { return Ok(()) };
-    if identity.sources.first_opened_ns(last.inode).is_some() {
+    if last.inodes.iter().any(|&inode| identity.sources.first_opened_ns(inode).is_some()) {
         // It will write on after this removal too, so no version that is kept now would do.
         let ids = [task.growing_files(usize::MAX), task.fed.will_consume(last.at_ns)].concat();
         keep(call, place, ids, |output| output.has_news(last.at_ns), Kept::Nothing).await?;

@@ -1,0 +1,12 @@
+# A retry loses the work whose tickets its task removed unread
+
+`for t in $(ls q); do cat d$t >> all; rm q/$t; done` was killed after two tickets. Its retry gave 0, and `all` had only the third. A tester of ordinary programs found it.
+
+**Cause.** Only the removal of a file that has bytes, and that the task has opened, [keeps its work from going back](retry-loses-parts-consumed-into-a-new-archive.md).
+
+**Fix,** for tickets that are links. To follow another task's link counts as opening it: `tasks going_back::a_retry_finds_what_its_task_read_through_the_links_that_it_removed`.
+
+**Open.** The work is lost if the ticket is empty or never opened, or if the task marks it done with `mkdir`: `a_retry_does_not_lose_the_work_whose_tickets_its_task_removed_unread`, which is expected to fail.
+A task that appends its rows and clears away old files or a lock file makes the same calls, and its retry must start without those rows. No rule serves both. To give both `EIO` would end the clean start of every task that tidies up.
+
+**To avoid it,** give each ticket some bytes and read it, or give each result a file with `commit = "close"`.
