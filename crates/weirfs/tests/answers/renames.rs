@@ -26,6 +26,75 @@ fn a_file_that_moves_with_its_folder_must_meet_its_new_rule() {
     assert_eq!(cluster.task(1, "r", line).succeeds(), "a\nb\n600 5\n");
 }
 
+/// Another task appends to `tmp/d/f` once the rename in `line` has begun to copy it.
+fn append_outlives_a_copy(line: &str) {
+    let cluster = Cluster::builder(WEIR, PIPELINE).memory("512MiB").start();
+    // The copy takes longest on the node that does not hold the file.
+    for node in 0..3 {
+        let write = "rm -rf tmp out; mkdir -p tmp/d out; head -c 100M /dev/zero > tmp/d/f";
+        cluster.task(0, "w", write).succeeds();
+        let code = r#"file = os.open("tmp/d/f", os.O_WRONLY | os.O_APPEND); print()
+while "committed" in os.popen("$WEIR ls tmp/d/f 2>&1").read(): pass
+os.write(file, b"more"); os.fsync(file)"#;
+        let appender = started(&cluster, node, "w", &python(code));
+        cluster.task(node, "w", line).succeeds();
+        appender.succeeds();
+        let look = "stat -c %s out/d/f; tail -c 4 out/d/f";
+        assert_eq!(cluster.task(1, "r", look).succeeds(), "104857604\nmore");
+    }
+}
+
+#[test]
+fn an_append_outlives_the_copy_that_a_folders_rename_makes() {
+    append_outlives_a_copy("mv tmp/d out");
+}
+
+#[test]
+fn an_append_outlives_the_copy_that_a_files_rename_makes() {
+    append_outlives_a_copy("mkdir out/d; mv tmp/d/f out/d");
+}
+
+#[test]
+fn a_size_does_not_shrink_while_an_append_copies_its_file() {
+    let cluster = Cluster::builder(WEIR, "").memory("512MiB").start();
+    cluster.task(0, "w", "head -c 100M /dev/zero > f").succeeds();
+    let code = r#"print(); least = size = 100 << 20
+while size <= 100 << 20: size = os.stat("f").st_size; least = min(least, size)
+print(least >> 20)"#;
+    let mut looker = cluster.shell(0, &python(code));
+    looker.wait_for_output("\n");
+    cluster.task(0, "w", "echo more >> f").succeeds();
+    let least = looker.succeeds();
+    weir_testkit::racing_bug("size-shrinks-while-an-append-copies", || {
+        assert_eq!(least.trim(), "100")
+    });
+}
+
+#[test]
+fn a_growing_file_that_moves_with_its_folder_must_have_its_declared_size() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'raw/*/*', commit = { bytes = 4 } }]");
+    let rename = |name| python(&format!(r#"os.rename("{name}", "raw/{name}")"#));
+    let line = format!("mkdir raw whole; printf 1234 > whole/a; {}", rename("whole"));
+    cluster.task(0, "w", &line).succeeds();
+    cluster.task(0, "w", "mkdir short; printf 12 > short/a; mv short raw").fails();
+    assert_eq!(cluster.task(1, "r", "cat raw/whole/a").succeeds(), "1234");
+    cluster.task(1, "r", "cat raw/short/a").fails_with(EIO);
+}
+
+#[test]
+fn a_folders_rename_leaves_alone_the_files_of_one_that_had_its_path() {
+    let rules = "files = [{ path = 'work/**' }, { path = 'pub/**', commit = 'close' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let line = "mkdir -p work/tmp; echo half > work/tmp/part; echo; read; false";
+    let mut writer = started(&cluster, 0, "w", line);
+    cluster.task(1, "tidy", "mv work/tmp work/old").succeeds();
+    let line = "mkdir work/tmp; echo a > work/tmp/a; mv work/tmp pub; $WEIR wait pub/a";
+    cluster.task(0, "w", line).succeeds();
+    writer.send_line("");
+    writer.fails();
+    cluster.task(2, "r", "cat work/old/part").fails_with(EIO);
+}
+
 #[test]
 fn a_folders_rename_that_is_refused_leaves_its_files_committed() {
     let cluster = Cluster::start(WEIR, PIPELINE);

@@ -31,6 +31,8 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
     let source = call.fs.inodes.get(node_id)?.named().cloned();
     let source = source.ok_or_else(|| Error::plain(libc::ENOENT))?;
     let from = source.place();
+    // A write before the two are noted as twins would change only one.
+    let starting = call.wait(&from.path, Awaited::Room, source.starting.lock()).await?;
     let (entry, held) = current_entry::held_entry(call, &from, true).await?;
     let entry = entry.filter(|entry| entry.inode == source.inode);
     let entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
@@ -86,6 +88,7 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
     let mtime_ns = growing.map_or(entry.meta.mtime_ns, |growing| growing.mtime_ns.load(Relaxed));
     twin.mtime_ns.store(mtime_ns, Relaxed);
     twin.release(&write_handle);
+    drop(starting);
     filled?;
     let entry = call.entry_at(&to).await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
     Ok(found::found(call, to, &entry, ROOT))

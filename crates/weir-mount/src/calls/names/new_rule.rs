@@ -1,5 +1,6 @@
 //! A renamed file is judged by its new name's rule, also when it moves with its directory.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{DirId, DirView, Entry, Generation, Kind, Name, Refusal, State, Topic};
@@ -100,6 +101,7 @@ pub(crate) async fn hold_below(
             return Err(Why::from(Refusal::NotEmpty).at(to));
         }
     }
+    correct_paths(call, from).await?;
     if call.fs.growing_files.within(from).next().is_some() {
         let withheld = call.logged(to, call.fs.node.withhold_unedited(top, to)).await?;
         withheld.map_err(|refusal| Why::from(refusal).at(to))?;
@@ -116,7 +118,8 @@ pub(crate) async fn hold_below(
                 // It is in no hurry to commit, and may be one of thousands that rest.
                 Kind::File(file)
                     if file.current.state == State::Growing
-                        && call.terms(&path).commit == FileCommit::Exit => {}
+                        && call.terms(&path).commit == FileCommit::Exit
+                        && call.terms(&to).shape.declared_bytes.is_none() => {}
                 Kind::File(_) => hold(call, Place { dir, name, path }, &to, &mut held).await?,
                 Kind::Symlink(_) | Kind::Pipe => {}
             }
@@ -125,12 +128,44 @@ pub(crate) async fn hold_below(
     Ok(held)
 }
 
+/// A growing file is remembered by its path, which another node's rename of a directory leaves behind.
+async fn correct_paths(call: &Call, top: &Name) -> Result<()> {
+    let mut paths = BTreeMap::new();
+    for growing in call.fs.growing_files.within(top) {
+        let dir = growing.named.dir();
+        if let std::collections::btree_map::Entry::Vacant(slot) = paths.entry(dir) {
+            call.wait(top, Awaited::Cluster, call.fs.node.sync(Topic::Dir(dir))).await?;
+            let path = |view: &DirView| view.info().exists.then(|| view.info().path.clone());
+            slot.insert(call.look(dir, top, path).await?);
+        }
+        let place = &mut growing.named.last_seen.lock().0;
+        if let Some(Some(path)) = paths.get(&place.dir) {
+            place.path = path.join(&place.name);
+        }
+    }
+    Ok(())
+}
+
 async fn hold(call: &Call, place: Place, to: &Name, held: &mut HeldBelow) -> Result<()> {
+    let Some(entry) = call.entry_at(&place).await? else { return Ok(()) };
+    let named = call.fs.inodes.named(place.clone(), &entry);
+    // Nobody may join a copy before it is whole.
+    let _starting = call.wait(&place.path, Awaited::Room, named.starting.lock()).await?;
     let (entry, growing) = current_entry::held_entry(call, &place, false).await?;
     let Some((entry, file)) = entry.as_ref().and_then(|it| Some((it, it.file()?))) else {
         return Ok(());
     };
     let (of, terms) = (&file.current, call.terms(to));
+    if let Some((growing, wanted)) =
+        growing.as_ref().map(Hold::growing).zip(terms.shape.declared_bytes)
+        && growing.writer.shape().declared_bytes != Some(wanted)
+        && may_change_rule(call, growing, &place.path)
+    {
+        call.drain(growing).await?;
+        if growing.len() != wanted {
+            return Err(Why::Refused(Refusal::CrossShard).at(to));
+        }
+    }
     if growing.is_some() || !must_grow_again(call, of, &place, &terms).await {
         held.growing.extend(growing);
         return Ok(());

@@ -51,6 +51,10 @@ impl Opening<'_> {
                 _ => call.entry_at(&place).await?,
             };
             if let Some(entry) = entry {
+                // It may have been started since, or be another file than the kernel found.
+                if let Some(named) = call.fs.growing_here(&entry).map(|it| it.named.clone()) {
+                    drop(call.wait(path, Awaited::Room, named.starting.lock()).await?);
+                }
                 return Ok(Some((place, entry)));
             }
         }

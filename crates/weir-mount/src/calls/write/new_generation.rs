@@ -47,6 +47,15 @@ pub(crate) async fn start(
     origin: Origin<'_>,
 ) -> Result<Hold> {
     let (node, path) = (&call.fs.node, &place.path);
+    // Nobody may join a copy before it is whole. The other origins' callers see to that.
+    let moved = match origin {
+        Origin::Moved { entry, .. } => Some(call.fs.inodes.named(from.clone(), entry)),
+        _ => None,
+    };
+    let _starting = match &moved {
+        Some(named) => Some(call.wait(path, Awaited::Room, named.starting.lock()).await?),
+        None => None,
+    };
     let mut terms = call.terms(path);
     let mut start = Start::Empty;
     let mut meta = new_meta(0o644);
