@@ -129,3 +129,17 @@ fn a_retry_may_list_a_temporary_name_that_looks_like_its_result() {
     touch(&cluster, "mended");
     assert_eq!(cluster.task(0, "w", &job).succeeds(), "result.txt\n");
 }
+
+const SCANS: &str = r#"files = [{ path = "cal/*/**", writer = "w", readers = ["r"] }]"#;
+
+#[test]
+fn a_listing_with_no_directory_rule_can_wait_for_a_retry() {
+    let cluster = Cluster::start(WEIR, SCANS);
+    let job = "mkdir -p cal/7; echo 1 > cal/7/a; test -e $SCRATCH/mended";
+    cluster.task(0, "w", job).fails();
+    let mut reader = cluster.spawn(run(&cluster, 1, "r", &["--wait-for-retries"], "cat cal/7/*"));
+    reader.assert_blocked();
+    touch(&cluster, "mended");
+    cluster.task(2, "w", job).succeeds();
+    assert_eq!(reader.succeeds(), "1\n");
+}

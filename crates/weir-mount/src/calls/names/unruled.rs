@@ -15,7 +15,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::fillers::Fillers;
 use crate::calls::caller::filling::Folder;
 use crate::calls::caller::missing::{self, complete};
-use crate::calls::caller::{programs, tar};
+use crate::calls::caller::{programs, retry, tar};
 use crate::error::{Error, Result, Why};
 use crate::handles::listing::{Names, Snapshot};
 use crate::listings::in_place::while_in_place;
@@ -41,9 +41,11 @@ pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> 
     if !call.is_step(|step| pipeline.is_read_at_exit(step, path)) && !means_to_list(call).await {
         return Ok(Names::Unawaited(Mutex::default()));
     }
-    let complete =
-        complete(Folder { call, dir, path, may_wait: true, passed: Mutex::default() }, &fillers);
-    match while_in_place(node, dir, path, complete).await {
+    let completed = || {
+        let folder = Folder { call, dir, path, may_wait: true, passed: Mutex::default() };
+        while_in_place(node, dir, path, complete(folder, &fillers))
+    };
+    match retry::through_retries(call, path, completed).await {
         end @ Err(Error { why: Why::MemberFailed | Why::Unmet(StepFailed(_)), .. }) => {
             Ok(Names::Awaited(call.look(dir, path, Snapshot::of).await?.into(), end))
         }
