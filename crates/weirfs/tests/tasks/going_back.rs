@@ -584,7 +584,7 @@ fn a_retry_finds_what_its_task_took_from_a_file_that_it_renamed_another_over() {
 
 #[test]
 fn a_retry_finds_what_its_task_read_through_the_links_that_it_removed() {
-    let fill = "mkdir in; for n in 1 2 3; do echo $n > d$n; ln -s ../d$n in/$n; done";
+    let fill = "mkdir in; for n in 1 2 3; do echo $n > d$n; ln -s ../d$n in/$n; done; ls -l in";
     let job = "for f in in/*; do cat $f >> all; rm $f; stop; done; cat all";
     assert_eq!(after_stop(&Cluster::start(WEIR, ""), "p", fill, job).as_deref(), Some("1\n2\n3\n"));
 }
@@ -616,4 +616,23 @@ fn a_retry_does_not_trust_the_time_that_its_task_gave_to_a_folder() {
     weir_testkit::known_bug("retry-of-make-trusts-a-folders-time", || {
         assert!(made.is_none_or(|made| made == "new\n"))
     });
+}
+
+#[test]
+fn a_retry_sees_the_old_time_of_a_file_that_its_node_already_knows() {
+    let cluster = Cluster::start(WEIR, "");
+    for (name, work) in [("a", "cp raw a.tmp; mv a.tmp a"), ("b", "cp raw b")] {
+        let fill = format!("echo old > {name}; touch -d yesterday {name}; echo new > raw");
+        cluster.task(0, "prep", &fill).succeeds();
+        let _reader = paused(cluster.task(1, "r", &format!("exec 3< {name}; {PAUSE}")));
+        named(&cluster, 0, "w", name, &format!("{work}; exit 1")).fails();
+        let looks = format!(
+            "for _ in 1 2 3; do test raw -nt {name}; stat --cached=never -c %Y {name}; done; cat {name}"
+        );
+        let seen = named(&cluster, 1, "w", name, &looks).succeeds();
+        let [first, second, third, bytes] = Vec::from_iter(seen.lines())[..] else {
+            panic!("{seen}")
+        };
+        assert_eq!([second, third, bytes], [first, first, "old"]);
+    }
 }

@@ -38,9 +38,6 @@ pub(crate) fn awaited_maker(call: &Call, path: &Name, link: &Symlink) -> Option<
 
 async fn follow(call: &Call, named: &NamedFile, link: Symlink) -> Result<Name> {
     let (node, place) = (&call.fs.node, named.place());
-    if call.identity().attempt.is_some() {
-        call.identity().sources.opened(named.inode);
-    }
     let Some(maker) = awaited_maker(call, &place.path, &link) else { return Ok(link.target) };
     if programs::changes_names(call).await {
         return Ok(link.target);

@@ -245,6 +245,13 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
         let before = call.identity().sees(&place.path, Some(entry));
         return Err(before.map_or_else(|| Error::plain(libc::ENOENT), |_| stale()));
     }
+    // The name's attributes are the failed attempt's.
+    if entry.file().is_some_and(|file| call.identity().has_failed(file))
+        && let Some(before) = entry.clone().rolled_back()
+        && before.file().is_some_and(|file| file.current.id == id)
+    {
+        entry = call.identity().untouched(before);
+    }
     let size = match entry.generation(id) {
         found if waits && found.is_none_or(|found| found.state == State::Growing) => {
             return Err(Box::pin(await_final(call, &place.path)).await?);
