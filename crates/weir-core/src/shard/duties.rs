@@ -190,6 +190,7 @@ impl Duties {
             changed || std::mem::replace(&mut self.views_seen, views.changes()) != views.changes();
         let is_idle = index.needy.is_empty()
             && index.together.is_empty()
+            && index.remains_together.is_empty()
             && index.needy_remains.is_empty()
             && !self.repairs.has_offers()
             && index.kept_until.is_empty()

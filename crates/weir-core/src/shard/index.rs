@@ -21,6 +21,8 @@ pub(super) struct Index {
     pub together: BTreeSet<GenId>,
     /// Failed, with a holder of its remains, and short of two that are staying.
     pub needy_remains: BTreeSet<GenId>,
+    /// The failed generations that have more, of which no two are apart.
+    pub remains_together: BTreeSet<GenId>,
     pub copies: BTreeMap<Incarnation, u64>,
     pub lost: BTreeSet<GenId>,
     pub failed: BTreeSet<GenId>,
@@ -243,6 +245,7 @@ impl Index {
             State::Committed(_) if is_short() => &mut self.needy,
             State::Committed(_) if !following.has_apart(generation) => &mut self.together,
             State::Failed(_) if is_short() => &mut self.needy_remains,
+            State::Failed(_) if !following.has_apart(generation) => &mut self.remains_together,
             _ => return,
         };
         mark(set, generation.id, add);
@@ -250,7 +253,7 @@ impl Index {
 
     /// For when nodes have been added or are being drained. It takes all the shard's `entries`.
     pub fn judge_holders_anew(&mut self, by: &Following, entries: impl Iterator<Item = Entry>) {
-        (self.needy, self.together, self.needy_remains) = Default::default();
+        (self.needy, self.together, self.needy_remains, self.remains_together) = Default::default();
         for entry in entries {
             entry.generations().for_each(|it| self.judge_holders(by, it, true));
         }
@@ -279,7 +282,10 @@ impl Index {
 
     pub fn heap_bytes(&self) -> usize {
         let sets = [&self.needy, &self.together, &self.needy_remains, &self.lost, &self.failed];
-        (sets.map(BTreeSet::len).iter().sum::<usize>() + self.lately_freed.len()) * MARK_BYTES
+        (sets.map(BTreeSet::len).iter().sum::<usize>()
+            + self.remains_together.len()
+            + self.lately_freed.len())
+            * MARK_BYTES
             + self.unsaved.len() * 3 * MARK_BYTES
             + (self.kept as usize + self.links.len()) * KEPT_BYTES
     }

@@ -622,7 +622,7 @@ impl Shard {
             reformed_ns: self.reformed_ns,
             floors: self.following.floors(),
             copies: self.index.copies.clone(),
-            together: self.index.together.len() as u64,
+            together: (self.index.together.len() + self.index.remains_together.len()) as u64,
         }
     }
 }

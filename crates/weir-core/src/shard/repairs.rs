@@ -85,16 +85,22 @@ impl Repairs {
         self.hand_out_remains(shard, roster, out);
     }
 
-    /// What is left of a failed file may have been synced, so it too is kept on two nodes.
+    /// What is left of a failed file may have been synced, so it too is kept on two nodes that are apart.
     fn hand_out_remains(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
+        let index = &shard.index;
         let suits = |id, worker| {
-            shard.generation(id).is_some_and(|it| shard.may_be_given(&it, worker, roster))
+            shard.generation(id).is_some_and(|it| {
+                shard.may_be_given(&it, worker, roster)
+                    && (index.needy_remains.contains(&id)
+                        || shard.following.apart_from(worker, &it).is_some())
+            })
         };
         let workers = |id| shard.second_holders(id, &Vec::from_iter(roster.staying()));
-        let wanted = &shard.index.needy_remains;
-        for (generation, worker) in
-            self.remains.due(wanted, MAX_JOBS, |_| false, suits, workers, out)
-        {
+        let (wanted, most) = match index.needy_remains.is_empty() {
+            true => (&index.remains_together, MAX_MOVES),
+            false => (&index.needy_remains, MAX_JOBS),
+        };
+        for (generation, worker) in self.remains.due(wanted, most, |_| false, suits, workers, out) {
             let from = shard.generation(generation).map(|it| it.holders).unwrap_or_default();
             let job = RemainsJob { generation, from, insists: self.remains.insists(out) };
             out.send(worker.node(), Body::Holder(ToHolder::RepairRemains(job)));

@@ -98,6 +98,33 @@ fn a_cluster_that_is_told_its_racks_moves_apart_and_outlasts_the_loss_of_one() {
 }
 
 #[test]
+fn a_failed_files_synced_bytes_get_a_holder_in_another_rack() {
+    let cluster = Cluster::builder(WEIR, "").nodes(6).start();
+    cluster.task(0, "w", "seq 20000 > f; sync f; false").fails();
+    wait_until_one_more_can_go(&cluster);
+    let first = holders(&cluster).remove(0);
+    assert_eq!(first.len(), 2);
+    cluster.weir(&["down"]).succeeds();
+    let path = cluster.folder().join("cluster.toml");
+    let others = Vec::from_iter((0..6).filter(|node| !first.contains(node)));
+    let racks = first.iter().chain(&others).zip(["a", "a", "b", "b", "c", "c"]);
+    let text = racks.fold(fs::read_to_string(&path).unwrap(), |text, (node, rack)| {
+        let name = format!("name = \"n{}\"\n", node + 1);
+        text.replace(&name, &format!("{name}rack = \"{rack}\"\n"))
+    });
+    fs::write(path, text).unwrap();
+    cluster.restart();
+    cluster.wait_healthy();
+    weir_testkit::wait_until("a holder in another rack", || {
+        holders(&cluster)[0].iter().any(|node| others.contains(node))
+    });
+    cluster.kill_together(&first);
+    let salvaged = cluster.scratch().join("f");
+    cluster.task(others[0], "r", "$WEIR salvage f $SCRATCH/f").succeeds();
+    assert_eq!(fs::read_to_string(salvaged).unwrap().lines().count(), 20000);
+}
+
+#[test]
 fn a_node_that_is_cut_from_a_leader_gets_through_and_status_names_the_link() {
     let cluster = Cluster::builder(WEIR, "").nodes(7).separate_networks().start();
     let leaders: Vec<usize> = voters(&cluster.status()).iter().map(|nodes| nodes[0]).collect();
