@@ -232,13 +232,38 @@ impl Replica {
         others.map(message).filter_map(RaftMessage::pack).collect()
     }
 
-    /// False if the message proves that this seat has forgotten entries that it acknowledged.
+    /// Goes on to `term`, unless it is further or knows a leader.
+    pub fn leap_to(&mut self, term: u64) {
+        if self.leader().is_none() && self.term() < term {
+            self.raft.raft.become_follower(term, INVALID_ID);
+        }
+    }
+
+    /// Whether a leader has an entry of a later term in the place of one that is committed here. The cluster
+    /// has then been restored from a backup, and this log is of the time that was undone.
+    fn is_undone(&self, message: &pb::Message) -> bool {
+        let log = &self.raft.raft.raft_log;
+        let Ok(last_term @ 1..) = log.term(log.committed) else { return false };
+        let snapshot = message.get_snapshot().get_metadata();
+        let theirs = message.entries.iter().map(|entry| (entry.index, entry.term));
+        let mut theirs =
+            theirs.chain([(message.index, message.log_term), (snapshot.index, snapshot.term)]);
+        matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
+            && message.term >= self.term()
+            && theirs.any(|(index, term)| index <= log.committed && term > last_term)
+    }
+
+    /// False if the message proves that this seat has forgotten entries that it acknowledged, or has some that
+    /// were undone.
     #[must_use]
     pub fn step(&mut self, message: RaftMessage) -> bool {
         let Some(message) = message.unpack() else { return true };
         let is_current_heartbeat =
             message.msg_type == MessageType::MsgHeartbeat && message.term >= self.term();
         if is_current_heartbeat && message.commit > self.raft.raft.raft_log.last_index() {
+            return false;
+        }
+        if self.is_undone(&message) {
             return false;
         }
         let is_past_end = message.index > self.raft.raft.raft_log.last_index();

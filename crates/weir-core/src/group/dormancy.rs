@@ -65,6 +65,11 @@ impl Doubt {
         self.heard.insert(node, (position, out.now));
     }
 
+    /// Whether nothing shows that the whole cluster has not been restored from a backup.
+    pub fn may_be_restored(&self) -> bool {
+        self.bookmark.is_none_or(|it| it.is_restored)
+    }
+
     /// The last entries of a node that has gone may never have been committed.
     pub fn forget_the_silent(&mut self, out: &Outbox) {
         self.heard.retain(|_, (_, at)| out.since(*at) < self.patience);

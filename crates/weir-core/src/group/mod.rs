@@ -222,7 +222,8 @@ impl Group {
             return;
         }
         if !self.replica.step(message) {
-            self.ended = Some("its disk is older than what it had acknowledged".into());
+            self.ended =
+                Some("its disk is older than what it had acknowledged, or was undone".into());
         }
     }
 

@@ -14,6 +14,10 @@ use crate::output::Output;
 use crate::seat::Seat;
 use crate::{Config, GroupId, NodeId, TICK};
 
+/// A restored group would use terms again, and a disk of the time that was undone could win an election. So it
+/// goes on from a term that the clock gives, which grows faster than elections come.
+const TERMS_A_SECOND: u64 = 64;
+
 /// A group's state as its heir would start it again.
 pub(crate) struct Estate {
     machine: Machine,
@@ -107,6 +111,10 @@ impl Group {
         if let Some(doubt) = &self.doubt
             && self.dormancy.take_if(|dormancy| dormancy.is_over(doubt, &own, out)).is_some()
         {
+            if doubt.may_be_restored() {
+                let seconds = u64::try_from(out.wall_ns / 1_000_000_000).unwrap_or(0);
+                self.replica.leap_to(seconds * TERMS_A_SECOND);
+            }
             self.campaign = Some((out.now + CAMPAIGN_GAP * out.rng.u32(0..8), self.replica.term()));
         }
         let has_caught_up = self.replica.last_applied() >= own.floor;

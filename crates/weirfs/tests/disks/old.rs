@@ -107,6 +107,40 @@ fn a_disk_from_before_a_discard_counts_as_empty() {
 }
 
 #[test]
+fn a_disk_from_the_time_that_a_restore_has_undone_counts_as_old() {
+    let cluster = nodes(3).start();
+    cluster.task(0, "w", MAKE).succeeds();
+    down(&cluster);
+    (0..3).for_each(|node| back_up(&cluster, node));
+    // Each start raises the terms above those that follow the restore.
+    for _ in 0..3 {
+        up(&cluster);
+        cluster.task(0, "w", "for d in d?; do echo undone > $d/rewritten; done").succeeds();
+        down(&cluster);
+    }
+    let undone = cluster.scratch().join("undone");
+    run(&cluster, "cp", &["-a", "--sparse=always"], &[cluster.data_dir(2), &undone]);
+    (0..3).for_each(|node| restore(&cluster, node));
+    fs::remove_dir_all(cluster.folder().join("bookmarks")).unwrap();
+    up(&cluster);
+    cluster.task(0, "w", CHANGE).succeeds();
+    let wanted = cluster.task(0, "r", LOOK).succeeds();
+    down(&cluster);
+    erase(&cluster, 2);
+    fs::rename(undone, cluster.data_dir(2)).unwrap();
+    up(&cluster);
+    assert_eq!(cluster.task(2, "r", LOOK).succeeds(), wanted);
+    // Its own seats must have the same.
+    cluster.wait_status("repair", |status| status.files.under_replicated == 0);
+    cluster.kill(0);
+    cluster.task(1, "w", "for d in d?; do mkdir $d/later; rmdir $d/later; done").succeeds();
+    cluster.kill(1);
+    up(&cluster);
+    assert_eq!(cluster.task(2, "r", LOOK).succeeds(), wanted);
+    cluster.assert_no_panic();
+}
+
+#[test]
 fn a_sound_majority_comes_up_without_a_node_that_is_dead() {
     let cluster = nodes(3).arg("--timeout=3s").start();
     cluster.task(0, "w", MAKE).succeeds();
