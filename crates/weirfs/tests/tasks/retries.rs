@@ -143,3 +143,17 @@ fn a_listing_with_no_directory_rule_can_wait_for_a_retry() {
     cluster.task(2, "w", job).succeeds();
     assert_eq!(reader.succeeds(), "1\n");
 }
+
+#[test]
+fn a_stat_that_waits_for_a_retry_outlasts_its_drafts() {
+    let cluster = Cluster::start(WEIR, SCANS);
+    named(&cluster, 0, "w", "a", "mkdir -p cal/7; echo 1 > cal/7/a; exit 1").fails();
+    let mut reader =
+        cluster.spawn(run(&cluster, 1, "r", &["--wait-for-retries"], "stat -c %s cal/7/a"));
+    reader.assert_blocked();
+    let job = format!("echo 22 > cal/7/a; {PAUSE}; echo 333 > cal/7/new; mv cal/7/new cal/7/a");
+    let retry = paused(named(&cluster, 2, "w", "a", &job));
+    reader.assert_blocked();
+    resumed(retry).succeeds();
+    assert_eq!(reader.succeeds(), "4\n");
+}

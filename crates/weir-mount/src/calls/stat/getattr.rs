@@ -213,7 +213,12 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
         None => Need::Nothing,
     };
     if need == Need::Final && call.process().task.identity.waits_for_retries {
+        let has_failed = entry.generation(id).is_some_and(|it| it.state != State::Growing);
         retry::await_retry(call, &place.path).await?;
+        // The retry may replace its file again, and the kernel asks only once more.
+        if has_failed && call.entry_at(&place).await?.is_none_or(|it| it.generation(id).is_none()) {
+            return Err(Box::pin(await_final(call, &place.path)).await?);
+        }
         (entry, safe_bytes) = measure(call, named, id).await?;
     }
     let is_growing = entry.generation(id).is_some_and(|found| found.state == State::Growing);
