@@ -24,7 +24,8 @@ impl GrowingFile {
     /// Its size, for an answer that the kernel will keep. No ring can go on after that.
     pub fn size_for_kernel(&self) -> u64 {
         self.ring_slot.close();
-        self.len()
+        // A failed file never looks empty.
+        self.len().max((self.failure().is_some() && !self.is_deleted()).into())
     }
 
     /// Refuses a write that the kernel has placed by the false size.

@@ -60,3 +60,35 @@ fn a_retry_does_not_drop_the_bytes_of_a_task_that_had_gone_before_it_joined() {
     retry.exit().fails();
     cluster.wait_state(2, "f.after", "failed");
 }
+
+#[test]
+fn a_handle_does_not_show_a_file_as_empty_once_the_task_that_emptied_it_has_died() {
+    let cluster = start();
+    make(&cluster, "printf 41 > f");
+    let [mut holder, mut other] = ["a", "b"].map(|step| Python::start(&cluster, 0, step));
+    holder.run("fd = os.open('f', O_RDWR); lockf(fd, LOCK_SH, 1, 0)");
+    other.run("fd = os.open('f', O_RDWR); lockf(fd, LOCK_EX, 1, 1); os.ftruncate(fd, 0)");
+    assert_eq!(holder.ask("os.fstat(fd).st_size"), "0");
+    other.kill();
+    cluster.wait_state(0, "f", "failed");
+    let sizes = ["os.fstat(fd).st_size", "os.lseek(fd, 0, os.SEEK_END)"].map(|it| holder.ask(it));
+    assert_eq!(sizes, ["1"; 2]);
+    assert_eq!(holder.ask("os.pread(fd, 9, 0)"), "EIO");
+}
+
+/// The kernel cuts such a copy to the size that it has, and asks for no other.
+#[test]
+fn a_copy_within_the_kernel_does_not_find_a_failed_file_empty() {
+    let cluster = start();
+    make(&cluster, "printf committed > f");
+    cluster.task(0, "add", ": > f; exit 1").fails();
+    let answers = ["os.copy_file_range(fd, out, 99)", "os.sendfile(out, fd, 0, 99)"].map(|copy| {
+        let mut next = Python::start(&cluster, 1, "next");
+        next.run("fd = os.open('f', O_RDWR); out = os.open('out', O_WRONLY | O_CREAT)");
+        let answer = next.ask(copy);
+        next.exit();
+        cluster.shell(1, "rm out").succeeds();
+        answer
+    });
+    assert_eq!(answers, ["EIO"; 2]);
+}

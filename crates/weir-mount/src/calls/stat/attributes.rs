@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Entry, Kind, Meta};
+use weir_core::{Entry, Kind, Meta, State};
 
 use crate::files::named::NamedFile;
 use crate::files::sizes::size_shown;
@@ -40,6 +40,10 @@ impl Attributes {
             Kind::Dir(_) => 4096,
             Kind::Pipe => 0,
             Kind::Symlink(link) => link.target.len() as u64,
+            // At 0, the kernel would end a copy without asking for the error.
+            Kind::File(file) if matches!(file.current.state, State::Failed(_)) => {
+                size_shown(&file.current, 0).max(1)
+            }
             Kind::File(file) => size_shown(&file.current, 0),
         };
         let links = 1 + entry.file().map_or(0, |file| file.current.twins.len() as u32);
