@@ -56,6 +56,12 @@ impl Opening<'_> {
                 if let (Some(Want::Read), Plan::Read(generation, _)) = (want, &plan) {
                     self.fetched = self.fetch(place, generation).await?;
                 }
+                // Only the kernel knows if this one may create the name, so its next look must be true.
+                if matches!(plan, Plan::Empty)
+                    && syscall::current(call.tid).await == Syscall::Unknown
+                {
+                    self.resync(place).await?;
+                }
                 // Without a generation in hand, `Want::Read` would not outlast a rename.
                 let want = match want.unwrap_or(Want::Read) {
                     Want::Read if self.fetched.is_none() && self.node.is_some() => Want::Follow,
@@ -82,9 +88,13 @@ impl Opening<'_> {
                 let mut started = empty(false).await;
                 if matches!(started, Err(Error { why: Why::Plain(libc::ENOENT), .. })) {
                     // The kernel leaves `O_CREAT` out of an OPEN.
-                    match syscall::current(call.tid).await {
-                        Syscall::Open { flags, .. } if flags & libc::O_CREAT == 0 => {}
-                        _ => started = Box::pin(empty(true)).await,
+                    let creates = match syscall::current(call.tid).await {
+                        Syscall::Open { flags, .. } => flags & libc::O_CREAT != 0,
+                        Syscall::Unknown => self.in_create,
+                        _ => true,
+                    };
+                    if creates {
+                        started = Box::pin(empty(true)).await;
                     }
                 }
                 let hold = match started {
