@@ -81,7 +81,7 @@ impl Fs {
             waiters: Arc::default(),
             resumed: Default::default(),
             errors: ErrorLog::default(),
-            lost_holders: Default::default(),
+            lost_holders: LostHolders::new(mountpoint),
             locked_files: Default::default(),
             folder_makers: Default::default(),
             unshown_folders: Default::default(),

@@ -6,6 +6,7 @@ pub mod executable;
 pub mod exit;
 pub mod idleness;
 pub mod life;
+pub mod lock_marks;
 pub mod mappings;
 pub mod python;
 pub mod remnants;

@@ -162,6 +162,7 @@ pub(crate) fn guard(
     path: Name,
     taken: Arc<NodeLock>,
 ) -> Arc<Claim> {
+    let mark = (!taken.span().is_shared).then(|| call.fs.lost_holders.mark(holder));
     let (fs, holder, at, lost) = (call.fs.clone(), holder.clone(), path.clone(), taken.lost());
     let watch = tokio::spawn(async move {
         lost.await;
@@ -169,5 +170,14 @@ pub(crate) fn guard(
     });
     let LockSpan { inode, is_flock, is_shared, .. } = taken.span();
     let _watch = AbortOnDropHandle::new(watch);
-    Arc::new(Claim { taken, inode, dir, path, is_flock, is_exclusive: !is_shared, _watch })
+    Arc::new(Claim {
+        taken,
+        inode,
+        dir,
+        path,
+        is_flock,
+        is_exclusive: !is_shared,
+        _watch,
+        _mark: Box::new(mark),
+    })
 }

@@ -36,6 +36,8 @@ pub(crate) struct Claim {
     pub is_exclusive: bool,
     /// Fails the task if the lock is lost.
     pub _watch: AbortOnDropHandle<()>,
+    /// Tells the next server of its holder, should this one crash.
+    pub _mark: Box<dyn Send + Sync>,
 }
 
 impl Claim {

@@ -1,25 +1,68 @@
 //! Processes whose children work under a lock that is lost.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use weir_core::Name;
+use weir_process::lock_marks::LockMarks;
 
 use crate::processes::process::Process;
 
 const ANCESTORS_SEARCHED: usize = 256;
 
-/// Processes outside `weir run` that have lost a lock. Their children are tasks of their own, yet
+/// Processes outside `weir run` that have lost a lock. Their children are, or start, tasks of their own, yet
 /// work under that lock, as with `flock FILE COMMAND`.
-#[derive(Default)]
 pub(crate) struct LostHolders {
     is_used: AtomicBool,
     processes: Mutex<Vec<Arc<Process>>>,
+    /// Those that held an exclusive lock when the last server ended.
+    inherited: Mutex<Vec<u32>>,
+    marks: LockMarks,
+    /// How many exclusive locks each holds now.
+    held: Arc<Mutex<HashMap<u32, usize>>>,
+}
+
+/// Keeps a process marked for the next server.
+pub(crate) struct Mark(u32, LockMarks, Arc<Mutex<HashMap<u32, usize>>>);
+
+impl Drop for Mark {
+    fn drop(&mut self) {
+        let Self(pid, marks, held) = self;
+        if let Entry::Occupied(mut count) = held.lock().entry(*pid) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+                marks.clear(*pid);
+            }
+        }
+    }
 }
 
 impl LostHolders {
+    pub fn new(mountpoint: &Path) -> Self {
+        let marks = LockMarks::new(mountpoint);
+        let (inherited, (processes, held)) = (marks.marked(), Default::default());
+        let is_used = (!inherited.is_empty()).into();
+        Self { is_used, processes, inherited: inherited.into(), marks, held }
+    }
+
+    /// For one that takes an exclusive lock. A task's processes are known by its tag.
+    pub fn mark(&self, holder: &Process) -> Option<Mark> {
+        holder.task.step.is_none().then_some(())?;
+        let mut held = self.held.lock();
+        let count = held.entry(holder.pid).or_default();
+        *count += 1;
+        if *count == 1 {
+            self.marks.set(holder.pid);
+        }
+        Some(Mark(holder.pid, self.marks, self.held.clone()))
+    }
+
     pub fn add(&self, holder: &Arc<Process>, path: &Name) {
         drop(holder.task.locks.lost.set(path.clone()));
         holder.task.fail(&format!("lost its lock on {path} while its node was cut off"));
@@ -30,14 +73,23 @@ impl LostHolders {
     }
 
     pub fn above(&self, process: &Process) -> Option<Name> {
-        if !self.is_used.load(Relaxed) || process.task.step.is_some() {
+        if !self.is_used.load(Relaxed) {
             return None;
         }
         let mut holders = self.processes.lock();
         holders.retain(|holder| weir_process::is_thread_of(holder.pid, holder.pid));
-        self.is_used.store(!holders.is_empty(), Relaxed);
+        let mut inherited = self.inherited.lock();
+        inherited.retain(|&pid| self.marks.is_on(pid));
+        self.is_used.store(!holders.is_empty() || !inherited.is_empty(), Relaxed);
         std::iter::successors(Some(process.pid), |&pid| Some(weir_process::family(pid).ok()?.1))
             .take(ANCESTORS_SEARCHED)
-            .find_map(|pid| holders.iter().find(|holder| holder.pid == pid)?.task.locks.lost())
+            .find_map(|pid| match inherited.contains(&pid) {
+                true => Some(
+                    format!("a file (taken by process {pid} under an earlier server)")
+                        .as_str()
+                        .into(),
+                ),
+                false => holders.iter().find(|holder| holder.pid == pid)?.task.locks.lost(),
+            })
     }
 }
