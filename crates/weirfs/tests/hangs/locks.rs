@@ -75,4 +75,39 @@ for turn in range(1 << 30):
         cluster.network().heal();
         lockers.into_iter().for_each(|locker| assert_eq!(locker.wait().stdout, "locking\n"));
     }
+
+    /// The catalog grants the lock, which then waits for the bytes of an update whose holders are paused.
+    #[test]
+    fn a_lock_that_waits_for_an_update_is_not_granted_once_its_node_has_been_lost() {
+        let cluster = small("", "1GiB").nodes(5).separate_networks().start();
+        cluster.task(0, "w", "echo old > f; touch held").succeeds();
+        let lost = cluster.scratch().join("lost");
+        let lock = format!(
+            "import fcntl
+file = open('f'); print('open', flush=True); input()
+fcntl.flock(file, fcntl.LOCK_EX)
+if os.path.exists({lost:?}): print('granted', flush=True)"
+        );
+        let mut lockers = Vec::from_iter((0..5).map(|node| python(&cluster, node, "w", &lock)));
+        lockers.iter_mut().for_each(|locker| drop(locker.wait_for_output("open")));
+        cluster.task(0, "w", "echo new > f").succeeds();
+        let listing = cluster.weir(&["ls", "f"]).succeeds();
+        let words = Vec::from_iter(listing.split([' ', ',', '\n']));
+        let (holders, others): (Vec<_>, Vec<_>) =
+            (0..5).partition(|&node| words.contains(&cluster.name(node)));
+        let (cut, mut locker) = (others[0], lockers.remove(others[0]));
+        // This one is free only once the node has been retired.
+        let mut holder = cluster.shell(cut, "flock held sh -c 'echo held; read -r _'");
+        holder.wait_for_output("held");
+        holders.iter().for_each(|&node| cluster.pause(node));
+        locker.send_line("");
+        let taken = "while flock -ns f true; do sleep .1; done; ls";
+        cluster.shell(cut, &format!("timeout 5 sh -c '{taken}' || true")).succeeds();
+        cluster.network().partition(&[cut], &[&holders, &others[1..]].concat());
+        holders.iter().for_each(|&node| cluster.resume(node));
+        cluster.shell(others[1], "flock held true").succeeds();
+        std::fs::write(lost, "").unwrap();
+        cluster.network().heal();
+        assert_eq!(locker.wait().stdout, "open\n");
+    }
 }
