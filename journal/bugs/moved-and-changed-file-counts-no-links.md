@@ -1,10 +1,14 @@
-# A file that another node has moved and changed counts no links
+# A file that another node had moved and changed counted no links
 
-**Open.** `fstat` on an open handle gives `st_nlink` 0, once another node has renamed its file and then written to it. A program takes it for removed. Compare `st_ino` with the path's instead.
-A tester with the promise check found it in [the fix for removed files](removed-file-keeps-its-link-count-under-a-lock.md), which is kept because that bug lost updates.
+**How it showed.** `fstat` on an open handle gave `st_nlink` 0, once another node had renamed its file and written to it. A lock also left the handle on the old bytes.
+A tester with the promise check found the first in [the fix for removed files](removed-file-keeps-its-link-count-under-a-lock.md).
 
-**Cause.** The catalog finds a file by its generation, and the handle's is no longer any name's.
+**Cause.** The catalog found a file only by its generation, and the handle's was no longer any name's.
 
-**Left to try.** Look for its inode number in the old folder, which would cover renames within one.
+**Fix.** The mount looks for the inode in the old folder. If a rename has crossed that folder since, it asks every shard, and each keeps an index of the files in such folders. A lock then moves the handle to the new name's generation.
+It does not if that is only the copy which a rename makes for another rule, since the lock would wait for the mover's exit.
 
-**Test.** `handles locks::a_file_that_another_node_has_moved_and_changed…`, which is expected to fail.
+**Test.** `handles locks::a_file_that_another_node_has_moved_and_changed…` and `a_lock_follows_a_file_that_another_node_has_renamed…`.
+
+**Cost.** One more question in protocol 8. The first `fstat` or lock after another node has moved or removed an open file reads its folder's view, and may wait for all shards.
+A voter keeps a second copy of each file's name in folders that renames cross. None of this was measured.

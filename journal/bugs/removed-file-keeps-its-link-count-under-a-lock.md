@@ -4,8 +4,8 @@
 
 **Cause.** The kernel keeps a committed generation's attributes for half a second, and a lock did not drop them. And only a removal through the same node lowered the count.
 
-**Fix.** A lock drops them. If a file has left its name, `stat` asks the catalog whether its generation has another.
+**Fix.** A lock drops them. If a file has left its name, `stat` finds out whether it has another.
 
 **Test.** `handles locks::a_lock_shows_that_its_file_has_been_removed_or_replaced`.
 
-**Cost.** `fstat` of a file that another node has moved or removed asks the catalog. One that was moved there and has since begun a new generation [shows 0 too](moved-and-changed-file-counts-no-links.md).
+**Cost.** `fstat` of a file that another node has moved or removed [looks for it](moved-and-changed-file-counts-no-links.md).

@@ -502,6 +502,8 @@ pub enum Query {
     OwnEnd(u64),
     /// Answered with [`Outcome::Replaced`]. Refused with [`Refusal::Busy`] while its rename may yet happen.
     Replaced(Box<Replacement>),
+    /// Answered with [`Outcome::Place`] if a file with this inode has come from another directory, or else `Done`.
+    Arrival(ShardId, u64),
 }
 
 /// How a request ended.
@@ -572,6 +574,7 @@ pub enum Outcome {
     },
     /// The core follows this up itself.
     Replaced(bool),
+    Place(DirId, Name),
 }
 
 /// When a lock was granted, in versions of its shard.
@@ -693,6 +696,7 @@ impl Request {
                 Query::Stats(shard)
                 | Query::Audit(shard, _)
                 | Query::Absent(shard, ..)
+                | Query::Arrival(shard, _)
                 | Query::Trails(shard, _)
                 | Query::Saving(shard, _),
             ) => GroupId::Shard(*shard),

@@ -403,6 +403,9 @@ impl Leader {
             (Request::Query(Query::Absent(_, ids, _)), State::Shard(shard), _) => {
                 Ok(Outcome::Absent(shard.absent(ids)))
             }
+            (Request::Query(Query::Arrival(_, inode)), State::Shard(shard), _) => {
+                Ok(shard.arrival(*inode))
+            }
             (Request::Query(Query::Trails(_, query)), State::Shard(shard), _) => {
                 Ok(shard.trails(query))
             }

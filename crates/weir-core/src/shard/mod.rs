@@ -1,5 +1,6 @@
 //! One shard of the catalog: some directories, their files, and every decision about those.
 
+mod arrivals;
 mod behind;
 mod commit_or_fail;
 mod debts;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_rules::{DirCommit, Keep};
 
+use self::arrivals::Arrivals;
 use self::debts::Saving;
 pub use self::debts::{
     Debts, ERRANDS_SHARD, OwedFile, Rank, SavingOp, SavingQuery, Site, Unsaved, take_number,
@@ -102,6 +104,8 @@ pub(crate) struct Shard {
     #[serde(skip)]
     places: Places,
     #[serde(skip)]
+    arrivals: Arrivals,
+    #[serde(skip)]
     index: Index,
     /// The directories that the command being applied has changed.
     #[serde(skip)]
@@ -144,6 +148,7 @@ impl Shard {
             locks: Locks::default(),
             content_bytes: 0,
             places: Places::default(),
+            arrivals: Arrivals::default(),
             index: Index::default(),
             departed: VecDeque::new(),
             touched: Vec::new(),
@@ -404,6 +409,7 @@ impl Shard {
         let old = dir.entries.set(name, entry.as_deref());
         self.content_bytes += dir.content_bytes();
         self.places.update(id, name, old.as_ref(), entry.as_deref());
+        self.arrivals.update((id, &dir.info), name, old.as_ref(), entry.as_deref());
         self.index.account_link(&judged, (id, name), old.as_ref(), entry.as_deref());
         self.index.account(&judged, old.as_ref(), false, &mut dir.info.tally);
         self.index.account(&judged, entry.as_deref(), true, &mut dir.info.tally);
@@ -534,6 +540,7 @@ impl Shard {
         for (&id, dir) in &self.dirs {
             for (name, entry) in dir.entries.whole().iter() {
                 self.places.update(id, &name, None, Some(&entry));
+                self.arrivals.update((id, &dir.info), &name, None, Some(&entry));
             }
         }
         self.reindex();
@@ -591,6 +598,10 @@ impl Shard {
             is_current,
             generation: entry.record(id)?.clone(),
         })
+    }
+
+    pub fn arrival(&self, inode: u64) -> Outcome {
+        self.arrivals.get(inode).map_or(Outcome::Done, |(dir, name)| Outcome::Place(dir, name))
     }
 
     pub fn fate(&self, id: GenId) -> Outcome {

@@ -22,6 +22,7 @@ impl Shard {
         self.dirs.len() * DIR_BYTES
             + self.content_bytes
             + derived_bytes
+            + self.arrivals.heap_bytes()
             + self.errands.heap_bytes()
             + self.saving.heap_bytes()
     }

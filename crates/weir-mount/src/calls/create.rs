@@ -10,7 +10,7 @@ use weir_node::awaiting::Place;
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
-use crate::calls::caller::places;
+use crate::calls::caller::{name_locks, places};
 use crate::calls::lookup::found::Found;
 use crate::calls::open::new_file::open_created;
 use crate::calls::open::opening::Opened;
@@ -54,6 +54,12 @@ pub(crate) async fn create(
         }
         started => started?,
     };
+    if access.0 & libc::O_EXCL != 0 {
+        let taken = Box::pin(name_locks::taken(call, &place, true)).await;
+        taken.inspect_err(|it| {
+            hold.growing().fail(&format!("its creation was cut short: {}", it.why))
+        })?;
+    }
     let (growing, named) = (hold.growing().clone(), hold.growing().named.clone());
     let attributes = Attributes { size: 0, ..Attributes::of(&named.last_entry()) };
     let make = || Inode::file(named.clone(), Role::Private, None);
@@ -86,6 +92,7 @@ pub(crate) async fn open_instead(
     attributes.size = match file.content() {
         Content::Growing(growing) => growing.size_for_kernel(),
         Content::Reader(reader) => reader.try_size().and_then(|it| it.ok()).unwrap_or(UNKNOWN_SIZE),
+        Content::Unreadable(Why::Failed(_)) => 1,
         Content::Unreadable(_) => 0,
     };
     Ok((Found { node_id, attributes }, opened))

@@ -1,16 +1,18 @@
 //! What a lock does for its holder's views and open files.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{DirId, GenId};
 use weir_node::awaiting::Place;
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
-use crate::calls::caller::sharing;
+use crate::calls::caller::{sharing, whereabouts};
 use crate::calls::open::opening::Opening;
 use crate::calls::pages;
 use crate::error::{Result, Why};
+use crate::files::named::NamedFile;
 use crate::files::sizes::committed_bytes;
 use crate::handles::handle::{Content, Handle, OpenFile, Pace};
 use crate::ids::inode::Key;
@@ -82,6 +84,7 @@ pub(crate) async fn renew(
         return Ok(Renewal::Current);
     }
     if !is_listed {
+        Box::pin(follow_rename(call, &file.named)).await?;
         call.wait(
             &path,
             Awaited::Room,
@@ -105,6 +108,25 @@ pub(crate) async fn renew(
         call.wait(&path, Awaited::Room, lowered).await?;
     }
     Ok(renewal)
+}
+
+/// Gives a file its new name, if another node has both renamed and changed it.
+async fn follow_rename(call: &Call, named: &NamedFile) -> Result<()> {
+    if named.unlinked.load(Relaxed) || call.entry_of(named).await?.is_some() {
+        return Ok(());
+    }
+    let Some((place, entry)) = whereabouts::renamed(call, named).await? else { return Ok(()) };
+    let last = named.last_entry();
+    let Some((now, last)) = entry.file().zip(last.file()) else { return Ok(()) };
+    // A rename to a rule that is not met makes a copy, which its mover may keep growing for long.
+    let is_copy = match now.current.state.sum() {
+        Some(sum) => last.current.state.sum() == Some(sum),
+        None => now.current.has_moved,
+    };
+    if now.current.id != last.current.id && !is_copy {
+        call.fs.inodes.named(place, &entry);
+    }
+    Ok(())
 }
 
 /// A shared node id's pages and size are those of one generation. A handle that is out of date on

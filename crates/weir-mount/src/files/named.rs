@@ -27,6 +27,8 @@ pub(crate) struct Named {
     pub last_seen: Mutex<(Place, Entry)>,
     /// Removed through this mount.
     pub unlinked: AtomicBool,
+    /// Where it was last found, if anywhere, after another node took it from its entry of this version.
+    pub sought: Mutex<Option<(u64, Option<Place>)>>,
     pub locks: Locks,
     pub sharers: Sharers,
     /// Held while a new generation is started, so that this node starts only one.
@@ -41,6 +43,7 @@ impl Named {
             inode: entry.inode,
             last_seen: Mutex::new((place, entry.clone())),
             unlinked: false.into(),
+            sought: Mutex::default(),
             locks: Locks::default(),
             sharers: Sharers::default(),
             starting: tokio::sync::Mutex::default(),

@@ -44,6 +44,16 @@ fn a_lock_on_a_new_file_renews_its_tasks_views() {
 }
 
 #[test]
+fn a_name_that_serves_as_a_lock_renews_its_makers_views() {
+    for take in ["mkdir held", "(set -C; : > held)"] {
+        let add = format!(
+            "until {take}; do sleep .1; done; read -r n < COUNT; echo $((n + 1)) > COUNT; rm -r held"
+        );
+        add_behind_a_cut_link(|cluster, node, line| cluster.task(node, "add", line), &add);
+    }
+}
+
+#[test]
 fn a_hidden_program_that_declines_to_append_is_not_appended() {
     let source = r#"#define _GNU_SOURCE
 #include <fcntl.h>
@@ -99,4 +109,36 @@ int main(int count, char **words) {
     let records = look(&cluster, "cat records");
     let is_whole = |record: &&[u8]| record.iter().all(|&byte| byte == record[0]);
     assert_eq!(records.as_bytes().chunks(1000).filter(is_whole).count(), 400);
+}
+
+/// Node 0 is cut off while another removes `f`, so its view still has the name when the open begins.
+#[test]
+fn a_hidden_programs_truncation_makes_a_removed_name_only_if_it_may_create_it() {
+    let builder = Cluster::builder(WEIR, PIPELINE).arg("--timeout=120s");
+    let cluster = builder.separate_networks().start();
+    cluster.kill(0);
+    let mut server = cluster.command("nsenter");
+    server.args(cluster.weir_command(Some(0)).get_args().take(2)).args(BLIND.split(' '));
+    server.args([WEIR, "node", "--name", "n1"]);
+    let server = cluster.spawn(server);
+    cluster.wait_status("node 0", |it| it.healthy && it.nodes[0].pid == Some(server.pid()));
+    for (flags, left) in [("0", "missing\n"), ("os.O_CREAT", "f\n")] {
+        cluster.task(1, "make", "echo old > f").succeeds();
+        let program = format!(
+            "import ctypes, os
+ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE
+os.stat('f'); print('ready', flush=True); input()
+try: os.close(os.open('f', os.O_WRONLY | os.O_TRUNC | {flags}))
+except FileNotFoundError: pass"
+        );
+        let mut late = cluster.shell(0, &format!("python3 -c \"{program}\""));
+        late.wait_for_output("ready");
+        cluster.network().partition(&[0], &[1, 2]);
+        cluster.task(1, "remove", "rm f").succeeds();
+        late.send_line("");
+        late.assert_blocked();
+        cluster.network().heal();
+        late.succeeds();
+        assert_eq!(look(&cluster, "ls f || echo missing"), left);
+    }
 }

@@ -304,6 +304,19 @@ fn a_shared_lock_shows_what_a_holder_wrote_as_it_closed_the_file() {
     assert_eq!(reader.ask("flock(fd, LOCK_SH) or os.pread(fd, 99, 0)"), "older");
 }
 
+/// The server gets the same requests from a rewrite that has nothing to do with the lock.
+#[test]
+fn a_lock_shows_what_a_helper_that_takes_none_writes_for_its_holder() {
+    let cluster = start();
+    make(&cluster, "printf old > f");
+    let [mut holder, mut helper] = ["r", "w"].map(|step| Python::start(&cluster, 0, step));
+    holder.run("fd = os.open('f', O_RDONLY)");
+    helper.run("f = open('f', 'wb', 0); f.write(b'head')");
+    holder.run("flock(fd, LOCK_EX)");
+    helper.run("f.write(b'+row')");
+    assert_eq!(holder.ask("os.pread(fd, 99, 0)"), "head+row");
+}
+
 #[test]
 fn a_lock_does_not_show_a_rewrite_under_no_lock() {
     for kind in ["LOCK_SH", "LOCK_EX"] {
@@ -319,13 +332,82 @@ fn a_lock_does_not_show_a_rewrite_under_no_lock() {
     }
 }
 
+/// What a handle shows under a lock, once another node has run `line`.
+fn links_and_bytes_after(cluster: &Cluster, line: &str) -> String {
+    make(cluster, "printf old > f");
+    let mut reader = Python::start(cluster, 0, "r");
+    reader.run("fd = os.open('f', O_RDONLY)");
+    cluster.task(1, "move", line).succeeds();
+    let shown = reader.ask("flock(fd, LOCK_SH) or (os.fstat(fd).st_nlink, os.pread(fd, 99, 0))");
+    reader.exit().succeeds();
+    shown
+}
+
+#[test]
+fn a_lock_follows_a_file_that_another_node_has_renamed_and_changed() {
+    let cluster = start();
+    for (line, shown) in [
+        ("mv f g; printf er >> g", "(1, b'older')"),
+        ("printf er >> f; mv f g; printf new > f", "(1, b'older')"),
+        ("mv f g.exit", "(1, b'old')"),
+        ("mv f g; printf er >> g; rm g", "(0, b'old')"),
+    ] {
+        assert_eq!(links_and_bytes_after(&cluster, line), shown, "{line}");
+    }
+}
+
+/// Folders at the top are spread over the shards.
 #[test]
 fn a_file_that_another_node_has_moved_and_changed_still_counts_its_name() {
     let cluster = start();
-    make(&cluster, "printf old > f");
-    let mut reader = Python::start(&cluster, 0, "r");
-    reader.run("fd = os.open('f', O_RDONLY)");
-    cluster.task(1, "move", "mv f g; echo more >> g").succeeds();
-    let links = reader.ask("flock(fd, LOCK_SH) or os.fstat(fd).st_nlink");
-    weir_testkit::known_bug("moved-and-changed-file-counts-no-links", || assert_eq!(links, "1"));
+    for to in ["a", "b", "c", "d"] {
+        let line = format!("mkdir -p {to}; mv f {to}; printf er >> {to}/f");
+        assert_eq!(links_and_bytes_after(&cluster, &line), "(1, b'older')", "{to}");
+    }
+    for (line, shown) in [
+        ("printf er >> f; mv f a/g; mv a/g b/g; mv b/g b/h", "(1, b'older')"),
+        ("mv f a/g", "(1, b'old')"),
+        ("mv f a/g; printf er >> a/g; rm a/g", "(0, b'old')"),
+        ("printf new > a/g; mv a/g f", "(0, b'old')"),
+    ] {
+        assert_eq!(links_and_bytes_after(&cluster, line), shown, "{line}");
+    }
+}
+
+/// Outside `weir run`, node 0 runs `update` under a lock that a `fault` has taken from it.
+fn update_under_a_lost_lock(update: &str, fault: impl Fn(&Cluster)) {
+    let cluster = start();
+    make(&cluster, "touch lock other; echo 0 > n.close");
+    let line = format!("cd /; echo held; read -r _; {update}");
+    let mut holder = cluster.shell(0, &format!("flock lock sh -ec '{line}'"));
+    let freed =
+        "exec 9< other; flock 9; flock -u 9; cd /; echo freed; read -r; cat $WEIR_MOUNT/n.close";
+    let mut earlier = cluster.shell(0, freed);
+    holder.wait_for_output("held");
+    earlier.wait_for_output("freed");
+    fault(&cluster);
+    cluster.wait_healthy();
+    cluster.task(1, "add", "flock lock sh -c 'echo theirs > n.close'").succeeds();
+    holder.send_line("");
+    holder.fails_with(EIO);
+    earlier.send_line("");
+    assert_eq!(earlier.succeeds(), "freed\ntheirs\n");
+}
+
+#[test]
+fn a_holder_outside_a_task_is_refused_after_its_server_has_restarted() {
+    update_under_a_lost_lock("tee $WEIR_MOUNT/n.close < /dev/null", |cluster| {
+        cluster.kill(0);
+        cluster.restart();
+    });
+}
+
+#[test]
+fn a_task_that_is_started_under_a_lost_lock_is_refused() {
+    let update = "$WEIR run --node n1 --step add -- tee $WEIR_MOUNT/n.close < /dev/null";
+    update_under_a_lost_lock(update, |cluster| {
+        cluster.pause(0);
+        cluster.task(1, "add", "flock lock true").succeeds();
+        cluster.resume(0);
+    });
 }

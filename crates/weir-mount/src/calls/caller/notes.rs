@@ -11,6 +11,7 @@ use weir_node::awaiting::{Place, keeps_out};
 use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use crate::calls::call::Call;
+use crate::calls::caller::name_locks;
 use crate::error::{Result, Why};
 use crate::files::sources::awaited_by;
 use crate::waits::waiters::Awaited;
@@ -99,6 +100,10 @@ async fn check_owed(call: &Call, place: &Place) -> Result<()> {
 /// A create's answer has brought its own folder's view up to date, which `is_shown` says.
 pub(crate) async fn added(call: &Call, place: &Place, is_shown: bool) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
+    let is_file = |view: &DirView| view.get(&place.name).is_some_and(|it| it.file().is_some());
+    if !is_shown && node.try_look(place.dir, is_file) != Some(true) {
+        name_locks::taken(call, place, false).await?;
+    }
     let Some((step, own)) = task.step.as_deref().zip(task.identity.attempt) else { return Ok(()) };
     let pipeline = node.pipeline();
     let synced = async {

@@ -8,7 +8,7 @@ use weir_rules::FileRule;
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
-use crate::calls::caller::{guests, inputs, missing, retry, sharing};
+use crate::calls::caller::{guests, inputs, missing, retry, sharing, whereabouts};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{other_names, so_far};
@@ -66,14 +66,13 @@ pub(crate) async fn getattr(call: &Call, node_id: u64, seeks: bool) -> Result<At
 
 /// Programs ask it after a lock, to learn whether the last holder has removed or replaced the file.
 async fn count_links(call: &Call, named: &NamedFile) -> Result<u32> {
-    let in_place = call.entry_of(named).await?;
-    let (is_in_place, entry) = (in_place.is_some(), in_place.unwrap_or_else(|| named.last_entry()));
-    let mut unsure = other_names::twins(&entry).to_vec();
-    // Another node has either moved it or removed it.
-    if !is_in_place && !named.unlinked.load(Relaxed) {
-        unsure.extend(entry.file().map(|file| file.current.id));
+    let mut in_place = call.entry_of(named).await?;
+    if in_place.is_none() && !named.unlinked.load(Relaxed) {
+        in_place = whereabouts::renamed(call, named).await?.map(|(_, entry)| entry);
     }
-    let elsewhere = current_entry::named_twins(call, &named.path(), &unsure).await?;
+    let (is_in_place, entry) = (in_place.is_some(), in_place.unwrap_or_else(|| named.last_entry()));
+    let elsewhere =
+        current_entry::named_twins(call, &named.path(), other_names::twins(&entry)).await?;
     Ok(elsewhere.len() as u32 + u32::from(is_in_place))
 }
 

@@ -8,7 +8,7 @@ use weir_node::awaiting::Place;
 use weir_tasks::{Start, Terms};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, notes, retry};
+use crate::calls::caller::{guests, name_locks, notes, retry};
 use crate::calls::write::copy::{copy, copy_growing, while_locked};
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
@@ -151,6 +151,9 @@ pub(crate) async fn start(
     }
     let noted = async {
         guests::sign(call, hold.growing()).await?;
+        if !shares {
+            Box::pin(name_locks::taken(call, place, true)).await?;
+        }
         let mut outdated = match outdated {
             Some(outdated) => outdated,
             None => notes::outdated(call, path, None).await?,

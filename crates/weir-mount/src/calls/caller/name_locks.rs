@@ -1,0 +1,36 @@
+//! A name that only one caller can make may be a lock: a folder, a link, or a file with `O_EXCL`.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures_util::future::join_all;
+use weir_core::Topic;
+use weir_node::awaiting::Place;
+
+use crate::calls::call::Call;
+use crate::error::Result;
+
+/// Follows the making of such a name. Its maker must see all that was done before its last removal, in any
+/// directory. A create's answer has brought its own folder's view up to date, which `is_shown` says.
+pub(crate) async fn taken(call: &Call, place: &Place, is_shown: bool) -> Result<()> {
+    let (node, task) = (&call.fs.node, &call.process().task);
+    if !is_shown {
+        call.logged(&place.path, node.sync(Topic::Dir(place.dir))).await?;
+    }
+    if node.try_look(place.dir, |view| view.info().removed_at == 0) == Some(true) {
+        return Ok(());
+    }
+    task.views.forget();
+    task.views.needs_sync(place.dir).inspect(|&round| task.views.note_synced(place.dir, round));
+    // `mkdir` leaves the lock to its shell.
+    if task.step.is_none() {
+        let outsiders = call.fs.callers.outsiders();
+        let others = outsiders.iter().filter(|it| it.task.key != task.key);
+        others.for_each(|it| it.task.views.forget());
+    }
+    // Those on the board are never asked for.
+    if task.views.uses_board.load(Relaxed) {
+        let synced = call.fs.polled.dirs().into_iter().map(|dir| node.sync(Topic::Dir(dir)));
+        call.logged(&place.path, join_all(synced)).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! Finding an open file that another node has renamed. It may have changed since, so only its inode tells.
+
+use futures_util::future::try_join_all;
+use weir_core::{DirId, DirView, Entry, Name, Outcome, Query, Request, Topic};
+use weir_node::awaiting::Place;
+
+use crate::calls::call::Call;
+use crate::error::{Result, Why};
+use crate::files::named::NamedFile;
+use crate::waits::waiters::Awaited;
+
+/// Where a file is that has left its name. `None` if it has been removed.
+pub(crate) async fn renamed(call: &Call, named: &NamedFile) -> Result<Option<(Place, Entry)>> {
+    let (old, version) = (named.place(), named.last_entry().version);
+    let last = named.sought.lock().clone().filter(|last| last.0 == version).map(|last| last.1);
+    let mut found = match last {
+        Some(None) => return Ok(None),
+        Some(Some(place)) => at(call, named, place.dir, place.name).await?,
+        None => None,
+    };
+    if found.is_none() {
+        let view = call.look(old.dir, &old.path, DirView::snapshot).await?;
+        let beside = view.entries().find(|(_, entry)| entry.inode == named.inode);
+        found = match beside {
+            Some((name, entry)) => Some((place_in(&view, old.dir, name), entry)),
+            None if view.info().exists && view.info().crossed_at < version => None,
+            None => elsewhere(call, named).await?,
+        };
+    }
+    *named.sought.lock() = Some((version, found.as_ref().map(|found| found.0.clone())));
+    Ok(found)
+}
+
+/// The shards answer at different moments, so they are asked twice before a file counts as gone.
+async fn elsewhere(call: &Call, named: &NamedFile) -> Result<Option<(Place, Entry)>> {
+    let (node, path) = (&call.fs.node, named.path());
+    let ask = |shard| node.call(Request::Query(Query::Arrival(shard, named.inode)));
+    for _ in 0..2 {
+        let all = try_join_all(node.roster(|roster| roster.shards()).map(ask));
+        let answers = call.wait(&path, Awaited::Cluster, all).await?;
+        for answer in answers.map_err(|refusal| Why::from(refusal).at(&path))? {
+            let Outcome::Place(dir, name) = answer else { continue };
+            call.wait(&path, Awaited::Cluster, node.sync(Topic::Dir(dir))).await?;
+            if let Some(found) = at(call, named, dir, name).await? {
+                return Ok(Some(found));
+            }
+        }
+    }
+    Ok(None)
+}
+
+async fn at(
+    call: &Call,
+    named: &NamedFile,
+    dir: DirId,
+    name: Name,
+) -> Result<Option<(Place, Entry)>> {
+    let look = |view: &DirView| {
+        let entry = view.get(&name).filter(|entry| entry.inode == named.inode)?;
+        Some((place_in(view, dir, name.clone()), entry))
+    };
+    call.look(dir, &named.path(), look).await
+}
+
+fn place_in(view: &DirView, dir: DirId, name: Name) -> Place {
+    Place { dir, path: view.info().path.join(&name), name }
+}
