@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
-use weir_core::{GenId, State};
+use weir_core::{DirView, GenId, State};
 use weir_node::Node;
 use weir_node::awaiting::{Place, await_settled};
 
@@ -37,7 +37,9 @@ impl CommitInPlace {
         let watch = tokio::spawn(async move {
             let entry = await_settled(&node, &place, id).await;
             let settled = entry.as_ref().and_then(|entry| entry.generation(id));
-            if settled.is_some_and(|it| matches!(it.state, State::Committed(_) | State::Freed(_))) {
+            if settled.is_some_and(|it| matches!(it.state, State::Committed(_) | State::Freed(_)))
+                && node.try_look(place.dir, |view| has_left(view, &place)) != Some(true)
+            {
                 noted.get_or_init(|| ());
             }
         });
@@ -47,4 +49,9 @@ impl CommitInPlace {
     pub fn is_seen(&self) -> bool {
         self.seen.get().is_some()
     }
+}
+
+/// Whether the folder of `place` has had another path since.
+pub(crate) fn has_left(folder: &DirView, place: &Place) -> bool {
+    *folder.info().path != *place.path.split().0
 }

@@ -242,3 +242,19 @@ fn a_hidden_programs_unbuffered_read_gets_its_full_count_after_a_look() {
         assert_eq!(count, "4096")
     });
 }
+
+#[test]
+fn a_follower_fails_if_its_folder_is_moved_aside_for_another_before_the_commit() {
+    let rules = r#"files = [{ path = "s/**", writer = "w", readers = ["r"], stream = true }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let again = |top: &str| format!("mkdir -p s/{top}/in; echo final > s/{top}/in/f");
+    for (top, then) in [("a", again("a")), ("b", "true".into())] {
+        let write = format!(
+            "mkdir -p s/{top}/in; echo draft > s/{top}/in/f; echo; read -r; mv s/{top} s/{top}.old; {then}"
+        );
+        let writer = started(&cluster, 0, "w", &write);
+        let reader = started(&cluster, 1, "r", &format!("dd bs=6 status=none if=s/{top}/in/f"));
+        finish(writer);
+        assert_eq!(reader.wait().status.success(), top == "b", "{then}");
+    }
+}

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use weir_core::{Attempt, Author, Entry, Name, Outcome, Query, Refusal, Request, State, digest};
+use weir_core::{
+    Attempt, Author, DirView, Entry, Name, Outcome, Query, Refusal, Request, State, digest,
+};
 use weir_node::Node;
+use weir_node::awaiting::{Walk, walk};
 use weir_rules::FileRule;
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
-use crate::handles::guards::CommitInPlace;
+use crate::handles::guards::{CommitInPlace, has_left};
 use crate::handles::handle::Reader;
 use crate::waits::waiters::Awaited;
 
@@ -45,7 +48,7 @@ pub(crate) fn is_unfinished_input(call: &Call, path: &Name, entry: &Entry) -> bo
         && !call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()))
 }
 
-/// Refuses a follower whose file was moved aside for another before its commit, as in the rotation of a log. What it
+/// Refuses a follower whose file or folder was moved aside for another before its commit, as in the rotation of a log. What it
 /// has read is not what the writer has left under that name.
 pub(crate) async fn check_followed(call: &Call, reader: &Reader) -> Result<()> {
     let Some(place) = &reader.followed_at else { return Ok(()) };
@@ -58,7 +61,16 @@ pub(crate) async fn check_followed(call: &Call, reader: &Reader) -> Result<()> {
             || call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()));
         entry.generation(id).is_none() && !is_own
     };
-    let entry = node.try_look(place.dir, |view| view.get(&place.name)).flatten();
+    let look = |view: &DirView| (view.get(&place.name), has_left(view, place));
+    let entry = match node.try_look(place.dir, look) {
+        Some((_, true)) => {
+            match call.wait(&place.path, Awaited::Cluster, walk(node, &place.path, true)).await? {
+                Ok(Walk::Found(now, entry)) if now.path == place.path => Some(entry),
+                _ => None,
+            }
+        }
+        seen => seen.and_then(|(entry, _)| entry),
+    };
     if !entry.as_ref().is_some_and(is_anothers) {
         return Ok(());
     }
