@@ -10,6 +10,7 @@ A wrapper that is dropped earlier, as in `pickle.dump(x, gzip.open(path, "wb"))`
 a traceback that is being freed in the pool's own function. That one waits for the pool's owner.
 
 **Open.** Under `"close"`, and outside `weir run`, a failed job's file still commits half if it outlives the job's traceback: it is kept in a global, or in a cycle of references, as `gzip`'s is since Python 3.12.
+So it does if the job's exception drops it before there is a traceback, as in `pickle.dump(x, open(path, "wb"))`, or if it is a text `gzip` file that is left open.
 Before 3.9 the traceback may outlive the job too. Those were run with the fix above, which misses them. The worker later drops the file or exits 0 with it open, just as it does with a good job's file, and nothing then
 says which job opened it. To wait for the owner after every drop would hold back each `open(path, "w").write(…)` in a pool until the night's end. Use `with`, or `"exit"`.
 

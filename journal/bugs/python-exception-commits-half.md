@@ -10,4 +10,5 @@
 
 **Cost.** A look at the stack in each such `close` by Python. An exception that is caught delays the commit by up to 10 s.
 
-**Open.** Under `"close"`, and outside `weir run`, another program's unwinding still commits, and so does a `close` in Python's `finally`. Nothing tells these from a close that is meant.
+**Open.** Under `"close"`, and outside `weir run`, another program's unwinding still commits, and so does a `close` in Python's `finally`. Nothing tells the first from a close that is meant. In the second, the interpreter shows that it is handling an exception, but so it does in
+`except Exception: report.close(); raise`, whose file is whole and must commit.
