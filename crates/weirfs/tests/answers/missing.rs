@@ -144,3 +144,57 @@ fn a_finished_scan_is_listed_before_the_next_scans_task_starts() {
     cluster.task(0, "w", "mkdir raw/2; echo 2 > raw/2/a.vis").succeeds();
     assert_eq!(reader.succeeds(), "1\n");
 }
+
+#[test]
+fn a_waiting_look_goes_on_to_the_folder_that_takes_its_folders_path() {
+    let rules = r#"files = [{ path = "*/cal/*.vis", writer = "w", readers = ["r"] }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    for (top, clear) in [("a", "mv cal old"), ("b", "rm -r cal")] {
+        cluster.shell(0, &format!("mkdir -p {top}/cal")).succeeds();
+        let lines = ["test -e $f; cat $f", "test -r $f; cat $f", "cat $f"];
+        let readers = lines.map(|line| {
+            let mut reader = cluster.task(1, "r", &format!("f={top}/cal/a.vis; {line}"));
+            reader.assert_blocked();
+            reader
+        });
+        let write = format!("cd {top}; {clear}; mkdir cal; echo whole > cal/a.vis");
+        cluster.task(0, "w", &write).succeeds();
+        assert_eq!(readers.map(Running::succeeds), ["whole\n"; 3], "{clear}");
+    }
+}
+
+#[test]
+fn a_listing_waits_for_a_name_that_a_rule_spells_out_below_a_wildcard() {
+    let rules = r#"steps.w.tasks = 1
+    files = [
+        { path = "raw/*/vis/*.vis", writer = "w", readers = ["r"] },
+        { path = "logs/*/run.log", writer = "w", readers = ["r"] },
+        { path = "raw/*/answer/*", writer = "later", readers = ["r"] },
+        { path = "question", writer = "r", readers = ["later"] },
+    ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let write = "mkdir -p raw/7 logs/7; echo; read -r; mkdir raw/7/vis; echo 1 | tee raw/7/vis/a.vis > logs/7/run.log";
+    let writer = started(&cluster, 0, "w", write);
+    let lines = ["cat raw/7/*/*.vis", "tar -c raw/7 | tar -xO", "cat logs/7/*"];
+    let readers = lines.map(|line| {
+        let mut reader = cluster.task(1, "r", line);
+        reader.assert_blocked();
+        reader
+    });
+    finish(writer);
+    assert_eq!(readers.map(Running::succeeds), ["1\n"; 3]);
+}
+
+#[test]
+fn a_listing_of_the_top_folder_waits_for_a_folder_that_a_rule_spells_out() {
+    let rules = r#"files = [{ path = "raw/*.vis", writer = "w", readers = ["r"] }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let writer = started(&cluster, 0, "w", "echo; read -r; mkdir raw; touch raw/a.vis");
+    let mut reader = cluster.task(1, "r", "echo */*.vis");
+    wait_until("it to end", || !reader.is_running());
+    finish(writer);
+    let read = reader.succeeds();
+    weir_testkit::known_bug("listing-misses-a-spelled-out-folder", || {
+        assert_eq!(read, "raw/a.vis\n")
+    });
+}

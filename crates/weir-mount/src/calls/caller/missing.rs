@@ -12,8 +12,14 @@ use crate::calls::caller::{places, retry};
 use crate::error::{Error, Result};
 use crate::waits::waiters::Awaited;
 
-/// Waits for a missing name. False if a directory on the way has come as a link.
+/// Waits for a missing name. False if a directory on the way has come as a link, or if another has taken
+/// the place of the one in which the kernel has looked.
 pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
+    let first_dir =
+        match call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, false)).await? {
+            Ok(Walk::Missing(place)) if place.path == *path => Some(place.dir),
+            _ => None,
+        };
     if call.is_step(|step| call.fs.node.pipeline().may_be_scan(step, path))
         && !Box::pin(await_scan(call, path)).await?
     {
@@ -29,7 +35,8 @@ pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
     // To a retry, what its earlier attempt left is absent.
     let (place, entry) = places::place_in(call, place.dir, place.name).await?;
     let is_hidden = entry.is_none() && call.identity().is_retry;
-    if is_hidden { Err(Error::plain(libc::ENOENT)) } else { Ok(place.path == *path) }
+    let is_in_place = place.path == *path && first_dir.is_none_or(|dir| dir == place.dir);
+    if is_hidden { Err(Error::plain(libc::ENOENT)) } else { Ok(is_in_place) }
 }
 
 /// For a folder that is missing. Waits for it as long as a listing of the nearest one above it would wait
