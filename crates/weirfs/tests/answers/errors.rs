@@ -96,8 +96,9 @@ fn a_freed_name_can_be_written_over_without_o_trunc_but_not_patched() {
     fortran(&format!("{}, 'abcd'", stream("long"))).succeeds();
     fortran("open(9, file='cut'); write(9, '(a)') 'z'").succeeds();
     assert_eq!(cluster.task(1, "r", "cat long cut").succeeds(), "xyabcdz\n");
-    fortran(&stream("patched")).fails();
-    fortran(&format!("{}; flush(9); write(9, pos=6) 'more'", stream("holed"))).fails();
+    fortran(&stream("patched")).fails_with("written over in part");
+    fortran(&format!("{}; flush(9); write(9, pos=6) 'more'", stream("holed")))
+        .fails_with("written over in part");
     let update = r#"file = open("updated", "r+b", 0); file.write(b"9"); file.seek(0, 2); file.write(b"longer")"#;
     cluster.task(0, "w", &python(update)).fails_with("No data available");
     for name in ["patched", "holed", "updated"] {
