@@ -14,7 +14,7 @@
 //! | `bytes = N` | it has N bytes and no hole, and is closed if it began as a copy | it is closed, and its tasks have ended |
 //! | `"exit"` | it is closed, and its tasks have exited 0 | one has ended otherwise |
 //! | none | as `"exit"`, or it is closed and another task waits for it | as `"exit"` |
-//! | `after` | it is closed, and those files are committed | |
+//! | `after` | it is closed, and those files are committed | it is closed, a task of its has failed, and another node is to write it |
 //!
 //! While it is in doubt how one of its writers ended, it does not commit, and fails with any of its
 //! tasks. A streamed file with a hole fails where it would commit.
@@ -69,6 +69,8 @@ pub enum Event {
     Renamed(Terms),
     Deleted,
     PrerequisitesMet,
+    /// One of them has been removed or begun again since.
+    PrerequisitesUnmet,
     /// Whether its step has ended. A retry may reopen it.
     StepEnded(bool),
     Failed(Arc<str>),
@@ -150,6 +152,7 @@ impl Growth {
                 self.set_terms(Terms::scratch());
             }
             Event::PrerequisitesMet => self.prerequisites_met = true,
+            Event::PrerequisitesUnmet => self.prerequisites_met = false,
             Event::StepEnded(has_ended) => self.step_ended = has_ended,
             Event::Failed(cause) if self.is_growing() => self.phase = Phase::Decided(Err(cause)),
             Event::Failed(_) => {}
@@ -177,7 +180,7 @@ impl Growth {
     fn verdict(&self, seen: Seen) -> Option<Result<(), String>> {
         let (is_closed, closes) = (self.handles == 0, self.closes);
         let is_over = is_closed && self.tasks_running == 0;
-        let is_superseded = seen.is_wanted && self.task_mishap.is_some();
+        let is_superseded = is_closed && seen.is_wanted && self.task_mishap.is_some();
         let is_in_doubt = self.doubts > 0 && !self.is_deleted;
         if let Some(mishap) = &self.task_mishap
             && (is_in_doubt || self.terms.commit == FileCommit::Exit)
@@ -189,11 +192,6 @@ impl Growth {
             FileCommit::After(_) => is_closed && self.prerequisites_met,
             FileCommit::Closes(wanted) if is_closed && self.step_ended && closes < wanted => {
                 return Some(Err(format!("its step ended after {closes} of {wanted} closes")));
-            }
-            FileCommit::Closes(wanted) if is_closed && closes < wanted && is_superseded => {
-                return Some(Err("a task that wrote it failed, and another node has started to \
-                                 write it again"
-                    .into()));
             }
             FileCommit::Closes(wanted) => is_closed && closes >= wanted,
             FileCommit::Bytes(wanted) if seen.bytes == wanted && !seen.has_hole => {
@@ -207,12 +205,30 @@ impl Growth {
             FileCommit::Bytes(_) => false,
             FileCommit::Exit => is_over || is_closed && self.terms.is_unruled && seen.is_wanted,
         };
+        if !is_met && is_superseded && self.outlives_its_tasks() {
+            let cause =
+                "a task that wrote it failed, and another node has started to write it again";
+            return Some(Err(cause.into()));
+        }
         (is_met && !is_in_doubt).then(|| match self.terms.shape.streamed && seen.has_hole {
             true => Err("it is streamed, and was closed with an unwritten range; \
                              with `stream = false` a hole reads as zeros"
                 .into()),
             false => Ok(()),
         })
+    }
+
+    /// Whether its rule may be met by what others do later.
+    pub fn outlives_its_tasks(&self) -> bool {
+        matches!(self.terms.commit, FileCommit::After(_) | FileCommit::Closes(_))
+    }
+
+    pub fn are_prerequisites_met(&self) -> bool {
+        self.prerequisites_met
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.holds > 0
     }
 
     pub fn phase(&self) -> &Phase {

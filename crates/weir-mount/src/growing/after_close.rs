@@ -126,6 +126,7 @@ impl GrowingFile {
             && Box::pin(are_committed(node, &terms.prerequisites)).await
         {
             self.tell_under(&terms, Event::PrerequisitesMet);
+            self.judged().await;
         }
         self.logged_if_decided().await
     }

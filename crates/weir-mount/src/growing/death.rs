@@ -58,11 +58,16 @@ impl GrowingFile {
         });
     }
 
-    /// Returns once every doubt that its tasks have left behind has been settled.
+    /// Returns once every doubt that its tasks have left behind has been settled, and no other
+    /// caller, such as one that renames over it, keeps the closed file from being judged.
     pub async fn judged(&self) {
         let is_over = |state: &State| state.growth.is_growing() && !state.growth.has_running_task();
-        self.until(|state| state.suspects.is_empty() && state.unwinding == 0 || !is_over(state))
-            .await;
+        let is_kept = |state: &State| {
+            !state.suspects.is_empty()
+                || state.unwinding > 0
+                || state.growth.is_held() && !state.is_open()
+        };
+        self.until(|state| !is_over(state) || !is_kept(state)).await;
     }
 }
 

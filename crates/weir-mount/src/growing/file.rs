@@ -204,9 +204,8 @@ impl GrowingFile {
         });
     }
 
-    fn watch_terms(&self, state: &mut State) {
-        let terms = state.growth.terms();
-        let needs_others = matches!(terms.commit, FileCommit::After(_) | FileCommit::Closes(_));
+    pub(super) fn watch_terms(&self, state: &mut State) {
+        let (terms, needs_others) = (state.growth.terms(), state.growth.outlives_its_tasks());
         let both = self.table.upgrade().zip(self.this.upgrade());
         state.watcher = both.filter(|_| needs_others).map(|(table, this)| {
             let watch = this.watch_others(table.node.clone(), terms.clone());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use weir_core::{DirView, Effect, Name, Refusal, StepState};
 use weir_node::Node;
-use weir_node::awaiting::{WANTED_FOR, Walk, await_all, walk};
+use weir_node::awaiting::{WANTED_FOR, Walk, are_committed, await_all, walk};
 use weir_rules::FileCommit;
 use weir_tasks::{Event, Terms};
 
@@ -61,6 +61,23 @@ impl GrowingFile {
             }
             _ => {}
         }
+    }
+
+    /// For a `close`: what was committed earlier may have been removed or begun again since.
+    pub async fn check_prerequisites(&self, node: &Node) {
+        let terms = self.state.borrow().growth.terms().clone();
+        if !Box::pin(are_committed(node, &terms.prerequisites)).await {
+            self.update(|state| {
+                if *state.growth.terms() == terms && state.growth.is_growing() {
+                    state.tell(Event::PrerequisitesUnmet);
+                    self.watch_terms(state);
+                }
+            });
+        }
+    }
+
+    pub fn are_prerequisites_met(&self) -> bool {
+        self.state.borrow().growth.are_prerequisites_met()
     }
 
     /// Waits while one of `paths` shows a failure that this file's own task is to make good, as a retry.

@@ -17,6 +17,18 @@ impl GrowingFile {
         self.has_task(|task| task.key == process.task.key) || self.has_author(process)
     }
 
+    /// Whether it is closed, and has grown on after the failure of an earlier attempt of `task`.
+    pub fn is_left_by_attempt_before(&self, task: &TaskState) -> bool {
+        let tasks = {
+            let state = self.state.borrow();
+            if state.is_open() || !state.growth.outlives_its_tasks() {
+                return false;
+            }
+            state.tasks.clone()
+        };
+        tasks.iter().any(|it| task.identity.follows(it.identity.attempt) && it.has_ended_badly())
+    }
+
     /// Whether several tasks write it.
     pub fn is_shared(&self) -> bool {
         self.state.borrow().tasks.len() > 1

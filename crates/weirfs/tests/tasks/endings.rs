@@ -1,5 +1,7 @@
 //! What status 0 from `weir run` proves, and what a task that is over can still do.
 
+mod after;
+
 use weir_testkit::Signal;
 
 use crate::*;
@@ -213,6 +215,27 @@ fn a_task_whose_report_is_lost_does_not_take_its_retrys_success_for_its_own() {
     relay.args(["-c", &DROPS_THE_REPORT.replace("SOCKET", "control.sock")]);
     relay.arg(task.get_program()).args(task.get_args());
     cluster.spawn(relay).fails_with("the task has failed");
+}
+
+#[test]
+fn status_0_waits_for_a_file_that_another_tasks_call_holds() {
+    let cluster = Cluster::builder(WEIR, RULES).nodes(6).start();
+    cluster.task(0, "w", "echo old > a.out").succeeds();
+    let groups = cluster.status().more["catalog"]["groups"].clone();
+    let leader = |group: usize| (0..6).find(|&it| groups[group]["nodes"][0] == *cluster.name(it));
+    let (root, shard) = (leader(0).unwrap(), leader(1).unwrap());
+    let node = (0..6).find(|it| ![root, shard].contains(it)).unwrap();
+    let writer = paused(cluster.task(node, "w", &format!("echo new > a.out; {PAUSE}")));
+    let touch = "os.listdir('.'); print('paused', flush=True); input(); os.utime('a.out')";
+    let toucher = paused(cluster.task(node, "w", &format!("python3 -c \"import os; {touch}\"")));
+    // The touch waits for an election, and holds the file meanwhile.
+    cluster.pause(shard);
+    let _toucher = resumed(toucher);
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    resumed(writer).succeeds();
+    cluster.kill(node);
+    cluster.resume(shard);
+    assert_eq!(cluster.task(root, "r", "cat a.out").succeeds(), "new\n");
 }
 
 #[test]

@@ -53,6 +53,10 @@ pub(crate) async fn flush(call: &Call, handle: &Handle, lock_owner: u64) -> Resu
     };
     let growing = &write_handle.growing;
     let finish = async {
+        if growing.are_prerequisites_met() {
+            let checked = growing.check_prerequisites(&call.fs.node);
+            call.wait(&named.path(), Awaited::Cluster, checked).await?;
+        }
         if call.process().task.step.is_none() {
             return sync(call, growing).await;
         }
