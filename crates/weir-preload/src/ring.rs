@@ -105,8 +105,9 @@ impl Bell {
     }
 }
 
+/// With the steady clock's time at the program's last write.
 #[repr(C, align(128))]
-struct Position(AtomicU64);
+struct Position(AtomicU64, AtomicU64);
 
 /// A program can write anything here, so its server believes none of it without checking.
 #[repr(C)]
@@ -141,6 +142,15 @@ impl Header {
     pub fn is_tended(&self) -> bool {
         const OWNER_DIED: u32 = 1 << 30;
         (1..OWNER_DIED).contains(&self.tender.load(SeqCst))
+    }
+
+    /// Comes before a write counts. The server takes its bytes later, and must not date the file by that.
+    pub fn date_write(&self) {
+        self.position.1.store(sys::fine_ns(), Relaxed);
+    }
+
+    pub fn written_at_ns(&self) -> u64 {
+        self.position.1.load(Relaxed)
     }
 
     /// Makes a call count. False if the ring has been closed.

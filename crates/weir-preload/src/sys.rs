@@ -82,6 +82,14 @@ pub fn steady_ns() -> u64 {
     time.seconds * NS_PER_S + time.ns
 }
 
+/// The same through libc, which seldom needs a system call.
+pub fn fine_ns() -> u64 {
+    let mut time = Timespec::default();
+    // SAFETY: the call only fills in `time`.
+    unsafe { clock_gettime(CLOCK_MONOTONIC as c_int, &raw mut time) };
+    time.seconds * NS_PER_S + time.ns
+}
+
 /// The same clock as of its last tick, which takes no system call to read.
 pub fn coarse_ns() -> u64 {
     let mut time = Timespec::default();

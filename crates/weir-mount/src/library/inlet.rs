@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use weir_node::{Held, WriteError};
+use weir_node::{Held, WriteError, wall_ns};
 use weir_preload::log::{Leave, RUNS, Run};
+use weir_preload::steady_ns;
 
 use crate::fs::Fs;
 use crate::growing::file::{GrowingFile, Hold};
@@ -28,6 +29,7 @@ pub(crate) struct Inlet {
     content: Content,
     /// Nobody reads its bytes as they come.
     is_patient: bool,
+    opened_at_ns: u64,
     /// The file is not judged while some of its bytes may be in the ring. A log that only serves
     /// reads has none. It is locked while bytes are moved.
     hold: Mutex<Option<Hold>>,
@@ -117,6 +119,7 @@ impl Inlet {
             is_patient: growing.as_ref().is_none_or(|growing| !growing.writer.shape().streamed),
             hold: hold.into(),
             backlog: backlog.into(),
+            opened_at_ns: steady_ns(),
         });
         if !slot.attach(&inlet.flow, Some(inlet.clone())) {
             inlet.flow.close();
@@ -178,7 +181,7 @@ impl Inlet {
             }
             let bytes = ring.peek(write.position, write.len.min(room) as usize);
             match growing.writer.try_write(write.offset, bytes) {
-                Ok(()) => self.handle.note_write(growing, bytes.len()),
+                Ok(()) => self.note_write(growing, bytes.len()),
                 Err(WriteError::Full) => return false,
                 Err(error) => drop(growing.refuse(error.into())),
             }
@@ -192,6 +195,16 @@ impl Inlet {
             done + ring.capacity()
         });
         true
+    }
+
+    /// The file's time is that of the program's last write, unless the ring tells one that cannot be.
+    fn note_write(&self, growing: &GrowingFile, len: usize) {
+        self.handle.note_write(growing, len);
+        let written_at_ns = self.flow.ring().header.written_at_ns();
+        let (wall_ns, now_ns) = (wall_ns(), steady_ns());
+        if (self.opened_at_ns..=now_ns).contains(&written_at_ns) {
+            growing.mtime_ns.store(wall_ns - (now_ns - written_at_ns) as i64, Relaxed);
+        }
     }
 
     fn next_write(&self) -> Option<Write> {
@@ -245,7 +258,7 @@ impl Inlet {
         let Content::Growing(growing) = &self.content else { return };
         for (offset, bytes) in rest {
             match growing.writer.write_held(*offset, bytes).await {
-                Ok(()) => self.handle.note_write(growing, bytes.len()),
+                Ok(()) => self.note_write(growing, bytes.len()),
                 Err(error) => return drop(growing.refuse(error.into())),
             }
         }

@@ -39,6 +39,7 @@ impl Transfer {
         unsafe {
             self.pieces(0..len).for_each(|(at, it)| ring.put_from(position + at, it.start, it.len));
         }
+        ring.header.date_write();
         publish(ring, Run { position, offset, was_read: false }, len as u64)?;
         log.size.store(end.max(log.size.load(Relaxed)), Relaxed);
         Some(Outcome::Done(len))

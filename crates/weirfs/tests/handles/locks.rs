@@ -411,3 +411,31 @@ fn a_task_that_is_started_under_a_lost_lock_is_refused() {
         cluster.resume(0);
     });
 }
+
+#[test]
+fn a_child_that_is_left_a_lost_lock_is_refused() {
+    let cluster = start();
+    make(&cluster, "touch lock; echo 0 > n.close");
+    let update = "echo held; read -r _ <&8; echo ours > $WEIR_MOUNT/n.close && echo written";
+    let leave = format!("exec 8<&0 9< lock; flock 9; cd /; ({update} || echo refused) &");
+    let mut holder = cluster.shell(0, &format!("bash -c '{leave}' | cat"));
+    holder.wait_for_output("held");
+    cluster.kill(0);
+    cluster.restart();
+    cluster.task(1, "add", "flock lock sh -c 'echo theirs > n.close'").succeeds();
+    holder.send_line("");
+    let said = holder.succeeds();
+    weir_testkit::known_bug("restart-frees-a-lock-unknown-to-its-holder", || {
+        assert_eq!(said, "held\nrefused\n");
+    });
+}
+
+#[test]
+fn a_lock_file_outlasts_the_failure_of_the_task_that_made_it() {
+    let cluster = start();
+    cluster.task(0, "add", "flock lock true; exit 1").fails();
+    let next = cluster.task(1, "add", "flock lock true").wait();
+    weir_testkit::known_bug("failed-task-breaks-the-lock-file-that-it-made", || {
+        assert_eq!(next.stderr, "");
+    });
+}

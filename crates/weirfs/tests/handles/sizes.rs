@@ -112,3 +112,20 @@ fn sendfile_beside_its_tasks_writes_gives_no_zeros_without_the_library() {
     assert!(spoilt <= 2, "{spoilt} of 60 copies had zeros");
     weir_testkit::racing_bug("copy-of-own-file-gets-zeros", || assert_eq!(spoilt, 0));
 }
+
+/// The server leaves a few bytes in the ring for a while.
+#[test]
+fn a_file_is_not_dated_after_one_that_was_written_later() {
+    let cluster = with_library();
+    let mut task = Python::start(&cluster, 0, "w");
+    task.run(
+        "import time
+def is_in_order(a, b):
+    with open(a, 'wb', 0) as first:
+        for _ in range(5000): first.write(b'x' * 100)
+        before = time.time_ns() - 10**9; first.write(b'x')
+        put(b, b'x'); time.sleep(.1)
+    return before < os.stat(a).st_mtime_ns <= os.stat(b).st_mtime_ns",
+    );
+    assert_eq!(task.ask("{is_in_order(f'a{n}', f'b{n}') for n in range(5)}"), "{True}");
+}
