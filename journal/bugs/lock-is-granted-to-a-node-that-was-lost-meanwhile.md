@@ -7,5 +7,4 @@ The task had failed with its node, so `weir run` gave 125.
 
 **Fix.** It checks again at the end, for files and for directories.
 
-**Test.** `a_lock_is_not_granted_once_its_node_has_been_lost` passes without the fix too. The gap opens only if the cut falls within the call's fetch of another node's update, and no test forces that.
-The cause was found by reading, and fits the record's times.
+**Test.** `hangs locks::as_root::a_lock_that_waits_for_an_update_is_not_granted…` pauses the update's holders, so that the cut falls within the call's fetch.

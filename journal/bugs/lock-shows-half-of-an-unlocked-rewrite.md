@@ -9,6 +9,16 @@
 **Failed attempt.** A shared lock gave the last commit instead, if the growing generation had never been written under a lock. A review found that a reader then missed, with status 0, what Python writes when it closes a file just after unlocking it.
 It also missed appends under a shared lock, or under one that another process held. All are right on a disk, so the attempt was undone.
 
-**Left to try.** The same, only if nobody else has ever locked the file on this node, and only while it is open. The kernel reports a close late, so the reader would have to wait for that report.
+**Second failed attempt.** The same, only while the writer had the file open, had taken no lock, and nobody else had locked the file on that node. It mended the marked test, and kept what Python writes as it closes.
+But a holder then read the old bytes in place of what its helper had written under its lock, so it was undone too.
 
-**Test.** `handles locks::a_lock_does_not_show_a_rewrite_under_no_lock`, which is expected to fail. `a_shared_lock_shows_what_a_holder_wrote_as_it_closed_the_file` fails with the attempt.
+**No fix is possible.** In both of these a task with no lock empties the file and writes, a second locks it, the first writes more, and the second reads:
+
+| History | Right answer |
+|---|---|
+| The first is a helper that writes for the holder | All the bytes, as on a disk |
+| The first is halfway through a rewrite of its own | The last commit, a wait or an error |
+
+They send the same requests. The last commit is a wrong answer in the first, and a wait or an error stops a pipeline that is right on a disk.
+
+**Test.** `handles locks::a_lock_does_not_show_a_rewrite_under_no_lock`, which is expected to fail. `a_shared_lock_shows_what_a_holder_wrote_as_it_closed_the_file` fails with the first attempt, and `a_lock_shows_what_a_helper_that_takes_none…` with the second.
