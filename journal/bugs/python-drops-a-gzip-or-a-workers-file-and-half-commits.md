@@ -15,4 +15,4 @@ Before 3.9 the traceback may outlive the job too. Those were run with the fix ab
 says which job opened it. To wait for the owner after every drop would hold back each `open(path, "w").write(…)` in a pool until the night's end. Use `with`, or `"exit"`.
 
 **Test.** `answers unwinding`: `a_file_that_python_drops_on_its_way_out_commits_nothing`, `a_compressed_file_that_python_drops_for_an_exception_commits_nothing`, `a_job_that_fails_in_any_way_commits_nothing`,
-and `a_failed_jobs_file_that_stays_open_until_its_worker_ends_commits_nothing`, which is expected to fail.
+and `a_failed_jobs_file_that_stays_open_until_its_worker_ends_commits_nothing` and `a_file_that_a_jobs_exception_drops_at_once_commits_nothing`, which are expected to fail.

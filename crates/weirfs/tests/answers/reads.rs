@@ -258,3 +258,18 @@ fn a_follower_fails_if_its_folder_is_moved_aside_for_another_before_the_commit()
         assert_eq!(reader.wait().status.success(), top == "b", "{then}");
     }
 }
+
+#[test]
+fn a_reader_that_stands_in_a_folder_which_is_moved_aside_gets_no_draft() {
+    let cluster =
+        Cluster::start(WEIR, r#"files = [{ path = "x/**", writer = "w", readers = ["r"] }]"#);
+    let write = "mkdir -p x/a; echo draft > x/a/f; echo; read -r; mv x/a x/old; mkdir x/a; echo final > x/a/f";
+    let writer = started(&cluster, 0, "w", write);
+    let mut reader = started(&cluster, 1, "r", "cd x/a; echo; cat f");
+    reader.assert_blocked();
+    finish(writer);
+    let read = reader.wait();
+    weir_testkit::known_bug("follower-keeps-a-draft-whose-folder-was-moved-aside", || {
+        assert!(!read.status.success() || read.stdout == "\nfinal\n")
+    });
+}

@@ -154,6 +154,17 @@ fn a_failed_jobs_file_that_stays_open_until_its_worker_ends_commits_nothing() {
 }
 
 #[test]
+fn a_file_that_a_jobs_exception_drops_at_once_commits_nothing() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let job = r#"import pickle; pickle.dump([bytes(200000), lambda: 0], open(name, "wb"))"#;
+    cluster.task(0, "w", &pooled(job, POOLS[1], "a.close")).fails();
+    let read = cluster.task(1, "r", "cat a.close > /dev/null").wait();
+    weir_testkit::known_bug("python-drops-a-gzip-or-a-workers-file-and-half-commits", || {
+        drop(read.fails())
+    });
+}
+
+#[test]
 #[ignore = "takes 11 minutes"]
 fn no_timer_commits_a_failed_jobs_file() {
     let long = std::time::Duration::from_secs(650);
