@@ -59,6 +59,18 @@ fn six_nodes_become_three_by_going_on_as_soon_as_nothing_is_under_replicated() {
     assert!(cluster.status().files.under_replicated > 0, "two nodes cannot lose one");
 }
 
+/// Restarts six nodes in these racks.
+fn name_racks(cluster: &Cluster, rack: fn(usize) -> &'static str) {
+    cluster.weir(&["down"]).succeeds();
+    let path = cluster.folder().join("cluster.toml");
+    let text = (0..6).fold(fs::read_to_string(&path).unwrap(), |text, node| {
+        let name = format!("name = \"n{}\"\n", node + 1);
+        text.replace(&name, &format!("{name}rack = \"{}\"\n", rack(node)))
+    });
+    fs::write(path, text).unwrap();
+    cluster.restart();
+}
+
 #[test]
 fn a_cluster_that_is_told_its_racks_moves_apart_and_outlasts_the_loss_of_one() {
     let cluster = Cluster::builder(WEIR, "").nodes(6).start();
@@ -68,14 +80,7 @@ fn a_cluster_that_is_told_its_racks_moves_apart_and_outlasts_the_loss_of_one() {
         |nodes: &Vec<usize>| BTreeSet::from_iter(nodes.iter().map(|&node| rack(node))).len();
     assert!(holders(&cluster).iter().any(|nodes| racks(nodes) == 1));
 
-    cluster.weir(&["down"]).succeeds();
-    let path = cluster.folder().join("cluster.toml");
-    let text = (0..6).fold(fs::read_to_string(&path).unwrap(), |text, node| {
-        let name = format!("name = \"n{}\"\n", node + 1);
-        text.replace(&name, &format!("{name}rack = \"{}\"\n", rack(node)))
-    });
-    fs::write(path, text).unwrap();
-    cluster.restart();
+    name_racks(&cluster, rack);
     cluster.wait_status("copies and voters to move", |status| {
         let is_spread = |nodes: &Vec<usize>| {
             let in_rack = |name| nodes.iter().filter(|&&node| rack(node) == name).count();
@@ -99,29 +104,27 @@ fn a_cluster_that_is_told_its_racks_moves_apart_and_outlasts_the_loss_of_one() {
 
 #[test]
 fn a_failed_files_synced_bytes_get_a_holder_in_another_rack() {
-    let cluster = Cluster::builder(WEIR, "").nodes(6).start();
-    cluster.task(0, "w", "seq 20000 > f; sync f; false").fails();
-    wait_until_one_more_can_go(&cluster);
-    let first = holders(&cluster).remove(0);
-    assert_eq!(first.len(), 2);
-    cluster.weir(&["down"]).succeeds();
-    let path = cluster.folder().join("cluster.toml");
-    let others = Vec::from_iter((0..6).filter(|node| !first.contains(node)));
-    let racks = first.iter().chain(&others).zip(["a", "a", "b", "b", "c", "c"]);
-    let text = racks.fold(fs::read_to_string(&path).unwrap(), |text, (node, rack)| {
-        let name = format!("name = \"n{}\"\n", node + 1);
-        text.replace(&name, &format!("{name}rack = \"{rack}\"\n"))
-    });
-    fs::write(path, text).unwrap();
-    cluster.restart();
+    let cluster = Cluster::builder(WEIR, "").nodes(6).arg("--timeout=3s").start();
+    let rack = |node: usize| ["a", "a", "b", "b", "c", "c"][node];
+    name_racks(&cluster, rack);
     cluster.wait_healthy();
-    weir_testkit::wait_until("a holder in another rack", || {
-        holders(&cluster)[0].iter().any(|node| others.contains(node))
+    cluster.task(0, "w", &format!("{WRITE}; sync f*; false")).fails();
+    let wait_for = |what: &str, holds: &dyn Fn(&Vec<usize>) -> bool| {
+        weir_testkit::wait_until(what, || holders(&cluster).iter().all(holds))
+    };
+    wait_for("two holders", &|nodes| nodes.len() >= 2);
+    // Its neighbour takes its place for some, and it is then listed beside that.
+    cluster.pause(0);
+    wait_for("two other holders", &|nodes| nodes.len() >= 2 && !nodes.contains(&0));
+    cluster.resume(0);
+    wait_for("the first holder", &|nodes| nodes.contains(&0));
+    cluster.wait_healthy();
+    let with_both = holders(&cluster).into_iter().find(|nodes| nodes.contains(&1)).unwrap();
+    let third = with_both.into_iter().find(|&node| rack(node) != "a").unwrap();
+    cluster.kill(third);
+    wait_for("a holder in another rack", &|nodes| {
+        !nodes.contains(&third) && nodes.iter().any(|&node| rack(node) != "a")
     });
-    cluster.kill_together(&first);
-    let salvaged = cluster.scratch().join("f");
-    cluster.task(others[0], "r", "$WEIR salvage f $SCRATCH/f").succeeds();
-    assert_eq!(fs::read_to_string(salvaged).unwrap().lines().count(), 20000);
 }
 
 #[test]

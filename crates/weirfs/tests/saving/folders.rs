@@ -325,3 +325,20 @@ fn a_file_that_is_cut_short_on_two_nights_keeps_a_note_in_each_version() {
         );
     }
 }
+
+#[test]
+fn a_file_that_its_task_renamed_and_back_is_saved_though_another_deletes_it() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    let line =
+        "cd closed; mkdir y z; echo 1 | tee y/a z/{27,meta}; $WEIR wait y/a; $WEIR wait z/meta
+        mv z/meta z/aside; mv z/aside z/meta; mv y x; mv x y";
+    cluster.task(0, "image", line).succeeds();
+    cluster.task(1, "clear", "rm -r closed/{y,z}").succeeds();
+    cluster
+        .task(1, "image", "mkdir other/z; echo 2 | tee other/z/{128,meta}; mv other/z closed")
+        .succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "closed"), ["y/a: 1", "z/128: 2", "z/meta: 2"]);
+    assert_eq!(set_aside(&cluster, "closed/z"), ["27: 1", "meta: 1"]);
+}

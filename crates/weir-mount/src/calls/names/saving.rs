@@ -3,7 +3,8 @@
 //! A task's links and empty folders are saved when it succeeds, under the names that they have by
 //! then. Outside `weir run` they are saved at once, and taken back if their maker renames them.
 
-use std::collections::HashSet;
+use std::collections::hash_map::Entry as Slot;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -106,11 +107,34 @@ pub(crate) async fn moved(call: &Call, from: &Place, to: &Place, entry: &Entry) 
         // Only now, since files may have committed under their old paths until the rename was over.
         let tree = tree(node, from.dir, &from.path, entry);
         let tree = call.wait(&to.path, Awaited::Cluster, tree).await?;
-        errands.extend(tree.iter().flat_map(|it| to_withdraw(call, &it.path, &it.entry)));
+        let withdrawals = call.logged(&to.path, dated_withdrawals(call, &tree)).await?;
+        errands.extend(withdrawals.map_err(|refusal| Why::from(refusal).at_output(&to.path))?);
         thinning::note_all(call, from, &tree).await?;
     }
     errands.reverse();
     add_errands(call, &to.path, errands).await
+}
+
+/// A renamed file may come back and leave again, which its withdrawal must not speak for.
+async fn dated_withdrawals(
+    call: &Call,
+    moved: &[Walked],
+) -> std::result::Result<Vec<Errand>, Refusal> {
+    let (mut versions, mut errands) = (HashMap::new(), Vec::new());
+    for Walked { dir, path, entry } in moved {
+        for mut errand in to_withdraw(call, path, entry) {
+            if let Action::Withdraw { .. } = errand.action {
+                errand.at = Some(match versions.entry(dir.shard()) {
+                    Slot::Occupied(slot) => *slot.get(),
+                    Slot::Vacant(slot) => {
+                        *slot.insert(call.fs.node.next_version(dir.shard()).await?)
+                    }
+                });
+            }
+            errands.push(errand);
+        }
+    }
+    Ok(errands)
 }
 
 /// What saves the links and empty folders that other tasks have made in a folder that has come to `to`. One that

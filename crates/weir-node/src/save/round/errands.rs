@@ -54,15 +54,17 @@ impl Round<'_> {
         }
     }
 
-    /// A withdrawal cancels what is owed of its own file. Any other file at its path cancels it, and
-    /// a later link or empty folder cancels that of its like.
+    /// A withdrawal cancels what is owed of its own file, unless that has been back since. Any other file at its
+    /// path cancels it, and a later link or empty folder cancels that of its like.
     pub(super) fn end_contests(&mut self, debts: &[Debt], order: &Order) {
         for (&withdrawal, &file) in &order.contested {
             let (withdrawal, shard) = (&debts[withdrawal], debts[file].shard);
+            let gone_at = withdrawal.errand().and_then(|(_, it)| it.at).unwrap_or(u64::MAX);
             match (withdrawal.action(), debts[file].file()) {
                 _ if !withdrawal.is_known => {}
                 (Some(&Action::Withdraw { generation, .. }), Some(file))
-                    if file.generation.id == generation && file.left_at.is_some() =>
+                    if file.generation.id == generation
+                        && file.left_at.is_some_and(|at| at <= gone_at) =>
                 {
                     self.ops.push((shard, SavingOp::Forgive(generation, file.path.clone())))
                 }
