@@ -1,9 +1,11 @@
-# A directory's `after` is never met by a link
+# A directory never fired after a link, or after a folder with no rule
 
-**Open.** With `after = ["done"]`, a directory never fires if `done` is a symbolic link to a committed file, or a finished folder with no rule. Its readers wait on, though `weir wait done` gives 0. A tester found it.
+With `after = ["done"]`, and `done` a symbolic link to a committed file or a finished folder, a file committed and `weir wait done` gave 0. A directory never fired, and its reader's listing hung. A tester found it by reading the code.
 
-**Cause.** The proof of a directory's rule (core `view/proof.rs`) takes only a committed file or a fired directory. A file's `after` also follows links, and knows whole folders. No fix has been tried.
+**Cause.** A shard's leader fires from its views. It knows no mount points to follow a link by, and cannot ask whether a folder is whole.
 
-**To avoid it,** name the link's target, or give the folder a directory rule.
+**Fix.** Whoever waits for the directory already waits for those paths, to learn of a failure. Once they are all there, by the test that files use, it now asks for the firing itself.
 
-**Test.** `answers listings::a_directory_fires_after_a_link_to_a_committed_file`, which is expected to fail.
+**Test.** `tasks firing::a_directory_fires_after_a_link_or_a_folder_with_no_rule`.
+
+**Cost.** Such a directory fires only when somebody waits for it, and half a second later. Until then it takes new members.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, join_all, select_all, try_join_all};
 use weir_core::{
-    Attempt, DirId, DirInfo, DirView, Entry, GenId, Kind, Name, State, StepState, Topic,
+    Attempt, DirId, DirInfo, DirView, Entry, GenId, Kind, Name, Request, ShardOp, State, StepState,
+    Topic, Upkeep,
 };
 use weir_rules::{DirCommit, DirRule, Keep};
 use weir_tasks::expand;
@@ -18,6 +19,9 @@ use crate::awaiting::parts;
 use crate::awaiting::source::Source;
 use crate::awaiting::unmet::{Result, Unmet, Why};
 use crate::awaiting::walk::{Place, Walk, walk};
+
+/// How long a waiter leaves the firing of a directory to its shard's leader.
+const LEADERS_TURN: Duration = Duration::from_millis(500);
 
 /// Waits until the file at `path` is committed, or the directory there has fired. Links are followed,
 /// and it returns where they led, unless that is out of the mount.
@@ -342,6 +346,26 @@ async fn cannot_come(node: &Node, dir: DirId, paths: Vec<Name>) -> Option<Why> {
     Some(task.join_next().await?.ok()?.err()?.why)
 }
 
+/// A shard's leader fires for files and ruled directories. Only a node can follow a link, or tell that a
+/// folder with no rule is whole, so then whoever waits has to. It never returns.
+async fn fire_after(node: &Node, dir: DirId, path: &Name, rule: &DirRule, paths: &[Name]) -> Why {
+    let is_due = |view: &DirView| view.info().path == *path && view.info().tally.is_quiet();
+    loop {
+        tokio::time::sleep(LEADERS_TURN).await;
+        let rules = node.roster(|roster| roster.rules.clone());
+        if rules.pipeline.dir_rule(path) == Some(rule)
+            && node.look(dir, is_due).await
+            && Box::pin(are_committed(node, paths)).await
+        {
+            node.sync(Topic::Dir(dir)).await;
+            if node.look(dir, is_due).await {
+                let fire = Upkeep::Fire { dir, rules_version: rules.version };
+                drop(node.call(Request::Shard(dir.shard(), ShardOp::Upkeep(fire))).await);
+            }
+        }
+    }
+}
+
 async fn cannot_fire(node: &Node, dir: DirId, path: &Name, rule: &DirRule, source: &Source) -> Why {
     match &rule.commit {
         DirCommit::Exit => loop {
@@ -361,7 +385,12 @@ async fn cannot_fire(node: &Node, dir: DirId, path: &Name, rule: &DirRule, sourc
         DirCommit::After(templates) => {
             let paths = expand(templates, &rule.path, path);
             tokio::select! {
-                Some(why) = cannot_come(node, dir, paths) => why,
+                why = async {
+                    match cannot_come(node, dir, paths.clone()).await {
+                        Some(why) => why,
+                        None => fire_after(node, dir, path, rule, &paths).await,
+                    }
+                } => why,
                 why = source.given_up(node, false) => why,
             }
         }

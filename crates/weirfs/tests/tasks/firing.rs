@@ -239,3 +239,24 @@ fn a_fired_folder_that_is_renamed_has_not_fired_under_its_new_rule() {
     cluster.task(1, "w", "touch cal/{0..3}/b").succeeds();
     waits.into_iter().for_each(|wait| drop(wait.succeeds()));
 }
+
+#[test]
+fn a_directory_fires_after_a_link_or_a_folder_with_no_rule() {
+    let rules = r#"directories = [
+        { path = "*/cal", writer = "w", readers = ["r"], commit = { after = ["{1}/done"] } }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    for (night, done) in [
+        ("link", "echo > real; ln -s real done"),
+        ("whole", "echo > real; ln -s $PWD/real done"),
+        ("folder", "mkdir done; echo > done/a"),
+    ] {
+        cluster.task(0, "w", &format!("mkdir -p {night}/cal; echo > {night}/cal/a")).succeeds();
+        let marker = paused(cluster.task(2, "m", &format!("cd {night}; {done}; {PAUSE}")));
+        let mut reader = list(&cluster, night);
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        reader.assert_blocked();
+        cluster.task(0, "w", &format!("echo > {night}/cal/b")).succeeds();
+        resumed(marker).succeeds();
+        assert_eq!(reader.succeeds(), "a\nb\n");
+    }
+}
