@@ -7,6 +7,8 @@ So it did with a stamp that was touched before the work. A tester of ordinary pr
 
 **Fix,** for the stamp. Its old time is logged unless all of the task's work has committed by then: `tasks going_back::a_retry_does_not_trust_a_stamp_that_its_task_touched_before_the_work`. That costs two log entries for each such change.
 
-**Open.** A folder's time does not go back: `a_retry_does_not_trust_the_time_that_its_task_gave_to_a_folder`, which is expected to fail. Use a stamp file as the target.
+**Fix,** for `touch cal`. A task with files that still grow logs the folder's old time with the new. If it fails, its retry is shown the old one, until a name there comes or goes: `going_back::a_retry_does_not_trust_the_time_that_its_task_gave_to_a_folder`.
 
-**Left to try.** Logging a folder's time before a task's first change in it. Other tasks change that time too, so it must go back only if they have not.
+**Open.** The time that a failed task gave a folder by making, renaming or removing a name in it, as with `sort raw > cal/t; mv cal/t cal/f`, does not go back, nor one that it set before it wrote anything: `folder_times::a_retry_does_not_trust_the_time_of_a_folder_in_which_its_task_made_a_name`, which is expected to fail. Use a stamp file as the target.
+
+**Left to try.** Keeping the time before a task's first change in a folder. A removal does not say whose it is. And the time must not go back past a name that stays, or `make` would skip a target that depends on the folder.

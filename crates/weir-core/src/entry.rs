@@ -141,7 +141,7 @@ pub struct Generation {
     pub fingerprint: Option<Fingerprint>,
 }
 
-/// A change of a committed file's modification time, which its task's retry is not shown.
+/// A change of a committed file's or a folder's modification time, which its task's retry is not shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Touch {
     pub by: Attempt,
@@ -271,6 +271,26 @@ pub struct DirInfo {
     /// Greater than the numbers of all directories that have left a saved name in this one, or 0.
     #[serde(default, deserialize_with = "crate::added")]
     pub floor: u64,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub times: DirTimes,
+}
+
+/// When a directory last changed. Until it has, the times of its entry stand.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirTimes {
+    /// 0 until then. It grows with each change, whatever the nodes' clocks say.
+    pub ctime_ns: i64,
+    pub mtime_ns: i64,
+    /// Set if that time was given by a task whose work could still fail.
+    pub touch: Option<Box<Touch>>,
+}
+
+impl DirTimes {
+    /// Follows a change that was asked for at `at_ns`.
+    pub(crate) fn advance(&mut self, at_ns: i64) {
+        let ns = at_ns.max(self.ctime_ns.saturating_add(1));
+        *self = Self { ctime_ns: ns, mtime_ns: ns, touch: None };
+    }
 }
 
 /// Files by state. A freed file counts as committed.

@@ -58,6 +58,12 @@ pub enum Note {
     Sealed(u64),
     /// See [`Work::links_kept`].
     LinksKept(u64),
+    /// A program sets its modification time. See [`crate::DirTimes`].
+    Dated {
+        at_ns: i64,
+        mtime_ns: i64,
+        touch: Option<crate::Touch>,
+    },
 }
 
 impl DirInfo {

@@ -8,6 +8,8 @@ use crate::{GenId, Generation, NodeId, State, Topic};
 pub(crate) struct Output {
     /// The version of the command being applied.
     pub version: u64,
+    /// When it was asked for, or 0 if that is not known.
+    pub at_ns: i64,
     pub changes: Vec<(Topic, Change)>,
     pub releases: Vec<(NodeId, GenId)>,
     /// The copies that their holders are to ask about again.

@@ -195,7 +195,8 @@ impl Client {
                     pending.sent_at = Some(out.now);
                     self.last_sent.insert(group, (id, out.now));
                     pending.first_sent_at.get_or_insert(out.now);
-                    let ask = Ask { id, sender, oldest, request: pending.request.clone() };
+                    let (request, at_ns) = (pending.request.clone(), out.wall_ns);
+                    let ask = Ask { id, sender, oldest, request, at_ns };
                     out.send(leader, Body::Leader(group, ToLeader::Ask(Box::new(ask))));
                     false
                 }

@@ -143,9 +143,9 @@ impl Machine {
         self.sessions.retain(|&sender, _| !self.state.is_retired(sender));
     }
 
-    fn run(&mut self, sender: Option<Incarnation>, request: Request) -> Answer {
+    fn run(&mut self, sender: Option<Incarnation>, request: Request, at_ns: i64) -> Answer {
         self.clock += 1;
-        self.output.version = self.clock;
+        (self.output.version, self.output.at_ns) = (self.clock, at_ns);
         self.has_changed |= !matches!(
             request,
             Request::Root(RootOp::Membership(_)) | Request::Shard(_, ShardOp::Upkeep(_))
@@ -168,7 +168,7 @@ impl Machine {
 
     /// `None` for a late copy of a request that its sender has had the answer to.
     fn run_once(&mut self, ask: Ask, is_full: bool) -> Option<Reply> {
-        let Ask { id, sender, oldest, request } = ask;
+        let Ask { id, sender, oldest, request, at_ns } = ask;
         if let Some(sender) = sender {
             if self.state.is_retired(sender) {
                 return Some(Reply {
@@ -200,7 +200,7 @@ impl Machine {
             (State::Shard(shard), Request::Shard(_, op)) if is_full && shard.would_grow(op) => {
                 Err(Refusal::CatalogFull)
             }
-            _ => self.run(sender, request),
+            _ => self.run(sender, request, at_ns),
         };
         let names = self.output.changes[first_change..].iter().filter_map(|change| match change {
             (Topic::Dir(dir), Change::Entry(name, entry)) if shows_names => {
@@ -236,7 +236,7 @@ impl Replicated for Machine {
             match command {
                 Command::Lineage(lineage) if self.lineage == 0 => self.lineage = lineage,
                 Command::Lineage(_) => {}
-                Command::Own(request) => drop(self.run(None, request)),
+                Command::Own(request) => drop(self.run(None, request, 0)),
                 Command::Asked(node, ask) | Command::AskedWhileFull(node, ask) => {
                     let reply = self.run_once(*ask, is_full);
                     self.output.replies.extend(reply.map(|reply| (node, reply)));
@@ -293,7 +293,8 @@ mod tests {
 
     fn ask(machine: &mut Machine, id: u64, op: ShardOp, is_full: bool) -> Answer {
         let request = Request::Shard(ShardId(0), op);
-        let ask = Ask { id: RequestId(id), sender: Some(HOME), oldest: RequestId(0), request };
+        let ask =
+            Ask { id: RequestId(id), sender: Some(HOME), oldest: RequestId(0), request, at_ns: 0 };
         machine.run_once(ask, is_full).unwrap().answer
     }
 
@@ -333,7 +334,7 @@ mod tests {
         }
         restored.restore(&machine.snapshot()).unwrap();
         let lock = Request::Shard(ShardId(0), ShardOp::Lock { id: 2, span });
-        assert_eq!(restored.run(Some(SECOND), lock), Err(Refusal::Busy { home: HOME }));
+        assert_eq!(restored.run(Some(SECOND), lock, 0), Err(Refusal::Busy { home: HOME }));
         let State::Shard(shard) = &restored.state else { panic!("not a shard") };
         assert_eq!(shard.stats(true).files.unsaved, 1);
     }

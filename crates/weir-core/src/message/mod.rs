@@ -161,6 +161,9 @@ pub(crate) struct Ask {
     /// The sender's requests to this group below this one are all answered.
     pub oldest: RequestId,
     pub request: Request,
+    /// By the clock of the node that asks, which dates its files too. 0 before log format 8.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub at_ns: i64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -80,7 +80,7 @@ impl Shard {
             let forgotten = dir.info.forgotten.and(Some(0));
             dir.info =
                 DirInfo { removed_at, made_at, maker, crossed_at, forgotten, ..Dir::at(path).info };
-            dir.info.number = number;
+            (dir.info.number, dir.info.times) = (number, old.times.clone());
         }
         let (new, version) = (self.dir(id)?.info.clone(), output.version);
         self.owe_moved_dir(id, entries.is_empty(), version);
@@ -111,6 +111,7 @@ impl Shard {
         if self.vacancy(dir, &name, false)?.is_some() {
             return Err(Refusal::Exists);
         }
+        self.date(dir, output);
         self.enter(
             dir,
             &name,
@@ -210,6 +211,9 @@ impl Shard {
             (None, Some(old)) => (old.inode, Meta { mode: old.meta.mode, ..meta }, replaced),
             (None, None) => (self.new_inode(output), meta, Kept::default()),
         };
+        if old_file.is_none() {
+            self.date(dir, output);
+        }
         let file = kept.behind(Generation {
             has_moved: moved_from.is_some(),
             ..Generation::growing(id, shape, author)
@@ -242,8 +246,10 @@ impl Shard {
         Ok((entry.inode, entry.meta, kept))
     }
 
-    /// Lets whoever sees one end of a rename know that its view of the other may be behind.
+    /// Dates both ends of a rename. Lets whoever sees one know that its view of the other may be behind.
     pub(super) fn note_crossing(&mut self, from: DirId, to: DirId, output: &Output) {
+        self.date(from, output);
+        self.date(to, output);
         for id in [from, to].into_iter().filter(|_| from != to && self.following.edition > 0) {
             if let Some(dir) = self.dirs.get_mut(&id) {
                 dir.info.crossed_at = output.version;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Dir, Shard};
+use crate::output::Output;
 use crate::{DirId, Name, Note, digest};
 
 /// Members, by the digests of their names.
@@ -35,8 +36,20 @@ impl Shard {
                 dir.vacancies.vacated.insert(digest(0, [&name[..]]));
             }
             Note::Vacating(_) => {}
+            Note::Dated { at_ns, mtime_ns, touch } => {
+                let times = &mut dir.info.times;
+                times.advance(at_ns);
+                (times.mtime_ns, times.touch) = (mtime_ns, touch.map(Box::new));
+            }
         }
         self.touched.push(id);
+    }
+
+    /// Comes with each name that is made, removed or renamed in a directory.
+    pub(super) fn date(&mut self, id: DirId, output: &Output) {
+        if let Some(dir) = self.dirs.get_mut(&id).filter(|_| output.at_ns != 0) {
+            dir.info.times.advance(output.at_ns);
+        }
     }
 }
 

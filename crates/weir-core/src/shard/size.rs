@@ -4,9 +4,9 @@ use super::{Dir, Shard};
 use crate::{ShardOp, State};
 
 /// A directory's place in the shard's map, with its share of spare room.
-const DIR_BYTES: usize = 320;
+const DIR_BYTES: usize = 352;
 /// A directory in a snapshot, without its path and entries.
-const STORED_DIR_BYTES: usize = 32;
+const STORED_DIR_BYTES: usize = 52;
 
 impl Dir {
     /// The part of its cost that varies.

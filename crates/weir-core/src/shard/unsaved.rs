@@ -111,6 +111,7 @@ impl Shard {
         is_by_writer: bool,
         output: &mut Output,
     ) {
+        self.date(dir, output);
         if !self.keeps_debts() {
             return self.remove_in_edition_1(dir, name, is_by_writer, output);
         }

@@ -75,6 +75,11 @@ impl DirView {
         self.sizes.get(&generation).map(|size| size.progress).unwrap_or_default()
     }
 
+    /// Whether it shows changes of this node's own that its [`Self::info`] has yet to follow.
+    pub fn is_ahead(&self) -> bool {
+        !self.ahead.is_empty()
+    }
+
     /// When this node last saw a name come or go.
     pub fn changed_ns(&self) -> i64 {
         self.changed_ns

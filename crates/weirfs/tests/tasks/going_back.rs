@@ -613,9 +613,7 @@ fn a_retry_does_not_trust_the_time_that_its_task_gave_to_a_folder() {
     let job = "test cal -nt raw || { cp raw cal/f; touch cal; }; stop; stop; cat cal/f";
     let cluster = Cluster::start(WEIR, "");
     let made = after_stop(&cluster, "p", &format!("{STALE_STAMPS}; touch -d yesterday cal"), job);
-    weir_testkit::known_bug("retry-of-make-trusts-a-folders-time", || {
-        assert!(made.is_none_or(|made| made == "new\n"))
-    });
+    assert_eq!(made.as_deref(), Some("new\n"));
 }
 
 #[test]

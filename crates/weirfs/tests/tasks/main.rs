@@ -3,6 +3,7 @@
 mod circles;
 mod endings;
 mod firing;
+mod folder_times;
 mod freeing;
 mod going_back;
 mod repeats;

@@ -11,7 +11,7 @@ use crate::calls::caller::programs::{self, FirstAnswer};
 use crate::calls::caller::{guests, inputs, missing, retry, sharing, whereabouts};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
-use crate::calls::stat::{other_names, so_far};
+use crate::calls::stat::{folder_times, other_names, so_far};
 use crate::calls::write::current_entry;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -86,10 +86,7 @@ async fn stat_dir(call: &Call, dir: &Dir) -> Result<Attributes> {
         Some(named) => stat_named(call, named).await?,
         None => Attributes::of_root(&call.fs),
     };
-    let changed_ns = call.look(dir.id, &dir.path(), |view| view.changed_ns()).await?;
-    if changed_ns > attributes.meta.ctime_ns {
-        (attributes.meta.mtime_ns, attributes.meta.ctime_ns) = (changed_ns, changed_ns);
-    }
+    folder_times::show(call, dir, &mut attributes.meta).await?;
     Ok(attributes)
 }
 

@@ -8,7 +8,7 @@ use weir_node::wall_ns;
 use crate::calls::call::Call;
 use crate::calls::caller::ahead;
 use crate::calls::stat::attributes::Attributes;
-use crate::calls::stat::{getattr, other_names, queries};
+use crate::calls::stat::{folder_times, getattr, other_names, queries};
 use crate::calls::write::bytes;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -53,6 +53,9 @@ pub(crate) async fn setattr(
         meta.mtime_ns = None;
     }
     if meta.mode.is_some() || meta.atime_ns.is_some() || meta.mtime_ns.is_some() {
+        if let (Inode::Dir(dir), Some(mtime_ns)) = (&*inode, meta.mtime_ns) {
+            Box::pin(folder_times::set(call, dir, mtime_ns)).await?;
+        }
         match (&*inode, inode.named()) {
             (_, Some(named)) => set_meta(call, named, meta).await?,
             (Inode::Dir(_), None) => apply(&mut call.fs.root_meta.lock(), meta),
