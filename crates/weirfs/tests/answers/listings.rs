@@ -478,10 +478,5 @@ fn a_directory_fires_after_a_link_to_a_committed_file() {
     let rules = r#"directories = [{ path = "scan", writer = "w", readers = ["r"], commit = { after = ["done"] } }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir scan; echo > scan/a; echo > real; ln -s real done").succeeds();
-    let mut reader = cluster.task(1, "r", "ls scan");
-    let has_ended = || (!reader.is_running()).then_some(());
-    let ended = weir_testkit::poll(std::time::Duration::from_secs(3), has_ended);
-    known_bug("directory-never-fires-after-a-link", || assert!(ended.is_some()));
-    cluster.task(0, "w", "rm done; echo > done").succeeds();
-    assert_eq!(reader.succeeds(), "a\n");
+    assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a\n");
 }
