@@ -8,4 +8,4 @@
 
 **Cost.** One more round trip for such a call, in a step with `tasks`, below a scan's folder that has no directory rule and that another task made.
 
-**Test.** `answers seals`.
+**Test.** `answers seals`. `…_behind_a_cut_link` is the one that needs the fresh views.

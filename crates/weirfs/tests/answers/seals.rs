@@ -36,4 +36,35 @@ mod as_root {
     fn a_file_in_a_subfolder_is_refused() {
         comes_late(r#"open("raw/1/sub/b", "w")"#);
     }
+
+    /// Folders are spread over the shards, so some creates are answered while their scan's view trails.
+    #[test]
+    fn a_file_in_a_subfolder_is_refused_behind_a_cut_link() {
+        let rules = r#"steps.w.tasks = 20
+            files = [{ path = "raw/*/**", writer = "w", readers = ["r"], commit = "close" }]"#;
+        let builder = Cluster::builder(WEIR, rules).arg("--timeout=120s").nodes(5);
+        let cluster = builder.separate_networks().start();
+        let status = cluster.status();
+        let [root, far] = [0, 1].map(|group| {
+            let leader = &status.more["catalog"]["groups"][group]["nodes"][0];
+            (0..5).position(|node| leader == cluster.name(node)).expect("a leader")
+        });
+        let mut others = (0..5).filter(|node| ![root, far].contains(node));
+        let (near, other) = (others.next().unwrap(), others.next().unwrap());
+        let scans = "mkdir -p raw/99 raw/{1..12}/sub; for n in {1..12}; do echo > raw/$n/a; done";
+        cluster.task(other, "w", scans).succeeds();
+        let mut late = Vec::from_iter((1..=12).map(|n| {
+            let ready = format!(r#"open("raw/99/{n}", "w").close(); os.listdir("raw/{n}/sub")"#);
+            let line = format!(r#"{ready}; print(); input(); open("raw/{n}/sub/b", "w")"#);
+            let task = started(&cluster, near, "w", &python(&line));
+            cluster.wait_state(near, &format!("raw/99/{n}"), "committed");
+            task
+        }));
+        let list = "echo; read -r; for n in {1..12}; do echo raw/$n/* & done; wait";
+        let reader = started(&cluster, other, "r", list);
+        cluster.network().drop_packets(&[far], &[near]);
+        assert_eq!(finish(reader).matches("/sub").count(), 12);
+        late.iter_mut().for_each(|task| task.send_line(""));
+        late.into_iter().for_each(|task| _ = task.fails_with("Operation not permitted"));
+    }
 }
