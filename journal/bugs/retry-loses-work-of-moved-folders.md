@@ -13,3 +13,4 @@ A file also counts when a committed file that the task has not written is rename
 **Tests.** `tasks going_back::a_retry_does_not_lose_the_work_on_folders_that_its_task_has_moved`, `a_retry_finds_what_its_task_took_from_a_file_that_it_renamed_another_over`.
 
 **Cost.** Such a rename first walks the folder. A retry [gets `EIO`](retry-gets-eio-for-good.md) from the files in the folder, and from others that were written other than by appending, as it does after a file's move.
+Appends that are kept stay as they would on a disk, so a retry that makes them again [has them twice](retry-doubles-rows-after-moving-a-folder-back.md).

@@ -1,11 +1,9 @@
 # A retry of `make` trusts a folder's time
 
 A rule `cal: raw` ran `cp raw cal/f; touch cal`, and its task was killed later. To the retry, `cal/f` was last night's again, but `cal` had its new time. So last night's data went on with status 0.
-So it did with a stamp that was touched before the work. A tester of ordinary programs found both.
+So it does with [a stamp that is touched before the work](retry-trusts-a-stamp-touched-before-the-work.md). A tester of ordinary programs found both.
 
 **Cause.** [Only a file's time was taken back](retry-of-make-trusts-a-touched-stamp.md), and only if its task already had a growing file.
-
-**Fix,** for the stamp. Its old time is logged unless all of the task's work has committed by then: `tasks going_back::a_retry_does_not_trust_a_stamp_that_its_task_touched_before_the_work`. That costs two log entries for each such change.
 
 **Fix,** for `touch cal`. A task with files that still grow logs the folder's old time with the new. If it fails, its retry is shown the old one, until a name there comes or goes: `going_back::a_retry_does_not_trust_the_time_that_its_task_gave_to_a_folder`.
 

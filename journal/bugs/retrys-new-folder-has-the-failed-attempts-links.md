@@ -1,16 +1,13 @@
-# A retry's new folder had the failed attempt's links
+# A retry's new folder has the failed attempt's links
 
-A task made a folder of files and links, and failed. Its retry was told that the folder is absent, made it, and found the old links there. `ln -s` and `cp -a` got `EEXIST`, and links with new names were there twice.
-A review of [the fix that hides such a folder](retry-finds-its-folder-with-only-a-link-in-it.md) found it.
+**Open.** A task makes a folder of files and links, and fails. Its retry is told that the folder is absent, makes it, and finds the old links there. `ln -s` and `cp -a` get `EEXIST`, and links with new names are there twice.
+A review of [the fix that hides such a folder](retry-finds-its-folder-with-only-a-link-in-it.md) found it. That fix stays, since without it `[ -d ref ] || tar xf` succeeds with no files.
 
-**Cause.** The links stayed, since they may be all that is left of a queue.
+**Cause.** The links stay, since they may be all that is left of a queue.
 
-**Fix.** The retry's `mkdir` removes the links that the failed attempt [made under free names](restore-leaves-a-failed-tasks-links.md), if that attempt did nothing that lasts.
-Before a task commits a file, or removes, moves or replaces what it has not made, it tells each folder with its links to keep them. So this holds if its node is lost too.
+**To avoid it,** use `ln -sf`, or empty the folder after the `mkdir`.
 
-**Tests.** `tasks going_back::a_folder_that_a_retry_was_told_is_absent_is_empty_once_it_has_made_it`, `a_lost_tasks_retry_unpacks_its_links_again`, `a_retry_finds_the_links_that_a_committed_file_may_speak_of`.
+**Failed attempt.** Removing them at the `mkdir`, unless the failed attempt had committed a file or removed what it had not made. A review showed that this loses links with status 0 (`retry-loses-links-whose-marker-stays`):
+`test -d done/1 || { ln -s ../d w/1; mkdir done/1; }` does not make its link again. The marker may be any folder, link or other task's file, or lie outside the mount, so weir cannot tell which links the retry will make.
 
-**Cost.** One log entry for each folder in which a task makes links. A stored field and a log entry are new in format 8. A link that was made for an item of a queue outside the mount goes, as a file does.
-
-**Open.** After a commit or such a removal the links stay, and so do those that were renamed, as by `ln -sfn`: `a_retry_can_make_its_link_again_after_its_task_has_removed_a_ticket`, which is expected to fail.
-The same calls come from a task that has turned its ticket into the link, and whose retry needs it. Use `ln -sf`, or empty the folder after the `mkdir`.
+**Tests.** `tasks going_back::a_folder_that_a_retry_was_told_is_absent_is_empty_once_it_has_made_it`, which is expected to fail, and `a_retry_finds_the_links_that_a_marker_speaks_of`.

@@ -38,9 +38,6 @@ pub struct Work {
     /// Set if it was taken for whole while more could come: the newest attempt that this counted on.
     #[serde(default, deserialize_with = "crate::added")]
     pub sealed_at: u64,
-    /// The newest attempt whose links in it may be all that is left of something.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub links_kept: u64,
 }
 
 /// What a directory is told ahead of a change.
@@ -56,8 +53,6 @@ pub enum Note {
     Vacating(Name),
     /// See [`Work::sealed_at`].
     Sealed(u64),
-    /// See [`Work::links_kept`].
-    LinksKept(u64),
     /// A program sets its modification time. See [`crate::DirTimes`].
     Dated {
         at_ns: i64,

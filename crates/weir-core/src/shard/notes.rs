@@ -25,7 +25,6 @@ impl Shard {
             Note::WrittenAt(at) => work.written_at = work.written_at.max(at),
             Note::FilledAt(at) => work.filled_at = work.filled_at.max(at),
             Note::Sealed(number) => work.sealed_at = work.sealed_at.max(number),
-            Note::LinksKept(number) => work.links_kept = work.links_kept.max(number),
             Note::Prepared => work.is_prepared = true,
             Note::Accepted(number) => work.accepted = work.accepted.max(number),
             Note::Heir(heir) => {

@@ -81,7 +81,6 @@ impl GrowingFile {
     }
 
     /// Keeps its commit at `path` from freeing other versions of its inputs than its tasks have opened.
-    /// Their retries will not start clean any more, so their links are to stay too.
     async fn spare_successors(&self, node: &Node, path: &Name) -> Result<(), Refusal> {
         let tasks = {
             let State { tasks, borrowers, .. } = &*self.state.borrow();
@@ -89,9 +88,6 @@ impl GrowingFile {
         };
         let mut inputs = Inputs::default();
         for task in &tasks {
-            if let Some(own) = task.identity.attempt {
-                task.identity.links.keep(node, own).await;
-            }
             task.identity.sources.add_inputs_of(path, &mut inputs);
             if inputs.latest.is_empty() {
                 inputs.latest = task.identity.sources.latest_before(self.written_ns.load(Relaxed));

@@ -135,3 +135,16 @@ fn a_restore_removes_a_new_link_to_an_old_file() {
     let names = cluster.task(2, "check", "echo $(ls raw/a.ms)").succeeds();
     assert_eq!(names, "FIELD again moved table.dat table.f0\n");
 }
+
+#[test]
+fn a_restore_keeps_a_link_that_a_failed_repeat_has_made_again() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "ingest", TABLE).succeeds();
+    let job = "cd raw/a.ms; readlink cal; echo 2 >> table.f0; rm -f cal; ln -s table.dat cal";
+    let run = format!("$WEIR run --step flag --task x --node {} -- sh -c", cluster.name(1));
+    cluster.shell(1, &format!("{run} '{job}'")).succeeds();
+    cluster.shell(1, &format!("{run} '{job}; exit 1'")).fails();
+    cluster.weir(&["salvage", "--restore", "raw/a.ms"]).succeeds();
+    let found = cluster.shell(2, "cd raw/a.ms; cat table.f0; readlink cal").succeeds();
+    assert_eq!(found, "1\n2\ntable.dat\n");
+}

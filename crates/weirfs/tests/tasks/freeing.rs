@@ -376,3 +376,18 @@ fn a_scripts_own_read_of_its_tasks_standard_input_frees_nothing() {
     cluster.shell(1, &line).succeeds();
     assert!(!is_freed(&cluster, "raw"));
 }
+
+#[test]
+fn what_came_of_two_nights_batches_frees_all_of_the_second() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    for (night, order) in [("monday", "1..40"), ("tuesday", "40..1")] {
+        cluster.task(0, "w", "mkdir -p raw cal; echo 1 | tee raw/{1..40}").succeeds();
+        cluster.task(1, "first", &format!("cat raw/{{{order}}} > {night}")).succeeds();
+    }
+    cluster.task(2, "r", "cat monday tuesday | tee cal/{1..40}").succeeds();
+    cluster.task(0, "w", "echo > raw/later").succeeds();
+    cluster.task(2, "r", "cp raw/later cal").succeeds();
+    wait_until("a later file to be freed", || is_freed(&cluster, "raw/later"));
+    let is_freed = is_freed(&cluster, "raw/40");
+    weir_testkit::known_bug("until-keeps-inputs-whose-output-has-committed", || assert!(is_freed));
+}

@@ -68,11 +68,9 @@ pub(crate) async fn will_touch(call: &Call, place: &Place, to_ns: i64) -> Result
     let (task, Some(by)) = (&call.process().task, call.identity().attempt) else { return Ok(()) };
     let Some(entry) = call.entry_at(place).await? else { return Ok(()) };
     let Some(current) = entry.file().map(|file| &file.current) else { return Ok(()) };
-    // A stamp may be touched before the work too.
-    let is_after_commits = task.growing_files(1).is_empty() && task.fed.has_ended_one_since(1);
     if !matches!(current.state, State::Committed(_))
         || task.identity.made.has(&entry)
-        || is_after_commits && current.touch.is_none()
+        || task.growing_files(1).is_empty() && current.touch.is_none()
         || !task.identity.progress.will_touch(current.id)
     {
         return Ok(());

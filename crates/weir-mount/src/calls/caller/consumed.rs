@@ -7,7 +7,7 @@
 use futures_util::future::join_all;
 use std::sync::Arc;
 
-use weir_core::{Author, DirId, Entry, GenId, Generation, Kind, State};
+use weir_core::{Author, DirId, Entry, GenId, Generation, State};
 use weir_node::Walked;
 use weir_node::awaiting::Place;
 
@@ -81,10 +81,7 @@ async fn feed(call: &Call, place: &Place, entry: &Entry) -> Result<Option<bool>>
     // SQLite removes these once it has copied the journal into its database, and nowhere else.
     let database = place.path.strip_suffix(b"-wal").or(place.path.strip_suffix(b"-shm"));
     let opened_ns = database.map(|_| 0).or_else(|| identity.sources.first_opened_ns(entry.inode));
-    // To follow a link is to open it.
-    let is_anothers_link = matches!(&entry.kind, Kind::Symlink(link)
-        if link.maker != identity.attempt && !identity.follows(link.maker));
-    if !is_anothers_link && !entry.generations().any(is_irreplaceable) {
+    if !entry.generations().any(is_irreplaceable) {
         return Ok(None);
     }
     // A hard link has the bytes, though nobody has opened them.

@@ -91,32 +91,12 @@ pub(crate) async fn make_again(call: &Call, place: &Place) -> Result<Option<Entr
     match raw_entry(call, place).await? {
         Some(entry @ Entry { kind: Kind::Dir(dir), .. }) => {
             let was_absent = is_absent_dir(call, Some(&entry), &place.path).await?;
-            if was_absent {
-                Box::pin(remove_spare_links(call, dir, &place.path)).await?;
-            }
             call.identity().known_dirs.lock().extend(was_absent.then_some(dir));
             call.identity().forget_shown(&place.path);
             Ok(was_absent.then_some(entry))
         }
         _ => roll_back(call, place).await.map(|()| None),
     }
-}
-
-/// Removes the links below an absent directory that its failed attempts [can make again](crate::tasks::links).
-async fn remove_spare_links(call: &Call, dir: DirId, path: &Name) -> Result<()> {
-    let Contents { hidden, links, .. } = contents(call, dir, path, false).await?;
-    let failed = HashSet::<u64>::from_iter(hidden.into_values().flatten().map(|it| it.number));
-    for (place, maker) in links.into_iter().filter(|(_, maker)| failed.contains(maker)) {
-        let is_spare = |view: &DirView| {
-            let kind = view.get(&place.name).map(|entry| entry.kind);
-            view.info().work.links_kept < maker
-                && matches!(kind, Some(Kind::Symlink(link)) if link.is_new(place.dir, &place.name))
-        };
-        if call.look(place.dir, &place.path, is_spare).await? {
-            remove_links(call, vec![(place, maker)]).await?;
-        }
-    }
-    Ok(())
 }
 
 /// A directory that `mkdir` has found in its way must not vanish if its maker then fails.
@@ -227,7 +207,7 @@ pub(crate) async fn roll_back_ends(
     will_write_over(call, to);
     will_give_up(call, from).await?;
     if call.identity().attempt.is_some() && from != to {
-        Box::pin(will_move(call, from, (!no_replace).then_some(to))).await?;
+        Box::pin(will_move(call, from, to, no_replace)).await?;
     }
     if !call.identity().is_retry {
         return Ok(());
@@ -249,51 +229,37 @@ pub(crate) async fn roll_back_ends(
     if is_in_the_way { roll_back(call, to).await } else { Ok(()) }
 }
 
-/// A rename also takes away what is below a folder, and what it goes `over`.
-async fn will_move(call: &Call, from: &Place, over: Option<&Place>) -> Result<()> {
+/// A rename also takes away what is below a folder, and what it replaces.
+async fn will_move(call: &Call, from: &Place, to: &Place, no_replace: bool) -> Result<()> {
+    let identity = call.identity();
     let Some(moved) = raw_entry(call, from).await? else { return Ok(()) };
     if let Kind::Dir(dir) = moved.kind {
-        return match is_its_tasks(call, from, &moved).await? {
+        let maker = call.look(dir, &from.path, |view| view.info().maker).await?;
+        let is_own = maker == identity.attempt || identity.follows(maker);
+        return match is_own {
             true => Ok(()),
             false => consumed::will_move_folder(call, from, dir).await,
         };
     }
-    let Some(to) = over else { return Ok(()) };
-    let Some(replaced) = raw_entry(call, to).await? else { return Ok(()) };
-    // A growing file keeps what it replaces until it commits.
-    if call.fs.growing_here(&moved).is_none() || replaced.file().is_none() {
-        will_vacate(call, to, &replaced).await?;
-    }
+    let Some(replaced) = raw_entry(call, to).await?.filter(|_| !no_replace) else { return Ok(()) };
+    will_vacate(call, to, &replaced);
     // The retry makes the task's own file again, and cannot move another's again.
     let is_anothers = moved.file().is_some_and(|file| file.current.state.sum().is_some())
         && !call.identity().made.has(&moved);
     if is_anothers { consumed::will_replace(call, to, &replaced).await } else { Ok(()) }
 }
 
-/// Whether an attempt of the caller's task has made `entry`, and its retry would make it again.
-async fn is_its_tasks(call: &Call, place: &Place, entry: &Entry) -> Result<bool> {
-    let identity = call.identity();
-    let is_own = |maker: Option<Attempt>| maker == identity.attempt || identity.follows(maker);
-    Ok(match &entry.kind {
-        &Kind::Dir(dir) => is_own(call.look(dir, &place.path, |view| view.info().maker).await?),
-        Kind::Symlink(link) => is_own(link.maker) && link.is_new(place.dir, &place.name),
-        Kind::File(file) => {
-            let is_growing =
-                call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()));
-            entry.generations().all(|it| it.state.sum().is_none())
-                && (is_growing || identity.has_failed(file))
+/// A link that the caller makes at `place` is not new, unless `entry` was.
+fn will_vacate(call: &Call, place: &Place, entry: &Entry) {
+    let is_new = match &entry.kind {
+        Kind::Symlink(link) => {
+            link.maker == call.identity().attempt && link.is_new(place.dir, &place.name)
         }
-        Kind::Pipe => false,
-    })
-}
-
-async fn will_vacate(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
-    match call.identity().attempt {
-        Some(own) if !is_its_tasks(call, place, entry).await? => {
-            call.logged(&place.path, call.identity().links.will_vacate(&call.fs.node, own, place))
-                .await
-        }
-        _ => Ok(()),
+        Kind::File(_) => entry.generations().all(|it| it.state.sum().is_none()),
+        Kind::Dir(_) | Kind::Pipe => false,
+    };
+    if !is_new {
+        call.identity().links.will_vacate(place);
     }
 }
 
@@ -310,7 +276,7 @@ pub(crate) async fn will_give_up(call: &Call, place: &Place) -> Result<()> {
     if identity.is_retry && (own.is_some() || identity.made.has(&entry) || entry.file().is_none()) {
         identity.temporaries.will_give_up(&place.path);
     }
-    will_vacate(call, place, &entry).await?;
+    will_vacate(call, place, &entry);
     consumed::will_consume(call, place, &entry).await
 }
 

@@ -1,6 +1,6 @@
 //! From a name to its entry, or to a placeholder.
 
-use weir_core::{Kind, Name, State};
+use weir_core::{Name, State};
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
@@ -45,10 +45,6 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         Ok(dir) => match places::place_below(call, &parent, dir, name).await? {
             (place, Some(entry)) => {
                 ahead::will_find(call, &place.path, &entry).await?;
-                // The kernel remembers where a link leads, so this may be the only sign that it is followed.
-                if matches!(entry.kind, Kind::Symlink(_)) && call.identity().attempt.is_some() {
-                    call.identity().sources.opened(entry.inode);
-                }
                 let is_growing = entry.file().is_some_and(|it| it.current.state == State::Growing);
                 if let Some(growing) = is_growing.then(|| call.fs.growing_here(&entry)).flatten() {
                     sharing::will_find(call, &growing).await;
