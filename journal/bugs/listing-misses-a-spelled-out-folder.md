@@ -1,14 +1,16 @@
-# A listing missed a folder that a rule spells out
+# A listing misses a folder that a rule spells out
 
-**How it showed.** Under `raw/*/vis/*.vis`, a listed reader's `find`, `tar` or glob of `raw/7` gave nothing with status 0, while its writer had yet to make `vis`. A tester of ordinary programs found it.
+**Open.** Under `raw/*/vis/*.vis`, a listed reader's `find`, `tar` or glob of `raw/7` gives nothing with status 0, while its writer has yet to make `vis`. So does `*/*.vis` under `raw/*.vis`, and `logs/7/*` under `logs/*/run.log`.
+A tester of ordinary programs found it.
 
-**Cause.** A listing waited only where a rule had a wildcard, or spelled out a file's whole path.
+**Cause.** A listing waits only where a rule has a wildcard, or spells out a file's whole path.
 
-**Fix.** It waits for any next name that a rule spells out, [as for those files](listing-does-not-wait-for-a-choice-of-names.md), unless it waits for that writer step anyway.
+**Tried.** Listings waited for any next name that a rule spells out, [as for those files](listing-does-not-wait-for-a-choice-of-names.md). A review of the fix added `s/*/flags/*.txt`, by a monitor, beside `s/*/*.vis`
+(`listing-waits-all-night-for-an-optional-folder`). `cat s/1/*.vis` then waited until the monitor had begun and ended, so the fix was undone. It also held up a reader that had removed `vis` after use (`listing-waits-for-a-folder-that-was-consumed`). A listing does not show whether its program will go down into the folder.
 
-**Cost.** A listing of a folder that never gets such a name lasts until none of that step's tasks is running.
+**Not tried.** Waiting only where that name is the folder's sole way to the reader's inputs. It would mend the cases above, and still hold up that reader, and one of files with no rule beside an optional folder.
 
-**Open.** A listing of the top of the mount still waits for no folder, so `*/*.vis` or `find .` can miss all of `raw`. That folder is most programs' working directory, and many list it for no reason: each would wait for every step
-that it reads from, or get `EIO` if its listing cannot wait. This was not tried. Name the folder, as in `find raw`, or make it beforehand.
+**To avoid it,** name the folder, as in `find raw/7/vis`, or make it beforehand.
 
-**Test.** `answers missing`: `a_listing_waits_for_a_name_that_a_rule_spells_out_below_a_wildcard`, and `a_listing_of_the_top_folder_waits_for_a_folder_that_a_rule_spells_out`, which is expected to fail.
+**Test.** `answers missing`: `a_glob_of_a_finished_scan_does_not_wait_for_another_steps_optional_folder`; and `a_listing_waits_for_a_name_that_a_rule_spells_out_below_a_wildcard` and
+`a_listing_of_the_top_folder_waits_for_a_folder_that_a_rule_spells_out`, which are expected to fail.

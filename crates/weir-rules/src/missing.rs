@@ -176,28 +176,19 @@ impl Pipeline {
         self.open_rules(dir).find(|rule| rule.writer.is_none() && rule.is_awaited_by(step))
     }
 
-    /// The inputs of `step` in `dir` whose names the rules spell out, and such folders on the way to inputs,
-    /// each with its writer step. Those that may be made from its own files are left out.
-    pub fn named_inputs(&self, step: &str, dir: &[u8]) -> Vec<(Vec<u8>, &str, &FileRule)> {
-        let depth = dir.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).count();
-        let named = self.rules_below(dir).filter(|it| it.is_awaited_by(step));
-        let named = named.filter(|it| !it.path.has_wildcard_in(dir)).filter_map(|rule| {
-            let path = join(dir, rule.path.as_str().split('/').nth(depth)?.as_bytes());
-            let (writer, is_file) = (rule.writer.as_deref()?, self.file_rule(&path) == Some(rule));
-            // Many programs list their working directory for no reason, and a filler is waited for anyway.
-            let is_spared =
-                || dir.is_empty() || self.fillers(step, dir).iter().any(|it| it.step == writer);
-            let is_input = match is_file {
-                true => rule.path.wildcards() == 0 || !is_spared(),
-                false => {
-                    rule.path.can_match_below(&path)
-                        && self.awaits_folder(step, &path)
-                        && !is_spared()
-                }
-            };
-            (is_input && !self.leads_to(step, writer)).then_some((path, writer, rule))
-        });
-        named.collect()
+    /// The inputs of `step` in `dir` whose paths the rules spell out, each with its writer step. Those
+    /// that may be made from its own files are left out.
+    pub fn named_inputs(&self, step: &str, dir: &[u8]) -> Vec<(&[u8], &str, &FileRule)> {
+        let named =
+            self.files.iter().filter(|it| it.path.wildcards() == 0 && it.is_awaited_by(step));
+        let named =
+            named.filter_map(|it| Some((it.path.as_str().as_bytes(), it.writer.as_deref()?, it)));
+        let is_input = |&(path, writer, rule): &(&[u8], &str, &FileRule)| {
+            split(path).0 == dir
+                && self.file_rule(path) == Some(rule)
+                && !self.leads_to(step, writer)
+        };
+        named.filter(is_input).collect()
     }
 
     /// Whether the listings of some step may wait for the tasks of this one.

@@ -18,7 +18,7 @@ pub(crate) struct Fillers<'a> {
     /// The one under which it waits for whoever has written there.
     pub(super) anybodys: Option<&'a FileRule>,
     /// The inputs that the rules spell out, each with its writer step.
-    pub(super) named: Vec<(Vec<u8>, &'a str, &'a FileRule)>,
+    pub(super) named: Vec<(&'a [u8], &'a str, &'a FileRule)>,
     pub(super) reader: Option<Attempt>,
 }
 
@@ -124,8 +124,8 @@ pub(crate) async fn awaited_task(node: &Node, task: &TaskState, path: &Name) -> 
     if let Some(&writer) = fillers.anybody(node, dir).await.first() {
         return Some(writer);
     }
-    for (path, step, _) in &fillers.named {
-        if let Ok(Walk::Missing(_)) = walk(node, &path[..].into(), false).await
+    for &(path, step, _) in &fillers.named {
+        if let Ok(Walk::Missing(_)) = walk(node, &path.into(), false).await
             && let [only] = running(node, step).await.ok()?[..]
         {
             return Some(only);

@@ -57,8 +57,8 @@ impl Folder<'_> {
         for filler in Vec::from_iter(fillers.uncounted(has_maker)) {
             self.within(filler.limit, self.await_lull(filler)).await?;
         }
-        for (path, step, rule) in &fillers.named {
-            self.within(rule.wait_limit, self.await_named(&path[..].into(), step)).await?;
+        for &(path, step, rule) in &fillers.named {
+            self.within(rule.wait_limit, self.await_named(&path.into(), step)).await?;
         }
         if let Some(rule) = fillers.anybodys {
             self.within(rule.wait_limit, self.await_anybody(fillers, rule)).await?;
