@@ -237,3 +237,22 @@ fn a_folders_reader_does_not_wait_for_a_task_that_polls_for_its_output() {
     second.succeeds();
     assert_eq!(reader.succeeds(), "a\n");
 }
+
+#[test]
+fn a_reader_waits_for_a_retry_that_makes_its_folder_afresh() {
+    let rules = r#"files = [{ path = "cal/*/**", writer = "w", readers = ["r"] }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let job = "rm -rf cal/7; mkdir -p cal/7; echo 1 > cal/7/a; test -e $SCRATCH/mended";
+    named(&cluster, 0, "w", "a", job).fails();
+    let mut reader = cluster.spawn(run(&cluster, 1, "r", &["--wait-for-retries"], "cat cal/7/a"));
+    wait_until("it to end or to wait", || {
+        !reader.is_running() || cluster.weir(&["why", "cal/7/a"]).stdout.contains(" has waited ")
+    });
+    touch(&cluster, "mended");
+    named(&cluster, 2, "w", "a", job).succeeds();
+    let read = reader.wait();
+    assert!(read.status.success() || read.stderr.contains("Stale file handle"), "{}", read.stderr);
+    weir_testkit::racing_bug("waiter-for-a-retry-fails-if-its-folder-is-remade", || {
+        assert_eq!(read.stdout, "1\n")
+    });
+}
