@@ -9,3 +9,7 @@
 **Test.** `open_files_are_refused_before_they_outgrow_the_cap`.
 
 **Cost.** A node of 128 MiB keeps 13,312 open, where it took 22,528. The smallest keeps its 10,240.
+
+`ten_thousand_open_files_fit_under_the_smallest_cap` once gave its writer 60 s for all its creates. Each now [waits for the log](../creates.md), and at a load of 70 they took 51 s in a debug build,
+so it gives 60 s for each thousand. The reader again has 60 s for all its opens and its first turn. The closes took 14 to 30 s of their 60.
+Most of the test's time had been its own: it copied megabytes of noise for each call.

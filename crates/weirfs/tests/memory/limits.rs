@@ -17,7 +17,7 @@ const STREAMED: &str = r#"
 const MANY_FILES: &str = r#"
 import os, resource, sys
 resource.setrlimit(resource.RLIMIT_NOFILE, (10_100, 10_100))
-noise = open(os.environ["SCRATCH"] + "/noise", "rb").read(1 << 24)
+noise = memoryview(open(os.environ["SCRATCH"] + "/noise", "rb").read(1 << 24))
 writes = sys.argv[1] == "write"
 flags = os.O_WRONLY | os.O_CREAT if writes else os.O_RDONLY
 files = []
@@ -40,11 +40,10 @@ fn ten_thousand_open_files_fit_under_the_smallest_cap() {
     let cluster = start(small(STREAMED, "2GiB"));
     std::fs::write(cluster.scratch().join("many.py"), MANY_FILES).unwrap();
     let mut writer = cluster.task(0, "ingest", "python3 $SCRATCH/many.py write");
-    let two_turns = |task: &mut Running| {
-        // Each create waits for the log, and so for a disk.
-        (0..10).for_each(|thousand| drop(task.wait_for_output(&format!("opened {thousand}"))));
-        ["turn 0", "turn 1"].map(|turn| task.wait_for_output(turn))
-    };
+    let two_turns =
+        |task: &mut Running| ["turn 0", "turn 1"].map(|turn| task.wait_for_output(turn));
+    // Each create waits for the log, and so for a disk. The reader's opens do not.
+    (0..10).for_each(|thousand| drop(writer.wait_for_output(&format!("opened {thousand}"))));
     two_turns(&mut writer);
     let mut reader = cluster.task(1, "calibrate", "python3 $SCRATCH/many.py read");
     two_turns(&mut reader);
