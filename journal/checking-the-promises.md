@@ -393,12 +393,24 @@ All are release builds, on one machine that was building and testing too. The ru
 | ca0fa05 | The first outside check, seed 4711 | 297, all `crowd` |
 | ca0fa05 | `promises`, seed 10071 | 190: `crowd` 141, `dirlock` 49 |
 | ca0fa05 | The soak, seed 1550 with racks, an hour: 210 faults, 162,176 tasks | 3 rounds of 70. Two were [one bug](bugs/lost-task-takes-its-retrys-success.md), and the third was the checker's. Memory stayed under 155 MiB of 160 |
-| 92b3b3e | The soak, seed 1550 | None in five rounds. It then stopped, since the `rm -r` of a round took over 60 s at a load of about 120. That has not been traced |
+| 92b3b3e | The soak, seed 1550 | None in five rounds. It then stopped, since the `rm -r` of a round took over 60 s at a load of about 120. That did not happen again: see below |
+| 6e91818 | The soak, seed 1550 with racks, an hour on six cores of its own: 225 faults, 177,878 tasks | None in 75 rounds. Memory stayed within 144 MiB of 160 |
 | 6a6232a | The first outside check, seed 4711 | None |
 | 6a6232a | `promises`, seed 33784 | 98, all `dirlock`. Memory stayed under 144 MiB |
 
 Only the soak met the worst bug: it needs a node's death within milliseconds of a task's exit, beside tasks with the same command line.
 Three testers found some 50 bugs in an hour, most of them in 0.4.0 too. Four more tried the fixes and found 28, most of them new faults. Those of hosts with their own copies of the folder had been out of every check's reach.
+
+`rm -r` grows in step with what it removes. On 6e91818, with five nodes at a load of about 100, one run each:
+
+| Folders × files | Kept | Freed | Freed, with a node paused |
+|---|---|---|---|
+| 10 × 200 | 1.1 s | 1.3 s | 1.7 s |
+| 40 × 200 | 5.0 s | 5.0 s | |
+| 100 × 2 | 2.5 s | | |
+| 400 × 2 | 9.2 s | | |
+
+So a folder cost 23 ms there, since each `rmdir` waits for [several log entries in turn](bugs/rmdir-succeeds-for-a-folder-that-was-renamed.md). That is the likely cause of the slow round, and not a proven one.
 
 ## Wrong guesses
 
