@@ -168,6 +168,8 @@ impl Node {
         let Some(dir) = rename.replaces_dir else {
             return self.alter(rename.from_dir, ShardOp::Rename(rename)).await;
         };
+        // Were it held up between its steps, so would be other nodes' changes in that directory.
+        let _passing = self.0.shell.gate.read().await;
         let by = self.incarnation().ok_or(Refusal::Retired)?;
         let (from, to) =
             ((rename.from_dir, rename.from.clone()), (rename.to_dir, rename.to.clone()));
@@ -177,7 +179,8 @@ impl Node {
             Ok(_) | Err(Refusal::NotFound) => {}
             Err(refusal) => return Err(refusal),
         }
-        let answer = self.alter(rename.from_dir, ShardOp::Rename(rename)).await;
+        let request = Request::Shard(rename.from_dir.shard(), ShardOp::Rename(rename));
+        let answer = self.0.shell.call_past_gate(request).await;
         // A retired node does not know how it ended.
         if answer != Err(Refusal::Retired) {
             self.alter(dir, ShardOp::EndReplacing { dir, by, is_replaced: answer.is_ok() }).await?;

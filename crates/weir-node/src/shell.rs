@@ -179,11 +179,16 @@ impl Shell {
     }
 
     pub async fn call(&self, request: Request) -> Answer {
-        let is_query = matches!(request, Request::Query(_));
         let _passing = match crate::errands::may_bring_debt(&request) {
             true => Some(self.gate.read().await),
             false => None,
         };
+        self.call_past_gate(request).await
+    }
+
+    /// For a caller that holds the gate open itself.
+    pub async fn call_past_gate(&self, request: Request) -> Answer {
+        let is_query = matches!(request, Request::Query(_));
         let (request, answer) = self.submit(request);
         let mut query = CancelOnDrop(self, is_query.then_some(request));
         let answer = answer.await.unwrap_or(Err(Refusal::Retired));

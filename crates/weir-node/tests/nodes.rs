@@ -227,6 +227,22 @@ async fn a_dead_nodes_rename_onto_an_empty_directory_has_happened_or_has_not() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rename_that_is_held_leaves_its_empty_target_open_to_other_nodes() {
+    let top = tempfile::tempdir().unwrap();
+    let nodes = start(&cluster(top.path(), 3, "")).await;
+    mkdir(&nodes[0], DirId::ROOT, "a").await;
+    let target = mkdir(&nodes[0], DirId::ROOT, "b").await;
+    let (held, node) = (nodes[0].hold_changes().await, nodes[0].clone());
+    let rename = renaming(DirId::ROOT, "a", DirId::ROOT, "b");
+    let renamed = tokio::spawn(async move { node.rename(rename).await });
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let made = tokio::time::timeout(Duration::from_secs(30), mkdir(&nodes[1], target, "in"));
+    made.await.expect("the target is frozen");
+    drop(held);
+    assert_eq!(renamed.await.unwrap(), Err(weir_core::Refusal::NotEmpty));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_late_walk_does_not_bring_back_a_directorys_earlier_path() {
     let top = tempfile::tempdir().unwrap();
     let nodes = start(&cluster(top.path(), 3, "")).await;
