@@ -82,6 +82,21 @@ fn a_growing_file_that_moves_with_its_folder_must_have_its_declared_size() {
 }
 
 #[test]
+fn an_open_file_that_moves_with_its_folder_may_go_on_to_its_declared_size() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'raw/*/*', commit = { bytes = 4 } }]");
+    let write = |name, rest| {
+        let line = format!("mkdir -p raw {name}; exec 3> {name}/a; printf 12 >&3; mv {name} raw");
+        cluster.task(0, "w", &format!("{line}; printf '{rest}' >&3"))
+    };
+    write("whole", "34").succeeds();
+    assert_eq!(cluster.task(1, "r", "cat raw/whole/a").succeeds(), "1234");
+    for (name, rest) in [("short", "3"), ("long", "345")] {
+        write(name, rest).fails();
+        cluster.task(1, "r", &format!("cat raw/{name}/a")).fails_with(EIO);
+    }
+}
+
+#[test]
 fn a_folders_rename_leaves_alone_the_files_of_one_that_had_its_path() {
     let rules = "files = [{ path = 'work/**' }, { path = 'pub/**', commit = 'close' }]";
     let cluster = Cluster::start(WEIR, rules);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{DirId, DirView, Entry, Generation, Kind, Name, Refusal, State, Topic};
+use weir_core::{DirId, DirView, Entry, Generation, Kind, Name, Refusal, Shape, State, Topic};
 use weir_node::awaiting::{Place, are_committed};
 use weir_rules::FileCommit;
 use weir_tasks::Terms;
@@ -44,7 +44,7 @@ pub(crate) async fn must_grow_again(
 }
 
 /// Files that grow below a renamed directory are judged by their new paths' rules. Their shapes
-/// are in the log and stay, so one whose declared size would change keeps its rule.
+/// are in the log and stay, so one that has declared another size keeps its rule.
 pub(crate) fn follow_directory(call: &Call, from: &Name, to: &Name) {
     for growing in call.fs.growing_files.within(from) {
         let place = growing.named.place();
@@ -54,8 +54,10 @@ pub(crate) fn follow_directory(call: &Call, from: &Name, to: &Name) {
         let shape = growing.writer.shape();
         if !growing.named.unlinked.load(Relaxed)
             && may_change_rule(call, &growing, &place.path)
-            && shape.declared_bytes == terms.shape.declared_bytes
+            && (shape.declared_bytes.is_none()
+                || shape.declared_bytes == terms.shape.declared_bytes)
         {
+            let shape = Shape { declared_bytes: terms.shape.declared_bytes, ..shape };
             growing.set_terms(Terms { shape, ..terms });
         }
         growing.named.moved(Place { path, ..place });
@@ -162,7 +164,8 @@ async fn hold(call: &Call, place: Place, to: &Name, held: &mut HeldBelow) -> Res
         && may_change_rule(call, growing, &place.path)
     {
         call.drain(growing).await?;
-        if growing.len() != wanted {
+        let may_fill = growing.is_open() && growing.writer.shape().declared_bytes.is_none();
+        if growing.len() > wanted || growing.len() < wanted && !may_fill {
             return Err(Why::Refused(Refusal::CrossShard).at(to));
         }
     }
