@@ -1,12 +1,14 @@
-# What a failed edit had deleted stayed in the saved store
+# What an accepted edit had deleted stayed in the saved store
 
-**How it showed.** A task deleted a chunk, wrote another and failed. After `weir accept`, or a corrected command that was no retry, the copy had both chunks, and `weir wait --saved` gave 0. A tester of the operator's commands found it.
+**How it showed.** A task deleted a chunk, wrote another and failed. After `weir accept` the copy had both, and `weir wait --saved` gave 0. A tester of the operator's commands found it.
 
 **Cause.** Only a retry took up the names that the log kept.
 
-**Fix.** `weir wait --saved` and `weir down` look at the names of failed tasks too. They are set aside once their folder has an accepted file. One that the task or a later one has committed counts too, if the log says that the task had closed a file there:
-otherwise it may only have been clearing up. Until then the copy is the old version, whole.
+**Fix.** `weir accept` does so, for the folders in which it keeps a file of that task. Until then the copy is the old version, whole. [A corrected command that is no retry](folder-is-not-known-for-one-product.md) stays open.
 
-**Tests.** In `saving edits`: `what_a_failed_edit_deleted_leaves_the_copy_once_that_has_newer_files` and `what_a_failed_task_only_cleared_stays_saved_when_another_writes_there`.
+A first fix had each `weir wait --saved` do it, once the folder had a newer file. That set aside a later result of the same name, and took an older accepted file for a newer one. A review found those, as
+`old-failed-edit-sets-aside-a-later-result` and `failed-clearing-guts-an-accepted-store`.
 
-**Cost.** Each wait walks the folders that failed tasks have left so. A change in place takes one more log entry. Log format 8.
+**Tests.** In `saving edits`: `what_a_failed_edit_deleted_leaves_the_copy_once_it_is_accepted` and `what_a_failed_task_deleted_does_not_take_a_later_result_of_that_name`.
+
+**Cost.** One more query in `weir accept`. Protocol 8.

@@ -266,10 +266,6 @@ impl Node {
         self.0.shell.gate.clone().write_owned().await
     }
 
-    pub fn holds_changes(&self) -> bool {
-        self.0.shell.gate.try_read().is_err()
-    }
-
     pub(crate) fn shards(&self) -> Vec<ShardId> {
         self.roster(|roster| roster.shards().collect())
     }

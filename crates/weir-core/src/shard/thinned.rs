@@ -28,9 +28,6 @@ pub struct Gone {
     pub is_folder: bool,
     /// Whether it was a file of the task that made its folder.
     pub was_makers: bool,
-    /// Nothing has gone: this is a folder that the task has both deleted from and written in.
-    #[serde(default, deserialize_with = "crate::added")]
-    pub is_mark: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -62,7 +59,7 @@ impl Thinned {
     /// What the attempts before `retry` have deleted.
     pub fn before(&self, retry: Attempt) -> Vec<Gone> {
         let earlier = self.pending.iter().filter(|it| it.0 == retry.key && it.1 < retry.number);
-        earlier.map(|(.., gone)| gone.clone()).filter(|gone| !gone.is_mark).collect()
+        earlier.map(|(.., gone)| gone.clone()).collect()
     }
 
     /// See [`SavingQuery::Thinners`](super::SavingQuery::Thinners). The attempts lack their steps.

@@ -144,9 +144,12 @@ impl Mount {
         steps.collect()
     }
 
-    /// Has `save_to` set aside what failed tasks have deleted at or below `top`, where newer files have come.
-    pub async fn finish_failed_edits(&self, top: &weir_core::Name) -> Result<(), Refusal> {
-        crate::calls::names::thinning::finish_failed(&self.fs.node, top).await
+    /// Has `save_to` set aside what the tasks of these failed files had deleted beside them, now that they are accepted.
+    pub async fn finish_accepted_edits(
+        &self,
+        failed: &[weir_core::Generation],
+    ) -> Result<(), Refusal> {
+        crate::calls::names::thinning::finish_accepted(&self.fs.node, failed).await
     }
 
     /// What `path` still needs in order to commit, if it is growing on this node.

@@ -22,7 +22,7 @@ use weir_preload::ring;
 use crate::calls::access::Access;
 use crate::calls::caller::stale;
 use crate::calls::lookup::{ahead, links, name};
-use crate::calls::names::{hard_links, listing, make, remove, rename, thinning};
+use crate::calls::names::{hard_links, listing, make, remove, rename};
 use crate::calls::open::gathered::Offer;
 use crate::calls::open::steps;
 use crate::calls::read::bookkeeping::ReadRequest;
@@ -274,9 +274,6 @@ impl Filesystem for Edge {
                 let growing = &write_handle.growing;
                 let (callers, waiters) = (&call.fs.callers, &call.fs.waiters);
                 Box::pin(growing.look_at_closer(callers, waiters, call.process(), call.tid)).await;
-                if growing.has_author(call.process()) {
-                    thinning::note_written(&call, &growing.named);
-                }
             }
             replies::done(&call, reply, closed.and_then(|()| short::check_close(&call, &handle)));
         });

@@ -31,10 +31,6 @@ pub(crate) struct Names {
     pub has_logged_thinning: bool,
     /// Whether those of earlier attempts have been taken up.
     pub has_recalled: bool,
-    /// The saved folders in which it has written.
-    pub written_in: HashSet<Name>,
-    /// The paths of the tops of `thinned`, and whether the log has been told that it has written in each.
-    pub tops: HashMap<Name, bool>,
 }
 
 /// A saved folder that a task may be changing in place.

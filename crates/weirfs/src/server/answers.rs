@@ -94,7 +94,6 @@ impl Server {
             Ask::Persist => self.unless_hung(self.node.persist_all()).await??,
             Ask::SaveRepairs => self.node.save_repairs().await?,
             Ask::HoldChanges => {
-                self.before_hold().await;
                 let _held = self.node.hold_changes().await;
                 reply.send(&()).await?;
                 std::future::pending().await

@@ -40,26 +40,12 @@ impl Server {
         }
     }
 
-    /// Comes before `weir down` holds up all changes. One node does it for all.
-    pub(super) async fn before_hold(&self) {
-        let first = self.node.roster(|it| it.staying().next());
-        if self.node.is_serving() && first == self.node.incarnation() && !self.node.holds_changes()
-        {
-            let top = Name::default();
-            let finish = Box::pin(self.mount.finish_failed_edits(&top));
-            let _ = tokio::time::timeout(self.node.cluster().settings.timeout() / 2, finish).await;
-        }
-    }
-
     /// The top of the mount stands for all that is committed by now.
     pub(super) async fn wait_saved(&self, path: &Name, caller: Option<Attempt>) -> Result<()> {
         ensure!(self.node.pipeline().saves_within(path), NO_RULE);
         if !path.is_empty() && !self.is_deleted_for_saving(path, caller).await? {
             Box::pin(self.wait(path, false, caller)).await?;
             self.prepare(path).await?;
-        }
-        if !self.node.holds_changes() {
-            Box::pin(self.mount.finish_failed_edits(path)).await?;
         }
         match self.node.await_saved(path).await {
             Ok(()) => self.check_copies(path).await,

@@ -69,48 +69,39 @@ fn a_target_that_the_rules_name_again_loses_what_was_deleted_meanwhile() {
 }
 
 #[test]
-fn a_part_that_another_task_has_added_to_a_store_leaves_its_copy() {
-    let cluster = with_store();
-    cluster
-        .task(1, "add", "mkdir out/z/{more,less}; echo 2 | tee out/z/{more,less}/{0,1}")
-        .succeeds();
-    cluster.task(2, "drop", "rm -r out/z/more out/z/less/1; echo 3 > out/z/a").succeeds();
-    assert_eq!(saved(&cluster, "out/z"), ["a: 3", "b: 1", "c: 1", "less/0: 2", "sub/d: 1"]);
-}
-
-#[test]
 fn another_tasks_result_in_a_nights_folder_stays_saved() {
-    let cluster = cluster();
-    for scan in [1, 2] {
-        let line = format!("mkdir -p out/night/{scan}; echo {scan} > out/night/{scan}/image");
-        cluster.task(0, "image", &line).succeeds();
+    for (rule, name) in [("out/**", "log"), ("out/*", "mosaic")] {
+        let rules = format!("files = [{{ path = '{rule}', save_to = 'results' }}]");
+        let cluster = start(Cluster::builder(WEIR, &rules));
+        cluster.task(0, "setup", "mkdir out/night; echo 1 | tee out/night/{config,log}").succeeds();
+        cluster.task(0, "image", "mkdir out/night/2; echo 2 > out/night/2/image").succeeds();
+        cluster
+            .task(1, "mosaic", &format!("echo 3 > out/night/{name}; rm -r out/night/2"))
+            .succeeds();
+        assert_eq!(saved(&cluster, "out/night/2"), ["image: 2"], "under {rule}");
     }
-    cluster.task(1, "mosaic", "echo 3 > out/night/mosaic; rm -r out/night/2").succeeds();
-    assert_eq!(saved(&cluster, "out/night"), ["1/image: 1", "2/image: 2", "mosaic: 3"]);
 }
 
 #[test]
-fn what_a_failed_edit_deleted_leaves_the_copy_once_that_has_newer_files() {
+fn what_a_failed_edit_deleted_leaves_the_copy_once_it_is_accepted() {
     let cluster = with_store();
     cluster.task(0, "flag", "rm out/z/a; echo 2 > out/z/e; false").fails();
     assert_eq!(saved(&cluster, "out/z"), ["a: 1", "b: 1", "c: 1", "sub/d: 1"]);
-    cluster.task(1, "flag", "rm -f out/z/a; echo 3 > out/z/e").succeeds();
-    assert_eq!(saved(&cluster, "out/z"), ["b: 1", "c: 1", "e: 3", "sub/d: 1"]);
-
-    cluster.task(2, "flag", "rm out/z/b; echo 4 > out/z/f; false").fails();
     cluster.weir(&["accept", "out/z"]).succeeds();
-    cluster.weir(&["down", "--discard"]).succeeds();
-    let mut saved = contents(&archive(&cluster).join("out/z"));
+    // This one only clears.
+    cluster.task(1, "clear", "rm out/z/b; false").fails();
+    let mut saved = saved(&cluster, "out/z");
     saved.retain(|it| !it.contains("cut-short"));
-    assert_eq!(saved, ["c: 1", "e: 3", "f: 4", "sub/d: 1"]);
+    assert_eq!(saved, ["b: 1", "c: 1", "e: 2", "sub/d: 1"]);
 }
 
 #[test]
-fn what_a_failed_task_only_cleared_stays_saved_when_another_writes_there() {
+fn what_a_failed_task_deleted_does_not_take_a_later_result_of_that_name() {
     let cluster = with_store();
-    cluster.task(0, "clear", "rm out/z/a; false").fails();
-    cluster.task(1, "image", "echo 2 > out/z/e").succeeds();
-    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "b: 1", "c: 1", "e: 2", "sub/d: 1"]);
+    cluster.task(0, "image", "rm out/z/a; echo 2 > out/z/b; false").fails();
+    cluster.task(0, "image", "echo 3 | tee out/z/{a,b}").succeeds();
+    cluster.task(1, "ship", "rm out/z/a").succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["a: 3", "b: 3", "c: 1", "sub/d: 1"]);
 }
 
 #[test]
@@ -142,5 +133,25 @@ fn and_one_that_is_changed_outside_weir_run() {
     cluster.shell(0, &format!("python3 -c \"{edit}\"")).succeeds();
     let saved = saved(&cluster, "out/z");
     let check = || assert_eq!(saved, ["a: 2", "c: 1", "sub/d: 1"]);
+    weir_testkit::known_bug("folder-is-not-known-for-one-product", check);
+}
+
+#[test]
+fn and_one_whose_failed_edit_another_command_finishes() {
+    let cluster = with_store();
+    cluster.task(0, "flag", "rm out/z/a; echo 2 > out/z/e; false").fails();
+    cluster.task(1, "flag", "rm -f out/z/a; echo 3 > out/z/e").succeeds();
+    let saved = saved(&cluster, "out/z");
+    let check = || assert_eq!(saved, ["b: 1", "c: 1", "e: 3", "sub/d: 1"]);
+    weir_testkit::known_bug("folder-is-not-known-for-one-product", check);
+}
+
+#[test]
+fn and_one_that_loses_a_part_that_another_task_has_added() {
+    let cluster = with_store();
+    cluster.task(1, "add", "mkdir out/z/more; echo 2 | tee out/z/more/{0,1}").succeeds();
+    cluster.task(2, "drop", "rm -r out/z/more; echo 3 > out/z/a").succeeds();
+    let saved = saved(&cluster, "out/z");
+    let check = || assert_eq!(saved, ["a: 3", "b: 1", "c: 1", "sub/d: 1"]);
     weir_testkit::known_bug("folder-is-not-known-for-one-product", check);
 }

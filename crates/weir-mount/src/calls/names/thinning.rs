@@ -1,22 +1,20 @@
 //! Saved folders that a task changes in place: what it deletes from one must leave that folder's copy.
 //!
 //! It is doing so if it also writes there, and the folder is one task's work. That is known only when it
-//! succeeds. Until then the log remembers the names too, for its retry or whoever else finishes its work.
+//! succeeds. Until then the log remembers the names too, for its retry or `weir accept`.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use weir_core::{
-    Attempt, DirId, DirInfo, Entry, Errand, Generation, Gone, Kind, MOST_THINNED, Name, Query,
-    Refusal, Request, Topic,
+    Attempt, Author, DirId, Entry, Errand, Generation, Gone, Kind, MOST_THINNED, Name, Refusal,
 };
 use weir_node::awaiting::Place;
 use weir_node::{Node, Walked};
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
-use crate::files::named::NamedFile;
 use crate::fs::Fs;
-use crate::tasks::made::{Names, REMEMBERED, Thinned};
+use crate::tasks::made::{REMEMBERED, Thinned};
 use crate::tasks::task::TaskState;
 use crate::waits::waiters::Awaited;
 
@@ -40,19 +38,18 @@ pub(super) async fn note_all(call: &Call, place: &Place, going: &[Walked]) -> Re
     let (above, mut product, mut unlogged) = (place.path.split().0, None, Vec::new());
     for Walked { dir, path, entry } in going {
         let is_folder = matches!(entry.kind, Kind::Dir(_));
-        let mut gone =
-            Gone { path: path.clone(), number: 0, is_folder, was_makers: false, is_mark: false };
+        let mut gone = Gone { path: path.clone(), number: 0, is_folder, was_makers: false };
         if task.identity.made.has(entry) {
             continue;
         } else if !is_product(node, above) {
             unlogged.extend((is_folder && is_product(node, path)).then_some(gone));
             continue;
         }
-        let (top, maker, top_path) = match product {
+        let (top, maker) = match product {
             Some(product) => product,
             None => call.wait(path, Awaited::Cluster, product_of(node, place.dir, above)).await?,
         };
-        product = Some((top, maker, top_path.clone()));
+        product = Some((top, maker));
         let number = call.wait(path, Awaited::Cluster, node.number_of(*dir)).await?;
         // The view may not have the floor yet that its file came at.
         gone.number = entry.generations().map(|it| it.number).fold(number, u64::max);
@@ -64,8 +61,6 @@ pub(super) async fn note_all(call: &Call, place: &Place, going: &[Walked]) -> Re
             let thinned = names.thinned.entry(top).or_default();
             entry.generations().for_each(|it| thinned.note_file(it));
             thinned.names.push((Some(*dir), gone));
-            names.tops.entry(top_path.clone()).or_default();
-            unlogged.extend(mark_if_due(names, &top_path));
         }
     }
     if unlogged.is_empty() {
@@ -115,9 +110,8 @@ async fn place_of(node: &Node, gone: &Gone) -> Option<(DirId, Option<DirId>)> {
     None
 }
 
-/// The topmost saved folder, from `dir` at `path` upwards, down from which one task has made all, with that
-/// task and its path.
-async fn product_of(node: &Node, dir: DirId, path: &[u8]) -> (DirId, Option<Attempt>, Name) {
+/// The topmost saved folder, from `dir` at `path` upwards, down from which one task has made all, and that task.
+async fn product_of(node: &Node, dir: DirId, path: &[u8]) -> (DirId, Option<Attempt>) {
     let maker_of = async |dir| node.look(dir, |view| view.info().maker).await;
     let (maker, mut top, mut path) = (maker_of(dir).await, dir, Name::from(path));
     loop {
@@ -130,7 +124,7 @@ async fn product_of(node: &Node, dir: DirId, path: &[u8]) -> (DirId, Option<Atte
             {
                 (top, path) = (dir, above)
             }
-            _ => return (top, maker, path),
+            _ => return (top, maker),
         }
     }
 }
@@ -159,63 +153,36 @@ pub(super) async fn finish(
     }
 }
 
-/// Follows the close of a file that the caller has written.
-pub(crate) fn note_written(call: &Call, file: &NamedFile) {
-    let node = &call.fs.node;
-    if call.identity().attempt.is_none() || node.pipeline().targets().is_empty() {
-        return;
+/// For tasks whose `failed` files have been accepted: their changes in place are now as over as they will be.
+pub(crate) async fn finish_accepted(
+    node: &Node,
+    failed: &[Generation],
+) -> std::result::Result<(), Refusal> {
+    if failed.is_empty() || node.pipeline().targets().is_empty() {
+        return Ok(());
     }
-    let above = Name::from(file.path().split().0);
-    for folder in above.ancestors().filter(|it| is_product(node, it)).map(Name::from) {
-        let names = &mut *call.identity().made.names.lock();
-        names.written_in.extend((names.written_in.len() < REMEMBERED).then(|| folder.clone()));
-        if let Some((own, mark)) = call.identity().attempt.zip(mark_if_due(names, &folder)) {
-            let node = node.clone();
-            call.fs.runtime.spawn(async move { node.note_thinned(own, vec![mark]).await });
-        }
-    }
-}
-
-/// Should the task fail, this tells its change in place from a mere clearing.
-fn mark_if_due(names: &mut Names, top: &Name) -> Option<Gone> {
-    let is_marked = names.tops.get_mut(top).filter(|_| names.written_in.contains(top))?;
-    let (is_folder, was_makers) = (true, false);
-    let mark = || Gone { path: top.clone(), number: 0, is_folder, was_makers, is_mark: true };
-    (!std::mem::replace(is_marked, true)).then(mark)
-}
-
-/// Deals with the names that failed tasks have deleted at or below `within`, from folders whose copies have got
-/// newer files all the same: by `weir accept`, under `"close"`, or from a task that was no retry.
-pub(crate) async fn finish_failed(node: &Node, within: &Name) -> std::result::Result<(), Refusal> {
-    for (failed, names) in node.thinners(within).await? {
-        match node.call(Request::Query(Query::Attempt(failed.number))).await {
-            Err(Refusal::Busy { .. }) => continue,
-            Err(Refusal::Retired) => return Err(Refusal::Retired),
-            _ => {}
+    for (task, names) in node.thinners(&Name::default()).await? {
+        let is_its = |it: &&Generation| matches!(it.author, Some(Author::Task(by)) if by.number == task.number);
+        let its: HashSet<_> = failed.iter().filter(is_its).map(|it| it.id).collect();
+        if its.is_empty() {
+            continue;
         }
         let (mut by_top, mut is_over) = (HashMap::<_, Thinned>::new(), true);
-        let (marks, names): (Vec<_>, Vec<_>) = names.into_iter().partition(|it| it.is_mark);
         for gone in names {
             match place_of(node, &gone).await {
                 Some((top, dir)) => by_top.entry(top).or_default().names.push((dir, gone)),
                 None => is_over = false,
             }
         }
+        let is_accepted = |file: &Generation| matches!(file.author, Some(Author::Remains(of)) if its.contains(&of));
         let mut changes = Changes::default();
         for (top, thinned) in by_top {
-            let DirInfo { path, maker, made_at, .. } = node.look(top, |it| it.info().clone()).await;
-            let was_there = maker.map_or(made_at, |it| it.number) < failed.number;
-            let is_marked = marks.iter().any(|mark| mark.path == path);
-            let is_newer = |file: &Generation| {
-                let is_since = file.signature.is_some_and(|it| it.number >= failed.number);
-                file.state.sum().is_some() && (is_marked && is_since || file.is_cut_short())
-            };
-            is_over &= was_there && changes.add_if_edit(node, top, thinned, is_newer).await?;
+            is_over &= changes.add_if_edit(node, top, thinned, is_accepted).await?;
         }
         let edited = changes.edited();
         node.add_errands(&changes.errands()).await?;
         if is_over {
-            node.end_thinning(failed, false, edited).await?;
+            node.end_thinning(task, false, edited).await?;
         }
     }
     Ok(())
@@ -245,12 +212,9 @@ impl Changes {
             }
         };
         node.walk(top, visit).await;
-        let path = match thinned.names.first() {
-            _ if is_written && (has_makers || thinned.is_one_tasks()) => Some(path),
-            Some((_, gone)) => written_around(node, top, &gone.path, &has_written).await,
-            None => None,
-        };
-        let Some(path) = path else { return Ok(false) };
+        if !(is_written && (has_makers || thinned.is_one_tasks())) {
+            return Ok(false);
+        }
         let left = still_gone(node, thinned.names, has_written).await?;
         self.0.extend(left.into_iter().map(|(gone, at)| (path.clone(), gone, at)));
         Ok(true)
@@ -265,43 +229,6 @@ impl Changes {
     fn edited(&self) -> Vec<(Name, Gone)> {
         self.0.iter().take(MOST_THINNED).map(|(top, gone, _)| (top.clone(), gone.clone())).collect()
     }
-}
-
-/// A store to which another task had added `part`, and in which this one has written. It is known by a file of
-/// its maker at its very top, which a night's folder with a folder for each result does not have.
-async fn written_around(
-    node: &Node,
-    part: DirId,
-    gone: &Name,
-    has_written: impl Fn(&Generation) -> bool,
-) -> Option<Name> {
-    let above = Name::from(gone.split().0);
-    for path in Vec::from_iter(above.ancestors().filter(|it| is_product(node, it)).map(Name::from))
-    {
-        let Ok(Kind::Dir(dir)) = node.resolve(&path, false).await.map(|it| it.1.kind) else {
-            break;
-        };
-        if dir == part {
-            break;
-        }
-        node.sync(Topic::Dir(dir)).await;
-        let is_store = node.look(dir, |view| {
-            let maker = view.info().maker;
-            maker.is_some()
-                && view.entries().any(|(_, it)| it.generations().any(|it| it.is_by(maker)))
-        });
-        let mut is_written = false;
-        if is_store.await {
-            let visit = |Walked { entry, .. }| {
-                is_written |= entry.file().is_some_and(|file| has_written(&file.current))
-            };
-            node.walk(dir, visit).await;
-        }
-        if is_written {
-            return Some(path);
-        }
-    }
-    None
 }
 
 /// Leaves out the names that have been used again, and ranks the others before any file that comes later.
