@@ -273,3 +273,27 @@ fn a_reader_that_stands_in_a_folder_which_is_moved_aside_gets_no_draft() {
         assert!(!read.status.success() || read.stdout == "\nfinal\n")
     });
 }
+
+#[test]
+fn a_folders_rotation_after_the_commit_fails_no_follower_whose_node_was_paused() {
+    let rules = r#"files = [{ path = "s/**", writer = "w", readers = ["r"], stream = true }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let writer = started(&cluster, 0, "w", "mkdir -p s/a; echo one > s/a/f; echo; read -r");
+    let code = r#"fd = os.open("s/a/f", os.O_RDONLY); os.read(fd, 1); print(); input(); os.read(fd, 9); os.close(fd)"#;
+    let reader = started(&cluster, 2, "r", &python(code));
+    weir_testkit::racing_bug(
+        "late-follower-fails-for-a-folder-rotated-after-the-commit",
+        move || {
+            cluster.pause(2);
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    std::thread::sleep(std::time::Duration::from_secs(3));
+                    cluster.resume(2);
+                });
+                finish(writer);
+                cluster.task(0, "w", "mv s/a s/old; mkdir s/a; echo two > s/a/f").succeeds();
+            });
+            finish(reader);
+        },
+    );
+}
