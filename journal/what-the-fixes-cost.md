@@ -1,4 +1,4 @@
-# What the fixes of 0.5.0 to 0.7.0 cost
+# What the fixes of 0.5.0 to 0.8.0 cost
 
 ## 0.5.0
 
@@ -100,3 +100,21 @@ The rest of the message was not kept. In 147 more runs, ca0fa05 failed once, by 
 | Close to remote EOF, p99, ms | 6.37, 5.81, 6.39 | 7.01, 9.26, 5.94 |
 
 For a while, Python's `close` of a file that this commits cost a look at its frames. Beside other work, 6,000 calls of `os.close` took 9 s on ca0fa05 and 20 s on 6a6232a, in one run each. That made `ten_thousand_open_files_fit_under_the_smallest_cap` fail. The look is now taken only below a finalizer, and 1,000 calls are level with ca0fa05, at 3.9 s against 3.7.
+
+## 0.8.0
+
+**Small files are about a tenth slower, and pairs at 4 KiB about 9%.** No fix was timed alone, though the library now [reads the clock at each write](bugs/library-dates-a-file-late.md). The images of real scans are level.
+Only `scans`, `small-files` and `pairs --systems weir` were run, before the release's last fixes. In the first two runs of 32767d0 the virtual cores waited 11 s and 4 s for their host, against about 1 s in the others, so the costs may be overstated.
+
+| | 6e91818 | 32767d0 |
+|---|---|---|
+| Real scans, last close to the image, s: listed | 1.54, 1.80, 1.77 | 1.91, 1.79, 1.89 |
+| Sorted | 1.81, 2.10, 2.07 | 1.85, 2.11, 1.90 |
+| Shuffled | 1.92, 2.08, 2.12 | 1.96, 2.19, 1.99 |
+| Pool | 1.03, 1.05, 1.17 | 0.75, 1.07, 0.96 |
+| Real scans, longest create, s | 1.02, 1.30, 2.21 | 1.96, 1.32, 1.11 |
+| Small files a second | 1,510, 1,496, 1,503 | **1,364, 1,034, 1,485** |
+| Through the mount | 1,586, 1,503, 1,544 | **1,496, 1,310, 1,425** |
+| Four pairs, encrypted, GB/s: 4 KiB | 2.35, 2.53, 2.78 | **2.29, 2.34, 2.31** |
+| 64 KiB | 2.55, 3.15, 2.84 | **2.51, 2.81, 2.71** |
+| 1 MiB | 2.67, 2.64, 2.39 | 2.30, 2.25, 2.45 |

@@ -8,4 +8,4 @@
 
 **Test.** `handles sizes::a_file_is_not_dated_after_one_that_was_written_later`.
 
-**Cost.** Each write through the library reads the clock, which is a system call only where the kernel's clock source needs one. This was not measured.
+**Cost.** Each write through the library reads the clock, which is a system call only where the kernel's clock source needs one. [Pairs at 4 KiB](../what-the-fixes-cost.md#080) are about 9% slower, with the release's other fixes.
