@@ -9,3 +9,5 @@
 **Test.** `tasks endings::after::a_close_does_not_count_a_prerequisite_that_has_gone_since_the_open`, and `a_file_commits_once_the_prerequisite_that_went_is_back`.
 
 **Cost.** Such a `close` asks the catalog, and so can wait out an election. A file whose prerequisite is removed for good while it is open no longer commits.
+
+**Related.** A review found that a file never committed if its folder was moved with the flag in it. So a prerequisite whose folder has gone still counts: `a_file_commits_though_its_folder_has_moved_with_its_prerequisite`.

@@ -4,6 +4,6 @@
 
 **Cause.** A failed task's closed file gave way to another node's writer only under `closes`.
 
-**Fix.** It does under `after` too.
+**Fix.** It does under `after` too, if all its tasks have failed. A retry that does not truncate it then [gets `EIO` once](retry-appends-to-its-failed-attempt-under-after.md).
 
 **Test.** `tasks endings::after::a_retry_on_another_node_may_write_what_waits_for_its_flag`.

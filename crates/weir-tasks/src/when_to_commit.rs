@@ -14,7 +14,7 @@
 //! | `bytes = N` | it has N bytes and no hole, and is closed if it began as a copy | it is closed, and its tasks have ended |
 //! | `"exit"` | it is closed, and its tasks have exited 0 | one has ended otherwise |
 //! | none | as `"exit"`, or it is closed and another task waits for it | as `"exit"` |
-//! | `after` | it is closed, and those files are committed | it is closed, a task of its has failed, and another node is to write it |
+//! | `after` | it is closed, and those files are committed | it is closed, all its tasks have failed, and another node is to write it |
 //!
 //! While it is in doubt how one of its writers ended, it does not commit, and fails with any of its
 //! tasks. A streamed file with a hole fails where it would commit.
@@ -98,6 +98,7 @@ pub struct Growth {
     tasks_running: u32,
     doubts: u32,
     task_mishap: Option<Arc<str>>,
+    has_task_succeeded: bool,
     is_in_run: bool,
     is_deleted: bool,
     step_ended: bool,
@@ -117,6 +118,7 @@ impl Growth {
             tasks_running: 0,
             doubts: 0,
             task_mishap: None,
+            has_task_succeeded: false,
             is_in_run: false,
             is_deleted: false,
             step_ended: false,
@@ -141,6 +143,7 @@ impl Growth {
             }
             Event::TaskEnded(mishap) => {
                 self.tasks_running -= 1;
+                self.has_task_succeeded |= mishap.is_none();
                 self.task_mishap = self.task_mishap.take().or(mishap);
             }
             Event::Doubted => self.doubts += 1,
@@ -180,7 +183,11 @@ impl Growth {
     fn verdict(&self, seen: Seen) -> Option<Result<(), String>> {
         let (is_closed, closes) = (self.handles == 0, self.closes);
         let is_over = is_closed && self.tasks_running == 0;
-        let is_superseded = is_closed && seen.is_wanted && self.task_mishap.is_some();
+        let is_superseded = seen.is_wanted
+            && match self.terms.commit {
+                FileCommit::Closes(_) => is_closed && self.task_mishap.is_some(),
+                _ => self.is_abandoned(),
+            };
         let is_in_doubt = self.doubts > 0 && !self.is_deleted;
         if let Some(mishap) = &self.task_mishap
             && (is_in_doubt || self.terms.commit == FileCommit::Exit)
@@ -205,7 +212,7 @@ impl Growth {
             FileCommit::Bytes(_) => false,
             FileCommit::Exit => is_over || is_closed && self.terms.is_unruled && seen.is_wanted,
         };
-        if !is_met && is_superseded && self.outlives_its_tasks() {
+        if !is_met && is_superseded {
             let cause =
                 "a task that wrote it failed, and another node has started to write it again";
             return Some(Err(cause.into()));
@@ -221,6 +228,15 @@ impl Growth {
     /// Whether its rule may be met by what others do later.
     pub fn outlives_its_tasks(&self) -> bool {
         matches!(self.terms.commit, FileCommit::After(_) | FileCommit::Closes(_))
+    }
+
+    /// Whether it is closed, and grows on although every task that wrote it has failed.
+    pub fn is_abandoned(&self) -> bool {
+        let is_over = self.handles == 0 && self.tasks_running == 0;
+        self.outlives_its_tasks()
+            && is_over
+            && self.task_mishap.is_some()
+            && !self.has_task_succeeded
     }
 
     pub fn are_prerequisites_met(&self) -> bool {

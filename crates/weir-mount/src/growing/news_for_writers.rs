@@ -66,7 +66,9 @@ impl GrowingFile {
     /// For a `close`: what was committed earlier may have been removed or begun again since.
     pub async fn check_prerequisites(&self, node: &Node) {
         let terms = self.state.borrow().growth.terms().clone();
-        if !Box::pin(are_committed(node, &terms.prerequisites)).await {
+        if !Box::pin(are_committed(node, &terms.prerequisites)).await
+            && !Box::pin(has_lost_a_folder(node, &terms.prerequisites)).await
+        {
             self.update(|state| {
                 if *state.growth.terms() == terms && state.growth.is_growing() {
                     state.tell(Event::PrerequisitesUnmet);
@@ -105,4 +107,16 @@ impl GrowingFile {
             self.tell(Event::Wrote);
         }
     }
+}
+
+/// Whether the folder of one of `paths` has gone, as when it is moved with the file that waits.
+async fn has_lost_a_folder(node: &Node, paths: &[Name]) -> bool {
+    for path in paths {
+        if let Ok(Walk::Missing(place)) = walk(node, path, true).await
+            && place.path != *path
+        {
+            return true;
+        }
+    }
+    false
 }

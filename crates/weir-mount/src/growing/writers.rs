@@ -17,16 +17,10 @@ impl GrowingFile {
         self.has_task(|task| task.key == process.task.key) || self.has_author(process)
     }
 
-    /// Whether it is closed, and has grown on after the failure of an earlier attempt of `task`.
+    /// Whether it is closed, and all its tasks have failed, among them an earlier attempt of `task`.
     pub fn is_left_by_attempt_before(&self, task: &TaskState) -> bool {
-        let tasks = {
-            let state = self.state.borrow();
-            if state.is_open() || !state.growth.outlives_its_tasks() {
-                return false;
-            }
-            state.tasks.clone()
-        };
-        tasks.iter().any(|it| task.identity.follows(it.identity.attempt) && it.has_ended_badly())
+        let is_abandoned = self.state.borrow().growth.is_abandoned();
+        is_abandoned && self.has_task(|it| task.identity.follows(it.identity.attempt))
     }
 
     /// Whether several tasks write it.

@@ -216,11 +216,6 @@ impl TaskState {
         self.ledger.lock().end.is_some()
     }
 
-    /// Whether it has ended badly, with files still growing.
-    pub fn has_ended_badly(&self) -> bool {
-        matches!(self.ledger.lock().end, Some(Some(_)))
-    }
-
     /// Why it has failed, if [`TaskState::fail`] has been called.
     pub fn failure(&self) -> Option<Arc<str>> {
         self.ledger.lock().failure.clone()

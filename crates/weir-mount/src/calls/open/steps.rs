@@ -16,7 +16,6 @@ use crate::files::sources::awaited_by;
 use crate::handles::handle::{Content, Handle};
 use crate::ids::inode::{Inode, OnStat, Placeholder};
 use crate::processes::second_walk::{SecondWalk, Want};
-use crate::waits::waiters::Awaited;
 
 pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Opened> {
     if access.may_write() && has_walked_in_vain(call, node_id) {
@@ -153,17 +152,6 @@ impl Opening<'_> {
             let wanted =
                 u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;
             call.permit(entry.meta.mode, wanted)?;
-            // A retry starts clean, so it must not join what its failed attempt has left growing.
-            if self.access.may_write()
-                && let Some(growing) = call.fs.growing_here(&entry)
-                && growing.is_left_by_attempt_before(&call.process().task)
-            {
-                growing.fail("a task that wrote it failed, and its retry writes it again");
-                call.wait(&path, Awaited::Cluster, growing.ended()).await?;
-                self.resync(&found).await?;
-                place = Some(found);
-                continue;
-            }
             if self.access.reads() && !self.access.truncates() {
                 ahead::will_read(call, &path, &entry).await?;
                 call.identity().sources.inherit(&path, &file.current.made_from);
