@@ -239,13 +239,16 @@ A file is named like the case that first showed the bug. One marked open is fixe
 |---|---|---|
 | [a-pin-leaves-a-file-open](a-pin-leaves-a-file-open.md) | A holder kept a file open for a reader that had gone |  |
 | [accept-overwrites-only-whole-copy](accept-overwrites-only-whole-copy.md) | What `weir accept` kept overwrote a whole copy, and lost its note in a rename |  |
+| [accepted-edit-keeps-deleted-chunks-saved](accepted-edit-keeps-deleted-chunks-saved.md) | What an accepted edit had deleted stayed in the saved store |  |
 | [accepted-folder-mixes-two-versions](accepted-folder-mixes-two-versions.md) | An accepted product was saved mixed with last night's |  |
 | [add-from-a-second-host-hangs-the-first-added](add-from-a-second-host-hangs-the-first-added.md) | A second node with one number hung the first |  |
+| [after-commits-though-its-flag-is-gone](after-commits-though-its-flag-is-gone.md) | A file under `after` committed though its flag had gone |  |
 | [applied-directory-rule-fires-on-last-nights-success](applied-directory-rule-fires-on-last-nights-success.md) | A rule that was applied tonight fired a directory on last night's success |  |
 | [applied-keep-frees-for-last-nights-output](applied-keep-frees-for-last-nights-output.md) | A rule that was applied late freed tonight's input for last night's output |  |
 | [apply-and-back-mixes-two-versions](apply-and-back-mixes-two-versions.md) | Going back to a target mixed two versions of a folder |  |
 | [astropy-reads-a-whole-image-and-it-is-never-freed](astropy-reads-a-whole-image-and-it-is-never-freed.md) | An image that was read through a mapping was never freed |  |
 | [async-with-commits-half](async-with-commits-half.md) | An exception in `async with` committed half a file |  |
+| [away-host-brings-back-old-rules](away-host-brings-back-old-rules.md) | A host that had missed new rules brought the old ones back |  |
 | [backup-with-its-bookmarks-undoes-commits](backup-with-its-bookmarks-undoes-commits.md) **(open)** | A backup that its bookmarks do not give away can undo commits |  |
 | [busy-holders-update-dies-with-the-next](busy-holders-update-dies-with-the-next.md) | A lock holder's closed update was lost with the next holder |  |
 | [busy-mapping-refused-beside-own-change](busy-mapping-refused-beside-own-change.md) | A busy mapping was refused beside its own task's change |  |
@@ -260,18 +263,23 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [copied-folder-brings-an-old-discard](copied-folder-brings-an-old-discard.md) | A copy of the folder brought an old discard, and wiped a later night |  |
 | [copy-misses-a-mapped-change](copy-misses-a-mapped-change.md) | A copy missed what its task had just changed in a mapping |  |
 | [crashed-accept-leaves-a-failed-draft](crashed-accept-leaves-a-failed-draft.md) | A node's death in `weir accept` left a failed draft |  |
+| [cut-short-copy-loses-its-note](cut-short-copy-loses-its-note.md) | A cut-short file's note was set aside with last night's version |  |
 | [dead-first-host-blocks-the-next-night](dead-first-host-blocks-the-next-night.md) | A dead founder blocked the next night |  |
 | [deleted-folder-lands-on-deleted-file](deleted-folder-lands-on-deleted-file.md) | A deleted folder took the place of the deleted file that followed it |  |
 | [deleted-folder-lands-on-its-successor](deleted-folder-lands-on-its-successor.md) | A deleted folder pushed aside the file or link that had replaced it |  |
+| [directory-never-fires-after-a-link](directory-never-fires-after-a-link.md) | A directory never fired after a link, or after a folder with no rule |  |
 | [discard-brings-back-old-rules-on-other-hosts](discard-brings-back-old-rules-on-other-hosts.md) | A discard brought back the old rules |  |
 | [discard-of-the-old-copy-wipes-the-moved-cluster](discard-of-the-old-copy-wipes-the-moved-cluster.md) | A discard of an old copy of the folder wiped the cluster that had moved |  |
 | [discard-over-ssh-deletes-unsaved-results](discard-over-ssh-deletes-unsaved-results.md) | Over ssh, `down --discard` deleted unsaved results |  |
+| [disk-from-an-undone-history-takes-over](disk-from-an-undone-history-takes-over.md) | After a restore of all disks, one from the undone time took over |  |
 | [disk-mounted-late-is-not-missed](disk-mounted-late-is-not-missed.md) | A disk that was mounted after the saver's first look was not missed when it went |  |
 | [drain-then-discard-leaves-no-founder](drain-then-discard-leaves-no-founder.md) | After a drain and a discard, no node founded the catalog |  |
 | [drain-wipes-version-kept-behind-a-rewrite](drain-wipes-version-kept-behind-a-rewrite.md) | A drain wiped the version that was kept behind a failed rewrite |  |
 | [dropped-file-waits-while-its-writer-polls](dropped-file-waits-while-its-writer-polls.md) | A dropped file waited while its writer polled |  |
+| [failed-file-looks-empty-through-a-handle](failed-file-looks-empty-through-a-handle.md) | A failed file looked empty through an open handle |  |
 | [failed-folder-stays-failed](failed-folder-stays-failed.md) | A failed task's folder could never be used again |  |
-| [failed-rename-removes-the-empty-target](failed-rename-removes-the-empty-target.md) **(open)** | A rename that failed removed the empty folder that it was to replace |  |
+| [failed-rename-removes-the-empty-target](failed-rename-removes-the-empty-target.md) | A rename that failed removed the empty folder that it was to replace |  |
+| [failed-task-breaks-the-lock-file-that-it-made](failed-task-breaks-the-lock-file-that-it-made.md) **(open)** | A task's failure breaks the empty lock file that it made |  |
 | [failed-task-saves-its-input-as-the-result](failed-task-saves-its-input-as-the-result.md) | A failed task saved its input as its result |  |
 | [failed-tasks-redirected-output-commits-half](failed-tasks-redirected-output-commits-half.md) | A failed task's redirected output was committed, half written |  |
 | [fast-writer-is-blamed-for-its-ring](fast-writer-is-blamed-for-its-ring.md) | A fast writer's file failed, for memory that it had not overwritten |  |
@@ -279,8 +287,13 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [file-vanishes-for-a-task-that-ran-beside](file-vanishes-for-a-task-that-ran-beside.md) | A failed file vanished for a task that had run beside its writer |  |
 | [first-lock-of-two-readers-gets-estale](first-lock-of-two-readers-gets-estale.md) **(open)** | Two tasks that opened a file before its first lock got `ESTALE` |  |
 | [folder-is-not-known-for-one-product](folder-is-not-known-for-one-product.md) **(open)** | A folder that is one product is taken for a night's separate results |  |
+| [folder-moved-from-another-node-loses-its-links](folder-moved-from-another-node-loses-its-links.md) | Links and empty folders were not saved if another node moved their folder |  |
 | [folder-reader-and-peer-wait-for-each-other](folder-reader-and-peer-wait-for-each-other.md) | A folder's reader and a task of its writer wait for each other |  |
 | [folder-reader-waits-for-its-own-reader](folder-reader-waits-for-its-own-reader.md) | A folder's reader waited for a task that was waiting for it |  |
+| [folder-rename-commits-a-short-bytes-file](folder-rename-commits-a-short-bytes-file.md) | A growing file that moved with its folder into a `bytes` rule committed at any size |  |
+| [folder-rename-commits-another-folders-file](folder-rename-commits-another-folders-file.md) | A folder's rename gave its rule to a file of the folder that had its path before |  |
+| [folders-time-is-when-a-node-first-looked](folders-time-is-when-a-node-first-looked.md) | A folder's time was when a node first looked at it |  |
+| [follower-keeps-a-draft-whose-folder-was-moved-aside](follower-keeps-a-draft-whose-folder-was-moved-aside.md) **(open)** | A follower kept a draft whose folder had been moved aside |  |
 | [forced-drains-vouch-for-an-old-log](forced-drains-vouch-for-an-old-log.md) | Forced drains let an old log go on without `--accept-loss` |  |
 | [forgotten-rename-deletes-the-bytes](forgotten-rename-deletes-the-bytes.md) | A shard that had forgotten a rename had the file's bytes deleted |  |
 | [forgotten-stopover-deletes-the-bytes](forgotten-stopover-deletes-the-bytes.md) | A shard that forgot a file that had passed through it had the bytes deleted |  |
@@ -296,21 +309,24 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [header-after-lstat-gets-an-error](header-after-lstat-gets-an-error.md) | Reading a header after `lstat` gets an error |  |
 | [holders-chase-a-ring-of-forwards](holders-chase-a-ring-of-forwards.md) | Holders chased a file round a ring of forwards |  |
 | [import-zarr-waits-for-the-writers-task](import-zarr-waits-for-the-writers-task.md) | `import zarr` waited for the writer's task |  |
-| [incremental-tar-that-follows-links-fails](incremental-tar-that-follows-links-fails.md) **(open)** | `tar -h -g` fails on a folder that is still being filled |  |
+| [incremental-tar-that-follows-links-fails](incremental-tar-that-follows-links-fails.md) | `tar -h -g` fails on a folder that is still being filled |  |
 | [inotify-misses-folders-made-in-a-crowd](inotify-misses-folders-made-in-a-crowd.md) | inotify misses folders that are made in a long queue |  |
 | [input-on-a-tasks-standard-input-is-never-freed](input-on-a-tasks-standard-input-is-never-freed.md) | An input on a task's standard input was never freed |  |
 | [kept-appends-move-to-another-offset](kept-appends-move-to-another-offset.md) | A successful task's appends moved for a retry |  |
 | [last-nights-success-fires-tonights-directory](last-nights-success-fires-tonights-directory.md) | Last night's success fired a directory that was in use tonight |  |
 | [late-discard-wipes-the-next-night](late-discard-wipes-the-next-night.md) | A late discard wiped the next night |  |
+| [late-follower-fails-for-a-folder-rotated-after-the-commit](late-follower-fails-for-a-folder-rotated-after-the-commit.md) **(open)** | A late follower fails for a folder that was rotated after the commit |  |
 | [late-joiners-retry-drops-an-update](late-joiners-retry-drops-an-update.md) | A late joiner's retry dropped a finished task's bytes |  |
 | [late-name-slips-past-a-seal](late-name-slips-past-a-seal.md) | A late name slipped past a seal |  |
 | [late-withdrawal-removes-later-copy](late-withdrawal-removes-later-copy.md) | A withdrawal took away the copy of a later file |  |
 | [lesser-remains-count-as-a-second-copy](lesser-remains-count-as-a-second-copy.md) | A holder with less of a failed file counted as its second copy |  |
 | [libarchive-packs-the-size-so-far](libarchive-packs-the-size-so-far.md) | libarchive packed the size so far |  |
+| [library-dates-a-file-late](library-dates-a-file-late.md) | With the library, a file's time was up to 40 ms after its last write |  |
 | [listing-does-not-pass-a-writer-that-awaits-its-output](listing-does-not-pass-a-writer-that-awaits-its-output.md) | A listing did not go on past a writer that waited for its output |  |
 | [listing-does-not-wait-for-a-choice-of-names](listing-does-not-wait-for-a-choice-of-names.md) | A listing did not wait for inputs that the rules spell out |  |
 | [listing-fails-for-another-scans-task](listing-fails-for-another-scans-task.md) **(open)** | A listing fails with another scan's task |  |
 | [listing-fails-if-its-writer-looks-for-a-stop-flag](listing-fails-if-its-writer-looks-for-a-stop-flag.md) **(open)** | A reader fails if its writer idles and looks for a stop flag |  |
+| [listing-misses-a-spelled-out-folder](listing-misses-a-spelled-out-folder.md) **(open)** | A listing misses a folder that a rule spells out |  |
 | [listing-misses-a-writer-that-died](listing-misses-a-writer-that-died.md) | A listing passed over a writer that had died |  |
 | [listing-skips-writers-that-the-rule-does-not-name](listing-skips-writers-that-the-rule-does-not-name.md) | A listing did not wait under a rule with no writer |  |
 | [listing-waits-for-a-writer-that-polls-unseen](listing-waits-for-a-writer-that-polls-unseen.md) **(open)** | A listing waits for a writer that polls in a way that is not seen |  |
@@ -326,8 +342,9 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [lost-task-takes-its-retrys-success](lost-task-takes-its-retrys-success.md) | `weir run` gave 0 for a lost task, whose files had failed |  |
 | [many-failures-slow-every-start](many-failures-slow-every-start.md) | Thousands of failed tasks stalled the catalog |  |
 | [missing-disks-are-erased-on-return](missing-disks-are-erased-on-return.md) | Disks that were missing at a start were erased when they came back |  |
+| [mkdir-lock-reads-an-old-value](mkdir-lock-reads-an-old-value.md) | Under a `mkdir` or `O_EXCL` lock, a task read an old value |  |
 | [mkdir-of-a-bad-address-crashes](mkdir-of-a-bad-address-crashes.md) | `mkdir` of a bad address crashed its program |  |
-| [moved-and-changed-file-counts-no-links](moved-and-changed-file-counts-no-links.md) **(open)** | A file that another node has moved and changed counts no links |  |
+| [moved-and-changed-file-counts-no-links](moved-and-changed-file-counts-no-links.md) | A file that another node has moved and changed counts no links |  |
 | [moved-folder-counts-as-fired-under-its-new-rule](moved-folder-counts-as-fired-under-its-new-rule.md) | A renamed folder passed for fired under its new rule |  |
 | [moved-folder-is-freed-by-last-nights-output](moved-folder-is-freed-by-last-nights-output.md) | Inputs that came with their folder were freed for last night's outputs |  |
 | [moved-folder-loses-cut-short-marks](moved-folder-loses-cut-short-marks.md) | A file that was cut short passed for whole once its folder had moved |  |
@@ -351,6 +368,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [position-wrong-after-a-cut](position-wrong-after-a-cut.md) **(open)** | The position after an append is wrong once the file has been cut |  |
 | [power-cut-leaves-drafts-in-products](power-cut-leaves-drafts-in-products.md) | Power cuts left empty `.weir-*` folders in saved products |  |
 | [prepared-directory-fires-a-night-early](prepared-directory-fires-a-night-early.md) **(open)** | A directory that was prepared ahead fired a night early |  |
+| [product-filled-by-moves-mixes-two-versions](product-filled-by-moves-mixes-two-versions.md) | A product that its maker filled with `mv` was mixed with last night's |  |
 | [published-folder-mixes-two-versions](published-folder-mixes-two-versions.md) | A folder that another task published by a rename was mixed with its last version |  |
 | [python-3-14s-default-pool-commits-half](python-3-14s-default-pool-commits-half.md) | Python 3.14 committed half a file in two more ways |  |
 | [python-drops-a-gzip-or-a-workers-file-and-half-commits](python-drops-a-gzip-or-a-workers-file-and-half-commits.md) **(open)** | A wrapper's or a worker's dropped file commits half |  |
@@ -364,17 +382,23 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [redirected-output-of-a-dead-task-commits-empty](redirected-output-of-a-dead-task-commits-empty.md) | The redirected output of a dead task was committed, empty |  |
 | [refused-folder-rename-fails-its-committed-files](refused-folder-rename-fails-its-committed-files.md) | A folder's rename that was refused failed the files in it |  |
 | [removed-file-keeps-its-link-count-under-a-lock](removed-file-keeps-its-link-count-under-a-lock.md) | A removed file kept its count of links under a lock |  |
+| [rename-in-a-deleted-store-mixes-two-saved-versions](rename-in-a-deleted-store-mixes-two-saved-versions.md) | A file that was renamed and back, and then deleted, was never saved |  |
 | [rename-into-a-rule-makes-an-old-file-look-new](rename-into-a-rule-makes-an-old-file-look-new.md) | A rename into a rule made an old file look new |  |
 | [rename-refused-beside-silent-holders](rename-refused-beside-silent-holders.md) | A rename got `EINVAL` while the file's holders were silent |  |
 | [repair-leaves-a-disk-file-in-memory](repair-leaves-a-disk-file-in-memory.md) | A repair left a saved file in memory |  |
-| [restore-leaves-a-failed-tasks-links](restore-leaves-a-failed-tasks-links.md) **(open)** | `salvage --restore` left a failed task's links |  |
+| [restart-frees-a-lock-unknown-to-its-holder](restart-frees-a-lock-unknown-to-its-holder.md) **(open)** | A holder outside `weir run` wrote on after its lock was freed |  |
+| [restore-leaves-a-failed-tasks-links](restore-leaves-a-failed-tasks-links.md) | `salvage --restore` left a failed task's links |  |
 | [restored-backup-says-old-version-is-saved](restored-backup-says-old-version-is-saved.md) | After a restore from a backup, a later version's copy passed for the restored file's |  |
 | [restored-catalog-says-old-version-is-saved](restored-catalog-says-old-version-is-saved.md) | After an accepted loss, a later version's copy passed for the restored file's |  |
 | [retries-block-each-other-in-a-feedback-loop](retries-block-each-other-in-a-feedback-loop.md) | Retries blocked each other in a loop |  |
 | [retries-block-each-other-under-a-rule-with-no-writer](retries-block-each-other-under-a-rule-with-no-writer.md) | Retries blocked each other under a rule with no writer |  |
 | [retries-line-redirects-into-a-lost-nodes-mount](retries-line-redirects-into-a-lost-nodes-mount.md) | A line from `weir retries` redirected into a lost node's mount |  |
+| [retries-line-replaces-a-loops-failed-output](retries-line-replaces-a-loops-failed-output.md) | A line from `weir retries` replaced a loop's failed output with its first row |  |
 | [retries-line-that-appends-always-fails](retries-line-that-appends-always-fails.md) | A line from `weir retries` that appends got `EIO` |  |
 | [retries-line-truncates-a-shared-output](retries-line-truncates-a-shared-output.md) | A line from `weir retries` emptied a file that several tasks had printed into |  |
+| [retry-appends-to-its-failed-attempt-under-after](retry-appends-to-its-failed-attempt-under-after.md) **(open)** | A retry appended to its failed attempt's file |  |
+| [retry-doubles-rows-after-moving-a-folder-back](retry-doubles-rows-after-moving-a-folder-back.md) **(open)** | A retry doubles its rows after its task has moved a folder away and back |  |
+| [retry-elsewhere-is-busy-for-good-under-after](retry-elsewhere-is-busy-for-good-under-after.md) | Under `after`, a retry on another node got `EBUSY` for good |  |
 | [retry-finds-its-folder-with-only-a-link-in-it](retry-finds-its-folder-with-only-a-link-in-it.md) | A retry found its folder, with only a link in it |  |
 | [retry-finds-old-bytes-under-the-finished-name](retry-finds-old-bytes-under-the-finished-name.md) | A retry found an unedited input under its output's name |  |
 | [retry-leaves-deleted-chunks-in-the-saved-folder](retry-leaves-deleted-chunks-in-the-saved-folder.md) | A store's deleted chunks stayed in its copy, after a retry or a change of target |  |
@@ -382,12 +406,18 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [retry-loses-another-tasks-sqlite-rows](retry-loses-another-tasks-sqlite-rows.md) | A retry lost what its task had taken from another task's file |  |
 | [retry-loses-parts-consumed-into-a-new-archive](retry-loses-parts-consumed-into-a-new-archive.md) | A retry lost the parts that its task had put in a new archive |  |
 | [retry-loses-parts-that-it-claimed-before-reading](retry-loses-parts-that-it-claimed-before-reading.md) **(open)** | A retry lost the parts that its task had claimed first |  |
+| [retry-loses-work-of-empty-or-linked-tickets](retry-loses-work-of-empty-or-linked-tickets.md) **(open)** | A retry loses the work whose tickets its task removed unread |  |
+| [retry-loses-work-of-moved-folders](retry-loses-work-of-moved-folders.md) | A retry lost the work on folders that its task had moved |  |
+| [retry-of-make-sees-old-bytes-with-a-temporary-files-time](retry-of-make-sees-old-bytes-with-a-temporary-files-time.md) | A retry saw old bytes with the failed attempt's time, on a node that knew the file |  |
+| [retry-of-make-trusts-a-folders-time](retry-of-make-trusts-a-folders-time.md) **(open)** | A retry of `make` trusts a folder's time |  |
 | [retry-of-make-trusts-a-touched-stamp](retry-of-make-trusts-a-touched-stamp.md) | A retry of `make` trusted a stamp that its failed task had touched |  |
 | [retry-trusts-a-progress-file](retry-trusts-a-progress-file.md) | A retry trusted a progress file that was ahead of its results |  |
+| [retry-trusts-a-stamp-touched-before-the-work](retry-trusts-a-stamp-touched-before-the-work.md) **(open)** | A retry trusts a stamp that was touched before the work |  |
 | [retry-with-a-temporary-name-is-failed](retry-with-a-temporary-name-is-failed.md) | A retry was failed for listing its own temporary file's folder |  |
 | [retrys-new-folder-has-the-failed-attempts-links](retrys-new-folder-has-the-failed-attempts-links.md) **(open)** | A retry's new folder has the failed attempt's links |  |
 | [rewritten-name-leaves-saved-product](rewritten-name-leaves-saved-product.md) | A name that was deleted from a product and written again was missing from its copy |  |
 | [rmdir-succeeds-for-a-folder-that-was-renamed](rmdir-succeeds-for-a-folder-that-was-renamed.md) | Two nodes both removed one folder, or one removed what another had renamed |  |
+| [run-gives-0-while-a-rename-holds-its-file](run-gives-0-while-a-rename-holds-its-file.md) | `weir run` gave 0 while another task's call held its file |  |
 | [salvage-calls-a-cut-short-file-whole](salvage-calls-a-cut-short-file-whole.md) | `weir salvage` called an accepted file whole |  |
 | [saved-copy-is-taken-for-another-with-its-own-crc](saved-copy-is-taken-for-another-with-its-own-crc.md) | One saved copy was taken for another |  |
 | [saved-store-mixes-two-versions-under-a-tree-rule](saved-store-mixes-two-versions-under-a-tree-rule.md) | Under `out/*.zarr/**`, a store was saved mixed with last night's |  |
@@ -397,22 +427,26 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [shards-cannot-change-on-several-hosts](shards-cannot-change-on-several-hosts.md) | `--shards` could not be changed on several hosts |  |
 | [short-pause-makes-drain-fail-tasks](short-pause-makes-drain-fail-tasks.md) | A short pause made a drain fail a task |  |
 | [signal-lost-between-two-waits](signal-lost-between-two-waits.md) | A signal did not end a read that the library had begun |  |
+| [size-shrinks-while-an-append-copies](size-shrinks-while-an-append-copies.md) **(open)** | A size shrinks while an append copies its file |  |
 | [sqlite-waits-for-a-new-journal](sqlite-waits-for-a-new-journal.md) | SQLite hung in `stat` of its journal, on one node |  |
 | [starved-leader-stalls-every-node](starved-leader-stalls-every-node.md) | A starved leader kept its place, and every node waited |  |
 | [stopping-node-hides-files](stopping-node-hides-files.md) | A task on a stopping node took committed files for absent |  |
 | [storm-leaves-the-root-waiting](storm-leaves-the-root-waiting.md) | A storm of faults left the root waiting for the operator |  |
 | [synced-bytes-die-with-nodes-lost-in-turn](synced-bytes-die-with-nodes-lost-in-turn.md) | A failed file's synced bytes died with nodes that were lost in turn |  |
+| [synced-bytes-end-up-in-one-rack](synced-bytes-end-up-in-one-rack.md) | A failed file's synced bytes ended up in one rack |  |
 | [tar-with-a-folder-option-waits-for-the-whole-step](tar-with-a-folder-option-waits-for-the-whole-step.md) | `tar -C` waited for a whole step |  |
 | [task-told-it-failed-has-freed-its-input](task-told-it-failed-has-freed-its-input.md) | A task was told that it had failed, and had freed its input |  |
 | [task-waits-for-its-own-file-through-another-mount](task-waits-for-its-own-file-through-another-mount.md) | A task waited for its own file, if it used two mounts |  |
 | [task-writes-as-a-stranger-through-another-mount](task-writes-as-a-stranger-through-another-mount.md) | A failed task's file committed, because it was written through another node's mount |  |
 | [term-gives-up-on-a-hung-disk](term-gives-up-on-a-hung-disk.md) | A server that was told to stop gave up on a disk that hung for a while |  |
 | [thinned-directory-never-fires](thinned-directory-never-fires.md) | A directory whose writer only removed files did not fire |  |
+| [threads-exception-beside-its-stack-commits-half](threads-exception-beside-its-stack-commits-half.md) | A thread's exception that lay beside its stack committed half |  |
 | [timer-ends-wait-when-short-of-descriptors](timer-ends-wait-when-short-of-descriptors.md) | A timer ended a wait while the server was short of descriptors |  |
 | [truncate-brings-back-a-removed-name](truncate-brings-back-a-removed-name.md) | Cutting a file to nothing brought its removed name back |  |
 | [truncate-that-loses-a-race-fails-its-task](truncate-that-loses-a-race-fails-its-task.md) | A truncation that lost to a removal failed its task |  |
 | [two-dead-seconds-in-a-row](two-dead-seconds-in-a-row.md) | A lost rack delayed a scan by over three seconds |  |
 | [unlisted-failure-counts-twice](unlisted-failure-counts-twice.md) | A step failed though all its failed tasks had been retried |  |
+| [until-keeps-inputs-whose-output-has-committed](until-keeps-inputs-whose-output-has-committed.md) **(open)** | `until` keeps some inputs whose output has committed |  |
 | [up-after-killed-down-fails](up-after-killed-down-fails.md) | `weir up` failed once after a killed `weir down` |  |
 | [up-one-node-drops-its-pipeline](up-one-node-drops-its-pipeline.md) | `weir up --node` dropped its new rules |  |
 | [upgrade-doubts-a-freed-file-that-was-touched](upgrade-doubts-a-freed-file-that-was-touched.md) **(open)** | After an upgrade, a freed file that was touched does not count as saved |  |
@@ -422,10 +456,15 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [upgrade-saves-a-failed-tasks-links](upgrade-saves-a-failed-tasks-links.md) | An upgrade saved a failed task's links |  |
 | [upgrade-saves-folder-without-its-links](upgrade-saves-folder-without-its-links.md) | After an upgrade, a folder was saved without its links and empty folders |  |
 | [upgrade-then-discard-deletes-unsaved-results](upgrade-then-discard-deletes-unsaved-results.md) | A discard straight after an upgrade deleted unsaved results |  |
+| [wait-for-retries-does-not-cover-listings](wait-for-retries-does-not-cover-listings.md) | `--wait-for-retries` did not wait in a listing |  |
 | [wait-saved-passes-a-link-to-unsaved-results](wait-saved-passes-a-link-to-unsaved-results.md) | `weir wait --saved` passed a link to unsaved results |  |
 | [wait-saved-takes-old-copy-of-same-size](wait-saved-takes-old-copy-of-same-size.md) | `weir wait --saved` took last night's copy for a freed file's |  |
+| [wait-stays-with-a-paused-node](wait-stays-with-a-paused-node.md) | `weir wait` stayed with a paused node for 12 s |  |
+| [waiter-for-a-retry-fails-if-its-folder-is-remade](waiter-for-a-retry-fails-if-its-folder-is-remade.md) **(open)** | A reader that waits for a retry fails if that makes its folder afresh |  |
+| [waiter-is-told-enoent-when-its-folder-is-replaced](waiter-is-told-enoent-when-its-folder-is-replaced.md) | A waiting reader was told that its input was missing |  |
 | [weir-rm-in-a-container-mixes-two-versions](weir-rm-in-a-container-mixes-two-versions.md) | In a container, `weir rm` mixed two versions of a saved folder |  |
 | [weir-rm-in-a-task-mixes-two-versions](weir-rm-in-a-task-mixes-two-versions.md) | `weir rm` in a task did not count as that task's removal |  |
 | [why-asks-only-a-mute-node](why-asks-only-a-mute-node.md) | `weir why` gave up with one node cut off |  |
 | [wipe-during-founding-asks-the-operator](wipe-during-founding-asks-the-operator.md) | One wiped disk during the first start asked for `--accept-loss` |  |
 | [withdrawal-takes-a-later-link](withdrawal-takes-a-later-link.md) | A link that was made again was withdrawn from the archive |  |
+| [write-during-a-folders-rename-is-overwritten](write-during-a-folders-rename-is-overwritten.md) | A write that came while a rename copied its file was overwritten by that copy |  |
