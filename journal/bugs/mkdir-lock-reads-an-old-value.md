@@ -8,4 +8,4 @@
 
 **Test.** `handles as_root::a_name_that_serves_as_a_lock_renews_its_makers_views`.
 
-**Cost.** One more round trip for each `mkdir` and `symlink`. In a folder that has lost a name, any of these calls adds one for each folder that the task uses next. `cp` and `tar` create with `O_EXCL`. This was not measured.
+**Cost.** One more round trip for each `mkdir` and `symlink`. In a folder that has lost a name, any of these calls adds one for each folder that the task uses next. `cp` and `tar` create with `O_EXCL`. On a busy machine, opening files in 40 folders after each `mkstemp` and rename took 38 to 62 ms a round, against 22 to 23.

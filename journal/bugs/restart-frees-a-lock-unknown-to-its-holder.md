@@ -5,7 +5,8 @@ After a long pause, so did a `weir run` that the command started.
 
 **Cause.** Only the server's memory knew who had lost a lock, and tasks were not checked against that.
 
-**Fix.** While such a process holds an exclusive lock, it has a mark in its soft `RLIMIT_RSS`, which Linux does not enforce. A new server looks for marked processes, and gives them and their descendants `EIO`. Tasks below a lost holder get it too.
+**Fix.** While such a process holds an exclusive lock, it has a mark in its soft `RLIMIT_RSS`, which Linux does not enforce. A new server looks for marked processes, and gives them and their descendants `EIO`. Tasks below the holder of a lost exclusive lock get it too.
+A first version also refused them for a shared one, and read `/proc` in every call on the node while such a holder lived. A review found both, and each process is now looked up once for each loss.
 
 **Test.** `handles locks::a_holder_outside_a_task_is_refused_after…` and `a_task_that_is_started_under_a_lost_lock…`.
 

@@ -162,13 +162,14 @@ pub(crate) fn guard(
     path: Name,
     taken: Arc<NodeLock>,
 ) -> Arc<Claim> {
-    let mark = (!taken.span().is_shared).then(|| call.fs.lost_holders.mark(holder));
+    let is_exclusive = !taken.span().is_shared;
+    let mark = is_exclusive.then(|| call.fs.lost_holders.mark(holder));
     let (fs, holder, at, lost) = (call.fs.clone(), holder.clone(), path.clone(), taken.lost());
     let watch = tokio::spawn(async move {
         lost.await;
-        fs.lost_holders.add(&holder, &at);
+        fs.lost_holders.add(&holder, &at, is_exclusive);
     });
-    let LockSpan { inode, is_flock, is_shared, .. } = taken.span();
+    let LockSpan { inode, is_flock, .. } = taken.span();
     let _watch = AbortOnDropHandle::new(watch);
     Arc::new(Claim {
         taken,
@@ -176,7 +177,7 @@ pub(crate) fn guard(
         dir,
         path,
         is_flock,
-        is_exclusive: !is_shared,
+        is_exclusive,
         _watch,
         _mark: Box::new(mark),
     })

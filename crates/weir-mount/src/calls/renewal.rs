@@ -84,7 +84,10 @@ pub(crate) async fn renew(
         return Ok(Renewal::Current);
     }
     if !is_listed {
-        Box::pin(follow_rename(call, &file.named)).await?;
+        // The lock may have nothing to do with the others, whose readers would get `ESTALE`.
+        if is_locked {
+            Box::pin(follow_rename(call, &file.named)).await?;
+        }
         call.wait(
             &path,
             Awaited::Room,

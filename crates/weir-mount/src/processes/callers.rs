@@ -111,6 +111,7 @@ impl Callers {
             task,
             bar,
             life,
+            cleared_at: 0.into(),
             rings: Default::default(),
             threads,
             program,

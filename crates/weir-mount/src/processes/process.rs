@@ -1,6 +1,7 @@
 //! One process.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -29,6 +30,8 @@ pub(crate) struct Process {
     pub task: Arc<TaskState>,
     pub bar: Option<Bar>,
     pub life: Life,
+    /// How many locks had been lost on this node when it was last found to be under none.
+    pub cleared_at: AtomicU64,
     /// Those of io_uring.
     pub rings: Rings,
     pub threads: Mutex<Vec<u32>>,

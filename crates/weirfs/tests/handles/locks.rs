@@ -439,3 +439,31 @@ fn a_lock_file_outlasts_the_failure_of_the_task_that_made_it() {
         assert_eq!(next.stderr, "");
     });
 }
+
+#[test]
+fn a_task_that_is_started_under_a_lost_shared_lock_runs() {
+    let cluster = start();
+    make(&cluster, "touch lock; echo kept > f");
+    let line = "cd /; echo held; read -r _; $WEIR run --node n1 --step r -- cat $WEIR_MOUNT/f";
+    let mut holder = cluster.shell(0, &format!("flock -s lock sh -ec '{line}'"));
+    holder.wait_for_output("held");
+    cluster.pause(0);
+    cluster.task(1, "add", "flock lock true").succeeds();
+    cluster.resume(0);
+    cluster.wait_healthy();
+    holder.send_line("");
+    assert_eq!(holder.succeeds(), "held\nkept\n");
+}
+
+#[test]
+fn a_lock_on_another_file_does_not_break_the_reader_of_a_moved_one() {
+    let cluster = start();
+    make(&cluster, "printf old > f; touch lock");
+    let mut reader = Python::start(&cluster, 0, "r");
+    reader.run("fd = os.open('f', O_RDONLY); lock = open('lock')");
+    cluster.task(1, "move", "flock lock sh -c 'mv f g; printf er >> g'").succeeds();
+    let read = reader.ask("flock(lock, LOCK_SH) or os.pread(fd, 99, 0)");
+    reader.exit().succeeds();
+    assert!(["old", "older"].contains(&&*read), "{read}");
+    weir_testkit::known_bug("moved-and-changed-file-counts-no-links", || assert_eq!(read, "older"));
+}
