@@ -291,3 +291,35 @@ with open("tmp/taken", "a") as file: file.write("more\n")"#
         append_outlives(r#"os.unlink("tmp/latest")"#);
     }
 }
+
+#[test]
+fn an_append_from_another_node_during_a_link_changes_both_names_or_fails() {
+    let cluster = Cluster::builder(WEIR, "").memory("512MiB").start();
+    cluster.task(0, "w", "head -c 60M /dev/zero > f").succeeds();
+    let code = r#"print()
+while True:
+    try: os.getxattr("g", "user.weir.state"); break
+    except OSError: pass
+os.write(os.open("f", os.O_WRONLY | os.O_APPEND), b"more")"#;
+    let appender = started(&cluster, 1, "w", &python(code));
+    weir_testkit::racing_bug("append-from-another-node-during-a-link-changes-one-name", || {
+        let limit = std::time::Duration::from_secs(10);
+        let ends = [cluster.task(0, "w", "ln f g"), appender].map(|it| it.wait_within(limit));
+        if ends.iter().all(|end| end.status.success()) {
+            cluster.task(2, "r", "cmp f g").wait_within(limit).succeeds();
+        }
+    });
+}
+
+#[test]
+fn an_incremental_tar_has_a_file_that_was_renamed_into_place() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "mkdir d; echo old > d/a; echo new > next; sleep 0.1").succeeds();
+    let tar = "tar -cg $SCRATCH/snapshot d | tar -xO; sleep 0.1";
+    assert_eq!(cluster.task(0, "r", tar).succeeds(), "old\n");
+    cluster.task(0, "w", "mv next d/a").succeeds();
+    let added = cluster.task(0, "r", tar).succeeds();
+    weir_testkit::racing_bug("incremental-tar-misses-a-renamed-file", || {
+        assert_eq!(added, "new\n")
+    });
+}

@@ -83,3 +83,18 @@ signal.alarm(0); print(text)"#;
     writer.succeeds();
     assert_eq!(reader.succeeds(), "ab\n");
 }
+
+#[test]
+fn git_clones_a_repository_of_the_mount() {
+    let cluster = crate::cluster("").start();
+    let make = "git init -q first; cd first; echo 1 > a; git add a
+        git -c user.name=a -c user.email=a@b commit -qm 1";
+    cluster.task(0, "w", make).succeeds();
+    let copied = cluster.task(1, "w", "git clone -q --no-hardlinks first copied; cat copied/a");
+    assert_eq!(copied.succeeds(), "1\n");
+    // Only a git from May 2024 or later compares the inodes.
+    weir_testkit::racing_bug("local-git-clone-fails", || {
+        let linked = cluster.task(1, "w", "git clone -q first linked; cat linked/a");
+        assert_eq!(linked.wait_within(std::time::Duration::from_secs(10)).succeeds(), "1\n");
+    });
+}

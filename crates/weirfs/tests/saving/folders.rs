@@ -342,3 +342,17 @@ fn a_file_that_its_task_renamed_and_back_is_saved_though_another_deletes_it() {
     assert_eq!(saved(&cluster, "closed"), ["y/a: 1", "z/128: 2", "z/meta: 2"]);
     assert_eq!(set_aside(&cluster, "closed/z"), ["27: 1", "meta: 1"]);
 }
+
+#[test]
+fn an_empty_folder_is_saved_when_another_task_redoes_a_failed_ones_work() {
+    let cluster = cluster();
+    let line = "mkdir -p out/a/empty; echo 1 > out/a/f";
+    cluster.task(0, "image", &format!("{line}; exit 1")).fails();
+    cluster.task(1, "image", line).succeeds();
+    weir_testkit::racing_bug("redone-work-leaves-an-empty-folder-unsaved", || {
+        let waiting = cluster.spawn_weir(&["wait", "--saved"]);
+        if waiting.wait_within(std::time::Duration::from_secs(10)).status.success() {
+            assert_eq!(contents(&archive(&cluster).join("out/a")), ["empty/", "f: 1"]);
+        }
+    });
+}

@@ -625,3 +625,19 @@ fn a_retry_sees_the_old_time_of_a_file_that_its_node_already_knows() {
         assert_eq!([second, third, bytes], [first, first, "old"]);
     }
 }
+
+#[test]
+fn a_retry_does_not_lose_the_work_on_folders_that_its_tasks_earlier_success_made() {
+    let cluster = Cluster::start(WEIR, "");
+    let fill = "mkdir -p in/{1,2,3} done; for n in 1 2 3; do echo $n > in/$n/d; done";
+    named(&cluster, 0, "w", "a", fill).succeeds();
+    let job =
+        "for n in $(ls in); do cat in/$n/d >> all; mv in/$n done; test $n != 2; done; cat all";
+    named(&cluster, 0, "w", "a", job).fails();
+    let retry = named(&cluster, 1, "w", "a", job).wait();
+    weir_testkit::known_bug("retry-loses-work-of-folders-from-its-own-success", || {
+        if retry.status.success() {
+            assert_eq!(retry.stdout, "1\n2\n3\n");
+        }
+    });
+}

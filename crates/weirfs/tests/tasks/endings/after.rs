@@ -90,3 +90,14 @@ fn a_retry_does_not_append_twice_to_a_file_that_a_successful_task_shares() {
         }
     });
 }
+
+#[test]
+fn a_retry_that_reads_what_its_failed_attempt_left_growing_comes_to_an_end() {
+    let cluster = Cluster::start(WEIR, RULES);
+    named(&cluster, 0, "w", "1", "echo 1 > a.dat; exit 1").fails();
+    let mut retry = paused(named(&cluster, 0, "w", "1", "echo paused; wc -l < a.dat; : > a.done"));
+    weir_testkit::racing_bug("retry-hangs-reading-its-failed-attempts-after-file", || {
+        let ended = weir_testkit::poll(std::time::Duration::from_secs(4), || retry.try_wait());
+        assert!(ended.is_some(), "it still waits");
+    });
+}
