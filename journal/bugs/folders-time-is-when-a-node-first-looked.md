@@ -11,4 +11,4 @@ Each change gives a later time than the last, even from a node whose clock is be
 
 **Cost.** Log format 8: 9 bytes for each request, and about 30 for each folder. Setting a folder's time takes one more log entry and a round trip. `stat` of a folder takes a round trip if the node's own changes there have not come back to it yet.
 
-**Limits.** A folder from an earlier format shows the time when it was made or last given one, until its next change. `weir restore` and a catalog that forgets freed names may remove a name without moving the time.
+**Limits.** A folder from an earlier format shows the latest time of a change to any of its entries, until its next change. A review found that with the time of its `mkdir`, `make` kept a stale index after an upgrade: `commands upgrade::a_folder_from_an_earlier_format_is_no_older_than_its_last_name`. `weir restore` and a catalog that forgets freed names may remove a name without moving the time.

@@ -78,6 +78,18 @@ fn a_cluster_stored_in_format_7_comes_back_whole() {
     comes_back_whole(7);
 }
 
+#[test]
+fn a_cluster_stored_in_format_8_comes_back_whole() {
+    comes_back_whole(8);
+}
+
+#[test]
+fn a_folder_from_an_earlier_format_is_no_older_than_its_last_name() {
+    let cluster = stored("format-7");
+    cluster.restart();
+    cluster.shell(0, "test raw -nt raw/199.vis").succeeds();
+}
+
 fn comes_back_whole(format: u32) {
     let cluster = stored(&format!("format-{format}"));
     // The second start reads what the first has written anew.

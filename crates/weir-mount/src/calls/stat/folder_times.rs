@@ -17,6 +17,14 @@ pub(super) async fn show(call: &Call, dir: &Dir, meta: &mut Meta) -> Result<()> 
             _ => times.mtime_ns,
         };
         meta.ctime_ns = meta.ctime_ns.max(times.ctime_ns);
+        return Ok(());
+    }
+    // If it has names, they are from before log format 8, which kept no time for them to come at.
+    let newest = |view: &DirView| view.entries().map(|(_, entry)| entry.meta.ctime_ns).max();
+    if let Some(newest) =
+        call.look(dir.id, &dir.path(), newest).await?.filter(|&it| it > meta.ctime_ns)
+    {
+        (meta.mtime_ns, meta.ctime_ns) = (newest, newest);
     }
     Ok(())
 }
