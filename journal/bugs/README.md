@@ -276,6 +276,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [drain-then-discard-leaves-no-founder](drain-then-discard-leaves-no-founder.md) | After a drain and a discard, no node founded the catalog |  |
 | [drain-wipes-version-kept-behind-a-rewrite](drain-wipes-version-kept-behind-a-rewrite.md) | A drain wiped the version that was kept behind a failed rewrite |  |
 | [dropped-file-waits-while-its-writer-polls](dropped-file-waits-while-its-writer-polls.md) | A dropped file waited while its writer polled |  |
+| [early-power-cut-leaves-a-shard-waiting](early-power-cut-leaves-a-shard-waiting.md) **(open)** | A power cut just after the founding leaves a shard waiting |  |
 | [failed-file-looks-empty-through-a-handle](failed-file-looks-empty-through-a-handle.md) | A failed file looked empty through an open handle |  |
 | [failed-folder-stays-failed](failed-folder-stays-failed.md) | A failed task's folder could never be used again |  |
 | [failed-rename-removes-the-empty-target](failed-rename-removes-the-empty-target.md) | A rename that failed removed the empty folder that it was to replace |  |
@@ -344,7 +345,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [missing-disks-are-erased-on-return](missing-disks-are-erased-on-return.md) | Disks that were missing at a start were erased when they came back |  |
 | [mkdir-lock-reads-an-old-value](mkdir-lock-reads-an-old-value.md) | Under a `mkdir` or `O_EXCL` lock, a task read an old value |  |
 | [mkdir-of-a-bad-address-crashes](mkdir-of-a-bad-address-crashes.md) | `mkdir` of a bad address crashed its program |  |
-| [moved-and-changed-file-counts-no-links](moved-and-changed-file-counts-no-links.md) | A file that another node has moved and changed counts no links |  |
+| [moved-and-changed-file-counts-no-links](moved-and-changed-file-counts-no-links.md) **(open)** | A file that another node has moved and changed counts no links |  |
 | [moved-folder-counts-as-fired-under-its-new-rule](moved-folder-counts-as-fired-under-its-new-rule.md) | A renamed folder passed for fired under its new rule |  |
 | [moved-folder-is-freed-by-last-nights-output](moved-folder-is-freed-by-last-nights-output.md) | Inputs that came with their folder were freed for last night's outputs |  |
 | [moved-folder-loses-cut-short-marks](moved-folder-loses-cut-short-marks.md) | A file that was cut short passed for whole once its folder had moved |  |
@@ -413,6 +414,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [retry-of-make-trusts-a-touched-stamp](retry-of-make-trusts-a-touched-stamp.md) | A retry of `make` trusted a stamp that its failed task had touched |  |
 | [retry-trusts-a-progress-file](retry-trusts-a-progress-file.md) | A retry trusted a progress file that was ahead of its results |  |
 | [retry-trusts-a-stamp-touched-before-the-work](retry-trusts-a-stamp-touched-before-the-work.md) **(open)** | A retry trusts a stamp that was touched before the work |  |
+| [retry-undoes-a-folders-touch-whose-cause-stays](retry-undoes-a-folders-touch-whose-cause-stays.md) **(open)** | A retry is not shown a folder's touch whose cause stays |  |
 | [retry-with-a-temporary-name-is-failed](retry-with-a-temporary-name-is-failed.md) | A retry was failed for listing its own temporary file's folder |  |
 | [retrys-new-folder-has-the-failed-attempts-links](retrys-new-folder-has-the-failed-attempts-links.md) **(open)** | A retry's new folder has the failed attempt's links |  |
 | [rewritten-name-leaves-saved-product](rewritten-name-leaves-saved-product.md) | A name that was deleted from a product and written again was missing from its copy |  |

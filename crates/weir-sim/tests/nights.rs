@@ -52,3 +52,10 @@ fn a_root_that_most_founders_have_no_log_of_goes_on_whole_once_the_operator_lets
         night::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     }
 }
+
+/// journal/bugs/early-power-cut-leaves-a-shard-waiting.md
+#[test]
+#[should_panic = "no recovery"]
+fn a_shard_recovers_by_itself_from_a_power_cut_just_after_its_founding() {
+    night::run(41_001_237).unwrap_or_else(|broken| panic!("{broken}"));
+}

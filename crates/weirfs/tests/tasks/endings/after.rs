@@ -101,3 +101,15 @@ fn a_retry_that_reads_what_its_failed_attempt_left_growing_comes_to_an_end() {
         assert!(ended.is_some(), "it still waits");
     });
 }
+
+#[test]
+fn a_retry_does_not_append_twice_to_a_file_that_it_has_touched() {
+    let cluster = Cluster::start(WEIR, RULES);
+    named(&cluster, 0, "w", "1", "touch a.dat; echo 1 >> a.dat; exit 1").fails();
+    let retry = named(&cluster, 0, "w", "1", "touch a.dat; echo 1 >> a.dat; : > a.done").wait();
+    weir_testkit::known_bug("retry-appends-to-its-failed-attempt-under-after", || {
+        if retry.status.success() {
+            assert_eq!(cluster.task(2, "r", "cat a.dat").succeeds(), "1\n");
+        }
+    });
+}
