@@ -243,6 +243,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [accepted-folder-mixes-two-versions](accepted-folder-mixes-two-versions.md) | An accepted product was saved mixed with last night's |  |
 | [add-from-a-second-host-hangs-the-first-added](add-from-a-second-host-hangs-the-first-added.md) | A second node with one number hung the first |  |
 | [after-commits-though-its-flag-is-gone](after-commits-though-its-flag-is-gone.md) | A file under `after` committed though its flag had gone |  |
+| [append-from-another-node-during-a-link-changes-one-name](append-from-another-node-during-a-link-changes-one-name.md) **(open)** | An append from another node during `ln` changes only one name |  |
 | [applied-directory-rule-fires-on-last-nights-success](applied-directory-rule-fires-on-last-nights-success.md) | A rule that was applied tonight fired a directory on last night's success |  |
 | [applied-keep-frees-for-last-nights-output](applied-keep-frees-for-last-nights-output.md) | A rule that was applied late freed tonight's input for last night's output |  |
 | [apply-and-back-mixes-two-versions](apply-and-back-mixes-two-versions.md) | Going back to a target mixed two versions of a folder |  |
@@ -310,6 +311,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [header-after-lstat-gets-an-error](header-after-lstat-gets-an-error.md) | Reading a header after `lstat` gets an error |  |
 | [holders-chase-a-ring-of-forwards](holders-chase-a-ring-of-forwards.md) | Holders chased a file round a ring of forwards |  |
 | [import-zarr-waits-for-the-writers-task](import-zarr-waits-for-the-writers-task.md) | `import zarr` waited for the writer's task |  |
+| [incremental-tar-misses-a-renamed-file](incremental-tar-misses-a-renamed-file.md) **(open)** | `tar -g` misses a file that was renamed into place |  |
 | [incremental-tar-that-follows-links-fails](incremental-tar-that-follows-links-fails.md) | `tar -h -g` fails on a folder that is still being filled |  |
 | [inotify-misses-folders-made-in-a-crowd](inotify-misses-folders-made-in-a-crowd.md) | inotify misses folders that are made in a long queue |  |
 | [input-on-a-tasks-standard-input-is-never-freed](input-on-a-tasks-standard-input-is-never-freed.md) | An input on a task's standard input was never freed |  |
@@ -333,6 +335,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [listing-waits-for-a-writer-that-polls-unseen](listing-waits-for-a-writer-that-polls-unseen.md) **(open)** | A listing waits for a writer that polls in a way that is not seen |  |
 | [listing-waits-for-its-launcher](listing-waits-for-its-launcher.md) | A listing waited for the writer that had started it |  |
 | [listing-waits-for-stalled-writer](listing-waits-for-stalled-writer.md) | A listing waited for a writer that only its reader could give room |  |
+| [local-git-clone-fails](local-git-clone-fails.md) **(open)** | `git clone` from one folder of the mount to another fails |  |
 | [lock-holder-misses-its-own-write](lock-holder-misses-its-own-write.md) | A lock's holder did not read its own write |  |
 | [lock-is-granted-to-a-node-that-was-lost-meanwhile](lock-is-granted-to-a-node-that-was-lost-meanwhile.md) | A lock was granted after its node had been lost |  |
 | [lock-is-never-taken-under-a-quick-timer](lock-is-never-taken-under-a-quick-timer.md) | A free lock was never taken under a quick timer |  |
@@ -381,6 +384,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [reader-cannot-remove-its-own-scratch-folder](reader-cannot-remove-its-own-scratch-folder.md) | A reader could not remove its own scratch folder |  |
 | [redirected-output-fails-after-its-input-is-freed](redirected-output-fails-after-its-input-is-freed.md) | An input was freed before the output that a shell had opened was committed |  |
 | [redirected-output-of-a-dead-task-commits-empty](redirected-output-of-a-dead-task-commits-empty.md) | The redirected output of a dead task was committed, empty |  |
+| [redone-work-leaves-an-empty-folder-unsaved](redone-work-leaves-an-empty-folder-unsaved.md) **(open)** | An empty folder stays unsaved when another command redoes a failed task's work |  |
 | [refused-folder-rename-fails-its-committed-files](refused-folder-rename-fails-its-committed-files.md) | A folder's rename that was refused failed the files in it |  |
 | [removed-file-keeps-its-link-count-under-a-lock](removed-file-keeps-its-link-count-under-a-lock.md) | A removed file kept its count of links under a lock |  |
 | [rename-in-a-deleted-store-mixes-two-saved-versions](rename-in-a-deleted-store-mixes-two-saved-versions.md) | A file that was renamed and back, and then deleted, was never saved |  |
@@ -402,12 +406,14 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [retry-elsewhere-is-busy-for-good-under-after](retry-elsewhere-is-busy-for-good-under-after.md) | Under `after`, a retry on another node got `EBUSY` for good |  |
 | [retry-finds-its-folder-with-only-a-link-in-it](retry-finds-its-folder-with-only-a-link-in-it.md) | A retry found its folder, with only a link in it |  |
 | [retry-finds-old-bytes-under-the-finished-name](retry-finds-old-bytes-under-the-finished-name.md) | A retry found an unedited input under its output's name |  |
+| [retry-hangs-reading-its-failed-attempts-after-file](retry-hangs-reading-its-failed-attempts-after-file.md) **(open)** | A retry hangs when it reads its failed attempt's `after` file |  |
 | [retry-leaves-deleted-chunks-in-the-saved-folder](retry-leaves-deleted-chunks-in-the-saved-folder.md) | A store's deleted chunks stayed in its copy, after a retry or a change of target |  |
 | [retry-leaves-empty-folders-unsaved](retry-leaves-empty-folders-unsaved.md) | Links and empty folders that a task had no note of were never saved |  |
 | [retry-loses-another-tasks-sqlite-rows](retry-loses-another-tasks-sqlite-rows.md) | A retry lost what its task had taken from another task's file |  |
 | [retry-loses-parts-consumed-into-a-new-archive](retry-loses-parts-consumed-into-a-new-archive.md) | A retry lost the parts that its task had put in a new archive |  |
 | [retry-loses-parts-that-it-claimed-before-reading](retry-loses-parts-that-it-claimed-before-reading.md) **(open)** | A retry lost the parts that its task had claimed first |  |
 | [retry-loses-work-of-empty-or-linked-tickets](retry-loses-work-of-empty-or-linked-tickets.md) **(open)** | A retry loses the work whose tickets its task removed unread |  |
+| [retry-loses-work-of-folders-from-its-own-success](retry-loses-work-of-folders-from-its-own-success.md) **(open)** | A retry loses the work on folders that its task's earlier success had made |  |
 | [retry-loses-work-of-moved-folders](retry-loses-work-of-moved-folders.md) | A retry lost the work on folders that its task had moved |  |
 | [retry-of-make-sees-old-bytes-with-a-temporary-files-time](retry-of-make-sees-old-bytes-with-a-temporary-files-time.md) | A retry saw old bytes with the failed attempt's time, on a node that knew the file |  |
 | [retry-of-make-trusts-a-folders-time](retry-of-make-trusts-a-folders-time.md) **(open)** | A retry of `make` trusts a folder's time |  |
