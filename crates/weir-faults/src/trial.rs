@@ -178,7 +178,7 @@ impl Trial {
     #[track_caller]
     pub fn down_and_up(&self) {
         let all = self.others(&[]);
-        self.inflict(Fault::Crash, &all, |cluster| _ = cluster.weir(&["down"]).succeeds());
+        self.inflict(Fault::Crash, &all, Cluster::down);
         self.heal(&all, Cluster::restart);
         self.wait_calm();
     }

@@ -62,6 +62,17 @@ impl Cluster {
         fs::remove_dir_all(self.data_dir(node)).expect("delete a node's data_dir");
     }
 
+    /// Runs `weir down`, and waits for the servers in other namespaces too. To that command they are
+    /// on other hosts, so it returns once they have saved their files.
+    #[track_caller]
+    pub fn down(&self) {
+        self.weir(&["down"]).succeeds();
+        for pid in &self.pids {
+            crate::wait_until("a stopped server to end", || has_ended(pid.load(Ordering::Relaxed)));
+            pid.store(0, Ordering::Relaxed);
+        }
+    }
+
     /// Starts every node that is not running. Use it after `weir down` too.
     #[track_caller]
     pub fn restart(&self) {
