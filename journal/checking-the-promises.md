@@ -412,6 +412,23 @@ Three testers found some 50 bugs in an hour, most of them in 0.4.0 too. Four mor
 
 So a folder cost 23 ms there, since each `rmdir` waits for [several log entries in turn](bugs/rmdir-succeeds-for-a-folder-that-was-renamed.md). That is the likely cause of the slow round, and not a proven one.
 
+## The tenth check
+
+All are release builds, on one machine that was building and testing too, at a load of 90 to 170 on 32 cores.
+
+| Commit | Run | Violations |
+|---|---|---|
+| 6e91818 | The first outside check, seed 4711 | 4, all `crowd` |
+| 6e91818 | `promises`, seed 830417 | 123: `dirlock` 122, and [`fresh` 1](bugs/run-gives-0-while-a-rename-holds-its-file.md) |
+| 6e91818 | `promises`, seed 92821 | 273: `crowd` 175, `dirlock` 97, and [`product` 1](bugs/rename-in-a-deleted-store-mixes-two-saved-versions.md) |
+| aafb940 | The soak, seed 1640 with racks and restarts | None in six rounds. It then stopped, with three servers not started again after `weir down`. The harness had started only those that had already exited, and now waits for all |
+| 4772b81 | The same, for nine minutes | None in 12 rounds: 36 faults, 25,905 tasks |
+| 4772b81 | The first outside check, seed 4711 | None |
+| 4772b81 | `promises`, seed 92821 | 214: `crowd` 119, `dirlock` 95 |
+
+Three testers found 32 bugs in under an hour. Five more tried the fixes and found 25 faults that those had made or left. Most were again in what a retry sees and in what counts as one product, where a fix must guess what a program means.
+Those fixes were mended, or undone in whole or in part. The few that stay with a new fault are among the known issues.
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.

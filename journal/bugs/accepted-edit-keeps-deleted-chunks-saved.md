@@ -12,3 +12,5 @@ A first fix had each `weir wait --saved` do it, once the folder had a newer file
 **Tests.** In `saving edits`: `what_a_failed_edit_deleted_leaves_the_copy_once_it_is_accepted` and `what_a_failed_task_deleted_does_not_take_a_later_result_of_that_name`.
 
 **Cost.** One more query in `weir accept`. Protocol 8.
+
+**Limits.** A review found three by reading. None was run, and none has a test. What an earlier attempt than the accepted one deleted stays saved. So it does if `weir accept` fails in its last step, or under `"close"`, where there is nothing to accept.

@@ -13,6 +13,6 @@ A first version also refused them for a shared one, and read `/proc` in every ca
 **Cost.** Six system calls for each such lock, and a look at all processes when a server starts. A shell that held one at the crash can use that mount no more.
 
 **Open.** A child that has inherited the lock is not refused once the process that opened the file has exited: `a_child_that_is_left_a_lost_lock_is_refused`, which is expected to fail. A restart also misses a shared lock's holder, one with a real limit on resident memory,
-and one that the server's user may not mark. Take the lock inside `weir run`.
+and one that the server's user may not mark. A task that is started under a lost shared lock is not refused. By reading, nor is a child whose parents `/proc` failed to show at its first call. Take the lock inside `weir run`.
 
 **Left to try.** Finding the heirs by their descriptors of the locked file.

@@ -1,7 +1,7 @@
 # A retry hangs when it reads its failed attempt's `after` file
 
 **How it showed.** Under `after`, a task wrote `a.dat` and failed before it made `a.done`. Its retry ran `wc -l < a.dat` to see how far it had come, and waited, on either node, with no `EDEADLK`.
-`weir why` shows that it waits for the flag, which it would have made next. A developer confirmed it on a cluster.
+`weir why` shows that it waits for the flag, which it would have made next. A review of the fixes to `after` found it.
 
 **Cause.** [The closed file grows on](retry-appends-to-its-failed-attempt-under-after.md) when its task fails. The retry has not written it, so it waits for the commit like any reader.
 

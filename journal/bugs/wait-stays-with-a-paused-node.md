@@ -1,6 +1,6 @@
 # `weir wait` stayed with a paused node for 12 s
 
-**How it showed.** The node that `weir wait` had chosen was paused. The command took 12 s for a file that was committed, where 5 are promised.
+**How it showed.** The node that `weir wait` had chosen was paused. The command took 12 s for a file that was committed, where 5 are promised. A review of the earlier fixes found it.
 
 **Cause.** It turned to another node only after three questions had gone unanswered.
 
