@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
 use crate::finding::printable;
-use crate::{DirCommit, DirRule, FileCommit, FileRule, Keep, Stream, Template};
+use crate::{DirCommit, DirRule, FileCommit, FileRule, Keep, Retry, Stream, Template};
 
 impl Display for FileRule {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -62,6 +62,16 @@ impl Display for DirCommit {
             DirCommit::Exit => f.write_str("when its writer step succeeds"),
             DirCommit::After(paths) => write!(f, "after {}", joined(paths)),
         }
+    }
+}
+
+/// Completes "a retry …".
+impl Display for Retry {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Retry::AsIs => "finds its failed files as they are",
+            Retry::Clean => "starts once its failed files are restored",
+        })
     }
 }
 

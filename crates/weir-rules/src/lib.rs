@@ -22,7 +22,7 @@ pub use finding::{Invalid, Warning};
 pub use missing::{Filler, Filling, is_journal};
 pub use nix::sys::signal::Signal;
 pub use pattern::{Pattern, PatternError};
-pub use pipeline::{DirCommit, DirRule, FileCommit, FileRule, Keep, Pipeline, Step, Stream};
+pub use pipeline::{DirCommit, DirRule, FileCommit, FileRule, Keep, Pipeline, Retry, Step, Stream};
 pub use size::{SizeError, parse_size};
 pub use template::Template;
 

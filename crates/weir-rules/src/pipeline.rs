@@ -32,6 +32,20 @@ pub struct Step {
     // program's handler is meant to end a call. See journal/when-a-task-fails.md.
     /// The signals that may end its waits, beside those that ask any program to end.
     pub interrupts: Vec<Signal>,
+    // Off by default, since it throws away the work of a job that resumes, and what survives of data
+    // that cannot be recorded again. It lets a retry run with nobody awake, and gains no speed. Turn it
+    // on for steps whose tasks always start from scratch. See journal/undoing-nothing-for-a-retry.md.
+    pub retry: Retry,
+}
+
+/// What a task finds of the files that its earlier attempts have failed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Retry {
+    /// They give it an error, as they do everyone.
+    #[default]
+    AsIs,
+    /// They are restored before its command starts.
+    Clean,
 }
 
 /// A `[[files]]` entry.
@@ -212,6 +226,17 @@ impl Pipeline {
                 .files
                 .iter()
                 .any(|rule| is_other(&rule.writer) && rule.path.can_match_below(dir))
+    }
+
+    /// Whether `step` says `retry = "clean"`.
+    pub fn retries_clean(&self, step: &str) -> bool {
+        self.steps.get(step).is_some_and(|step| step.retry == Retry::Clean)
+    }
+
+    /// Whether `step` is no rule's reader. What it writes may not be there to be had again.
+    pub fn is_source(&self, step: &str) -> bool {
+        !self.files.iter().any(|rule| rule.is_reader(step))
+            && !self.directories.iter().any(|rule| rule.is_reader(step))
     }
 
     /// Every step that is named anywhere.

@@ -7,7 +7,8 @@ use crate::finding::Fault;
 use crate::pipeline::MAX_RULES;
 use crate::size::parse_exact_size;
 use crate::{
-    DirCommit, DirRule, Draft, FileCommit, FileRule, Keep, Pattern, Signal, Step, Stream, Template,
+    DirCommit, DirRule, Draft, FileCommit, FileRule, Keep, Pattern, Retry, Signal, Step, Stream,
+    Template,
 };
 
 const FILE_KEYS: &[&str] = &[
@@ -52,13 +53,22 @@ pub(crate) fn read(text: &str) -> Result<Draft, Fault> {
 }
 
 fn step(node: &Node) -> Result<Step, Fault> {
-    let table = node.table("a step", &["tasks", "handles_errors", "interrupts"])?;
+    let table = node.table("a step", &["tasks", "handles_errors", "interrupts", "retry"])?;
     let signals = |node: &Node| node.one_or_many().iter().map(signal).collect();
     Ok(Step {
         tasks: table.read("tasks", Node::count)?,
         handles_errors: table.read("handles_errors", Node::flag)?.unwrap_or_default(),
         interrupts: table.read("interrupts", signals)?.unwrap_or_default(),
+        retry: table.read("retry", retry)?.unwrap_or_default(),
     })
+}
+
+fn retry(node: &Node) -> Result<Retry, Fault> {
+    match &node.value {
+        Value::Text(word) if word == "as-is" => Ok(Retry::AsIs),
+        Value::Text(word) if word == "clean" => Ok(Retry::Clean),
+        _ => Err(node.expected("\"clean\" or \"as-is\"")),
+    }
 }
 
 /// Numbers differ between processors, so only names are taken.

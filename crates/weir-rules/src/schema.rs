@@ -21,6 +21,14 @@ impl Pipeline {
                     "type": ["array", "string"],
                     "items": { "type": "string" },
                 },
+                "retry": {
+                    "description": "What a task finds of the files that its earlier attempts failed.",
+                    "default": "as-is",
+                    "oneOf": [
+                        word("as-is", "They give an error until they are removed or replaced."),
+                        word("clean", "They are restored before it starts. Needs --task."),
+                    ],
+                },
             }),
         );
         let mut schema = table(

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use crate::{
-    DirCommit, DirRule, FileCommit, FileRule, Keep, Pattern, Pipeline, Step, Stream, Template,
+    DirCommit, DirRule, FileCommit, FileRule, Keep, Pattern, Pipeline, Retry, Step, Stream,
+    Template,
 };
 
 /// A key, and its value as TOML unless that is the default.
@@ -34,6 +35,7 @@ fn step_lines(step: &Step) -> Vec<Line> {
         ("tasks", step.tasks.map(|tasks| tasks.to_string())),
         ("handles_errors", step.handles_errors.then(|| "true".into())),
         ("interrupts", (!step.interrupts.is_empty()).then(|| list(signals))),
+        ("retry", (step.retry == Retry::Clean).then(|| string("clean"))),
     ]
 }
 

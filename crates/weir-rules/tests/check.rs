@@ -229,6 +229,18 @@ fn a_step_names_its_signals_in_any_usual_spelling() {
 }
 
 #[test]
+fn a_step_retries_clean_only_if_it_says_so() {
+    let pipeline = parse("[steps.a]\nretry = 'clean'\n[steps.b]\nretry = 'as-is'\n[steps.c]");
+    assert_eq!(
+        ["a", "b", "c", "d"].map(|it| pipeline.retries_clean(it)),
+        [true, false, false, false]
+    );
+    assert_eq!(parse(&pipeline.to_toml()), pipeline);
+    assert_refused("[steps.s]\nretry = 3", "expected \"clean\" or \"as-is\", found 3");
+    assert_refused("[steps.s]\nretry = 'fresh'", "expected \"clean\" or \"as-is\"");
+}
+
+#[test]
 fn a_pasted_lookalike_is_named() {
     assert_refused("[steps.s]\ntasks =\u{a0} 16", ":2: this is a no-break space (U+00A0)");
     assert_refused("[[files]]\npath = \u{201c}f\u{201d}", ":2: this is a curly quote");

@@ -4,7 +4,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use weir_rules::Pipeline;
+use weir_rules::{Pipeline, Retry};
 
 use crate::paths::{self, Mounts};
 use crate::{rules, text};
@@ -34,6 +34,9 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
         print!("{}", pipeline.to_toml());
     } else if args.paths.is_empty() {
         println!("{} is valid", text::path(&file));
+        for (name, step) in pipeline.steps.iter().filter(|it| it.1.retry == Retry::Clean) {
+            println!("  step {}: a retry {}", text::printable(name), step.retry);
+        }
         pipeline.files.iter().for_each(|rule| println!("  {rule}"));
         pipeline.directories.iter().for_each(|rule| println!("  {rule}"));
     }
