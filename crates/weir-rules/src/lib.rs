@@ -45,6 +45,17 @@ impl Pipeline {
         read("pipeline.toml", text, &|_| None).map(|(_, draft)| draft.pipeline)
     }
 
+    /// What this release would refuse in rules that an earlier one has stored.
+    pub fn refusals(file_name: &str, text: &str) -> Vec<Invalid> {
+        match read(file_name, text, &|_| None) {
+            Ok((source, draft)) => {
+                let errors = lint::declared::examine(&draft).errors.into_iter();
+                errors.map(|error| source.invalid(error, Vec::new())).collect()
+            }
+            Err(invalid) => vec![invalid],
+        }
+    }
+
     /// Like [`Pipeline::parse`], and also returns what is legal but probably not meant.
     pub fn check(file_name: &str, text: &str) -> Result<(Pipeline, Vec<Warning>), Invalid> {
         Self::check_for(file_name, text, &|_| None)

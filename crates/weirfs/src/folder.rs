@@ -311,8 +311,7 @@ pub fn edit<T>(dir: &Path, change: impl FnOnce(&mut Cluster) -> Result<T>) -> Re
 
 /// Leaves [`MAY_LACK_RESULTS`] if `rules` save anything. No server may be running from this copy.
 pub fn mark_if_saving(cluster: &Cluster, rules: &str) {
-    let saves = weir_rules::Pipeline::parse("pipeline.toml", rules)
-        .is_ok_and(|it| !it.targets().is_empty());
+    let saves = weir_rules::Pipeline::reread(rules).is_ok_and(|it| !it.targets().is_empty());
     if saves && let Err(error) = private::write(&cluster.dir.join(MAY_LACK_RESULTS), "") {
         eprintln!("weir: cannot note that results may be unsaved: {error:#}");
     }

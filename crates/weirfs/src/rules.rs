@@ -19,6 +19,14 @@ pub fn for_servers(file: &Path, mounts: &Mounts) -> Result<String> {
     Ok(pipeline.to_toml())
 }
 
+/// The first few lines to change in `rules`, which an earlier release has stored in a cluster's folder.
+pub fn outdated(rules: &str) -> impl Iterator<Item = String> + use<> {
+    const SHOWN: usize = 10;
+    let refusals = Pipeline::refusals("pipeline.toml", rules).into_iter().take(SHOWN);
+    refusals
+        .map(|refusal| format!("a stored rule needs a change, and then `weir apply`: {refusal}"))
+}
+
 /// Reads a pipeline file, and shows its mistakes and warnings with their lines.
 pub fn read(file: &Path, mounts: &Mounts) -> Result<Pipeline> {
     let shown = text::path(file);

@@ -1,5 +1,6 @@
 //! Checks that compare rules. What must hang or lose data is an error, and the rest are warnings.
 
+pub(crate) mod declared;
 mod dependencies;
 mod steps;
 
@@ -25,7 +26,7 @@ impl Findings {
 
 pub(crate) fn examine(draft: &Draft) -> Findings {
     let pipeline = &draft.pipeline;
-    let mut findings = Findings::default();
+    let mut findings = declared::examine(draft);
     if pipeline.files.is_empty() && pipeline.directories.is_empty() {
         findings
             .warn(&(0..0), "there are no rules, so no step waits for another's files to appear");

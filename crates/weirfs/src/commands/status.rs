@@ -122,7 +122,7 @@ pub fn problems(survey: &Survey) -> Vec<String> {
 }
 
 fn catalog_problems(overview: &Overview) -> Vec<String> {
-    let mut problems = Vec::new();
+    let mut problems = Vec::from_iter(crate::rules::outdated(&overview.rules.text));
     let files = overview.files();
     if !overview.is_complete() {
         let (answered, shards) = (overview.answered().count(), overview.shards.len());

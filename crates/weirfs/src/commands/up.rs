@@ -84,6 +84,8 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         if rules_differ {
             steer::remember(&client).await?;
         }
+    } else {
+        crate::rules::outdated(&client.cluster.rules).for_each(|line| eprintln!("weir: {line}"));
     }
     announce(&client.cluster, &nodes);
     if let Some(Launcher { by: Means::Slurm(job), .. }) = launcher {

@@ -120,7 +120,7 @@ fn is_unaccounted(cluster: &Cluster) -> bool {
     let here = folder::nodes_here(cluster);
     let may_have_files = |node: &NodeSpec| !here.contains(&node) || node.data_dir.exists();
     !cluster.dir.join(ACCOUNTED_FOR).exists()
-        && !Pipeline::parse("pipeline.toml", &cluster.rules).is_ok_and(|it| it.targets().is_empty())
+        && !Pipeline::reread(&cluster.rules).is_ok_and(|it| it.targets().is_empty())
         && cluster.nodes.iter().any(may_have_files)
 }
 
