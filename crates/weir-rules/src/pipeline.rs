@@ -67,6 +67,12 @@ pub struct FileRule {
     // a size but read to the end. See journal/sizes-of-growing-files.md.
     /// The steps whose `stat` gets the size so far. They need not be readers.
     pub poll: Vec<String>,
+    // On by default, since a program that is told that a scan's folder is missing goes on without its
+    // inputs. With it off, `test -e raw/STOP` answers at once, and does not wait for the writer step.
+    // Turn it off if the readers never look for a folder before they open or list what is in it. See
+    // journal/when-a-listing-ends.md.
+    /// A look at a missing name waits if a wildcard could make it a folder of these files.
+    pub await_folders: bool,
     // Off by default, since many programs take a short read for the end. With it a small record
     // reaches a remote reader in 120 to 140 µs (docs/performance.md); the gain over waiting for a
     // full buffer was not measured. Turn it on for followers that read until they get 0. See
@@ -124,6 +130,8 @@ pub struct DirRule {
     // start on the first members; that gain was not measured. Turn it on for a reader that handles
     // each name as it comes. See journal/open-listings.md.
     pub stream: Stream,
+    /// As [`FileRule::await_folders`], for the folders above these.
+    pub await_folders: bool,
     pub wait_limit: Option<Duration>,
 }
 

@@ -18,12 +18,14 @@ const FILE_KEYS: &[&str] = &[
     "commit",
     "stream",
     "poll",
+    "await_folders",
     "short_reads",
     "keep",
     "save_to",
     "wait_limit",
 ];
-const DIR_KEYS: &[&str] = &["path", "writer", "readers", "commit", "stream", "wait_limit"];
+const DIR_KEYS: &[&str] =
+    &["path", "writer", "readers", "commit", "stream", "await_folders", "wait_limit"];
 const QUOTED_FLAGS: &[&str] = &["true", "false", "yes", "no"];
 const MAX_STEP_NAME_BYTES: usize = 255;
 /// Far longer than any run, and short enough to add to any clock's reading.
@@ -118,6 +120,7 @@ fn file_rule(table: &Table) -> Result<FileRule, Fault> {
         short_reads: table.read("short_reads", Node::flag)?.unwrap_or_default(),
         keep: table.read("keep", |node| keep(node, &path, &readers))?.unwrap_or_default(),
         save_to: table.read("save_to", save_to)?,
+        await_folders: table.read("await_folders", Node::flag)?.unwrap_or(true),
         wait_limit: table.read("wait_limit", wait_limit)?,
         path,
         readers,
@@ -136,6 +139,7 @@ fn dir_rule(table: &Table) -> Result<DirRule, Fault> {
     }
     Ok(DirRule {
         stream: table.read("stream", |node| stream(node, &readers))?.unwrap_or_default(),
+        await_folders: table.read("await_folders", Node::flag)?.unwrap_or(true),
         wait_limit: table.read("wait_limit", wait_limit)?,
         path,
         writer,

@@ -124,6 +124,11 @@ fn shared_keys() -> Value {
             "items": { "type": "string" },
             "default": false,
         },
+        "await_folders": {
+            "description": "A reader's look at a missing name waits if it could be a folder of these inputs.",
+            "type": "boolean",
+            "default": true,
+        },
         "wait_limit": {
             "description": "The longest that any wait lasts: seconds, or a time such as \"1h 30m\".",
             "type": ["number", "string"],

@@ -56,6 +56,7 @@ fn file_lines(rule: &FileRule) -> Vec<Line> {
     let mut lines = shared_lines(&rule.path, &rule.writer, &rule.readers, commit, &rule.stream);
     lines.extend([
         ("poll", (!rule.poll.is_empty()).then(|| list(&rule.poll))),
+        await_folders(rule.await_folders),
         ("short_reads", rule.short_reads.then(|| "true".into())),
         ("keep", keep),
         ("save_to", rule.save_to.as_deref().map(string)),
@@ -75,7 +76,7 @@ fn dir_lines(rule: &DirRule) -> Vec<Line> {
     };
     let mut lines =
         shared_lines(&rule.path, &rule.writer, &rule.readers, Some(commit), &rule.stream);
-    lines.push(wait_limit(rule.wait_limit));
+    lines.extend([await_folders(rule.await_folders), wait_limit(rule.wait_limit)]);
     lines
 }
 
@@ -98,6 +99,10 @@ fn shared_lines(
         ("commit", commit),
         ("stream", stream),
     ]
+}
+
+fn await_folders(awaits: bool) -> Line {
+    ("await_folders", (!awaits).then(|| "false".into()))
 }
 
 fn wait_limit(limit: Option<Duration>) -> Line {

@@ -44,6 +44,7 @@ fn each_path_gets_all_that_is_said_of_it() {
     assert!(frames.to_string().starts_with("frames/: fires at 24 committed files"));
     assert!(frames.is_reader("render") && frames.counts(b"1.png") && !frames.counts(b"1.tmp"));
     assert_eq!(Pipeline::parse("weather.toml", &pipeline.to_toml()).unwrap(), pipeline);
+    assert!(pipeline.files.iter().all(|rule| rule.await_folders == (rule.path.wildcards() == 0)));
 }
 
 #[test]

@@ -131,9 +131,15 @@ fn dir_regions(statements: &[Statement], directories: &BTreeSet<&Glob>) -> Resul
     Ok(regions)
 }
 
+/// CAPIO-CL's wildcards match slashes, so under `*.dat` any missing name could be a folder of inputs.
+fn awaits_folders(path: &Pattern) -> bool {
+    path.wildcards() == 0
+}
+
 /// An excluded path that a later rule would match gets a rule with no steps.
 fn file_rule(path: Pattern, facts: &Facts) -> FileRule {
     FileRule {
+        await_folders: awaits_folders(&path),
         path,
         writer: facts.sole_writer(),
         readers: facts.readers.iter().cloned().collect(),
@@ -176,6 +182,7 @@ fn dir_rule(path: Pattern, Region { facts, span, .. }: &Region) -> Result<Option
         facts.readers = &facts.readers - &facts.writers;
     }
     Ok(Some(DirRule {
+        await_folders: awaits_folders(&path),
         path,
         writer: facts.sole_writer(),
         stream: facts.stream(),
