@@ -73,6 +73,16 @@ pub(crate) enum Why {
     Remnant,
     #[error("the caller lost its lock on {0} while its node was cut off; run the task again")]
     LockLost(Name),
+    #[error(
+        "the caller held a lock, or was started under one, before its node was cut off or \
+         restarted; start it again from a process that held none"
+    )]
+    UnderLostLock,
+    #[error(
+        "the server cannot mark the lock's holder, and so could not stop it if the lock were \
+         lost ({0}); take the lock inside `weir run`"
+    )]
+    Unmarked(Arc<str>),
     #[error("it has been written since this handle saw it; take a lock first, or open it again")]
     Outdated,
     #[error(
@@ -195,7 +205,9 @@ impl Why {
             | Self::Remnant
             | Self::TooManyWaiting(_)
             | Self::TooManyLocks(_)
+            | Self::Unmarked(_)
             | Self::LockLost(_)
+            | Self::UnderLostLock
             | Self::Outdated
             | Self::Unidentified
             | Self::SizeUnknown
@@ -219,7 +231,7 @@ impl Why {
             Self::Linked | Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,
             Self::TooManyWaiting(_) => libc::ENOMEM,
-            Self::TooManyLocks(_) => libc::ENOLCK,
+            Self::TooManyLocks(_) | Self::Unmarked(_) => libc::ENOLCK,
             Self::SizeUnknown => libc::ESPIPE,
             Self::Crowded
             | Self::NoRoom
@@ -236,6 +248,7 @@ impl Why {
             | Self::ReadShort
             | Self::Lost
             | Self::LockLost(_)
+            | Self::UnderLostLock
             | Self::Damaged
             | Self::MemberFailed
             | Self::Unmet(_)

@@ -68,6 +68,7 @@ impl Fs {
         let inodes = Inodes::new();
         Arc::new(Self {
             growing_files: GrowingFiles::new(&node, &eager, &events, &inodes.named),
+            lost_holders: LostHolders::new(&node, mountpoint),
             node,
             runtime,
             eager,
@@ -81,7 +82,6 @@ impl Fs {
             waiters: Arc::default(),
             resumed: Default::default(),
             errors: ErrorLog::default(),
-            lost_holders: LostHolders::new(mountpoint),
             locked_files: Default::default(),
             folder_makers: Default::default(),
             unshown_folders: Default::default(),

@@ -1,66 +1,53 @@
-//! A mark on each process that holds a lock in a mount, for the server that follows a crash.
+//! A mark on each process that holds a lock in a mount, which says in which incarnation of the node.
 //!
-//! It is the soft `RLIMIT_RSS`, which Linux does not enforce. Children inherit that, so a mark is made
-//! from its process's id, and is none on any other.
+//! It is a soft resource limit, so it outlasts the server, children inherit it, and reading it needs no
+//! descriptor. A mark is too large to limit anything.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::path::Path;
-use std::ptr::{null, null_mut};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::io;
 
-/// No real limit is as large.
-const LEAST_MARK: u64 = 1 << 62;
+use crate::tag::{self, Resource};
 
-/// The marks of one mount.
-#[derive(Clone, Copy)]
-pub struct LockMarks(u64);
+/// Marks lie between 2^61 and 2^62, below the tags. No real limit is as large.
+const LEAST_MARK: u64 = 1 << 61;
+/// The low bits tell the incarnation, and the others the mount.
+const ORDINAL_BITS: u32 = 24;
 
-impl LockMarks {
-    pub fn new(mountpoint: &Path) -> Self {
-        Self(BuildHasherDefault::<DefaultHasher>::new().hash_one(mountpoint))
+/// What the holders of one mount's locks carry during one incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LockMark(u64);
+
+impl LockMark {
+    pub fn new(mount: impl Hash, ordinal: u64) -> Self {
+        let mount = BuildHasherDefault::<DefaultHasher>::new().hash_one(mount) >> 3 | LEAST_MARK;
+        Self(mount >> ORDINAL_BITS << ORDINAL_BITS | (ordinal % (1 << ORDINAL_BITS)))
     }
 
-    fn mark_for(self, pid: u32) -> u64 {
-        LEAST_MARK | BuildHasherDefault::<DefaultHasher>::new().hash_one((self.0, pid)) >> 2
-    }
-
-    /// A real limit is left alone, and so is a [tag](crate::tag), where the site leaves it no other place.
-    pub fn set(self, pid: u32) {
-        let has_room = |resource| soft_limit(pid, resource).is_some();
-        if (has_room(libc::RLIMIT_LOCKS) || has_room(libc::RLIMIT_RTTIME))
-            && soft_limit(pid, libc::RLIMIT_RSS) >= Some(LEAST_MARK)
-        {
-            set_soft_limit(pid, self.mark_for(pid));
+    /// False if the process has it already. Real limits are left alone, and so are other marks and
+    /// the place of a [tag].
+    pub fn set(self, pid: u32) -> io::Result<bool> {
+        let places = tag::places(pid).collect::<io::Result<Vec<_>>>()?;
+        if places.iter().any(|place| place.1 == self.0) {
+            return Ok(false);
         }
+        let free = places.iter().skip(1).find(|place| place.1 == libc::RLIM_INFINITY);
+        let no_room = || io::Error::other("too few of `ulimit -x`, `-R` and `-m` are unlimited");
+        tag::set_soft_limit(pid, free.ok_or_else(no_room)?.0, self.0).map(|()| true)
     }
 
     pub fn clear(self, pid: u32) {
-        if self.is_on(pid) {
-            set_soft_limit(pid, libc::RLIM_INFINITY);
+        if let Some(resource) = find(pid, |mark| mark == self.0) {
+            drop(tag::set_soft_limit(pid, resource, libc::RLIM_INFINITY));
         }
     }
 
-    pub fn is_on(self, pid: u32) -> bool {
-        soft_limit(pid, libc::RLIMIT_RSS) == Some(self.mark_for(pid))
-    }
-
-    pub fn marked(self) -> Vec<u32> {
-        let all = std::fs::read_dir("/proc").into_iter().flatten().flatten();
-        let pids = all.filter_map(|it| it.file_name().to_str()?.parse().ok());
-        pids.filter(|&pid| self.is_on(pid)).collect()
+    /// Whether a process has the same mount's mark from another incarnation.
+    pub fn is_outdated_on(self, pid: u32) -> bool {
+        find(pid, |mark| mark != self.0 && mark >> ORDINAL_BITS == self.0 >> ORDINAL_BITS).is_some()
     }
 }
 
-/// `None` if there is a hard one. To the kernel, 0 is this process.
-fn soft_limit(pid: u32, resource: libc::__rlimit_resource_t) -> Option<u64> {
-    let mut limits = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: the call only fills in `limits`.
-    let is_read =
-        pid != 0 && unsafe { libc::prlimit(pid as i32, resource, null(), &mut limits) } == 0;
-    (is_read && limits.rlim_max == libc::RLIM_INFINITY).then_some(limits.rlim_cur)
-}
-
-fn set_soft_limit(pid: u32, limit: u64) {
-    let limits = libc::rlimit { rlim_cur: limit, rlim_max: libc::RLIM_INFINITY };
-    // SAFETY: the call only reads `limits`.
-    unsafe { libc::prlimit(pid as i32, libc::RLIMIT_RSS, &limits, null_mut()) };
+/// A process whose limits cannot be read is gone, or is another user's and so could not be marked.
+fn find(pid: u32, suits: impl Fn(u64) -> bool) -> Option<Resource> {
+    Some(tag::places(pid).flatten().find(|place| suits(place.1))?.0)
 }

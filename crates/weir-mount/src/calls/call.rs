@@ -275,8 +275,9 @@ impl Call {
     /// Refuses a caller that believes it holds a lock which another node may have taken since.
     pub fn check_locks(&self, path: &Name) -> Result<()> {
         let process = self.process();
-        match process.task.locks.lost().or_else(|| self.fs.lost_holders.above(process)) {
+        match process.task.locks.lost() {
             Some(locked) => Err(Why::LockLost(locked).at(path)),
+            None if self.fs.lost_holders.includes(process) => Err(Why::UnderLostLock.at(path)),
             None => Ok(()),
         }
     }

@@ -11,7 +11,7 @@ use weir_core::{LockSpan, Name};
 use weir_process::descriptors::flocks::Flocks;
 
 use crate::calls::call::Call;
-use crate::calls::lock::{await_commit, await_free, claim, guard};
+use crate::calls::lock::{ancestry, await_commit, await_free, claim, guard};
 use crate::calls::renewal::{Renewal, dirs_to_renew, forget_views, renew};
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Lock, Locks};
@@ -45,7 +45,7 @@ pub(crate) async fn lock_directory(call: &Call, number: u64, operation: i32) -> 
     let held = loop {
         await_free(call, path, &locks, (&lock, inode), sleep).await?;
         let taken = claim(call, path, lock.span(inode), sleep).await?.ok_or_else(busy)?;
-        let claim = guard(call, process, listing.dir, path.clone(), taken.into());
+        let claim = guard(call, process, listing.dir, path.clone(), taken.into())?;
         if locks.try_set(lock, &Some(claim.clone())) {
             process.task.locks.took(&claim);
             break Flock { locks, lock };
@@ -118,12 +118,6 @@ pub(crate) async fn before_listing(call: &Call, number: u64) -> Result<()> {
     Ok(())
 }
 
-/// The process, its parent, and so on.
-fn ancestry(pid: u32) -> Vec<u32> {
-    let parent = |&pid: &u32| weir_process::family(pid).ok().map(|it| it.1).filter(|&it| it > 0);
-    std::iter::successors(Some(pid), parent).take(256).collect()
-}
-
 async fn take_late(call: &Call, dir: &Arc<OpenDir>) -> Result<()> {
     let Ok(listing) = call.fs.listings.get(dir.number) else { return Ok(()) };
     // Its program does not know that it waits for a lock, and expects no signal to end the call.
@@ -137,7 +131,7 @@ async fn take_late(call: &Call, dir: &Arc<OpenDir>) -> Result<()> {
     let span =
         LockSpan { inode, is_flock: true, first: 0, last: u64::MAX, is_shared: !is_exclusive };
     let taken = claim(&call, path, span, true).await?.ok_or(Error::plain(libc::EAGAIN))?;
-    let claim = guard(&call, &dir.opener, listing.dir, path.clone(), taken.into());
+    let claim = guard(&call, &dir.opener, listing.dir, path.clone(), taken.into())?;
     dir.opener.task.locks.took(&claim);
     renew_holder(&call, &dir.opener, path, is_exclusive).await?;
     tokio::spawn(await_unlock(Arc::downgrade(dir), Arc::downgrade(&claim)));

@@ -17,6 +17,7 @@ use crate::calls::renewal::{Renewal, renew_all};
 use crate::calls::write::current_entry::{self, BUSY_GRACE};
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Claim, Lock, Locks};
+use crate::processes::lost_holders::Mark;
 use crate::processes::process::Process;
 use crate::waits::waiters::Awaited;
 
@@ -58,7 +59,7 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
         call.admit(&path).await?;
         // HDF5 measures a file before it locks it, so that must not change while the call waits.
         let is_too_late = lock.is_flock && !sleep && taken.was_held();
-        let claim = guard(call, &handle.opener, named.dir(), path.clone(), taken.clone());
+        let claim = guard(call, &handle.opener, named.dir(), path.clone(), taken.clone())?;
         let before = named.locks.owned_like(&lock);
         if !named.locks.try_set(lock, &Some(claim.clone())) {
             continue;
@@ -161,24 +162,48 @@ pub(crate) fn guard(
     dir: DirId,
     path: Name,
     taken: Arc<NodeLock>,
-) -> Arc<Claim> {
-    let is_exclusive = !taken.span().is_shared;
-    let mark = is_exclusive.then(|| call.fs.lost_holders.mark(holder));
-    let (fs, holder, at, lost) = (call.fs.clone(), holder.clone(), path.clone(), taken.lost());
-    let watch = tokio::spawn(async move {
+) -> Result<Arc<Claim>> {
+    let _mark = Box::new(mark_holders(call, holder).map_err(|why| why.at(&path))?);
+    let (task, at, lost) = (holder.task.clone(), path.clone(), taken.lost());
+    let _watch = AbortOnDropHandle::new(tokio::spawn(async move {
         lost.await;
-        fs.lost_holders.add(&holder, &at, is_exclusive);
-    });
-    let LockSpan { inode, is_flock, .. } = taken.span();
-    let _watch = AbortOnDropHandle::new(watch);
-    Arc::new(Claim {
-        taken,
-        inode,
-        dir,
-        path,
-        is_flock,
-        is_exclusive,
-        _watch,
-        _mark: Box::new(mark),
-    })
+        drop(task.locks.lost.set(at.clone()));
+        task.fail(&format!("lost its lock on {at} while its node was cut off"));
+    }));
+    let LockSpan { inode, is_flock, is_shared, .. } = taken.span();
+    let is_exclusive = !is_shared;
+    Ok(Arc::new(Claim { taken, inode, dir, path, is_flock, is_exclusive, _watch, _mark }))
+}
+
+/// Marks the caller, the file's opener, and those between them, such as a subshell that runs `flock 9`.
+fn mark_holders(call: &Call, opener: &Arc<Process>) -> std::result::Result<Vec<Mark>, Why> {
+    let mut holders = vec![call.process().clone()];
+    let mut marks = Vec::new();
+    if !Arc::ptr_eq(opener, call.process()) && opener.task.step.is_none() {
+        let above = &ancestry(call.process().pid)[1..];
+        let process = |&pid: &u32| call.fs.callers.process(pid);
+        match above.iter().position(|&pid| pid == opener.pid) {
+            Some(between) => holders.extend(above[..between].iter().map(process)),
+            // The descriptor has been handed on, perhaps to a parent that is another user's.
+            None => {
+                let parent = above.first().filter(|&&pid| pid > 1).map(process);
+                marks.extend(parent.and_then(|it| call.fs.lost_holders.mark(it).ok()));
+            }
+        }
+        holders.push(opener.clone());
+    }
+    for holder in holders.into_iter().filter(|it| it.task.step.is_none()) {
+        match call.fs.lost_holders.mark(holder.clone()) {
+            Ok(mark) => marks.push(mark),
+            Err(_) if holder.pid != 0 && !weir_process::exists(holder.pid) => {}
+            Err(error) => return Err(Why::Unmarked(error.to_string().into())),
+        }
+    }
+    Ok(marks)
+}
+
+/// The process, its parent, and so on.
+pub(crate) fn ancestry(pid: u32) -> Vec<u32> {
+    let parent = |&pid: &u32| weir_process::family(pid).ok().map(|it| it.1).filter(|&it| it > 0);
+    std::iter::successors(Some(pid), parent).take(256).collect()
 }

@@ -24,14 +24,23 @@ pub(crate) enum Bar {
     Unidentified,
 }
 
+/// The locks for which a process is marked.
+#[derive(Default)]
+pub(crate) struct Marks {
+    pub held: usize,
+    /// A mark that it has inherited stands for another's lock too, and stays.
+    pub is_own: bool,
+}
+
 pub(crate) struct Process {
     /// 0 if the server cannot see it.
     pub pid: u32,
     pub task: Arc<TaskState>,
     pub bar: Option<Bar>,
     pub life: Life,
-    /// How many locks had been lost on this node when it was last found to be under none.
-    pub cleared_at: AtomicU64,
+    /// The node's incarnation when it was last found to be under no lost lock.
+    pub cleared_in: AtomicU64,
+    pub marks: Mutex<Marks>,
     /// Those of io_uring.
     pub rings: Rings,
     pub threads: Mutex<Vec<u32>>,

@@ -374,62 +374,6 @@ fn a_file_that_another_node_has_moved_and_changed_still_counts_its_name() {
     }
 }
 
-/// Outside `weir run`, node 0 runs `update` under a lock that a `fault` has taken from it.
-fn update_under_a_lost_lock(update: &str, fault: impl Fn(&Cluster)) {
-    let cluster = start();
-    make(&cluster, "touch lock other; echo 0 > n.close");
-    let line = format!("cd /; echo held; read -r _; {update}");
-    let mut holder = cluster.shell(0, &format!("flock lock sh -ec '{line}'"));
-    let freed =
-        "exec 9< other; flock 9; flock -u 9; cd /; echo freed; read -r; cat $WEIR_MOUNT/n.close";
-    let mut earlier = cluster.shell(0, freed);
-    holder.wait_for_output("held");
-    earlier.wait_for_output("freed");
-    fault(&cluster);
-    cluster.wait_healthy();
-    cluster.task(1, "add", "flock lock sh -c 'echo theirs > n.close'").succeeds();
-    holder.send_line("");
-    holder.fails_with(EIO);
-    earlier.send_line("");
-    assert_eq!(earlier.succeeds(), "freed\ntheirs\n");
-}
-
-#[test]
-fn a_holder_outside_a_task_is_refused_after_its_server_has_restarted() {
-    update_under_a_lost_lock("tee $WEIR_MOUNT/n.close < /dev/null", |cluster| {
-        cluster.kill(0);
-        cluster.restart();
-    });
-}
-
-#[test]
-fn a_task_that_is_started_under_a_lost_lock_is_refused() {
-    let update = "$WEIR run --node n1 --step add -- tee $WEIR_MOUNT/n.close < /dev/null";
-    update_under_a_lost_lock(update, |cluster| {
-        cluster.pause(0);
-        cluster.task(1, "add", "flock lock true").succeeds();
-        cluster.resume(0);
-    });
-}
-
-#[test]
-fn a_child_that_is_left_a_lost_lock_is_refused() {
-    let cluster = start();
-    make(&cluster, "touch lock; echo 0 > n.close");
-    let update = "echo held; read -r _ <&8; echo ours > $WEIR_MOUNT/n.close && echo written";
-    let leave = format!("exec 8<&0 9< lock; flock 9; cd /; ({update} || echo refused) &");
-    let mut holder = cluster.shell(0, &format!("bash -c '{leave}' | cat"));
-    holder.wait_for_output("held");
-    cluster.kill(0);
-    cluster.restart();
-    cluster.task(1, "add", "flock lock sh -c 'echo theirs > n.close'").succeeds();
-    holder.send_line("");
-    let said = holder.succeeds();
-    weir_testkit::known_bug("restart-frees-a-lock-unknown-to-its-holder", || {
-        assert_eq!(said, "held\nrefused\n");
-    });
-}
-
 #[test]
 fn a_lock_file_outlasts_the_failure_of_the_task_that_made_it() {
     let cluster = start();
@@ -438,21 +382,6 @@ fn a_lock_file_outlasts_the_failure_of_the_task_that_made_it() {
     weir_testkit::known_bug("failed-task-breaks-the-lock-file-that-it-made", || {
         assert_eq!(next.stderr, "");
     });
-}
-
-#[test]
-fn a_task_that_is_started_under_a_lost_shared_lock_runs() {
-    let cluster = start();
-    make(&cluster, "touch lock; echo kept > f");
-    let line = "cd /; echo held; read -r _; $WEIR run --node n1 --step r -- cat $WEIR_MOUNT/f";
-    let mut holder = cluster.shell(0, &format!("flock -s lock sh -ec '{line}'"));
-    holder.wait_for_output("held");
-    cluster.pause(0);
-    cluster.task(1, "add", "flock lock true").succeeds();
-    cluster.resume(0);
-    cluster.wait_healthy();
-    holder.send_line("");
-    assert_eq!(holder.succeeds(), "held\nkept\n");
 }
 
 #[test]

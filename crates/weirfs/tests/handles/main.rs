@@ -5,6 +5,7 @@ mod as_root;
 mod failed;
 mod kernel;
 mod locks;
+mod lost_locks;
 mod mappings;
 mod model;
 mod names;
