@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 
 use dashmap::DashMap;
 use object::{Object, ObjectSection, ObjectSymbol, ReadCache};
-use procfs::process::{MMapPath, MemoryMap};
+use procfs::process::{MMPermissions, MMapPath, MemoryMap, Process};
 
 use super::sight::aside;
 
@@ -24,11 +24,6 @@ static FOUND: LazyLock<DashMap<Question, Option<Range<u64>>>> = LazyLock::new(Da
 
 pub fn of(pid: u32) -> PathBuf {
     format!("/proc/{pid}/exe").into()
-}
-
-pub fn is_python(pid: u32) -> bool {
-    let program = std::fs::read_link(of(pid)).unwrap_or_default();
-    program.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"python"))
 }
 
 /// `tar` never opens a file whose size is 0, so it is known under any name.
@@ -52,6 +47,12 @@ pub async fn is_in_function(file: PathBuf, offset: u64, name: &'static str) -> b
 /// Where in `file` the functions of these names lie.
 pub(super) async fn functions(file: PathBuf, names: Vec<&'static str>) -> Vec<Range<u64>> {
     find(file, names, find_function).await
+}
+
+/// Where a thread's code is mapped. This may block.
+pub(super) fn code(tid: u32) -> Option<Vec<MemoryMap>> {
+    let maps = Process::new(tid as i32).ok()?.maps().ok()?;
+    Some(maps.into_iter().filter(|it| it.perms.contains(MMPermissions::EXECUTE)).collect())
 }
 
 /// The file that a thread has mapped, by a path that the server can open.

@@ -5,6 +5,7 @@ pub mod descriptors;
 pub mod executable;
 pub mod exit;
 pub mod idleness;
+pub mod interpreter;
 pub mod life;
 pub mod lock_marks;
 pub mod mappings;

@@ -6,7 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use super::{executable, sight, syscall};
+use super::interpreter::{self, Python};
+use super::{sight, syscall};
 
 const STACK_BYTES: usize = 8 << 10;
 /// The thread's state is among the words that its stack holds most often.
@@ -31,8 +32,9 @@ struct Layout {
     text: usize,
 }
 
-const LAYOUTS: [Layout; 6] = [
-    // 3.13 and later, 3.12, 3.11
+const LAYOUTS: [Layout; 7] = [
+    // 3.15, 3.13 and 3.14, 3.12, 3.11
+    Layout { thread: 22, to_frame: &[9], code: 0, caller: 1, file: 14, text: 5 },
     Layout { thread: 19, to_frame: &[9], code: 0, caller: 1, file: 14, text: 5 },
     Layout { thread: 17, to_frame: &[7, 0], code: 0, caller: 1, file: 14, text: 5 },
     Layout { thread: 19, to_frame: &[7, 1], code: 4, caller: 6, file: 14, text: 6 },
@@ -60,9 +62,14 @@ pub async fn is_below(tid: u32, known: &[(&str, &str)], depth: usize) -> bool {
     Box::pin(functions(tid, depth)).await.iter().flatten().any(is_known)
 }
 
-/// `None` if the thread is not Python's, cannot be seen, or is of a version that is laid out otherwise.
+/// Whether the thread is Python's, and is of a build whose functions weir cannot make out.
+pub async fn is_unreadable(tid: u32) -> bool {
+    interpreter::of(tid).await == Some(Python::Unreadable)
+}
+
+/// `None` if the thread is not Python's, cannot be seen, or is of a build that is laid out otherwise.
 async fn functions(tid: u32, depth: usize) -> Option<Vec<Function>> {
-    executable::is_python(tid).then_some(())?;
+    (interpreter::of(tid).await? == Python::Readable).then_some(())?;
     let top = syscall::Raw::of(tid).await?.stack;
     let own_tid = super::status(tid).ok()?.nspid.and_then(|ids| ids.last().copied());
     let own_tid = own_tid.unwrap_or(tid.cast_signed()).to_ne_bytes();

@@ -7,10 +7,10 @@ use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use procfs::process::{MMPermissions, MemoryMap, Process, Stat};
+use procfs::process::{MemoryMap, Process, Stat};
 
 use super::sight::Memory;
-use super::{executable, python, sight, signals, syscall};
+use super::{executable, interpreter, python, sight, signals, syscall};
 
 /// From `close` up to the interpreter's loop, through a few layers of file objects.
 const STACK_BYTES: usize = 16 << 10;
@@ -26,26 +26,24 @@ const MARGIN_BYTES: u64 = 1 << 20;
 /// glibc ends those with the thread's record. In it, an empty list of locks points to itself, and this follows.
 const LOCK_OFFSET: i64 = -32;
 
-/// The start of a file's name, and a function in it. These are called only at the end.
-const WAYS_OUT: [(&str, &str); 10] = [
-    ("python", "_Py_Finalize"),
-    ("python", "_Py_HandleSystemExitAndKeyboardInterrupt"),
-    ("libpython", "_Py_Finalize"),
-    ("libpython", "_Py_HandleSystemExitAndKeyboardInterrupt"),
-    ("python", "Py_FinalizeEx"),
-    ("python", "_Py_HandleSystemExit"),
-    ("libpython", "Py_FinalizeEx"),
-    ("libpython", "_Py_HandleSystemExit"),
-    ("libc.so", "exit"),
-    ("libc-", "exit"),
+/// Whose code a function is part of.
+#[derive(Clone, Copy)]
+enum Owner {
+    Python,
+    CLibrary,
+}
+
+/// These are called only at the end.
+const WAYS_OUT: [(Owner, &str); 5] = [
+    (Owner::Python, "_Py_Finalize"),
+    (Owner::Python, "_Py_HandleSystemExitAndKeyboardInterrupt"),
+    (Owner::Python, "Py_FinalizeEx"),
+    (Owner::Python, "_Py_HandleSystemExit"),
+    (Owner::CLibrary, "exit"),
 ];
 
-const FINALIZERS: [(&str, &str); 4] = [
-    ("python", "iobase_finalize"),
-    ("libpython", "iobase_finalize"),
-    ("python", "PyObject_CallFinalizerFromDealloc"),
-    ("libpython", "PyObject_CallFinalizerFromDealloc"),
-];
+const FINALIZERS: [(Owner, &str); 2] =
+    [(Owner::Python, "iobase_finalize"), (Owner::Python, "PyObject_CallFinalizerFromDealloc")];
 
 /// Functions of Python's, each after a part of its file's path. In these a wrapper closes its file.
 const WRAPPERS: &[(&str, &str)] = &[("", "close"), ("gzip", "_close"), ("zipfile", "_fpclose")];
@@ -84,7 +82,7 @@ impl Exception {
     }
 }
 
-/// What a Python thread that waits in `close` is doing. `None` if it cannot be seen.
+/// What a readable Python's thread that waits in `close` is doing. `None` if it cannot be seen.
 pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
     let interrupt = 1 << (libc::SIGINT - 1);
     let sets = signals::of(tid)?;
@@ -138,8 +136,7 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
 }
 
 async fn code_of(tid: u32) -> Vec<MemoryMap> {
-    let maps = sight::aside(move || Process::new(tid as i32).ok()?.maps().ok()).await;
-    maps.into_iter().flatten().filter(|it| it.perms.contains(MMPermissions::EXECUTE)).collect()
+    sight::aside(move || executable::code(tid)).await.unwrap_or_default()
 }
 
 /// Whether a stack holds an address in one of these functions. It may be left over from an earlier call.
@@ -147,7 +144,7 @@ async fn is_called_from(
     tid: u32,
     code: &[MemoryMap],
     words: &[u64],
-    functions: &[(&str, &'static str)],
+    functions: &[(Owner, &'static str)],
 ) -> bool {
     for map in code {
         let Some(file) = executable::mapped(tid, map) else { continue };
@@ -156,9 +153,16 @@ async fn is_called_from(
         let calls = words.iter().map(|word| word.wrapping_sub(1));
         let calls = calls.filter(|call| (map.address.0..map.address.1).contains(call));
         let offsets = Vec::from_iter(calls.map(|call| call - map.address.0 + map.offset));
-        let names = functions.iter().filter(|(start, _)| name.starts_with(start)).map(|it| it.1);
-        let names = Vec::from_iter(names);
-        if !offsets.is_empty() && !names.is_empty() {
+        if offsets.is_empty() {
+            continue;
+        }
+        let is_python = interpreter::in_file(file.clone()).await.is_some();
+        let owned = functions.iter().filter(|(owner, _)| match owner {
+            Owner::Python => is_python,
+            Owner::CLibrary => name.starts_with("libc.so") || name.starts_with("libc-"),
+        });
+        let names = Vec::from_iter(owned.map(|it| it.1));
+        if !names.is_empty() {
             let found = executable::functions(file, names).await;
             if found.iter().any(|code| offsets.iter().any(|at| code.contains(at))) {
                 return true;
@@ -282,7 +286,7 @@ impl<'m> Stack<'m> {
     }
 }
 
-/// Whether a Python thread that waits in `read` is refilling a file object's buffer. `None` if it cannot be seen.
+/// Whether a readable Python's thread that waits in `read` is refilling a file object's buffer. `None` if it cannot be seen.
 pub async fn refills_buffer(tid: u32) -> Option<bool> {
     let syscall::Raw { stack, arguments: [_, address, ..], .. } = syscall::Raw::of(tid).await?;
     let scan = move |memory: &Memory| {

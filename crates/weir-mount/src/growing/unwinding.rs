@@ -4,10 +4,11 @@
 //! |---|---|---|
 //! | by Python, for an exception | has ended, or dropped the exception and gone on; and its pool's owner has ended | the file fails |
 //! | by a pool's worker, after a job that raised | that owns the pool has ended | the file fails |
+//! | by a Python whose memory weir cannot read, for any reason | has ended; and its pool's owner has | the file fails |
 //! | by Python unasked, as when it shuts down; or unseen, where no rule chose `commit` | has ended or gone on | the file fails |
 //! | with no rule, while another task waits for it | has ended or gone on | its task is given time to fail |
 //!
-//! No timer ends the first two. The program does, if it writes the file afresh or waits to read it.
+//! No timer ends the first three. The program does, if it writes the file afresh or waits to read it.
 
 use std::future::pending;
 use std::os::unix::process::ExitStatusExt;
@@ -17,8 +18,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::GenId;
-use weir_process::executable;
 use weir_process::exit::{Exit, mishap};
+use weir_process::interpreter::{self, Python};
 use weir_process::unwinding::{self, Activity, Closing, Exception};
 use weir_rules::FileCommit;
 
@@ -43,6 +44,8 @@ enum Sign {
     Exception(Exception),
     /// It may be handed its worker's exception at any time, and nothing shows whether it has been.
     PoolOwner,
+    /// Any of its closes may be for an exception, which it may keep for any time.
+    Unreadable,
     Python,
     Wanted,
 }
@@ -67,7 +70,15 @@ impl GrowingFile {
             return;
         }
         let (mut sign, mut may_be_passed_on) = (None, false);
-        if executable::is_python(process.pid) {
+        let python = interpreter::of(process.pid).await;
+        if python == Some(Python::Unreadable) {
+            tracing::info!(
+                "{} waits for process {} to end: weir cannot tell why this build of Python closes a file",
+                self.named.path(),
+                process.pid
+            );
+            (sign, may_be_passed_on) = (Some(Sign::Unreadable), true);
+        } else if python.is_some() {
             (sign, may_be_passed_on) = match unwinding::closing(process.pid, tid).await {
                 Some(Closing::ForException(it)) => (Some(Sign::Exception(it)), !it.is_flow),
                 Some(Closing::WithFailedJob) => (Some(Sign::Python), true),
@@ -77,15 +88,28 @@ impl GrowingFile {
             };
         }
         let Some(sign) = sign.or(is_wanted.then_some(Sign::Wanted)) else { return };
+        let owner = python.and_then(|_| unwinding::pool_owner(process.pid));
         if !may_be_passed_on {
-            return self.hold_for(process.clone(), tid, sign, pending());
+            return self.hold_for(process.clone(), tid, sign, owner.is_some(), pending());
         }
         let taken_up = |pid| self.clone().until_taken_up(pid, callers.clone(), waiters.clone());
-        let owner = unwinding::pool_owner(process.pid);
         if let Some(owner) = owner {
-            self.hold_for(callers.process(owner), owner, Sign::PoolOwner, taken_up(owner));
+            let is_worker = unwinding::pool_owner(owner).is_some();
+            self.hold_for(
+                callers.process(owner),
+                owner,
+                Sign::PoolOwner,
+                is_worker,
+                taken_up(owner),
+            );
         }
-        self.hold_for(process.clone(), tid, sign, taken_up(owner.unwrap_or(process.pid)));
+        self.hold_for(
+            process.clone(),
+            tid,
+            sign,
+            owner.is_some(),
+            taken_up(owner.unwrap_or(process.pid)),
+        );
     }
 
     /// Returns once process `pid` has shown that it goes on with the file: that is written afresh, or a
@@ -140,7 +164,7 @@ impl GrowingFile {
         let closer = state.authors.last().filter(|_| is_fresh).cloned();
         drop(state);
         if let Some(closer) = closer {
-            self.hold_for(closer.clone(), closer.pid, Sign::Wanted, pending());
+            self.hold_for(closer.clone(), closer.pid, Sign::Wanted, false, pending());
         }
     }
 
@@ -149,13 +173,12 @@ impl GrowingFile {
         process: Arc<Process>,
         tid: u32,
         sign: Sign,
+        is_worker: bool,
         taken_up: impl Future<Output = ()> + Send + 'static,
     ) {
         let Some((hold, table)) = self.hold().zip(self.table.upgrade()) else { return };
         self.update(|state| state.unwinding += 1);
         let files = process.task.growing_files(FILES_COMPARED);
-        let is_worker =
-            executable::is_python(process.pid) && unwinding::pool_owner(process.pid).is_some();
         table.runtime.spawn(async move {
             let growing = hold.growing().clone();
             let is_terminated =
@@ -212,7 +235,8 @@ async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Op
             Sign::Exception(exception) => {
                 !exception.is_flow && exception.is_kept_by(process.pid).await
             }
-            sign => sign == Sign::PoolOwner,
+            Sign::PoolOwner | Sign::Unreadable => true,
+            Sign::Python | Sign::Wanted => false,
         };
         // A process that has just let its exception go may be exiting.
         if !std::mem::replace(&mut was_in_doubt, is_in_doubt) && !is_in_doubt {

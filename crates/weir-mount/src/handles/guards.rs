@@ -17,8 +17,6 @@ pub(crate) struct Guards {
     pub told_bytes: Option<u64>,
     /// Where the furthest read has ended, under `told_bytes`.
     pub reached: AtomicU64,
-    /// Where the last read would have ended, if it was cut at `told_bytes`.
-    pub uncut_end: Mutex<Option<u64>>,
     pub commit: Option<CommitInPlace>,
     /// Where a read has last found no sound copy. Its program may have got only a short count.
     pub unreadable_at: Mutex<Option<u64>>,

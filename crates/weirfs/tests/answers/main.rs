@@ -2,6 +2,7 @@
 
 mod creates;
 mod errors;
+mod interpreters;
 mod listings;
 mod missing;
 mod passing;

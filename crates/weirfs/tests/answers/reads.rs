@@ -228,19 +228,21 @@ print(*[member.size for member in archive.members])"#
     all.into_iter().flatten().for_each(|packer| assert_eq!(packer.succeeds(), "\n8 8\n"));
 }
 
-/// It shows only to an ordinary user under Yama, where the server cannot see the program's calls.
+/// The error comes only for an ordinary user under Yama, where the server cannot see the program's calls.
 #[test]
-fn a_hidden_programs_unbuffered_read_gets_its_full_count_after_a_look() {
+fn a_hidden_programs_unbuffered_read_gets_its_full_count_or_an_error_after_a_look() {
     let read = |count| {
-        let read =
-            format!(r#"os.stat("a"); print(); print(len(os.read(os.open("a", 0), {count})))"#);
-        beside_a_writer(&python(&read))
+        beside_a_writer(&python(&format!(
+            r#"os.stat("a"); print(); file = os.open("a", 0)
+try: print(len(os.read(file, {count})))
+except OSError as error: print(error.strerror)"#
+        )))
     };
     assert_eq!(read(5000), "5000");
-    let count = read(4096);
-    weir_testkit::racing_bug("python-gets-a-short-record-in-mid-file", || {
-        assert_eq!(count, "4096")
-    });
+    let yama = std::fs::read_to_string("/proc/sys/kernel/yama/ptrace_scope");
+    let may_be_hidden = yama.is_ok_and(|scope| scope.trim() != "0");
+    let answer = read(4096);
+    assert!(answer == "4096" || may_be_hidden && answer == EIO, "{answer}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! A name alone may make a caller wait. To be spared a wait it must also hold the text beside it.
 
+use weir_process::interpreter::{self, Python};
 use weir_process::syscall::{self, Syscall};
 use weir_process::{executable, python, site};
 
@@ -71,7 +72,7 @@ pub(crate) async fn first_answer(call: &Call) -> FirstAnswer {
     let Some(site) = site::of_fstat(call.tid).await else { return FirstAnswer::RealSize };
     let (name, file) = (site.file_name(), || site.file.clone());
     let is_among = |starts: &[&str]| starts.iter().any(|start| name.starts_with(start));
-    let is_opening = if is_among(&["python", "libpython"]) {
+    let is_opening = if interpreter::in_file(file()).await == Some(Python::Readable) {
         let is_opening = site.has_python_file().await;
         return if is_opening { FirstAnswer::Interruption } else { FirstAnswer::RealSize };
     } else if let Some((_, text)) = RUNTIMES.iter().find(|(starts, _)| is_among(starts)) {
@@ -153,9 +154,9 @@ pub(crate) async fn looks_for_modules(call: &Call) -> bool {
         || python::is_below(call.tid, PACKAGE_GLOBS, 12).await
 }
 
-/// Whether the caller is Python's `pathlib`, which lists a folder only if `stat` finds it.
+/// Whether the caller may be Python's `pathlib`, which lists a folder only if `stat` finds it.
 pub(crate) async fn is_about_to_list(call: &Call) -> bool {
-    python::is_below(call.tid, GLOBS, 12).await
+    python::is_below(call.tid, GLOBS, 12).await || python::is_unreadable(call.tid).await
 }
 
 /// Whether the caller is Python, and calls `lstat` only to learn whether a name is there, or is a link.

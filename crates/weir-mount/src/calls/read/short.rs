@@ -3,12 +3,14 @@
 //! - The kernel splits a large read, and turns a later piece's error into a short count. That fails
 //!   most tasks anyway. For the others, the first piece waits until all the call's bytes are written.
 //! - An archiver is told the size so far, and later reads just that much. Its `close` is refused.
-//!   Python's buffer would hide where it stops, so its `read` is cut at that size, to show whether it goes on.
+//!   Python's buffer would hide where it stops, so a refill is cut at that size, to show whether it goes on.
+//!   Only a buffer makes up for a short count, so a read that may or may not be a refill is refused.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::GenId;
-use weir_process::{executable, syscall, unwinding};
+use weir_process::interpreter::{self, Python};
+use weir_process::{syscall, unwinding};
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs;
@@ -25,7 +27,11 @@ const BUFFER_BYTES: [u64; 3] = [4 << 10, 64 << 10, 128 << 10];
 /// Follows a `stat` that gave the size so far. Archivers use `lstat`. A program that only looks
 /// whether a file is there does not, and may well read no more than its header.
 pub(crate) async fn note_told(call: &Call, id: GenId, bytes: u64) {
-    if !syscall::follows_links(call.tid).await && !programs::looks_for_links(call).await {
+    // A shell closes a descriptor that it has copied before it reads, so it would seem to stop at 0.
+    if !syscall::follows_links(call.tid).await
+        && !programs::looks_for_links(call).await
+        && (bytes > 0 || interpreter::of(call.tid).await.is_some())
+    {
         call.process().task.told_sizes.note(call.process().pid, id, bytes);
     }
 }
@@ -57,7 +63,7 @@ impl ReadRequest {
 
     /// Comes before the read, and returns how many bytes it may give.
     pub async fn guard(self, tid: u32, reader: &Reader) -> std::result::Result<usize, Why> {
-        let Guards { awaited_to, told_bytes, reached, uncut_end, .. } = &reader.guards;
+        let Guards { awaited_to, told_bytes, reached, .. } = &reader.guards;
         if self.may_start_large_call(reader)
             && let Some(count) = syscall::read_count(tid).await.filter(|&it| it > self.len as u64)
         {
@@ -65,23 +71,29 @@ impl ReadRequest {
             reader.reading.read_vec(end - 1, 1, false).await?;
             awaited_to.as_ref().inspect(|awaited_to| awaited_to.store(end, Relaxed));
         }
-        // It has not looked at the count that it got, and would miss the bytes between.
-        if uncut_end.lock().take() == Some(self.offset) {
-            return Err(Why::ReadShort);
-        }
         let left = told_bytes.and_then(|told| told.checked_sub(self.offset));
         let mut len = self.len;
         if let Some(left) = left.filter(|left| (1..len as u64).contains(left) && !self.for_cache)
-            && executable::is_python(tid)
-            && !syscall::is_other_than_read(tid).await
-            && BUFFER_BYTES.contains(&syscall::read_count(tid).await.unwrap_or(len as u64))
-            && unwinding::refills_buffer(tid).await != Some(false)
+            && refills_pythons_buffer(tid, len).await?
         {
-            *uncut_end.lock() = Some(self.offset.saturating_add(len as u64));
             len = left as usize;
         }
         reached.fetch_max(self.offset.saturating_add(len as u64), Relaxed);
         Ok(len)
+    }
+}
+
+/// Whether a read of `len` bytes is seen to be a refill. An error if it may be one.
+async fn refills_pythons_buffer(tid: u32, len: usize) -> std::result::Result<bool, Why> {
+    let Some(python) = interpreter::of(tid).await else { return Ok(false) };
+    if syscall::is_other_than_read(tid).await
+        || !BUFFER_BYTES.contains(&syscall::read_count(tid).await.unwrap_or(len as u64))
+    {
+        return Ok(false);
+    }
+    match python {
+        Python::Readable => unwinding::refills_buffer(tid).await.ok_or(Why::ReadShort),
+        Python::Unreadable => Err(Why::ReadShort),
     }
 }
 
@@ -91,8 +103,6 @@ pub(crate) fn check_close(call: &Call, handle: &Handle) -> Result<()> {
     let Some(told_bytes) = reader.guards.told_bytes else { return Ok(()) };
     let (process, id) = (call.process(), reader.reading.id());
     let has_stopped = reader.guards.reached.load(Relaxed) == told_bytes
-        && process.task.told_sizes.get(process.pid, id) == Some(told_bytes)
-        // A shell closes a descriptor that it has copied before it reads.
-        && (told_bytes > 0 || executable::is_python(process.pid));
+        && process.task.told_sizes.get(process.pid, id) == Some(told_bytes);
     if has_stopped { Err(Why::ReadShort.at(&handle.file.named.path())) } else { Ok(()) }
 }

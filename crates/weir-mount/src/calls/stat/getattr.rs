@@ -292,11 +292,21 @@ async fn size_need(call: &Call, unfinished: &Generation, rule: Option<&FileRule>
         Need::Nothing
     } else if (polls(call, unfinished, rule) || is_declared && follows)
         && !programs::is_archiver(call).await
+        && !may_be_tarfile(call, unfinished, rule).await
     {
         Need::SoFar
     } else {
         Need::Final
     }
+}
+
+/// Whether a caller that has not asked to poll would be told a size so far, and weir cannot see what for.
+async fn may_be_tarfile(call: &Call, unfinished: &Generation, rule: Option<&FileRule>) -> bool {
+    unfinished.state == State::Growing
+        && unfinished.shape.declared_bytes.is_none()
+        && !is_named_in_poll(call, rule)
+        && !guests::is_own(call, unfinished)
+        && weir_process::python::is_unreadable(call.tid).await
 }
 
 fn locks_beside(call: &Call, place: &Place, rule: Option<&FileRule>) -> bool {
