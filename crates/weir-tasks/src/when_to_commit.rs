@@ -10,11 +10,11 @@
 //! | Rule | It commits when | It fails when |
 //! |---|---|---|
 //! | `"close"` | it is closed | |
-//! | `closes = N` | it has been closed N times | it is closed, and its step has ended, or a task of its has failed and another node is to write it |
+//! | `closes = N` | it has been closed N times | a task of its has failed, or it is closed and its step has ended |
 //! | `bytes = N` | it has N bytes and no hole, and is closed if it began as a copy | it is closed, and its tasks have ended |
 //! | `"exit"` | it is closed, and its tasks have exited 0 | one has ended otherwise |
 //! | none | as `"exit"`, or it is closed and another task waits for it | as `"exit"` |
-//! | `after` | it is closed, and those files are committed | it is closed, all its tasks have failed, and another node is to write it |
+//! | `after` | it is closed, and those files are committed | a task of its has failed |
 //!
 //! While it is in doubt how one of its writers ended, it does not commit, and fails with any of its
 //! tasks. A streamed file with a hole fails where it would commit.
@@ -82,7 +82,7 @@ pub enum Event {
 pub struct Seen {
     pub bytes: u64,
     pub has_hole: bool,
-    /// Another task waits for its commit. Of a file with a rule, only those who would write it say so.
+    /// Another task waits for its commit.
     pub is_wanted: bool,
 }
 
@@ -98,7 +98,6 @@ pub struct Growth {
     tasks_running: u32,
     doubts: u32,
     task_mishap: Option<Arc<str>>,
-    has_task_succeeded: bool,
     is_in_run: bool,
     is_deleted: bool,
     step_ended: bool,
@@ -118,7 +117,6 @@ impl Growth {
             tasks_running: 0,
             doubts: 0,
             task_mishap: None,
-            has_task_succeeded: false,
             is_in_run: false,
             is_deleted: false,
             step_ended: false,
@@ -143,7 +141,6 @@ impl Growth {
             }
             Event::TaskEnded(mishap) => {
                 self.tasks_running -= 1;
-                self.has_task_succeeded |= mishap.is_none();
                 self.task_mishap = self.task_mishap.take().or(mishap);
             }
             Event::Doubted => self.doubts += 1,
@@ -183,14 +180,9 @@ impl Growth {
     fn verdict(&self, seen: Seen) -> Option<Result<(), String>> {
         let (is_closed, closes) = (self.handles == 0, self.closes);
         let is_over = is_closed && self.tasks_running == 0;
-        let is_superseded = seen.is_wanted
-            && match self.terms.commit {
-                FileCommit::Closes(_) => is_closed && self.task_mishap.is_some(),
-                _ => self.is_abandoned(),
-            };
         let is_in_doubt = self.doubts > 0 && !self.is_deleted;
         if let Some(mishap) = &self.task_mishap
-            && (is_in_doubt || self.terms.commit == FileCommit::Exit)
+            && (is_in_doubt || self.terms.commit == FileCommit::Exit || self.outlives_its_tasks())
         {
             return Some(Err(format!("its task {mishap}")));
         }
@@ -212,11 +204,6 @@ impl Growth {
             FileCommit::Bytes(_) => false,
             FileCommit::Exit => is_over || is_closed && self.terms.is_unruled && seen.is_wanted,
         };
-        if !is_met && is_superseded {
-            let cause =
-                "a task that wrote it failed, and another node has started to write it again";
-            return Some(Err(cause.into()));
-        }
         (is_met && !is_in_doubt).then(|| match self.terms.shape.streamed && seen.has_hole {
             true => Err("it is streamed, and was closed with an unwritten range; \
                              with `stream = false` a hole reads as zeros"
@@ -228,15 +215,6 @@ impl Growth {
     /// Whether its rule may be met by what others do later.
     pub fn outlives_its_tasks(&self) -> bool {
         matches!(self.terms.commit, FileCommit::After(_) | FileCommit::Closes(_))
-    }
-
-    /// Whether it is closed, and grows on although every task that wrote it has failed.
-    pub fn is_abandoned(&self) -> bool {
-        let is_over = self.handles == 0 && self.tasks_running == 0;
-        self.outlives_its_tasks()
-            && is_over
-            && self.task_mishap.is_some()
-            && !self.has_task_succeeded
     }
 
     pub fn are_prerequisites_met(&self) -> bool {
@@ -259,10 +237,6 @@ impl Growth {
         self.tasks_running > 0
     }
 
-    pub fn start(&self) -> Start {
-        self.start
-    }
-
     pub fn terms(&self) -> &Terms {
         &self.terms
     }
@@ -277,7 +251,7 @@ impl Growth {
     }
 
     /// Whether it is closed, and of no use to a task that starts from nothing: its bytes are final,
-    /// or a task that failed has added to its count of closes.
+    /// or a task that failed has written some of them.
     pub fn is_left_over(&self, bytes: u64) -> bool {
         self.handles == 0 && (self.terms.shape.streamed && bytes > 0 || self.task_mishap.is_some())
     }

@@ -123,10 +123,10 @@ impl Life {
             _ if terms.is_unruled && seen.is_wanted => is_closed && !self.has_crashed,
             _ if terms.is_default => exited_well,
             FileCommit::Close => is_closed,
-            FileCommit::Closes(wanted) => is_closed && self.closes >= wanted,
+            FileCommit::Closes(wanted) => is_closed && self.closes >= wanted && !self.has_crashed,
             FileCommit::Bytes(wanted) => seen.bytes == wanted && !seen.has_hole,
             FileCommit::Exit => exited_well,
-            FileCommit::After(_) => is_closed && self.was_ready,
+            FileCommit::After(_) => is_closed && self.was_ready && !self.has_crashed,
         };
         is_met
             && (self.holds == 0 && !self.has_failed)

@@ -7,14 +7,16 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures_util::future::join_all;
+use tokio::time::{Instant, sleep};
+use weir_node::{Node, Writer};
 use weir_process::descriptors::{is_standard_error, is_standard_input};
 use weir_rules::{FileRule, Keep};
 
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
-use crate::growing::interim::has_stalled;
 use crate::handles::handle::Handle;
 use crate::tasks::task::TaskState;
 
@@ -22,6 +24,9 @@ use crate::tasks::task::TaskState;
 const SHARE_OF_MEMORY: u64 = 8;
 /// What each counts for beside its bytes.
 const RECORD_BYTES: u64 = 4096;
+/// How long a log's second copy may take, and how often it is looked at.
+const SYNC_LIMIT: Duration = Duration::from_secs(20);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 /// A server has one mount.
 static HELD_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -92,6 +97,17 @@ impl Redirected {
         let most_bytes = fs.node.net().settings().memory_bytes / SHARE_OF_MEMORY;
         let held = Held { files: self.others, bytes };
         (HELD_BYTES.fetch_add(bytes, Relaxed) + bytes <= most_bytes).then_some(held)
+    }
+}
+
+/// The caller may be the one that is to make room, so it does not wait for any.
+async fn has_stalled(node: &Node, writer: &Writer) {
+    let deadline = Instant::now() + SYNC_LIMIT;
+    loop {
+        sleep(BETWEEN_LOOKS).await;
+        if Instant::now() > deadline || node.stalled_for_room().contains(&writer.id()) {
+            return;
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures_util::future::{OptionFuture, join_all};
 use weir_core::{
-    Ending, GenId, Launch, Outcome, Refusal, Request, RootOp, ShardOp, Started, TaskId, Topic,
+    Ending, Launch, Outcome, Refusal, Request, RootOp, ShardOp, Started, TaskId, Topic,
 };
 use weir_node::awaiting::WANTED_FOR;
 use weir_node::coverage::mark;
@@ -111,18 +111,10 @@ impl Task {
         if end == TaskEnd::Exited(0) {
             self.await_closes().await;
             self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));
-            let continues = || self.fs.growing_files.continued_by(&self.state);
-            if let Some((ahead, behind)) = self.state.identity.progress.false_look(continues) {
-                self.state.fail(&format!(
-                    "found {ahead}, which may speak of what its failed attempt wrote to {behind}, \
-                     and did not find that; remove {ahead} to start afresh"
-                ));
-            }
             let judged = async { Ok(false_listing(&self.fs.node, &self.state).await) };
             let cause = self.while_member(judged).await.ok().flatten();
             cause.inspect(|cause| self.state.fail(cause));
         }
-        let is_no_retry = end == TaskEnd::Exited(0) && self.fail_if_no_retry();
         if end == TaskEnd::Exited(0)
             && self.state.failure().is_none()
             && let Err(refusal) =
@@ -139,9 +131,7 @@ impl Task {
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
         let mut unfinished = self.settle(self.growing_files()).await;
         if end == TaskEnd::Exited(0) && misled.is_none() {
-            let mut is_kept =
-                join_all(unfinished.iter().map(|it| self.leave(it))).await.into_iter();
-            unfinished.retain(|_| is_kept.next() == Some(false));
+            join_all(unfinished.iter().map(|it| self.leave(it))).await;
         }
         unfinished.retain(|growing| !growing.is_deleted());
         let mut report = report(&self.fs, &self.state).await;
@@ -167,13 +157,9 @@ impl Task {
             has_no_others.then(|| redirected.hold(&self.fs, read.len(), read_bytes)).flatten();
         // The root group is not told of these, so they stay if this node is lost.
         let held = held.map(|held| (held, std::mem::take(&mut read)));
-        if report.ok {
-            self.keep_touches().await;
-        }
         let is_provisional = report.ok && !unfinished.is_empty();
         let ending = Ending {
             read: if report.ok && !is_provisional { read.clone() } else { Vec::new() },
-            has_peers: is_no_retry,
             is_provisional,
             has_left_input,
             ..self.ending(end, &report)
@@ -228,27 +214,6 @@ impl Task {
         join_all(closed).await;
     }
 
-    /// Its files have committed, so a repeat is to see the times that it has set.
-    async fn keep_touches(&self) {
-        let touched = Vec::from_iter(self.state.identity.progress.take_touched());
-        for some in touched.chunks(ENDED_AT_ONCE) {
-            let keep = |&id: &GenId| {
-                Request::Shard(id.shard(), ShardOp::KeepTouch(id, self.started.attempt))
-            };
-            join_all(some.iter().map(|id| self.fs.node.call(keep(id)))).await;
-        }
-    }
-
-    fn fail_if_no_retry(&self) -> bool {
-        let Some(path) = self.state.identity.false_sight() else { return false };
-        self.state.fail(&format!(
-            "passed for the retry of a failed task with the same command line, so it was not told \
-             that {path} has failed, and it wrote none of that task's files again; give each task \
-             its own --task"
-        ));
-        true
-    }
-
     async fn while_member<T>(
         &self,
         work: impl Future<Output = Result<T, Refusal>>,
@@ -295,27 +260,14 @@ impl Task {
         }
     }
 
-    /// Leaves a file that grows on. To wait for its other writers could deadlock, so their retries must
-    /// not drop this task's bytes. True if those are in a committed version now, as appends can be.
-    async fn leave(&self, growing: &Arc<GrowingFile>) -> bool {
+    /// Leaves a file that grows on, since to wait for its other writers could deadlock. Tells the log
+    /// that no restore may drop this task's bytes. A closed one with no rule commits, as for a reader.
+    async fn leave(&self, growing: &GrowingFile) {
+        if !growing.leave() {
+            return;
+        }
         let has_rule = self.fs.node.pipeline().file_rule(&growing.named.path()).is_some();
-        let can_commit = !has_rule && !growing.is_open();
-        if !can_commit
-            && growing.is_shared()
-            && growing.keep_appends_of(&self.fs.node, &self.state).await
-        {
-            return true;
-        }
-        if growing.leave() {
-            self.share(growing, can_commit).await;
-        }
-        false
-    }
-
-    /// Tells the log that no retry may go back to before a file. A closed one with no rule
-    /// `can_commit` instead, as it would for a reader, and those retries start from that.
-    async fn share(&self, growing: &GrowingFile, can_commit: bool) {
-        if can_commit {
+        if !has_rule && !growing.is_open() {
             growing.want(tokio::time::Instant::now() + WANTED_FOR);
         }
         let share = Request::Shard(growing.id.shard(), ShardOp::Share(growing.id));

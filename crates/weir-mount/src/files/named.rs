@@ -67,11 +67,6 @@ impl Named {
         self.last_seen.lock().1.clone()
     }
 
-    /// Whether its time depends on who asks: see [`weir_core::Touch`].
-    pub fn is_touched(&self) -> bool {
-        self.last_seen.lock().1.file().is_some_and(|file| file.current.touch.is_some())
-    }
-
     pub fn saw(&self, entry: &Entry) {
         self.last_seen.lock().1 = entry.clone();
     }

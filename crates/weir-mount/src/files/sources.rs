@@ -1,7 +1,6 @@
 //! The files that a task has opened, from which its outputs may be made.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
-use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Inputs, MOST_MADE_FROM, MadeFrom, Name};
@@ -17,16 +16,6 @@ const LOOKED_BACK: usize = MOST_MADE_FROM * MOST_MADE_FROM;
 #[derive(Default)]
 pub(crate) struct Sources {
     kept: Mutex<Kept>,
-    /// When it first opened each, by inode.
-    opened_ns: Mutex<Opened>,
-    pub has_listed: AtomicBool,
-}
-
-#[derive(Default)]
-struct Opened {
-    by_inode: Latest<u64, i64>,
-    /// The earliest of those that are forgotten.
-    forgotten_ns: Option<i64>,
 }
 
 /// The files under `keep = { until = … }`.
@@ -133,18 +122,6 @@ impl<K: Ord, V> Latest<K, V> {
 }
 
 impl Sources {
-    pub fn opened(&self, inode: u64) {
-        let Opened { by_inode, forgotten_ns } = &mut *self.opened_ns.lock();
-        let first_ns = by_inode.get_mut(&inode).map_or_else(weir_node::wall_ns, |ns| *ns);
-        *forgotten_ns = by_inode.insert(inode, first_ns).into_values().chain(*forgotten_ns).min();
-    }
-
-    /// Once it has forgotten some, any file may be among those.
-    pub fn first_opened_ns(&self, inode: u64) -> Option<i64> {
-        let Opened { by_inode, forgotten_ns } = &mut *self.opened_ns.lock();
-        by_inode.get_mut(&inode).copied().or(*forgotten_ns)
-    }
-
     pub fn opened_kept(&self, path: Name, until: Name, version: GenId) {
         let Kept { opened, forgotten, trail, .. } = &mut *self.kept.lock();
         let record = MadeFrom::new(&until, &path, Some(version));

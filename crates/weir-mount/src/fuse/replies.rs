@@ -112,7 +112,7 @@ pub(crate) fn entry(call: &Call, reply: ReplyEntry, found: Result<Found>) {
         let is_committed = found.node_id == found.attributes.inode
             // Only GETATTR counts its other names exactly.
             && found.attributes.links == 1
-            && call.fs.inodes.get(found.node_id).is_ok_and(|inode| inode.committed().is_some_and(|it| !it.is_touched()));
+            && call.fs.inodes.get(found.node_id).is_ok_and(|inode| inode.committed().is_some());
         let life = if is_committed { COMMITTED_LIFE } else { NO_CACHING };
         reply.entry_with_ttls(life, NO_CACHING, &attr, Generation(0));
     });

@@ -72,8 +72,6 @@ pub(crate) struct GrowingFile {
     pub(super) written_ns: AtomicI64,
     pub append_turns: AppendTurns,
     pub appended: parking_lot::Mutex<Appended>,
-    /// Its `written_ns` at the last [interim](super::interim) version. Held while one is made.
-    pub(super) last_interim_ns: tokio::sync::Mutex<i64>,
     /// Another task's unfinished file has taken its name, and it grows on behind that.
     pub is_displaced: AtomicBool,
     /// Writes that have returned may still be in here.
@@ -156,7 +154,6 @@ impl GrowingFile {
             written_ns: wall_ns().into(),
             append_turns: AppendTurns::default(),
             appended: Default::default(),
-            last_interim_ns: Default::default(),
             is_displaced: false.into(),
             ring_slot: Default::default(),
             zeros_end: 0.into(),

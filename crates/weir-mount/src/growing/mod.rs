@@ -6,11 +6,11 @@
 
 pub mod after_close;
 pub mod append_turns;
+#[allow(dead_code)]
 pub mod appended;
 pub mod commit_or_fail;
 pub mod death;
 pub mod file;
-pub mod interim;
 pub mod kernel_size;
 pub mod news_for_writers;
 pub mod night_record;

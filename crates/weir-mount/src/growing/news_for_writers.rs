@@ -90,7 +90,7 @@ impl GrowingFile {
                 let is_rewritten = |view: &DirView| {
                     let entry = view.get(&place.name);
                     let file = entry.as_ref().and_then(|entry| entry.file());
-                    (!file.is_some_and(|file| task.identity.has_failed(file))).then_some(())
+                    (!file.is_some_and(|file| task.identity.has_left_failed(file))).then_some(())
                 };
                 node.wait_for(place.dir, Some(&place.name), |view, _| is_rewritten(view)).await;
             }

@@ -17,12 +17,6 @@ impl GrowingFile {
         self.has_task(|task| task.key == process.task.key) || self.has_author(process)
     }
 
-    /// Whether it is closed, and all its tasks have failed, among them an earlier attempt of `task`.
-    pub fn is_left_by_attempt_before(&self, task: &TaskState) -> bool {
-        let is_abandoned = self.state.borrow().growth.is_abandoned();
-        is_abandoned && self.has_task(|it| task.identity.follows(it.identity.attempt))
-    }
-
     /// Whether several tasks write it.
     pub fn is_shared(&self) -> bool {
         self.state.borrow().tasks.len() > 1

@@ -1,6 +1,5 @@
 //! One open directory.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -59,13 +58,11 @@ pub(crate) struct Snapshot {
     pub view: DirView,
     /// How many names came before the last request's first, and the last of those.
     pub passed: (usize, Option<Name>),
-    /// See `retry::hidden_names`.
-    pub hidden: HashSet<Name>,
 }
 
 impl Snapshot {
     pub fn of(view: &DirView) -> Self {
-        Self { view: view.snapshot(), passed: (0, None), hidden: HashSet::new() }
+        Self { view: view.snapshot(), passed: (0, None) }
     }
 
     /// Offers names from the `first` on, until `is_full`. False if there are none.
@@ -75,7 +72,7 @@ impl Snapshot {
         }
         let (passed, last) = self.passed.clone();
         let entries = self.view.entries_after(last.as_deref().unwrap_or_default());
-        let mut entries = entries.filter(|(name, _)| !self.hidden.contains(name)).peekable();
+        let mut entries = entries.peekable();
         for (name, _) in entries.by_ref().take(first - passed) {
             self.passed = (self.passed.0 + 1, Some(name));
         }

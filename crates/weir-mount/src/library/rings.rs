@@ -62,8 +62,6 @@ pub(crate) async fn lend_ring(
 ) -> Option<Order> {
     let (fs, process, tid, uid) = (&call.fs, call.process(), call.tid, call.uid);
     if order.kind == Order::POSITION {
-        let shared = handle.write_handle.get().filter(|it| it.growing.is_shared());
-        shared.inspect(|it| it.growing.appended.lock().mix(handle.opener.task.key));
         return Some(Order { offset: handle.position.correct(order.offset), ..order });
     }
     if order.kind == Order::OUTPUT {

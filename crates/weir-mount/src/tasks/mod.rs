@@ -1,5 +1,6 @@
 //! Tasks: one `weir run` with its descendants, or one process outside any.
 
+#[allow(dead_code)]
 pub mod fed;
 pub mod folders;
 pub mod identity;
@@ -8,10 +9,10 @@ pub mod links;
 pub mod listed;
 pub mod locks;
 pub mod made;
+#[allow(dead_code)]
 pub mod progress;
 pub mod stale;
 pub mod standby;
 pub mod task;
-pub mod temporaries;
 pub mod totals;
 pub mod views;

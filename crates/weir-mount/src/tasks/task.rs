@@ -230,7 +230,6 @@ impl TaskState {
         }
         self.identity.wrote(growing.named());
         self.identity.made.wrote(id);
-        self.fed.ended(id, is_deleted);
         match failure {
             _ if self.step.is_none() || is_deleted => {}
             Some(cause) if ledger.failures.len() < FAILURES_REMEMBERED => {

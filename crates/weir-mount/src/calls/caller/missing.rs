@@ -8,7 +8,7 @@ use weir_process::syscall::{self, Syscall};
 use crate::calls::call::Call;
 use crate::calls::caller::fillers::Fillers;
 use crate::calls::caller::filling::Folder;
-use crate::calls::caller::{places, retry};
+use crate::calls::caller::retry;
 use crate::error::{Error, Result};
 use crate::waits::waiters::Awaited;
 
@@ -32,11 +32,7 @@ pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
         found = retry::await_entry(call, path) => found?,
         why = gone_quiet(&call.fs.node, path), if !is_open => return Err(why.at(path).into()),
     };
-    // To a retry, what its earlier attempt left is absent.
-    let (place, entry) = places::place_in(call, place.dir, place.name).await?;
-    let is_hidden = entry.is_none() && call.identity().is_retry;
-    let is_in_place = place.path == *path && first_dir.is_none_or(|dir| dir == place.dir);
-    if is_hidden { Err(Error::plain(libc::ENOENT)) } else { Ok(is_in_place) }
+    Ok(place.path == *path && first_dir.is_none_or(|dir| dir == place.dir))
 }
 
 /// For a folder that is missing. Waits for it as long as a listing of the nearest one above it would wait

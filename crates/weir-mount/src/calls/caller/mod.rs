@@ -1,7 +1,5 @@
-//! What a caller sees. That depends on its program, its task's earlier attempts and its locks.
+//! What a caller sees. That depends on its program, its task and its locks.
 
-pub mod ahead;
-mod consumed;
 pub mod fillers;
 pub mod filling;
 pub mod guests;
@@ -15,5 +13,6 @@ pub mod retry;
 mod scans;
 pub mod sharing;
 pub mod stale;
+pub mod taking;
 pub mod tar;
 pub mod whereabouts;

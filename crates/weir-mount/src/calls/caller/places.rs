@@ -4,7 +4,7 @@ use weir_core::{DirId, DirView, Entry, Kind, Name, Refusal};
 use weir_node::awaiting::{Place, Walk, walk};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{programs, retry};
+use crate::calls::caller::programs;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::fs::new_meta;
@@ -27,10 +27,7 @@ pub(crate) async fn place_in(
     if let Some(entry) = &entry {
         call.fs.inodes.named_by(entry.inode).inspect(|known| known.revive(entry));
     }
-    let entry = match retry::is_absent_dir(call, entry.as_ref(), &path).await? {
-        true => None,
-        false => call.process().task.identity.sees(&path, entry),
-    };
+    entry.as_ref().inspect(|entry| call.identity().lineage.saw(entry));
     Ok((Place { dir, name, path }, entry))
 }
 

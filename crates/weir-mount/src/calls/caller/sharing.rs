@@ -5,8 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use weir_core::GenId;
-use weir_process::mappings;
-use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
 use crate::files::named::NamedFile;
@@ -56,26 +54,6 @@ pub(crate) fn is_apart(call: &Call, growing: &GrowingFile) -> bool {
     task.step.is_some()
         && growing.has_task(|other| other.key != task.key)
         && !growing.appended.lock().is_mixed(task.key)
-}
-
-/// Only the library tells the mount when a program asks where its append has gone.
-pub(crate) async fn will_append(call: &Call, growing: &GrowingFile) {
-    let task = &call.process().task;
-    let matters = task.step.is_some() && !growing.appended.lock().is_mixed(task.key);
-    if matters && !mappings::has_library(call.tid).await {
-        growing.appended.lock().mark_unseen(task.key);
-    }
-}
-
-/// Any lookup but that of a plain append or rewrite tells the caller that another task has made the name.
-pub(crate) async fn will_find(call: &Call, growing: &GrowingFile) {
-    let is_blind =
-        |flags| flags & (libc::O_APPEND | libc::O_TRUNC) != 0 && flags & libc::O_EXCL == 0;
-    if is_apart(call, growing)
-        && !matches!(Box::pin(syscall::current(call.tid)).await, Syscall::Open { flags, .. } if is_blind(flags))
-    {
-        growing.appended.lock().mix(call.process().task.key);
-    }
 }
 
 /// Whether `stat` tells the caller a growing file's real size. A database must be looked at

@@ -4,7 +4,7 @@ use weir_core::{Name, State};
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{ahead, guests, places, sharing};
+use crate::calls::caller::{guests, places};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::placeholder;
 use crate::calls::stat::attributes::Attributes;
@@ -44,11 +44,9 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         }
         Ok(dir) => match places::place_below(call, &parent, dir, name).await? {
             (place, Some(entry)) => {
-                ahead::will_find(call, &place.path, &entry).await?;
                 let is_growing = entry.file().is_some_and(|it| it.current.state == State::Growing);
-                if let Some(growing) = is_growing.then(|| call.fs.growing_here(&entry)).flatten() {
-                    sharing::will_find(call, &growing).await;
-                } else if is_growing
+                if is_growing
+                    && call.fs.growing_here(&entry).is_none()
                     && let Some(link) = Box::pin(guests::link_for(call, &place, &entry)).await?
                 {
                     return Ok(found::found(call, place, &link, parent_id));

@@ -1,7 +1,6 @@
 //! OPENDIR and READDIR. A listed reader of a ruled directory gets the end only when it has fired.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::TryFutureExt;
 use parking_lot::Mutex;
@@ -23,7 +22,6 @@ use crate::processes::second_walk::{SecondWalk, Want};
 use crate::waits::waiters::Awaited;
 
 pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
-    call.identity().sources.has_listed.store(true, Relaxed);
     let (node, inode) = (&call.fs.node, call.fs.inodes.get(node_id)?);
     let (dir, path) = match &*inode {
         Inode::Dir(dir) => (Some(dir), path_of(call, dir).await?),
@@ -169,10 +167,7 @@ pub(crate) async fn readdir(
             }
             let mut snapshot = match known {
                 Some(snapshot) => snapshot,
-                None => Snapshot {
-                    hidden: retry::hidden_names(call, *dir, path).await?,
-                    ..call.look(*dir, path, Snapshot::of).await?
-                },
+                None => call.look(*dir, path, Snapshot::of).await?,
             };
             snapshot.offer(first.unwrap_or(0), is_full);
             *kept.lock() = Some(snapshot);

@@ -4,7 +4,7 @@ use weir_core::{Entry, Name, Outcome, Refusal, ShardOp, Symlink, Topic};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{notes, places, retry};
+use crate::calls::caller::{notes, places};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::{postponed, saving};
 use crate::error::{Error, Result, Why};
@@ -34,9 +34,6 @@ pub(crate) async fn finish_mkdir(call: &Call) -> Result<()> {
 
 async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
     notes::will_make_dir(call, place).await?;
-    if let Some(entry) = retry::make_again(call, place).await? {
-        return saving::made(call, place, &entry).await.map(|()| entry);
-    }
     let maker = call.process().task.identity.attempt;
     let made = call.fs.node.mkdir(place.dir, place.name.clone(), new_meta(mode), maker);
     match call.logged(&place.path, made).await? {
@@ -44,17 +41,13 @@ async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
             saving::made(call, place, &entry).await?;
             Box::pin(notes::added(call, place, false)).await.map(|()| entry)
         }
-        Err(refusal) => {
-            let error = refused(call, place, refusal).await;
-            retry::keep_in_sight(call, place).await.and(Err(error))
-        }
+        Err(refusal) => Err(refused(call, place, refusal).await),
     }
 }
 
 /// The kernel carries a pipe's bytes itself.
 pub(crate) async fn mkfifo(call: &Call, parent: u64, name: Name, mode: u16) -> Result<Found> {
     let place = places::new_place(call, parent, name.clone()).await?;
-    retry::roll_back(call, &place).await?;
     notes::will_add(call, &place).await?;
     let pipe = ShardOp::MakePipe { dir: place.dir, name, meta: new_meta(mode) };
     match call.change(&place, pipe).await? {
@@ -70,7 +63,6 @@ pub(crate) async fn unsupported(call: &Call, parent: u64, name: Name, what: &'st
 
 pub(crate) async fn symlink(call: &Call, parent: u64, name: Name, target: Name) -> Result<Found> {
     let place = places::new_place(call, parent, name.clone()).await?;
-    retry::roll_back(call, &place).await?;
     notes::will_add(call, &place).await?;
     let maker = call.identity().attempt;
     let new_at = maker.and_then(|_| call.identity().links.new_at(&place));

@@ -10,7 +10,7 @@ use weir_core::{DirId, Entry, Kind, Name, Outcome, Query, Request, ShardOp, Stat
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{notes, places, programs, retry};
+use crate::calls::caller::{notes, places, programs, taking};
 use crate::calls::names::thinning;
 use crate::calls::names::{hard_links, saving};
 use crate::calls::write::current_entry;
@@ -37,8 +37,7 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
     }
     call.logged(&place.path, removals.all_logged()).await?;
     notes::will_remove(call, &place).await?;
-    Box::pin(retry::will_give_up(call, &place)).await?;
-    retry::roll_back(call, &place).await?;
+    Box::pin(taking::will_remove(call, &place)).await?;
     let removed = call.fs.node.rmdir(place.dir, place.name.clone());
     let removed = call.logged(&place.path, removed).await?;
     removed.map_err(|refusal| Why::from(refusal).at(&place.path))?;
@@ -51,7 +50,7 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
 pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     let (place, process) = (places::new_place(call, parent, name.clone()).await?, call.process());
     notes::will_remove(call, &place).await?;
-    Box::pin(retry::will_give_up(call, &place)).await?;
+    Box::pin(taking::will_remove(call, &place)).await?;
     // Readers that have it open are owed the commit of a file that was closed before this.
     let (entry, hold) = current_entry::held_entry(call, &place, false).await?;
     let has_bytes = |entry: &Entry| {

@@ -7,7 +7,7 @@ use weir_node::awaiting::Place;
 use weir_tasks::Terms;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{notes, places, retry};
+use crate::calls::caller::{notes, places, retry, taking};
 use crate::calls::names::hard_links;
 use crate::calls::names::new_rule::{self, HeldBelow, may_change_rule, must_grow_again};
 use crate::calls::names::{make, remove, saving};
@@ -26,7 +26,8 @@ pub(crate) async fn rename(
     let parents = (from.0, to.0);
     let from = places::new_place(call, from.0, from.1).await?;
     let to = places::new_place(call, to.0, to.1).await?;
-    retry::roll_back_ends(call, &from, &to, no_replace).await?;
+    retry::will_write_over(call, &to);
+    Box::pin(taking::will_rename(call, &from, &to, no_replace)).await?;
     let (entry, hold) = current_entry::held_entry(call, &from, true).await?;
     let mut entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
     let (replaced, _replaced_hold) = current_entry::held_entry(call, &to, !no_replace).await?;

@@ -25,9 +25,6 @@ pub(crate) fn open_created(
     let Inode::File(node) = &*call.fs.inodes.get(node_id)? else {
         return Err(Error::plain(libc::ESTALE));
     };
-    if access.truncates() {
-        growing.appended.lock().continues = Some(false);
-    }
     if !access.may_write() {
         growing.release(&hold.write_handle(call.process()));
     }

@@ -21,7 +21,7 @@ pub(crate) enum Plan {
     Join(Arc<GrowingFile>),
     Empty,
     Read(Generation, Pace),
-    /// Nothing to read, but a write from the start will make it good.
+    /// Nothing to read, until it is emptied.
     Unreadable(Why),
 }
 
@@ -76,6 +76,8 @@ impl Opening<'_> {
             (_, Err(Why::Busy)) => None,
             _ if access.truncates() => Some(Plan::Empty),
             (_, Ok(_)) => read(Pace::FullCount),
+            // It may be opened only to be locked or measured. Its reads and writes get the error.
+            (_, Err(why @ Why::Failed(_))) if !is_listed => Some(Plan::Unreadable(why)),
             (_, Err(why))
                 if access.appends() || !access.may_write() || access.reads() && is_listed =>
             {

@@ -7,7 +7,7 @@ use weir_node::awaiting::Place;
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
-use crate::calls::caller::{ahead, retry, sharing};
+use crate::calls::caller::{retry, sharing};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{new_file, small};
 use crate::calls::pages;
@@ -97,7 +97,6 @@ pub(crate) async fn open_node(
     if let Ok(handle) = call.fs.handles.get(opened.handle) {
         match handle.file.content() {
             Content::Growing(growing) if access.truncates() => {
-                growing.appended.lock().empty(call.process().task.key);
                 let path = growing.named.path();
                 if let Some(until) = awaited_by(&call.fs.node.pipeline(), &path) {
                     call.identity().sources.empties(path, until, growing.id);
@@ -111,9 +110,6 @@ pub(crate) async fn open_node(
 }
 
 fn note_source(call: &Call, Handle { file, .. }: &Handle) {
-    if call.identity().attempt.is_some() {
-        call.identity().sources.opened(file.named.inode);
-    }
     let path = file.named.path();
     let until = awaited_by(&call.fs.node.pipeline(), &path);
     if let Some((until, version)) = until.zip(file.content().generation()) {
@@ -133,10 +129,6 @@ impl Opening<'_> {
             retry::await_retry(call, &path).await?;
         }
         let mut place = self.place_of(&path).await?;
-        if let Some(place) = place.as_ref().filter(|_| !self.access.truncates() && !self.in_create)
-        {
-            retry::await_displaced(call, place).await?;
-        }
         loop {
             let Some((found, entry)) = self.find(place.take(), &path, rule).await? else {
                 match self.vanished(&path).await? {
@@ -153,7 +145,6 @@ impl Opening<'_> {
                 u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;
             call.permit(entry.meta.mode, wanted)?;
             if self.access.reads() && !self.access.truncates() {
-                ahead::will_read(call, &path, &entry).await?;
                 call.identity().sources.inherit(&path, &file.current.made_from);
             }
             let named = call.fs.inodes.named(found.clone(), &entry);

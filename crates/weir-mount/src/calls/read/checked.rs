@@ -29,7 +29,6 @@ pub(crate) async fn read(call: &Call, handle: &Handle, read: ReadRequest) -> Res
             if read.for_cache && read.offset > growing.len() {
                 return Err(Why::Plain(libc::EINVAL).at(&path));
             }
-            growing.appended.lock().mix(handle.opener.task.key);
             growing.check_covers_freed();
             let bytes = growing.writer.read(read.offset, read.len).await.map_err(Why::from);
             return growing.failure().map_or(bytes, Err).map_err(|why| why.at(&path));

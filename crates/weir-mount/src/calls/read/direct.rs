@@ -40,7 +40,6 @@ impl Handle {
             true => !growing.ring_slot.is_attached() && read.offset <= growing.len(),
             false => growing.ring_slot.catch_up(),
         };
-        growing.appended.lock().mix(self.opener.task.key);
         let slices = is_current.then(|| growing.writer.try_read(read.offset, read.len))??;
         if let Some(write_handle) = self.write_handle.get().filter(|_| read.for_cache) {
             write_handle.mapped.store(true, Relaxed);

@@ -9,7 +9,6 @@ use weir_process::exit::Exit;
 use weir_process::syscall;
 
 use crate::calls::call::Call;
-use crate::calls::caller::sharing;
 use crate::calls::pages;
 use crate::calls::write::first_write::{self, Edit};
 use crate::calls::write::resize::Resize;
@@ -69,7 +68,8 @@ pub(crate) fn try_write(
     let offset = write.offset.unwrap_or_else(|| growing.len());
     let is_written = growing.writer.try_write(offset, bytes).is_ok();
     if is_written {
-        appending.inspect(|_| handle.appended(growing, write, offset..offset + bytes.len() as u64));
+        appending
+            .inspect(|_| handle.position.appended(write.kernels_end, offset + bytes.len() as u64));
         handle.wrote(growing, bytes.len());
     }
     is_written
@@ -128,21 +128,12 @@ impl Handle {
         turn.ok_or_else(|| growing.refuse(Why::Outdated))
     }
 
-    /// It must have the file's turn to append.
-    fn appended(&self, growing: &GrowingFile, write: WriteRequest, at: Range<u64>) {
-        self.position.appended(write.kernels_end, at.end);
-        growing.appended.lock().add(self.opener.task.key, at);
-    }
-
     pub fn note_write(&self, growing: &GrowingFile, len: usize) {
         self.note_passing_write(growing, len, &[]);
     }
 
     /// See [`Handle::note_passing_change`].
     fn note_passing_write(&self, growing: &GrowingFile, len: usize, passed: &[Arc<OpenFile>]) {
-        if len == 0 || !self.appends.load(Relaxed) {
-            growing.appended.lock().overwrite(self.opener.task.key);
-        }
         self.opener.task.totals.bytes_written.fetch_add(len as u64, Relaxed);
         self.note_passing_change(growing, passed);
         growing.wrote();
@@ -178,9 +169,6 @@ pub(crate) async fn write(
     if write.from_cache {
         write_handle.mapped.store(true, Relaxed);
         handle.file.enlist_mappers(growing);
-        for mapper in handle.file.mappable_handles() {
-            growing.appended.lock().overwrite(mapper.opener.task.key);
-        }
         let offset = write.offset.unwrap_or_default();
         let written = call.wait(&path, Awaited::Room, write_back(handle, growing, offset, bytes));
         written.await?.inspect_err(refuse_mappers)?;
@@ -191,9 +179,6 @@ pub(crate) async fn write(
         Box::pin(handle.file.judge_forks(growing)).await;
         pages::written_back(&call.fs, &handle.file, growing, offset..offset + len).await;
         return Ok(());
-    }
-    if write.offset.is_none() && write_handle.last_tid.load(Relaxed) != call.tid {
-        Box::pin(sharing::will_append(call, growing)).await;
     }
     write_handle.sign(call.process(), call.tid);
     // Other tasks' pages will be out of date, but do not count as that until it has been made.
@@ -215,7 +200,7 @@ pub(crate) async fn write(
         let written = growing.writer.write_held(offset, bytes).await;
         written.map_err(|error| growing.refuse(error.into()))?;
         if turn.is_some() {
-            handle.appended(growing, write, at.clone());
+            handle.position.appended(write.kernels_end, at.end);
         }
         Ok(at)
     };
@@ -328,7 +313,6 @@ async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
         // It may have been cut as it was copied.
         if is_first {
             let resize = Resize::begin(handle, growing, size..old_size).await;
-            growing.appended.lock().overwrite(handle.opener.task.key);
             handle.note_passing_change(growing, &resize.passed);
             resize.end(&call.fs, handle, growing).await;
         }
