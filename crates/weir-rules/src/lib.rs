@@ -12,6 +12,7 @@ mod missing;
 mod pattern;
 mod pipeline;
 mod read_toml;
+mod saving;
 mod schema;
 mod size;
 mod slips;
@@ -23,6 +24,7 @@ pub use missing::{Filler, Filling, is_journal};
 pub use nix::sys::signal::Signal;
 pub use pattern::{Pattern, PatternError};
 pub use pipeline::{DirCommit, DirRule, FileCommit, FileRule, Keep, Pipeline, Retry, Step, Stream};
+pub use saving::unserved;
 pub use size::{SizeError, parse_size};
 pub use template::Template;
 

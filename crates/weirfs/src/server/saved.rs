@@ -43,6 +43,9 @@ impl Server {
     /// The top of the mount stands for all that is committed by now.
     pub(super) async fn wait_saved(&self, path: &Name, caller: Option<Attempt>) -> Result<()> {
         ensure!(self.node.pipeline().saves_within(path), NO_RULE);
+        if let Some(why) = self.node.pipeline().unserved_within(path) {
+            bail!("{why}, and run `weir apply`");
+        }
         if !path.is_empty() && !self.is_deleted_for_saving(path, caller).await? {
             Box::pin(self.wait(path, false, caller)).await?;
             self.prepare(path).await?;

@@ -59,3 +59,23 @@ fn so_it_does_if_the_archive_has_been_copied_since() {
         drop(waited.succeeds())
     });
 }
+
+#[test]
+fn nothing_counts_as_saved_to_a_url_that_an_earlier_release_has_stored() {
+    let cluster = upgraded("url");
+    assert_eq!(cluster.task(0, "image", "cat a.fits").succeeds(), "1\n");
+    assert_says(&cluster.weir(&["status", "--json"]).stdout, "is a URL");
+    assert_says(&cluster.weir(&["wait", "--saved", "a.fits"]).fails(), "is a URL");
+    assert_says(&cluster.weir(&["wait", "--saved"]).fails(), "is a URL");
+    for _is_running in [true, false] {
+        assert_says(&cluster.weir(&["down", "--discard"]).fails(), "names a URL");
+    }
+
+    (0..3).for_each(|node| cluster.spawn_node(node, &[]));
+    cluster.wait_healthy();
+    let rules = cluster.root().join("new.toml");
+    let rule = format!("files = [{{ path = '*.fits', save_to = {:?} }}]", archive(&cluster));
+    fs::write(&rules, rule).unwrap();
+    cluster.weir(&["apply", rules.to_str().unwrap()]).succeeds();
+    assert_eq!(saved(&cluster, ""), ["a.fits: 1"]);
+}

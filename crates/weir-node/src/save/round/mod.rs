@@ -108,6 +108,9 @@ impl Saver {
     }
 
     async fn work(&mut self, known: Option<Site>, before: &[Debt]) -> io::Result<Report> {
+        if let Some(why) = weir_rules::unserved(&self.save_to) {
+            return Err(io::Error::other(why));
+        }
         self.locate(move |save_to| reach(save_to, known.as_ref())).await?;
         let (save_to, rules) = (self.save_to.clone(), self.node.pipeline());
         // Two rules may have different names for one folder, and must not fence each other out.

@@ -52,7 +52,10 @@ impl Results {
             ssh.gather_notes(&client.cluster).await?;
         }
         let is_marked = client.cluster.dir.join(MAY_LACK_RESULTS).exists();
+        let rules = survey.overview.as_ref().map_or(&*client.cluster.rules, |it| &it.rules.text);
+        let has_url = Pipeline::reread(rules).is_ok_and(|it| it.unserved_within(b"").is_some());
         let doubt = match &survey.overview {
+            _ if has_url => Some("a rule names a URL, until `weir apply` gives it a directory"),
             Some(overview) if overview.is_complete() => {
                 let saves = !overview.rules.pipeline.targets().is_empty();
                 (saves && survey.nodes.iter().any(may_commit)).then_some("a node did not answer")

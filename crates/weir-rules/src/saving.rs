@@ -1,0 +1,27 @@
+//! What `save_to` can be given.
+
+use crate::Pipeline;
+
+/// Why nothing can be saved to `save_to`, if it is a URL.
+///
+/// Earlier releases took one for a relative path, and stored `s3://bucket` as `/work/s3:/bucket`. So a
+/// scheme counts at any depth.
+pub fn unserved(save_to: &str) -> Option<String> {
+    let is_scheme = |name: &str| {
+        name.starts_with(|it: char| it.is_ascii_alphabetic())
+            && name.chars().all(|it| it.is_ascii_alphanumeric() || "+-.".contains(it))
+    };
+    let mut names = save_to.split('/').filter_map(|name| name.strip_suffix(':'));
+    (save_to.contains("://") || names.any(is_scheme)).then(|| {
+        format!("save_to = {save_to:?} is a URL, which weir cannot save to; name a directory")
+    })
+}
+
+impl Pipeline {
+    /// Why `path`, or something below it, cannot be saved: a stored rule sends it to a URL.
+    pub fn unserved_within(&self, path: &[u8]) -> Option<String> {
+        let below = self.files.iter().filter(|rule| rule.path.can_match_below(path));
+        let mut rules = self.saving_rule(path).into_iter().chain(below);
+        rules.find_map(|rule| unserved(rule.save_to.as_deref()?))
+    }
+}
