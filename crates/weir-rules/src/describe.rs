@@ -20,7 +20,8 @@ impl Display for FileRule {
             write!(f, "; kept {}", self.keep)?;
         }
         if let Some(dir) = &self.save_to {
-            write!(f, "; saved to {}", printable(dir))?;
+            let how = if self.separate { " separately" } else { "" };
+            write!(f, "; saved{how} to {}", printable(dir))?;
         }
         wait_limit(f, self.wait_limit)
     }

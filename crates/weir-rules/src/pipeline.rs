@@ -87,6 +87,11 @@ pub struct FileRule {
     // cluster; it gains no speed. Set it for every result that must last. See journal/one-saver.md.
     /// A directory on ordinary storage that gets a copy once the file is committed.
     pub save_to: Option<String>,
+    // Off by default, since the copy of a MeasurementSet or a zarr store would then mix its versions.
+    // It lets results be deleted from a folder while their copies stay in place; it gains no speed.
+    // Turn it on where each file is a result by itself. See journal/stores.md.
+    /// Its files are saved one by one, and no folder that it matches is a store.
+    pub separate: bool,
     pub wait_limit: Option<Duration>,
 }
 
@@ -177,14 +182,16 @@ impl Pipeline {
         paths.find_map(|path| self.file_rule(path).filter(|_| !path.is_empty()))
     }
 
-    /// The same for a folder, which may be one product. Under `out/*.zarr/**` each store is, as it would be
-    /// under `out/**`, though the rule matches only what is in it.
+    /// Where `folder` is saved, if it is a store or part of one. An earlier release may have stored a rule
+    /// such as `out/*.zarr/**`, which makes stores too, though it matches only what is in them.
     pub fn product_saved_to(&self, folder: &[u8]) -> Option<&str> {
-        self.save_to(folder).or_else(|| {
-            let rule = self.saving_rule(&[folder, b"/_"].concat())?;
-            let is_tree = rule.path.as_str().ends_with("/**") && rule.path.wildcards() > 1;
-            rule.save_to.as_deref().filter(|_| is_tree && !folder.is_empty())
-        })
+        let rule =
+            self.saving_rule(folder).filter(|rule| rule.save_to.is_some()).or_else(|| {
+                let rule = self.saving_rule(&[folder, b"/_"].concat())?;
+                let is_tree = rule.path.as_str().ends_with("/**") && rule.path.wildcards() > 1;
+                (is_tree && !folder.is_empty()).then_some(rule)
+            })?;
+        rule.save_to.as_deref().filter(|_| !rule.separate)
     }
 
     /// Whether `path`, or something below it, may be saved.

@@ -22,6 +22,7 @@ const FILE_KEYS: &[&str] = &[
     "short_reads",
     "keep",
     "save_to",
+    "separate",
     "wait_limit",
 ];
 const DIR_KEYS: &[&str] =
@@ -120,6 +121,7 @@ fn file_rule(table: &Table) -> Result<FileRule, Fault> {
         short_reads: table.read("short_reads", Node::flag)?.unwrap_or_default(),
         keep: table.read("keep", |node| keep(node, &path, &readers))?.unwrap_or_default(),
         save_to: table.read("save_to", save_to)?,
+        separate: table.read("separate", Node::flag)?.unwrap_or_default(),
         await_folders: table.read("await_folders", Node::flag)?.unwrap_or(true),
         wait_limit: table.read("wait_limit", wait_limit)?,
         path,

@@ -1,4 +1,4 @@
-//! What `save_to` can be given.
+//! What `save_to` can be given, and which folders are saved as one thing.
 
 use crate::Pipeline;
 
@@ -18,6 +18,14 @@ pub fn unserved(save_to: &str) -> Option<String> {
 }
 
 impl Pipeline {
+    /// The path of the store that `path` is inside: the topmost folder above it that is saved as one thing,
+    /// and to the same place.
+    pub fn store_of<'p>(&self, path: &'p [u8]) -> Option<&'p [u8]> {
+        let save_to = self.saving_rule(path).filter(|rule| !rule.separate)?.save_to.as_deref()?;
+        let mut above = (0..path.len()).filter(|&end| path[end] == b'/').map(|end| &path[..end]);
+        above.find(|folder| self.product_saved_to(folder) == Some(save_to))
+    }
+
     /// Why `path`, or something below it, cannot be saved: a stored rule sends it to a URL.
     pub fn unserved_within(&self, path: &[u8]) -> Option<String> {
         let below = self.files.iter().filter(|rule| rule.path.can_match_below(path));

@@ -90,6 +90,12 @@ fn file_rule() -> Value {
         ],
     });
     keys["save_to"] = text("A directory on ordinary storage that gets a copy once committed.");
+    keys["separate"] = json!({
+        "description": "Each file is a result by itself, whose copy stays when it is deleted. \
+            Otherwise a folder that the rule matches is a store, whose copy mirrors it.",
+        "type": "boolean",
+        "default": false,
+    });
     table(&["path"], keys)
 }
 

@@ -60,6 +60,7 @@ fn file_lines(rule: &FileRule) -> Vec<Line> {
         ("short_reads", rule.short_reads.then(|| "true".into())),
         ("keep", keep),
         ("save_to", rule.save_to.as_deref().map(string)),
+        ("separate", rule.separate.then(|| "true".into())),
         wait_limit(rule.wait_limit),
     ]);
     lines
