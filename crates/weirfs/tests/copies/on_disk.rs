@@ -1,5 +1,7 @@
 //! What was whole on a disk survives a crash of every node, wherever it has moved and whatever has replaced it.
 
+use std::collections::BTreeSet;
+
 use weir_testkit::{Cluster, wait_until};
 
 use crate::remains::is_salvaged;
@@ -48,8 +50,10 @@ fn so_does_one_that_is_drained_while_it_is_dead() {
     cluster.task(reader, "r", "cmp f $SCRATCH/data").succeeds();
 }
 
-fn disks_in_use(cluster: &Cluster) -> usize {
-    cluster.status().nodes.iter().filter(|node| node.more["spill_bytes"] != 0).count()
+/// The nodes that have anything on disk.
+fn disks(cluster: &Cluster) -> BTreeSet<usize> {
+    let nodes = cluster.status().nodes;
+    (0..nodes.len()).filter(|&node| nodes[node].more["spill_bytes"] != 0).collect()
 }
 
 /// Has each of `nodes` lose its disk, and come back, with the cluster healthy in between.
@@ -70,7 +74,7 @@ fn a_saved_file_whose_holders_are_wiped_in_turn_survives_a_crash() {
     let cluster = with_saved_file(cluster(5, ""));
     for node in holders(&cluster, "f") {
         wipe_in_turn(&cluster, &[node]);
-        assert!(disks_in_use(&cluster) >= 2);
+        assert!(disks(&cluster).len() >= 2);
     }
     crash_all(&cluster);
     cluster.task(0, "r", "cmp f $SCRATCH/data").succeeds();
@@ -80,8 +84,15 @@ fn a_saved_file_whose_holders_are_wiped_in_turn_survives_a_crash() {
 fn only_the_last_copy_on_a_disk_is_repaired_beyond_the_allowance() {
     let cluster = with_saved_file(cluster(5, "").spill("0"));
     for node in holders(&cluster, "f") {
+        // A holder that was the last to start may have been replaced. Its disk still has the file, but repair
+        // asks only the listed holder.
+        let before = &disks(&cluster) - &BTreeSet::from([node]);
+        let stays_on_disk = holders(&cluster, "f").iter().any(|it| before.contains(it));
         wipe_in_turn(&cluster, &[node]);
-        assert_eq!(disks_in_use(&cluster), 1);
+        let after = disks(&cluster);
+        assert!(!after.is_empty());
+        let added = after.difference(&before).count();
+        assert!(added <= usize::from(!stays_on_disk), "from {before:?} to {after:?}");
     }
     crash_all(&cluster);
     cluster.task(0, "r", "cmp f $SCRATCH/data").succeeds();
