@@ -139,6 +139,13 @@ pub struct Generation {
     /// That of its latest `save_to` copy, unless that was made before log format 7.
     #[serde(default, deserialize_with = "crate::added")]
     pub fingerprint: Option<Fingerprint>,
+    /// The size of the copy that it starts as, which it is shown with before it is filled. Its commit, or
+    /// [a cut](crate::ShardOp::Cut), makes this 0.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub start_bytes: u64,
+    /// The digests of the first few paths with listed readers that it has left since its commit.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub past_paths: Vec<u64>,
 }
 
 /// A change of a committed file's or a folder's modification time, which its task's retry is not shown.
@@ -408,6 +415,8 @@ impl Generation {
             number: 0,
             left_in: 0,
             fingerprint: None,
+            start_bytes: 0,
+            past_paths: Vec::new(),
             made_from: Vec::new(),
             has_moved: false,
             touch: None,
@@ -447,6 +456,21 @@ impl Generation {
     /// The latest generation that may yet become the one before it.
     pub fn growing_behind(&self) -> Option<GenId> {
         self.behind.iter().rev().find(|it| it.state == State::Growing).map(|it| it.id)
+    }
+
+    /// Whether it was at `path`, which it has left, once it was committed. See [`Self::past_paths`].
+    pub fn was_committed_at(&self, path: &[u8]) -> bool {
+        self.past_paths.contains(&crate::digest(0, [path]))
+    }
+
+    pub(crate) fn leave(&mut self, path: &[u8]) {
+        const MOST_PAST_PATHS: usize = 16;
+        if self.state.sum().is_some()
+            && self.past_paths.len() < MOST_PAST_PATHS
+            && !self.was_committed_at(path)
+        {
+            self.past_paths.push(crate::digest(0, [path]));
+        }
     }
 
     /// Whether it is only what survived of a failed generation.

@@ -233,6 +233,14 @@ pub enum ShardOp {
         by: Incarnation,
         is_replaced: bool,
     },
+    /// Notes that a hard link to this generation has been made. Refused with [`Refusal::Changed`] unless it
+    /// is still the current one of a name.
+    Link {
+        original: GenId,
+        twin: GenId,
+    },
+    /// Comes before a truncation to less than this generation's [`Generation::start_bytes`].
+    Cut(GenId),
 }
 
 /// What a lock covers.
@@ -277,6 +285,17 @@ pub struct Create {
     /// has this inode whatever it replaces.
     #[serde(default, deserialize_with = "crate::added")]
     pub inode: Option<u64>,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub basis: Basis,
+}
+
+/// What the sender of a create knows of the file that it copies or changes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Basis {
+    /// See [`Generation::start_bytes`].
+    pub bytes: u64,
+    /// That file's [`Generation::twins`]. If it has gained one, the create is refused with [`Refusal::Changed`].
+    pub twins: Option<Vec<GenId>>,
 }
 
 impl Create {
@@ -358,7 +377,7 @@ pub struct Following {
     /// Which rules the later entries of the log go by, so that the earlier ones replay as they ran.
     /// From 1 on, a deleted file is still saved, a rename keeps what it replaces until the commit and
     /// may cross shards, and a failed file may have any number of holders.
-    /// Edition 2 came with format 5 of the log, and edition 3 with format 6.
+    /// Edition 2 came with format 5 of the log, edition 3 with format 6, and edition 5 with format 9.
     #[serde(default, deserialize_with = "crate::added")]
     pub edition: u32,
     #[serde(default, deserialize_with = "crate::added")]

@@ -122,6 +122,7 @@ impl Cluster {
             moved_from: None,
             author: None,
             inode: None,
+            basis: Default::default(),
         };
         self.call(node, Request::Shard(dir.shard(), ShardOp::Create(create))).map(|_| generation)
     }

@@ -284,6 +284,7 @@ mod tests {
             moved_from: None,
             author: None,
             inode: None,
+            basis: Default::default(),
         })
     }
 

@@ -34,6 +34,7 @@ impl Shard {
             )));
         }
         (committed.state, committed.holders) = (State::Committed(sum), vec![home, second]);
+        committed.start_bytes = 0;
         (committed.lost_inputs, committed.brought, committed.behind, committed.has_moved) =
             Default::default();
         if !matches!(committed.author, Some(Author::Remains(_))) {

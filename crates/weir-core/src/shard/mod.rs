@@ -263,6 +263,8 @@ impl Shard {
                     generation.twins.extend(is_linked.then_some(twin));
                 })
             }
+            ShardOp::Link { original, twin } => self.note_link(original, twin, output)?,
+            ShardOp::Cut(id) => self.edit(id, output, |generation| generation.start_bytes = 0),
             ShardOp::AddErrands(errands) => self.errands.add(errands, output.version)?,
             ShardOp::ErrandsDone(ids) => self.errands.done(&ids),
             ShardOp::Arrive(transfer) => return self.arrive(sender, *transfer, output),

@@ -171,6 +171,7 @@ impl Shard {
             moved_from,
             author,
             inode: chosen,
+            basis,
         } = create;
         if id.home != sender {
             return Err(Refusal::Retired);
@@ -199,6 +200,12 @@ impl Shard {
         {
             return Err(Refusal::Changed);
         }
+        if let Some((seen, id)) = basis.twins.zip(moved_from.or(old_file.map(|it| it.current.id)))
+            && let Some(changed) = self.generation(id).filter(|it| it.state.sum().is_some())
+            && !changed.twins.iter().all(|twin| seen.contains(twin))
+        {
+            return Err(Refusal::Changed);
+        }
         let mut replaced = old.map(|old| self.kept_of(dir, &name, old)).unwrap_or_default();
         let author = author.filter(|&author| self.may_go_back(author, old, &mut replaced));
         let (inode, meta, kept) = match (moved_from, old.filter(|_| old_file.is_some())) {
@@ -216,6 +223,7 @@ impl Shard {
         }
         let file = kept.behind(Generation {
             has_moved: moved_from.is_some(),
+            start_bytes: basis.bytes,
             ..Generation::growing(id, shape, author)
         });
         let entry =
@@ -235,8 +243,9 @@ impl Shard {
         (entry.file().map(|file| &file.current))
             .filter(|source| source.id == id && source.state.sum().is_some())
             .ok_or(Refusal::Changed)?;
-        let entry = self.entry_leaving(dir, &name, entry, output.version);
+        let mut entry = self.entry_leaving(dir, &name, entry, output.version);
         let mut kept = self.kept_of(dir, &name, &entry);
+        self.date_renamed(&mut entry, output);
         if let Some(source) = &mut kept.previous {
             // It has not met the rule whose `save_to` would publish it.
             (source.read_by, source.saved) = (Vec::new(), true);
@@ -244,6 +253,30 @@ impl Shard {
         self.put(dir, &name, None, output);
         self.note_crossing(dir, to, output);
         Ok((entry.inode, entry.meta, kept))
+    }
+
+    /// A rename sets `ctime`, by which `tar -g` finds a new file under an old name. A folder has
+    /// [times of its own](crate::DirTimes), and a condensed entry has none.
+    fn date_renamed(&self, entry: &mut Entry, output: &Output) {
+        if self.following.edition >= 5
+            && !matches!(entry.kind, Kind::Dir(_))
+            && !entry.is_condensed()
+        {
+            entry.meta.ctime_ns = output.at_ns.max(entry.meta.ctime_ns.saturating_add(1));
+        }
+    }
+
+    /// See [`ShardOp::Link`].
+    pub(super) fn note_link(
+        &mut self,
+        original: GenId,
+        twin: GenId,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        let (.., entry) = self.place(original).ok_or(Refusal::Changed)?;
+        entry.file().filter(|file| file.current.id == original).ok_or(Refusal::Changed)?;
+        self.edit(original, output, |generation| generation.twins.push(twin));
+        Ok(())
     }
 
     /// Dates both ends of a rename. Lets whoever sees one know that its view of the other may be behind.
@@ -299,6 +332,7 @@ impl Shard {
             _ => {}
         }
         let mut entry = self.entry_leaving(from_dir, &from, entry, output.version);
+        self.date_renamed(&mut entry, output);
         self.put(from_dir, &from, None, output);
         self.note_crossing(from_dir, to_dir, output);
         if let Some(file) = entry.file().filter(|file| file.current.state.sum().is_none()) {
@@ -528,6 +562,42 @@ mod tests {
         let (mut shard, late) = late_names();
         for op in late {
             assert_eq!(apply(&mut shard, op), Err(Refusal::Fired));
+        }
+    }
+
+    #[test]
+    fn of_a_link_and_a_change_that_have_not_seen_each_other_the_later_is_refused() {
+        let id = |nth: u64| GenId { home: Incarnation::new(NodeId(0), 2), serial: nth << 16 };
+        let create = |nth, twins| {
+            let (shape, meta, moved_from, author, inode) = Default::default();
+            let (dir, name, generation, over) = (DirId::ROOT, "f".into(), id(nth), Over::Anything);
+            let basis = crate::Basis { bytes: 0, twins: Some(twins) };
+            ShardOp::Create(Create {
+                dir,
+                name,
+                generation,
+                shape,
+                meta,
+                over,
+                moved_from,
+                author,
+                inode,
+                basis,
+            })
+        };
+        let commit = |nth| {
+            let (sum, second) = (crate::Sum { bytes: 0, crc: 0 }, Incarnation::new(NodeId(1), 2));
+            ShardOp::Commit { generation: id(nth), sum, second, mtime_ns: None }
+        };
+        let link = || ShardOp::Link { original: id(1), twin: id(9) };
+        let shard = &mut Shard::new(ShardId(0));
+        for op in [create(1, vec![]), commit(1), link()] {
+            apply(shard, op).unwrap();
+        }
+        assert_eq!(apply(shard, create(2, vec![])), Err(Refusal::Changed));
+        for change in [create(2, vec![id(9)]), commit(2)] {
+            apply(shard, change).unwrap();
+            assert_eq!(apply(shard, link()), Err(Refusal::Changed));
         }
     }
 

@@ -167,7 +167,7 @@ impl Following {
             rules_version: roster.rules.version,
             rules: roster.rules.text.clone(),
             at_ns,
-            edition: 4,
+            edition: 5,
             racks: roster.racks(),
         }
     }

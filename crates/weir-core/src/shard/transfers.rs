@@ -176,6 +176,8 @@ impl Shard {
             | ShardOp::Reached { generation, .. }
             | ShardOp::MarkSaved { generation, .. }
             | ShardOp::Twin { generation, .. }
+            | ShardOp::Link { original: generation, .. }
+            | ShardOp::Cut(generation)
             | ShardOp::Share(generation)
             | ShardOp::Join(generation, _)
             | ShardOp::Outdate(generation, _)
@@ -336,6 +338,7 @@ mod tests {
             moved_from: None,
             author: None,
             inode: None,
+            basis: Default::default(),
         };
         apply(&mut source, 2, ShardOp::Create(create)).unwrap();
         let rename = Rename {

@@ -52,6 +52,10 @@ impl Shard {
     /// freed file, whose copy is there.
     pub(super) fn leaving(&self, from: &DirInfo, name: &Name, mut entry: Entry, at: u64) -> Entry {
         let path = from.path.join(name);
+        let rule = self.rules.pipeline.file_rule(&path).filter(|_| self.following.edition >= 5);
+        if from.exists && rule.is_some_and(|it| !it.readers.is_empty()) && !entry.is_condensed() {
+            each_generation(&mut entry, |generation| generation.leave(&path));
+        }
         if let Some(save_to) = self.save_to(&path).filter(|_| from.exists) {
             // Another file's copy may have that size, which is all that is known of it.
             let is_unknown = entry.is_condensed()

@@ -105,6 +105,8 @@ impl Catalog for View {
                 number: 0,
                 left_in: 0,
                 fingerprint: None,
+                start_bytes: 0,
+                past_paths: Vec::new(),
                 made_from: Vec::new(),
                 has_moved: false,
                 touch: None,

@@ -25,7 +25,10 @@ impl GrowingFile {
     pub fn size_for_kernel(&self) -> u64 {
         self.ring_slot.close();
         // A failed file never looks empty.
-        self.len().max((self.failure().is_some() && !self.is_deleted()).into())
+        match self.failure() {
+            Some(_) => self.len().max((!self.is_deleted()).into()),
+            None => self.len().max(self.writer.start_bytes()),
+        }
     }
 
     /// Refuses a write that the kernel has placed by the false size.

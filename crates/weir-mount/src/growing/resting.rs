@@ -87,6 +87,7 @@ impl GrowingFiles {
             moved_from: None,
             author: task.identity.attempt.map(Author::Task),
             inode: Some(*inode),
+            basis: Default::default(),
         };
         let named = self.named.get_or(*inode, || Named::new(place, &create.entry()));
         let state = State { tasks: vec![task.clone()], ..State::new(Growth::clone(growth)) };

@@ -1,5 +1,7 @@
 //! Starting a generation, having its name logged, and reporting how far it has grown.
 
+use std::sync::Arc;
+
 use tokio::sync::oneshot;
 use weir_core::{
     Answer, Author, Create, DirId, Entry, GenId, Input, Meta, Name, Over, PROGRESS_EVERY, Refusal,
@@ -32,16 +34,18 @@ impl Node {
         rank: u8,
         author: Option<Author>,
     ) -> Result<(Writer, Entry), Refusal> {
-        let writer = self.begin(dir, shape, rank).await;
-        let (generation, inode) = (writer.id(), None);
-        let create = Create { dir, name, generation, shape, meta, over, moved_from, author, inode };
+        let mut writer = self.begin(dir, shape, rank).await;
+        let (generation, (inode, basis)) = (writer.id(), Default::default());
+        let create =
+            Create { dir, name, generation, shape, meta, over, moved_from, author, inode, basis };
         writer.log_create(create).await.map(|entry| (writer, entry))
     }
 
-    /// Starts a generation in `dir`'s shard. [`Writer::log_create`] or [`Writer::discard`] must follow.
-    async fn begin(&self, dir: DirId, shape: Shape, rank: u8) -> Writer {
+    /// Starts a generation in `dir`'s shard. [`Writer::log_create`] must follow, unless it is discarded.
+    pub async fn begin(&self, dir: DirId, shape: Shape, rank: u8) -> Writer {
         let generation = self.0.shell.when_serving(|core| core.new_generation(dir)).await;
-        Writer { node: self.clone(), writing: self.0.data.create(generation, shape, rank) }
+        let writing = self.0.data.create(generation, shape, rank);
+        Writer { node: self.clone(), writing, start_bytes: None }
     }
 
     /// Starts a generation that is deleted from the first: scratch space for its writer alone.
@@ -68,7 +72,8 @@ impl Node {
 
 impl Writer {
     /// Has its create logged. If that is refused, its bytes are discarded.
-    async fn log_create(&self, create: Create) -> Result<Entry, Refusal> {
+    pub async fn log_create(&mut self, create: Create) -> Result<Entry, Refusal> {
+        self.start_bytes = (create.basis.bytes > 0).then(|| Arc::new(create.basis.bytes.into()));
         let request = Request::Shard(create.dir.shard(), ShardOp::Create(create));
         let (_, answer) = self.node.0.shell.submit(request);
         let mut creating = Creating { writer: self.clone(), answer: Some(answer) };

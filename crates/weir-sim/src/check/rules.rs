@@ -197,7 +197,7 @@ mod tests {
         let (mut ledger, dir, name) = (Ledger::default(), DirId::ROOT, Name::from("a"));
         for (serial, event) in (0..).zip(events.split(' ')) {
             let (generation, over) = (GenId { home: Incarnation(1), serial }, Over::Anything);
-            let ((shape, meta, moved_from, author, inode), name) =
+            let ((shape, meta, moved_from, author, inode, basis), name) =
                 (Default::default(), name.clone());
             let op = match event {
                 "make" => ShardOp::Create(Create {
@@ -210,6 +210,7 @@ mod tests {
                     moved_from,
                     author,
                     inode,
+                    basis,
                 }),
                 "remove" => ShardOp::Unlink { dir, name },
                 _ => {

@@ -63,6 +63,7 @@ impl Server {
             moved_from,
             author: None,
             inode: None,
+            basis: Default::default(),
         };
         if let Err(refusal) = self.alter(dir.shard(), ShardOp::Create(create)).await {
             self.update(generation, |file, cx| file.discard(cx));

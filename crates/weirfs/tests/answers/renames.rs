@@ -61,13 +61,26 @@ fn a_size_does_not_shrink_while_an_append_copies_its_file() {
     let code = r#"print(); least = size = 100 << 20
 while size <= 100 << 20: size = os.stat("f").st_size; least = min(least, size)
 print(least >> 20)"#;
-    let mut looker = cluster.shell(0, &python(code));
-    looker.wait_for_output("\n");
+    let look = python(code);
+    let mut lookers = Vec::from_iter((0..3).map(|node| cluster.shell(node, &look)));
+    lookers.extend((0..3).map(|node| cluster.task(node, "w", &look)));
+    lookers.iter_mut().for_each(|looker| drop(looker.wait_for_output("\n")));
     cluster.task(0, "w", "echo more >> f").succeeds();
-    let least = looker.succeeds();
-    weir_testkit::racing_bug("size-shrinks-while-an-append-copies", || {
-        assert_eq!(least.trim(), "100")
-    });
+    lookers.into_iter().for_each(|looker| assert_eq!(looker.succeeds().trim(), "100"));
+}
+
+#[test]
+fn a_copy_that_is_cut_is_not_shown_with_its_old_size() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "printf 123456 > f").succeeds();
+    let line = "exec 3>> f; printf 7 >&3; truncate -s 2 f; stat -c %s f; read -r";
+    let mut writer = cluster.task(0, "w", line);
+    writer.wait_for_output("2\n");
+    for node in 0..3 {
+        let size = || cluster.shell(node, "stat -c %s f").succeeds();
+        weir_testkit::wait_until("the new size", || size() == "2\n");
+    }
+    finish(writer);
 }
 
 #[test]
@@ -293,22 +306,26 @@ with open("tmp/taken", "a") as file: file.write("more\n")"#
 }
 
 #[test]
-fn an_append_from_another_node_during_a_link_changes_both_names_or_fails() {
+fn a_change_from_another_node_during_a_link_changes_both_names_or_fails() {
     let cluster = Cluster::builder(WEIR, "").memory("512MiB").start();
-    cluster.task(0, "w", "head -c 60M /dev/zero > f").succeeds();
-    let code = r#"print()
+    for flag in ["O_APPEND", "O_TRUNC"] {
+        cluster.task(0, "w", "rm -f f g; head -c 60M /dev/zero > f").succeeds();
+        let code = format!(
+            r#"print()
 while True:
     try: os.getxattr("g", "user.weir.state"); break
     except OSError: pass
-os.write(os.open("f", os.O_WRONLY | os.O_APPEND), b"more")"#;
-    let appender = started(&cluster, 1, "w", &python(code));
-    weir_testkit::racing_bug("append-from-another-node-during-a-link-changes-one-name", || {
-        let limit = std::time::Duration::from_secs(10);
-        let ends = [cluster.task(0, "w", "ln f g"), appender].map(|it| it.wait_within(limit));
-        if ends.iter().all(|end| end.status.success()) {
-            cluster.task(2, "r", "cmp f g").wait_within(limit).succeeds();
+os.write(os.open("f", os.O_WRONLY | os.{flag}), b"more")"#
+        );
+        let changer = started(&cluster, 1, "w", &python(&code));
+        match [cluster.task(0, "w", "ln f g"), changer].map(|it| it.wait().status.success()) {
+            [true, _] => drop(cluster.task(2, "r", "cmp f g").succeeds()),
+            [false, is_changed] => {
+                assert!(is_changed);
+                assert_eq!(cluster.task(2, "r", "ls; tail -c 4 f").succeeds(), "f\nmore");
+            }
         }
-    });
+    }
 }
 
 #[test]
@@ -318,8 +335,5 @@ fn an_incremental_tar_has_a_file_that_was_renamed_into_place() {
     let tar = "tar -cg $SCRATCH/snapshot d | tar -xO; sleep 0.1";
     assert_eq!(cluster.task(0, "r", tar).succeeds(), "old\n");
     cluster.task(0, "w", "mv next d/a").succeeds();
-    let added = cluster.task(0, "r", tar).succeeds();
-    weir_testkit::racing_bug("incremental-tar-misses-a-renamed-file", || {
-        assert_eq!(added, "new\n")
-    });
+    assert_eq!(cluster.task(0, "r", tar).succeeds(), "new\n");
 }

@@ -7,13 +7,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{join_all, try_join};
-use weir_core::{Entry, GenId, Generation, Kind, Name, Request, ShardOp};
-use weir_node::awaiting::Place;
+use weir_core::{GenId, Generation, Kind, Name, Refusal, Request, ShardOp};
 
 use crate::calls::call::Call;
 use crate::calls::caller::places;
 use crate::calls::lookup::found::{self, Found};
-use crate::calls::names::make;
+use crate::calls::names::{make, remove};
 use crate::calls::write::copy::while_locked;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
@@ -78,10 +77,17 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
             twin.writer.stand_in_for(original);
             twin.writer.sync().await?;
         }
-        twin_with(call, twin.id, twins.iter().chain([&original.id])).await
+        let link = ShardOp::Link { original: original.id, twin: twin.id };
+        let linked = call.fs.node.call(Request::Shard(original.id.shard(), link));
+        try_join(async { Ok(linked.await?) }, set_twin(call, twin.id, original.id)).await?;
+        twin_with(call, twin.id, twins.iter()).await
     };
     let filled = call.wait(&to.path, Awaited::Copy, filled).await;
     let filled = filled.and_then(|filled| filled.map_err(|why| why.at(&to.path)));
+    if let Err(Error { why: Why::Refused(Refusal::Changed), .. }) = &filled {
+        // Another node has changed or removed the original, so there is to be no link.
+        drop(remove::unlink(call, parent, to.name.clone()).await);
+    }
     if let Err(error) = &filled {
         twin.fail(&format!("it could not be linked: {}", error.why));
     }
@@ -107,28 +113,13 @@ async fn twin_with(
     new: GenId,
     others: impl Iterator<Item = &GenId>,
 ) -> std::result::Result<(), Why> {
-    let links = others
-        .map(|&other| try_join(set_twin(call, other, new, true), set_twin(call, new, other, true)));
+    let links =
+        others.map(|&other| try_join(set_twin(call, other, new), set_twin(call, new, other)));
     join_all(links).await.into_iter().try_for_each(|linked| linked.map(drop))
 }
 
-/// Tells the twins of a file that has lost its name.
-pub(crate) async fn untwin(call: &Call, place: &Place, entry: &Entry) {
-    let Some(gone) = entry.file().map(|file| &file.current) else { return };
-    if !gone.twins.is_empty() {
-        let each = gone.twins.iter().map(|&twin| set_twin(call, twin, gone.id, false));
-        // A twin that is not told finds out when it is written.
-        drop(call.logged(&place.path, join_all(each)).await);
-    }
-}
-
-async fn set_twin(
-    call: &Call,
-    generation: GenId,
-    twin: GenId,
-    is_linked: bool,
-) -> std::result::Result<(), Why> {
-    let op = ShardOp::Twin { generation, twin, is_linked };
+async fn set_twin(call: &Call, generation: GenId, twin: GenId) -> std::result::Result<(), Why> {
+    let op = ShardOp::Twin { generation, twin, is_linked: true };
     call.fs.node.call(Request::Shard(generation.shard(), op)).await?;
     Ok(())
 }

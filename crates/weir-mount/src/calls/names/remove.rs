@@ -6,13 +6,14 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures_util::future::join_all;
 use weir_core::{DirId, Entry, Kind, Name, Outcome, Query, Request, ShardOp, State};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{notes, places, programs, taking};
+use crate::calls::names::saving;
 use crate::calls::names::thinning;
-use crate::calls::names::{hard_links, saving};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
@@ -102,7 +103,20 @@ async fn deleted(call: &Call, place: &Place, entry: Option<Entry>) -> Result<()>
 pub(crate) async fn removed(call: &Call, place: &Place, entry: &Entry) {
     if call.logged(&place.path, is_gone(&call.fs, place, entry)).await.unwrap_or(false) {
         unlinked(&call.fs, place, entry);
-        hard_links::untwin(call, place, entry).await;
+        untwin(call, place, entry).await;
+    }
+}
+
+/// Tells the twins of a file that has lost its name.
+async fn untwin(call: &Call, place: &Place, entry: &Entry) {
+    let Some(gone) = entry.file().map(|file| &file.current) else { return };
+    if !gone.twins.is_empty() {
+        let each = gone.twins.iter().map(|&generation| {
+            let op = ShardOp::Twin { generation, twin: gone.id, is_linked: false };
+            call.fs.node.call(Request::Shard(generation.shard(), op))
+        });
+        // A twin that is not told finds out when it is written.
+        drop(call.logged(&place.path, join_all(each)).await);
     }
 }
 

@@ -26,7 +26,7 @@ pub(crate) async fn written_bytes(
         if here.writer.progress().written_bytes == 0 {
             call.drain(&here).await?;
         }
-        return Ok(Some(here.writer.progress().written_bytes));
+        return Ok(Some(here.writer.progress().written_bytes.max(here.writer.start_bytes())));
     }
     let is_exact = call.process().task.locks.holds(|_| true) || guests::is_own(call, growing);
     let in_view = async {
@@ -57,5 +57,6 @@ pub(crate) async fn written_bytes(
             bytes = at_home => Some(bytes),
         }
     };
-    call.wait(&place.path, Awaited::Cluster, known).await
+    let known = call.wait(&place.path, Awaited::Cluster, known).await?;
+    Ok(known.map(|bytes| bytes.max(growing.start_bytes)))
 }

@@ -110,6 +110,13 @@ pub(crate) async fn check_single(call: &Call, place: &Place, entry: &Entry) -> R
     }
 }
 
+/// The twins of what is at a place, none of which has a name. Refuses it as [`check_single`] does.
+pub(crate) async fn former_twins(call: &Call, place: &Place) -> Result<Vec<GenId>> {
+    let Some(entry) = call.entry_at(place).await? else { return Ok(Vec::new()) };
+    check_single(call, place, &entry).await?;
+    Ok(entry.file().map(|file| file.current.twins.clone()).unwrap_or_default())
+}
+
 /// Those of a file's twins that may still have a name. It also lists what a moved one was before it grew again, since a
 /// retry may bring that back.
 pub(crate) async fn named_twins(call: &Call, path: &Name, twins: &[GenId]) -> Result<Vec<GenId>> {

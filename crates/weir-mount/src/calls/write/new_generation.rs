@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_core::{Author, Entry, Generation, Name, Over};
+use weir_core::{Author, Basis, Create, Entry, Generation, Name, Over};
 use weir_node::Writer;
 use weir_node::awaiting::Place;
 use weir_tasks::{Start, Terms};
@@ -10,6 +10,7 @@ use weir_tasks::{Start, Terms};
 use crate::calls::call::Call;
 use crate::calls::caller::{guests, name_locks, notes, retry};
 use crate::calls::write::copy::{copy, copy_growing, while_locked};
+use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::files::sources::awaited_by;
@@ -83,6 +84,14 @@ pub(crate) async fn start(
         _ => &[],
     };
     let is_private = matches!(origin, Origin::New { mode: PRIVATE_MODE });
+    // A hard link that another node makes meanwhile must not miss this change.
+    let twins = match origin {
+        Origin::Copy { of, .. } | Origin::Same { of, .. } | Origin::Moved { of, .. } => {
+            Some(of.twins.clone())
+        }
+        Origin::Emptied { .. } => Some(Box::pin(current_entry::former_twins(call, place)).await?),
+        Origin::New { .. } | Origin::Linked { .. } => None,
+    };
     let (over, moved_from, source) = match origin {
         Origin::New { mode } => {
             if is_private && call.process().task.step.is_some() {
@@ -135,7 +144,15 @@ pub(crate) async fn start(
     };
     let name = place.name.clone();
     let is_new = node.try_look(place.dir, |view| view.get(&name).is_none()) == Some(true);
-    let created = node.create(place.dir, name, terms.shape, meta, over, moved_from, rank, author);
+    let basis = Basis { bytes: source.as_ref().map_or(0, |&(_, bytes)| bytes), twins };
+    let created = async {
+        let (dir, shape, inode) = (place.dir, terms.shape, None);
+        let mut writer = node.begin(dir, shape, rank).await;
+        let generation = writer.id();
+        let create =
+            Create { dir, name, generation, shape, meta, over, moved_from, author, inode, basis };
+        writer.log_create(create).await.map(|entry| (writer, entry))
+    };
     let created = call.logged(path, created).await?;
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
