@@ -16,8 +16,9 @@ use super::{executable, sight};
 
 /// The last version whose structures [`super::python`] and [`super::unwinding`] have been tried on.
 const NEWEST_READABLE: (u8, u8) = (3, 15);
-/// Builds that export one of these start their objects otherwise: free-threaded ones, and those that trace references.
-const OTHER_HEADERS: [&[u8]; 2] = [b"_Py_DecRefShared", b"_Py_ForgetReference"];
+/// Builds that export one of these start their objects otherwise: free-threaded ones, and those before 3.13
+/// that trace references.
+const OTHER_HEADERS: [&[u8]; 2] = [b"_Py_DecRefShared", b"PyModule_Create2TraceRefs"];
 const FILES_REMEMBERED: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,10 +28,16 @@ pub enum Python {
     Unreadable,
 }
 
+#[derive(Clone, Copy)]
+struct Build {
+    python: Python,
+    alignment: u64,
+}
+
 /// What a program or library has to do with Python.
 #[derive(Clone, Copy)]
 enum Part {
-    Interpreter(Python),
+    Interpreter(Build),
     /// It needs a library that is one.
     Caller,
     Nothing,
@@ -47,8 +54,10 @@ pub async fn of(tid: u32) -> Option<Python> {
     let look = move || {
         let program = executable::of(tid);
         Some(match part_of(&program) {
-            Some(Part::Interpreter(python)) => Some(python),
-            Some(Part::Caller) => Some(among_libraries(tid).unwrap_or(Python::Unreadable)),
+            Some(Part::Interpreter(build)) => Some(build.python),
+            Some(Part::Caller) => {
+                Some(among_libraries(tid).map_or(Python::Unreadable, |it| it.python))
+            }
             // A static build exports nothing, and a name can only add a wait.
             Some(Part::Nothing) | None => is_called_python(&program).then_some(Python::Unreadable),
         })
@@ -56,18 +65,24 @@ pub async fn of(tid: u32) -> Option<Python> {
     sight::aside(look).await.unwrap_or(Some(Python::Unreadable))
 }
 
-/// `None` unless the interpreter's own code is in this program or library.
-pub async fn in_file(file: PathBuf) -> Option<Python> {
-    sight::aside(move || defined_in(&file)).await
+/// Of what its objects' addresses are multiples. It was 8 in some builds before 3.8.
+pub(super) async fn alignment(tid: u32) -> u64 {
+    let look = move || defined_in(&executable::of(tid)).or_else(|| among_libraries(tid));
+    sight::aside(look).await.map_or(8, |it| it.alignment)
 }
 
-fn among_libraries(tid: u32) -> Option<Python> {
+/// `None` unless the interpreter's own code is in this program or library.
+pub async fn in_file(file: PathBuf) -> Option<Python> {
+    sight::aside(move || defined_in(&file)).await.map(|it| it.python)
+}
+
+fn among_libraries(tid: u32) -> Option<Build> {
     executable::code(tid)?.iter().rev().find_map(|map| defined_in(&executable::mapped(tid, map)?))
 }
 
-fn defined_in(file: &Path) -> Option<Python> {
+fn defined_in(file: &Path) -> Option<Build> {
     match part_of(file)? {
-        Part::Interpreter(python) => Some(python),
+        Part::Interpreter(build) => Some(build),
         Part::Caller | Part::Nothing => None,
     }
 }
@@ -108,7 +123,7 @@ fn read_part(file: &ReadCache<File>) -> Option<Part> {
         let mut starts = starts.into_iter().chain(["Py_InitializeFromConfig"]);
         return starts.any(|name| named(name.as_bytes()).is_some()).then_some(Part::Caller);
     }
-    // `Py_Version` came with 3.11, and `Py_FinalizeEx` with 3.6.
+    // `Py_Version` came with 3.11, `Py_BytesMain` with 3.8, and `Py_FinalizeEx` with 3.6.
     let is_tried = match defined(b"Py_Version") {
         Some(symbol) => {
             let version = || {
@@ -125,5 +140,8 @@ fn read_part(file: &ReadCache<File>) -> Option<Part> {
         None => defined(b"Py_FinalizeEx").is_some(),
     };
     let is_readable = is_tried && OTHER_HEADERS.iter().all(|name| defined(name).is_none());
-    Some(Part::Interpreter(if is_readable { Python::Readable } else { Python::Unreadable }))
+    Some(Part::Interpreter(Build {
+        python: if is_readable { Python::Readable } else { Python::Unreadable },
+        alignment: if defined(b"Py_BytesMain").is_some() { 16 } else { 8 },
+    }))
 }

@@ -88,10 +88,11 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
     let sets = signals::of(tid)?;
     // Python gives up `SIGINT` before it closes what its program left open.
     let is_finalizing = (sets.caught | sets.ignored) & interrupt == 0;
+    let alignment = interpreter::alignment(pid).await;
     let look = async {
         let top = syscall::Raw::of(tid).await?.stack;
         let scan = move |memory: &Memory| {
-            let stack = Stack::at(memory, top, tid == pid)?;
+            let stack = Stack::at(memory, top, tid == pid, alignment)?;
             let drops_file = stack.drops_file();
             let any = stack.exception(drops_file.is_some());
             let signed =
@@ -122,8 +123,9 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
         && is_in_method().await;
     let is_dropped = drops_file == Some(true) || is_wrapped;
     let depth = if is_wrapped { 1 + WRAPPER_FRAMES } else { 1 };
-    let drops_traceback =
-        move |memory: &Memory| Some(Stack::at(memory, top, tid == pid)?.drops_traceback());
+    let drops_traceback = move |memory: &Memory| {
+        Some(Stack::at(memory, top, tid == pid, alignment)?.drops_traceback())
+    };
     if is_dropped
         && Memory::examine(tid, drops_traceback).await == Some(true)
         && python::is_below(tid, POOLS, depth).await
@@ -178,10 +180,12 @@ struct Stack<'m> {
     /// No object lies here.
     span: RangeInclusive<u64>,
     words: Vec<u64>,
+    /// Of objects. Types may have less.
+    alignment: u64,
 }
 
 impl<'m> Stack<'m> {
-    fn at(memory: &'m Memory, top: u64, is_first_thread: bool) -> Option<Self> {
+    fn at(memory: &'m Memory, top: u64, is_first_thread: bool, alignment: u64) -> Option<Self> {
         let bytes = memory.read(top, sight::MOST_BYTES)?;
         let mut words =
             Vec::from_iter(bytes.as_chunks().0.iter().map(|it| u64::from_ne_bytes(*it)));
@@ -192,7 +196,7 @@ impl<'m> Stack<'m> {
             words.truncate((at - top) as usize / 8);
             end = at;
         }
-        Some(Self { memory, span: top.saturating_sub(margin_bytes)..=end, words })
+        Some(Self { memory, span: top.saturating_sub(margin_bytes)..=end, words, alignment })
     }
 
     fn may_point(&self, word: u64, alignment: u64) -> bool {
@@ -210,8 +214,8 @@ impl<'m> Stack<'m> {
         let near = &self.words[..self.words.len().min(STACK_BYTES / 8)];
         let candidates = near.array_windows().filter(|&&[_, kind, value, traceback]| {
             self.may_point(kind, 8)
-                && self.may_point(value, 16)
-                && self.may_point(traceback, 16)
+                && self.may_point(value, self.alignment)
+                && self.may_point(traceback, self.alignment)
                 && value != traceback
         });
         let mut types = HashMap::new();
@@ -223,7 +227,7 @@ impl<'m> Stack<'m> {
             if found == Some(kind)
                 && is_a(self.memory, traceback, b"traceback\0")
                 && (!needs_sign
-                    || self.may_point(before, 16) && is_instance(self.memory, before)
+                    || self.may_point(before, self.alignment) && is_instance(self.memory, before)
                     || self.has_tuple([kind, value, traceback])
                     || self.has_coroutine())
             {
@@ -255,7 +259,7 @@ impl<'m> Stack<'m> {
     /// The words among the first `bytes` that may point to objects, each once.
     fn objects(&self, bytes: usize) -> Vec<u64> {
         let (words, mut seen) = (self.words.iter().take(bytes / 8).copied(), HashSet::new());
-        words.filter(|&word| self.may_point(word, 16) && seen.insert(word)).collect()
+        words.filter(|&word| self.may_point(word, self.alignment) && seen.insert(word)).collect()
     }
 
     /// Whether a traceback is being freed. It has no references, and the collector's link before it is cleared.
@@ -289,13 +293,17 @@ impl<'m> Stack<'m> {
 /// Whether a readable Python's thread that waits in `read` is refilling a file object's buffer. `None` if it cannot be seen.
 pub async fn refills_buffer(tid: u32) -> Option<bool> {
     let syscall::Raw { stack, arguments: [_, address, ..], .. } = syscall::Raw::of(tid).await?;
+    let alignment = interpreter::alignment(tid).await;
     let scan = move |memory: &Memory| {
         let has_buffer = |object: u64| {
             words::<16>(memory, object).is_some_and(|fields| fields.contains(&address))
                 && is_buffered(memory, object)
         };
         Some(
-            Stack::at(memory, stack, false)?.objects(FILE_LAYERS_BYTES).into_iter().any(has_buffer),
+            Stack::at(memory, stack, false, alignment)?
+                .objects(FILE_LAYERS_BYTES)
+                .into_iter()
+                .any(has_buffer),
         )
     };
     Memory::examine(tid, scan).await

@@ -1,6 +1,7 @@
 //! No answer rests on a guess: a call waits, tells the truth, or fails its task.
 
 mod creates;
+mod declared;
 mod errors;
 mod interpreters;
 mod listings;

@@ -143,28 +143,6 @@ fn a_job_that_fails_in_any_way_commits_nothing() {
 }
 
 #[test]
-fn a_failed_jobs_file_that_stays_open_until_its_worker_ends_commits_nothing() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    let job = r#"global file; file = open(name, "wb", 0); file.write(b"half"); 1 / 0"#;
-    cluster.task(0, "w", &pooled(job, POOLS[1], "a.close")).fails();
-    let read = cluster.task(1, "r", "cat a.close").wait();
-    weir_testkit::known_bug("python-drops-a-gzip-or-a-workers-file-and-half-commits", || {
-        drop(read.fails())
-    });
-}
-
-#[test]
-fn a_file_that_a_jobs_exception_drops_at_once_commits_nothing() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    let job = r#"import pickle; pickle.dump([bytes(200000), lambda: 0], open(name, "wb"))"#;
-    cluster.task(0, "w", &pooled(job, POOLS[1], "a.close")).fails();
-    let read = cluster.task(1, "r", "cat a.close > /dev/null").wait();
-    weir_testkit::known_bug("python-drops-a-gzip-or-a-workers-file-and-half-commits", || {
-        drop(read.fails())
-    });
-}
-
-#[test]
 #[ignore = "takes 11 minutes"]
 fn no_timer_commits_a_failed_jobs_file() {
     let long = std::time::Duration::from_secs(650);
@@ -430,15 +408,6 @@ fn a_file_with_no_rule_is_not_committed_by_any_program_that_dies_after_its_close
     let line = r#"exec perl -e '$| = 1; open F, ">", $ENV{F}; print F "half"; print "\n"; <STDIN>;
         close F; die'"#;
     half_is_not_read(&cluster, true, "a", line);
-}
-
-#[test]
-fn another_programs_close_on_its_way_out_commits_nothing() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    let line = r#"perl -e 'sub save { open my $f, ">", "a.close"; print $f "half"; die } save'"#;
-    cluster.task(0, "w", line).fails();
-    let read = cluster.task(1, "r", "cat a.close").wait();
-    weir_testkit::known_bug("python-exception-commits-half", || drop(read.fails()));
 }
 
 #[test]

@@ -120,3 +120,19 @@ fn unseen_appenders_that_opened_a_file_apart_are_not_refused() {
     cluster.shell(0, line).succeeds();
     assert_eq!(cluster.shell(1, "tr -d '\\n' < log").succeeds(), "03-4-3-3-4-");
 }
+
+/// Such a program's `read` cannot be told from a refill of its buffer, which would be cut at the size so far.
+#[test]
+fn an_unseen_read_after_a_look_gets_its_full_count_or_an_error() {
+    let cluster = crate::cluster("").start();
+    let write = "exec 3> a; echo header >&3; echo; read -r; head -c 99993 /dev/zero >&3";
+    let mut writer = cluster.task(0, "w", write);
+    writer.wait_for_output("\n");
+    let code = "import os; os.stat('a'); print(); print(len(os.read(os.open('a', 0), 4096)))";
+    let mut reader = cluster.shell(1, &format!("/usr/bin/python3 -Suc \"{code}\""));
+    reader.wait_for_output("\n");
+    writer.send_line("");
+    writer.succeeds();
+    let read = reader.wait();
+    assert!(read.stdout == "\n4096\n" || read.stderr.contains("Input/output error"), "{read}");
+}
