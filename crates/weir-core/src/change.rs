@@ -24,6 +24,7 @@ pub(crate) enum Change {
     Entries(Entries),
     SucceededAt(Arc<str>, Option<u64>),
     Nights(Arc<str>, crate::night::Nights),
+    Fenced(crate::TaskId, Option<Arc<str>>),
 }
 
 impl Change {

@@ -81,8 +81,9 @@ pub const LOG_FORMAT: u32 = 9;
 
 /// See [`Membership::Join`]. From 1 on, resets reach the roster, a task from before one counts for
 /// nothing, and a repeat is known by the files' signatures too. Edition 2 begins by telling those
-/// parts what edition 0 had left.
-const ROOT_EDITION: u32 = 2;
+/// parts what edition 0 had left. From 3 on, a task is known by its name alone, and an id's start
+/// fences its earlier attempt.
+const ROOT_EDITION: u32 = 3;
 
 /// How many steps that no rule names and that have no task running are remembered.
 pub const MAX_IDLE_STEPS: usize = 10_000;

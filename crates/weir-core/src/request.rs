@@ -398,7 +398,8 @@ pub enum RootOp {
         #[serde(default, deserialize_with = "crate::added")]
         launch: Option<Launch>,
     },
-    /// Refused with [`Refusal::Retired`] if the task was already counted as lost.
+    /// Refused with [`Refusal::Retired`] if the task was already counted as lost. The success of one
+    /// that is fenced is refused with the cause, and its node must then log its failure.
     EndTask {
         task: TaskId,
         succeeded: bool,
@@ -436,8 +437,8 @@ pub enum RootOp {
         shard: Option<ShardId>,
         moved: Vec<(GenId, ShardId)>,
     },
-    /// This task is about to change a file that the attempt with this number committed, under the same
-    /// key. Unless it then shows itself to be another task, it is that one's repeat.
+    /// In logs of root editions 1 and 2: this task was about to change a file that the attempt with
+    /// this number had committed under the same key.
     Repeat {
         task: TaskId,
         earlier: u64,
@@ -447,6 +448,12 @@ pub enum RootOp {
         task: TaskId,
         succeeded: bool,
         ending: Ending,
+    },
+    /// Fails a task that is running. It is in [`Roster::fenced`](crate::Roster::fenced) until it changes
+    /// nothing more, or its node is retired. `cause` completes "it …".
+    Fence {
+        task: TaskId,
+        cause: Arc<str>,
     },
 }
 
@@ -523,6 +530,8 @@ pub enum Query {
     Replaced(Box<Replacement>),
     /// Answered with [`Outcome::Place`] if a file with this inode has come from another directory, or else `Done`.
     Arrival(ShardId, u64),
+    /// Refused with [`Refusal::Busy`] until this shard refuses that incarnation's requests.
+    Retired(ShardId, Incarnation),
 }
 
 /// How a request ended.
@@ -659,13 +668,16 @@ pub struct FileCounts {
     pub committed_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StepReport {
     pub state: StepState,
     pub running: u64,
     pub succeeded: u64,
     /// Those whose place no repeat has taken. Lost tasks are among them.
     pub failed: u64,
+    /// How many runs without an id have taken the place of a success with their command line.
+    #[serde(default)]
+    pub unnamed_repeats: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -716,6 +728,7 @@ impl Request {
                 | Query::Audit(shard, _)
                 | Query::Absent(shard, ..)
                 | Query::Arrival(shard, _)
+                | Query::Retired(shard, _)
                 | Query::Trails(shard, _)
                 | Query::Saving(shard, _),
             ) => GroupId::Shard(*shard),

@@ -8,7 +8,7 @@ use weir_rules::Pipeline;
 
 use crate::change::Change;
 use crate::night::Nights;
-use crate::{GroupId, Incarnation, NodeId, ShardId};
+use crate::{GroupId, Incarnation, NodeId, ShardId, TaskId};
 
 /// With more nodes than this, a leader's time goes on packets, and fewer are worth a short wait.
 pub(crate) const SMALL_CLUSTER: usize = 32;
@@ -29,6 +29,10 @@ pub struct Roster {
     pub(crate) succeeded_at: BTreeMap<Arc<str>, u64>,
     #[serde(default, deserialize_with = "crate::added")]
     pub(crate) nights: BTreeMap<Arc<str>, Nights>,
+    /// The tasks that have been failed from outside, and whose nodes have yet to say that they change
+    /// nothing more. Each cause completes "it …".
+    #[serde(default, deserialize_with = "crate::added")]
+    pub fenced: BTreeMap<TaskId, Arc<str>>,
     /// How far a node's view has come.
     #[serde(skip)]
     pub version: u64,
@@ -178,6 +182,8 @@ impl Roster {
             Change::SucceededAt(name, None) => _ = self.succeeded_at.remove(name),
             Change::SucceededAt(name, Some(at)) => _ = self.succeeded_at.insert(name.clone(), *at),
             Change::Nights(name, nights) => _ = self.nights.insert(name.clone(), nights.clone()),
+            Change::Fenced(task, None) => _ = self.fenced.remove(task),
+            Change::Fenced(task, Some(cause)) => _ = self.fenced.insert(*task, cause.clone()),
             Change::Entry(..) | Change::Entries(_) | Change::Info(_) | Change::Progress(..) => {}
         }
     }
@@ -192,6 +198,8 @@ impl Roster {
         changes.extend(self.steps.iter().map(|(name, state)| Change::Step(name.clone(), *state)));
         changes
             .extend(self.nights.iter().map(|(name, it)| Change::Nights(name.clone(), it.clone())));
+        changes
+            .extend(self.fenced.iter().map(|(task, it)| Change::Fenced(*task, Some(it.clone()))));
         let successes = self.succeeded_at.iter();
         changes.extend(successes.map(|(name, at)| Change::SucceededAt(name.clone(), Some(*at))));
         changes

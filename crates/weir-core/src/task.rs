@@ -7,13 +7,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
-use crate::{Name, NodeId, StepState};
+use crate::{Name, NodeId, StepState, TaskId};
 
 /// The most bytes of a command line that are kept, so that it can be run again.
 pub const MAX_COMMAND_BYTES: usize = 4096;
-
-/// The most files by which a task can be told from others with the same command line.
-pub const MAX_OUTPUTS: usize = 1 << 14;
 
 /// What the record of a failed task takes, without its names.
 const RECORD_BYTES: usize = 400;
@@ -117,12 +114,18 @@ pub struct Started {
     /// none of them, however they end.
     #[serde(default)]
     pub beside: Vec<u64>,
+    /// Whether it has taken the place of a task that had succeeded.
+    #[serde(default)]
+    pub is_repeat: bool,
+    /// Its earlier attempts that may still be changing something. It must not begin until none does.
+    #[serde(default)]
+    pub earlier: Vec<TaskId>,
 }
 
 /// What a task's node says of it at its end.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ending {
-    /// The [`digest`] of each path that it wrote, in ascending order.
+    /// In logs of root editions 0 to 2: the [`digest`] of each path that it wrote, in ascending order.
     pub outputs: Vec<u64>,
     /// The numbers of the attempts whose failed files it wrote again.
     pub mended: Vec<u64>,
@@ -137,7 +140,7 @@ pub struct Ending {
     /// Whether it was taken for a retry, and has shown itself to be another task.
     #[serde(default)]
     pub has_peers: bool,
-    /// The numbers of the attempts whose committed files it wrote again, by their [`Signature`]s.
+    /// As old as `outputs`, like the next: the attempts whose committed files it wrote again.
     #[serde(default)]
     pub rewrote: Vec<u64>,
     /// If it wrote nothing, those whose files it looked at.
@@ -204,6 +207,15 @@ impl Launch {
         }
         let setting = Setting::default();
         Self { key, family, id, rank, command, dir, waits_for_retries: false, setting }
+    }
+
+    /// Tasks of one step that have the same name are one task: its id, or else its command line,
+    /// rank and directory.
+    pub(crate) fn name(&self) -> u64 {
+        match self.id {
+            Some(_) => self.key,
+            None => digest(self.key, [&self.setting.place.to_le_bytes()[..]]),
+        }
     }
 
     /// Whether nothing says that `other` was given other work. Only an id makes that sure.

@@ -10,6 +10,7 @@ pub mod coverage;
 mod data_dir;
 mod disk;
 mod errands;
+mod fences;
 mod files;
 mod gather;
 mod linger;

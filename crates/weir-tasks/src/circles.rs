@@ -256,7 +256,7 @@ mod tests {
     fn found(blocked: &[Blocked], running: u64) -> Vec<Vec<u64>> {
         let rules = "steps.s.tasks = 3\nfiles = [{ path = '*', writer = 's' }]";
         let pipeline = Pipeline::parse("p.toml", rules).unwrap();
-        let report = StepReport { state: StepState::Open, running, succeeded: 0, failed: 0 };
+        let report = StepReport { state: StepState::Open, running, ..StepReport::default() };
         let circles = circles(blocked, &pipeline, &BTreeMap::from([("s".into(), report)]));
         circles.iter().map(|circle| circle.iter().map(|(task, _)| task.id.1).collect()).collect()
     }

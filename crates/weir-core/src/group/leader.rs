@@ -403,6 +403,10 @@ impl Leader {
             (Request::Query(Query::Absent(_, ids, _)), State::Shard(shard), _) => {
                 Ok(Outcome::Absent(shard.absent(ids)))
             }
+            (Request::Query(Query::Retired(_, home)), State::Shard(shard), _) => shard
+                .is_retired(*home)
+                .then_some(Outcome::Done)
+                .ok_or(Refusal::Busy { home: *home }),
             (Request::Query(Query::Arrival(_, inode)), State::Shard(shard), _) => {
                 Ok(shard.arrival(*inode))
             }

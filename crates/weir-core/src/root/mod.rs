@@ -20,7 +20,7 @@ use crate::output::Output;
 use crate::{
     Answer, Attempt, Config, FailedTask, GroupId, Host, Incarnation, MIN_NODES, Member, Membership,
     NodeId, Outcome, Refusal, RootOp, Roster, Rules, ShardId, Standing, Started, StepReport,
-    StepState, Topic,
+    StepState, TaskId, Topic,
 };
 
 #[derive(Default, Serialize, Deserialize)]
@@ -54,6 +54,15 @@ impl Root {
                 let (is_same_command, has_peers) =
                     (failed.is_some(), failed.is_some_and(|it| it.has_peers));
                 let is_new_id = launch.as_ref().is_some_and(|it| self.steps.is_new_id(&step, it));
+                let is_repeat = launch.as_ref().is_some_and(|it| self.steps.has_success(&step, it));
+                let earlier = launch.as_ref().map(|it| self.steps.earlier(it)).unwrap_or_default();
+                for &earlier in &earlier {
+                    self.fence(
+                        earlier,
+                        "was replaced by a later run with its --task".into(),
+                        output,
+                    );
+                }
                 let is_retry = self.steps.start(task, step.clone(), launch, output.version);
                 self.publish_step(step.clone(), output);
                 let (step, night_began) = (self.roster.step(&step), self.roster.night_began(&step));
@@ -66,9 +75,22 @@ impl Root {
                     is_new_id,
                     night_began,
                     beside: if is_retry { self.steps.running_beside(task) } else { Vec::new() },
+                    is_repeat,
+                    earlier,
                 }));
             }
+            RootOp::Fence { task, cause } => {
+                self.fence(task, cause, output);
+                return Ok(outcome);
+            }
             RootOp::EndTask { task, succeeded, mut ending } => {
+                if let Some(cause) = self.roster.fenced.get(&task) {
+                    if succeeded {
+                        return Err(Refusal::Invalid(cause.to_string()));
+                    }
+                    ending.cause = format!("it {cause}");
+                    self.change(Change::Fenced(task, None), output);
+                }
                 let read = std::mem::take(&mut ending.read);
                 let pipeline = &self.roster.rules.pipeline;
                 let step = self.steps.end(task, succeeded, ending, pipeline, output.version)?;
@@ -123,6 +145,9 @@ impl Root {
                 if self.steps.edition < 2 && edition >= 2 {
                     self.catch_up(output);
                 }
+                if self.steps.edition < 3 && edition >= 3 {
+                    self.steps.go_by_names();
+                }
                 self.steps.edition = self.steps.edition.max(edition);
                 outcome = Outcome::Joined(self.join(node, nonce, after, host, at_ns, output)?);
             }
@@ -143,6 +168,12 @@ impl Root {
         }
         self.publish_steps(output);
         Ok(outcome)
+    }
+
+    fn fence(&mut self, task: TaskId, cause: Arc<str>, output: &mut Output) {
+        if self.steps.is_running(task) && !self.roster.fenced.contains_key(&task) {
+            self.change(Change::Fenced(task, Some(cause)), output);
+        }
     }
 
     /// Edition 0 kept its resets from the roster, and forgot a failure as soon as a retry began.
@@ -261,6 +292,10 @@ impl Root {
     fn set_member(&mut self, member: Member, output: &mut Output) {
         self.steps.lose(&member, &self.roster.rules.pipeline, output.version);
         self.change(Change::Member(member), output);
+        let lost = self.roster.fenced.keys().filter(|&&task| !self.steps.is_running(task));
+        for task in Vec::from_iter(lost.copied()) {
+            self.change(Change::Fenced(task, None), output);
+        }
     }
 
     fn set_rules(&mut self, text: Arc<str>, output: &mut Output) -> Result<(), Refusal> {

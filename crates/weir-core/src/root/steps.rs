@@ -3,7 +3,9 @@
 //! A task that was logged without a [`Launch`], as in log formats 1 to 3, has no identity. It is only
 //! counted, and any task that starts after its failure is taken for its retry.
 
+mod former;
 mod inherited;
+mod names;
 mod overflow;
 mod peers;
 mod provisional;
@@ -15,13 +17,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
 
+use self::names::{BY_NAME, Names};
 use self::overflow::Overflow;
 use self::provisional::Pledge;
-use super::successes::{Successes, signed};
+use super::successes::Successes;
 use super::unmended::Unmended;
 use crate::{
-    Attempt, Ending, FailedTask, Launch, MAX_IDLE_STEPS, Member, Prospect, Refusal, StepReport,
-    StepState, TaskId,
+    Ending, FailedTask, Launch, MAX_IDLE_STEPS, Member, Prospect, Refusal, StepReport, StepState,
+    TaskId,
 };
 
 /// For the records of failed tasks: some thousands. Any more are only counted.
@@ -30,6 +33,8 @@ const FAILURE_BYTES: usize = 8 << 20;
 const OVERFLOW_BYTES: usize = 1 << 20;
 /// More than can fail in the seconds for which a `weir run` asks how its own task has ended.
 const LATELY_FAILED: usize = 1 << 16;
+/// Of the tasks with an id that were lost with their nodes.
+const MOST_LOST: usize = 1 << 15;
 const PAGE_BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -56,6 +61,9 @@ pub(super) struct Steps {
     /// The attempts that failed last, oldest first, whatever has become of their tasks since.
     #[serde(default, deserialize_with = "crate::added")]
     lately_failed: VecDeque<u64>,
+    /// By key, the last lost attempt of each task with an id that has not succeeded since.
+    #[serde(default, deserialize_with = "crate::added")]
+    lost: BTreeMap<u64, TaskId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -78,7 +86,7 @@ struct Step {
     /// The key of the last task without an id that succeeded.
     #[serde(default, deserialize_with = "crate::added")]
     last_success: Option<u64>,
-    /// Tasks that exited 0 and are not counted, since they may be repeats that found nothing to do.
+    /// Up to edition 2, tasks that exited 0 and are not counted, since they may be repeats that found nothing to do.
     #[serde(default, deserialize_with = "crate::added")]
     doubtful: u64,
     /// The numbers of the successes beside which a task that still runs may have run, and their ends.
@@ -86,6 +94,8 @@ struct Step {
     overlaps: VecDeque<(u64, u64)>,
     #[serde(default, deserialize_with = "crate::added")]
     overflow: Overflow,
+    #[serde(default, deserialize_with = "crate::added")]
+    names: Names,
 }
 
 /// Oldest first.
@@ -112,7 +122,10 @@ impl Steps {
         step.unreplaced = step.unreplaced.saturating_sub(1);
         step.finished.take_if(|succeeded| !*succeeded);
         let Some(launch) = launch else { return false };
-        let is_retry = step.take_place(&launch);
+        let is_retry = match self.edition >= BY_NAME {
+            true => step.take_place_by_name(&launch),
+            false => step.take_place(&launch),
+        };
         self.pledges.retain(|_, pledge| launch.id.is_none() || pledge.launch.key != launch.key);
         self.launches.insert(task, (version, launch));
         is_retry
@@ -124,6 +137,7 @@ impl Steps {
             step.unlisted > 0
                 || step.overflow.may_have(launch)
                 || step.successes.has_id(launch.key)
+                || step.names.has(launch.key)
                 || step.failures.tasks.iter().any(|it| it.launch.key == launch.key)
         };
         launch.id.is_some()
@@ -165,7 +179,14 @@ impl Steps {
         let follows_a_peer = step.follows_a_peer((number, &launch), &ending);
         let (key, is_tonights) = (launch.key, number > step.reset_at);
         let (doubted, mut success) = (self.repeats.remove(&task), None);
-        if is_tonights {
+        if succeeded {
+            self.lost.remove(&key);
+        }
+        if is_tonights && self.edition >= BY_NAME {
+            if succeeded {
+                step.count_by_name(&launch, &ending.mended, tasks_of(&name, pipeline));
+            }
+        } else if is_tonights {
             // What it changed was another task's, as when a queue's worker removes an earlier one's file.
             if let Some((success, true)) = doubted.filter(|_| succeeded) {
                 step.set_outcome(success, true);
@@ -197,6 +218,7 @@ impl Steps {
             let running = self.launches.values().map(|(_, other)| other);
             let mut others = running.chain(step.failures.tasks.iter().map(|other| &other.launch));
             let has_peers = launch.id.is_none()
+                && self.edition < BY_NAME
                 && (has_peers || follows_a_peer || others.any(|other| other.is_like(&launch)));
             let (step, node, prospect) = (name.clone(), task.node.node(), Prospect::Awaited);
             self.record(FailedTask {
@@ -265,11 +287,29 @@ impl Steps {
         }
     }
 
+    /// The attempts with `launch`'s id that still run, and then the last that was lost.
+    pub fn earlier(&self, launch: &Launch) -> Vec<TaskId> {
+        if launch.id.is_none() || self.edition < BY_NAME {
+            return Vec::new();
+        }
+        let running = self.launches.iter().filter(|(_, (_, other))| other.key == launch.key);
+        running.map(|(task, _)| task).chain(self.lost.get(&launch.key)).copied().collect()
+    }
+
+    pub fn is_running(&self, task: TaskId) -> bool {
+        self.running.contains_key(&task)
+    }
+
     /// Fails the tasks of `member`'s retired incarnations.
     pub fn lose(&mut self, member: &Member, pipeline: &Pipeline, version: u64) {
         let (node, floor) = (member.incarnation.node(), member.floor());
         let lost = self.running.keys().filter(|task| task.node.node() == node && task.node < floor);
         for task in lost.copied().collect::<Vec<_>>() {
+            let launch = self.launches.get(&task).filter(|(_, launch)| launch.id.is_some());
+            self.lost.extend(launch.map(|(_, launch)| (launch.key, task)));
+            if self.lost.len() > MOST_LOST {
+                self.lost.pop_first();
+            }
             let cause = format!("its node {} was lost", member.host.name);
             let ending = Ending { cause, at_ns: member.since_ns, ..Ending::default() };
             drop(self.end(task, false, ending, pipeline, version));
@@ -319,6 +359,7 @@ impl Steps {
                     + step.overflow.distinct()
                     + step.overflow.unsure()
                     + step.failures.tasks.len() as u64,
+                unnamed_repeats: step.names.unnamed_repeats,
             };
             (name.clone(), report)
         };
@@ -370,17 +411,13 @@ impl Steps {
 
     pub fn heap_bytes(&self) -> usize {
         let bytes = |step: &Step| {
-            step.successes.heap_bytes() + step.failures.heap_bytes + step.overflow.heap_bytes()
+            step.successes.heap_bytes()
+                + step.names.heap_bytes()
+                + step.failures.heap_bytes
+                + step.overflow.heap_bytes()
         };
         self.steps.values().map(bytes).sum()
     }
-}
-
-/// The marks by which a task that has ended so would be another's repeat, its paths' first.
-fn marks_of(launch: &Launch, ending: &Ending) -> impl Iterator<Item = u64> {
-    let (key, paths) = (launch.key, if launch.id.is_some() { &[0] } else { &ending.outputs[..] });
-    let signatures = ending.rewrote.iter().map(move |&earlier| signed(key, earlier));
-    paths.iter().map(move |path| key ^ path).chain(signatures)
 }
 
 fn tasks_of(name: &str, pipeline: &Pipeline) -> Option<u64> {
@@ -388,112 +425,6 @@ fn tasks_of(name: &str, pipeline: &Pipeline) -> Option<u64> {
 }
 
 impl Step {
-    /// Puts a task that starts in the place of the one that it repeats, where that shows already.
-    /// Returns whether it is a retry.
-    fn take_place(&mut self, launch: &Launch) -> bool {
-        self.overflow.forget(launch);
-        let failures = &mut self.failures;
-        let first = |is_like: bool, is_awaited: bool| {
-            failures.tasks.iter().position(|failed| {
-                failed.launch.key == launch.key
-                    && (failed.prospect == Prospect::Awaited) == is_awaited
-                    && (!is_like || launch.is_like(&failed.launch))
-            })
-        };
-        let best_first = [(true, true), (true, false), (false, true), (false, false)];
-        let best = best_first.into_iter().find_map(|(like, awaited)| first(like, awaited));
-        match best.map(|place| &mut failures.tasks[place]) {
-            // Only what it writes will show whose retry it is.
-            Some(failed) if failed.has_peers || !launch.is_like(&failed.launch) => {
-                if failed.prospect == Prospect::Awaited {
-                    failed.prospect = Prospect::MaybeRetried;
-                }
-                return true;
-            }
-            Some(&mut FailedTask { number, .. }) => {
-                failures.remove(|failed| failed.number == number);
-                return true;
-            }
-            None => {}
-        }
-        if launch.id.is_some() && self.successes.forget_id(launch.key) {
-            self.succeeded -= 1;
-        } else if let Some(failed) = (failures.tasks.iter_mut())
-            .find(|failed| failed.prospect == Prospect::Awaited && launch.may_be(&failed.launch))
-        {
-            failed.prospect = Prospect::MaybeRetried;
-        }
-        launch.id.is_some()
-    }
-
-    /// Whether a task with this one's key has ended, and this one is no repeat of it.
-    fn follows_a_peer(&self, (number, launch): (u64, &Launch), ending: &Ending) -> bool {
-        let key = launch.key;
-        let marks = marks_of(launch, ending);
-        self.last_success == Some(key)
-            && self.successes.repeated_by(Attempt { key, number, step: 0 }, marks).is_none()
-    }
-
-    /// Brings `succeeded` up to date, and returns what stands for the task among the successes. A new
-    /// one may leave `room` marks, or `spare`, which edition 0 lacks.
-    fn count(
-        &mut self,
-        (number, launch): (u64, &Launch),
-        succeeded: bool,
-        ending: &Ending,
-        (room, spare): (usize, Option<usize>),
-        version: u64,
-    ) -> Option<u64> {
-        let (key, has_id) = (launch.key, launch.id.is_some());
-        let (attempt, room) =
-            (Attempt { key, number, step: 0 }, if room > 0 { room } else { spare.unwrap_or(0) });
-        let repeated = self.successes.repeated_by(attempt, marks_of(launch, ending));
-        let seen = ending.saw.iter().map(|&earlier| signed(key, earlier));
-        let mut seen = seen.filter_map(|mark| self.successes.task_of(mark));
-        // Two that wrote under one command line are workers of a queue, and this is one more.
-        let is_idle_repeat =
-            seen.next().is_some_and(|first| first < number && seen.all(|other| other == first));
-        let success = match repeated {
-            _ if has_id && self.successes.has_id(key) => None,
-            Some(success) => {
-                self.set_outcome(success, succeeded);
-                Some(success)
-            }
-            None if succeeded && is_idle_repeat => {
-                self.doubtful += 1;
-                None
-            }
-            None if succeeded => {
-                self.succeeded += 1;
-                Some(version)
-            }
-            None => None,
-        };
-        if let Some(success) = success.filter(|_| repeated.is_none() || spare.is_some()) {
-            let is_signed = spare.is_some() && !has_id && !ending.outputs.is_empty();
-            let signature = is_signed.then(|| signed(key, number));
-            let paths = marks_of(launch, ending).take(ending.outputs.len().max(1));
-            self.successes.add(signature.into_iter().chain(paths).take(room), success);
-        }
-        if succeeded {
-            self.overflow.forget(launch);
-        }
-        if succeeded && !has_id {
-            self.last_success = Some(key);
-        }
-        self.failures.remove(|failed| {
-            let has_mended = ending.mended.contains(&failed.number);
-            let was_revoked = || {
-                repeated.is_some() && self.successes.task_of(signed(key, failed.number)) == repeated
-            };
-            match failed.launch.key == key {
-                true => has_mended || succeeded && (has_id || was_revoked()),
-                false => has_mended && succeeded && launch.may_be(&failed.launch),
-            }
-        });
-        success
-    }
-
     fn count_unlisted(&mut self, failures: u64) {
         self.unlisted += failures;
         self.unreplaced += failures;

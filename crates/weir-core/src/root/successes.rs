@@ -1,11 +1,12 @@
-//! Recognising a repeat of a task that has succeeded, in a bounded number of bytes for each.
+//! How editions 0 to 2 recognised a repeat by its files. Their logs are replayed so.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, MAX_OUTPUTS};
+use crate::Attempt;
 
+const MAX_OUTPUTS: usize = 1 << 14;
 /// How many marks the tasks of a step with `tasks` share. Each gets one at least.
 const SHARED_MARKS: u64 = 1 << 18;
 /// For a step without `tasks`, whose count decides nothing.
@@ -71,6 +72,10 @@ impl Successes {
     /// Puts a repeat's outcome in the place of `task`'s. Returns whether that was a success.
     pub fn replace(&mut self, task: u64, succeeded: bool) -> bool {
         if succeeded { !self.undone.remove(&task) } else { self.undone.insert(task) }
+    }
+
+    pub fn into_marks(self) -> impl Iterator<Item = u64> {
+        self.marks.into_keys()
     }
 
     pub fn heap_bytes(&self) -> usize {

@@ -86,6 +86,7 @@ impl Call {
     ) -> impl Future<Output = Result<T>> {
         // Once its task is lost, it must not go on under the node's next incarnation.
         let change = Box::pin(async move {
+            let _pass = self.pass(path)?;
             let lost = self.identity().task.map(|task| self.fs.node.retired(task.node));
             tokio::select! {
                 biased;
@@ -95,6 +96,11 @@ impl Call {
         });
         let answer = self.wait_with(Patience::Change, path, Awaited::Cluster, change);
         futures_util::FutureExt::map(answer, Result::flatten)
+    }
+
+    /// To be kept while a change is on its way to the log.
+    pub fn pass(&self, path: &Name) -> Result<impl Send + use<>> {
+        self.process().task.gate.pass().ok_or_else(|| Why::Remnant.at(path))
     }
 
     async fn wait_with<T>(
@@ -161,6 +167,7 @@ impl Call {
         match self.process().bar {
             Some(Bar::Remnant) => return Err(Why::Remnant.at(path)),
             Some(Bar::Unidentified) => return Err(Why::Unidentified.at(path)),
+            None if self.process().task.gate.is_shut() => return Err(Why::Remnant.at(path)),
             None => {}
         }
         self.serving(path).await?;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, join_all};
 use weir_core::{
     Ending, Launch, Outcome, Refusal, Request, RootOp, ShardOp, Started, TaskId, Topic,
@@ -10,6 +11,7 @@ use weir_node::awaiting::WANTED_FOR;
 use weir_node::coverage::mark;
 
 use crate::calls::names::saving;
+use crate::commands::fence::{self, Fence};
 use crate::commands::outcome::{report, settle_success, shortened};
 use crate::commands::redirected::{Redirected, count_input};
 use crate::commands::verdict::false_listing;
@@ -49,6 +51,7 @@ pub struct Task {
     tag: u64,
     step: Arc<str>,
     state: Arc<TaskState>,
+    fence: Fence,
     pub started: Started,
 }
 
@@ -81,7 +84,11 @@ impl Task {
         count_input(&fs, &state, pid).await;
         fs.callers.tasks.insert(pid, state.clone());
         let tag = fs.callers.remnants.tag(pid);
-        Ok(Self { fs, id, pid, tag, step, state, started })
+        let fence = Fence::watch(&fs, &state, id);
+        let task = Self { fs, id, pid, tag, step, state, fence, started };
+        let alone = task.fs.node.await_fenced(&task.started.earlier);
+        task.while_member(alone.map(Ok)).await?;
+        Ok(task)
     }
 
     /// Tells it from the mount's other tasks.
@@ -108,6 +115,7 @@ impl Task {
     }
 
     async fn log_end(self, end: TaskEnd, has_left_input: bool) -> TaskReport {
+        let is_logged = self.fence.is_logged.clone().lock_owned().await;
         if end == TaskEnd::Exited(0) {
             self.await_closes().await;
             self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));
@@ -164,10 +172,21 @@ impl Task {
             has_left_input,
             ..self.ending(end, &report)
         };
+        if !report.ok {
+            self.state.gate.shut().await;
+        }
         let ended = RootOp::EndTask { task: self.id, succeeded: report.ok, ending };
-        if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
+        if *is_logged {
+            report.cause = self.state.failure().map(|cause| format!("it {cause}"));
+        } else if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
             report.ok = false;
-            report.cause = Some(format!("it was counted as lost: {refusal}"));
+            report.cause = Some(match refusal {
+                Refusal::Invalid(cause) => {
+                    fence::stop(&self.fs, &self.state, self.id, &cause).await;
+                    format!("it {cause}")
+                }
+                refusal => format!("it was counted as lost: {refusal}"),
+            });
         }
         if report.ok {
             self.fs.callers.remnants.succeeded(self.tag);
@@ -226,8 +245,7 @@ impl Task {
     }
 
     fn ending(&self, end: TaskEnd, report: &TaskReport) -> Ending {
-        let TaskState { identity, ledger, failed_input, .. } = &*self.state;
-        ledger.lock().growing_files.values().for_each(|growing| identity.wrote(growing.named()));
+        let TaskState { identity, failed_input, .. } = &*self.state;
         let mishap = self.state.failure().as_deref().map(Into::into).or(end.mishap());
         let cause = mishap.map(|mishap| format!("it {mishap}")).or(report.cause.clone());
         let cause = shortened(cause.unwrap_or_default());

@@ -1,23 +1,16 @@
-//! Which task a `weir run` is: whose retry, and what it has written, by which its repeats are known.
+//! Which task a `weir run` is: whose retry or repeat.
 
-use std::collections::{BTreeSet, HashSet, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::{BTreeSet, HashSet};
 
 use parking_lot::Mutex;
-use weir_core::{
-    Attempt, Ending, Entry, File, Launch, MAX_OUTPUTS, Name, Started, StepState, digest,
-};
+use weir_core::{Attempt, Ending, Entry, File, Launch, Name, Started, StepState};
 
-use crate::files::named::NamedFile;
 use crate::files::sources::Sources;
-use crate::tasks::lineage::Lineage;
 use crate::tasks::links::Links;
 use crate::tasks::made::Made;
 use crate::tasks::progress::Progress;
 
-/// How many files a task may go on to write before it gives one its last name.
-const FOLLOWED_OUTPUTS: usize = 64;
+const MOST_SOUND: usize = 4096;
 const MOST_MENDED: usize = 64;
 
 #[derive(Default)]
@@ -25,12 +18,13 @@ pub(crate) struct Identity {
     /// `None` outside `weir run`.
     pub attempt: Option<Attempt>,
     pub task: Option<weir_core::TaskId>,
-    pub lineage: Lineage,
+    /// See [`Started::is_repeat`].
+    pub is_repeat: bool,
+    /// The numbers of attempts that it has found not to have failed.
+    sound: Mutex<BTreeSet<u64>>,
     /// Empty under `weir run`.
     pub folders: crate::tasks::folders::Folders,
     pub is_retry: bool,
-    /// Whether other tasks have had its command line, so that it may as well be one more of those.
-    pub has_peers: bool,
     /// See [`Started::beside`].
     beside: HashSet<u64>,
     pub progress: Progress,
@@ -40,30 +34,19 @@ pub(crate) struct Identity {
     pub made: Made,
     pub links: Links,
     pub sources: Sources,
-    outputs: Mutex<Outputs>,
-}
-
-/// Tasks that share a temporary name are not repeats for that. So the latest files are followed
-/// through their renames and removals.
-#[derive(Default)]
-struct Outputs {
-    latest: VecDeque<Arc<NamedFile>>,
-    /// The least digests of the others' paths.
-    digests: BTreeSet<u64>,
     /// The attempts whose failed files it has written again.
-    mended: BTreeSet<u64>,
+    mended: Mutex<BTreeSet<u64>>,
 }
 
 impl Identity {
     pub fn of(task: weir_core::TaskId, started: Started, launch: &Launch) -> Self {
-        let Started { attempt, is_retry, step, has_peers, beside, .. } = started;
+        let Started { attempt, is_retry, step, is_repeat, beside, .. } = started;
         let may_mend = is_retry || step == StepState::Troubled;
         Self {
             attempt: Some(attempt),
             task: Some(task),
-            lineage: Lineage::of(launch.id.is_none().then_some(attempt)),
+            is_repeat,
             is_retry,
-            has_peers,
             beside: HashSet::from_iter(beside),
             may_mend,
             waits_for_retries: launch.waits_for_retries,
@@ -83,47 +66,30 @@ impl Identity {
     }
 
     pub fn mends(&self, failed: Attempt) {
-        let mended = &mut self.outputs.lock().mended;
+        let mended = &mut *self.mended.lock();
         mended.extend((mended.len() < MOST_MENDED).then_some(failed.number));
     }
 
-    pub fn wrote(&self, named: &Arc<NamedFile>) {
-        if self.attempt.is_some() {
-            let mut outputs = self.outputs.lock();
-            outputs.latest.push_back(named.clone());
-            outputs.follow_only(FOLLOWED_OUTPUTS);
-        }
+    pub fn is_sound(&self, attempt: u64) -> bool {
+        self.sound.lock().contains(&attempt)
+    }
+
+    pub fn found_sound(&self, attempt: u64) {
+        let sound = &mut *self.sound.lock();
+        sound.extend((sound.len() < MOST_SOUND).then_some(attempt));
     }
 
     /// Without the cause of a failure.
     pub fn ending(&self) -> Ending {
-        let mut outputs = std::mem::take(&mut *self.outputs.lock());
-        outputs.follow_only(0);
-        let [outputs, mended] = [outputs.digests, outputs.mended].map(Vec::from_iter);
-        self.lineage.complete(Ending {
-            outputs,
-            mended,
-            at_ns: weir_node::wall_ns(),
-            ..Ending::default()
-        })
-    }
-}
-
-impl Outputs {
-    fn follow_only(&mut self, latest: usize) {
-        let older = self.latest.drain(..self.latest.len().saturating_sub(latest));
-        let named = older.filter(|named| !named.unlinked.load(Relaxed));
-        self.digests.extend(named.map(|named| digest(0, [&named.path()[..]])));
-        while self.digests.len() > MAX_OUTPUTS {
-            self.digests.pop_last();
-        }
+        let mended = self.mended.lock().iter().copied().collect();
+        Ending { mended, at_ns: weir_node::wall_ns(), ..Ending::default() }
     }
 }
 
 // These go with their last callers.
 impl Identity {
     pub fn sees(&self, _path: &Name, entry: Option<Entry>) -> Option<Entry> {
-        entry.inspect(|entry| self.lineage.saw(entry))
+        entry
     }
 
     pub fn untouched(&self, entry: Entry) -> Entry {

@@ -3,8 +3,8 @@
 #[allow(dead_code)]
 pub mod fed;
 pub mod folders;
+pub mod gate;
 pub mod identity;
-pub mod lineage;
 pub mod links;
 pub mod listed;
 pub mod locks;

@@ -15,6 +15,7 @@ use weir_tasks::Failed;
 use crate::files::named::NamedFile;
 use crate::files::told_sizes::ToldSizes;
 use crate::tasks::fed::Fed;
+use crate::tasks::gate::Gate;
 use crate::tasks::identity::Identity;
 use crate::tasks::listed::Listed;
 use crate::tasks::locks::TaskLocks;
@@ -68,6 +69,7 @@ pub(crate) struct TaskState {
     /// How many steps come before its own.
     pub rank: u8,
     pub identity: Identity,
+    pub gate: Gate,
     pub reads: Reads,
     pub fed: Fed,
     /// The last that it opened of the files that a rule is to free.
@@ -126,6 +128,7 @@ impl TaskState {
             guest: OnceLock::new(),
             rank,
             identity,
+            gate: Gate::default(),
             reads: Reads::default(),
             fed: Fed::default(),
             last_input: Mutex::default(),
@@ -228,7 +231,6 @@ impl TaskState {
         if ledger.borrowed.remove(&id).is_some() & ledger.growing_files.remove(&id).is_none() {
             return;
         }
-        self.identity.wrote(growing.named());
         self.identity.made.wrote(id);
         match failure {
             _ if self.step.is_none() || is_deleted => {}

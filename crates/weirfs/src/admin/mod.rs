@@ -357,7 +357,7 @@ impl Overview {
         let Some(reports) = &self.steps else { return Vec::new() };
         let mut names = self.rules.pipeline.step_names();
         names.extend(reports.keys().map(|name| &**name));
-        let idle = StepReport { state: Default::default(), running: 0, succeeded: 0, failed: 0 };
+        let idle = StepReport::default();
         names.into_iter().map(|name| (name, reports.get(name).unwrap_or(&idle).clone())).collect()
     }
 

@@ -32,16 +32,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     if !steps.is_empty() {
         println!("\n{}", text::table(&["STEP", "STATE", "RUNNING", "SUCCEEDED", "FAILED"], steps));
     }
-    for (step, report) in survey.overview.iter().flat_map(Overview::all_steps) {
-        if report.state == weir_core::StepState::Troubled && report.failed == 0 {
-            println!(
-                "Step {} lacks tasks: some found their work done and wrote nothing, so they may be \
-                 repeats. If no more will run: weir finish {}",
-                text::safe(step),
-                text::quoted(step.as_bytes())
-            );
-        }
-    }
+    survey.overview.iter().flat_map(short_steps).for_each(|line| println!("{line}"));
     let waits = waits(&survey);
     if !waits.is_empty() {
         println!("\nWaiting (`weir why PATH` explains):");
@@ -51,6 +42,24 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
             .for_each(|(node, wait)| println!("  {}", wait.describe(node)));
     }
     Ok(())
+}
+
+/// The steps that may lack tasks only because different ones had the same name.
+fn short_steps(overview: &Overview) -> Vec<String> {
+    let is_short = |(step, report): &(&str, StepReport)| {
+        let wanted = overview.tasks_wanted(step);
+        report.unnamed_repeats > 0 && wanted.is_some_and(|wanted| report.succeeded < wanted)
+    };
+    let line = |(step, report): (&str, StepReport)| {
+        format!(
+            "Step {} lacks tasks, and {} without --task counted as a repeat of an earlier one with \
+             that command line. Give each task its own --task. If no more will run: weir finish {}",
+            text::safe(step),
+            text::count(report.unnamed_repeats, "run"),
+            text::quoted(step.as_bytes())
+        )
+    };
+    overview.all_steps().into_iter().filter(is_short).map(line).collect()
 }
 
 pub fn headline(survey: &Survey) -> String {
@@ -272,6 +281,7 @@ fn to_json(survey: &Survey) -> Value {
         json!({
             "name": name, "state": step_state(&report), "tasks": overview.tasks_wanted(name),
             "running": report.running, "succeeded": report.succeeded, "failed": report.failed,
+            "unnamed_repeats": report.unnamed_repeats,
         })
     };
     let wait = |(node, wait): (&str, &Wait)| {

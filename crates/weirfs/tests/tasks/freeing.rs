@@ -291,14 +291,6 @@ fn a_rule_that_is_applied_late_frees_only_for_later_outputs() {
 }
 
 #[test]
-fn a_look_at_a_header_through_a_large_buffer_frees_nothing() {
-    let cluster = Cluster::start(WEIR, UNTIL_READ);
-    let look = "open(f.fileno(), 'rb', 65536, closefd=False).read(80)";
-    let is_freed = frees(&cluster, "header", 43_200, look);
-    weir_testkit::known_bug("header-peek-frees-an-input", || assert!(!is_freed));
-}
-
-#[test]
 fn an_output_does_not_free_the_next_input_that_its_own_task_has_moved_in() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);
     cluster.task(0, "w", "mkdir raw cal; echo old | tee raw/{a,b,c,d,e}").succeeds();

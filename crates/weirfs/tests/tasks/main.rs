@@ -2,6 +2,7 @@
 
 mod circles;
 mod endings;
+mod fencing;
 mod firing;
 mod folder_times;
 mod freeing;

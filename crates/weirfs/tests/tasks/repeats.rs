@@ -19,10 +19,29 @@ fn a_repeat_that_loses_its_node_takes_the_success_back() {
 }
 
 #[test]
-fn a_worker_that_only_removes_an_earlier_ones_file_is_another_task() {
+fn workers_that_share_a_command_line_and_run_in_turn_need_ids() {
     let cluster = Cluster::start(WEIR, RULES);
+    let line = "if [ -e a ]; then rm a; echo > b; else echo > a; fi";
     for _ in 0..2 {
-        cluster.task(0, "w", "if [ -e a ]; then rm a; echo > b; else echo > a; fi").succeeds();
+        cluster.task(0, "w", line).succeeds();
+    }
+    assert_eq!(step(&cluster, "w"), ("open".into(), 1));
+    let status = cluster.weir(&["status"]).succeeds();
+    assert!(status.contains("1 run without --task counted as a repeat"), "{status}");
+    cluster.weir(&["reset"]).succeeds();
+    for id in ["first", "second"] {
+        named(&cluster, 0, "w", id, line).succeeds();
+    }
+    assert_eq!(step(&cluster, "w"), ("succeeded".into(), 2));
+}
+
+#[test]
+fn the_ranks_of_one_command_are_different_tasks_even_in_turn() {
+    let cluster = Cluster::start(WEIR, RULES);
+    for rank in ["0", "1", "0"] {
+        let mut task = cluster.task_command(0, "w");
+        task.env("SLURM_PROCID", rank).arg("true");
+        cluster.spawn(task).succeeds();
     }
     assert_eq!(step(&cluster, "w"), ("succeeded".into(), 2));
 }
@@ -69,14 +88,14 @@ fn a_run_that_finds_its_own_work_done_is_not_counted() {
     for node in [0, 1] {
         cluster.task(node, "w", "test -e a || echo > a").succeeds();
     }
-    assert_eq!(step(&cluster, "w"), ("troubled".into(), 1));
+    assert_eq!(step(&cluster, "w"), ("open".into(), 1));
     assert!(cluster.weir(&["status"]).succeeds().contains("weir finish"));
     cluster.task(0, "w", "echo > b").succeeds();
     assert_eq!(step(&cluster, "w"), ("succeeded".into(), 2));
 }
 
 #[test]
-fn a_failure_stays_when_its_command_line_succeeds_at_other_work() {
+fn a_failure_stays_when_its_command_line_succeeds_in_another_directory() {
     let cluster = Cluster::start(WEIR, "steps.w.tasks = 9");
     cluster.shell(0, "mkdir 1 2").succeeds();
     let work = |place: &str, offset: u8| {
@@ -85,7 +104,7 @@ fn a_failure_stays_when_its_command_line_succeeds_at_other_work() {
     };
     work("1", 0).fails();
     touch(&cluster, "mended");
-    for (place, offset, left) in [("2", 0, 1), ("1", 2, 1), ("1", 0, 0)] {
+    for (place, offset, left) in [("2", 0, 1), ("1", 2, 0)] {
         work(place, offset).succeeds();
         assert_eq!(awaited(&cluster), left);
     }
@@ -105,11 +124,14 @@ fn a_worker_that_was_not_shown_a_failed_file_fails_even_if_it_writes_nothing() {
 #[test]
 fn a_run_that_learns_elsewhere_that_its_work_is_done_is_not_counted() {
     let cluster = Cluster::start(WEIR, RULES);
-    for _ in 0..2 {
-        cluster.task(0, "w", "test -e $SCRATCH/done || echo | tee a $SCRATCH/done").succeeds();
+    for (name, flags) in [("a", &[][..]), ("b", &["--task", "b"])] {
+        cluster.weir(&["reset"]).succeeds();
+        let line = format!("test -e $SCRATCH/{name} || echo | tee {name} $SCRATCH/{name}");
+        for _ in 0..2 {
+            cluster.spawn(run(&cluster, 0, "w", flags, &line)).succeeds();
+        }
+        assert_eq!(step(&cluster, "w").1, 1);
     }
-    let (_, counted) = step(&cluster, "w");
-    weir_testkit::known_bug("idle-repeat-counts-twice", || assert_eq!(counted, 1));
 }
 
 #[test]
@@ -128,19 +150,4 @@ fn a_task_is_no_retry_of_one_that_still_ran_when_it_started() {
     cluster.wait_state(1, "f", "failed");
     assert_eq!(resumed(remover).succeeds(), "paused\nf\n");
     assert_eq!(cluster.state(1, "f"), None);
-}
-
-#[test]
-fn a_retry_that_asks_for_its_output_as_that_fails_does_not_find_it() {
-    let cluster = Cluster::builder(WEIR, "").nodes(4).start();
-    let _lost = paused(named(&cluster, 0, "w", "a", &format!("exec 3> out; {PAUSE}")));
-    let job = format!("ls > /dev/null; {PAUSE}; test -e out || echo whole > out");
-    let retry = paused(named(&cluster, 1, "w", "a", &job));
-    // Only its home can say that it is empty.
-    cluster.pause(0);
-    let mut retry = resumed(retry);
-    retry.assert_blocked();
-    cluster.kill(0);
-    retry.succeeds();
-    assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "whole\n");
 }

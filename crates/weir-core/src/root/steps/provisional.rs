@@ -46,6 +46,7 @@ impl Steps {
         }
         if !succeeded && number > step.reset_at {
             match launch.id {
+                _ if self.edition >= super::BY_NAME => _ = step.take_success(&launch),
                 Some(_) => step.succeeded -= u64::from(step.successes.forget_id(launch.key)),
                 None => _ = step.set_outcome(success, false),
             }

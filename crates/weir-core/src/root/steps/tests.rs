@@ -1,7 +1,7 @@
 use StepState::{Failed, Open, Succeeded, Troubled};
 
 use super::*;
-use crate::{Incarnation, Name, NodeId, digest};
+use crate::{Incarnation, Name, NodeId};
 
 /// One step, `s`.
 struct Night {
@@ -40,17 +40,15 @@ impl Night {
         task
     }
 
-    fn end(&mut self, task: TaskId, succeeded: bool, paths: &[&str]) -> StepState {
+    fn end(&mut self, task: TaskId, succeeded: bool) -> StepState {
         self.version += 1;
-        let outputs = paths.iter().map(|path| digest(0, [path.as_bytes()])).collect();
-        let ending = Ending { outputs, ..Ending::default() };
-        self.steps.end(task, succeeded, ending, &self.pipeline, self.version).unwrap();
+        self.steps.end(task, succeeded, Ending::default(), &self.pipeline, self.version).unwrap();
         self.state()
     }
 
-    fn run(&mut self, launch: Launch, succeeded: bool, paths: &[&str]) -> StepState {
+    fn run(&mut self, launch: Launch, succeeded: bool) -> StepState {
         let task = self.start(launch);
-        self.end(task, succeeded, paths)
+        self.end(task, succeeded)
     }
 
     fn reset(&mut self) {
@@ -64,24 +62,41 @@ impl Night {
 }
 
 #[test]
-fn the_same_command_is_a_repeat_only_if_it_comes_after_and_writes_a_file_again() {
-    let mut night = Night::of(4);
+fn runs_of_one_name_count_as_many_as_have_overlapped() {
+    let mut night = Night::of(3);
     let twins = [night.start(plain("work")), night.start(plain("work"))];
-    twins.into_iter().for_each(|twin| _ = night.end(twin, true, &["shared"]));
-    assert_eq!(night.run(plain("work"), true, &["a", "b"]), Open);
-    assert_eq!(night.run(plain("work"), true, &["b", "c"]), Open);
-    assert_eq!(night.run(plain("work"), true, &["d"]), Succeeded);
+    twins.into_iter().for_each(|twin| _ = night.end(twin, true));
+    for _ in 0..3 {
+        assert_eq!(night.run(plain("work"), true), Open);
+    }
+    assert_eq!(night.steps.reports(&night.pipeline)["s"].unnamed_repeats, 3);
+    let mut elsewhere = plain("work");
+    elsewhere.setting.place = 7;
+    assert_eq!(night.run(elsewhere, true), Succeeded);
+}
+
+#[test]
+fn a_success_of_an_earlier_edition_is_not_counted_beside_its_repeat() {
+    for launch in [plain, named] {
+        let mut night = Night::of(2);
+        night.steps.edition = 2;
+        night.run(launch("1"), true);
+        night.steps.go_by_names();
+        night.steps.edition = BY_NAME;
+        assert_eq!(night.run(launch("1"), true), Open);
+        assert_eq!(night.run(launch("2"), true), Succeeded);
+    }
 }
 
 #[test]
 fn a_repeat_that_fails_takes_the_place_of_a_success() {
     for launch in [plain, named, ranked] {
         let mut night = Night::of(3);
-        night.run(launch("1"), true, &["a"]);
-        assert_eq!(night.run(launch("1"), false, &["a"]), Troubled);
-        night.run(launch("2"), true, &["b"]);
-        assert_ne!(night.run(launch("3"), true, &["c"]), Succeeded);
-        assert_eq!(night.run(launch("1"), true, &["a"]), Succeeded);
+        night.run(launch("1"), true);
+        assert_eq!(night.run(launch("1"), false), Troubled);
+        night.run(launch("2"), true);
+        assert_ne!(night.run(launch("3"), true), Succeeded);
+        assert_eq!(night.run(launch("1"), true), Succeeded);
         assert_eq!(night.steps.reports(&night.pipeline)["s"].failed, 0);
     }
 }
@@ -91,34 +106,24 @@ fn a_step_fails_only_when_no_ended_task_can_be_a_retry() {
     for (launch, state) in [(plain as fn(&str) -> _, Troubled), (named, Failed), (ranked, Failed)] {
         let mut night = Night::of(2);
         for _ in 0..3 {
-            assert_eq!(night.run(launch("1"), false, &[]), Troubled);
+            assert_eq!(night.run(launch("1"), false), Troubled);
         }
-        assert_eq!(night.run(launch("2"), true, &[]), state);
+        assert_eq!(night.run(launch("2"), true), state);
         let retry = night.start(launch("1"));
         assert_eq!(night.state(), Open);
-        assert_eq!(night.end(retry, true, &[]), Succeeded);
+        assert_eq!(night.end(retry, true), Succeeded);
     }
 }
 
 #[test]
-fn a_queues_next_worker_replaces_a_failed_one_only_if_it_writes_that_ones_file() {
-    for is_one_at_a_time in [true, false] {
-        let mut night = Night::of(4);
-        let first = night.start(plain("work"));
-        if is_one_at_a_time {
-            night.end(first, true, &["a"]);
-        }
-        night.run(plain("work"), false, &["b"]);
-        if !is_one_at_a_time {
-            night.end(first, true, &["a"]);
-        }
-        assert_eq!(night.run(plain("work"), true, &["c"]), Troubled);
-
-        let mended = vec![night.steps.failed_tasks(0)[0].number];
-        let (retry, ending) = (night.start(plain("work")), Ending { mended, ..Ending::default() });
-        night.steps.end(retry, true, ending, &night.pipeline, night.version).unwrap();
-        assert_eq!(night.state(), Open);
-    }
+fn a_run_that_may_repeat_a_success_does_not_replace_a_failure_of_that_name() {
+    let mut night = Night::of(2);
+    let twins = [night.start(plain("work")), night.start(plain("work"))];
+    night.end(twins[0], true);
+    assert_eq!(night.end(twins[1], false), Failed);
+    assert_eq!(night.run(plain("work"), true), Troubled);
+    let twins = [night.start(plain("work")), night.start(plain("work"))];
+    assert_eq!(twins.map(|twin| night.end(twin, true)), [Open, Succeeded]);
 }
 
 #[test]
@@ -126,10 +131,12 @@ fn of_two_tasks_that_run_at_once_under_one_id_a_success_counts_once() {
     for outcomes in [[true, true], [true, false], [false, true]] {
         for order in [[0, 1], [1, 0]] {
             let mut night = Night::of(2);
+            // Later ones have a fence between them.
+            night.steps.edition = 2;
             let twins = [night.start(named("1")), night.start(named("1"))];
-            order.into_iter().for_each(|twin| _ = night.end(twins[twin], outcomes[twin], &[]));
+            order.into_iter().for_each(|twin| _ = night.end(twins[twin], outcomes[twin]));
             assert_eq!(night.state(), Open);
-            assert_eq!(night.run(named("2"), true, &[]), Succeeded);
+            assert_eq!(night.run(named("2"), true), Succeeded);
         }
     }
 }
@@ -137,10 +144,10 @@ fn of_two_tasks_that_run_at_once_under_one_id_a_success_counts_once() {
 #[test]
 fn a_task_that_is_written_off_troubles_nobody_and_is_no_success() {
     let mut night = Night::of(2);
-    night.run(plain("1"), false, &[]);
+    night.run(plain("1"), false);
     night.steps.write_off(vec![night.steps.failed_tasks(0)[0].number]);
     assert_eq!(night.state(), Open);
-    assert_eq!(night.run(plain("2"), true, &[]), Failed);
+    assert_eq!(night.run(plain("2"), true), Failed);
 }
 
 #[test]
@@ -148,8 +155,8 @@ fn a_task_from_before_a_reset_does_not_count_after_it() {
     let mut night = Night::of(1);
     let straggler = night.start(named("1"));
     night.reset();
-    assert_eq!(night.end(straggler, true, &[]), Open);
-    assert_eq!(night.run(named("1"), true, &[]), Succeeded);
+    assert_eq!(night.end(straggler, true), Open);
+    assert_eq!(night.run(named("1"), true), Succeeded);
 }
 
 #[test]
@@ -158,7 +165,7 @@ fn memory_is_bounded_over_nights_of_800_000_tasks() {
     for resets in [true, false, false] {
         for task in 0..800_000 {
             let name = format!("{}", night.version + task);
-            night.run(plain(&name), true, &[&name, "log"]);
+            night.run(plain(&name), true);
         }
         assert_eq!(night.state(), Succeeded);
         assert!(night.steps.heap_bytes() <= 800_000 * 28);
@@ -173,7 +180,7 @@ fn memory_is_bounded_over_nights_of_800_000_tasks() {
 fn failures_past_the_limit_are_counted_and_all_others_are_listed() {
     let mut night = Night::of(1 << 20);
     for task in 0..3000 {
-        night.run(plain(&format!("{task:4000}")), false, &[]);
+        night.run(plain(&format!("{task:4000}")), false);
     }
     assert!(night.steps.heap_bytes() <= FAILURE_BYTES);
     assert_eq!(night.steps.reports(&night.pipeline)["s"].failed, 3000);
@@ -189,12 +196,12 @@ fn a_failure_past_the_limit_is_not_counted_beside_its_retry() {
         other.failures.heap_bytes = FAILURE_BYTES;
         night.steps.steps.insert("other".into(), other);
 
-        assert_eq!(night.run(launch("1"), false, &[]), Troubled);
-        assert_eq!(night.run(launch("1"), true, &["a"]), Open);
-        assert_eq!(night.run(launch("2"), true, &["b"]), state);
+        assert_eq!(night.run(launch("1"), false), Troubled);
+        assert_eq!(night.run(launch("1"), true), Open);
+        assert_eq!(night.run(launch("2"), true), state);
         let last = if state == Open { Failed } else { Troubled };
-        assert_eq!(night.run(launch("3"), false, &[]), last);
-        assert_eq!(night.run(launch("3"), true, &["c"]), Succeeded);
+        assert_eq!(night.run(launch("3"), false), last);
+        assert_eq!(night.run(launch("3"), true), Succeeded);
     }
 }
 
@@ -224,9 +231,10 @@ fn only_a_variable_with_two_values_tells_tasks_apart() {
 fn thousands_of_failures_with_one_command_line_do_not_slow_the_next_start() {
     const FAILURES: usize = 2000;
     let mut night = Night::of(1 << 20);
+    night.steps.edition = 2;
     for job in 0..FAILURES {
-        night.run(set_up(&format!("JOB={job} ")), false, &[]);
-        night.run(set_up(&format!("JOB=other{job} ")), true, &[]);
+        night.run(set_up(&format!("JOB={job} ")), false);
+        night.run(set_up(&format!("JOB=other{job} ")), true);
     }
     assert_eq!(night.steps.steps["s"].failures.tasks.len(), FAILURES);
 }

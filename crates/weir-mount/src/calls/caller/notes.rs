@@ -1,10 +1,10 @@
 //! What the log is told ahead of a change to a name, so that it holds even if the caller's node is lost:
-//! whose repeat the caller is, which night a directory belongs to, and which files are too old to free
+//! who answers for a folder, which night a directory belongs to, and which files are too old to free
 //! the new one.
 
 use weir_core::{
     Attempt, DirId, DirInfo, DirView, Entry, GenId, Inputs, Kind, MadeFrom, Name, Note, Query,
-    Refusal, Request, RootOp, ShardOp, State, Topic,
+    Refusal, Request, ShardOp, State, Topic,
 };
 use weir_node::Node;
 use weir_node::awaiting::{Place, keeps_out};
@@ -65,11 +65,6 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
     call.process().task.standby.works();
     if effect == Effect::Fills {
         check_owed(call, place).await?;
-    }
-    let earlier = entry.and_then(|entry| identity.lineage.will_change(&place.path, &entry));
-    if let Some((task, earlier)) = identity.task.zip(earlier) {
-        log(call, place, Request::Root(RootOp::Repeat { task, earlier })).await?;
-        identity.lineage.told(earlier);
     }
     for (dir, info) in call.wait(&place.path, Awaited::Cluster, above(node, place)).await? {
         if let Some(heir) = identity.attempt
@@ -136,10 +131,8 @@ async fn check_unsealed(call: &Call, place: &Place) -> Result<()> {
                 signatures.any(|it| it.may_precede(own))
             };
             let has_earlier = |view: &DirView| view.entries().any(|(_, it)| is_earlier(&it));
-            let is_repeat = task.identity.lineage.has_changed_any()
-                || task.identity.is_retry
-                    && !task.identity.has_peers
-                    && call.look(dir, &place.path, has_earlier).await?;
+            let is_repeat = task.identity.is_repeat
+                || task.identity.is_retry && call.look(dir, &place.path, has_earlier).await?;
             if !is_repeat {
                 return Err(Why::Sealed(info.path).at(&place.path));
             }
@@ -168,14 +161,13 @@ fn night_began(call: &Call) -> u64 {
     call.fs.node.roster(|roster| roster.night_began(step))
 }
 
-/// Whether the caller repeats the task that made a directory, or took it over. A queue's next worker
-/// does not.
+/// Whether the caller repeats the task that made a directory, or took it over.
 fn repeats_maker(call: &Call, dir: &DirInfo, own: Attempt) -> bool {
     let identity = call.identity();
     dir.work.heir.or(dir.maker).is_some_and(|maker| {
         maker.precedes(own)
-            && (identity.follows(Some(maker)) && !identity.has_peers
-                || identity.lineage.has_changed_any()
+            && (identity.follows(Some(maker))
+                || identity.is_repeat
                 || maker.number < night_began(call))
     })
 }
@@ -183,19 +175,19 @@ fn repeats_maker(call: &Call, dir: &DirInfo, own: Attempt) -> bool {
 /// Whether a task of the caller's step left a directory unfinished in an earlier night. No retry of that
 /// one is awaited any more, and each night may have its own command lines.
 async fn follows_failure(call: &Call, place: &Place, dir: &DirInfo, own: Attempt) -> Result<bool> {
-    let lineage = &call.identity().lineage;
+    let identity = call.identity();
     let is_earlier = |maker: &Attempt| {
         maker.step == own.step && (maker.number..own.number).contains(&night_began(call))
     };
     let maker = dir.last_maker().filter(is_earlier);
-    let Some(maker) = maker.filter(|maker| !lineage.is_sound(maker.number)) else {
+    let Some(maker) = maker.filter(|maker| !identity.is_sound(maker.number)) else {
         return Ok(false);
     };
     let ending = call.fs.node.call(Request::Query(Query::Maker(maker)));
     if let Err(Refusal::Invalid(_)) = call.wait(&place.path, Awaited::Cluster, ending).await? {
         return Ok(true);
     }
-    lineage.found_sound(maker.number);
+    identity.found_sound(maker.number);
     Ok(false)
 }
 

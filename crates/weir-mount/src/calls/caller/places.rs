@@ -27,7 +27,6 @@ pub(crate) async fn place_in(
     if let Some(entry) = &entry {
         call.fs.inodes.named_by(entry.inode).inspect(|known| known.revive(entry));
     }
-    entry.as_ref().inspect(|entry| call.identity().lineage.saw(entry));
     Ok((Place { dir, name, path }, entry))
 }
 
@@ -105,7 +104,9 @@ async fn make_real(call: &Call, path: &Name) -> Result<DirId> {
             Walk::Found(..) => return Err(Error::plain(libc::ENOTDIR)),
             Walk::Missing(place) => {
                 let maker = call.process().task.identity.attempt;
-                match call.fs.node.mkdir(place.dir, place.name, new_meta(0o755), maker).await {
+                let made = call.fs.node.mkdir(place.dir, place.name, new_meta(0o755), maker);
+                let _pass = call.pass(path)?;
+                match made.await {
                     Ok(_) | Err(Refusal::Exists) => {}
                     Err(refusal) => return Err(Why::from(refusal).at(path)),
                 }

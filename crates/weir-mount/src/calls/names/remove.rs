@@ -75,14 +75,14 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     match entry {
         Some(entry) if process.removals.is_emptying(place.dir) && !has_sequel(&entry) => {
             let turn = call.wait(&place.path, Awaited::Cluster, process.removals.place()).await?;
-            let fs = call.fs.clone();
+            let (fs, pass) = (call.fs.clone(), call.pass(&place.path)?);
             call.fs.runtime.spawn(async move {
                 match fs.node.call(Request::Shard(place.dir.shard(), unlink)).await {
                     Ok(_) if is_gone(&fs, &place, &entry).await => unlinked(&fs, &place, &entry),
                     Ok(_) => {}
                     Err(refusal) => tracing::info!("cannot remove {}: {refusal}", place.path),
                 }
-                drop((hold, turn));
+                drop((hold, turn, pass));
             });
             Ok(())
         }

@@ -1,0 +1,65 @@
+//! Once a task has started, an earlier attempt with its `--task` changes nothing more.
+
+use crate::*;
+
+const RULES: &str = r#"steps.w.tasks = 2
+    files = [{ path = "out*", writer = "w" }, { path = "*/out", writer = "w", commit = "close" }]"#;
+
+#[test]
+fn an_older_attempt_does_not_overwrite_its_repeat() {
+    let cluster = Cluster::start(WEIR, RULES);
+    for node in [0, 1] {
+        let older = paused(named(&cluster, 0, "w", "same", &format!("{PAUSE}; echo old > out")));
+        named(&cluster, node, "w", "same", "echo new > out").succeeds();
+        resumed(older).fails_with("was replaced by a later run");
+        assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "new\n");
+        assert_eq!((step(&cluster, "w"), awaited(&cluster)), (("open".into(), 1), 0));
+    }
+}
+
+#[test]
+fn an_older_attempt_that_ignores_its_errors_changes_no_shard() {
+    let cluster = Cluster::start(WEIR, &format!("steps.w.handles_errors = true\n{RULES}"));
+    cluster.shell(0, "mkdir {1..16}").succeeds();
+    let changes = "echo old > $n/out; echo old >> $n/out; chmod 0 $n/out; mv $n/out $n/moved; \
+        rm $n/out; mkdir $n/folder; ln -s out $n/link";
+    let line = format!("ls *; {PAUSE}; set +e; for n in {{1..16}}; do {changes}; done; exit 0");
+    let older = paused(named(&cluster, 0, "w", "same", &line));
+    named(&cluster, 1, "w", "same", "echo new | tee {1..16}/out").succeeds();
+    resumed(older).fails_with("was replaced by a later run");
+    assert_eq!(cluster.task(2, "r", "cat */*").succeeds(), "new\n".repeat(16));
+}
+
+#[test]
+fn an_older_attempt_that_is_busy_has_stopped_when_its_repeat_begins() {
+    let cluster = Cluster::start(WEIR, RULES);
+    cluster.shell(0, "mkdir {1..8}").succeeds();
+    let busy = "for n in {1..8}; do while echo old > $n/out; do :; done & done; echo paused; wait";
+    let older = paused(named(&cluster, 0, "w", "same", busy));
+    named(&cluster, 1, "w", "same", "echo new | tee {1..8}/out").succeeds();
+    older.fails();
+    assert_eq!(cluster.task(2, "r", "cat */out").succeeds(), "new\n".repeat(8));
+}
+
+#[test]
+fn a_repeat_on_another_node_writes_what_the_older_attempt_has_open() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let line = format!("echo old > out1; exec 3> out2; echo old >&3; {PAUSE}; echo more >&3");
+    let older = paused(named(&cluster, 0, "w", "same", &line));
+    named(&cluster, 1, "w", "same", "echo new | tee out{1,2}").succeeds();
+    resumed(older).fails();
+    assert_eq!(cluster.task(2, "r", "cat out{1,2}").succeeds(), "new\nnew\n");
+}
+
+#[test]
+fn a_repeat_outwaits_an_older_attempt_whose_node_is_paused() {
+    let cluster = Cluster::builder(WEIR, RULES).nodes(4).start();
+    let line = format!("exec 3> out; {PAUSE}; echo old >&3; echo old > out");
+    let older = paused(named(&cluster, 0, "w", "same", &line));
+    cluster.pause(0);
+    let older = resumed(older);
+    named(&cluster, 1, "w", "same", "echo new > out").succeeds();
+    cluster.resume(0);
+    older.fails();
+    assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "new\n");
+}
