@@ -74,6 +74,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [What size to tell a reader of a growing file](sizes-of-growing-files.md) | Failing tasks afterwards: f69eea6 |
 | [`stat` of an input that has not come yet](missing-inputs.md) |  |
 | [Crashes that look like a clean close](crashes-that-close.md) |  |
+| [Knowing Python](knowing-python.md) |  |
 | [When a task fails, and when its files commit](when-a-task-fails.md) |  |
 | [What is left of a failed task](remnants.md) |  |
 | [What a lock protects](locks.md) | Only exclusive locks between nodes: f69eea6 |

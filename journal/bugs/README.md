@@ -92,7 +92,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [cancelled-job-saves-half-results](cancelled-job-saves-half-results.md) | A cancelled Slurm job saved half a result |  |
 | [circle-through-after-never-ends](circle-through-after-never-ends.md) | A circle through `after` never ended |  |
 | [failed-repeat-keeps-success](failed-repeat-keeps-success.md) | A repeat without `--task` was not recognised | `resumed-task-counts-twice` |
-| [header-peek-frees-an-input](header-peek-frees-an-input.md) **(open)** | A buffered look at a header freed a file |  |
+| [header-peek-frees-an-input](header-peek-frees-an-input.md) | A buffered look at a header freed a file |  |
 | [header-read-frees-whole-file](header-read-frees-whole-file.md) | Read-ahead counted as reading | `skipped-bytes-count-as-read` |
 | [idle-repeat-counts-twice](idle-repeat-counts-twice.md) **(open)** | A second `make` counted as another task |  |
 | [killed-run-counts-as-success](killed-run-counts-as-success.md) | A killed `weir run` counted as a success |  |
@@ -135,7 +135,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [fresh-open-gets-old-generation](fresh-open-gets-old-generation.md) | A fresh `open` read the old generation |  |
 | [hard-links-diverge](hard-links-diverge.md) | Two names of a growing file diverged |  |
 | [hidden-noappend-appends](hidden-noappend-appends.md) | A hidden program's `RWF_NOAPPEND` was appended |  |
-| [killed-mapping-writer-commits](killed-mapping-writer-commits.md) **(open)** | A forked worker's death did not fail the file that it had mapped |  |
+| [killed-mapping-writer-commits](killed-mapping-writer-commits.md) | A forked worker's death did not fail the file that it had mapped | `mapping-worker-exits-1-and-half-commits` |
 | [large-appends-interleave](large-appends-interleave.md) | Large appends were shuffled together |  |
 | [lock-with-dirty-page-deadlocks](lock-with-dirty-page-deadlocks.md) | A lock with a changed page deadlocked |  |
 | [locked-file-tells-a-size-so-far](locked-file-tells-a-size-so-far.md) | One `fcntl` lock showed a file's size so far to every task on its node |  |
@@ -166,7 +166,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [large-read-hides-a-failure](large-read-hides-a-failure.md) | A large read gave a short count for a failed file |  |
 | [listing-misses-inputs-still-to-come](listing-misses-inputs-still-to-come.md) **(open)** | A listing gave a part of the inputs | `mv-of-unfinished-folder-loses-files` |
 | [optional-part-is-denied-early](optional-part-is-denied-early.md) | An optional part came after a reader was told that it was missing |  |
-| [python-exception-commits-half](python-exception-commits-half.md) **(open)** | A Python exception committed half a file |  |
+| [python-exception-commits-half](python-exception-commits-half.md) | A Python exception committed half a file |  |
 | [renamed-folder-keeps-its-old-rule](renamed-folder-keeps-its-old-rule.md) | Files that moved with their folder kept their old rule |  |
 | [repeated-name-gives-enotdir](repeated-name-gives-enotdir.md) | A missing folder was taken for the file of the same name |  |
 | [size-so-far-cuts-an-archive](size-so-far-cuts-an-archive.md) | An archive was cut at the size so far |  |
@@ -339,7 +339,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [lock-holder-misses-its-own-write](lock-holder-misses-its-own-write.md) | A lock's holder did not read its own write |  |
 | [lock-is-granted-to-a-node-that-was-lost-meanwhile](lock-is-granted-to-a-node-that-was-lost-meanwhile.md) | A lock was granted after its node had been lost |  |
 | [lock-is-never-taken-under-a-quick-timer](lock-is-never-taken-under-a-quick-timer.md) | A free lock was never taken under a quick timer |  |
-| [lock-shows-half-of-an-unlocked-rewrite](lock-shows-half-of-an-unlocked-rewrite.md) **(open)** | A lock showed half of a rewrite that was made under none |  |
+| [lock-shows-half-of-an-unlocked-rewrite](lock-shows-half-of-an-unlocked-rewrite.md) | A lock showed half of a rewrite that was made under none |  |
 | [look-for-a-numbered-name-beside-scans-hangs](look-for-a-numbered-name-beside-scans-hangs.md) **(open)** | A look at a numbered name beside the scans waits |  |
 | [loop-into-one-file-frees-inputs-before-its-output](loop-into-one-file-frees-inputs-before-its-output.md) | A loop of tasks with one output freed its inputs too soon |  |
 | [lost-rename-leaves-two-names](lost-rename-leaves-two-names.md) | A rename that half of the catalog had lost left two names |  |
@@ -375,8 +375,11 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [product-filled-by-moves-mixes-two-versions](product-filled-by-moves-mixes-two-versions.md) | A product that its maker filled with `mv` was mixed with last night's |  |
 | [published-folder-mixes-two-versions](published-folder-mixes-two-versions.md) | A folder that another task published by a rename was mixed with its last version |  |
 | [python-3-14s-default-pool-commits-half](python-3-14s-default-pool-commits-half.md) | Python 3.14 committed half a file in two more ways |  |
-| [python-drops-a-gzip-or-a-workers-file-and-half-commits](python-drops-a-gzip-or-a-workers-file-and-half-commits.md) **(open)** | A wrapper's or a worker's dropped file commits half |  |
-| [python-gets-a-short-record-in-mid-file](python-gets-a-short-record-in-mid-file.md) **(open)** | Python got a short record in the middle of a file |  |
+| [python-drops-a-gzip-or-a-workers-file-and-half-commits](python-drops-a-gzip-or-a-workers-file-and-half-commits.md) | A wrapper's or a worker's dropped file commits half |  |
+| [python-gets-a-short-record-in-mid-file](python-gets-a-short-record-in-mid-file.md) | Python got a short record in the middle of a file |  |
+| [unfamiliar-python-passes-off-a-part](unfamiliar-python-passes-off-a-part.md) | A Python that weir did not recognise passed a part off as the whole |  |
+| [redirected-output-is-lost-after-status-0](redirected-output-is-lost-after-status-0.md) | `weir run` gave 0 before a redirected output's commit |  |
+| [fifo-fires-a-directory](fifo-fires-a-directory.md) | A FIFO served as a flag, which is no bug |  |
 | [python-in-the-background-commits-half](python-in-the-background-commits-half.md) | A file that Python dropped on its way out committed half |  |
 | [read-ahead-fails-a-task](read-ahead-fails-a-task.md) | A task failed for an error that it never saw |  |
 | [read-goes-on-after-a-hidden-error](read-goes-on-after-a-hidden-error.md) | A read went on after an error that the kernel had hidden |  |

@@ -4,7 +4,7 @@
 
 **Cause.** A lock moved its handle to whatever generation grew on its node, as it must for one that the last holder has written.
 
-**Open.** A lock's holder sees such a rewrite as a disk would show it. Have the writer take the lock too, or rename a new file into place.
+**As on a disk.** A lock's holder sees such a rewrite as a disk would show it. Have the writer take the lock too, or rename a new file into place.
 
 **Failed attempt.** A shared lock gave the last commit instead, if the growing generation had never been written under a lock. A review found that a reader then missed, with status 0, what Python writes when it closes a file just after unlocking it.
 It also missed appends under a shared lock, or under one that another process held. All are right on a disk, so the attempt was undone.
@@ -21,4 +21,4 @@ But a holder then read the old bytes in place of what its helper had written und
 
 They send the same requests. The last commit is a wrong answer in the first, and a wait or an error stops a pipeline that is right on a disk.
 
-**Test.** `handles locks::a_lock_does_not_show_a_rewrite_under_no_lock`, which is expected to fail. `a_shared_lock_shows_what_a_holder_wrote_as_it_closed_the_file` fails with the first attempt, and `a_lock_shows_what_a_helper_that_takes_none…` with the second.
+**Test.** `answers declared::a_lock_does_not_guard_against_a_writer_that_takes_none_but_a_rule_does`, beside a plain folder. In `handles locks`, `a_shared_lock_shows_what_a_holder_wrote_as_it_closed_the_file` fails with the first attempt, and `a_lock_shows_what_a_helper_that_takes_none…` with the second.

@@ -10,5 +10,6 @@
 
 **Cost.** A look at the stack in each such `close` by Python. An exception that is caught delays the commit by up to 10 s.
 
-**Open.** Under `"close"`, and outside `weir run`, another program's unwinding still commits, and so does a `close` in Python's `finally`. Nothing tells the first from a close that is meant. In the second, the interpreter shows that it is handling an exception, but so it does in
+**As declared.** Under `"close"`, and outside `weir run`, another program's unwinding still commits, and so does a `close` in Python's `finally`. Nothing tells the first from a close that is meant. In the second, the interpreter shows that it is handling an exception, but so it does in
 `except Exception: report.close(); raise`, whose file is whole and must commit.
+A plain folder gives readers the same half, and `"close"` asks for a commit at any close. `answers declared::a_close_on_a_programs_way_out_is_a_close` shows both, and that `"exit"` gives `EIO`.
