@@ -105,11 +105,6 @@ pub(crate) enum Why {
     TooManyLocks(u64),
     #[error("weir has no way to change a file in place while it has a second name")]
     Linked,
-    #[error(
-        "the folder \"{0}\" has been listed or waited for, and was taken for whole without it; \
-         a directory rule on that folder says when it is"
-    )]
-    Sealed(Name),
     #[error("another node is writing it")]
     Busy,
     #[error("another step is writing it; `weir wait` waits for its commit")]
@@ -188,7 +183,6 @@ impl Why {
             Self::Linked
             | Self::Rewrite
             | Self::Complete
-            | Self::Sealed(_)
             | Self::TooBig
             | Self::Refused(Refusal::Fired) => Harm::LostChange,
             Self::Interrupted
@@ -237,7 +231,7 @@ impl Why {
             | Self::NoRoom
             | Self::TooManyGrowing(_)
             | Self::Refused(Refusal::CatalogFull) => libc::ENOSPC,
-            Self::Sealed(_) | Self::Refused(Refusal::Fired) => libc::EPERM,
+            Self::Refused(Refusal::Fired) => libc::EPERM,
             Self::Refused(Refusal::CrossShard) => libc::EXDEV,
             Self::Refused(Refusal::Changed) => libc::EBUSY,
             Self::Refused(Refusal::Invalid(_)) => libc::EINVAL,
@@ -358,16 +352,6 @@ impl ErrorLog {
         let Logged { path, rule, cause, pid, errno, .. } = error;
         let errno = std::io::Error::from_raw_os_error(errno);
         tracing::warn!("{path} ({rule}): process {pid} got \"{errno}\": {cause}");
-    }
-
-    /// The latest with each of these causes.
-    pub fn last_for(&self, causes: &[&str]) -> Vec<Logged> {
-        let kept = self.0.lock();
-        causes
-            .iter()
-            .filter_map(|&cause| kept.iter().rfind(|it| it.cause == cause))
-            .cloned()
-            .collect()
     }
 
     pub fn of(&self, path: &[u8]) -> Vec<Logged> {

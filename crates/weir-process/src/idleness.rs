@@ -21,7 +21,7 @@ const CARRIERS: [&str; 4] = ["ssh", "srun", "mpirun", "mpiexec"];
 const MOST_ANCESTORS: usize = 8;
 const MOST_PROCESSES: usize = 4096;
 
-/// A task's processes, without those of the tasks that it has started.
+/// A script's processes, without those of the tasks that it has started.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Survey {
     /// The `weir run`s below it, each with the time of its start.
@@ -32,11 +32,6 @@ pub struct Survey {
     pub is_asleep: bool,
     /// How often its threads have gone to sleep, if they all are.
     pub sleeps: u64,
-    pub worked: Duration,
-    /// This and the next are only looked for on request, since a process may have thousands of descriptors.
-    pub has_socket: bool,
-    /// How many of its threads can go on by themselves.
-    pub restless: usize,
 }
 
 /// `top` is a `weir run` if `is_run`, and otherwise the task's one process. The threads in `waiting`
@@ -56,11 +51,6 @@ pub fn is_idle(top: u32, is_run: bool, waiting: &[u32], waited: Duration) -> boo
     }) && is_idle
 }
 
-/// Of the task whose `weir run` is `top`. Call it on one of the runtime's blocking threads.
-pub fn survey(top: u32, is_thorough: bool) -> Survey {
-    survey_from(top, true, descriptors(top), is_thorough)
-}
-
 /// Of a process outside any task, with all below it. A person at a shell may start more from another, so
 /// that never counts as asleep. Call it on one of the runtime's blocking threads.
 pub fn survey_script(top: u32) -> Survey {
@@ -72,19 +62,18 @@ pub fn survey_script(top: u32) -> Survey {
     let mut outside = super::family(top).map(|(_, parent)| descriptors(parent)).unwrap_or_default();
     outside.extend(fs::read_link(format!("/proc/{top}/fd/0")));
     match is_asleep(top, top, Some(&outside), true) {
-        true => survey_from(top, false, outside, false),
+        true => survey_from(top, outside),
         false => Survey::default(),
     }
 }
 
-/// Nearest first, each with the time of its start.
-pub fn ancestors(pid: u32) -> Vec<(u32, u64)> {
+/// Nearest first.
+pub fn ancestors(pid: u32) -> Vec<u32> {
     let parent = |&pid: &u32| super::family(pid).ok().map(|it| it.1).filter(|&parent| parent > 1);
-    let line = std::iter::successors(parent(&pid), parent).take(MOST_ANCESTORS);
-    line.map(|pid| (pid, start_of(pid))).collect()
+    std::iter::successors(parent(&pid), parent).take(MOST_ANCESTORS).collect()
 }
 
-fn survey_from(top: u32, is_run: bool, outside: Vec<PathBuf>, is_thorough: bool) -> Survey {
+fn survey_from(top: u32, outside: Vec<PathBuf>) -> Survey {
     let (mut survey, mut own) = (Survey::default(), Vec::new());
     let is_whole = walk(top, |pid, threads| {
         let Ok(stat) = super::parsed::<Stat>(&format!("/proc/{pid}/stat")) else { return false };
@@ -95,22 +84,7 @@ fn survey_from(top: u32, is_run: bool, outside: Vec<PathBuf>, is_thorough: bool)
         {
             Some(step) if is_carrier => survey.launched_afar.push(step),
             Some(_) => survey.launched.push((pid, stat.starttime)),
-            None if pid == top && is_run => return true,
-            // Its socket and its threads serve one wait, which the mount knows of.
-            None if stat.comm == "weir" && is_weir_wait(pid) => {
-                survey.restless += 1;
-                own.extend(threads.iter().map(|&tid| (pid, tid)));
-                return true;
-            }
             None => {
-                let ticks = stat.utime + stat.stime + (stat.cutime + stat.cstime).cast_unsigned();
-                survey.worked += Duration::from_millis(ticks * 1000 / procfs::ticks_per_second());
-                let is_own_socket = |it: &PathBuf| is(it, "socket:") && !outside.contains(it);
-                survey.has_socket |= is_thorough && descriptors(pid).iter().any(is_own_socket);
-                let can_go_on = |&&tid: &&u32| {
-                    is_thorough && stat.state != 'Z' && !is_asleep(pid, tid, Some(&outside), true)
-                };
-                survey.restless += threads.iter().filter(can_go_on).count();
                 own.extend(threads.iter().map(|&tid| (pid, tid)).filter(|_| stat.state != 'Z'));
                 return true;
             }
@@ -126,15 +100,6 @@ fn survey_from(top: u32, is_run: bool, outside: Vec<PathBuf>, is_thorough: bool)
     let sleeps = |&(_, tid): &(u32, u32)| super::status(tid).ok()?.voluntary_ctxt_switches;
     survey.sleeps = own.iter().filter(|_| survey.is_asleep).filter_map(sleeps).sum();
     survey
-}
-
-/// When a process started, as in [`Survey::launched`].
-pub fn start_of(pid: u32) -> u64 {
-    super::parsed::<Stat>(&format!("/proc/{pid}/stat")).map_or(0, |stat| stat.starttime)
-}
-
-fn is_weir_wait(pid: u32) -> bool {
-    super::proc_file(pid, "cmdline").is_some_and(|line| line.split('\0').any(|word| word == "wait"))
 }
 
 /// The step that a process's command line gives to `weir run`.

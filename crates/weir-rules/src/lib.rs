@@ -3,10 +3,12 @@
 //! Paths are byte strings relative to the mount, with no leading slash; the mount's root is the
 //! empty path. Nothing here does I/O, reads a clock or draws a random number.
 
+mod advice;
 mod capio;
 mod describe;
 mod document;
 mod finding;
+mod inflows;
 mod lint;
 mod missing;
 mod pattern;
@@ -20,7 +22,8 @@ mod template;
 mod write_toml;
 
 pub use finding::{Invalid, Warning};
-pub use missing::{Filler, Filling, is_journal};
+pub use inflows::Inflow;
+pub use missing::is_journal;
 pub use nix::sys::signal::Signal;
 pub use pattern::{Pattern, PatternError};
 pub use pipeline::{DirCommit, DirRule, FileCommit, FileRule, Keep, Pipeline, Retry, Step, Stream};

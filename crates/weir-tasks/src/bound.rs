@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use weir_core::{GenId, Name};
 
 use crate::listers::Progress;
-use crate::stance::Script;
 
 /// What one node says of its tasks that have waited for a while.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -18,7 +17,6 @@ pub struct Standstill {
     pub tasks: Vec<Binding>,
     /// Of all its running tasks.
     pub progress: Vec<Progress>,
-    pub scripts: Vec<Script>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_core::{Attempt, LockSpan, Name, NodeId, StepReport};
-use weir_rules::{DirCommit, Filling, Pipeline};
+use weir_core::{LockSpan, Name, NodeId, StepReport};
+use weir_rules::{DirCommit, Inflow, Pipeline};
 
 /// A task that has waited for a while for another's bytes, names or lock.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,9 +25,6 @@ pub struct Blocked {
     pub outputs: Vec<Output>,
     #[serde(default)]
     pub locks: Vec<LockSpan>,
-    /// `None` outside `weir run`.
-    #[serde(default)]
-    pub attempt: Option<Attempt>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,9 +37,6 @@ pub struct Need {
     /// What `after` rules put ahead of it, and what each of those still lacks.
     #[serde(default)]
     pub prerequisites: Vec<(Name, Lack)>,
-    /// For a listing, the number of a task that fills the folder, and whose end it waits for.
-    #[serde(default)]
-    pub maker: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,12 +158,6 @@ impl<'a> Graph<'a> {
             };
             return self.lockers.get(&wanted.inode)?.iter().find(keeps).map(|&(task, _)| task);
         }
-        let is_maker = |task: &Blocked| task.attempt.map(|it| it.number) == need.maker;
-        if let Some(maker) = need.maker.and_then(|_| self.blocked.iter().position(is_maker))
-            && holds[maker] != Hold::Free
-        {
-            return Some(maker);
-        }
         let prerequisites = need.prerequisites.iter().map(|(path, lacks)| (path, *lacks));
         let mut all = [(&need.path, need.lacks)].into_iter().chain(prerequisites);
         all.find_map(|(path, lacks)| self.blocker_of(waiter, path, lacks, holds))
@@ -192,6 +180,7 @@ impl<'a> Graph<'a> {
         lacks: Lack,
         holds: &[Hold],
     ) -> Option<usize> {
+        let reader = self.blocked[waiter].step.as_deref();
         let (step, needs_all) = match (lacks, self.pipeline.dir_rule(path)) {
             (Lack::Bytes | Lack::Commit, _) => return None,
             (_, Some(rule)) if matches!(rule.commit, DirCommit::After(_)) => return None,
@@ -199,9 +188,14 @@ impl<'a> Graph<'a> {
                 (rule.writer.as_deref()?, lacks == Lack::Firing && rule.commit == DirCommit::Exit)
             }
             (Lack::Firing, None) => {
-                let fillers = self.pipeline.fillers(self.blocked[waiter].step.as_deref()?, path);
-                let mut counted = fillers.iter().filter(|it| it.filling == Filling::Counted);
-                return counted.find_map(|it| self.held_in(it.step, true, holds));
+                let inflows = self.pipeline.inflows_to_listing(reader?, path);
+                let mut whole = inflows.iter().filter(|it| it.needs_whole_step());
+                return whole.find_map(|it| self.held_in(it.writer.as_deref()?, true, holds));
+            }
+            (_, None) if reader.is_some_and(|step| self.pipeline.is_only_a_folder(step, path)) => {
+                let held = |it: &Inflow| self.held_in(it.writer.as_deref()?, false, holds);
+                let inflows = self.pipeline.inflows_to_missing(reader?, path);
+                return inflows.iter().map(held).collect::<Option<Vec<_>>>()?.pop();
             }
             (_, None) => (self.pipeline.file_rule(path)?.writer.as_deref()?, false),
         };
@@ -238,7 +232,6 @@ mod tests {
             path: path(other),
             lacks: Lack::Bytes,
             prerequisites: Vec::new(),
-            maker: None,
         };
         Blocked {
             id: (NodeId(0), number),
@@ -248,7 +241,6 @@ mod tests {
             waits: awaited.iter().map(need).collect(),
             outputs: vec![Output { path: path(number), needs_exit: true, is_sole: true }],
             locks: Vec::new(),
-            attempt: None,
         }
     }
 

@@ -4,8 +4,7 @@
 //! - [`Growth`] follows one file from its create until it commits or fails.
 //! - [`Policy`] says which errors fail a task, and which signals may end its waits.
 //! - [`circles`] finds tasks that wait for each other, and [`bound`] the files that such waits keep.
-//! - [`Stuck`] finds the listings that wait for a writer which has no room, and [`Stance`] says what else
-//!   a writer waits for.
+//! - [`Stuck`] finds the listings that wait for a writer which has no room.
 //! - [`by_folder`] sums up a failed task's files for people.
 
 mod bound;
@@ -14,8 +13,6 @@ mod failure_messages;
 mod listers;
 mod policy;
 mod signals;
-mod stance;
-mod standby;
 mod terms;
 mod when_to_commit;
 
@@ -25,9 +22,5 @@ pub use failure_messages::{Failed, by_folder};
 pub use listers::{Progress, StepWait, Stuck};
 pub use policy::Policy;
 pub use signals::{Pending, SignalSets};
-pub use stance::{CALM_FOR, Excuse, POLLED_FOR, Pass, Script, Stance, UNSTARTED};
-pub use standby::{
-    behind_calm_launchers, may_be_passed, past_launchers, past_pollers, past_scripts,
-};
 pub use terms::{Terms, expand};
 pub use when_to_commit::{Ending, Event, Growth, Phase, Seen, Start};

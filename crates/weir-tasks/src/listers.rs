@@ -7,8 +7,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use weir_core::NodeId;
 
-use crate::stance::{Excuse, Pass, Run, Stance};
-
 /// What keeps a running task from going on, if anything does.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
@@ -16,23 +14,6 @@ pub struct Progress {
     /// For how long its node has stood still, if one of its writes waits for room.
     pub stalled_for: Duration,
     pub waits: Vec<StepWait>,
-    /// That of its attempt.
-    pub number: u64,
-    /// Its `weir run`.
-    pub run: Run,
-    pub stance: Stance,
-}
-
-impl Progress {
-    pub(crate) fn listings(&self) -> impl Iterator<Item = &StepWait> {
-        self.waits.iter().filter(|wait| wait.listing.is_some())
-    }
-
-    /// Whether one of its listings may be waiting for `writer`.
-    pub(crate) fn lists_for(&self, writer: &Self) -> bool {
-        let is_for = |wait: &StepWait| wait.step == writer.step || wait.step.is_empty();
-        self.step != writer.step && self.listings().any(is_for)
-    }
 }
 
 /// A wait for what another step writes.
@@ -42,7 +23,7 @@ pub struct StepWait {
     pub step: String,
     /// Whether it lasts until each of that step's tasks has ended. If not, any one may end it.
     pub needs_all: bool,
-    /// The request, if it lists a folder that has no rule.
+    /// The request, if it lists a folder that has no rule, or looks for one.
     pub listing: Option<(NodeId, u64)>,
 }
 
@@ -88,14 +69,6 @@ impl<'a> Stuck<'a> {
             listings.extend(waits.filter_map(|wait| Some((&*task.step, wait.listing?))));
         }
         listings
-    }
-
-    /// Lets the task that has this listing go on without the stuck tasks that it waits for.
-    pub fn pass(&self, listing: (NodeId, u64)) -> Option<Pass> {
-        let has_it = |task: &&&Progress| task.listings().any(|it| it.listing == Some(listing));
-        let lister = self.stuck.iter().find(has_it)?;
-        let writers = self.stuck.iter().filter(|it| lister.lists_for(it)).map(|it| it.number);
-        Some(Pass { reader: lister.number, writers: writers.collect(), excuse: Excuse::Stalled })
     }
 }
 

@@ -14,7 +14,6 @@ use weir_rules::{DirCommit, FileCommit, Pipeline};
 use weir_tasks::{Blocked, Lack, Need, Output, Terms, expand};
 
 use crate::calls::call::Call;
-use crate::calls::caller::fillers;
 use crate::commands::mount::Mount;
 use crate::error::{Error, Why};
 use crate::fs::Fs;
@@ -49,15 +48,9 @@ impl Mount {
 
     pub async fn blocked(&self) -> Vec<Blocked> {
         let (fs, mut all) = (self.fs.clone(), held(&self.fs));
-        let needs = all.iter_mut().flat_map(|Held { state, waits, .. }| {
-            waits.iter_mut().map(|(_, need)| (&*state, need)).collect::<Vec<_>>()
-        });
-        for (task, need) in Vec::from_iter(needs) {
+        for (_, need) in Vec::from_iter(all.iter_mut().flat_map(|held| &mut held.waits)) {
             if need.request >= FIRST_COMMAND {
                 need.lacks = lack_at(&fs.node, &need.path).await;
-            }
-            if need.lacks == Lack::Firing && need.request < FIRST_COMMAND {
-                need.maker = fillers::awaited_task(&fs.node, task, &need.path).await;
             }
             if matches!(need.lacks, Lack::Commit | Lack::Firing) {
                 need.prerequisites = prerequisites(&fs.node, &need.path).await;
@@ -163,7 +156,7 @@ fn held(fs: &Fs) -> Vec<Held> {
         let held = tasks.entry(process.task.key).or_insert_with(new);
         held.waits.push((
             tid,
-            Need { request, pid: process.pid, path, lacks, prerequisites: Vec::new(), maker: None },
+            Need { request, pid: process.pid, path, lacks, prerequisites: Vec::new() },
         ));
         held.shortest = held.shortest.min(waited);
     }
@@ -232,7 +225,6 @@ impl Held {
             is_suspect,
             waits,
             locks: state.locks.spans(OUTPUTS_TOLD),
-            attempt: state.identity.attempt,
             outputs: self.outputs.into_iter().filter_map(output).collect(),
         }
     }

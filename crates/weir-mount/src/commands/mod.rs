@@ -6,4 +6,3 @@ pub mod mount;
 mod outcome;
 mod redirected;
 pub mod run;
-mod verdict;

@@ -1,6 +1,5 @@
 //! The mount, as its server sees it.
 
-mod scripts;
 mod standstill;
 
 use std::io;
@@ -34,7 +33,6 @@ pub struct StepTotals {
 pub struct Mount {
     pub(crate) fs: Arc<Fs>,
     refusals: Arc<Refusals>,
-    scripts: scripts::Scripts,
     _pruning: Pruning,
     _session: fuser::BackgroundSession,
 }
@@ -49,13 +47,7 @@ impl Mount {
         let pruning = Pruning::start(fs.clone(), session.notifier());
         let refusals = Arc::<Refusals>::default();
         fs.runtime.spawn(room::watch(Arc::downgrade(&fs.growing_files), refusals.clone()));
-        Ok(Mount {
-            fs,
-            refusals,
-            scripts: Default::default(),
-            _pruning: pruning,
-            _session: session,
-        })
+        Ok(Mount { fs, refusals, _pruning: pruning, _session: session })
     }
 
     /// Returns once the mount has been unmounted or aborted, by anyone.
@@ -65,14 +57,7 @@ impl Mount {
 
     /// Starts a task of `step`, made of the descendants of `pid`, which must be a subreaper.
     pub async fn begin_task(&self, step: &str, launch: Launch, pid: u32) -> Result<Task, Refusal> {
-        let task = Task::begin(self.fs.clone(), step, launch.clone(), pid).await?;
-        let pipeline = self.fs.node.pipeline();
-        if pipeline.has_tasks(step) && pipeline.is_listed_for(step) {
-            let above = tokio::task::spawn_blocking(move || weir_process::idleness::ancestors(pid));
-            let number = task.started.attempt.number;
-            self.scripts.started(step, number, &launch, above.await.unwrap_or_default());
-        }
-        Ok(task)
+        Task::begin(self.fs.clone(), step, launch, pid).await
     }
 
     /// Has `hook`, which must not block, told what becomes of files from now on. There can be one.
@@ -128,11 +113,6 @@ impl Mount {
     /// The recent errors that programs on this node got for `path`, oldest first.
     pub fn errors(&self, path: &[u8]) -> Vec<Logged> {
         self.fs.errors.of(path)
-    }
-
-    /// The latest listings that could neither wait for their writers nor go on without them.
-    pub fn refused_listings(&self) -> Vec<Logged> {
-        self.fs.errors.last_for(&crate::calls::caller::filling::REFUSALS)
     }
 
     pub fn steps(&self) -> Vec<StepTotals> {

@@ -14,7 +14,6 @@ use crate::calls::names::saving;
 use crate::commands::fence::{self, Fence};
 use crate::commands::outcome::{report, settle_success, shortened};
 use crate::commands::redirected::{Redirected, count_input};
-use crate::commands::verdict::false_listing;
 use crate::fs::Fs;
 use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
@@ -119,9 +118,6 @@ impl Task {
         if end == TaskEnd::Exited(0) {
             self.await_closes().await;
             self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));
-            let judged = async { Ok(false_listing(&self.fs.node, &self.state).await) };
-            let cause = self.while_member(judged).await.ok().flatten();
-            cause.inspect(|cause| self.state.fail(cause));
         }
         if end == TaskEnd::Exited(0)
             && self.state.failure().is_none()

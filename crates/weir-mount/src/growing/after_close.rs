@@ -31,10 +31,6 @@ impl GrowingFile {
         });
     }
 
-    pub fn was_closed_within(&self, time: Duration) -> bool {
-        self.state.borrow().flushed_at.elapsed() < time
-    }
-
     pub fn release(&self, write_handle: &WriteHandle) {
         self.update(|state| {
             state.flushed_handles -= u32::from(write_handle.flushed.swap(false, Relaxed));

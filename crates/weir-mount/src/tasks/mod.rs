@@ -6,13 +6,11 @@ pub mod folders;
 pub mod gate;
 pub mod identity;
 pub mod links;
-pub mod listed;
 pub mod locks;
 pub mod made;
 #[allow(dead_code)]
 pub mod progress;
 pub mod stale;
-pub mod standby;
 pub mod task;
 pub mod totals;
 pub mod views;

@@ -17,10 +17,8 @@ use crate::files::told_sizes::ToldSizes;
 use crate::tasks::fed::Fed;
 use crate::tasks::gate::Gate;
 use crate::tasks::identity::Identity;
-use crate::tasks::listed::Listed;
 use crate::tasks::locks::TaskLocks;
 use crate::tasks::stale::StaleAnswers;
-use crate::tasks::standby::Standby;
 use crate::tasks::totals::Totals;
 use crate::tasks::views::Views;
 
@@ -79,8 +77,6 @@ pub(crate) struct TaskState {
     pub gatherer: OnceLock<weir_node::Gatherer>,
     pub locks: TaskLocks,
     pub stale: StaleAnswers,
-    pub listed: Listed,
-    pub standby: Standby,
     pub told_sizes: ToldSizes,
     /// The first path whose error failed it.
     pub failed_input: OnceLock<Name>,
@@ -136,8 +132,6 @@ impl TaskState {
             gatherer,
             locks: Default::default(),
             stale: StaleAnswers::default(),
-            listed: Listed::default(),
-            standby: Standby::default(),
             told_sizes: ToldSizes::default(),
             failed_input: OnceLock::new(),
             turns_to_commit: Semaphore::new(ENDED_AT_ONCE),

@@ -1,12 +1,10 @@
 //! Waiting for a path to exist, to commit or to fire, and knowing when it never will.
 
-mod folder;
 mod links;
 mod new_rules;
 mod parts;
 mod paths;
 mod quiet;
-mod seal;
 mod source;
 mod unmet;
 mod walk;
@@ -14,11 +12,10 @@ mod wanting;
 
 pub use parts::denied_by;
 pub use paths::{
-    are_committed, await_all, await_commit, await_entry, await_fired, await_settled, await_whole,
-    within,
+    are_committed, are_over, await_all, await_commit, await_entry, await_fired, await_inflows,
+    await_settled, await_whole, within,
 };
 pub use quiet::gone_quiet;
-pub use seal::{Rest, keeps_out, running, seal, take_whole, writer_of};
 pub use source::{Source, TROUBLE_LIMIT};
 pub use unmet::{Unmet, Why};
 pub use walk::{Place, Walk, walk};

@@ -1,5 +1,8 @@
 //! The waits for a name, a commit and a directory's rule.
 
+mod folder;
+mod inflows;
+
 use std::future::pending;
 use std::time::Duration;
 
@@ -11,8 +14,9 @@ use weir_core::{
 use weir_rules::{DirCommit, DirRule, Keep};
 use weir_tasks::expand;
 
+use self::folder::{await_folder, is_whole};
+pub use self::inflows::{are_over, await_inflows};
 use crate::Node;
-use crate::awaiting::folder::{await_folder, is_whole};
 use crate::awaiting::links::{MOST_LINKS, follow};
 use crate::awaiting::new_rules::{changed, sources_changed};
 use crate::awaiting::parts;
@@ -175,6 +179,7 @@ async fn await_entry_from(node: &Node, path: &Name, sources: &[Source]) -> Resul
         why = given_up => why,
         main = main_file_committed(node, path) => Why::NoSuchPart(main),
         () = fired_above_hidden(node, path) => Why::LeftOut,
+        () = fired_above(node, path) => Why::LeftOut,
     };
     // The step's end may have reached this node ahead of its last files.
     match walk(node, path, true).await? {
@@ -210,6 +215,28 @@ async fn fired_above_hidden(node: &Node, path: &Name) {
         return;
     }
     pending().await
+}
+
+/// Waits for the firing of a directory that speaks for all below it.
+async fn fired_above(node: &Node, path: &Name) {
+    let fired = async |dir: Name| {
+        let id = match dir.is_empty() {
+            true => DirId::ROOT,
+            false => match appears(node, &dir).await {
+                Ok((_, Entry { kind: Kind::Dir(id), .. })) => id,
+                _ => return pending().await,
+            },
+        };
+        let has_fired = |info: &DirInfo| {
+            (info.exists && info.path == dir && info.fired && !info.is_broken()).then_some(())
+        };
+        node.wait_for(id, Some(b""), |view, _| has_fired(view.info())).await
+    };
+    let dirs = node.pipeline().directories_over(path);
+    if dirs.is_empty() {
+        return pending().await;
+    }
+    select_all(dirs.iter().map(|dir| Box::pin(fired(dir[..].into())))).await.0
 }
 
 /// Waits for the commit of a file of which `path` would be an optional part, and logs that this is

@@ -38,6 +38,11 @@ pub enum Why {
     )]
     Unfilled,
     #[error(
+        "nothing says when its last input has come, since their rule has no `writer`; give it one, \
+         give the folder a directory rule, or add the reading step to `poll`"
+    )]
+    Endless,
+    #[error(
         "it may or may not come, and nothing has changed in its folder for 10 minutes; \
          if it is optional, narrow the rule's `path` or add the step to `poll`; \
          if not, give the writer step `tasks` or the rule a `wait_limit`"

@@ -140,9 +140,37 @@ impl Automaton {
         self.outlook(self.walk(path)).already
     }
 
+    /// The state just inside a directory.
+    pub fn enter(&self, dir: &[u8]) -> State {
+        let state = self.walk(dir);
+        if dir.is_empty() { state } else { self.step(state, b'/') }
+    }
+
     /// The outlook just inside a directory.
     pub fn inside(&self, dir: &[u8]) -> Outlook {
-        let state = self.walk(dir);
-        self.outlook(if dir.is_empty() { state } else { self.step(state, b'/') })
+        self.outlook(self.enter(dir))
+    }
+
+    /// The rest of every match below `dir`, or only its `first_name`, if that is the same for all.
+    pub fn only_way_on(&self, dir: &[u8], first_name: bool) -> Option<Vec<u8>> {
+        let (mut state, mut way) = (self.enter(dir), Vec::new());
+        loop {
+            let leads_on = |&byte: &u8| {
+                let next = self.step(state, byte);
+                let (outlook, deeper) = (self.outlook(next), self.outlook(self.step(next, b'/')));
+                outlook.already || outlook.by_a_path || deeper.by_a_path
+            };
+            let may_end = self.outlook(state).already || first_name && leads_on(&b'/');
+            let mut bytes =
+                (0..=u8::MAX).filter(|&byte| !first_name || byte != b'/').filter(leads_on);
+            match (bytes.next(), bytes.next()) {
+                (None, _) => return may_end.then_some(way),
+                (Some(byte), None) if !may_end => {
+                    way.push(byte);
+                    state = self.step(state, byte);
+                }
+                _ => return None,
+            }
+        }
     }
 }

@@ -103,14 +103,14 @@ impl Pattern {
         self.0.automaton.inside(dir).by_a_path
     }
 
-    /// Whether it can match below `dir`, and does not spell out the next name.
-    pub(crate) fn has_wildcard_in(&self, dir: &[u8]) -> bool {
-        let depth = dir.split(|&byte| byte == b'/').filter(|name| !name.is_empty()).count();
-        let mut names = self.as_str().split('/');
-        let is_deep = names.by_ref().take(depth).any(|name| name.contains("**"));
-        let is_open =
-            is_deep || names.next().is_some_and(|name| name.contains(['*', '?', '[', '{']));
-        is_open && self.can_match_below(dir)
+    /// The one name in `dir` that it can match, or match below, if it spells that out.
+    pub(crate) fn only_name_in(&self, dir: &[u8]) -> Option<Vec<u8>> {
+        self.0.automaton.only_way_on(dir, true)
+    }
+
+    /// The one path below `dir` that it can match, if there is no other.
+    pub(crate) fn only_path_below(&self, dir: &[u8]) -> Option<Vec<u8>> {
+        self.0.automaton.only_way_on(dir, false).map(|rest| crate::missing::join(dir, &rest))
     }
 
     /// What each wildcard matched in `path`, in order. Empty if `path` does not match.

@@ -28,11 +28,11 @@ impl Pattern {
     pub(crate) fn example(&self, rivals: &[&Pattern]) -> Example {
         let Some(path) = &self.0.literal else {
             // The pattern's own shortest path is nearly always free, and costs each rival one match.
-            return match self.search(&[]) {
+            return match self.search(b"", &[]) {
                 Example::Found(path) if !rivals.iter().any(|rival| rival.matches(&path)) => {
                     Example::Found(path)
                 }
-                _ => self.search(rivals),
+                _ => self.search(b"", rivals),
             };
         };
         match rivals.iter().position(|rival| rival.matches(path)) {
@@ -41,12 +41,18 @@ impl Pattern {
         }
     }
 
-    fn search(&self, rivals: &[&Pattern]) -> Example {
+    /// Whether it may match a path below `dir` that none of `rivals` does. It can match some path there.
+    pub(crate) fn has_own_path_below(&self, dir: &[u8], rivals: &[&Pattern]) -> bool {
+        rivals.is_empty() || !matches!(self.search(dir, rivals), Example::Taken(_))
+    }
+
+    /// What it finds is the part below `dir`.
+    fn search(&self, dir: &[u8], rivals: &[&Pattern]) -> Example {
         let own = &self.0.automaton;
         let rival = |index: usize| &rivals[index].0.automaton;
         let start = Position {
-            own: own.start(),
-            rivals: (0..rivals.len()).map(|index| (index, rival(index).start())).collect(),
+            own: own.enter(dir),
+            rivals: (0..rivals.len()).map(|index| (index, rival(index).enter(dir))).collect(),
             starts_name: true,
         };
         let mut queue = VecDeque::from([(start, Vec::new())]);
@@ -56,7 +62,8 @@ impl Pattern {
                 match at.rivals.iter().find(|&&(index, state)| rival(index).outlook(state).already)
                 {
                     Some(&(index, _)) => takers.push(index),
-                    None => return Example::Found(self.fill_out(path, rivals)),
+                    None if dir.is_empty() => return Example::Found(self.fill_out(path, rivals)),
+                    None => return Example::Found(path),
                 }
             }
             // Letters and digits come first, to make the example readable.

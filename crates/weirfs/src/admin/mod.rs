@@ -75,8 +75,6 @@ pub enum Ask {
     Standstill,
     /// `()`, once those of these listings that are this server's have got `EDEADLK`, for this cause.
     EndListings(Vec<(NodeId, u64)>, String),
-    /// `()`, once this server's readers may go on without these writers.
-    PassOver(Vec<weir_tasks::Pass>),
     /// `u64`: how many names it has removed.
     Remove { path: Name, recursive: bool },
     /// `bool`: whether this process of the server's host is in a task. What it then removes through the

@@ -87,7 +87,6 @@ impl Server {
                 return reply.send(&self.remove(&path, recursive).await?).await;
             }
             Ask::EndListings(listings, cause) => self.end_listings(&listings, &cause),
-            Ask::PassOver(passes) => self.mount.allow(&passes),
             Ask::AcceptLoss => self.node.accept_loss(),
             Ask::GiveUp(node) => self.node.give_up(node),
             Ask::Ready => self.ready().await?,

@@ -5,9 +5,8 @@
 //! waits: the answers are from different moments, and such waits all stood at one.
 
 mod room;
-mod standby;
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant, SystemTime};
@@ -18,7 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 use weir_core::{NodeId, Outcome, Query, Request};
 use weir_net::{Lane, write_frame};
-use weir_tasks::{Blocked, Circle, Need, circles, may_be_passed};
+use weir_tasks::{Blocked, Circle, Need, circles};
 
 use super::Server;
 use crate::admin::{Ask, next_frame};
@@ -32,8 +31,6 @@ const LONGEST_REST: Duration = Duration::from_secs(60);
 /// For how long `weir status` names a circle that has been broken.
 const TOLD_FOR: Duration = Duration::from_secs(600);
 const MOST_TOLD: usize = 3;
-/// For how long a circle is spared that a listing may end by going on without its writer.
-const PASSED_WITHIN: Duration = Duration::from_secs(40);
 
 /// Sentences for `weir status`.
 #[derive(Default)]
@@ -45,8 +42,8 @@ pub(super) struct Circles {
     is_bound: AtomicBool,
 }
 
-/// The waits of each circle, and when it was first found.
-type Seen = HashMap<Vec<(NodeId, u64)>, Instant>;
+/// The waits of each circle.
+type Seen = HashSet<Vec<(NodeId, u64)>>;
 
 impl Circles {
     fn tell(&self, circle: &str, who: &str) {
@@ -65,19 +62,10 @@ impl Circles {
 
 pub(super) async fn watch(server: Arc<Server>) {
     tokio::spawn(room::watch(server.clone()));
-    tokio::spawn(standby::watch(server.clone()));
     tokio::spawn(answer_curiosity(server.clone()));
     let (mut seen, mut searched) = (Seen::new(), Instant::now());
-    let mut told_until = SystemTime::UNIX_EPOCH;
     loop {
         sleep(LOOK_EVERY).await;
-        for refused in server.mount.refused_listings() {
-            if refused.at > told_until {
-                let cause = format!("{}: {}", paths::show(&refused.path), refused.cause);
-                server.circles.tell(&cause, "Its listing");
-                told_until = refused.at;
-            }
-        }
         let Some(waited) = server.mount.suspect_wait() else {
             server.circles.possible.lock().clear();
             continue;
@@ -111,17 +99,12 @@ impl Server {
         let is_mine = |circle: &&Circle| circle[0].0.id.0 == self.node.spec().id;
         let sure = circles(&blocked, &pipeline, &steps);
         for circle in sure.iter().filter(is_mine) {
-            let signature = circle.iter().map(|(task, need)| (task.id.0, need.request)).collect();
-            match seen.get(&signature) {
-                None => drop(new.insert(signature, Instant::now())),
-                Some(&since)
-                    if since.elapsed() < PASSED_WITHIN && may_be_passed(circle, &pipeline) =>
-                {
-                    self.release(&self.ask_everyone(Ask::Standstill, self.standstill()).await)
-                        .await;
-                    new.insert(signature, since);
-                }
-                Some(_) => self.break_up(circle),
+            let signature: Vec<_> =
+                circle.iter().map(|(task, need)| (task.id.0, need.request)).collect();
+            if seen.contains(&signature) {
+                self.break_up(circle);
+            } else {
+                new.insert(signature);
             }
         }
         let mut possible = Vec::new();

@@ -17,15 +17,11 @@ use crate::waits::waiters::Awaited;
 
 /// The end of a task is not pushed to other nodes, so they ask, less and less often.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
-pub(super) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Whether `attempt` is of the step that writes under `rule`, and that is not the caller's.
 pub(crate) fn is_writer(call: &Call, rule: &FileRule, attempt: Attempt) -> bool {
-    is_writer_for(call.identity().attempt, rule, attempt)
-}
-
-pub(super) fn is_writer_for(reader: Option<Attempt>, rule: &FileRule, attempt: Attempt) -> bool {
-    reader.is_some_and(|own| own.step != attempt.step)
+    call.identity().attempt.is_some_and(|own| own.step != attempt.step)
         && rule.writer.as_ref().is_none_or(|step| digest(0, [step.as_bytes()]) == attempt.step)
 }
 
@@ -85,14 +81,9 @@ pub(crate) async fn check_followed(call: &Call, reader: &Reader) -> Result<()> {
 
 /// Waits until a task has ended. An error if it failed and has not been run again.
 pub(crate) async fn await_end(node: &Node, task: Attempt) -> std::result::Result<(), Refusal> {
-    await_answer(node, Query::Attempt(task.number)).await
-}
-
-/// Asks until the answer is no longer that a task is running.
-pub(super) async fn await_answer(node: &Node, query: Query) -> std::result::Result<(), Refusal> {
     let mut pause = FIRST_PAUSE;
     loop {
-        match node.call(Request::Query(query.clone())).await {
+        match node.call(Request::Query(Query::Attempt(task.number))).await {
             Err(Refusal::Busy { .. }) => tokio::time::sleep(pause).await,
             answer => return answer.map(drop),
         }

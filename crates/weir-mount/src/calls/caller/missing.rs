@@ -1,15 +1,17 @@
 //! A listed reader's waits for a name that another step has yet to make.
 
-use parking_lot::Mutex;
-use weir_core::{DirView, Name};
-use weir_node::awaiting::{Walk, gone_quiet, walk};
+use std::time::Duration;
+
+use futures_util::TryFutureExt;
+use weir_core::{Entry, Name};
+use weir_node::awaiting::Why::NeverWritten;
+use weir_node::awaiting::{Place, Walk, await_inflows, gone_quiet, walk};
 use weir_process::syscall::{self, Syscall};
+use weir_rules::{Inflow, Pipeline};
 
 use crate::calls::call::Call;
-use crate::calls::caller::fillers::Fillers;
-use crate::calls::caller::filling::Folder;
 use crate::calls::caller::retry;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, Why};
 use crate::waits::waiters::Awaited;
 
 /// Waits for a missing name. False if a directory on the way has come as a link, or if another has taken
@@ -20,56 +22,44 @@ pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
             Ok(Walk::Missing(place)) if place.path == *path => Some(place.dir),
             _ => None,
         };
-    if call.is_step(|step| call.fs.node.pipeline().may_be_scan(step, path))
-        && !Box::pin(await_scan(call, path)).await?
-    {
-        return Err(Error::plain(libc::ENOENT));
-    }
     // Only a look may be for an optional file.
     let is_open = matches!(syscall::current(call.tid).await, Syscall::Open { .. });
     let (place, _) = tokio::select! {
         biased;
-        found = retry::await_entry(call, path) => found?,
+        found = await_file_or_folder(call, path) => found?,
         why = gone_quiet(&call.fs.node, path), if !is_open => return Err(why.at(path).into()),
     };
     Ok(place.path == *path && first_dir.is_none_or(|dir| dir == place.dir))
 }
 
-/// For a folder that is missing. Waits for it as long as a listing of the nearest one above it would wait
-/// for more. False if it has not come by then.
-pub(crate) async fn await_scan(call: &Call, path: &Name) -> Result<bool> {
-    let (node, pipeline, task) = (&call.fs.node, call.fs.node.pipeline(), &call.process().task);
-    let (fillers, mut last) = (Fillers::of(task, &pipeline, path).of_steps(), None);
-    while !fillers.are_none() {
-        let missing = match call.wait(path, Awaited::Cluster, walk(node, path, true)).await?? {
-            Walk::Found(..) => return Ok(true),
-            Walk::Missing(place) if last.as_ref() == Some(&place.path) => break,
-            Walk::Missing(place) => place,
-        };
-        let above = Name::from(missing.path.split().0);
-        let folder = Folder {
-            call,
-            dir: missing.dir,
-            path: &above,
-            may_wait: true,
-            passed: Mutex::default(),
-        };
-        tokio::select! {
-            biased;
-            () = node.wait_for(missing.dir, Some(&missing.name), |view, _| view.get(&missing.name).map(drop)) => {}
-            filled = complete(folder, &fillers) => filled?,
+/// Waits until `path` exists, or can come neither by its own rule nor as a folder of the caller's inputs.
+pub(crate) async fn await_file_or_folder(call: &Call, path: &Name) -> Result<(Place, Entry)> {
+    let (node, step) = (&call.fs.node, call.process().task.step.as_deref().unwrap_or_default());
+    // A look goes by `await_folders`, and a listing does not. New rules may change the first.
+    let is_look = node.pipeline().awaits_name(step, path);
+    let inflows = |pipeline: &Pipeline| match is_look && !pipeline.awaits_name(step, path) {
+        true => Vec::new(),
+        false => pipeline.inflows_to_missing(step, path),
+    };
+    let mut missing = Error::plain(libc::ENOENT);
+    if node.pipeline().is_input(step, path) || inflows(&node.pipeline()).is_empty() {
+        match retry::await_entry(call, path).await {
+            Err(error @ Error { why: Why::Unmet(NeverWritten(_)), .. }) => missing = error,
+            found => return found,
         }
-        last = Some(missing.path);
     }
-    Ok(false)
+    let ended = || {
+        let ended = await_inflows(node, path, inflows).err_into();
+        call.wait_within(path, Awaited::Missing, longest_wait(&inflows(&node.pipeline())), ended)
+    };
+    Box::pin(retry::through_retries(call, path, ended)).await?;
+    match call.wait(path, Awaited::Cluster, walk(node, path, true)).await?? {
+        Walk::Found(place, entry) => Ok((place, entry)),
+        Walk::Missing(_) => Err(missing),
+    }
 }
 
-pub(crate) async fn complete(folder: Folder<'_>, fillers: &Fillers<'_>) -> Result<()> {
-    let has_fired = |view: &DirView| view.info().fired.then_some(());
-    tokio::select! {
-        biased;
-        // By a rule that does not list the caller.
-        () = folder.call.fs.node.wait_for(folder.dir, Some(b""), |view, _| has_fired(view)) => Ok(()),
-        filled = Box::pin(folder.await_filled(fillers)) => filled,
-    }
+/// How long all of them may take, if each has a limit.
+pub(crate) fn longest_wait(inflows: &[Inflow]) -> Option<Duration> {
+    inflows.iter().map(|it| it.limit).collect::<Option<Vec<_>>>()?.into_iter().max()
 }

@@ -1,7 +1,5 @@
 //! What a caller sees. That depends on its program, its task and its locks.
 
-pub mod fillers;
-pub mod filling;
 pub mod guests;
 pub mod inputs;
 pub mod missing;
@@ -10,7 +8,6 @@ pub mod notes;
 pub mod places;
 pub mod programs;
 pub mod retry;
-mod scans;
 pub mod sharing;
 pub mod stale;
 pub mod taking;

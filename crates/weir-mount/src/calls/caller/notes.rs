@@ -7,7 +7,7 @@ use weir_core::{
     Refusal, Request, ShardOp, State, Topic,
 };
 use weir_node::Node;
-use weir_node::awaiting::{Place, keeps_out};
+use weir_node::awaiting::Place;
 use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use crate::calls::call::Call;
@@ -60,12 +60,6 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
     if identity.attempt.is_none() && !(adds && has_exit_rule) {
         return Ok(());
     }
-    let entry = call.look(place.dir, &place.path, |view| view.get(&place.name)).await?;
-    let is_new = adds && entry.is_none();
-    call.process().task.standby.works();
-    if effect == Effect::Fills {
-        check_owed(call, place).await?;
-    }
     for (dir, info) in call.wait(&place.path, Awaited::Cluster, above(node, place)).await? {
         if let Some(heir) = identity.attempt
             && (repeats_maker(call, &info, heir)
@@ -75,68 +69,15 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
         }
         stamp(call, place, dir, &info, effect).await?;
     }
-    if is_new { check_unsealed(call, place).await } else { Ok(()) }
-}
-
-/// Fails a task that is about to make a name for which a writer seemed to wait, if that writer has
-/// gone on without it.
-async fn check_owed(call: &Call, place: &Place) -> Result<()> {
-    let (node, task) = (&call.fs.node, &call.process().task);
-    for owed in task.listed.will_add(&place.path) {
-        call.wait(&place.path, Awaited::Cluster, node.sync(Topic::Dir(owed.dir))).await?;
-        let (pipeline, step) = (node.pipeline(), task.step.as_deref().unwrap_or_default());
-        let late = call.look(owed.dir, &place.path, |view| owed.late_input(view, &pipeline, step));
-        late.await?.inspect(|late| task.fail(&owed.mishap(late)));
-    }
     Ok(())
 }
 
-/// Follows the logging of a new name. A seal may have come just before it, and not have reached this node.
-/// A create's answer has brought its own folder's view up to date, which `is_shown` says.
+/// Follows the logging of a new name. A create's answer has brought its own folder's view up to date, which
+/// `is_shown` says.
 pub(crate) async fn added(call: &Call, place: &Place, is_shown: bool) -> Result<()> {
-    let (node, task) = (&call.fs.node, &call.process().task);
     let is_file = |view: &DirView| view.get(&place.name).is_some_and(|it| it.file().is_some());
-    if !is_shown && node.try_look(place.dir, is_file) != Some(true) {
+    if !is_shown && call.fs.node.try_look(place.dir, is_file) != Some(true) {
         name_locks::taken(call, place, false).await?;
-    }
-    let Some((step, own)) = task.step.as_deref().zip(task.identity.attempt) else { return Ok(()) };
-    let pipeline = node.pipeline();
-    let synced = async {
-        for (dir, info) in above(node, place).await {
-            // Nobody seals a folder while its maker runs.
-            if !(is_shown && dir == place.dir)
-                && info.last_maker() != Some(own)
-                && pipeline.dir_rule(&info.path).is_none()
-                && pipeline.counted_writers(&info.path).contains(&(step, false))
-            {
-                node.sync(Topic::Dir(dir)).await;
-            }
-        }
-    };
-    if pipeline.has_tasks(step) {
-        call.logged(&place.path, synced).await?;
-    }
-    check_unsealed(call, place).await
-}
-
-/// Refuses a new name in a folder that was taken for whole without it.
-async fn check_unsealed(call: &Call, place: &Place) -> Result<()> {
-    let (node, task) = (&call.fs.node, &call.process().task);
-    let Some((step, own)) = task.step.as_deref().zip(task.identity.attempt) else { return Ok(()) };
-    for (dir, info) in call.wait(&place.path, Awaited::Cluster, above(node, place)).await? {
-        if info.work.sealed_at > 0 && keeps_out(node, &info, step, own, &place.path) {
-            // A repeat of one of its writers may need temporary names.
-            let is_earlier = |entry: &Entry| {
-                let mut signatures = entry.generations().filter_map(|it| it.signature);
-                signatures.any(|it| it.may_precede(own))
-            };
-            let has_earlier = |view: &DirView| view.entries().any(|(_, it)| is_earlier(&it));
-            let is_repeat = task.identity.is_repeat
-                || task.identity.is_retry && call.look(dir, &place.path, has_earlier).await?;
-            if !is_repeat {
-                return Err(Why::Sealed(info.path).at(&place.path));
-            }
-        }
     }
     Ok(())
 }

@@ -60,12 +60,12 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
     };
     let mut is_second_walk = false;
     let task = &call.process().task;
-    if task.step.is_some() {
-        task.standby.missed(&path);
-        // A shell whose glob has failed passes the pattern on as a name, which is not worth a wait.
-        if path.iter().any(|byte| b"*?[".contains(byte)) && task.failure().is_some() {
-            return Err(Error::plain(libc::ENOENT));
-        }
+    // A shell whose glob has failed passes the pattern on as a name, which is not worth a wait.
+    if task.step.is_some()
+        && path.iter().any(|byte| b"*?[".contains(byte))
+        && task.failure().is_some()
+    {
+        return Err(Error::plain(libc::ENOENT));
     }
     let placeholder = match (call.take_second_walk(), dir) {
         (None, _) => placeholder::placeholder(call, path).await,

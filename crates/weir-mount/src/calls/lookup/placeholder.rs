@@ -73,6 +73,7 @@ pub(crate) async fn placeholder(call: &Call, path: Name) -> Option<Placeholder> 
         Syscall::Unknown if pipeline.files.iter().any(|it| it.writer.as_deref() == Some(step)) => {
             (!name.contains(&b'.')).then_some((true, OnStat::Exists))?
         }
+        Syscall::Unknown if expected.is_awaited => (true, OnStat::Waits),
         Syscall::Unknown => (true, OnStat::Missing),
     };
     Some(Placeholder { path, is_dir, stat })

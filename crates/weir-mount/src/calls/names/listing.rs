@@ -9,7 +9,7 @@ use weir_node::awaiting::{await_fired, walk};
 use weir_rules::DirRule;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{places, retry};
+use crate::calls::caller::{missing, places, retry};
 use crate::calls::names::{remove, unruled};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -38,11 +38,10 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
         call.second_walk(SecondWalk { path: path.clone(), want, fetched: None })
     };
     let Some(dir) = dir else {
-        if rule.is_none() && !call.is_step(|step| pipeline.awaits_name(step, &path)) {
-            let has_come = Box::pin(unruled::await_scan(call, &path)).await?;
-            return Err(if has_come { again() } else { Error::plain(libc::ENOENT) });
+        if rule.is_none() && !Box::pin(unruled::awaits_missing(call, &path)).await {
+            return Err(Error::plain(libc::ENOENT));
         }
-        retry::await_entry(call, &path).await?;
+        Box::pin(missing::await_file_or_folder(call, &path)).await?;
         return Err(again());
     };
     if rule.is_some() {
@@ -106,7 +105,7 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
 async fn await_successor(call: &Call, path: &Name) -> Result<()> {
     call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, true)).await??;
     if call.is_step(|step| call.fs.node.pipeline().awaits_name(step, path)) {
-        retry::await_entry(call, path).await?;
+        Box::pin(missing::await_file_or_folder(call, path)).await?;
     }
     Ok(())
 }

@@ -6,19 +6,20 @@
 //! the C library's way of opening one waits, and after any other a listing that comes too soon is refused.
 
 use parking_lot::Mutex;
-use weir_core::{DirId, Name};
-use weir_node::awaiting::Why::StepFailed;
+use weir_core::{DirId, Name, Topic};
+use weir_node::Node;
+use weir_node::awaiting::Why::{Endless, StepFailed, Unfilled};
+use weir_node::awaiting::{are_over, await_inflows};
 use weir_process::syscall::{self, Syscall};
 use weir_process::{executable, python};
+use weir_rules::{Inflow, Pipeline};
 
 use crate::calls::call::Call;
-use crate::calls::caller::fillers::Fillers;
-use crate::calls::caller::filling::Folder;
-use crate::calls::caller::missing::{self, complete};
-use crate::calls::caller::{programs, retry, tar};
+use crate::calls::caller::{missing, programs, retry, tar};
 use crate::error::{Error, Result, Why};
 use crate::handles::listing::{Names, Snapshot};
 use crate::listings::in_place::while_in_place;
+use crate::waits::waiters::Awaited;
 
 /// These open each folder that they make as if to list it.
 const FOLDER_MAKERS: [&str; 2] = ["mkdir", "install"];
@@ -31,8 +32,9 @@ const RMTREE: &[(&str, &str)] =
 
 pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> {
     let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
-    let fillers = Fillers::of(&call.process().task, &pipeline, path);
-    if fillers.are_none()
+    let inflows = |pipeline: &Pipeline| inflows(call, pipeline, path);
+    let first = inflows(&pipeline);
+    if first.is_empty()
         || programs::is_remover(call).await
         || programs::looks_for_modules(call).await
     {
@@ -41,16 +43,55 @@ pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> 
     if !call.is_step(|step| pipeline.is_read_at_exit(step, path)) && !means_to_list(call).await {
         return Ok(Names::Unawaited(Mutex::default()));
     }
-    let completed = || {
-        let folder = Folder { call, dir, path, may_wait: true, passed: Mutex::default() };
-        while_in_place(node, dir, path, complete(folder, &fillers))
+    let filled = || {
+        let filled = async {
+            await_inflows(node, path, inflows).await?;
+            check_whole(node, dir, path).await
+        };
+        let filled = while_in_place(node, dir, path, filled);
+        call.wait_within(path, Awaited::Directory, missing::longest_wait(&first), filled)
     };
-    match retry::through_retries(call, path, completed).await {
-        end @ Err(Error { why: Why::MemberFailed | Why::Unmet(StepFailed(_)), .. }) => {
-            Ok(Names::Awaited(call.look(dir, path, Snapshot::of).await?.into(), end))
-        }
+    match retry::through_retries(call, path, filled).await {
+        end @ Err(Error {
+            why: Why::MemberFailed | Why::Unmet(StepFailed(_) | Endless), ..
+        }) => Ok(Names::Awaited(call.look(dir, path, Snapshot::of).await?.into(), end)),
         ended => ended.map(|()| Names::Current(Mutex::default())),
     }
+}
+
+/// For a listing whose `open` has not waited.
+pub(crate) async fn check_filled(call: &Call, dir: DirId, path: &Name) -> Result<()> {
+    let node = &call.fs.node;
+    let filled = async {
+        match are_over(node, path, &inflows(call, &node.pipeline(), path)).await? {
+            true => check_whole(node, dir, path).await,
+            false => Err(Unfilled.at(path).into()),
+        }
+    };
+    match call.wait(path, Awaited::Cluster, filled).await? {
+        Err(_) if python::is_in(call.tid, RMTREE).await => Ok(()),
+        filled => filled,
+    }
+}
+
+/// Whether the caller is to wait for a folder that is missing, which it has opened.
+pub(crate) async fn awaits_missing(call: &Call, path: &Name) -> bool {
+    let pipeline = call.fs.node.pipeline();
+    call.is_step(|step| pipeline.awaits_name(step, path))
+        || call.is_step(|step| pipeline.may_be_scan(step, path)) && means_to_list(call).await
+}
+
+fn inflows(call: &Call, pipeline: &Pipeline, path: &Name) -> Vec<Inflow> {
+    let step = call.process().task.step.as_deref();
+    step.map(|step| pipeline.inflows_to_listing(step, path)).unwrap_or_default()
+}
+
+/// Brings this node's view of the folder up to date, once no more inputs can come.
+async fn check_whole(node: &Node, dir: DirId, path: &Name) -> Result<()> {
+    node.sync(Topic::Dir(dir)).await;
+    // It would look as if the inputs that are freed and forgotten had never come.
+    let has_forgotten = node.look(dir, |view| view.info().forgotten.is_some()).await;
+    if has_forgotten { Err(Why::Freed.at(path)) } else { Ok(()) }
 }
 
 async fn means_to_list(call: &Call) -> bool {
@@ -71,20 +112,4 @@ async fn means_to_list(call: &Call) -> bool {
         Syscall::Open { flags, .. } => flags & LISTING == LISTING,
         _ => true,
     }
-}
-
-/// For a listing whose `open` has not waited.
-pub(crate) async fn check_filled(call: &Call, dir: DirId, path: &Name) -> Result<()> {
-    let pipeline = call.fs.node.pipeline();
-    let fillers = Fillers::of(&call.process().task, &pipeline, path);
-    let folder = Folder { call, dir, path, may_wait: false, passed: Mutex::default() };
-    match complete(folder, &fillers).await {
-        Err(_) if python::is_in(call.tid, RMTREE).await => Ok(()),
-        filled => filled,
-    }
-}
-
-/// For a listing of a folder that is missing. False if it is not to come.
-pub(crate) async fn await_scan(call: &Call, path: &Name) -> Result<bool> {
-    Ok(means_to_list(call).await && missing::await_scan(call, path).await?)
 }

@@ -257,7 +257,6 @@ impl Opening<'_> {
         if rule.is_some_and(|rule| rule.keep != Keep::UntilDeleted) {
             *self.call.process().task.last_input.lock() = Some(named.place());
         }
-        self.call.process().task.listed.opens(|| named.path());
         // Reads from the page cache would not count towards `until-read`.
         let keep_cache = node.role != Role::Private && reader.coverage.get().is_none();
         let is_cold = node.opens.fetch_add(1, Relaxed) < OPENS_BEFORE_CACHING;

@@ -44,7 +44,7 @@ async fn stuck_on(fs: &Fs, growing: &GrowingFile, script: u32) -> Option<(Vec<u3
     }
     let waiting = threads.clone();
     let look = move || {
-        let is_below = |&tid: &u32| idleness::ancestors(tid).iter().any(|&(pid, _)| pid == script);
+        let is_below = |&tid: &u32| idleness::ancestors(tid).contains(&script);
         let is_idle = waiting.iter().any(is_below)
             && idleness::is_idle(script, false, &waiting, Duration::ZERO);
         (is_idle, idleness::survey_script(script))

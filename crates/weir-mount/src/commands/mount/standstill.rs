@@ -1,18 +1,15 @@
 //! This node's part in finding circles through room.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use weir_core::{GenId, NodeId};
 use weir_node::awaiting::Source;
-use weir_process::idleness;
-use weir_rules::Keep;
-use weir_tasks::{Binding, Pass, Progress, Script, Standstill, StepWait, Stuck, bound};
+use weir_rules::{Inflow, Keep};
+use weir_tasks::{Binding, Progress, Standstill, StepWait, Stuck, bound};
 
 use super::Mount;
-use crate::calls::caller::fillers::Fillers;
-use crate::growing::file::GrowingFile;
 use crate::growing::room::HOPE_FOR;
 use crate::tasks::task::TaskState;
 use crate::waits::waiters::{Awaited, Waiter};
@@ -85,14 +82,11 @@ impl Mount {
 
     pub fn progress(&self) -> Vec<Progress> {
         let (fs, _runtime) = (&self.fs, self.fs.runtime.enter());
-        let new = |pid: u32, task: &TaskState| {
-            let (step, number) = (task.step.as_deref()?.into(), task.identity.attempt?.number);
-            let (run, stance) = ((pid, idleness::start_of(pid)), task.standby.stance());
-            Some((task.key, Progress { step, number, run, stance, ..Progress::default() }))
+        let new = |task: &TaskState| {
+            Some((task.key, Progress { step: task.step.as_deref()?.into(), ..Progress::default() }))
         };
-        let mut tasks = BTreeMap::from_iter(
-            fs.callers.tasks.iter().filter_map(|it| new(*it.key(), it.value())),
-        );
+        let mut tasks =
+            BTreeMap::from_iter(fs.callers.tasks.iter().filter_map(|it| new(it.value())));
         let stalled = fs.node.stalled_for_room().into_iter();
         for task in stalled.filter_map(|id| fs.growing_files.get(id)?.first_task()) {
             tasks.entry(task.key).and_modify(|it| it.stalled_for = self.stood_still_for());
@@ -107,12 +101,24 @@ impl Mount {
             let task = fs.callers.process(tid).task.clone();
             let Some(Progress { step, waits, .. }) = tasks.get_mut(&task.key) else { continue };
             let is_ruled = pipeline.dir_rule(&path).is_some_and(|rule| rule.is_reader(step));
+            let of_inflow = |inflow: Inflow| StepWait {
+                needs_all: inflow.needs_whole_step(),
+                step: inflow.writer.unwrap_or_default(),
+                listing: Some((fs.node.spec().id, request)),
+            };
             match awaited {
                 Awaited::Directory if !is_ruled => {
-                    let listing = Some((fs.node.spec().id, request));
-                    for (step, needs_all) in Fillers::of(&task, &pipeline, &path).writers() {
-                        waits.push(StepWait { step: step.into(), needs_all, listing });
+                    let mut inflows = pipeline.inflows_to_listing(step, &path);
+                    // A name that is spelled out has probably come.
+                    if inflows.iter().any(|it| it.only_name.is_none()) {
+                        inflows.retain(|it| it.only_name.is_none());
                     }
+                    waits.extend(inflows.into_iter().map(of_inflow));
+                }
+                Awaited::Missing if pipeline.is_only_a_folder(step, &path) => {
+                    waits.extend(
+                        pipeline.inflows_to_missing(step, &path).into_iter().map(of_inflow),
+                    );
                 }
                 Awaited::Directory
                 | Awaited::Missing
@@ -133,86 +139,17 @@ impl Mount {
         tasks.into_values().collect()
     }
 
-    /// Looks at the processes of the tasks that listings may wait for. Whether any may wait for a lister.
-    pub async fn survey_writers(&self) -> bool {
-        let pipeline = self.fs.node.pipeline();
-        let is_writer =
-            |task: &TaskState| task.step.as_ref().is_some_and(|it| pipeline.is_listed_for(it));
-        let writers = self.fs.callers.tasks.iter().filter(|it| is_writer(it.value()));
-        let writers = Vec::from_iter(writers.map(|it| (*it.key(), it.value().clone())));
-        if writers.is_empty() {
-            return false;
-        }
-        let fs = self.fs.clone();
-        // To wait in the mount for a missing name is as good as to poll for it. So is to wait for a reader's file.
-        let is_for_file = |it: Awaited| {
-            matches!(it, Awaited::Missing | Awaited::Commit | Awaited::Size | Awaited::Bytes)
-        };
-        let waits = fs.waiters.waiting.iter().filter(|it| is_for_file(it.awaited));
-        for (tid, awaited, path) in
-            Vec::from_iter(waits.map(|it| (it.tid, it.awaited, it.path.clone())))
-        {
-            let Some(task) = fs.callers.known(tid).map(|process| process.task.clone()) else {
-                continue;
-            };
-            if awaited == Awaited::Missing
-                || task.step.as_ref().is_some_and(|step| pipeline.may_answer(step, &path))
-            {
-                task.standby.missed(&path);
-            }
-        }
-        let survey = move || {
-            for (pid, task) in &writers {
-                let files = task.growing_files(WRITES_TOLD).into_iter();
-                let is_input = |it: &Arc<GrowingFile>| {
-                    pipeline
-                        .file_rule(&it.named.path())
-                        .is_some_and(|rule| !rule.readers.is_empty())
-                };
-                let inputs = Vec::from_iter(
-                    files.filter_map(|id| fs.growing_files.get(id)).filter(is_input),
-                );
-                // Writes need not change a file's length.
-                if inputs.iter().any(|it| it.is_open() || it.was_closed_within(LEAST_WAIT)) {
-                    task.standby.works();
-                }
-                let survey = idleness::survey(*pid, task.standby.stance().polls.is_some());
-                task.standby.note(survey, inputs.iter().map(|it| it.len()).sum());
-            }
-            writers.iter().any(|(_, task)| task.standby.stance().is_suspect())
-        };
-        tokio::task::spawn_blocking(survey).await.unwrap_or(false)
-    }
-
-    /// Looks at the scripts that start such tasks. Whether any may wait for a lister.
-    pub async fn survey_scripts(&self) -> bool {
-        self.scripts.survey(&self.fs.node).await
-    }
-
-    pub fn scripts(&self) -> Vec<Script> {
-        self.scripts.all()
-    }
-
-    /// Lets this node's readers go on without the writers that `passes` name.
-    pub fn allow(&self, passes: &[Pass]) {
-        for task in self.fs.callers.tasks.iter() {
-            let number = task.identity.attempt.map(|attempt| attempt.number);
-            let own = passes.iter().filter(|pass| Some(pass.reader) == number);
-            own.for_each(|pass| task.listed.allow(pass));
-        }
-    }
-
     /// The listings whose writers will get no room before they end. It looks so once stalls have lasted
     /// for `least`, if this node is full of the listers' inputs and nobody who frees files is at work.
-    /// Those come with a pass. Any other that has long waited for a stalled writer has none.
+    /// Any other counts once it has long waited for a stalled writer.
     pub async fn hopeless_listings(
         &self,
         all: &[Standstill],
         least: Duration,
-    ) -> HashMap<(NodeId, u64), Option<Pass>> {
+    ) -> HashSet<(NodeId, u64)> {
         let tasks = Vec::from_iter(all.iter().flat_map(|node| &node.progress));
         let listings = Stuck::among(tasks.iter().copied(), HOPE_FOR).listings().into_iter();
-        let mut listings = HashMap::from_iter(listings.map(|(_, listing)| (listing, None)));
+        let mut listings = HashSet::from_iter(listings.map(|(_, listing)| listing));
         let (stuck, pipeline) = (Stuck::among(tasks.into_iter(), least), self.fs.node.pipeline());
         let freed_by = |step: &str| {
             let rules = pipeline.files.iter().filter(|rule| rule.keep != Keep::UntilDeleted);
@@ -226,7 +163,7 @@ impl Mount {
             let mut kept = bound(all, |_| true);
             kept.extend(self.fs.node.generations_under(&pipeline, &rules).await);
             if self.is_full_of(&kept) {
-                listings.extend(suspects.into_iter().map(|(_, it)| (it, stuck.pass(it))));
+                listings.extend(suspects.into_iter().map(|(_, listing)| listing));
             }
         }
         listings

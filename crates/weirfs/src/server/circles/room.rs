@@ -3,8 +3,8 @@
 //! A node that stands still asks all others which files their waiting tasks keep. If those fill it, it
 //! says so. It acts once they do by the word of such nodes alone: any other may yet get room.
 //!
-//! If what fills it would be freed by a task whose listing waits for the writer, that listing goes on
-//! without it, and seals its folder. One that would free nothing gets `EDEADLK` in the end.
+//! If what fills it would be freed by a task whose listing waits for the writer, that listing gets
+//! `EDEADLK`. So does one that would free nothing, in the end.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -57,7 +57,7 @@ impl Server {
     pub(in crate::server) fn standstill(&self) -> Standstill {
         let is_bound = self.circles.is_bound.load(Relaxed);
         let (tasks, progress) = (self.mount.bindings(), self.mount.progress());
-        Standstill { is_bound, tasks, progress, scripts: self.mount.scripts() }
+        Standstill { is_bound, tasks, progress }
     }
 
     /// A listing must have been hopeless at every search for a while, which `since` remembers: the
@@ -70,12 +70,10 @@ impl Server {
         let listings = timeout(WALK_LIMIT, self.mount.hopeless_listings(all, SEARCH_AFTER)).await;
         let mut listings = listings.unwrap_or_default();
         let dated = |listing| (listing, since.get(&listing).copied().unwrap_or_else(Instant::now));
-        *since = listings.keys().copied().map(dated).collect();
-        listings.retain(|listing, _| since[listing].elapsed() >= REFUSE_AFTER - SEARCH_AFTER);
+        *since = listings.iter().copied().map(dated).collect();
+        listings.retain(|listing| since[listing].elapsed() >= REFUSE_AFTER - SEARCH_AFTER);
         if self.mount.stood_still_for() >= REFUSE_AFTER {
-            let refused = listings.extract_if(|_, pass| pass.is_none()).map(|(listing, _)| listing);
-            self.end_listings_everywhere(Vec::from_iter(refused), LISTING_CAUSE).await;
-            self.pass_over(listings.into_values().flatten().collect()).await;
+            self.end_listings_everywhere(Vec::from_iter(listings), LISTING_CAUSE).await;
         }
     }
 }

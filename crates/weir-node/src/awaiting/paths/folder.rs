@@ -1,5 +1,5 @@
-//! When a directory that has no rule of its own is whole: the task that made it has ended well, those that
-//! ran beside it have ended, and all below it is committed.
+//! When a directory that has no rule of its own is whole: no more inputs can come in it, the task that made
+//! it has ended well, those that ran beside it have ended, and all below it is committed.
 
 use std::time::Duration;
 
@@ -7,10 +7,10 @@ use tokio::time::{Instant, sleep};
 use weir_core::{
     Attempt, Author, DirId, Generation, Kind, Name, Query, Refusal, Request, State, Topic,
 };
-use weir_rules::FileCommit;
+use weir_rules::{FileCommit, Inflow, Pipeline};
 use weir_tasks::{Terms, by_folder};
 
-use crate::awaiting::seal::{Rest, take_whole};
+use super::inflows::{are_over, await_inflows};
 use crate::awaiting::unmet::{Result, Why};
 use crate::awaiting::walk::{Walk, walk};
 use crate::{Node, Walked};
@@ -20,6 +20,24 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Returns at once if no such directory is at `path`. It does not wait for `caller`'s end.
 pub(super) async fn await_folder(node: &Node, path: &Name, caller: Option<Attempt>) -> Result<()> {
+    let has_no_rule = |pipeline: &Pipeline| pipeline.dir_rule(path).is_none();
+    let inflows =
+        |it: &Pipeline| if has_no_rule(it) { inflows(it, path, caller) } else { Vec::new() };
+    let is_folder = path.is_empty()
+        || matches!(walk(node, path, false).await, Ok(Walk::Found(_, entry)) if matches!(entry.kind, Kind::Dir(_)));
+    tokio::select! {
+        biased;
+        whole = look_until_whole(node, path, caller) => whole,
+        // Only this one knows of limits.
+        Err(unmet) = Box::pin(await_inflows(node, path, inflows)), if is_folder => Err(unmet),
+    }
+}
+
+fn inflows(pipeline: &Pipeline, path: &Name, caller: Option<Attempt>) -> Vec<Inflow> {
+    pipeline.inflows_to_tree(path, |step| caller.is_some_and(|it| it.is_of(step)))
+}
+
+async fn look_until_whole(node: &Node, path: &Name, caller: Option<Attempt>) -> Result<()> {
     while node.pipeline().dir_rule(path).is_none() {
         let began = Instant::now();
         let dir = match path.is_empty() {
@@ -45,6 +63,8 @@ pub(super) async fn is_whole(
     path: &Name,
     caller: Option<Attempt>,
 ) -> Result<bool> {
+    // It is asked first, so that what follows sees all that has come.
+    let is_over = are_over(node, path, &inflows(&node.pipeline(), path, caller)).await;
     node.sync(Topic::Dir(dir)).await;
     let maker = node.look(dir, |view| view.info().last_maker()).await;
     let ending = match maker.filter(|&maker| Some(maker) != caller) {
@@ -65,11 +85,7 @@ pub(super) async fn is_whole(
             let problem = format!("the task that made it has failed: {cause}; {advice}");
             Err(Why::Unfinished(problem).at(path))
         }
-        None => match take_whole(node, dir, path, caller).await? {
-            Rest::Nothing => Ok(true),
-            Rest::AnotherLook => are_files_settled(node, dir, path, caller).await,
-            Rest::Task(_) | Rest::Step => Ok(false),
-        },
+        None => is_over,
     }
 }
 
