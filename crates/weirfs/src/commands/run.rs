@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -16,10 +16,10 @@ use weir_net::{Cluster, NodeSpec};
 use weir_process::remnants;
 
 use crate::last_word;
-use crate::task::supervise::{Signals, Supervised, supervise};
+use crate::task::supervise::{Attendant, Signals, Supervised, supervise};
 use crate::task::{
-    Begin, Begun, Ended, Ending, Report, SOCKET_NAME, SocketPath, WillRead, launch, preload,
-    setting, sight, to_line,
+    Begin, Begun, Ended, Ending, Notice, Passed, Report, SOCKET_NAME, SocketPath, WillRead, launch,
+    preload, setting, sight, to_line,
 };
 use crate::{folder, paths, text};
 
@@ -94,7 +94,7 @@ pub fn will_read(dir: &Path, args: WillReadArgs) -> Result<()> {
     let (node, socket) = (cluster.nodes.iter().filter(|node| node.mount == mount))
         .find_map(|node| Some((node, dial(node).ok()?)))
         .context("this task's node is not running")?;
-    let mut server = Server { name: &node.name, socket: BufReader::new(socket) };
+    let mut server = Server::new(node, socket);
     server.ask::<Result<(), String>>(&WillRead { patterns })?.map_err(|refusal| anyhow!(refusal))
 }
 
@@ -123,7 +123,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     refuse_launchers(&cluster, &args.command[0])?;
     let will_read = patterns(&cluster, &args.will_read)?;
     let (node, socket) = connect(&cluster, args.node.as_deref())?;
-    let mut server = Server { name: &node.name, socket: BufReader::new(socket) };
+    let mut server = Server::new(node, socket);
     let mut launch = launch::describe(&cluster, &args.step, args.task.as_deref(), &args.command);
     if setting::output(&cluster).is_some() {
         weir_preload::ring::Order::mark_output();
@@ -153,14 +153,9 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     let slurm_step = remnants::slurm_step(|name| std::env::var(name).ok());
     command.envs(slurm_step.map(|step| (remnants::SLURM_STEP_VARIABLE, step)));
     preload::arrange(&mut command, &cluster, Some(node).filter(|_| !args.no_preload));
-    // A server that is not listening must not hold the next signal up.
-    let passed = |passed| {
-        let (socket, line) = (server.socket.get_ref(), to_line(&passed).unwrap_or_default());
-        _ = rustix::net::send(socket, &line, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-    };
     let in_slurm = std::env::var_os("SLURM_JOB_ID").map(|_| SLURM_GRACE);
     let grace = args.stop_grace.or(in_slurm).unwrap_or_default();
-    let (mut ending, reaped, signals) = match supervise(command, passed) {
+    let (mut ending, reaped, signals) = match supervise(command, &mut server) {
         Ok((Supervised { command: Ending::Exited(0), interrupted_by, reaped }, signals)) => {
             let signal = interrupted_by.or_else(|| signals.await_stop(None, grace));
             (signal.map_or(Ending::Exited(0), Ending::Signalled), reaped, Some(signals))
@@ -258,9 +253,49 @@ struct Unanswered;
 struct Server<'n> {
     name: &'n str,
     socket: BufReader<UnixStream>,
+    /// What has come of its next line.
+    line: Vec<u8>,
 }
 
-impl Server<'_> {
+impl AsFd for Server<'_> {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.get_ref().as_fd()
+    }
+}
+
+impl Attendant for Server<'_> {
+    /// A server that is not listening must not hold the next signal up.
+    fn passed(&self, passed: Passed) {
+        let line = to_line(&passed).unwrap_or_default();
+        _ = rustix::net::send(self, &line, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+    }
+
+    fn hear(&mut self) -> bool {
+        let bytes = self.socket.fill_buf().unwrap_or_default().to_vec();
+        self.socket.consume(bytes.len());
+        for part in bytes.split_inclusive(|&byte| byte == b'\n') {
+            self.line.extend(part);
+            self.show_notice();
+        }
+        !bytes.is_empty()
+    }
+}
+
+impl<'n> Server<'n> {
+    fn new(node: &'n NodeSpec, socket: UnixStream) -> Self {
+        Self { name: &node.name, socket: BufReader::new(socket), line: Vec::new() }
+    }
+
+    /// Takes the line that has come, if it is a whole notice.
+    fn show_notice(&mut self) -> bool {
+        let line = self.line.strip_suffix(b"\n").unwrap_or_default();
+        let Ok(Notice { notice }) = serde_json::from_slice(line) else { return false };
+        // The command goes on, though nobody reads this.
+        _ = writeln!(std::io::stderr(), "weir: {}", text::printable(&notice));
+        self.line.clear();
+        true
+    }
+
     fn ask<T: DeserializeOwned>(&mut self, message: &impl Serialize) -> Result<T> {
         self.send(message)?;
         self.answer(None)
@@ -299,16 +334,20 @@ impl Server<'_> {
 
     fn answer<T: DeserializeOwned>(&mut self, limit: Option<Duration>) -> Result<T> {
         self.socket.get_ref().set_read_timeout(limit.or(Some(STILL_WAITING)))?;
-        let mut line = Vec::new();
         while self
             .socket
-            .read_until(b'\n', &mut line)
+            .read_until(b'\n', &mut self.line)
             .is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
         {
             ensure!(limit.is_none(), "node {} has not said how it ended", self.name);
             self.say_still_waiting();
             self.socket.get_ref().set_read_timeout(None)?;
         }
+        // One may have been sent just as the command ended.
+        if self.show_notice() {
+            return self.answer(limit);
+        }
+        let line = std::mem::take(&mut self.line);
         ensure!(line.ends_with(b"\n"), self.gone());
         serde_json::from_slice(&line)
             .context("the server is from another release of weir; restart it")

@@ -5,6 +5,7 @@ mod answers;
 mod circles;
 mod filling;
 mod logs;
+mod long_waits;
 mod metrics;
 mod metrics_port;
 mod options;

@@ -17,8 +17,10 @@ use weir_mount::{Task, TaskEnd, TaskReport};
 use weir_rules::Pattern;
 
 use super::Server;
+use super::long_waits::LongWaits;
 use crate::task::{
-    Begin, Begun, Ended, Ending, FirstLine, LaterLine, Report, SocketPath, WillRead, to_line,
+    Begin, Begun, Ended, Ending, FirstLine, LaterLine, Notice, Report, SocketPath, WillRead,
+    to_line,
 };
 use crate::text;
 
@@ -83,7 +85,14 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
         let attempt = task.started.attempt.number;
         let begun = Begun { similar_step: similar_step(server, &step), is_late, attempt };
         send(&mut socket, &Ok::<_, String>(begun)).await?;
+        let mut long_waits = LongWaits::of(key);
         let Ended { ending, reaped, has_left_input } = loop {
+            while let Some(notice) = tokio::select! {
+                _ = socket.fill_buf() => None,
+                notice = long_waits.next(server, &step) => Some(notice),
+            } {
+                send(&mut socket, &Notice { notice }).await?;
+            }
             match receive(&mut socket).await? {
                 LaterLine::Passed(passed) => server.mount.signal_sent(passed.pid, passed.signal),
                 LaterLine::Ended(ended) => break ended,

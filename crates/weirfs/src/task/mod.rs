@@ -62,6 +62,12 @@ pub struct Passed {
     pub signal: i32,
 }
 
+/// A sentence from the server for the user, while the command runs. There is no answer.
+#[derive(Serialize, Deserialize)]
+pub struct Notice {
+    pub notice: String,
+}
+
 /// The last line from `weir run`. The server answers with a [`Report`].
 #[derive(Serialize, Deserialize)]
 pub struct Ended {

@@ -65,10 +65,17 @@ impl Signals {
     }
 }
 
+/// The task's server, while its command runs. Nothing here may block.
+pub trait Attendant: AsFd {
+    fn passed(&self, passed: Passed);
+    /// It has said something. False once it has hung up.
+    fn hear(&mut self) -> bool;
+}
+
 /// Starts `command` and returns when it has ended. The process must have only one thread.
 pub fn supervise(
     mut command: Command,
-    passed: impl Fn(Passed),
+    server: &mut impl Attendant,
 ) -> io::Result<(Supervised, Signals)> {
     set_child_subreaper(Some(getpid()))?;
     crate::host::die_before_servers();
@@ -91,16 +98,27 @@ pub fn supervise(
     // SAFETY: `prepare` makes three system calls, and neither allocates nor locks.
     let child = unsafe { command.pre_exec(prepare) }.spawn();
     let supervised =
-        child.and_then(|child| relay(&signals, Pid::from_raw(child.id() as i32), passed));
+        child.and_then(|child| relay(&signals, Pid::from_raw(child.id() as i32), server));
     if supervised.is_err() {
         inherited.thread_set_mask()?;
     }
     Ok((supervised?, Signals(signals)))
 }
 
-fn relay(signals: &SignalFd, child: Pid, passed: impl Fn(Passed)) -> io::Result<Supervised> {
+fn relay(signals: &SignalFd, child: Pid, server: &mut impl Attendant) -> io::Result<Supervised> {
     let (mut interrupted_by, mut reaped) = (None, VecDeque::new());
+    let mut is_attended = true;
     loop {
+        if is_attended {
+            let mut watched = [signals.as_fd(), server.as_fd()]
+                .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+            rustix::io::retry_on_intr(|| poll(&mut watched, None))?;
+            let [has_signal, has_word] = watched.map(|it| !it.revents().is_empty());
+            is_attended = !has_word || server.hear();
+            if !has_signal {
+                continue;
+            }
+        }
         let info = match signals.read_signal() {
             Ok(Some(info)) => info,
             Ok(None) | Err(nix::Error::EINTR) => continue,
@@ -126,7 +144,7 @@ fn relay(signals: &SignalFd, child: Pid, passed: impl Fn(Passed)) -> io::Result<
             // SAFETY: it takes no pointer, and the child has not been collected.
             unsafe { libc::kill(child.as_raw(), signal) };
         }
-        passed(Passed { pid: child.as_raw().cast_unsigned(), signal });
+        server.passed(Passed { pid: child.as_raw().cast_unsigned(), signal });
     }
 }
 

@@ -13,10 +13,15 @@ impl Case<'_> {
     pub(super) fn directory(&mut self, info: &DirInfo, entries: &[Listed]) {
         let (shown, tally) = (paths::show(&self.path), info.tally);
         let Some(rule) = self.overview.rules.pipeline.dir_rule(&self.path) else {
-            return self.say(format!(
-                "{shown} is a directory with no rule, so a listing never waits; it has {}",
-                text::count(entries.len(), "name")
-            ));
+            let names = text::count(entries.len(), "name");
+            self.say(format!("{shown} is a directory with no rule; it has {names}"));
+            let pipeline = &self.overview.rules.pipeline;
+            let end = |step| {
+                let end = pipeline.end_of_listing(step, &self.path)?;
+                Some(format!("a listing by step {} waits for its inputs. {end}", text::safe(step)))
+            };
+            let ends = Vec::from_iter(pipeline.step_names().into_iter().filter_map(end).take(FEW));
+            return self.lines.extend(ends);
         };
         let wanted = match &rule.commit {
             DirCommit::Files { count, .. } => Some(info.expected_files.unwrap_or(*count)),
