@@ -90,6 +90,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Matching paths to rules](pattern-matching.md) |  |
 | [Translating CAPIO-CL](capio-translation.md) |  |
 | [Which task is which](which-task-is-which.md) |  |
+| [A task is its name](a-tasks-name.md) | Knowing a repeat by its files: 7173be9 |
 | [Which night a directory belongs to](which-night.md) |  |
 | [Circles of waits](circles-of-waits.md) |  |
 | [When a listing ends](when-a-listing-ends.md) |  |

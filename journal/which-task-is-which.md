@@ -1,5 +1,7 @@
 # Which task is which
 
+Since 0.9.0 [a task is its name](a-tasks-name.md). What this page says of marks and signatures holds only for replaying older logs.
+
 ## The problem
 
 The root group counted tasks and knew nothing else of them. Four scripts showed what that costs:

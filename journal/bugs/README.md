@@ -94,7 +94,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [failed-repeat-keeps-success](failed-repeat-keeps-success.md) | A repeat without `--task` was not recognised | `resumed-task-counts-twice` |
 | [header-peek-frees-an-input](header-peek-frees-an-input.md) | A buffered look at a header freed a file |  |
 | [header-read-frees-whole-file](header-read-frees-whole-file.md) | Read-ahead counted as reading | `skipped-bytes-count-as-read` |
-| [idle-repeat-counts-twice](idle-repeat-counts-twice.md) **(open)** | A second `make` counted as another task |  |
+| [idle-repeat-counts-twice](idle-repeat-counts-twice.md) | A second `make` counted as another task |  |
 | [killed-run-counts-as-success](killed-run-counts-as-success.md) | A killed `weir run` counted as a success |  |
 | [lost-task-destroys-its-retrys-result](lost-task-destroys-its-retrys-result.md) | A lost task overwrote its retry's results |  |
 | [other-nights-success-fires-directory](other-nights-success-fires-directory.md) | One night's success fired another night's directory |  |
@@ -113,6 +113,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [stale-view-frees-new-file](stale-view-frees-new-file.md) | A stale view freed new files and fired empty directories | `stale-view-fires-directory` |
 | [succeeded-task-loses-its-file](succeeded-task-loses-its-file.md) | A success outlived its output | `input-freed-before-output-commits` |
 | [task-from-before-reset-fails-new-night](task-from-before-reset-fails-new-night.md) | Last night's straggler failed tonight's step | `last-nights-task-fails-tonights-step` |
+| [older-attempt-overwrites-its-repeat](older-attempt-overwrites-its-repeat.md) | An older attempt overwrote its repeat's result |  |
 | [temporary-name-fires-a-directory](temporary-name-fires-a-directory.md) **(open)** | A temporary name fired a directory |  |
 | [until-frees-for-last-nights-output](until-frees-for-last-nights-output.md) **(open)** | Last night's output freed tonight's input |  |
 | [wait-ends-during-retry](wait-ends-during-retry.md) | `weir wait` passed a half-written folder | `half-written-folder-passes-wait` |
