@@ -10,6 +10,7 @@ mod document;
 mod finding;
 mod inflows;
 mod lint;
+mod matches;
 mod missing;
 mod pattern;
 mod pipeline;

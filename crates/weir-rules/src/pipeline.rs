@@ -36,6 +36,8 @@ pub struct Step {
     // that cannot be recorded again. It lets a retry run with nobody awake, and gains no speed. Turn it
     // on for steps whose tasks always start from scratch. See journal/undoing-nothing-for-a-retry.md.
     pub retry: Retry,
+    /// See [`Pipeline::attempts`].
+    pub attempts: Option<u32>,
 }
 
 /// What a task finds of the files that its earlier attempts have failed.

@@ -56,13 +56,15 @@ pub(crate) fn read(text: &str) -> Result<Draft, Fault> {
 }
 
 fn step(node: &Node) -> Result<Step, Fault> {
-    let table = node.table("a step", &["tasks", "handles_errors", "interrupts", "retry"])?;
+    let table =
+        node.table("a step", &["tasks", "handles_errors", "interrupts", "retry", "attempts"])?;
     let signals = |node: &Node| node.one_or_many().iter().map(signal).collect();
     Ok(Step {
         tasks: table.read("tasks", Node::count)?,
         handles_errors: table.read("handles_errors", Node::flag)?.unwrap_or_default(),
         interrupts: table.read("interrupts", signals)?.unwrap_or_default(),
         retry: table.read("retry", retry)?.unwrap_or_default(),
+        attempts: table.read("attempts", Node::count)?,
     })
 }
 

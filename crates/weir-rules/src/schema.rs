@@ -11,6 +11,7 @@ impl Pipeline {
             &[],
             json!({
                 "tasks": count("The step succeeds when this many tasks have exited 0."),
+                "attempts": count("How often `weir work` tries each match. The default is 3."),
                 "handles_errors": {
                     "description": "A task that meets a failed input may still succeed.",
                     "type": "boolean",
