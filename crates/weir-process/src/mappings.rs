@@ -20,6 +20,20 @@ pub async fn may_share(tid: u32, name: Vec<u8>) -> bool {
     aside(look).await.unwrap_or(true)
 }
 
+/// Whether the thread's process may have a shared, writable mapping of a file that the kernel knows by
+/// one of `inodes`.
+pub async fn may_store(tid: u32, inodes: [u64; 2]) -> bool {
+    let stores = move |line: &str| {
+        let [_, access, _, _, inode] = *Vec::from_iter(line.split(' ').take(5)).first_chunk()?;
+        Some(access.contains('w') && access.ends_with('s') && inodes.contains(&inode.parse().ok()?))
+    };
+    let look = move || {
+        let maps = crate::text_of(&format!("/proc/{tid}/maps")).ok()?;
+        Some(maps.lines().any(|line| stores(line) != Some(false)))
+    };
+    aside(look).await.unwrap_or(true)
+}
+
 /// Whether a process on its way out, whose own mappings are gone, may have had its parent's.
 pub async fn may_have_inherited(pid: u32, name: Vec<u8>) -> bool {
     let Ok(stat) = super::parsed::<Stat>(&format!("/proc/{pid}/stat")) else { return false };

@@ -25,6 +25,7 @@ pub mod give_error;
 pub mod lock;
 pub mod lookup;
 pub mod names;
+pub mod older_handles;
 pub mod open;
 pub mod pages;
 pub mod read;

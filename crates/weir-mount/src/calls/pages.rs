@@ -23,6 +23,8 @@ use crate::tasks::task::TaskState;
 
 /// How long a change waits for another node id, where that may in turn be waiting for the change.
 pub(crate) const MUTUAL_PATIENCE: Duration = Duration::from_secs(1);
+/// The same, where it is known to be waiting for some node id.
+const BRIEF_PATIENCE: Duration = Duration::from_millis(20);
 /// The same for a `stat` of it, which has a process to start first.
 const REFRESH_PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) const ALL: Range<u64> = 0..i64::MAX as u64;
@@ -41,7 +43,7 @@ pub(crate) async fn will_write(fs: &Arc<Fs>, by: &Handle, offset: Option<u64>, l
     }
 }
 
-/// Before a read past the page cache. One for the cache holds pages that a write-back would wait for.
+/// Before a read: what its task has changed there in a mapping is written back.
 pub(crate) async fn will_read(fs: &Arc<Fs>, mappings: Vec<Arc<OpenFile>>, offset: u64, len: u64) {
     for file in mappings {
         let at = offset..offset.saturating_add(len);
@@ -166,11 +168,27 @@ async fn tell_peers_briefly(
     at: Range<u64>,
     task: Option<u64>,
 ) {
-    if !file.peers(growing.id).is_empty() {
+    let peers = file.peers(growing.id);
+    if !peers.is_empty() {
         let (fs, file, growing) = (fs.clone(), file.clone(), growing.clone());
         let told = async move { tell_peers(&fs, &file, &growing, at, task).await };
-        drop(tokio::time::timeout(MUTUAL_PATIENCE, tokio::spawn(told)).await);
+        drop(tokio::time::timeout(MUTUAL_PATIENCE, unless_waiting(&peers, told)).await);
     }
+}
+
+/// Has the kernel drop a node id's pages, for a call that holds up another's.
+pub(crate) async fn take_from(fs: &Arc<Fs>, file: &Arc<OpenFile>, at: Range<u64>) {
+    let (fs, id) = (fs.clone(), file.node_id);
+    let dropped = async move { in_kernel(&fs, id, move |kernel, id| forget(kernel, id, at)).await };
+    unless_waiting(std::slice::from_ref(file), dropped).await;
+}
+
+/// Waits for `work` on the pages of `files`. If one of those may be waiting for the caller, it goes on alone.
+async fn unless_waiting(files: &[Arc<OpenFile>], work: impl Future<Output = ()> + Send + 'static) {
+    let mut work = tokio::spawn(work);
+    while tokio::time::timeout(BRIEF_PATIENCE, &mut work).await.is_err()
+        && !files.iter().any(|file| file.seen.handovers.is_waiting())
+    {}
 }
 
 /// With the key of the `task` that has made one change, that task's own pages stay up to date.
@@ -239,7 +257,7 @@ async fn last_byte(fs: &Fs, file: &OpenFile) -> Option<(u64, u8)> {
     Some((offset, *bytes.first()?))
 }
 
-/// Before a task that holds a lock writes or maps a file: its read-only handles are to go along, as on a disk.
+/// Before a task that holds an exclusive lock maps a file: its read-only handles can then have the same pages.
 pub(crate) async fn enlist_readers(call: &Call, task: &TaskState, named: &Arc<NamedFile>) {
     if !task.locks.holds(|_| true) || sharing::is_listed_for(call, named) {
         return;
@@ -249,13 +267,21 @@ pub(crate) async fn enlist_readers(call: &Call, task: &TaskState, named: &Arc<Na
         if !handle.may_write && Arc::ptr_eq(&file.named, named) && !file.is_left_behind() {
             if is_private(call, file) {
                 handle.note_sharer();
-            } else if make_private(call, file.node_id, |_| true).await {
-                // Its cached reads are to ask for the attributes from now on.
-                in_kernel(&call.fs, file.node_id, |kernel, id| drop(kernel.inval_inode(id, -1, 0)))
-                    .await;
+            } else {
+                take_id(call, file).await;
             }
         }
     }
+}
+
+/// As [`make_private`], for a file that is about to change.
+pub(crate) async fn take_id(call: &Call, file: &OpenFile) -> bool {
+    let is_taken = make_private(call, file.node_id, |_| true).await;
+    if is_taken {
+        // Its cached reads are to ask for the attributes from now on.
+        in_kernel(&call.fs, file.node_id, |kernel, id| drop(kernel.inval_inode(id, -1, 0))).await;
+    }
+    is_taken
 }
 
 pub(crate) fn is_private(call: &Call, file: &OpenFile) -> bool {

@@ -84,10 +84,7 @@ pub(crate) async fn renew(
         return Ok(Renewal::Current);
     }
     if !is_listed {
-        // The lock may have nothing to do with the others, whose readers would get `ESTALE`.
-        if is_locked {
-            Box::pin(follow_rename(call, &file.named)).await?;
-        }
+        Box::pin(follow_rename(call, &file.named)).await?;
         call.wait(
             &path,
             Awaited::Room,
@@ -95,7 +92,8 @@ pub(crate) async fn renew(
         )
         .await?;
     }
-    if !pages::is_private(call, file) && !leaves_shared_id(call, handle, is_locked).await? {
+    let is_fixed = file.is_left_behind() || !pages::is_private(call, file);
+    if is_fixed && !leaves_shared_id(call, handle, is_locked).await? {
         return Ok(Renewal::Current);
     }
     if !is_listed {

@@ -14,7 +14,7 @@ use crate::calls::read::{checked, direct};
 use crate::calls::stat::setattr;
 use crate::calls::write::bytes::{self, WriteRequest};
 use crate::calls::write::close;
-use crate::calls::{give_error, pages};
+use crate::calls::{give_error, older_handles, pages};
 use crate::error::Why;
 use crate::fuse::dispatch::{Edge, serve};
 use crate::fuse::negotiation;
@@ -48,8 +48,10 @@ impl Edge {
             self.note_page_request(&handle, tid);
         }
         let suspicion = read.part(tid).and_then(|part| self.suspect(&handle, part, flags));
-        let mappings = if read.for_cache { Vec::new() } else { handle.mappings_ahead() };
-        let is_plain = suspicion.is_none() && mappings.is_empty();
+        let mappings =
+            if read.for_cache && handle.may_write { Vec::new() } else { handle.mappings_ahead() };
+        let has_readers = read.for_cache && !older_handles::beside_mapping(&handle).is_empty();
+        let is_plain = suspicion.is_none() && mappings.is_empty() && !has_readers;
         if is_plain && let Some(reader) = handle.direct_reader(&self.fs, read) {
             let fs = self.fs.clone();
             let caller = (request.request_id().0, tid);
@@ -67,14 +69,23 @@ impl Edge {
             return reply.data_vectored(&parts);
         }
         serve!(self, request, |mut call| {
-            if let Err(why) = judge(&call, &handle, suspicion).await {
+            let at = read.offset..read.offset + read.len as u64;
+            let mut judged = judge(&call, &handle, suspicion).await;
+            if has_readers {
+                Box::pin(older_handles::will_map(&call, &handle, at)).await;
+            } else if read.for_cache && !mappings.is_empty() {
+                judged =
+                    Box::pin(older_handles::will_cache(&call, &handle.file, mappings, at)).await;
+            } else if judged.is_ok() {
+                Box::pin(pages::will_read(&call.fs, mappings, read.offset, read.len as u64)).await;
+            }
+            if let Err(why) = judged {
                 return reply.refuse(give_error::report_read(
                     &call.fs,
                     tid,
                     &why.at(&handle.file.named.path()),
                 ));
             }
-            Box::pin(pages::will_read(&call.fs, mappings, read.offset, read.len as u64)).await;
             call.patience = read.patience(handle.file.reader().as_deref());
             let bytes = checked::read(&call, &handle, read).await;
             handle.answering(tid, read, bytes.as_ref().map_or(0, Vec::len));

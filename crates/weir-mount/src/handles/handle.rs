@@ -20,6 +20,7 @@ use crate::growing::write_handle::WriteHandle;
 use crate::handles::appends::{KernelEnd, Position};
 use crate::handles::claims::Claims;
 use crate::handles::guards::Guards;
+use crate::handles::handovers::Handovers;
 use crate::handles::passing::Passing;
 use crate::handles::redirection::Redirection;
 use crate::handles::unlisted::Unlisted;
@@ -82,6 +83,8 @@ pub(crate) struct Openers {
     pub(super) tasks: Mutex<Vec<(Weak<OpenFile>, u64)>>,
     /// What has been on a generation that grows here.
     pub(super) followers: RwLock<Vec<Weak<OpenFile>>>,
+    /// The handles that only read.
+    pub(super) readers: Mutex<Vec<Weak<Handle>>>,
     pub(super) left_behind: Mutex<Vec<Weak<Handle>>>,
     /// Held from finding a node id's pages up to date until their write-back has outdated the others'.
     pub writing_back: tokio::sync::Mutex<()>,
@@ -266,8 +269,9 @@ impl Handle {
 pub(crate) struct Seen {
     pub is_tracking: AtomicBool,
     pub has_read: AtomicBool,
-    /// A lock has found it on an old generation, which it cannot leave.
+    /// Its task has changed the file, or a lock has found it changed, and it cannot show that.
     pub is_left_behind: AtomicBool,
+    pub handovers: Handovers,
     /// Its part of [`Sharers::changes`].
     pub own_changes: AtomicU64,
     /// The other part, when the kernel cached the oldest page that it may have.

@@ -89,8 +89,10 @@ impl OpenFile {
 
 impl Handle {
     pub fn note_open(self: &Arc<Self>) {
-        let mut handles = self.file.handles.lock();
-        push_pruning(&mut handles, Arc::downgrade(self), |it| it.strong_count() > 0);
+        let readers = (!self.may_write).then_some(&self.file.openers.readers);
+        for handles in [&self.file.handles].into_iter().chain(readers) {
+            push_pruning(&mut handles.lock(), Arc::downgrade(self), |it| it.strong_count() > 0);
+        }
     }
 
     pub fn note_user(&self, process: &Arc<Process>) {

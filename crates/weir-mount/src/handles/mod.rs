@@ -4,6 +4,7 @@ pub mod appends;
 pub mod claims;
 pub mod guards;
 pub mod handle;
+pub mod handovers;
 pub mod listing;
 pub mod mappers;
 pub mod pages;

@@ -101,7 +101,7 @@ impl OpenFile {
         is_alone.then_some(followers)
     }
 
-    /// Old pages are on their way into a node id. A handle that a lock has left behind on it could
+    /// Old pages are on their way into a node id. A handle that has been left behind on it could
     /// read them without asking, so its task has failed.
     pub fn note_refill(&self) {
         let is_here = |it: &Arc<Handle>| it.file.node_id == self.node_id;
@@ -110,7 +110,7 @@ impl OpenFile {
             let path = self.named.path();
             handle.opener.task.fail(&format!(
                 "may have read old bytes of {path}, which has been written since it was opened; \
-                 open it again after taking the lock"
+                 open it again after each change or lock"
             ));
         }
     }
@@ -193,7 +193,6 @@ impl Handle {
 
     /// Makes its reads fail from now on.
     pub fn leave_behind(self: &Arc<Self>) {
-        self.file.seen.is_left_behind.store(true, Relaxed);
         self.file.move_to(Content::Unreadable(crate::error::Why::Outdated));
         let mut behind = self.file.openers.left_behind.lock();
         push_pruning(&mut behind, Arc::downgrade(self), |it| it.strong_count() > 0);

@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 
 use weir_core::GenId;
 
+use crate::error::Why;
 use crate::files::sharers::GUARDS_REMEMBERED;
 use crate::growing::file::GrowingFile;
 use crate::handles::handle::{Content, Handle, OpenFile, Openers, Sharing};
@@ -46,6 +47,9 @@ impl OpenFile {
         if let Content::Reader(_) = content {
             self.outdate_pages();
         }
+        self.seen
+            .is_left_behind
+            .store(matches!(content, Content::Unreadable(Why::Outdated)), Relaxed);
         let generation = content.generation();
         let old = std::mem::replace(&mut *self.content.write(), content);
         if !matches!(&old, Content::Growing(growing) if Some(growing.id) == generation) {
@@ -81,6 +85,14 @@ impl Handle {
 
     pub fn task_handles(&self) -> Vec<Arc<Handle>> {
         still_open(&self.siblings)
+    }
+
+    /// Its task's handles that only read its file, and still can.
+    pub fn own_readers(&self) -> Vec<Arc<Handle>> {
+        let mut readers = still_open(&self.file.openers.readers);
+        readers
+            .retain(|it| it.opener.task.key == self.opener.task.key && !it.file.is_left_behind());
+        readers
     }
 
     /// Its task's handles that any lock on it is likely to be meant for: those beside it, and
@@ -128,7 +140,8 @@ impl Handle {
         };
         for (file, task) in &*openers.tasks.lock() {
             let moves = |file: &Arc<OpenFile>| {
-                *task == self.opener.task.key || file.is_tracking() && !has_missed(file)
+                !file.is_left_behind()
+                    && (*task == self.opener.task.key || file.is_tracking() && !has_missed(file))
             };
             if let Some(file) = file.upgrade().filter(moves) {
                 file.move_to(Content::Growing(growing.clone()));

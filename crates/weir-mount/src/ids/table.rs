@@ -129,6 +129,12 @@ impl Inodes {
         self.keys.insert(key, id);
     }
 
+    /// No later lookup gets this id.
+    pub fn unkey(&self, id: u64) {
+        let key = self.slots.get_mut(&id).and_then(|mut slot| slot.key.take());
+        self.drop_key(key, id);
+    }
+
     /// Gives an id to the file that has taken its name.
     pub fn replace(&self, id: u64, inode: Inode) {
         let key = self.slots.get_mut(&id).and_then(|mut slot| {

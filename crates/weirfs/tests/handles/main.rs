@@ -9,6 +9,7 @@ mod lost_locks;
 mod mappings;
 mod model;
 mod names;
+mod older;
 mod outsiders;
 mod python;
 mod sizes;

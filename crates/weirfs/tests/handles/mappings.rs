@@ -104,8 +104,7 @@ fn a_handle_that_only_reads_shows_what_its_task_has_left_in_a_mapping() {
 #[test]
 fn a_handle_shows_a_mapping_although_both_are_older_than_the_files_first_lock() {
     let unsynced = unsynced_reads(&start(), &[READ, MAP, "flock(fd, LOCK_EX)"], 1);
-    let name = "older-handle-misses-an-unsynced-page";
-    weir_testkit::known_bug(name, || assert_eq!(unsynced, CHANGES));
+    assert_eq!(unsynced, CHANGES);
 }
 
 #[test]
@@ -119,8 +118,7 @@ fn a_read_only_mapping_shows_another_although_both_are_older_than_the_files_firs
         CHANGES.map(|it| task.run(&format!("view[0]; m[:] = b'{it}'; got = view[:]")).ask("got"));
     assert_eq!(task.run("m.flush()").ask("view[:]"), "5");
     task.exit().succeeds();
-    let name = "older-handle-misses-an-unsynced-page";
-    weir_testkit::known_bug(name, || assert_eq!(unsynced, CHANGES));
+    assert_eq!(unsynced, CHANGES);
 }
 
 /// Each mapping closes the one before it, so that a commit runs beside the copy's `open`.

@@ -154,10 +154,9 @@ pub(crate) fn mappers_id(call: &Call, named: &NamedFile, generation: GenId) -> O
     mappable(call, named, generation).map(|file| file.node_id)
 }
 
-/// Whether a handle that only reads must pass the page cache by, so that a lock can have it show a mapping.
+/// Whether a handle that only reads must pass the page cache by, so that it can show a mapping.
 pub(crate) fn reads_beside_mapping(call: &Call, named: &NamedFile, generation: GenId) -> bool {
     mappable(call, named, generation).is_some_and(|it| it.has_pages())
-        && !is_listed_for(call, named)
 }
 
 /// As [`mappers_id`], if no other task has it.

@@ -10,7 +10,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::{retry, sharing};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{new_file, small};
-use crate::calls::pages;
+use crate::calls::{older_handles, pages};
 use crate::error::{Error, Result};
 use crate::files::sources::awaited_by;
 use crate::handles::handle::{Content, Handle};
@@ -28,7 +28,7 @@ pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Op
     }
     if access.may_write()
         && let Some(named) = call.fs.inodes.get(node_id).map(|inode| inode.named().cloned())?
-        && (access.will_write() || sharing::has_to_itself(call, &named))
+        && sharing::has_to_itself(call, &named)
     {
         pages::enlist_readers(call, &call.process().task, &named).await;
     }
@@ -44,6 +44,7 @@ pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Op
     if let Ok(handle) = call.fs.handles.get(opened.handle) {
         // The handles that had read any pages may have been closed meanwhile.
         opened.keep_cache &= handle.file.has_pages() || !pages::is_private(call, &handle.file);
+        Box::pin(older_handles::opened(call, &handle)).await;
         pages::opened(&call.fs, &handle, access.truncates()).await;
     }
     small::fill_cache(call, node_id, &opened).await;

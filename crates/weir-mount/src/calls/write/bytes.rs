@@ -9,9 +9,9 @@ use weir_process::exit::Exit;
 use weir_process::syscall;
 
 use crate::calls::call::Call;
-use crate::calls::pages;
 use crate::calls::write::first_write::{self, Edit};
 use crate::calls::write::resize::Resize;
+use crate::calls::{older_handles, pages};
 use crate::error::{Error, Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::fs::Fs;
@@ -169,6 +169,9 @@ pub(crate) async fn write(
     if write.from_cache {
         write_handle.mapped.store(true, Relaxed);
         handle.file.enlist_mappers(growing);
+        for mapper in handle.file.mappable_handles() {
+            Box::pin(older_handles::bring_along(call, &mapper, growing)).await;
+        }
         let offset = write.offset.unwrap_or_default();
         let written = call.wait(&path, Awaited::Room, write_back(handle, growing, offset, bytes));
         written.await?.inspect_err(refuse_mappers)?;

@@ -8,7 +8,7 @@ use weir_process::site;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{inputs, sharing};
-use crate::calls::pages;
+use crate::calls::older_handles;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
@@ -56,7 +56,6 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
         let settled = async { Ok(await_settled(node, &place, growing.current.id).await) };
         call.wait_within(&path, Awaited::Commit, Source::of(node, &path).limit, settled).await?;
     }
-    pages::enlist_readers(call, &handle.opener.task, &file.named).await;
     current_entry::hand_over(call, &handle.opener, &file.named.place()).await?;
     let _starting = call.wait(&path, Awaited::Room, file.named.starting.lock()).await?;
     if let Some(write_handle) = handle.write_handle.get() {
@@ -90,6 +89,7 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
     };
     file.move_to(Content::Growing(hold.growing().clone()));
     handle.joined(hold.growing());
+    older_handles::bring_along(call, handle, hold.growing()).await;
     Ok(handle.write_handle.get_or_init(|| hold.write_handle(&handle.opener)))
 }
 

@@ -1,0 +1,110 @@
+//! A task's read-only handles on a file that it changes. Each gives the new bytes, or else `ESTALE`.
+//!
+//! The kernel says nothing when a mapped page changes. So a page is cached under the node id that can
+//! change it or under the reader's, never both, and whichever asks for it takes it from the other.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_process::mappings;
+
+use crate::calls::call::Call;
+use crate::calls::pages;
+use crate::error::Why;
+use crate::growing::file::GrowingFile;
+use crate::handles::handle::{Content, Handle, OpenFile};
+
+/// How long a reader's page waits for a write-back, which a truncation may hold up until it has that page.
+const WRITE_BACK_PATIENCE: Duration = Duration::from_secs(10);
+
+/// After an `open`.
+pub(crate) async fn opened(call: &Call, handle: &Arc<Handle>) {
+    if let Some(write_handle) = handle.write_handle.get() {
+        bring_along(call, handle, &write_handle.growing).await;
+    } else if !handle.may_write && !handle.file.openers.mapped_by(handle.opener.task.key).is_empty()
+    {
+        may_follow(call, handle).await;
+    }
+}
+
+/// Once the task of `writer` has begun to write `growing`, and before the kernel hears of the change.
+pub(crate) async fn bring_along(call: &Call, writer: &Handle, growing: &Arc<GrowingFile>) {
+    for reader in writer.own_readers() {
+        if reader.file.content().generation() != Some(growing.id) && may_follow(call, &reader).await
+        {
+            reader.file.move_to(Content::Growing(growing.clone()));
+        }
+    }
+}
+
+/// The handles that could miss a change to a page for which `mapper` has asked. Whoever can map its node id
+/// may change that page without asking again.
+pub(crate) fn beside_mapping(mapper: &Handle) -> Vec<Arc<Handle>> {
+    let mut readers = Vec::new();
+    if mapper.may_write {
+        readers.extend(mapper.file.mappable_handles().iter().flat_map(|it| it.own_readers()));
+        readers.retain(|it| it.file.node_id != mapper.file.node_id);
+    }
+    readers
+}
+
+/// Before `mapper` is given the pages `at` some bytes.
+pub(crate) async fn will_map(call: &Call, mapper: &Handle, at: Range<u64>) {
+    let _waiting = mapper.file.seen.handovers.wait();
+    let inodes = [mapper.file.node_id, mapper.file.named.inode];
+    for reader in beside_mapping(mapper) {
+        let (file, task) = (&reader.file, reader.opener.task.key);
+        let only_reads = |it: &Arc<Handle>| it.opener.task.key == task && !it.may_write;
+        // One instruction that copies from one mapping to the other would fault for ever.
+        if file.seen.handovers.take_back()
+            && file.handles().iter().all(only_reads)
+            && mappings::may_store(call.tid, inodes).await
+        {
+            leave_behind(call, &reader).await;
+        } else if may_follow(call, &reader).await {
+            reader.close_ring();
+            if file.has_pages() {
+                pages::take_from(&call.fs, file, at.clone()).await;
+            }
+        }
+    }
+}
+
+/// Before a handle that only reads is given the pages `at` some bytes.
+pub(crate) async fn will_cache(
+    call: &Call,
+    file: &OpenFile,
+    mappings: Vec<Arc<OpenFile>>,
+    at: Range<u64>,
+) -> Result<(), Why> {
+    let (handovers, changes) = (&file.seen.handovers, || *file.named.sharers.changes.lock());
+    let (_waiting, before) = (handovers.wait(), changes());
+    let taken = pages::will_read(&call.fs, mappings, at.start, at.end - at.start);
+    tokio::time::timeout(WRITE_BACK_PATIENCE, taken).await.map_err(|_| Why::Outdated)?;
+    handovers.took(at.end, before..changes());
+    Ok(())
+}
+
+/// Whether its node id is, or could be made, one that no reader of the old generation has. If not,
+/// it is left behind.
+async fn may_follow(call: &Call, reader: &Arc<Handle>) -> bool {
+    let file = &reader.file;
+    // Another of the task's calls may have taken the id meanwhile.
+    let is_own = pages::is_private(call, file)
+        || pages::take_id(call, file).await
+        || pages::is_private(call, file);
+    match is_own {
+        true => reader.note_sharer(),
+        false => leave_behind(call, reader).await,
+    }
+    is_own
+}
+
+async fn leave_behind(call: &Call, reader: &Arc<Handle>) {
+    if pages::is_private(call, &reader.file) {
+        call.fs.inodes.unkey(reader.file.node_id);
+    }
+    reader.leave_behind();
+    pages::take_from(&call.fs, &reader.file, pages::ALL).await;
+}
