@@ -192,9 +192,55 @@ fn the_position_of_a_busy_appender_follows_a_cut_without_the_library() {
 }
 
 #[test]
-fn the_position_of_an_idle_appender_follows_a_cut_with_no_lock_and_no_library() {
-    let position = position_after_a_cut("1", "");
-    weir_testkit::known_bug("position-wrong-after-a-cut", || assert_eq!(position, "5"));
+fn an_append_that_would_leave_a_false_position_gets_estale_without_the_library() {
+    let cluster = start();
+    for (node, change, left) in
+        [(0, ": > log", ""), (1, ": > log", ""), (1, "printf ! >> log", "old!")]
+    {
+        make(&cluster, "printf old > log");
+        let [mut late, mut anew] =
+            [(); 2].map(|()| Python::with(&cluster, 0, "a", &["--no-preload"]));
+        late.run("f = open('log', 'ab', 0)");
+        cluster.task(node, "change", change).succeeds();
+        assert_eq!(late.ask("f.write(b'12345')"), "ESTALE", "{node}: {change}");
+        assert_eq!(look(&cluster, "cat log"), left);
+        // The old handle is still open.
+        cluster.task(0, "wait", "cat log").succeeds();
+        let position = anew.run("f = open('log', 'ab', 0); f.write(b'12345')").ask("f.tell()");
+        assert_eq!(position, (left.len() + 5).to_string());
+        anew.exit().succeeds();
+        late.exit().fails();
+    }
+}
+
+#[test]
+fn the_position_after_an_append_that_another_has_overtaken_is_the_end_without_the_library() {
+    let cluster = start();
+    make(&cluster, "printf old > log");
+    let mut task = Python::with(&cluster, 0, "a", &["--no-preload"]);
+    task.run("f = open('log', 'a+b', 0)");
+    make(&cluster, "printf er >> log");
+    let position = task.run("f.write(b'12345')").ask("f.tell()");
+    task.exit().succeeds();
+    assert_eq!(look(&cluster, "cat log"), "older12345");
+    weir_testkit::known_bug("position-wrong-after-a-cut", || assert_eq!(position, "10"));
+}
+
+#[test]
+fn racing_appends_on_one_node_all_arrive() {
+    let race = "for writer in {1..6}; do (for n in {1..20}; do echo $writer $n >> $log; done) & done; wait";
+    for no_library in ["0", "1"] {
+        let cluster = Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", no_library).start();
+        for log in ["log", "log.close", "log.exit"] {
+            cluster.task(1, "make", &format!("echo first > {log}")).succeeds();
+            let line = format!("log={log}; {race}");
+            let tasks = ["a", "b"].map(|step| cluster.task(0, step, &line));
+            drop(tasks.map(|task| task.succeeds()));
+            cluster.wait_state(0, log, "committed");
+            cluster.shell(0, &line).succeeds();
+            assert_eq!(look(&cluster, &format!("wc -l < {log}")), "361\n", "{log}");
+        }
+    }
 }
 
 #[test]
@@ -216,18 +262,6 @@ fn an_idle_appender_does_not_fail_with_another_tasks_rewrite() {
     late.run("f.write(b'!')");
     late.exit().succeeds();
     assert_eq!(look(&cluster, "cat log"), "old!");
-}
-
-#[test]
-fn the_position_after_an_append_follows_another_nodes_cut_with_no_lock_and_no_library() {
-    let cluster = start();
-    make(&cluster, "printf 0123456789 > log");
-    let mut task = Python::with(&cluster, 0, "a", &["--no-preload"]);
-    task.run("f = open('log', 'ab', 0)");
-    cluster.task(1, "cut", ": > log").succeeds();
-    let position = task.run("f.write(b'12345')").ask("f.tell()");
-    task.exit().succeeds();
-    weir_testkit::known_bug("position-wrong-after-a-cut", || assert_eq!(position, "5"));
 }
 
 #[test]

@@ -153,7 +153,8 @@ pub(crate) async fn write(
     let write_handle = match write.from_cache && handle.file.has_outdated_pages() {
         true => Err(Why::Outdated.at(&handle.file.named.path())),
         false => {
-            first_write::write_handle(call, handle, Edit::Write { offset: write.offset, len }).await
+            let edit = Edit::Write { offset: write.offset, len, kernels_end: write.kernels_end };
+            first_write::write_handle(call, handle, edit).await
         }
     };
     let refuse_mappers = |error: &Error| {

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{State, Topic};
+use weir_core::{Generation, State, Topic};
 use weir_node::awaiting::{Source, await_settled};
-use weir_process::site;
+use weir_process::{mappings, site};
 
 use crate::calls::call::Call;
 use crate::calls::caller::{inputs, sharing};
@@ -17,6 +17,7 @@ use crate::growing::file::Hold;
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::handle::{Content, Handle, OpenFile};
 use crate::ids::inode::Key;
+use crate::shared_memory::flow::MAX_OFFSET;
 use crate::waits::waiters::Awaited;
 
 /// What a first write is about to do, which decides what it needs of the old bytes.
@@ -25,6 +26,8 @@ pub(crate) enum Edit {
     Write {
         offset: Option<u64>,
         len: u64,
+        /// Where the kernel takes it to end, and so leaves the handle's position.
+        kernels_end: u64,
     },
     Resize(u64),
     /// To at least this size.
@@ -103,6 +106,18 @@ pub(crate) fn refuse_update(call: &Call, handle: &Handle, error: Error) -> Error
     error
 }
 
+/// Whether an append that the kernel has put at `offset` would leave its handle at a false position, which
+/// only the library can correct. One that another on this node may just have overtaken must go on.
+async fn is_misplaced(call: &Call, current: &Generation, offset: u64) -> bool {
+    let growing = call.fs.growing_files.get(current.id);
+    let end = growing.map(|it| it.len()).or_else(|| committed_bytes(current).ok());
+    let is_from_here = call.fs.node.incarnation() == Some(current.id.home);
+    // A ring gives the kernel a size that is far beyond the end.
+    let is_racing = |end| is_from_here && (offset < end || offset >= MAX_OFFSET);
+    end.is_some_and(|end| offset != end && !is_racing(end))
+        && !mappings::has_library(call.tid).await
+}
+
 /// The generation that grows here under the handle's name, started if there is none.
 async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
     let named = &handle.file.named;
@@ -122,6 +137,11 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
         if !appends && handle.any_in_task(|open| open.has_read_older_than(file.current.id)) {
             return Err(Why::Outdated.at(&place.path));
         }
+        if let Edit::Write { offset: None, len, kernels_end } = edit
+            && is_misplaced(call, &file.current, kernels_end - len).await
+        {
+            return Err(Why::Outdated.at(&place.path));
+        }
         if let Some(growing) = call.fs.growing_here(entry) {
             match growing.hold() {
                 Some(hold) => return Ok(hold),
@@ -133,7 +153,7 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
             (Edit::Resize(0), _) => (Origin::Emptied { creates: false }, 0),
             // gfortran writes from the start, and cuts off the rest afterwards. Others may go on to ask
             // for the end, or to append.
-            (Edit::Write { offset: Some(0), len }, Err(Why::Freed))
+            (Edit::Write { offset: Some(0), len, .. }, Err(Why::Freed))
                 if Box::pin(site::is_call_from(call.tid, "libgfortran")).await =>
             {
                 (Origin::Emptied { creates: false }, len)
@@ -145,7 +165,7 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
             (Edit::Extend(size), Ok(bytes)) => {
                 (Origin::Copy { of, bytes, appends: false }, size.max(bytes))
             }
-            (Edit::Write { offset, len }, Ok(bytes)) => {
+            (Edit::Write { offset, len, .. }, Ok(bytes)) => {
                 let offset = offset.unwrap_or(bytes);
                 (Origin::Copy { of, bytes, appends: offset == bytes }, offset.saturating_add(len))
             }
