@@ -46,7 +46,7 @@ pub(crate) enum Why {
     #[error("what was read has been moved to {0}, and another file has its name")]
     Displaced(Name),
     #[error(
-        "it was read only as far as the size that `stat` gave while it grew; \
+        "its reader stopped, or may stop unseen, at the size that `stat` gave while it grew; \
          `weir wait` waits for its commit"
     )]
     ReadShort,
