@@ -224,10 +224,9 @@ impl Call {
         self.wait(path, Awaited::Cluster, all).await.map(drop)
     }
 
-    /// What is at a place now, to the caller.
+    /// What is at a place now.
     pub async fn entry_at(&self, place: &Place) -> Result<Option<Entry>> {
-        let entry = self.look(place.dir, &place.path, |view| view.get(&place.name)).await?;
-        Ok(self.process().task.identity.sees(&place.path, entry))
+        self.look(place.dir, &place.path, |view| view.get(&place.name)).await
     }
 
     /// A named file's entry, unless it has been removed, or renamed through another node.

@@ -71,6 +71,7 @@ pub(crate) struct GrowingFile {
     /// The same, whatever time a program sets.
     pub(super) written_ns: AtomicI64,
     pub append_turns: AppendTurns,
+    #[allow(dead_code)]
     pub appended: parking_lot::Mutex<Appended>,
     /// Another task's unfinished file has taken its name, and it grows on behind that.
     pub is_displaced: AtomicBool,

@@ -65,7 +65,6 @@ impl GrowingFiles {
             (named.place(), named.inode, named.last_entry().meta);
         let (mtime_ns, task) = (growing.mtime_ns.load(Relaxed), task.clone());
         let written_ns = growing.written_ns.load(Relaxed);
-        task.fed.rests(growing.id, written_ns);
         Some(Resting { path, dir, inode, meta, writer, growth, mtime_ns, written_ns, task })
     }
 
@@ -95,7 +94,6 @@ impl GrowingFiles {
         growing.mtime_ns.store(*mtime_ns, Relaxed);
         growing.written_ns.store(*written_ns, Relaxed);
         let (failure, end) = task.wake(id, growing.clone());
-        task.fed.wakes(id, *written_ns);
         *slot = Slot::Awake(growing.clone());
         drop(slot);
         self.resting.fetch_sub(1, Relaxed);

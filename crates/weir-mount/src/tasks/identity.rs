@@ -3,12 +3,11 @@
 use std::collections::{BTreeSet, HashSet};
 
 use parking_lot::Mutex;
-use weir_core::{Attempt, Ending, Entry, File, Launch, Name, Started, StepState};
+use weir_core::{Attempt, Ending, File, Launch, Started, StepState};
 
 use crate::files::sources::Sources;
 use crate::tasks::links::Links;
 use crate::tasks::made::Made;
-use crate::tasks::progress::Progress;
 
 const MOST_SOUND: usize = 4096;
 const MOST_MENDED: usize = 64;
@@ -27,7 +26,6 @@ pub(crate) struct Identity {
     pub is_retry: bool,
     /// See [`Started::beside`].
     beside: HashSet<u64>,
-    pub progress: Progress,
     /// Whether its step had a failed task when it started.
     pub may_mend: bool,
     pub waits_for_retries: bool,
@@ -83,20 +81,5 @@ impl Identity {
     pub fn ending(&self) -> Ending {
         let mended = self.mended.lock().iter().copied().collect();
         Ending { mended, at_ns: weir_node::wall_ns(), ..Ending::default() }
-    }
-}
-
-// These go with their last callers.
-impl Identity {
-    pub fn sees(&self, _path: &Name, entry: Option<Entry>) -> Option<Entry> {
-        entry
-    }
-
-    pub fn untouched(&self, entry: Entry) -> Entry {
-        entry
-    }
-
-    pub fn has_failed(&self, _file: &File) -> bool {
-        false
     }
 }

@@ -1,15 +1,11 @@
 //! Tasks: one `weir run` with its descendants, or one process outside any.
 
-#[allow(dead_code)]
-pub mod fed;
 pub mod folders;
 pub mod gate;
 pub mod identity;
 pub mod links;
 pub mod locks;
 pub mod made;
-#[allow(dead_code)]
-pub mod progress;
 pub mod stale;
 pub mod task;
 pub mod totals;

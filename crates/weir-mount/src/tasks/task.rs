@@ -14,7 +14,6 @@ use weir_tasks::Failed;
 
 use crate::files::named::NamedFile;
 use crate::files::told_sizes::ToldSizes;
-use crate::tasks::fed::Fed;
 use crate::tasks::gate::Gate;
 use crate::tasks::identity::Identity;
 use crate::tasks::locks::TaskLocks;
@@ -69,7 +68,6 @@ pub(crate) struct TaskState {
     pub identity: Identity,
     pub gate: Gate,
     pub reads: Reads,
-    pub fed: Fed,
     /// The last that it opened of the files that a rule is to free.
     pub last_input: Mutex<Option<Place>>,
     pub totals: Arc<Totals>,
@@ -126,7 +124,6 @@ impl TaskState {
             identity,
             gate: Gate::default(),
             reads: Reads::default(),
-            fed: Fed::default(),
             last_input: Mutex::default(),
             totals,
             gatherer,

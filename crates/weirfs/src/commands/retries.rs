@@ -61,13 +61,22 @@ pub async fn list(dir: &Path, args: Args) -> Result<()> {
     judge_outputs(&client, &overview, &mut tasks).await?;
     let line = |task| command_line(task, &client.cluster, &overview);
     if args.json {
-        let rows = tasks.iter().map(|task| to_json(task, stage(task), line(task), &overview));
+        let runnable = |task| line(task).filter(|_| is_repeatable(&task.step, &overview));
+        let rows = tasks.iter().map(|task| to_json(task, stage(task), runnable(task), &overview));
         println!("{:#}", Value::from_iter(rows));
         return Ok(());
     }
     for task in &tasks {
         println!("# {}", text::printable(&describe(task, &overview)));
-        println!("{}", line(task).unwrap_or_else(|| TOO_LONG.into()));
+        let line = line(task).unwrap_or_else(|| TOO_LONG.into());
+        match is_repeatable(&task.step, &overview) {
+            true => println!("{line}"),
+            false => println!("# {}\n#{line}", text::printable(&not_repeated(&task.step))),
+        }
+    }
+    if let left @ 1.. = tasks.iter().filter(|it| !is_repeatable(&it.step, &overview)).count() {
+        let left = text::count(left as u64, "task");
+        eprintln!("weir: no runnable line is printed for {left} that may not be repeatable");
     }
     if tasks.is_empty() {
         println!("# No task has to be run again.");
@@ -150,6 +159,20 @@ pub async fn failed_tasks(client: &Client) -> Result<Vec<FailedTask>> {
         }
         all.extend(page);
     }
+}
+
+/// Whether weir may advise running a task of `step` again. A source step may record what never comes back.
+pub fn is_repeatable(step: &str, overview: &Overview) -> bool {
+    let pipeline = &overview.rules.pipeline;
+    !pipeline.is_source(step) || pipeline.retries_clean(step)
+}
+
+/// Why not.
+pub fn not_repeated(step: &str) -> String {
+    format!(
+        "step {step} is no rule's reader, so a second run may put other data in the place of what survives; \
+         if its tasks can be repeated, add `retry = \"clean\"` under [steps.{step}]"
+    )
 }
 
 /// Whether it is still to be run again.

@@ -16,7 +16,6 @@ use crate::calls::write::current_entry;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::files::sizes::{UNKNOWN_SIZE, size_shown};
-use crate::growing::file::GrowingFile;
 use crate::handles::handle::{Content, OpenFile, Reader};
 use crate::ids::inode::{Dir, FileNode, Inode, OnStat, Role};
 use crate::waits::waiters::Awaited;
@@ -90,29 +89,37 @@ async fn stat_dir(call: &Call, dir: &Dir) -> Result<Attributes> {
     Ok(attributes)
 }
 
-/// What a task appends may depend on how much others have. Some code is known to ignore its `fstat`.
-async fn will_tell_size(call: &Call, growing: &GrowingFile, may_be_fstat: bool) {
-    let task = &call.process().task;
-    if sharing::is_apart(call, growing)
-        && (!may_be_fstat || Box::pin(programs::first_answer(call)).await == FirstAnswer::RealSize)
-    {
-        growing.appended.lock().mix(task.key);
-    }
-}
-
 /// `fstat` on a private node id.
 async fn stat_open(call: &Call, file: &OpenFile, seeks: bool) -> Result<Attributes> {
     let size = match file.content() {
         Content::Growing(growing) => {
-            will_tell_size(call, &growing, !seeks).await;
             return Ok(stat_named(call, &file.named).await?.of_growing(&growing));
         }
         Content::Reader(reader) => size_for_reader(call, file, &reader, seeks).await?,
         // Its size is final, and any read gets the error.
         Content::Unreadable(Why::Freed) => return stat_named(call, &file.named).await,
-        Content::Unreadable(why) => return Err(why.at(&file.named.path())),
+        Content::Unreadable(why) => {
+            let size = size_for_writing_step(call, &file.named).await?;
+            size.ok_or_else(|| why.at(&file.named.path()))?
+        }
     };
     Ok(Attributes { size, ..stat_named(call, &file.named).await? })
+}
+
+/// What `stat` tells the step that wrote a failed file. HDF5 measures a file before it empties it.
+async fn size_for_writing_step(call: &Call, named: &NamedFile) -> Result<Option<u64>> {
+    let pipeline = call.fs.node.pipeline();
+    let (rule, entry) = (pipeline.file_rule(&named.path()), named.last_entry());
+    let Some(File { current: failed @ Generation { state: State::Failed(_), .. }, .. }) =
+        entry.file()
+    else {
+        return Ok(None);
+    };
+    if !is_writing_step(call, failed, rule) {
+        return Ok(None);
+    }
+    let (_, safe_bytes) = measure(call, named, failed.id).await?;
+    Ok(size_of_failed(call, failed, safe_bytes, size_need(call, failed, rule).await, rule))
 }
 
 /// Never the size so far. Nearly every library calls `fstat` once as it opens a file, to choose
@@ -188,9 +195,6 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
     let stale = || Error::plain(libc::ESTALE);
     let id = node.generation().ok_or_else(stale)?;
     let growing = call.fs.growing_files.get(id);
-    if let Some(growing) = &growing {
-        will_tell_size(call, growing, false).await;
-    }
     let pipeline = call.fs.node.pipeline();
     let rule = pipeline.file_rule(&place.path);
     let is_journal = is_locked_journal(call, &place, rule);
@@ -241,18 +245,6 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
             None => (entry, safe_bytes) = measure(call, named, id).await?,
         }
     }
-    // It has failed since the kernel found it, and a retry is to see what was there before.
-    if entry.file().is_some_and(|file| file.current.id == id && call.identity().has_failed(file)) {
-        let before = call.identity().sees(&place.path, Some(entry));
-        return Err(before.map_or_else(|| Error::plain(libc::ENOENT), |_| stale()));
-    }
-    // The name's attributes are the failed attempt's.
-    if entry.file().is_some_and(|file| call.identity().has_failed(file))
-        && let Some(before) = entry.clone().rolled_back()
-        && before.file().is_some_and(|file| file.current.id == id)
-    {
-        entry = call.identity().untouched(before);
-    }
     let size = match entry.generation(id) {
         found if waits && found.is_none_or(|found| found.state == State::Growing) => {
             return Err(Box::pin(await_final(call, &place.path)).await?);
@@ -270,15 +262,19 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
 
 /// Whether the caller may be told how far an unfinished file has come.
 pub(crate) fn polls(call: &Call, unfinished: &Generation, rule: Option<&FileRule>) -> bool {
-    let task = &call.process().task;
-    let Some(step) = task.step.as_deref() else { return true };
     // Tasks of one step would otherwise wait for each other, and could not write it again.
-    let is_writing_step = match (unfinished.author, task.identity.attempt) {
+    call.process().task.step.is_none()
+        || is_writing_step(call, unfinished, rule)
+        || guests::is_own(call, unfinished)
+        || is_named_in_poll(call, rule)
+}
+
+fn is_writing_step(call: &Call, unfinished: &Generation, rule: Option<&FileRule>) -> bool {
+    match (unfinished.author, call.identity().attempt) {
         (Some(Author::Task(author)), Some(own)) if author.step == own.step => true,
         _ if unfinished.state == State::Growing => false,
-        _ => rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)),
-    };
-    is_writing_step || guests::is_own(call, unfinished) || is_named_in_poll(call, rule)
+        _ => call.is_step(|step| rule.is_some_and(|rule| rule.writer.as_deref() == Some(step))),
+    }
 }
 
 pub(crate) fn is_named_in_poll(call: &Call, rule: Option<&FileRule>) -> bool {
@@ -378,5 +374,5 @@ pub(crate) async fn measure(call: &Call, named: &NamedFile, id: GenId) -> Result
     });
     let (entry, safe_bytes) = seen.await?;
     call.fs.polled.showing(&place, id, safe_bytes);
-    Ok((call.identity().untouched(entry.unwrap_or_else(|| named.last_entry())), safe_bytes))
+    Ok((entry.unwrap_or_else(|| named.last_entry()), safe_bytes))
 }

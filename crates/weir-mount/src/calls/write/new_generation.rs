@@ -134,7 +134,6 @@ pub(crate) async fn start(
     check_growing(call, path)?;
     let rank = call.process().task.rank.saturating_add(moves_here.into());
     retry::will_write_over(call, place);
-    meta.ctime_ns = call.identity().progress.will_write(path).unwrap_or(meta.ctime_ns);
     notes::will_add(call, place).await?;
     // Otherwise that is looked up after the create, so that nothing can come between the two. But
     // the source of a rename would then pass for an earlier file of this name.

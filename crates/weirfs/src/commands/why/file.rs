@@ -5,6 +5,7 @@ use weir_rules::{FileCommit, FileRule, Keep};
 
 use super::Case;
 use crate::admin::Listed;
+use crate::commands::retries;
 use crate::text;
 
 impl Case<'_> {
@@ -125,6 +126,9 @@ impl Case<'_> {
         let is_known = self.failure_behind(&file.current);
         match rule.and_then(|rule| rule.writer.as_ref()) {
             _ if is_known => {}
+            Some(step) if !retries::is_repeatable(step, self.overview) => {
+                self.say(text::printable(&retries::not_repeated(step)))
+            }
             Some(step) => self.remedy(format!(
                 "write {} again: weir run --step {} -- CMD",
                 self.path,
@@ -132,12 +136,13 @@ impl Case<'_> {
             )),
             None => self.remedy(format!("write {} again, or delete it", self.path)),
         }
+        let or = if self.remedies.is_empty() { "" } else { "or " };
         if file.previous.is_some() {
             self.remedy(format!(
-                "or put its last committed version back: weir salvage --restore {word}"
+                "{or}put its last committed version back: weir salvage --restore {word}"
             ));
         } else if self.leads.is_empty() {
-            self.remedy(format!("or go on with what survives: weir accept {word}"));
+            self.remedy(format!("{or}go on with what survives: weir accept {word}"));
             if !file.current.holders.is_empty() {
                 self.remedy(format!("or copy that out: weir salvage {word} DEST"));
             }

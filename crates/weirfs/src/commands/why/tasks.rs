@@ -27,11 +27,15 @@ impl Case<'_> {
         if !retries::is_awaited(task, self.overview) {
             return false;
         }
-        self.remedy("run the failed tasks again, in order: weir retries | bash -e");
-        if task.input.is_none() {
-            let step = text::safe(&*task.step);
+        let is_repeatable = retries::is_repeatable(&task.step, self.overview);
+        match is_repeatable {
+            true => self.remedy("run the failed tasks again, in order: weir retries | bash -e"),
+            false => self.say(text::printable(&retries::not_repeated(&task.step))),
+        }
+        if task.input.is_none() || !is_repeatable {
+            let (step, or) = (text::safe(&*task.step), if is_repeatable { "or " } else { "" });
             self.remedy(format!(
-                "or do without this one of {step}: weir write-off {}",
+                "{or}do without this one of {step}: weir write-off {}",
                 task.number
             ));
         }
