@@ -77,7 +77,8 @@ pub async fn fetch(files: &Arc<Files>, id: GenId, holders: &[Incarnation]) -> bo
     take(files, node, id).await.remains().is_some_and(|ours| ours.worth() >= best)
 }
 
-/// Has one more node take this node's remains: one of `first`, or else of a few others. Not one of `but`.
+/// Has one more node take this node's remains: one of `first`, or else of a few others, those in
+/// another rack first. Not one of `but`.
 pub async fn pass_on(
     files: &Arc<Files>,
     id: GenId,
@@ -91,6 +92,8 @@ pub async fn pass_on(
     });
     let start = (id.serial >> 16) as usize % others.len().max(1);
     others.rotate_left(start);
+    let apart = files.host.second_holders();
+    others.sort_by_cached_key(|it| !apart.contains(it));
     for other in first.iter().chain(others.iter().take(3)) {
         let link = files.host.link_to(other.node());
         let taken = link.call(|token| Message::TakeRemains { token, id }).await;

@@ -1,7 +1,8 @@
 //! Keeping the best of a failed generation's remains on two nodes.
 //!
 //! The catalog counts their holders, but does not know how much each has. So a node that may have more
-//! than the others sees to it that one of them has as much, and again whenever that one leaves.
+//! than the others sees to it that one of them has as much, and again whenever that one leaves. While a
+//! node in another rack is up, only such a one counts.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,11 +21,11 @@ use crate::wire::Reply;
 const EVERY: Duration = Duration::from_millis(250);
 const AT_ONCE: usize = 8;
 
-/// The remains here that no other staying holder is known to match.
+/// The remains here that no holder which may have a second copy is known to match.
 pub fn unmatched(files: &Files) -> Vec<GenId> {
-    let (staying, mut matched_by) = (files.host.members(), files.matched_by.lock());
+    let (apart, mut matched_by) = (files.host.second_holders(), files.matched_by.lock());
     matched_by.retain(|&id, _| files.host.store.get(id).is_some());
-    let alone = matched_by.iter().filter(|(_, by)| by.is_none_or(|by| !staying.contains(&by)));
+    let alone = matched_by.iter().filter(|(_, by)| by.is_none_or(|by| !apart.contains(&by)));
     alone.map(|(&id, _)| id).collect()
 }
 
@@ -58,13 +59,19 @@ async fn look(files: &Arc<Files>, id: GenId) -> Found {
     };
     let staying = files.host.members();
     listed.retain(|it| files.host.net.me() != Some(it.node()) && staying.contains(it));
+    // The shard finds another holder for remains that have only one.
+    if listed.is_empty() {
+        return Found::NoMatchYet;
+    }
+    let apart = files.host.second_holders();
+    listed.retain(|it| apart.contains(it));
     let replies = join_all(listed.iter().map(|it| ask(files, it.node(), id, 0, 0))).await;
     let is_as_good = |reply: &Reply| matches!(reply, Reply::Has(it) if it.worth() >= ours.worth());
     if let Some(nth) = replies.iter().position(is_as_good) {
         return Found::Match(listed[nth]);
     }
-    // The shard finds another holder for remains that have only one, and strikes one that stays silent.
-    if listed.is_empty() || replies.iter().any(|reply| matches!(reply, Reply::Silent)) {
+    // The shard strikes a holder that stays silent.
+    if replies.iter().any(|reply| matches!(reply, Reply::Silent)) {
         return Found::NoMatchYet;
     }
     if pass_on(files, id, &ours, &listed, &[]).await {

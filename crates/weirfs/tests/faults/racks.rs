@@ -128,6 +128,49 @@ fn a_failed_files_synced_bytes_get_a_holder_in_another_rack() {
 }
 
 #[test]
+fn the_fullest_remains_of_a_failed_file_outlast_the_loss_of_their_rack() {
+    let cluster = Cluster::builder(WEIR, "").nodes(6).start();
+    name_racks(&cluster, |node| ["a", "a", "b", "b", "c", "c"][node]);
+    cluster.wait_healthy();
+    cluster.stop(3);
+    wait_until_one_more_can_go(&cluster);
+    let line = "for part in 1 2 3; do
+        for n in $(seq 20); do echo $part >> f$n; done; sync f*; echo synced $part; read -r
+    done";
+    let mut writer = cluster.task(0, "w", line);
+    writer.wait_for_output("synced 1");
+    cluster.restart();
+    cluster.wait_healthy();
+    // Each holder that stops keeps a shorter part, until only node 3 has the whole.
+    for (nodes, synced) in [(&[4, 5][..], "synced 2"), (&[2], "synced 3")] {
+        for &node in nodes {
+            cluster.stop(node);
+            wait_until_one_more_can_go(&cluster);
+        }
+        writer.send_line("");
+        writer.wait_for_output(synced);
+    }
+    cluster.restart();
+    cluster.wait_healthy();
+    // It is the last to say what it has.
+    cluster.pause(3);
+    cluster.kill(0);
+    weir_testkit::wait_until("the shorter parts to be listed", || {
+        let listed = holders(&cluster);
+        listed.iter().any(|nodes| nodes.len() >= 2) && !listed.concat().contains(&0)
+    });
+    cluster.resume(3);
+    cluster.restart();
+    cluster.wait_healthy();
+
+    cluster.kill_together(&[2, 3]);
+    for n in 1..=20 {
+        let salvage = || cluster.weir(&["salvage", &format!("f{n}"), "-"]).stdout;
+        weir_testkit::wait_until("all the synced bytes", || salvage() == "1\n2\n3\n");
+    }
+}
+
+#[test]
 fn a_node_that_is_cut_from_a_leader_gets_through_and_status_names_the_link() {
     let cluster = Cluster::builder(WEIR, "").nodes(7).separate_networks().start();
     let leaders: Vec<usize> = voters(&cluster.status()).iter().map(|nodes| nodes[0]).collect();
