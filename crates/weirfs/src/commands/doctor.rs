@@ -138,7 +138,7 @@ fn check_kernel(findings: &mut Findings) -> Result<()> {
     findings.advise(may_look, "seeing a task's calls", &format!("ptrace_scope is {scope}"), fix);
     let can = mountpoint::can_exchange();
     let found = can.as_ref().map_or_else(|error| format!("no: {error}"), |()| "yes".into());
-    let fix = "a mount that shares its parent folder is an empty folder for a moment as it starts; \
+    let fix = "a server refuses a mount that shares its parent folder; \
                give it a parent of its own, or allow user namespaces";
     findings.advise(can.is_ok(), "replacing a mount in one step", &found, fix);
     let sees_processes = fs::read_link("/proc/self")

@@ -2,7 +2,7 @@
 //!
 //! Were it ever a bare folder, a program could write into it and take that for success. So a dead
 //! server's mount stays and gives errors, and a stopped server leaves a link that leads nowhere.
-//! The folder beneath a mount admits nobody.
+//! The folder beneath a mount admits nobody. A place where that cannot be kept up is refused.
 
 mod table;
 
@@ -82,10 +82,40 @@ pub fn take_over<T>(
             Err(error) => tracing::warn!("cannot put the mount in place in one step: {error}"),
         }
     }
-    let aside = (!shares_parent).then(|| put_parent_aside(path)).flatten().unwrap_or(path.into());
+    // Nobody counts on a mount that has never been there. But the next server must be able to replace it.
+    let aside = if !has_place && can_swap_beside(path) && can_exchange().is_ok() {
+        path.into()
+    } else {
+        private::check(path)?;
+        let aside = (!shares_parent).then(|| put_parent_aside(path)).flatten();
+        aside.with_context(|| {
+            format!(
+                "this host cannot replace a mount at {} in one step, so a program could write to the folder \
+                 beneath it. Mount on a local disk, alone in a folder that you may rename, such as {}: \
+                 use --mount or --mount-dir, or change `mount` in a stopped cluster's cluster.toml",
+                text::path(path),
+                text::path(&place_that_would_do(path))
+            )
+        })?
+    };
     let mounted = uncover(&aside).and_then(|()| mount_on_empty(&aside, &mut mount));
     put_back(parent_of(path))?;
     mounted
+}
+
+/// Whether the folder of `path`, which this makes, lets this user swap two names.
+fn can_swap_beside(path: &Path) -> bool {
+    let one = staging_path(path);
+    let other = staging_path(&one);
+    let can = [&one, &other].iter().all(|it| private::make(it).is_ok())
+        && swap_names(&one, &other).is_ok();
+    [one, other].iter().for_each(|it| _ = fs::remove_dir(it));
+    can
+}
+
+fn place_that_would_do(path: &Path) -> PathBuf {
+    let beside = if can_swap_beside(path) { path } else { Path::new("/var/tmp/weir") };
+    with_own_parent(beside)
 }
 
 /// Where a node mounts that would otherwise share its parent folder on a host that cannot [`exchange`]
@@ -120,7 +150,7 @@ pub fn short_name(path: &Path) -> Option<(PathBuf, PathBuf)> {
 fn put_parent_aside(path: &Path) -> Option<PathBuf> {
     let (parent, name) = (parent_of(path), path.file_name()?);
     let names = Vec::from_iter(fs::read_dir(parent).ok()?.flatten().map(|it| it.file_name()));
-    (names == [name] && !parent.is_symlink()).then_some(())?;
+    (names.iter().all(|it| it == name) && !parent.is_symlink()).then_some(())?;
     let aside = staging_path(parent);
     symlink(NOWHERE, &aside).ok()?;
     match swap_names(parent, &aside) {

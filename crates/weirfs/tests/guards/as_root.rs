@@ -192,14 +192,28 @@ fn a_mount_whose_neighbours_are_on_other_hosts_is_never_a_bare_folder() {
 }
 
 #[test]
-fn a_given_mount_among_other_names_is_never_a_bare_folder() {
+fn a_given_mount_among_other_names_is_refused_for_one_that_is_never_a_bare_folder() {
     let net = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
     let first = format!(
-        "weir init --host {net}.1,{net}.2,{net}.3 --mount $PWD/place --memory 64MiB; weir up --node n1"
+        r#"weir init --host {net}.1,{net}.2,{net}.3 --mount $PWD/place --memory 64MiB
+        for start in "up --node n1" "node --name n1"; do
+            if weir $start 2>said; then exit 1; fi
+            grep -F "such as" said | grep -F place.mount/weir; test ! -e place
+        done
+        sed -i '/^mount = /s|place"|place.mount/weir"|' .weir/cluster.toml; weir up --node n1"#
     );
-    weir_testkit::racing_bug("restarting-mount-is-a-bare-folder", || {
-        is_never_bare(&first, "place", "weir down || true; weir up --node n1; weir down || true");
-    });
+    let restart = "weir down || true; weir up --node n1; weir down || true";
+    is_never_bare(&first, "place.mount/weir", restart);
+}
+
+#[test]
+fn a_mount_in_a_folder_that_cannot_be_changed_is_refused() {
+    let net = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
+    let line = format!(
+        r#"mkdir -p provided/weir; weir init --host {net}.1,{net}.2,{net}.3 --mount $PWD/provided/weir --memory 64MiB
+        unshare --mount sh -ec 'mount --bind -o ro provided provided; exec "$WEIR" node --name n1'"#
+    );
+    assert_says(&bash(&sandbox(), &line).fails(), "such as /var/tmp/weir.mount/weir");
 }
 
 #[test]
