@@ -1,27 +1,83 @@
-//! Following a symbolic link by its text, for those who name a path without the kernel's help.
+//! Following a symbolic link, for those who name a path without the kernel's help.
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::Duration;
 
+use tokio::time::timeout;
 use weir_core::{Name, Symlink};
 
 use crate::Node;
+use crate::awaiting::source::Source;
+use crate::awaiting::unmet::{Result, Why};
 use crate::awaiting::walk::Place;
 
 /// As in Linux.
 pub(super) const MOST_LINKS: usize = 40;
 
-/// What `path` comes to, whose start is the `link` at `place`. `None` if that is outside the mount.
-pub(super) fn follow(node: &Node, path: &Name, place: &Place, link: &Symlink) -> Option<Name> {
-    let mut target = Path::new(OsStr::from_bytes(&link.target));
-    let mut reached = Name::from(place.path.split().0);
-    if target.is_absolute() {
-        let mut mounts = node.cluster().nodes.iter();
-        target = mounts.find_map(|node| target.strip_prefix(&node.mount).ok())?;
-        reached = Name::default();
+/// How often a link that leads to nothing outside the mount is tried again.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// Where a link leads.
+pub(super) enum Target {
+    Inside(Name),
+    /// Something that exists outside the mount, which is all that weir can know of it.
+    Outside,
+    /// Nothing, outside the mount.
+    Missing,
+}
+
+/// What `path` comes to, whose start is the `link` at `place`.
+pub(super) async fn follow(node: &Node, path: &Name, place: &Place, link: &Symlink) -> Target {
+    let os = |bytes| Path::new(OsStr::from_bytes(bytes));
+    let (target, rest) = (os(&link.target), &path[place.path.len()..]);
+    let by_text = match target.is_absolute() {
+        true => {
+            below_a_mount(node, target).and_then(|it| join(&[], [it.as_os_str().as_bytes(), rest]))
+        }
+        false => join(place.path.split().0, [&link.target, rest]),
+    };
+    if let Some(inside) = by_text {
+        return Target::Inside(inside);
     }
-    let parts = [target.as_os_str().as_bytes(), &path[place.path.len()..]];
+    let mut whole = node.spec().mount.join(os(place.path.split().0)).join(target).into_os_string();
+    whole.push(os(rest));
+    // Other links may lead back into the mount.
+    match tokio::task::spawn_blocking(|| std::fs::canonicalize(whole)).await {
+        Ok(Ok(real)) => below_a_mount(node, &real)
+            .map_or(Target::Outside, |it| Target::Inside(it.as_os_str().as_bytes().into())),
+        _ => Target::Missing,
+    }
+}
+
+/// As [`follow`], once the link leads to something or into the mount. `None` if that is outside. It ends
+/// with the step that is to write the link.
+pub(super) async fn await_target(
+    node: &Node,
+    path: &Name,
+    place: &Place,
+    link: &Symlink,
+) -> Result<Option<Name>> {
+    let source = Source::of(node, &place.path);
+    let (mut given_up, mut why) = (std::pin::pin!(source.given_up(node, true)), None);
+    loop {
+        match (follow(node, path, place, link).await, why) {
+            (Target::Inside(target), _) => return Ok(Some(target)),
+            (Target::Outside, _) => return Ok(None),
+            (Target::Missing, Some(why)) => return Err(Why::at(why, path)),
+            (Target::Missing, None) => why = timeout(LOOK_EVERY, &mut given_up).await.ok(),
+        }
+    }
+}
+
+fn below_a_mount<'a>(node: &Node, path: &'a Path) -> Option<&'a Path> {
+    node.cluster().nodes.iter().find_map(|node| path.strip_prefix(&node.mount).ok())
+}
+
+/// `None` if that leaves the mount.
+fn join(folder: &[u8], parts: [&[u8]; 2]) -> Option<Name> {
+    let mut reached = Name::from(folder);
     for name in parts.into_iter().flat_map(|part| part.split(|&byte| byte == b'/')) {
         reached = match name {
             b"" | b"." => continue,

@@ -17,7 +17,7 @@ use weir_tasks::expand;
 use self::folder::{await_folder, is_whole};
 pub use self::inflows::{are_over, await_inflows};
 use crate::Node;
-use crate::awaiting::links::{MOST_LINKS, follow};
+use crate::awaiting::links::{MOST_LINKS, Target, await_target, follow};
 use crate::awaiting::new_rules::{changed, sources_changed};
 use crate::awaiting::parts;
 use crate::awaiting::source::Source;
@@ -28,7 +28,7 @@ use crate::awaiting::walk::{Place, Walk, walk};
 const LEADERS_TURN: Duration = Duration::from_millis(500);
 
 /// Waits until the file at `path` is committed, or the directory there has fired. Links are followed,
-/// and it returns where they led, unless that is out of the mount.
+/// and it returns where they led, unless that is out of the mount, where it is enough to exist.
 pub async fn await_commit(node: &Node, path: &[u8]) -> Result<Option<Name>> {
     let mut path = Name::from(path);
     for _ in 0..MOST_LINKS {
@@ -41,7 +41,11 @@ pub async fn await_commit(node: &Node, path: &[u8]) -> Result<Option<Name>> {
             }
         };
         let Some((place, link)) = link else { return Ok(Some(path)) };
-        let Some(target) = follow(node, &path, &place, &link) else { return Ok(None) };
+        let (limit, target) =
+            (Source::of(node, &path).limit, await_target(node, &path, &place, &link));
+        let Some(target) = within(&path, limit, Duration::ZERO, target).await? else {
+            return Ok(None);
+        };
         path = target;
     }
     Err(Why::Unfinished("its symbolic links lead in a circle".into()).at(&path))
@@ -122,11 +126,15 @@ async fn is_committed(node: &Node, mut path: Name) -> bool {
                 node.look(dir, |view| view.info().fired && !view.info().is_broken()).await
             }
             Kind::Dir(dir) => Box::pin(is_whole(node, dir, &path, None)).await.unwrap_or(false),
-            Kind::Symlink(link) if let Some(target) = follow(node, &path, &place, &link) => {
-                path = target;
-                continue;
-            }
-            Kind::Symlink(_) | Kind::Pipe => true,
+            Kind::Symlink(link) => match follow(node, &path, &place, &link).await {
+                Target::Inside(target) => {
+                    path = target;
+                    continue;
+                }
+                Target::Outside => true,
+                Target::Missing => false,
+            },
+            Kind::Pipe => true,
         };
     }
     false
