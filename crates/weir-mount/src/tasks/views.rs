@@ -1,4 +1,4 @@
-//! Which of this node's views are known to be new enough for a task.
+//! Which of this node's views are known to be new enough for a task, and how it came to each.
 //!
 //! A view trails the log, and each does so by itself. A task must see all that happened before it
 //! started, before it took a lock, and before any rename of which it has seen one end.
@@ -7,7 +7,8 @@ use std::collections::{HashMap, HashSet};
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use weir_core::DirId;
+use weir_core::{DirId, Entry, Kind, Name};
+use weir_node::awaiting::Place;
 
 const DIRECTORIES_REMEMBERED: usize = 1 << 16;
 
@@ -26,6 +27,8 @@ struct Known {
     synced: HashSet<DirId>,
     /// The last [`weir_core::DirInfo::crossed_at`] that it has seen of each.
     crossings: HashMap<DirId, u64>,
+    /// The path by which it last came to each. One that it stands in may have been moved since.
+    ways: HashMap<DirId, Name>,
 }
 
 /// Counts the times that all was forgotten. What began before that counts for nothing.
@@ -51,6 +54,23 @@ impl Views {
         if known.round == round && !self.is_forgetful {
             known.synced.insert(dir);
         }
+    }
+
+    /// Notes a lookup that has found `entry`.
+    pub fn came_by(&self, place: &Place, entry: &Entry) {
+        let ways = &mut self.known.lock().ways;
+        if ways.len() >= DIRECTORIES_REMEMBERED {
+            ways.clear();
+        }
+        let way = ways.entry(place.dir).or_insert_with(|| place.path.split().0.into());
+        if let Kind::Dir(child) = entry.kind {
+            let way = way.join(&place.name);
+            ways.insert(child, way);
+        }
+    }
+
+    pub fn way_to(&self, dir: DirId) -> Option<Name> {
+        self.known.lock().ways.get(&dir).cloned()
     }
 
     /// Its next look at any directory is a first one again.

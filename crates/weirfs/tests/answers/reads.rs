@@ -263,17 +263,42 @@ fn a_follower_fails_if_its_folder_is_moved_aside_for_another_before_the_commit()
 
 #[test]
 fn a_reader_that_stands_in_a_folder_which_is_moved_aside_gets_no_draft() {
+    let rules = r#"files = [
+        { path = "plain/**", writer = "w", readers = ["r"] },
+        { path = "streamed/**", writer = "w", readers = ["r"], stream = true },
+    ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    for (top, is_late) in ["plain", "streamed"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let top = format!("{top}/{is_late}");
+        let fill = |text| format!("mkdir -p {top}/a/in; echo {text} > {top}/a/in/f");
+        let write =
+            format!("{}; echo; read -r; mv {top}/a {top}/old; {}", fill("draft"), fill("final"));
+        let writer = started(&cluster, 0, "w", &write);
+        let pause = if is_late { "read -r" } else { "true" };
+        let mut reader = started(&cluster, 1, "r", &format!("cd {top}/a; echo; {pause}; cat in/f"));
+        reader.assert_blocked();
+        finish(writer);
+        if is_late {
+            reader.send_line("");
+        }
+        let read = reader.wait();
+        assert!(!read.status.success() || read.stdout == "\nfinal\n", "{top}: {}", read.stdout);
+        let by_name = cluster.task(1, "r", &format!("cd {top}; cat a/in/f old/in/f"));
+        assert_eq!(by_name.succeeds(), "final\ndraft\n");
+    }
+}
+
+#[test]
+fn a_reader_that_stands_in_a_folder_keeps_what_was_committed_there() {
     let cluster =
         Cluster::start(WEIR, r#"files = [{ path = "x/**", writer = "w", readers = ["r"] }]"#);
-    let write = "mkdir -p x/a; echo draft > x/a/f; echo; read -r; mv x/a x/old; mkdir x/a; echo final > x/a/f";
-    let writer = started(&cluster, 0, "w", write);
-    let mut reader = started(&cluster, 1, "r", "cd x/a; echo; cat f");
-    reader.assert_blocked();
-    finish(writer);
-    let read = reader.wait();
-    weir_testkit::known_bug("follower-keeps-a-draft-whose-folder-was-moved-aside", || {
-        assert!(!read.status.success() || read.stdout == "\nfinal\n")
-    });
+    cluster.task(0, "w", "mkdir -p x/new; echo one > x/new/f").succeeds();
+    cluster.task(0, "w", "mv x/new x/a").succeeds();
+    let mut reader = started(&cluster, 1, "r", "cd x/a; echo; read -r; cat f");
+    cluster.task(0, "w", "mv x/a x/1; mv x/1 x/2; mkdir x/a; echo two > x/a/f").succeeds();
+    reader.send_line("");
+    assert_eq!(reader.succeeds(), "\none\n");
 }
 
 #[test]
@@ -283,19 +308,42 @@ fn a_folders_rotation_after_the_commit_fails_no_follower_whose_node_was_paused()
     let writer = started(&cluster, 0, "w", "mkdir -p s/a; echo one > s/a/f; echo; read -r");
     let code = r#"fd = os.open("s/a/f", os.O_RDONLY); os.read(fd, 1); print(); input(); os.read(fd, 9); os.close(fd)"#;
     let reader = started(&cluster, 2, "r", &python(code));
-    weir_testkit::racing_bug(
-        "late-follower-fails-for-a-folder-rotated-after-the-commit",
-        move || {
-            cluster.pause(2);
-            std::thread::scope(|scope| {
-                scope.spawn(|| {
-                    std::thread::sleep(std::time::Duration::from_secs(3));
-                    cluster.resume(2);
-                });
-                finish(writer);
-                cluster.task(0, "w", "mv s/a s/old; mkdir s/a; echo two > s/a/f").succeeds();
-            });
-            finish(reader);
-        },
-    );
+    cluster.pause(2);
+    std::thread::scope(|scope| {
+        // The writer's commit may need that node, as its second.
+        scope.spawn(|| {
+            std::thread::sleep(std::time::Duration::from_secs(3));
+            cluster.resume(2);
+        });
+        finish(writer);
+        cluster.task(0, "w", "mv s/a s/old; mkdir s/a; echo two > s/a/f").succeeds();
+    });
+    finish(reader);
+}
+
+#[test]
+fn a_link_that_leads_out_of_the_mount_counts_for_after_once_its_target_exists() {
+    let rules = r#"
+        files = [{ path = "*/done", writer = "w" }, { path = "*/sum", commit = { after = ["{1}/done"] } }]
+        directories = [{ path = "*/scan", writer = "w", readers = ["r"], commit = { after = ["{1}/done"] } }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let list = |night: &str| {
+        let link = format!("echo 1 > scan/a; echo > sum; ln -s $SCRATCH/{night} done");
+        cluster.task(0, "w", &format!("mkdir -p {night}/scan; cd {night}; {link}")).succeeds();
+        let mut reader = started(&cluster, 1, "r", &format!("echo; ls {night}/scan"));
+        // A waiter leaves the firing to the shard for half a second.
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        reader.assert_blocked();
+        assert_eq!(cluster.state(2, &format!("{night}/sum")).as_deref(), Some("growing"));
+        reader
+    };
+    let reader = list("good");
+    cluster.task(0, "w", "echo 2 > good/scan/b; touch $SCRATCH/good").succeeds();
+    assert_eq!(reader.succeeds(), "\na\nb\n");
+    cluster.weir(&["wait", "good/sum"]).succeeds();
+
+    let reader = list("bad");
+    cluster.weir(&["finish", "w"]).succeeds();
+    reader.fails();
+    cluster.weir(&["wait", "bad/sum"]).fails();
 }

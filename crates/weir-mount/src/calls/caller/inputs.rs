@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use weir_core::{
-    Attempt, Author, DirView, Entry, Name, Outcome, Query, Refusal, Request, State, digest,
+    Attempt, Author, DirView, Entry, GenId, Generation, Name, Outcome, Query, Refusal, Request,
+    State, digest,
 };
 use weir_node::Node;
-use weir_node::awaiting::{Walk, walk};
+use weir_node::awaiting::{Place, Walk, walk};
 use weir_rules::FileRule;
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
-use crate::handles::guards::{CommitInPlace, has_left};
 use crate::handles::handle::Reader;
 use crate::waits::waiters::Awaited;
 
@@ -44,14 +44,44 @@ pub(crate) fn is_unfinished_input(call: &Call, path: &Name, entry: &Entry) -> bo
         && !call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()))
 }
 
-/// Refuses a follower whose file or folder was moved aside for another before its commit, as in the rotation of a log. What it
-/// has read is not what the writer has left under that name.
+/// `place`, with the path by which the caller's task came to its folder.
+pub(crate) fn as_reached(call: &Call, place: &Place) -> Place {
+    let way = call.process().task.views.way_to(place.dir);
+    Place {
+        path: way.map_or_else(|| place.path.clone(), |way| way.join(&place.name)),
+        ..place.clone()
+    }
+}
+
+/// Whether the folder of `place` has another path by now.
+fn has_left(folder: &DirView, place: &Place) -> bool {
+    *folder.info().path != *place.path.split().0
+}
+
+/// Where a listed reader takes a committed file to be, if it was never there once committed. The
+/// reader has stayed in a folder that was moved.
+pub(crate) fn mistaken_place(call: &Call, place: &Place, file: &Generation) -> Option<Place> {
+    let (node, reached) = (&call.fs.node, as_reached(call, place));
+    let is_listed = |step: &str| {
+        node.pipeline().file_rule(&reached.path).is_some_and(|rule| rule.is_reader(step))
+    };
+    let is_mistaken = file.state.sum().is_some()
+        && node.try_look(place.dir, |view| has_left(view, &reached)) == Some(true)
+        && !file.was_committed_at(&reached.path)
+        && call.is_step(is_listed);
+    is_mistaken.then_some(reached)
+}
+
+/// As [`check_in_place`], for a handle that was opened before the commit.
 pub(crate) async fn check_followed(call: &Call, reader: &Reader) -> Result<()> {
     let Some(place) = &reader.followed_at else { return Ok(()) };
-    if reader.guards.commit.as_ref().is_some_and(CommitInPlace::is_seen) {
-        return Ok(());
-    }
-    let (node, id) = (&call.fs.node, reader.reading.id());
+    check_in_place(call, place, reader.reading.id()).await
+}
+
+/// Refuses a file that was moved aside for another before its commit, alone or with its folder, as in the
+/// rotation of a log. It is not what the writer has left at `place`.
+pub(crate) async fn check_in_place(call: &Call, place: &Place, id: GenId) -> Result<()> {
+    let node = &call.fs.node;
     let is_anothers = |entry: &Entry| {
         let is_own = call.identity().made.has(entry)
             || call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()));
@@ -72,7 +102,11 @@ pub(crate) async fn check_followed(call: &Call, reader: &Reader) -> Result<()> {
     }
     let located = node.call(Request::Query(Query::Locate(id)));
     match call.wait(&place.path, Awaited::Cluster, located).await? {
-        Ok(Outcome::Located(Some(found))) if found.is_current && found.path != place.path => {
+        Ok(Outcome::Located(Some(found)))
+            if found.is_current
+                && found.path != place.path
+                && !found.generation.was_committed_at(&place.path) =>
+        {
             Err(Why::Displaced(found.path).at(&place.path))
         }
         _ => Ok(()),

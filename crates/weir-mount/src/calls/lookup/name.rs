@@ -44,6 +44,9 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         }
         Ok(dir) => match places::place_below(call, &parent, dir, name).await? {
             (place, Some(entry)) => {
+                if call.is_step(|_| true) {
+                    call.process().task.views.came_by(&place, &entry);
+                }
                 let is_growing = entry.file().is_some_and(|it| it.current.state == State::Growing);
                 if is_growing
                     && call.fs.growing_here(&entry).is_none()

@@ -11,7 +11,7 @@ use weir_rules::{FileCommit, FileRule, Keep};
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
-use crate::calls::caller::sharing;
+use crate::calls::caller::{inputs, sharing};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::plan::Plan;
 use crate::calls::read::short;
@@ -20,7 +20,6 @@ use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::growing::night_record::FileEvent;
-use crate::handles::guards::{CommitInPlace, Guards};
 use crate::handles::handle::{Content, Handle, OpenFile, Pace, Reader};
 use crate::ids::inode::{FileNode, Key, Role};
 use crate::processes::second_walk::Want;
@@ -113,14 +112,15 @@ impl Opening<'_> {
             }
             Plan::Unreadable(why) => (Content::Unreadable(why), None),
             Plan::Read(generation, pace) => {
+                if let Some(mistaken) = inputs::mistaken_place(call, place, &generation) {
+                    Box::pin(inputs::check_in_place(call, &mistaken, generation.id)).await?;
+                }
                 let Some(reading) = self.fetch(place, &generation).await? else { return Ok(None) };
                 let size = generation.state.sum().map(|sum| sum.bytes);
                 let reader = self.reader(reading, (generation.shape, size), pace, rule);
                 let awaits_exit = rule.is_some_and(|rule| rule.commit == FileCommit::Exit);
-                let followed_at = (follows && awaits_exit).then(|| place.clone());
-                let watch = |place| CommitInPlace::watch(&call.fs.node, place, generation.id);
-                let guards = Guards { commit: followed_at.as_ref().map(watch), ..reader.guards };
-                let reader = Reader { followed_at, guards, ..reader };
+                let followed_at = (follows && awaits_exit).then(|| inputs::as_reached(call, place));
+                let reader = Reader { followed_at, ..reader };
                 return Ok(Some(self.open_reader(node, named, reader, rule)));
             }
         };
@@ -236,6 +236,11 @@ impl Opening<'_> {
     pub fn open_fetched(&self, path: &Name) -> Option<Opened> {
         let (node, reading) = (self.node?, self.fetched.clone()?);
         let size = node.final_size.filter(|_| node.role == Role::Committed(reading.id()))?;
+        let entry = node.named.last_entry();
+        let is_mistaken = |it| inputs::mistaken_place(self.call, &node.named.place(), it).is_some();
+        if entry.generation(reading.id()).is_some_and(is_mistaken) {
+            return None;
+        }
         let pipeline = self.call.fs.node.pipeline();
         let reader = self.reader(
             reading,
