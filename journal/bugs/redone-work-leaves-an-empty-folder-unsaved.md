@@ -5,6 +5,7 @@
 
 **Cause.** An empty folder is saved when its task or a retry succeeds. `mkdir -p` leaves the one that it finds to the failed task, and a wait that names nothing does not look for it.
 
-**Open.** No fix was tried. Give both runs the same `--task`, or use `weir accept` on the folder, which saves it.
+**Fix.** A wait that names nothing asks the shards which tasks have made the links and empty folders under saved names. It gives 1 for an unsaved one of a failed task, if the store or that task's folder around it has
+files and all are committed. A folder that still has a failed file, or has no file, does not look finished, and is passed over as before. Saving them unasked was rejected, since a failed task's link could replace a good one.
 
-**Test.** `saving folders::an_empty_folder_is_saved_when_another_task_redoes_a_failed_ones_work`, which is expected to fail.
+**Test.** `saving folders::a_wait_does_not_pass_over_an_empty_folder_when_another_task_redoes_a_failed_ones_work`.

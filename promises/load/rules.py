@@ -54,7 +54,7 @@ def pipeline(saved: str, step: int | None = None) -> str:
     text += rule("files", "case/*/*.once", '"close"', 'readers = ["skimmer"]\nkeep = "until-read"')
     text += rule("files", "case/*/*.raw", '"close"', 'keep = { until = "case/{1}/{2}.close" }')
     text += rule("files", "store/*/**", '"exit"', 'writer = "storer"\nreaders = ["follower"]')
-    text += rule("files", "product/exit/**", '"exit"', save) + rule("files", "product/close/**", '"close"', save)
+    text += "".join(rule("files", f"product/{how}/{path}", f'"{how}"', save) for how in ("exit", "close") for path in ("*/*", "*/*/**"))
     text += rule("files", "night/*/*", '"exit"', 'writer = "nightly"') + rule("directories", "night/*", '"exit"', 'writer = "nightly"')
     text += f"[steps.nightly]\ntasks = {STEP_TASKS}\n\n"
     text += "".join(f"[steps.{name}]\nhandles_errors = true\n\n" for name in HANDLE_ERRORS)

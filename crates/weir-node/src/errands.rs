@@ -1,16 +1,15 @@
 //! What the rest of a server asks of `save_to`. The saver itself is in `save`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use weir_core::{
-    Action, Answer, Attempt, DirId, ERRANDS_SHARD, Errand, Gone, Kind, Name, NewFolder, Outcome,
-    Query, Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, State, Topic,
-    Unsaved, finish_move, take_number,
+    Action, Answer, Attempt, DirId, ERRANDS_SHARD, Errand, Name, NewFolder, Outcome, Query,
+    Refusal, Request, SavingOp, SavingQuery, ShardId, ShardOp, Standing, State, Topic, Unsaved,
+    finish_move, take_number,
 };
 
-use crate::save::brought_key;
 use crate::{Node, Walked};
 
 const ASK_EVERY: Duration = Duration::from_millis(20);
@@ -27,7 +26,7 @@ pub(crate) fn may_bring_debt(request: &Request) -> bool {
                 | SetMeta { .. }
                 | Restore { .. }
                 | Undo { .. }
-                | Saving(SavingOp::Add(_))
+                | Saving(SavingOp::Add(_) | SavingOp::BeginRemovals { .. })
         )
     )
 }
@@ -95,41 +94,6 @@ impl Node {
         try_join_all(each).await.map(drop)
     }
 
-    /// What is saved at `path` is an earlier version of `dir`, which is in `parent`.
-    pub async fn mark_replacing(
-        &self,
-        parent: DirId,
-        dir: DirId,
-        path: &Name,
-    ) -> Result<(), Refusal> {
-        self.sync(Topic::Dir(dir)).await;
-        let number = self.look(dir, |view| view.info().number).await;
-        let tell = |dir: DirId| {
-            self.tell_saver(dir.shard(), SavingOp::MakeSure { path: path.clone(), number })
-        };
-        try_join_all([parent, dir].map(tell)).await.map(drop)
-    }
-
-    /// Comes before `mover` renames what others have written to `path`. In the new folders on the way that it
-    /// has made, that counts as its own.
-    pub async fn note_brought(&self, mover: Option<Attempt>, path: &Name) -> Result<(), Refusal> {
-        let pipeline = self.pipeline();
-        let is_product =
-            |it: &&[u8]| it.len() < path.len() && pipeline.product_saved_to(it).is_some();
-        for folder in Vec::from_iter(path.ancestors().filter(is_product).map(Name::from)) {
-            let Ok((parent, entry)) = self.resolve(&folder, false).await else { continue };
-            let Kind::Dir(dir) = entry.kind else { continue };
-            let (maker, number) = self.look(dir, |it| (it.info().maker, it.info().number)).await;
-            if maker.map(|it| it.key) == mover.map(|it| it.key) {
-                let key = brought_key(&path[folder.len() + 1..]);
-                let op = SavingOp::Bring { path: folder, number, key };
-                let shards = BTreeSet::from([parent.shard(), dir.shard()]);
-                try_join_all(shards.into_iter().map(|it| self.tell_saver(it, op.clone()))).await?;
-            }
-        }
-        Ok(())
-    }
-
     /// See [`weir_core::DirInfo::next_number`].
     pub async fn number_of(&self, dir: DirId) -> u64 {
         self.look(dir, |view| view.info().next_number()).await
@@ -168,56 +132,24 @@ impl Node {
     /// The links and empty folders that `last` and the earlier attempts of its task have left under saved
     /// names, each with its maker in [`Errand::unless_running`].
     pub async fn left_by(&self, last: Attempt) -> Result<Vec<Errand>, Refusal> {
-        let ask =
-            |shard| self.call(Request::Query(Query::Saving(shard, SavingQuery::LeftBy(last))));
+        self.unlogged_errands(SavingQuery::LeftBy(last)).await
+    }
+
+    /// The attempts that have made the links and empty folders under saved names.
+    pub async fn leaf_makers(&self) -> Result<Vec<Attempt>, Refusal> {
+        let errands = self.unlogged_errands(SavingQuery::LeafMakers).await?;
+        let makers = errands.into_iter().filter_map(|it| it.unless_failed);
+        Ok(BTreeMap::from_iter(makers.map(|it| (it.number, it))).into_values().collect())
+    }
+
+    async fn unlogged_errands(&self, query: SavingQuery) -> Result<Vec<Errand>, Refusal> {
+        let ask = |shard| self.call(Request::Query(Query::Saving(shard, query.clone())));
         let errands = |answer| match answer {
             Outcome::Debts(debts) => debts.errands,
             _ => Vec::new(),
         };
         let answers = try_join_all(self.shards().into_iter().map(ask)).await?;
         Ok(answers.into_iter().flat_map(errands).map(|(_, errand)| errand).collect())
-    }
-
-    pub async fn note_thinned(&self, by: Attempt, names: Vec<Gone>) -> Result<(), Refusal> {
-        for batch in names.chunks(1024) {
-            self.tell_saver(ERRANDS_SHARD, SavingOp::Thin(by, batch.into())).await?;
-        }
-        Ok(())
-    }
-
-    /// What the attempts before `retry` have deleted from saved folders.
-    pub async fn thinned_before(&self, retry: Attempt) -> Result<Vec<Gone>, Refusal> {
-        let query = Query::Saving(ERRANDS_SHARD, SavingQuery::ThinnedBefore(retry));
-        match self.call(Request::Query(query)).await? {
-            Outcome::Debts(debts) => Ok(debts.thinned),
-            _ => Err(Refusal::Invalid("the catalog gave no names".into())),
-        }
-    }
-
-    /// See [`SavingQuery::Thinners`].
-    pub async fn thinners(&self, top: &Name) -> Result<Vec<(Attempt, Vec<Gone>)>, Refusal> {
-        let query = Query::Saving(ERRANDS_SHARD, SavingQuery::Thinners { top: top.clone() });
-        match self.call(Request::Query(query)).await? {
-            Outcome::Debts(debts) => Ok(debts.thinners),
-            _ => Err(Refusal::Invalid("the catalog gave no names".into())),
-        }
-    }
-
-    /// See [`SavingOp::EndThinning`].
-    pub async fn end_thinning(
-        &self,
-        by: Attempt,
-        is_retry: bool,
-        edited: Vec<(Name, Gone)>,
-    ) -> Result<(), Refusal> {
-        for batch in edited.chunks(1024).chain(edited.is_empty().then_some(&[][..])) {
-            self.tell_saver(
-                ERRANDS_SHARD,
-                SavingOp::EndThinning { by, is_retry, edited: batch.into() },
-            )
-            .await?;
-        }
-        Ok(())
     }
 
     /// Ends the renames of directories that are half done. Until then, what is below one goes by its
@@ -263,6 +195,7 @@ impl Node {
 
     /// While the result lives, this node adds nothing to what is owed. Its commits and renames wait.
     pub async fn hold_changes(&self) -> impl Send + 'static {
+        self.end_removals(|_| true).await;
         self.0.shell.gate.clone().write_owned().await
     }
 

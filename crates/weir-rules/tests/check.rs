@@ -250,7 +250,7 @@ fn a_pasted_lookalike_is_named() {
 #[test]
 fn everyday_slips_are_pointed_out() {
     for (rule, wanted) in [
-        ("path = 'images/**'\nsave_to = 'results/$SLURM_JOB_ID'", "variables are not expanded"),
+        ("path = 'images/*'\nsave_to = 'results/$SLURM_JOB_ID'", "variables are not expanded"),
         ("path = 'raw/*'\nreaders = 'calibrate image'", "is one step's name"),
         ("path = 'images/*.fits '", "ends with a space"),
         ("path = 'raw/*.vis, cal/*.vis'", "not a list"),

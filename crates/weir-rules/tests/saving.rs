@@ -31,3 +31,38 @@ fn a_directory_may_have_a_colon_in_its_name() {
         Pipeline::parse("p.toml", &rule("out/*", &format!("save_to = '{dir}'"))).unwrap();
     }
 }
+
+const SAVE: &str = "save_to = 'results'";
+const SEPARATE: &str = "save_to = 'results'\nseparate = true";
+
+#[test]
+fn a_saving_rule_for_any_depth_must_be_separate_or_inside_a_store() {
+    for path in ["out/**", "out/*.zarr/**", "**.fits", "out/**/*.ms"] {
+        assert!(refusal(&rule(path, SAVE)).contains("separate = true"), "{path}");
+        Pipeline::parse("p.toml", &rule(path, SEPARATE)).unwrap();
+    }
+    let inside = rule("out/*.ms/**", SAVE);
+    Pipeline::parse("p.toml", &(rule("out/*.ms", SAVE) + &inside)).unwrap();
+    for store in [SEPARATE, "save_to = 'other'", ""] {
+        assert!(refusal(&(rule("out/*.ms", store) + &inside)).contains("\"out/*.ms\""), "{store}");
+    }
+    assert!(refusal(&rule("out/*", "separate = true")).contains("no save_to"));
+}
+
+#[test]
+fn a_name_is_in_the_topmost_store_that_is_saved_with_it() {
+    let text = [
+        rule("out/*/lock", ""),
+        rule("out/*/logs/*", SEPARATE),
+        rule("out/*", SAVE),
+        rule("images/**", SEPARATE),
+    ];
+    let pipeline = Pipeline::parse("p.toml", &text.concat()).unwrap();
+    assert_eq!(Pipeline::parse("p.toml", &pipeline.to_toml()).unwrap(), pipeline);
+    for path in ["out/z/a", "out/z/c/0/0"] {
+        assert_eq!(pipeline.store_of(path.as_bytes()), Some(&b"out/z"[..]));
+    }
+    for path in ["out/z", "out/z/lock", "out/z/logs/1", "images/1/a", "other/z/a"] {
+        assert_eq!(pipeline.store_of(path.as_bytes()), None, "{path}");
+    }
+}

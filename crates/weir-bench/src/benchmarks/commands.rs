@@ -28,7 +28,10 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
     let folder = lab.new_folder("trees")?;
     let (tree, saved) = (folder.join("tree"), folder.join("saved"));
     make_tree(&tree)?;
-    let pipeline = format!("[[files]]\npath = \"save/**\"\nsave_to = {}", serde_json::json!(saved));
+    let pipeline = format!(
+        "[[files]]\npath = \"save/**\"\nseparate = true\nsave_to = {}",
+        serde_json::json!(saved)
+    );
     let (memory_bytes, spill_bytes) = (1 << 30, 2 << 30);
     let spec = ClusterSpec { nodes: 3, memory_bytes, spill_bytes, encrypted: true, preload: true };
     let site = Site::weir(lab, spec, &pipeline)?;

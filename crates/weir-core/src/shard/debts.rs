@@ -36,7 +36,7 @@ pub enum SavingOp {
     /// Runs the second half of a `mkdir`, and adds the errand if that succeeds.
     Link(Box<(ShardOp, Errand)>),
     Add(Vec<Errand>),
-    /// What is saved at this new folder's path is an earlier version.
+    /// In logs before edition 5: what is saved at this new folder's path is an earlier version.
     MakeSure {
         path: Name,
         number: u64,
@@ -82,7 +82,7 @@ pub enum SavingOp {
     },
     /// These are kept behind their edits, and are about to be taken along to saved names that they never had.
     Withhold(Vec<GenId>),
-    /// A task is deleting these from saved folders.
+    /// In logs before edition 5, as are the next two: a task is deleting these from saved folders.
     Thin(Attempt, Vec<Gone>),
     /// That task has succeeded, and has changed these folders in place, each by deleting this name.
     EndThinning {
@@ -95,6 +95,16 @@ pub enum SavingOp {
         path: Name,
         number: u64,
         key: u64,
+    },
+    /// One of the sender's tasks or processes is about to remove names from the store at `path`.
+    BeginRemovals {
+        remover: u64,
+        path: Name,
+        store: DirId,
+    },
+    /// The errands for all that it has removed are logged.
+    EndRemovals {
+        remover: u64,
     },
 }
 
@@ -114,17 +124,15 @@ pub enum SavingQuery {
     /// Answered with [`Outcome::Debts`]. Its errands are not logged: they would save the links and empty
     /// folders that this attempt and the earlier ones of its task have left.
     LeftBy(Attempt),
-    /// Answered with [`Outcome::Debts`], which has only [`Debts::thinned`].
-    ThinnedBefore(Attempt),
     /// Answered with [`Outcome::Doubtful`].
     Doubtful {
         top: Name,
         /// The version of the roster at which the asker joined.
         started_at: u64,
     },
-    /// Answered with [`Outcome::Debts`], which has only [`Debts::thinners`]: those that have deleted a name at
-    /// or below `top`.
-    Thinners { top: Name },
+    /// Answered with [`Outcome::Debts`]. Its errands are not logged: each has, in [`Errand::unless_failed`], an
+    /// attempt that has made a link or an empty folder under a saved name.
+    LeafMakers,
 }
 
 /// The first of a shard's debts to one folder.
@@ -143,12 +151,6 @@ pub struct Debts {
     pub has_moves: bool,
     /// From [`SavingOp::Reached`].
     pub site: Option<Site>,
-    /// What a retry's earlier attempts have deleted from saved folders.
-    #[serde(default)]
-    pub thinned: Vec<Gone>,
-    /// Tasks that have not succeeded, each with all that it has so deleted.
-    #[serde(default)]
-    pub thinners: Vec<(Attempt, Vec<Gone>)>,
 }
 
 /// Where a `save_to` folder was found.
@@ -181,7 +183,7 @@ pub struct OwedFile {
 /// What a shard has yet to save at or below a path.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Unsaved {
-    /// Whether there is a file with a holder, or an errand.
+    /// Whether there is a file with a holder, an errand, or a store from which names are being removed.
     pub is_owed: bool,
     /// A file that has no holder, and whether it has been deleted.
     pub lost: Option<(Name, bool)>,
@@ -317,9 +319,15 @@ impl Shard {
                     }
                 }
             }
-            SavingOp::Thin(by, names) => self.saving.thinned.note(by, names),
+            SavingOp::Thin(by, names) => self.saving.thinned.note_in_edition_4(by, names),
             SavingOp::EndThinning { by, is_retry, edited } => {
-                self.saving.thinned.end(by, is_retry, edited, &self.rules.pipeline)
+                self.saving.thinned.end_in_edition_4(by, is_retry, edited, &self.rules.pipeline)
+            }
+            SavingOp::BeginRemovals { remover, path, store } => {
+                self.saving.thinned.begin((sender.ok_or(Refusal::Retired)?, remover), path, store)
+            }
+            SavingOp::EndRemovals { remover } => {
+                self.saving.thinned.end((sender.ok_or(Refusal::Retired)?, remover))
             }
             SavingOp::Overtake(id) => self.overtake(id, output),
             SavingOp::Excuse(top) => {
@@ -391,13 +399,9 @@ impl Shard {
                 dirs: self.doubtful_within(top, *started_at),
                 reformed_ns: self.reformed_ns,
             },
-            SavingQuery::ThinnedBefore(retry) => {
-                let thinned = self.saving.thinned.before(*retry);
-                Outcome::Debts(Box::new(Debts { thinned, ..Debts::default() }))
-            }
-            SavingQuery::Thinners { top } => {
-                let thinners = self.saving.thinned.within(top);
-                Outcome::Debts(Box::new(Debts { thinners, ..Debts::default() }))
+            SavingQuery::LeafMakers => {
+                let errands = self.leaf_makers().into_iter().map(|it| ((0, 0), it)).collect();
+                Outcome::Debts(Box::new(Debts { errands, ..Debts::default() }))
             }
             SavingQuery::LeftBy(last) => {
                 let errands = self.left_by(*last).into_iter().map(|it| ((0, 0), it)).collect();
@@ -491,7 +495,6 @@ impl Shard {
             horizon: files_end.into_iter().chain(errands_end).min(),
             has_moves: !self.moves.open.is_empty(),
             site: self.saving.targets.get(save_to).cloned(),
-            ..Debts::default()
         }
     }
 
@@ -503,10 +506,13 @@ impl Shard {
                     && (self.path_of(file.generation.id))
                         .is_some_and(|it| it.is_within(top) && self.save_to(&it).is_some())
         };
+        let is_mirror_above =
+            |it: &Errand| matches!(it.action, Action::Mirror { .. }) && top.is_within(&it.path);
         let held = self.index.unsaved.range(..Owing::first(true, 0));
         let mut errands = self.errands.0.values().filter(|errand| errand.is_owed());
         Unsaved {
-            is_owed: errands.any(|errand| errand.path.is_within(top))
+            is_owed: errands.any(|it| it.path.is_within(top) || is_mirror_above(it))
+                || self.saving.thinned.is_open(top)
                 || held.filter_map(|it| self.owed(it.id)).any(|file| is_within(&file)),
             lost: self.lost_debts().find(is_within).map(|it| (it.path, it.left_at.is_some())),
             moves: self.moves.open.keys().cloned().collect(),

@@ -11,8 +11,7 @@ use weir_rules::Pipeline;
 
 use super::{Dir, Shard};
 use crate::{
-    Attempt, DirId, DirInfo, Entry, GenId, Generation, Incarnation, Kind, Name, Rank, Refusal, Sum,
-    digest,
+    Attempt, DirId, DirInfo, Entry, GenId, Incarnation, Kind, Name, Rank, Refusal, Sum, digest,
 };
 
 /// How many errands a log of edition 1 could hold.
@@ -72,7 +71,7 @@ pub enum Action {
         generation: GenId,
         sum: Sum,
     },
-    /// A task that changed a folder in place has deleted this name.
+    /// This name has been removed from a store.
     SetAside,
     /// A freed file has been renamed, so its copy is all that there is to save.
     Carry {
@@ -91,11 +90,15 @@ pub enum Action {
         #[serde(default, deserialize_with = "crate::added")]
         mtime_ns: Option<i64>,
     },
-    /// A directory has come to this path. It stays open until it is known whether what is saved
-    /// there is an earlier version.
+    /// A store, or a folder in one, has come to this path. What is saved there is set aside just before
+    /// the first of its names is saved.
     NewFolder(NewFolder),
     /// A freed file has left this path for one that no rule saves, so its copy must never be overwritten.
     Protect,
+    /// Sets aside all in a store's copy that the mount lacks, if `store` is still at this path.
+    Mirror {
+        store: DirId,
+    },
 }
 
 /// Where a freed file was before its rename, and so where its only copy is.
@@ -114,27 +117,24 @@ pub struct Departure {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NewFolder {
-    /// The task that made it, whose retries count as its maker too.
+    /// This and the next are of logs before edition 5, where a new folder might join what was saved.
     pub maker: Option<Attempt>,
-    /// Its maker removed the folder that was there, so what is saved is an earlier version.
     pub is_sure: bool,
     /// New rules send it to a folder that may have this very version.
     pub is_resent: bool,
     pub seen: Seen,
 }
 
-/// What the saver has learned of a new folder.
+/// What the saver has learned of a new folder. All but the first two are of logs before edition 5.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seen {
-    /// Counts its reviews. The first lists what is saved there, before any of its own names is.
+    /// Counts its reviews. The first has found something saved there, before any of its own names was.
     pub reviews: u32,
     /// Names the place where an earlier version is set aside.
     pub at_ns: i64,
-    /// A rename is bringing its files, so all count as its maker's.
     pub is_moving: bool,
     /// Whether any of its names may have been saved.
     pub has_joined: bool,
-    /// The inode of its first file.
     pub first: Option<u64>,
     pub has_two_files: bool,
     pub has_taken_name: bool,
@@ -145,19 +145,6 @@ pub struct Seen {
 pub(crate) struct Errands(pub(super) BTreeMap<ErrandId, Errand>);
 
 pub type ErrandId = (u64, u32);
-
-impl Generation {
-    /// Whether `task` or a retry of it committed this. `None` stands for all programs outside `weir run`.
-    pub fn is_by(&self, task: Option<Attempt>) -> bool {
-        let latest = task.map(|task| Attempt { number: u64::MAX, ..task });
-        match (self.signature, latest) {
-            (Some(signature), Some(latest)) => signature.may_precede(latest),
-            (signature, latest) => {
-                self.state.sum().is_some() && signature.is_none() && latest.is_none()
-            }
-        }
-    }
-}
 
 impl Errand {
     pub fn new(path: Name, number: u64, action: Action) -> Self {
@@ -177,6 +164,7 @@ impl Errand {
     fn target<'a>(&self, rules: &'a Pipeline, edition: u32) -> Option<&'a str> {
         match self.action {
             Action::NewFolder(_) if edition >= 4 => rules.product_saved_to(&self.path),
+            Action::Mirror { .. } => rules.product_saved_to(&self.path),
             _ => rules.save_to(&self.path),
         }
     }
@@ -195,8 +183,11 @@ impl Errand {
     }
 
     pub fn is_withdrawal(&self) -> bool {
-        use Action::{Withdraw, WithdrawFolder, WithdrawLink};
-        matches!(self.action, Withdraw { .. } | WithdrawFolder | WithdrawLink { .. })
+        use Action::{Mirror, Withdraw, WithdrawFolder, WithdrawLink};
+        matches!(
+            self.action,
+            Withdraw { .. } | WithdrawFolder | WithdrawLink { .. } | Mirror { .. }
+        )
     }
 
     /// Whether `save_to` is behind until it is run.
@@ -209,8 +200,7 @@ impl Errand {
 
     /// Whether it is a new folder that has been listed, and so needs nothing until more comes.
     pub fn is_dormant(&self) -> bool {
-        !self.is_owed()
-            && matches!(self.action, Action::NewFolder(it) if it.seen.reviews > 0 && !it.seen.is_moving)
+        !self.is_owed() && matches!(self.action, Action::NewFolder(it) if it.seen.reviews > 0)
     }
 }
 
@@ -307,6 +297,21 @@ impl Shard {
             it.unless_running <= Some(last.number) && self.save_to(&it.path).is_some()
         };
         folders.filter_map(folder_errand).chain(links).filter(is_due).collect()
+    }
+
+    /// One link or empty folder under a saved name for each attempt that has made such, with that attempt in
+    /// [`Errand::unless_failed`].
+    pub(super) fn leaf_makers(&self) -> Vec<Errand> {
+        let folders =
+            self.dirs.values().filter_map(|it| Some((it.info.maker?, folder_errand(it)?)));
+        let links = self.index.links.iter().filter_map(|(_, dir, name)| {
+            let entry = self.entry(*dir, name).ok()?;
+            let Kind::Symlink(link) = &entry.kind else { return None };
+            Some((link.maker?, link_errand(&self.dir(*dir).ok()?.info, name, &entry, 0)?))
+        });
+        let saved = folders.chain(links).filter(|(_, it)| self.save_to(&it.path).is_some());
+        let each = saved.map(|(by, it)| (by.number, Errand { unless_failed: Some(by), ..it }));
+        BTreeMap::from_iter(each).into_values().collect()
     }
 
     /// Follows a directory's move to another path.

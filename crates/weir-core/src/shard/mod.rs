@@ -50,7 +50,7 @@ pub(crate) use self::moves::Moves;
 pub use self::moves::finish_move;
 use self::places::Places;
 pub use self::replacements::Replacement;
-pub use self::thinned::{Gone, MOST_THINNED};
+pub use self::thinned::Gone;
 pub use self::trails::{TrailOp, TrailQuery, Trails};
 pub use self::transfers::Transfer;
 use self::transfers::Transfers;

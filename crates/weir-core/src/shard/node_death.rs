@@ -54,6 +54,7 @@ impl Shard {
         if old.edition < 2 && self.following.edition >= 3 {
             self.note_prepared();
         }
+        self.end_lost_removals(output.version);
         if old.floors != self.following.floors {
             self.retire(output);
         }

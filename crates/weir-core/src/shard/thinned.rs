@@ -1,8 +1,8 @@
-//! The names that tasks have deleted from saved folders, beyond the lives of those tasks.
+//! The stores from which names are being removed.
 //!
-//! A retry finds nothing left to delete, and a `save_to` folder that the rules name again has missed
-//! what was done meanwhile. Either would keep those names beside the new version's. The
-//! [`ERRANDS_SHARD`](super::ERRANDS_SHARD) remembers the latest.
+//! A remover's node knows the names, and has their copies set aside when the remover ends. The
+//! [`ERRANDS_SHARD`](super::ERRANDS_SHARD) hears of each store before its first name goes. If that node is
+//! lost, the store's whole copy is compared with the mount.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,69 +12,68 @@ use weir_rules::Pipeline;
 use super::Shard;
 use super::errands::{Action, Errand};
 use super::freed_copies::folder_key;
-use crate::{Attempt, Name};
+use crate::{Attempt, DirId, Incarnation, Name};
 
-/// How many names of each of the two kinds are remembered.
-pub const MOST_THINNED: usize = 8192;
-/// About what each takes in memory.
+/// How many names of each kind a log before edition 5 remembered.
+const MOST_IN_EDITION_4: usize = 8192;
+/// About what a name takes in memory.
 const NAME_BYTES: usize = 128;
 
-/// Another task's name that a task has deleted, or moved away.
+/// In logs before edition 5: another task's name that a task has deleted, or moved away.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Gone {
     pub path: Name,
     /// See [`Errand::number`].
     pub number: u64,
     pub is_folder: bool,
-    /// Whether it was a file of the task that made its folder.
     pub was_makers: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Thinned {
-    /// By tasks that have not succeeded, each with its attempt's key and number.
+    /// Before edition 5: by tasks that have not succeeded, each with its attempt's key and number.
     pending: VecDeque<(u64, u64, Gone)>,
-    /// By changes in place, each with the top of its folder, and a digest of where that was saved.
+    /// Likewise by those that have, each with the top of its folder, and a digest of where that was saved.
     edited: VecDeque<(Name, u32, Gone)>,
+    /// The stores of each remover that has not ended, by its node and its number there.
+    #[serde(default, deserialize_with = "crate::added")]
+    open: BTreeMap<(Incarnation, u64), Vec<(Name, DirId)>>,
 }
 
 impl Gone {
-    /// What takes it out of its folder's copy.
-    pub fn errand(&self) -> Errand {
+    /// What takes it out of the copy of `top`, if the mount still has that.
+    fn errand(&self, top: Name) -> Errand {
         let action = if self.is_folder { Action::WithdrawFolder } else { Action::SetAside };
-        Errand::new(self.path.clone(), self.number, action)
+        Errand { only_with: Some(top), ..Errand::new(self.path.clone(), self.number, action) }
     }
 }
 
 impl Thinned {
     pub fn heap_bytes(&self) -> usize {
-        (self.pending.len() + self.edited.len()) * NAME_BYTES
+        let open: usize = self.open.values().map(Vec::len).sum();
+        (self.pending.len() + self.edited.len() + open) * NAME_BYTES
     }
 
-    pub fn note(&mut self, by: Attempt, names: Vec<Gone>) {
+    pub fn begin(&mut self, remover: (Incarnation, u64), path: Name, store: DirId) {
+        self.open.entry(remover).or_default().push((path, store));
+    }
+
+    pub fn end(&mut self, remover: (Incarnation, u64)) {
+        self.open.remove(&remover);
+    }
+
+    /// Whether names are being removed from a store that is at, below or above `top`.
+    pub fn is_open(&self, top: &Name) -> bool {
+        self.open.values().flatten().any(|(path, _)| path.is_within(top) || top.is_within(path))
+    }
+
+    pub fn note_in_edition_4(&mut self, by: Attempt, names: Vec<Gone>) {
         self.pending.extend(names.into_iter().map(|gone| (by.key, by.number, gone)));
-        self.pending.drain(..self.pending.len().saturating_sub(MOST_THINNED));
-    }
-
-    /// What the attempts before `retry` have deleted.
-    pub fn before(&self, retry: Attempt) -> Vec<Gone> {
-        let earlier = self.pending.iter().filter(|it| it.0 == retry.key && it.1 < retry.number);
-        earlier.map(|(.., gone)| gone.clone()).collect()
-    }
-
-    /// See [`SavingQuery::Thinners`](super::SavingQuery::Thinners). The attempts lack their steps.
-    pub fn within(&self, top: &Name) -> Vec<(Attempt, Vec<Gone>)> {
-        let mut all = BTreeMap::<_, Vec<_>>::new();
-        for (key, number, gone) in &self.pending {
-            all.entry((*number, *key)).or_default().push(gone.clone());
-        }
-        all.retain(|_, names| names.iter().any(|gone| gone.path.is_within(top)));
-        let by_attempt = |((number, key), names)| (Attempt { key, number, step: 0 }, names);
-        all.into_iter().map(by_attempt).collect()
+        self.pending.drain(..self.pending.len().saturating_sub(MOST_IN_EDITION_4));
     }
 
     /// A task has succeeded, and with `is_retry` has dealt with its earlier attempts' names too.
-    pub fn end(
+    pub fn end_in_edition_4(
         &mut self,
         by: Attempt,
         is_retry: bool,
@@ -88,23 +87,41 @@ impl Thinned {
             let folder = rules.save_to(&gone.path).map_or(0, folder_key);
             self.edited.push_back((top, folder, Gone { number: 0, ..gone }));
         }
-        self.edited.drain(..self.edited.len().saturating_sub(MOST_THINNED));
-        self.pending.shrink_to(2 * self.pending.len());
+        self.edited.drain(..self.edited.len().saturating_sub(MOST_IN_EDITION_4));
     }
 }
 
 impl Shard {
-    /// Repeats the deletions of changes in place, in each folder that new rules name and that has missed them.
+    /// Owes what the removers that have lost their nodes can no longer bring. That includes an earlier release's.
+    pub(super) fn end_lost_removals(&mut self, version: u64) {
+        let open = std::mem::take(&mut self.saving.thinned.open);
+        let (lost, open): (BTreeMap<_, _>, _) =
+            open.into_iter().partition(|((node, _), _)| self.is_retired(*node));
+        self.saving.thinned.open = open;
+        for (path, store) in lost.into_values().flatten() {
+            self.add_errand(Errand::new(path, 0, Action::Mirror { store }), version);
+        }
+        if self.following.edition >= 5 {
+            self.saving.thinned.edited = VecDeque::new();
+            let mut pending = Vec::from(std::mem::take(&mut self.saving.thinned.pending));
+            // A folder goes once it is empty.
+            pending.sort_by(|(.., one), (.., other)| other.path.cmp(&one.path));
+            for (.., gone) in pending {
+                if let Some(store) = self.rules.pipeline.store_of(&gone.path) {
+                    self.add_errand(gone.errand(store.into()), version);
+                }
+            }
+        }
+    }
+
+    /// Before edition 5, deletions were repeated in each folder that new rules named and that had missed them.
     pub(super) fn thin_new_targets(&mut self, old: &Pipeline, new: &Pipeline, version: u64) {
         let missed = self.saving.thinned.edited.iter().filter(|(_, folder, gone)| {
             let [before, now] = [old, new].map(|it| it.save_to(&gone.path).map(folder_key));
             now != before && now != Some(*folder)
         });
-        let errand = |(top, _, gone): &(Name, u32, Gone)| Errand {
-            only_with: Some(top.clone()),
-            at: Some(0),
-            ..gone.errand()
-        };
+        let errand =
+            |(top, _, gone): &(Name, u32, Gone)| Errand { at: Some(0), ..gone.errand(top.clone()) };
         Vec::from_iter(missed.map(errand)).into_iter().for_each(|it| self.add_errand(it, version));
     }
 }

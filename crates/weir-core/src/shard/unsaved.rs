@@ -215,7 +215,11 @@ impl Shard {
         let is_sent_anew = |path: &Name| {
             new.save_to(path).is_some_and(|now| {
                 let mut folders = path.ancestors();
-                folders.any(|it| new.save_to(it) == Some(now) && old.save_to(it) != Some(now))
+                folders.any(|it| {
+                    let was_separate = old.saving_rule(it).is_some_and(|rule| rule.separate);
+                    new.save_to(it) == Some(now) && old.save_to(it) != Some(now)
+                        || was_separate && new.product_saved_to(it) == Some(now)
+                })
             })
         };
         for id in Vec::from_iter(self.dirs.keys().copied()) {
@@ -316,11 +320,11 @@ impl Shard {
     }
 }
 
-/// Whether every path is saved to the same folder under both.
+/// Whether every path is saved in the same way under both.
 fn saves_alike(one: &Pipeline, other: &Pipeline) -> bool {
     let [one, other] = [one, other].map(|pipeline| {
         let rules = pipeline.files.iter().filter(|_| !pipeline.targets().is_empty());
-        Vec::from_iter(rules.map(|rule| (&rule.path, &rule.save_to)))
+        Vec::from_iter(rules.map(|rule| (&rule.path, &rule.save_to, rule.separate)))
     });
     one == other
 }

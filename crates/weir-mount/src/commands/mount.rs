@@ -124,12 +124,10 @@ impl Mount {
         steps.collect()
     }
 
-    /// Has `save_to` set aside what the tasks of these failed files had deleted beside them, now that they are accepted.
-    pub async fn finish_accepted_edits(
-        &self,
-        failed: &[weir_core::Generation],
-    ) -> Result<(), Refusal> {
-        crate::calls::names::thinning::finish_accepted(&self.fs.node, failed).await
+    /// Has `save_to` follow what the task of process `pid` has removed from stores, without waiting for its end.
+    pub async fn end_removals_of(&self, pid: u32) {
+        let key = self.fs.callers.process(pid).task.key;
+        self.fs.node.end_removals(|it| it.key == key).await;
     }
 
     /// What `path` still needs in order to commit, if it is growing on this node.

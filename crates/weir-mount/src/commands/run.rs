@@ -138,6 +138,7 @@ impl Task {
             join_all(unfinished.iter().map(|it| self.leave(it))).await;
         }
         unfinished.retain(|growing| !growing.is_deleted());
+        self.fs.node.end_removals(|it| it.key == self.state.key).await;
         let mut report = report(&self.fs, &self.state).await;
         let (exited_well, mut read, mut read_bytes) = (end == TaskEnd::Exited(0), Vec::new(), 0);
         if exited_well && report.failed_count == 0 && misled.is_none() {

@@ -17,12 +17,19 @@ pub(crate) struct Removals {
     places: Arc<Semaphore>,
     /// It is `weir rm`, which takes nothing back from `save_to`, not even of its own task's.
     pub keeps_copies: AtomicBool,
+    /// It has removed a name from a store, and its end is being waited for.
+    pub is_watched: AtomicBool,
 }
 
 impl Default for Removals {
     fn default() -> Self {
         let places = Arc::new(Semaphore::new(UNDER_WAY as usize));
-        Self { emptying: Mutex::default(), places, keeps_copies: false.into() }
+        Self {
+            emptying: Mutex::default(),
+            places,
+            keeps_copies: false.into(),
+            is_watched: false.into(),
+        }
     }
 }
 

@@ -29,7 +29,9 @@ impl Departures {
     /// Those whose places `debt` may take. At each path, the copy is that of the last to leave before it.
     pub fn in_the_way_of(&self, debt: &Debt) -> Vec<Departure> {
         let inside = debt.path().join(b"");
-        let may_replace = debt.is_leaf() || debt.folder().is_some_and(|it| it.seen.reviews > 0);
+        let may_replace = debt.is_leaf()
+            || debt.is_mirror()
+            || debt.folder().is_some_and(|it| it.seen.reviews > 0);
         let below = self.0.range(inside.to_vec()..);
         let below = below.take_while(|(path, _)| may_replace && path.starts_with(&inside));
         let above = debt.path().ancestors().filter_map(|path| self.0.get(path));

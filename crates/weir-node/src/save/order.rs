@@ -171,6 +171,7 @@ fn must_wait(debt: &Debt, other: &Debt) -> bool {
         (_, Some(folder)) if folder.seen.reviews > 0 => false,
         (Some(_), _) => is_above && is_older && !(other.is_present && is_below),
         (_, Some(_)) => is_below && !debt.is_withdrawal() && other.rank().0 <= debt.rank().0,
+        _ if debt.is_mirror() && other.is_present => false,
         _ if debt.is_withdrawal() => is_above && other.turn() < debt.turn() && !other.is_lost(),
         _ if other.is_withdrawal() => false,
         // A file or link takes the place of all that is at or below its path.
@@ -253,6 +254,10 @@ impl Debt {
 
     pub fn is_carry(&self) -> bool {
         matches!(self.action(), Some(Action::Carry { .. }))
+    }
+
+    pub fn is_mirror(&self) -> bool {
+        matches!(self.action(), Some(Action::Mirror { .. }))
     }
 
     fn is_withdrawal(&self) -> bool {

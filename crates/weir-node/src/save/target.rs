@@ -55,11 +55,6 @@ pub(super) fn link_key(below: &[u8], target: &[u8]) -> u64 {
     digest(2, [below, target])
 }
 
-/// How it is known beside those that the folder's maker has moved this name in.
-pub(crate) fn brought_key(below: &[u8]) -> u64 {
-    digest(3, [below])
-}
-
 /// Where it is said that the copy at `path` is cut short.
 pub(super) fn note_of(path: &Name) -> Name {
     let (dir, name) = path.split();
@@ -248,14 +243,6 @@ impl Target {
             }
         }
         Ok(())
-    }
-
-    /// Sets aside one file or link of what may prove to be an earlier version of `folder`.
-    pub fn replace_namesake(&self, folder: &Name, below: &Name, at_ns: i64) -> io::Result<()> {
-        match self.find(&folder.join(below))? {
-            None | Some((_, FileType::Directory)) => Ok(()),
-            Some(_) => self.set_aside(&folder.join(below), &place_aside(folder, at_ns).join(below)),
-        }
     }
 
     /// Makes the changes so far survive a power cut.

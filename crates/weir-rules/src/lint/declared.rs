@@ -5,7 +5,7 @@ use super::Findings;
 use crate::Draft;
 
 /// Each must be quick, since `weir status` runs it, and must name the rule and what to add.
-const CHECKS: &[fn(&Draft, &mut Findings)] = &[save_to_is_a_directory];
+const CHECKS: &[fn(&Draft, &mut Findings)] = &[save_to_is_a_directory, super::stores::are_declared];
 
 pub(crate) fn examine(draft: &Draft) -> Findings {
     let mut findings = Findings::default();

@@ -3,6 +3,7 @@
 pub(crate) mod declared;
 mod dependencies;
 mod steps;
+mod stores;
 
 use crate::finding::{Fault, Span};
 use crate::pattern::Example;

@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures_util::StreamExt;
-use futures_util::future::Either;
+use futures_util::future::{Either, join_all};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::time::{sleep, timeout};
 use weir_core::{Name, NodeId};
 use weir_net::Cluster;
@@ -52,10 +52,26 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     Ok(())
 }
 
-/// The loss of the node that is asked only moves the wait to another.
 async fn wait_for(client: &Client, path: &Name, saved: bool) -> Result<()> {
+    // A script that has removed names from a store cannot end before this wait does.
+    let ask = Ask::EndRemovals { pids: own_ancestors() };
+    let here = folder::nodes_here(&client.cluster).into_iter().filter(|_| saved);
+    let told = join_all(here.map(|node| client.ask::<()>(node.id, &ask)));
+    tokio::select! {
+        never = told.then(|_| std::future::pending()) => never,
+        answer = ask_nodes(client, path, saved) => answer,
+    }
+}
+
+/// This process, and all above it.
+fn own_ancestors() -> Vec<u32> {
     let parent = |&pid: &u32| Some(weir_process::family(pid).ok()?.1).filter(|&parent| parent > 0);
-    let ancestors = Vec::from_iter(std::iter::successors(Some(std::process::id()), parent));
+    std::iter::successors(Some(std::process::id()), parent).collect()
+}
+
+/// The loss of the node that is asked only moves the wait to another.
+async fn ask_nodes(client: &Client, path: &Name, saved: bool) -> Result<()> {
+    let ancestors = own_ancestors();
     let ask = |pid| Ask::Wait { path: path.clone(), saved, pid, ancestors: ancestors.clone() };
     if let Some(node) = node_of_task(&client.cluster) {
         let wait = async { client.ask(node, &ask(Some(own_pid(client, node).await))).await };

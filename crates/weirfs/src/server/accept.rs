@@ -34,21 +34,14 @@ impl Server {
         let each = |path: Name| async move {
             self.accept_one(&path, force).await.map_err(|error| format!("{error:#}"))
         };
-        let ends: Vec<_> = stream::iter(paths).map(each).buffered(FILES_AT_ONCE).collect().await;
-        let failed = Vec::from_iter(ends.iter().flatten().filter_map(|(_, it)| it.clone()));
-        let finished = Box::pin(self.mount.finish_accepted_edits(&failed)).await;
-        let finished = finished.map_err(|it| format!("save_to keeps what its task deleted: {it}"));
-        ends.into_iter()
-            .map(|end| end.and_then(|(count, _)| finished.clone().map(|()| count)))
-            .collect()
+        stream::iter(paths).map(each).buffered(FILES_AT_ONCE).collect().await
     }
 
-    /// For a file, it also gives the generation that had failed.
-    async fn accept_one(&self, path: &Name, force: bool) -> Result<(u64, Option<Generation>)> {
+    async fn accept_one(&self, path: &Name, force: bool) -> Result<u64> {
         let (dir, entry) = self.node.resolve(path, true).await?;
         let file = match entry.kind {
             Kind::File(file) => file,
-            Kind::Dir(dir) => return Ok((self.accept_folders(dir).await?, None)),
+            Kind::Dir(dir) => return self.accept_folders(dir).await,
             Kind::Symlink(_) | Kind::Pipe => bail!("it is not a file"),
         };
         ensure!(matches!(file.current.state, State::Failed(_)), "it has been written again");
@@ -78,7 +71,7 @@ impl Server {
             Ok(_) => draft.writer = None,
             Err(error) => draft.remove(error.to_string()).await,
         }
-        Ok((copied?, Some(file.current.clone())))
+        copied
     }
 }
 

@@ -92,6 +92,9 @@ impl Server {
             Ask::Ready => self.ready().await?,
             Ask::Persist => self.unless_hung(self.node.persist_all()).await??,
             Ask::SaveRepairs => self.node.save_repairs().await?,
+            Ask::EndRemovals { pids } => {
+                self.node.end_removals(|it| it.pid.is_some_and(|pid| pids.contains(&pid))).await
+            }
             Ask::HoldChanges => {
                 let _held = self.node.hold_changes().await;
                 reply.send(&()).await?;
@@ -121,6 +124,10 @@ impl Server {
                 return reply.send(&self.mount.is_filling(&path, is_empty, &except)).await;
             }
             Ask::Wait { path, saved, pid, ancestors } => {
+                if let Some(pid) = pid.filter(|_| saved) {
+                    // Its task cannot end before this wait does.
+                    self.mount.end_removals_of(pid).await;
+                }
                 let wait = |task| self.wait_filled((&path, saved), task, &ancestors);
                 match pid {
                     Some(pid) => self.mount.wait_for(pid, &path, wait).await??,

@@ -1,5 +1,7 @@
 //! `weir wait --saved`, and the mark by which `weir down` knows that results may be unsaved.
 
+mod leftovers;
+
 use std::collections::hash_map::Entry as Slot;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::Path;
@@ -46,7 +48,11 @@ impl Server {
         if let Some(why) = self.node.pipeline().unserved_within(path) {
             bail!("{why}, and run `weir apply`");
         }
-        if !path.is_empty() && !self.is_deleted_for_saving(path, caller).await? {
+        if path.is_empty() {
+            // What is on its way may be in the copy by then.
+            drop(self.node.await_saved(path).await);
+            Box::pin(self.check_leftovers()).await?;
+        } else if !self.is_deleted_for_saving(path, caller).await? {
             Box::pin(self.wait(path, false, caller)).await?;
             self.prepare(path).await?;
         }

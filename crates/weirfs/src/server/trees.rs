@@ -117,21 +117,26 @@ impl Server {
     pub(super) async fn remove(&self, path: &Name, recursive: bool) -> Result<u64> {
         ensure!(!path.is_empty(), "it is the top of the mount; name what is in it");
         self.node.finish_moves().await?;
-        let (dir, Entry { kind, .. }) = match self.node.resolve(path, true).await {
+        let (dir, entry) = match self.node.resolve(path, true).await {
             Ok(found) => found,
             Err(missing) => match self.node.give_up_lost(path).await? {
                 0 => return Err(missing.into()),
                 count => return Ok(count),
             },
         };
-        let name = Name::from(path.split().1);
-        let Kind::Dir(child) = kind else {
+        ensure!(recursive || !matches!(entry.kind, Kind::Dir(_)), "it is a directory; add -r");
+        let found = Walked { dir, path: path.clone(), entry };
+        self.node.remove_by_command(&found, self.remove_found(&found)).await?
+    }
+
+    async fn remove_found(&self, Walked { dir, path, entry }: &Walked) -> Result<u64> {
+        let (dir, name) = (*dir, Name::from(path.split().1));
+        let Kind::Dir(child) = entry.kind else {
             self.will_vacate([path.clone()]).await?;
             self.node.call(Request::Shard(dir.shard(), ShardOp::Unlink { dir, name })).await?;
             self.node.excuse_lost(path).await?;
             return Ok(1);
         };
-        ensure!(recursive, "it is a directory; add -r");
         if self.node.pipeline().keeps_until() {
             let has_bytes = |entry: &Entry| entry.generations().any(|it| !it.holders.is_empty());
             let mut files = Vec::new();

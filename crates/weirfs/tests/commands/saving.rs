@@ -8,14 +8,30 @@ use crate::{WEIR, assert_says};
 
 const PIPELINE: &str = r#"
 [[files]]
-path    = "out/**"
+path    = "out/*"
 commit  = "exit"
 save_to = "results"
 
 [[files]]
-path    = "closed/**"
+path    = "out/*/**"
+commit  = "exit"
+save_to = "results"
+
+[[files]]
+path    = "closed/*"
 commit  = "close"
 save_to = "results"
+
+[[files]]
+path    = "closed/*/**"
+commit  = "close"
+save_to = "results"
+
+[[files]]
+path     = "nights/**"
+commit   = "exit"
+save_to  = "results"
+separate = true
 "#;
 
 fn cluster() -> Cluster {
@@ -184,20 +200,22 @@ fn a_file_that_was_cut_short_is_saved_with_a_note_until_it_is_whole() {
 fn a_folder_of_results_keeps_those_of_earlier_nights() {
     let cluster = cluster();
     for night in [1, 2] {
-        let line = format!("mkdir out/all; echo a > out/all/a{night}; echo b > out/all/b{night}");
+        let line = format!(
+            "mkdir -p nights/all; echo a > nights/all/a{night}; echo b > nights/all/b{night}"
+        );
         cluster.task(0, "image", &line).succeeds();
-        cluster.shell(1, "rm -r out/all").succeeds();
+        cluster.shell(1, "rm -r nights/all").succeeds();
     }
-    cluster.task(0, "image", "mkdir out/all; echo again > out/all/a1").succeeds();
+    cluster.task(0, "image", "mkdir -p nights/all; echo again > nights/all/a1").succeeds();
     assert!(
         !cluster
-            .task(0, "image", "mkdir out/failed; ln -s x out/link; false")
+            .task(0, "image", "mkdir nights/failed; ln -s x nights/link; false")
             .wait()
             .status
             .success()
     );
     assert_eq!(
-        saved(&cluster, "out"),
+        saved(&cluster, "nights"),
         ["all/", "all/a1: again", "all/a2: a", "all/b1: b", "all/b2: b"]
     );
 }

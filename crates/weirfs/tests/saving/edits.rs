@@ -1,6 +1,8 @@
-//! What is deleted from a product leaves its copy, whichever attempt deleted it and wherever the copy is.
+//! What is removed from a store leaves its copy, whoever removes it and however that ends.
 
 use super::*;
+
+const WHOLE: [&str; 4] = ["a: 1", "b: 1", "c: 1", "sub/d: 1"];
 
 fn with_store() -> Cluster {
     let cluster = cluster();
@@ -9,44 +11,153 @@ fn with_store() -> Cluster {
     cluster
 }
 
-fn apply_target(cluster: &Cluster, folder: &str) {
-    let (rules, folder) = (cluster.root().join("new.toml"), cluster.root().join(folder));
-    fs::write(&rules, PIPELINE.replace("\"results\"", &format!("{folder:?}"))).unwrap();
-    cluster.weir(&["apply", rules.to_str().unwrap()]).succeeds();
+fn apply(cluster: &Cluster, rules: &str) {
+    let file = cluster.root().join("new.toml");
+    fs::write(&file, rules).unwrap();
+    cluster.weir(&["apply", file.to_str().unwrap()]).succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
 }
 
+fn apply_target(cluster: &Cluster, folder: &str) {
+    apply(cluster, &PIPELINE.replace("\"results\"", &format!("{:?}", cluster.root().join(folder))));
+}
+
+fn without_notes(mut saved: Vec<String>) -> Vec<String> {
+    saved.retain(|it| !it.contains("cut-short"));
+    saved
+}
+
 #[test]
-fn what_an_attempt_deleted_before_its_node_died_is_set_aside_by_its_retry() {
+fn what_an_attempt_deleted_before_its_node_died_is_set_aside() {
     let (cluster, line) = (with_store(), "rm -rf out/z/{b,sub}; echo 2 > out/z/e");
     let mut first = named_task(&cluster, 2, "z", &format!("{line}; echo deleted; read -r"));
     first.wait_for_output("deleted");
     cluster.kill(2);
     cluster.wait_state(1, "out/z/e", "failed");
-    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "b: 1", "c: 1", "sub/d: 1"]);
-    named_task(&cluster, 1, "z", line).succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "c: 1"]);
+    assert_eq!(set_aside(&cluster, "out/z"), ["b: 1", "sub/d: 1"]);
+    named_task(&cluster, 1, "z", &format!("rm out/z/e; {line}")).succeeds();
     assert_eq!(saved(&cluster, "out/z"), ["a: 1", "c: 1", "e: 2"]);
+}
+
+#[test]
+fn so_it_is_after_a_crash_of_all_nodes_though_it_had_yet_to_be_saved() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "make", "mkdir out/z; echo 1 | tee out/z/{a,b}; sync out/z/{a,b}").succeeds();
+    let mut task = cluster.task(1, "flag", "rm out/z/a; echo deleted; read -r");
+    task.wait_for_output("deleted");
+    cluster.kill_together(&[0, 1, 2]);
+    cluster.restart();
+    cluster.wait_healthy();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "out/z"), ["b: 1"]);
+    assert_eq!(set_aside(&cluster, "out/z"), ["a: 1"]);
 }
 
 #[test]
 fn a_folder_that_a_retry_makes_where_its_task_has_removed_one_is_a_new_version() {
     let cluster = with_store();
     named_task(&cluster, 0, "z", "rm -rf out/z; false").fails();
+    assert_eq!(saved(&cluster, "out/z"), WHOLE);
     named_task(&cluster, 1, "z", "rm -rf out/z; mkdir out/z; echo 2 > out/z/e").succeeds();
     assert_eq!(saved(&cluster, "out/z"), ["e: 2"]);
 }
 
 #[test]
-fn what_a_task_only_cleared_stays_saved_when_it_runs_again() {
-    let cluster = with_store();
-    named_task(&cluster, 0, "z", "rm out/z/a; false").fails();
-    named_task(&cluster, 1, "z", "rm out/z/b").succeeds();
-    named_task(&cluster, 1, "z", "echo 2 > out/z/e").succeeds();
-    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "b: 1", "c: 1", "e: 2", "sub/d: 1"]);
+fn a_removal_counts_whoever_makes_it_and_however_that_ends() {
+    let cluster = cluster();
+    let make =
+        "mkdir -p out/z/{sub,dir}; echo 1 | tee out/z/{a,b,c,d,e,f,g,sub/1,dir/1}; ln -s a out/z/l";
+    cluster.task(0, "make", make).succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.task(1, "clear", "rm out/z/{a,l}").succeeds();
+    cluster.task(2, "clear", "rm out/z/b; false").fails();
+    cluster.task(0, "clear", "rm out/z/c; kill -9 $$").fails();
+    cluster.shell(1, "rm out/z/d; mv out/z/{e,dir} other").succeeds();
+    cluster.weir(&["rm", "-r", "out/z/f", "out/z/sub"]).succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["g: 1"]);
+    for name in ["a", "b", "c", "d", "e", "f", "sub/1", "dir/1"] {
+        assert_eq!(set_aside(&cluster, &format!("out/z/{name}")), [": 1"], "{name}");
+    }
 }
 
 #[test]
-fn a_product_whose_makers_files_have_all_been_rewritten_is_still_one() {
+fn the_copy_of_a_store_that_is_removed_whole_stays() {
+    let cluster = cluster();
+    let make = "mkdir -p out/{1..5}/sub; echo 1 | tee out/{1..5}/{a,b,c,sub/d}";
+    cluster.task(0, "make", make).succeeds();
+    cluster.task(1, "clear", "rm -r out/1/*; rmdir out/1; rm out/2/a; mv out/2 other").succeeds();
+    cluster
+        .shell(2, "rm -r out/3; python3 -c 'import shutil; shutil.rmtree(\"out/4\")'")
+        .succeeds();
+    cluster.weir(&["rm", "-r", "out/5"]).succeeds();
+    for store in 1..=5 {
+        assert_eq!(saved(&cluster, &format!("out/{store}")), WHOLE, "{store}");
+    }
+    assert_eq!(set_aside(&cluster, ""), [""; 0]);
+}
+
+#[test]
+fn a_removal_stands_though_the_next_command_removes_the_store() {
+    let cluster = with_store();
+    begin_outage(&cluster);
+    cluster.shell(1, "rm out/z/a; rm -r out/z").succeeds();
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "out/z"), WHOLE[1..]);
+}
+
+#[test]
+fn a_wait_lasts_until_the_remover_has_ended() {
+    let cluster = with_store();
+    let mut task = cluster.task(1, "flag", "rm out/z/a; echo deleted; read -r");
+    task.wait_for_output("deleted");
+    for path in ["out", "out/z/sub"] {
+        assert_says(&cluster.weir(&["wait", "--saved", path, "--timeout=1s"]).fails(), "timed out");
+    }
+    cluster.task(2, "image", "echo 2 > out/sky").succeeds();
+    cluster.weir(&["wait", "--saved", "out/sky"]).succeeds();
+    assert_eq!(contents(&archive(&cluster).join("out/z")), WHOLE);
+    task.send_line("");
+    task.succeeds();
+    assert_eq!(saved(&cluster, "out/z"), WHOLE[1..]);
+}
+
+#[test]
+fn a_remover_can_wait_for_the_copy_itself() {
+    let cluster = with_store();
+    let look = "$WEIR wait --saved out/z; echo $(ls $SCRATCH/../results/out/z)";
+    assert_eq!(cluster.task(1, "flag", &format!("rm out/z/a; {look}")).succeeds(), "b c sub\n");
+    let script = format!("python3 -c 'import os; os.remove(\"out/z/b\"); os.system(\"{look}\")'");
+    assert_eq!(cluster.shell(2, &script).succeeds(), "c sub\n");
+}
+
+#[test]
+fn a_discard_follows_the_removals_of_a_task_that_still_runs() {
+    let cluster = with_store();
+    let mut task = cluster.task(1, "flag", "rm out/z/a; cd /; echo deleted; read -r");
+    task.wait_for_output("deleted");
+    cluster.weir(&["down", "--discard"]).succeeds();
+    assert_eq!(contents(&archive(&cluster).join("out/z")), WHOLE[1..]);
+}
+
+#[test]
+fn a_file_that_is_restored_after_a_failed_move_is_in_the_copy_again() {
+    let cluster = cluster();
+    cluster.task(0, "make", "mkdir closed/z out/z; echo 1 | tee closed/z/{a,b} out/z/c").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster
+        .task(1, "flag", "mv closed/z/a out/z; echo 2 >> out/z/a; echo 2 > out/z/c; false")
+        .fails();
+    assert_eq!(saved(&cluster, "closed/z"), ["b: 1"]);
+    cluster.weir(&["salvage", "--restore", "out/z"]).succeeds();
+    let mount = cluster.shell(2, "cd closed; grep -r . z | sed 's/:/: /' | sort").succeeds();
+    assert_eq!(saved(&cluster, "closed"), Vec::from_iter(mount.lines()));
+    assert_eq!(saved(&cluster, "out"), contents(&cluster.path(2, "out")));
+}
+
+#[test]
+fn a_store_whose_makers_files_have_all_been_rewritten_is_still_one() {
     let cluster = with_store();
     cluster.task(1, "calibrate", "echo 2 | tee out/z/{a,b,c,sub/d}").succeeds();
     cluster.task(2, "flag", "rm out/z/{b,c}; echo 3 > out/z/a").succeeds();
@@ -69,9 +180,10 @@ fn a_target_that_the_rules_name_again_loses_what_was_deleted_meanwhile() {
 }
 
 #[test]
-fn another_tasks_result_in_a_nights_folder_stays_saved() {
+fn separate_results_stay_saved_until_the_rules_make_their_folder_a_store() {
     for (rule, name) in [("out/**", "log"), ("out/*", "mosaic")] {
-        let rules = format!("files = [{{ path = '{rule}', save_to = 'results' }}]");
+        let rules =
+            format!("files = [{{ path = '{rule}', save_to = 'results', separate = true }}]");
         let cluster = start(Cluster::builder(WEIR, &rules));
         cluster.task(0, "setup", "mkdir out/night; echo 1 | tee out/night/{config,log}").succeeds();
         cluster.task(0, "image", "mkdir out/night/2; echo 2 > out/night/2/image").succeeds();
@@ -79,28 +191,31 @@ fn another_tasks_result_in_a_nights_folder_stays_saved() {
             .task(1, "mosaic", &format!("echo 3 > out/night/{name}; rm -r out/night/2"))
             .succeeds();
         assert_eq!(saved(&cluster, "out/night/2"), ["image: 2"], "under {rule}");
+        apply_target(&cluster, "results");
+        assert_eq!(saved(&cluster, "out"), contents(&cluster.path(2, "out")), "after {rule}");
     }
 }
 
 #[test]
-fn what_a_failed_edit_deleted_leaves_the_copy_once_it_is_accepted() {
-    let cluster = with_store();
-    cluster.task(0, "flag", "rm out/z/a; echo 2 > out/z/e; false").fails();
-    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "b: 1", "c: 1", "sub/d: 1"]);
+fn what_any_failed_attempt_deleted_is_out_of_the_copy_once_the_last_is_accepted() {
+    let (cluster, edit) = (with_store(), "rm -f out/z/a; echo 2 > out/z/e; false");
+    named_task(&cluster, 0, "z", edit).fails();
+    named_task(&cluster, 1, "z", edit).fails();
     cluster.weir(&["accept", "out/z"]).succeeds();
-    // This one only clears.
-    cluster.task(1, "clear", "rm out/z/b; false").fails();
-    let mut saved = saved(&cluster, "out/z");
-    saved.retain(|it| !it.contains("cut-short"));
-    assert_eq!(saved, ["b: 1", "c: 1", "e: 2", "sub/d: 1"]);
+    assert_eq!(without_notes(saved(&cluster, "out/z")), ["b: 1", "c: 1", "e: 2", "sub/d: 1"]);
+    // Its note goes with it.
+    cluster.task(1, "clear", "rm out/z/e").succeeds();
+    assert_eq!(saved(&cluster, "out/z"), WHOLE[1..]);
 }
 
 #[test]
 fn what_a_failed_task_deleted_does_not_take_a_later_result_of_that_name() {
     let cluster = with_store();
+    begin_outage(&cluster);
     cluster.task(0, "image", "rm out/z/a; echo 2 > out/z/b; false").fails();
     cluster.task(0, "image", "echo 3 | tee out/z/{a,b}").succeeds();
-    cluster.task(1, "ship", "rm out/z/a").succeeds();
+    cluster.task(1, "ship", "rm -r out/z").succeeds();
+    end_outage(&cluster);
     assert_eq!(saved(&cluster, "out/z"), ["a: 3", "b: 3", "c: 1", "sub/d: 1"]);
 }
 
@@ -111,29 +226,24 @@ fn a_store_that_several_tasks_have_filled_loses_what_is_deleted_from_it() {
     cluster.task(0, "fill", "echo 1 > out/z/a").succeeds();
     cluster.task(1, "fill", "echo 1 > out/z/b").succeeds();
     cluster.task(2, "flag", "rm out/z/b; echo 2 > out/z/c").succeeds();
-    let saved = saved(&cluster, "out/z");
-    let check = || assert_eq!(saved, ["a: 1", "c: 2"]);
-    weir_testkit::known_bug("folder-is-not-known-for-one-product", check);
+    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "c: 2"]);
 }
 
 #[test]
 fn so_does_one_that_is_made_again_under_a_rule_that_spells_it_out() {
-    let rules = "files = [{ path = 'out/z/**', save_to = 'results' }]";
+    let rules = "files = [{ path = 'out/z', save_to = 'results' }]";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster.task(0, "make", "mkdir out/z; echo 1 | tee out/z/{a,b}").succeeds();
     cluster.task(1, "make", "rm -r out/z; mkdir out/z; echo 2 > out/z/c").succeeds();
-    let saved = saved(&cluster, "out/z");
-    weir_testkit::known_bug("folder-is-not-known-for-one-product", || assert_eq!(saved, ["c: 2"]));
+    assert_eq!(saved(&cluster, "out/z"), ["c: 2"]);
 }
 
 #[test]
 fn and_one_that_is_changed_outside_weir_run() {
     let cluster = with_store();
     let edit = "import os; os.remove('out/z/b'); open('out/z/a', 'w').write('2')";
-    cluster.shell(0, &format!("python3 -c \"{edit}\"")).succeeds();
-    let saved = saved(&cluster, "out/z");
-    let check = || assert_eq!(saved, ["a: 2", "c: 1", "sub/d: 1"]);
-    weir_testkit::known_bug("folder-is-not-known-for-one-product", check);
+    cluster.shell(0, &format!("python3 -c \"{edit}\"; $WEIR wait out/z/a")).succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["a: 2", "c: 1", "sub/d: 1"]);
 }
 
 #[test]
@@ -141,9 +251,7 @@ fn and_one_whose_failed_edit_another_command_finishes() {
     let cluster = with_store();
     cluster.task(0, "flag", "rm out/z/a; echo 2 > out/z/e; false").fails();
     cluster.task(1, "flag", "rm -f out/z/a; echo 3 > out/z/e").succeeds();
-    let saved = saved(&cluster, "out/z");
-    let check = || assert_eq!(saved, ["b: 1", "c: 1", "e: 3", "sub/d: 1"]);
-    weir_testkit::known_bug("folder-is-not-known-for-one-product", check);
+    assert_eq!(saved(&cluster, "out/z"), ["b: 1", "c: 1", "e: 3", "sub/d: 1"]);
 }
 
 #[test]
@@ -151,7 +259,5 @@ fn and_one_that_loses_a_part_that_another_task_has_added() {
     let cluster = with_store();
     cluster.task(1, "add", "mkdir out/z/more; echo 2 | tee out/z/more/{0,1}").succeeds();
     cluster.task(2, "drop", "rm -r out/z/more; echo 3 > out/z/a").succeeds();
-    let saved = saved(&cluster, "out/z");
-    let check = || assert_eq!(saved, ["a: 3", "b: 1", "c: 1", "sub/d: 1"]);
-    weir_testkit::known_bug("folder-is-not-known-for-one-product", check);
+    assert_eq!(saved(&cluster, "out/z"), ["a: 3", "b: 1", "c: 1", "sub/d: 1"]);
 }

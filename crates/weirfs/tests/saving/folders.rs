@@ -1,4 +1,4 @@
-//! Folders that are one product, and never mix two versions.
+//! Stores, whose copies never mix two versions.
 
 use super::*;
 
@@ -79,7 +79,7 @@ fn a_retry_goes_on_with_its_first_attempts_folder() {
 }
 
 #[test]
-fn what_a_task_deletes_from_a_folder_that_it_changes_is_set_aside() {
+fn what_a_task_deletes_from_a_store_is_set_aside() {
     let cluster = cluster();
     let line =
         "mkdir -p out/{changed,cleared}/c; echo old | tee out/{changed,cleared}/{meta,c/0,c/1}";
@@ -87,7 +87,8 @@ fn what_a_task_deletes_from_a_folder_that_it_changes_is_set_aside() {
     cluster.task(1, "image", "rm out/{changed,cleared}/c/1; echo new > out/changed/c/0").succeeds();
     assert_eq!(saved(&cluster, "out/changed"), ["c/0: new", "meta: old"]);
     assert_eq!(set_aside(&cluster, "out/changed/c/1"), [": old"]);
-    assert_eq!(saved(&cluster, "out/cleared"), ["c/0: old", "c/1: old", "meta: old"]);
+    assert_eq!(saved(&cluster, "out/cleared"), ["c/0: old", "meta: old"]);
+    assert_eq!(set_aside(&cluster, "out/cleared/c/1"), [": old"]);
 }
 
 #[test]
@@ -142,13 +143,14 @@ fn a_file_or_link_that_replaces_a_folder_stays_however_much_is_owed() {
 }
 
 #[test]
-fn a_folder_that_many_tasks_write_joins_what_is_saved() {
+fn a_store_that_is_made_again_is_a_new_version_whoever_fills_it() {
     let cluster = cluster();
     cluster.task(0, "image", "mkdir out/all; echo 1 | tee out/all/{a,b,c}").succeeds();
     cluster.weir(&["rm", "-r", "out/all"]).succeeds();
     cluster.shell(0, "mkdir out/all").succeeds();
     cluster.task(1, "image", "echo 2 | tee out/all/{a,b}").succeeds();
-    assert_eq!(saved(&cluster, "out/all"), ["a: 2", "b: 2", "c: 1"]);
+    assert_eq!(saved(&cluster, "out/all"), ["a: 2", "b: 2"]);
+    assert_eq!(set_aside(&cluster, "out/all"), ["a: 1", "b: 1", "c: 1"]);
 }
 
 #[test]
@@ -205,7 +207,7 @@ fn what_a_task_removes_with_weir_rm_leaves_its_products_copy() {
 #[test]
 fn a_listed_reader_can_so_remove_a_folder_that_has_failed_or_not_fired() {
     let rules = "directories = [{ path = 'out/*', writer = 'w', readers = ['r'], commit = 'exit' }]
-        files = [{ path = 'out/**', writer = 'w', readers = ['r'], save_to = 'results' }]";
+        files = [{ path = 'out/**', writer = 'w', readers = ['r'], save_to = 'results', separate = true }]";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster.task(0, "w", "mkdir -p out/a/sub out/b; echo 1 | tee out/{a,a/sub,b}/0").succeeds();
     cluster.task(0, "w", "echo 1 > out/b/1; false").fails();
@@ -260,10 +262,10 @@ fn a_failed_task_does_not_save_its_input_under_its_results_name() {
 }
 
 #[test]
-fn a_folder_is_one_product_under_a_rule_for_all_that_is_in_each() {
-    let rules = "files = [{ path = 'out/*.zarr/**', save_to = 'results' }]";
+fn a_store_may_have_another_rule_for_all_that_is_in_it() {
+    let rules = "files = [{ path = 'out/*.zarr/**', save_to = 'results' }, { path = 'out/*.zarr', save_to = 'results' }]";
     let cluster = start(Cluster::builder(WEIR, rules));
-    let write = "mkdir out/{a,b}.zarr; echo 1 | tee out/{a,b}.zarr/{0,1} out/file.zarr";
+    let write = "mkdir out/{a,b}.zarr; echo 1 | tee out/{a,b}.zarr/{0,1} out/file";
     cluster.task(0, "image", write).succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
     let again = "rm -r out/a.zarr out/b.zarr/1; mkdir out/a.zarr; echo 2 | tee out/{a,b}.zarr/0";
@@ -344,15 +346,12 @@ fn a_file_that_its_task_renamed_and_back_is_saved_though_another_deletes_it() {
 }
 
 #[test]
-fn an_empty_folder_is_saved_when_another_task_redoes_a_failed_ones_work() {
+fn a_wait_does_not_pass_over_an_empty_folder_when_another_task_redoes_a_failed_ones_work() {
     let cluster = cluster();
     let line = "mkdir -p out/a/empty; echo 1 > out/a/f";
     cluster.task(0, "image", &format!("{line}; exit 1")).fails();
     cluster.task(1, "image", line).succeeds();
-    weir_testkit::racing_bug("redone-work-leaves-an-empty-folder-unsaved", || {
-        let waiting = cluster.spawn_weir(&["wait", "--saved"]);
-        if waiting.wait_within(std::time::Duration::from_secs(10)).status.success() {
-            assert_eq!(contents(&archive(&cluster).join("out/a")), ["empty/", "f: 1"]);
-        }
-    });
+    assert_says(&cluster.weir(&["wait", "--saved"]).fails(), "out/a/empty is not saved");
+    cluster.weir(&["accept", "out/a"]).succeeds();
+    assert_eq!(saved(&cluster, "out/a"), ["empty/", "f: 1"]);
 }

@@ -20,13 +20,23 @@ use weir_testkit::{Builder, Cluster, Running};
 
 const WEIR: &str = env!("CARGO_BIN_EXE_weir");
 
+/// Each folder in `out` and `closed` is a store.
 const PIPELINE: &str = r#"
 [[files]]
-path    = "out/**"
+path    = "out/*"
 save_to = "results"
 
 [[files]]
-path    = "closed/**"
+path    = "out/*/**"
+save_to = "results"
+
+[[files]]
+path    = "closed/*"
+commit  = "close"
+save_to = "results"
+
+[[files]]
+path    = "closed/*/**"
 commit  = "close"
 save_to = "results"
 "#;

@@ -43,7 +43,8 @@ fn the_archive_equals_its_model_on_another() {
 
 fn run(seed: u64) {
     let rule = |(area, commit)| {
-        format!("[[files]]\npath = '{area}/**'\ncommit = {commit}\nsave_to = 'results'\n")
+        let rest = format!("commit = {commit}\nsave_to = 'results'");
+        format!("[[files]]\npath = '{area}/*'\n{rest}\n[[files]]\npath = '{area}/*/**'\n{rest}\n")
     };
     let cluster =
         start(Cluster::builder(WEIR, &AREAS.map(rule).concat()).nodes(4).arg("--shards=4"));
@@ -150,7 +151,6 @@ impl Night {
         self.files.insert(path, text);
     }
 
-    /// Every version has `meta` and at least one more file, so it takes the place of the last.
     fn make_product(&mut self, area: &str, text: &str) {
         let top = format!("{area}/p");
         let mut parts = BTreeSet::from(["meta".to_owned()]);

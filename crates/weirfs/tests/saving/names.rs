@@ -38,10 +38,11 @@ fn rename_freed_folder_and(wait: &[&str]) {
 /// Each file in `raw/in` has its name for its text, and is saved and freed. `results` is then out of reach.
 pub fn with_freed_files(names: &str) -> Cluster {
     let rule = |top, save_to| {
-        format!(
-            "[[files]]\npath = '{top}/**'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
+        let rest = format!(
+            "writer = 'ingest'\nreaders = ['calibrate']\n\
              commit = 'close'\nkeep = 'until-read'\nsave_to = '{save_to}'\n"
-        )
+        );
+        format!("[[files]]\npath = '{top}/*'\n{rest}[[files]]\npath = '{top}/*/**'\n{rest}")
     };
     let rules = rule("raw", "results") + &rule("other", "bad") + &rule("closed", "third");
     let cluster = start(Cluster::builder(WEIR, &rules));

@@ -7,7 +7,9 @@ use weir_testkit::wait_until;
 use super::names::with_freed_files;
 use super::*;
 
-const RULES: &str = "[[files]]\npath = 'raw/**'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
+const RULES: &str = "[[files]]\npath = 'raw/*'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
+                     commit = 'close'\nkeep = 'until-read'\nsave_to = 'results'\n\
+                     [[files]]\npath = 'raw/*/**'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
                      commit = 'close'\nkeep = 'until-read'\nsave_to = 'results'\n";
 
 #[track_caller]

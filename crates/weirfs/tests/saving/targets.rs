@@ -125,7 +125,7 @@ fn a_folder_that_hangs_holds_up_no_other_and_is_reported() {
     hung.pause(0);
     write_logs_and_save_an_image(&cluster);
     wait_until("a report", || problems(&cluster).contains("has not answered"));
-    fs::write(cluster.root().join("sound.toml"), PIPELINE.replace("out/**", "out/sky")).unwrap();
+    fs::write(cluster.root().join("sound.toml"), PIPELINE.replace("out/*", "out/sky")).unwrap();
     cluster.weir(&["apply", "sound.toml"]).succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
     wait_until("the report to go", || !problems(&cluster).contains("has not answered"));
@@ -154,7 +154,10 @@ fn a_folder_that_replaces_a_saved_link_leaves_what_that_led_to() {
 
 #[test]
 fn links_with_the_names_of_the_savers_own_folders_are_not_followed() {
-    let cluster = start(Cluster::builder(WEIR, "[[files]]\npath = '**'\nsave_to = 'results'"));
+    let cluster = start(Cluster::builder(
+        WEIR,
+        "[[files]]\npath = '**'\nsave_to = 'results'\nseparate = true",
+    ));
     let (own, before) = private_folder(&cluster);
     // An earlier saver made its drafts in a folder that was named after the file's CRC-32C.
     let links = "for name in .weir-{c1d04330,replaced}; do ln -s $SCRATCH/own $name; done";

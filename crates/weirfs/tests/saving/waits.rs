@@ -44,7 +44,7 @@ fn a_wait_follows_a_file_from_shard_to_shard() {
 #[test]
 fn a_wait_for_what_no_rule_saves_is_refused() {
     let rules = "[[files]]\npath = 'out/*-psf.fits'\nwriter = 'image'\nreaders = ['clean']\n\
-                 [[files]]\npath = 'out/**.fits'\nsave_to = 'results'";
+                 [[files]]\npath = 'out/**.fits'\nsave_to = 'results'\nseparate = true";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster
         .task(0, "image", "mkdir out/d; echo a | tee out/{a.fits,a-psf.fits,a.png,d/a}")

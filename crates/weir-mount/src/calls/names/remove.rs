@@ -39,12 +39,12 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
     call.logged(&place.path, removals.all_logged()).await?;
     notes::will_remove(call, &place).await?;
     Box::pin(taking::will_remove(call, &place)).await?;
+    let removal = Box::pin(thinning::begin(call, &place, entry.as_ref(), false)).await?;
     let removed = call.fs.node.rmdir(place.dir, place.name.clone());
     let removed = call.logged(&place.path, removed).await?;
+    // Even if it was refused, since a name that is still there at the end keeps its copy.
+    call.logged(&place.path, thinning::took(removal, &place, entry.as_ref())).await?;
     removed.map_err(|refusal| Why::from(refusal).at(&place.path))?;
-    if let Some(entry) = &entry {
-        thinning::note(call, &place, entry).await?;
-    }
     deleted(call, &place, entry).await
 }
 
@@ -69,9 +69,7 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
         entry.generations().any(|generation| !generation.twins.is_empty())
             || saving::may_withdraw(call, &place, entry)
     };
-    if let Some(entry) = &entry {
-        thinning::note(call, &place, entry).await?;
-    }
+    let removal = Box::pin(thinning::begin(call, &place, entry.as_ref(), hold.is_some())).await?;
     match entry {
         Some(entry) if process.removals.is_emptying(place.dir) && !has_sequel(&entry) => {
             let turn = call.wait(&place.path, Awaited::Cluster, process.removals.place()).await?;
@@ -82,12 +80,14 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
                     Ok(_) => {}
                     Err(refusal) => tracing::info!("cannot remove {}: {refusal}", place.path),
                 }
+                thinning::took(removal, &place, Some(&entry)).await;
                 drop((hold, turn, pass));
             });
             Ok(())
         }
         entry => {
             call.change(&place, unlink).await?;
+            call.logged(&place.path, thinning::took(removal, &place, entry.as_ref())).await?;
             deleted(call, &place, entry).await
         }
     }

@@ -10,7 +10,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::{notes, places, retry, taking};
 use crate::calls::names::hard_links;
 use crate::calls::names::new_rule::{self, HeldBelow, may_change_rule, must_grow_again};
-use crate::calls::names::{make, remove, saving};
+use crate::calls::names::{make, remove, saving, thinning};
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
@@ -44,7 +44,7 @@ pub(crate) async fn rename(
         }
         _ => HeldBelow::default(),
     };
-    Box::pin(saving::will_move(call, &to, &entry)).await?;
+    let removal = Box::pin(thinning::begin(call, &from, Some(&entry), hold.is_some())).await?;
     let mut terms = call.terms(&to.path);
     let current = entry.file().map(|file| &file.current);
     if let Some(of) = current.filter(|_| hold.is_none())
@@ -66,7 +66,7 @@ pub(crate) async fn rename(
         remove::removed(call, &to, &replaced).await;
     }
     if from != to {
-        saving::moved(call, &from, &to, &entry).await?;
+        saving::moved(call, &from, &to, &entry, removal).await?;
     }
     if let Kind::Dir(_) = entry.kind {
         // The kernel moves its node id too.

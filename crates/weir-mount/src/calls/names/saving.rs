@@ -14,10 +14,9 @@ use weir_core::{
     Request, State, Topic,
 };
 use weir_node::awaiting::Place;
-use weir_node::{Node, Walked};
+use weir_node::{Node, Removal, Walked};
 
 use crate::calls::call::Call;
-use crate::calls::names::thinning::{self, is_product};
 use crate::error::{Result, Why};
 use crate::files::named::NamedFile;
 use crate::fs::Fs;
@@ -39,7 +38,6 @@ pub(crate) async fn made(call: &Call, place: &Place, entry: &Entry) -> Result<()
         let named = call.fs.inodes.named(place.clone(), entry);
         others.len() < REMEMBERED && others.insert(entry.inode, named).is_none()
     };
-    mark_replacing(call, place, entry).await?;
     if is_remembered && task.step.is_some() {
         return Ok(());
     }
@@ -50,33 +48,11 @@ pub(crate) async fn made(call: &Call, place: &Place, entry: &Entry) -> Result<()
 
 /// Follows the removal of a name.
 pub(crate) async fn unmade(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
-    note_removed(call, &place.path, entry);
     if is_lost_unsaved(call, place, entry) {
         let excused = call.logged(&place.path, call.fs.node.excuse_lost(&place.path)).await?;
         excused.map_err(|refusal| Why::from(refusal).at(&place.path))?;
     }
     add_errands(call, &place.path, to_withdraw(call, &place.path, entry)).await
-}
-
-/// Comes before a rename of `entry`.
-pub(crate) async fn will_move(call: &Call, to: &Place, entry: &Entry) -> Result<()> {
-    let (node, mover) = (&call.fs.node, call.identity().attempt);
-    let may_be_others = match &entry.kind {
-        Kind::File(file) => file.current.state.sum().is_some() && !file.current.is_by(mover),
-        kind => matches!(kind, Kind::Dir(_)),
-    };
-    if !may_be_others || !is_product(node, to.path.split().0) {
-        return Ok(());
-    }
-    let noted = call.logged(&to.path, node.note_brought(mover, &to.path)).await?;
-    noted.map_err(|refusal| Why::from(refusal).at_output(&to.path))
-}
-
-fn note_removed(call: &Call, path: &Name, entry: &Entry) {
-    if matches!(entry.kind, Kind::Dir(_)) && is_product(&call.fs.node, path) {
-        let removed = &mut call.process().task.identity.made.names.lock().removed_folders;
-        removed.extend((removed.len() < REMEMBERED).then(|| path.clone()));
-    }
 }
 
 fn is_lost_unsaved(call: &Call, place: &Place, entry: &Entry) -> bool {
@@ -86,12 +62,14 @@ fn is_lost_unsaved(call: &Call, place: &Place, entry: &Entry) -> bool {
 
 /// Follows a rename of what was `entry`. The shards see to what is owed at the new path, but for a link,
 /// and for the links and empty folders of a task that runs.
-pub(crate) async fn moved(call: &Call, from: &Place, to: &Place, entry: &Entry) -> Result<()> {
+pub(crate) async fn moved(
+    call: &Call,
+    from: &Place,
+    to: &Place,
+    entry: &Entry,
+    removal: Option<Removal>,
+) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
-    mark_replacing(call, to, entry).await?;
-    if !task.identity.made.has(entry) {
-        note_removed(call, &from.path, entry);
-    }
     let mut errands = Vec::new();
     if let Kind::Symlink(_) = entry.kind
         && (task.step.is_none() || !task.identity.made.has(entry))
@@ -109,7 +87,9 @@ pub(crate) async fn moved(call: &Call, from: &Place, to: &Place, entry: &Entry) 
         let tree = call.wait(&to.path, Awaited::Cluster, tree).await?;
         let withdrawals = call.logged(&to.path, dated_withdrawals(call, &tree)).await?;
         errands.extend(withdrawals.map_err(|refusal| Why::from(refusal).at_output(&to.path))?);
-        thinning::note_all(call, from, &tree).await?;
+        if let Some(removal) = removal {
+            call.logged(&to.path, removal.took(&tree)).await?;
+        }
     }
     errands.reverse();
     add_errands(call, &to.path, errands).await
@@ -153,22 +133,6 @@ async fn others_leaves(node: &Node, task: &TaskState, to: &Place, entry: &Entry)
         }
     }
     errands
-}
-
-/// A folder comes where this task has removed one, or moved one away.
-async fn mark_replacing(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
-    let Kind::Dir(dir) = entry.kind else { return Ok(()) };
-    if call.identity().is_retry && is_product(&call.fs.node, &place.path) {
-        let recall = thinning::recall(&call.fs.node, &call.process().task);
-        call.logged(&place.path, recall)
-            .await?
-            .map_err(|refusal| Why::from(refusal).at_output(&place.path))?;
-    }
-    if !call.identity().made.names.lock().removed_folders.remove(&place.path) {
-        return Ok(());
-    }
-    let marked = call.logged(&place.path, call.fs.node.mark_replacing(place.dir, dir, &place.path));
-    marked.await?.map_err(|refusal| Why::from(refusal).at_output(&place.path))
 }
 
 /// Takes back what may have been saved of one of this task's own names. The copy of a freed file stays.
@@ -245,7 +209,7 @@ pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Resu
     let strays = Vec::from_iter(unseen.values().map(|named| to_make_if_moved(node, named)));
     let strays: Vec<_> = stream::iter(strays).buffered(LOOKS_AT_ONCE).collect().await;
     errands.extend(strays.into_iter().flatten());
-    thinning::finish(fs, task, errands, |file| has_written(fs, task, file)).await
+    node.add_errands(&errands).await
 }
 
 /// For a link or empty folder that another node may have moved to a saved path, of which this one is not told.

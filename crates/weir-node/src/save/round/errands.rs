@@ -129,6 +129,13 @@ impl Round<'_> {
                 }));
             }
             Action::Protect => Box::new(move |it| it.protect(&path)),
+            Action::Mirror { store } => {
+                if self.saver.node.dir_at(&path, true).await != Some(store) {
+                    return Step::Drop;
+                }
+                let mirror = self.mirror(&path, store, false).await;
+                Box::new(move |it| mirror.apply(it))
+            }
             _ if self.has_name(&path).await => return Step::Drop,
             Action::Withdraw { generation, sum } => match self.why_keep(generation).await {
                 Some(step) => return step,
@@ -139,7 +146,14 @@ impl Round<'_> {
             }
             Action::WithdrawLink { target } => Box::new(move |it| it.withdraw_link(&path, &target)),
             Action::WithdrawFolder => Box::new(move |it| it.withdraw_folder(&path)),
-            Action::SetAside => Box::new(move |it| it.retire(&path)),
+            Action::SetAside => {
+                let note = note_of(&path);
+                let is_own_file = self.has_name(&note).await;
+                Box::new(move |it| {
+                    it.retire(&path)?;
+                    if !is_own_file && it.has_note(&note)? { it.retire(&note) } else { Ok(()) }
+                })
+            }
         })
     }
 

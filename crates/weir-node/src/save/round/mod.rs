@@ -3,6 +3,7 @@
 mod copies;
 mod errands;
 mod folders;
+mod mirror;
 mod outdated;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -205,7 +206,8 @@ impl Round<'_> {
         let gone = self.folders_gone(before).await;
         let answers = self.saver.ask().await?;
         self.departures = Departures::of(&answers);
-        let has_moves = self.saver.had_moves || answers.iter().any(|(_, debts)| debts.has_moves);
+        let may_be_more = self.saver.had_moves
+            || answers.iter().any(|(_, debts)| debts.has_moves || debts.horizon.is_some());
         let arrivals = Vec::from_iter(answers.iter().flat_map(|(_, it)| it.arrivals.clone()));
         let mut debts = merge(answers, &before.iter().map(Debt::key).collect());
         self.drop_void(&mut debts).await;
@@ -217,7 +219,7 @@ impl Round<'_> {
             self.ops.extend(deleted.map(|it| (debt.shard, SavingOp::Overtake(it.generation.id))));
         }
         self.end_contests(&debts, &order);
-        self.review_folders(&debts, &mut order, &gone, has_moves).await?;
+        self.review_folders(&debts, &mut order, &gone, may_be_more).await?;
         let is_due = |(index, debt): &(usize, &Debt)| {
             debt.is_ripe && !debt.is_lost() && !order.waiting.contains(index)
         };
@@ -268,9 +270,6 @@ impl Round<'_> {
 
     /// Whether the mount has anything but an unfinished file at `path`.
     async fn has_name(&self, path: &Name) -> bool {
-        let found = self.saver.node.resolve(path, true).await;
-        found.is_ok_and(|(_, entry)| {
-            entry.file().is_none() || entry.generations().any(|it| it.state.sum().is_some())
-        })
+        self.saver.node.has_finished_name(path).await
     }
 }

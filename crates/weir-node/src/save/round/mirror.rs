@@ -1,0 +1,78 @@
+//! Comparing a store's whole copy with the mount, when it is not known which names the copy has too many.
+
+use std::collections::HashSet;
+use std::io;
+
+use rustix::fs::FileType;
+use weir_core::{DirId, Entry, Generation, Kind, Name, State};
+
+use super::Round;
+use crate::save::likeness::as_stored;
+use crate::save::target::{Target, file_key, link_key, name_key, note_of, place_aside};
+use crate::{Walked, wall_ns};
+
+/// What the mount has of a store.
+pub(super) struct Mirror {
+    top: Name,
+    folders: HashSet<Name>,
+    /// Whatever file has one of these names stays.
+    files: HashSet<Name>,
+    /// So does what has one of these as its [`Target::copy_key`].
+    copies: HashSet<u64>,
+}
+
+impl Round<'_> {
+    /// With `is_resent`, the folder may have another version under any name.
+    pub(super) async fn mirror(&self, top: &Name, store: DirId, is_resent: bool) -> Mirror {
+        let (folders, files, copies) = Default::default();
+        let mut mirror = Mirror { top: top.clone(), folders, files, copies };
+        self.saver.node.walk(store, |found| mirror.add(found, is_resent)).await;
+        mirror
+    }
+}
+
+impl Mirror {
+    fn add(&mut self, Walked { path, entry, .. }: Walked, is_resent: bool) {
+        match &entry.kind {
+            Kind::Dir(_) => drop(self.folders.insert(path)),
+            Kind::Symlink(link) if is_resent => {
+                self.copies.insert(link_key(&path, &link.target));
+            }
+            Kind::Symlink(_) => drop(self.files.insert(path)),
+            Kind::File(_) => {
+                entry.generations().for_each(|it| self.add_file(&path, &entry, it, is_resent))
+            }
+            Kind::Pipe => {}
+        }
+    }
+
+    fn add_file(&mut self, path: &Name, entry: &Entry, file: &Generation, is_resent: bool) {
+        match file.state {
+            State::Committed(sum) if is_resent => {
+                let meta = file.former.as_ref().map_or(entry.meta, |former| former.meta);
+                let keys = as_stored(meta.mtime_ns).map(|at_ns| file_key(path, sum.bytes, at_ns));
+                self.copies.extend(keys);
+            }
+            State::Committed(_) | State::Freed(_) => drop(self.files.insert(path.clone())),
+            _ => return,
+        }
+        self.files.extend(file.is_cut_short().then(|| note_of(path)));
+    }
+
+    /// Sets aside all else that the copy has.
+    pub fn apply(&self, target: &Target) -> io::Result<()> {
+        let mut extra = HashSet::new();
+        for (below, kind) in target.names_below(&self.top)? {
+            let stays = match kind {
+                FileType::Directory => self.folders.contains(&below),
+                _ if self.files.contains(&below) => true,
+                _ => {
+                    target.copy_key(&self.top, &below)?.is_some_and(|it| self.copies.contains(&it))
+                }
+            };
+            let is_stores = target.rules.store_of(&self.top.join(&below)).is_some();
+            extra.extend((is_stores && !stays).then(|| name_key(&below)));
+        }
+        target.set_aside_from(&self.top, &extra, &place_aside(&self.top, wall_ns()))
+    }
+}
