@@ -55,10 +55,8 @@ impl Display for DirCommit {
         match self {
             DirCommit::Files { count, matching } => {
                 write!(f, "at {count} committed file{}", if *count == 1 { "" } else { "s" })?;
-                match matching.as_str() {
-                    "*" => Ok(()),
-                    _ => write!(f, " matching {matching}"),
-                }
+                let matching = matching.as_ref().filter(|it| it.as_str() != "*");
+                matching.map_or(Ok(()), |matching| write!(f, " matching {matching}"))
             }
             DirCommit::Exit => f.write_str("when its writer step succeeds"),
             DirCommit::After(paths) => write!(f, "after {}", joined(paths)),

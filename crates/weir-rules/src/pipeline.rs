@@ -85,6 +85,11 @@ pub struct FileRule {
     // than memory and spill together; no gain in speed was measured. Turn it on for files that only
     // their listed readers need. See journal/freed-names.md and journal/which-task-is-which.md.
     pub keep: Keep,
+    // Off by default, since an output can then free a file that nobody has read. It lets a file be
+    // kept until a later step's output, or a flag; no gain in speed was measured. Turn it on where
+    // each name is used once. See journal/until-frees-what-was-opened.md.
+    /// Its `until` frees whatever has the name when that output commits, opened or not.
+    pub any_version: bool,
     // Off by default, since only the user knows where results belong. The copy outlives the
     // cluster; it gains no speed. Set it for every result that must last. See journal/one-saver.md.
     /// A directory on ordinary storage that gets a copy once the file is committed.
@@ -145,7 +150,11 @@ pub struct DirRule {
 /// When a directory is complete. Counts and lists are never zero or empty.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DirCommit {
-    Files { count: u64, matching: Pattern },
+    /// With no `matching`, it counts every name that does not start with a dot.
+    Files {
+        count: u64,
+        matching: Option<Pattern>,
+    },
     Exit,
     After(Vec<Template>),
 }
@@ -161,6 +170,11 @@ impl Pipeline {
         let rule = self.file_rule(path)?;
         let Keep::Until(template) = &rule.keep else { return None };
         Some(template.expand(&rule.path, path))
+    }
+
+    /// The same, if it frees that file whether or not its task has opened it.
+    pub fn any_version_kept_until(&self, path: &[u8]) -> Option<Vec<u8>> {
+        self.file_rule(path).filter(|rule| rule.any_version).and_then(|_| self.kept_until(path))
     }
 
     /// Whether any file is kept until another commits.
@@ -210,6 +224,14 @@ impl Pipeline {
     /// The first directory rule that matches `path`.
     pub fn dir_rule(&self, path: &[u8]) -> Option<&DirRule> {
         self.directories.iter().find(|rule| rule.path.matches(path))
+    }
+
+    /// Whether a file at `path` counts towards a directory, and nothing says that its name is final.
+    pub fn may_count_as_temporary(&self, path: &[u8]) -> bool {
+        let slash = path.iter().rposition(|&byte| byte == b'/');
+        let (dir, name) = slash.map_or((&path[..0], path), |at| (&path[..at], &path[at + 1..]));
+        self.dir_rule(dir).is_some_and(|rule| rule.lacks_matching() && rule.counts(name))
+            && self.file_rule(path).is_none_or(|rule| rule.path.last_name().contains('*'))
     }
 
     /// The file rules that can match a direct child of `dir`, in order.
@@ -300,14 +322,21 @@ impl DirRule {
         self.stream.covers(step) && self.is_reader(step)
     }
 
+    /// Whether it fires on a count, and does not say of which names.
+    pub fn lacks_matching(&self) -> bool {
+        matches!(self.commit, DirCommit::Files { matching: None, .. })
+    }
+
     /// Whether a file of this name is a member of the directory.
     pub fn counts(&self, name: &[u8]) -> bool {
         let hidden = name.starts_with(b".");
         match &self.commit {
-            DirCommit::Files { matching, .. } => {
+            DirCommit::Files { matching: Some(matching), .. } => {
                 (!hidden || matching.asks_for_dot_names()) && matching.matches(name)
             }
-            DirCommit::Exit | DirCommit::After(_) => !hidden,
+            DirCommit::Files { matching: None, .. } | DirCommit::Exit | DirCommit::After(_) => {
+                !hidden
+            }
         }
     }
 }

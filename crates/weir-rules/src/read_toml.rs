@@ -114,6 +114,8 @@ fn file_rule(table: &Table) -> Result<FileRule, Fault> {
     }
     let readers = table.read("readers", step_names)?.unwrap_or_default();
     let commit = table.read("commit", |node| file_commit(node, &path))?;
+    let (keep, any_version) =
+        table.read("keep", |node| keep(node, &path, &readers))?.unwrap_or_default();
     Ok(FileRule {
         writer: table.read("writer", step_name)?,
         commit_is_default: commit.is_none(),
@@ -121,7 +123,8 @@ fn file_rule(table: &Table) -> Result<FileRule, Fault> {
         stream: table.read("stream", |node| stream(node, &readers))?.unwrap_or_default(),
         poll: table.read("poll", |node| poll(node, &readers))?.unwrap_or_default(),
         short_reads: table.read("short_reads", Node::flag)?.unwrap_or_default(),
-        keep: table.read("keep", |node| keep(node, &path, &readers))?.unwrap_or_default(),
+        keep,
+        any_version,
         save_to: table.read("save_to", save_to)?,
         separate: table.read("separate", Node::flag)?.unwrap_or_default(),
         await_folders: table.read("await_folders", Node::flag)?.unwrap_or(true),
@@ -276,7 +279,7 @@ fn dir_commit(node: &Node, path: &Pattern) -> Result<DirCommit, Fault> {
             match (table.get("files"), table.get("matching"), table.get("after")) {
                 (Some(count), names, None) => Ok(DirCommit::Files {
                     count: count.count()?,
-                    matching: names.map_or_else(|| Ok(Pattern::any_name()), matching)?,
+                    matching: names.map(matching).transpose()?,
                 }),
                 (None, None, Some(paths)) => after(paths, path).map(DirCommit::After),
                 _ => Err(node.fault(
@@ -334,20 +337,23 @@ fn poll(node: &Node, readers: &[String]) -> Result<Vec<String>, Fault> {
     }
 }
 
-fn keep(node: &Node, path: &Pattern, readers: &[String]) -> Result<Keep, Fault> {
+/// With its `any_version`.
+fn keep(node: &Node, path: &Pattern, readers: &[String]) -> Result<(Keep, bool), Fault> {
     match &node.value {
         Value::Text(word) => match word.as_str() {
-            "until-deleted" => Ok(Keep::UntilDeleted),
+            "until-deleted" => Ok((Keep::UntilDeleted, false)),
             "until-read" if readers.is_empty() => Err(node.fault(
                 "with no readers, \"until-read\" would free each file unread; add \"readers\"",
             )),
-            "until-read" => Ok(Keep::UntilRead),
+            "until-read" => Ok((Keep::UntilRead, false)),
             _ => {
                 Err(unknown_word(node, "keep", word, &["until-deleted", "until-read"], &["until"]))
             }
         },
         Value::Table(_) => {
-            template(node.table("keep", &["until"])?.require("until")?, path).map(Keep::Until)
+            let table = node.table("keep", &["until", "any_version"])?;
+            let until = template(table.require("until")?, path)?;
+            Ok((Keep::Until(until), table.read("any_version", Node::flag)?.unwrap_or_default()))
         }
         _ => Err(node.expected("\"until-deleted\", \"until-read\" or { until = \"PATH\" }")),
     }

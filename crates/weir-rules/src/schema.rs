@@ -86,7 +86,12 @@ fn file_rule() -> Value {
             word("until-deleted", "When something deletes it."),
             word("until-read", "When a task of each reading step has read it all and exited 0."),
             table(&["until"], json!({
-                "until": text("When this file is committed. {1} is the path's first wildcard."),
+                "until": text("When this file is committed by a task that opened it. {1} is the path's first wildcard."),
+                "any_version": {
+                    "description": "That commit frees whatever has the name, opened or not.",
+                    "type": "boolean",
+                    "default": false,
+                },
             })),
         ],
     });

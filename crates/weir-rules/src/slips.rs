@@ -13,7 +13,7 @@ pub(crate) fn find(draft: &Draft) -> Vec<Fault> {
     }
     for (rule, span) in draft.pipeline.directories.iter().zip(&draft.dir_spans) {
         let matching = match &rule.commit {
-            DirCommit::Files { matching, .. } => in_pattern(matching),
+            DirCommit::Files { matching: Some(matching), .. } => in_pattern(matching),
             _ => None,
         };
         let steps = rule.writer.iter().chain(&rule.readers).filter_map(|it| in_step(it));

@@ -51,7 +51,10 @@ fn file_lines(rule: &FileRule) -> Vec<Line> {
     let keep = match &rule.keep {
         Keep::UntilDeleted => None,
         Keep::UntilRead => Some(string("until-read")),
-        Keep::Until(path) => Some(format!("{{ until = {} }}", string(path.as_str()))),
+        Keep::Until(path) => {
+            let any = if rule.any_version { ", any_version = true" } else { "" };
+            Some(format!("{{ until = {}{any} }}", string(path.as_str())))
+        }
     };
     let commit = (!rule.commit_is_default).then_some(commit);
     let mut lines = shared_lines(&rule.path, &rule.writer, &rule.readers, commit, &rule.stream);
@@ -69,9 +72,9 @@ fn file_lines(rule: &FileRule) -> Vec<Line> {
 
 fn dir_lines(rule: &DirRule) -> Vec<Line> {
     let commit = match &rule.commit {
-        DirCommit::Files { count, matching } => match matching.as_str() {
-            "*" => format!("{{ files = {count} }}"),
-            names => format!("{{ files = {count}, matching = {} }}", string(names)),
+        DirCommit::Files { count, matching } => match matching.as_ref().map(Pattern::as_str) {
+            None => format!("{{ files = {count} }}"),
+            Some(names) => format!("{{ files = {count}, matching = {} }}", string(names)),
         },
         DirCommit::Exit => string("exit"),
         DirCommit::After(paths) => after(paths),

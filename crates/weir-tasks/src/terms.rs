@@ -81,7 +81,7 @@ impl Terms {
 fn counts_at_its_close(pipeline: &Pipeline, rule: &FileRule, path: &Name) -> bool {
     let (dir, name) = path.split();
     let takes_any = |dir: &weir_rules::DirRule| {
-        matches!(&dir.commit, DirCommit::Files { matching, .. } if matching.as_str() == "*")
+        matches!(&dir.commit, DirCommit::Files { matching, .. } if matching.as_ref().is_none_or(|it| it.as_str() == "*"))
             && dir.counts(name)
     };
     rule.commit == FileCommit::Close && pipeline.dir_rule(dir).is_some_and(takes_any)

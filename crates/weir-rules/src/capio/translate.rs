@@ -35,7 +35,7 @@ pub(super) fn translate(workflow: Workflow) -> Result<Draft, Fault> {
     for (path, region) in dir_regions(&statements, &directories)?.finish()? {
         if let Some(mut rule) = dir_rule(path, &region)? {
             if let DirCommit::Files { matching, .. } = &mut rule.commit {
-                *matching = members(&region.glob, &statements, &mut draft.warnings)?;
+                *matching = Some(members(&region.glob, &statements, &mut draft.warnings)?);
             }
             draft.pipeline.directories.push(rule);
             draft.dir_spans.push(region.span);
@@ -149,6 +149,7 @@ fn file_rule(path: Pattern, facts: &Facts) -> FileRule {
         poll: Vec::new(),
         short_reads: false,
         keep: Keep::UntilDeleted,
+        any_version: false,
         save_to: facts.permanent.then(|| PERMANENT_DIR.into()),
         separate: facts.permanent,
         wait_limit: None,
@@ -162,7 +163,7 @@ fn dir_rule(path: Pattern, Region { facts, span, .. }: &Region) -> Result<Option
     }
     let commit = match &facts.streaming {
         Some(Streaming { n_files: Some(count), .. }) => {
-            DirCommit::Files { count: *count, matching: Pattern::any_name() }
+            DirCommit::Files { count: *count, matching: Some(Pattern::any_name()) }
         }
         Some(Streaming { commit: FileCommit::After(paths), .. }) => DirCommit::After(paths.clone()),
         _ if facts.writers.len() == 1 => DirCommit::Exit,

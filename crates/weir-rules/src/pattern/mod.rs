@@ -83,6 +83,11 @@ impl Pattern {
         self.0.wildcards
     }
 
+    /// What it says of the file's own name.
+    pub(crate) fn last_name(&self) -> &str {
+        self.as_str().rsplit('/').next().unwrap_or_default()
+    }
+
     pub(crate) fn is_root(&self) -> bool {
         self.0.text == "."
     }

@@ -68,7 +68,7 @@ fn a_task_that_is_run_twice_counts_once() {
     let worker = "echo > 1/raw/.new; mv 1/raw/.new 1/raw/$(cat $SCRATCH/queue)";
     let work_on = |node, band: &str| {
         std::fs::write(cluster.scratch().join("queue"), band).unwrap();
-        cluster.task(node, "ingest", worker).succeeds();
+        named(&cluster, node, "ingest", band, worker).succeeds();
     };
     for node in [0, 1] {
         named(&cluster, node, "ingest", "a", &format!("echo {node} > 1/raw/a")).succeeds();
