@@ -69,6 +69,24 @@ impl Redirected {
         join_all(shared.map(|it| it.log_joiner(&fs.node, task.identity.attempt))).await;
     }
 
+    /// Waits for the commits of those that have all their declared bytes, since that rule needs no close.
+    pub async fn await_filled(&self, task: &TaskState) {
+        let all = self.own.iter().chain(&self.logs).chain(&self.others);
+        let filled = all.filter(|it| it.declared_bytes() != u64::MAX).map(async |growing| {
+            growing.ring_slot.drain().await;
+            if growing.is_decided() {
+                growing.ended().await;
+            }
+            if let Some(why) = growing.failure() {
+                task.fail(&format!(
+                    "wrote to a file that failed: {}",
+                    why.at(&growing.named.path())
+                ));
+            }
+        });
+        join_all(filled).await;
+    }
+
     /// Takes those on which the task's success depends. If it `has_no_others`, that goes for any that it
     /// is the first to write.
     pub fn take_outputs(&mut self, task: &TaskState, has_no_others: bool) -> Vec<Arc<GrowingFile>> {

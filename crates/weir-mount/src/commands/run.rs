@@ -129,6 +129,8 @@ impl Task {
         let mut redirected = Redirected::of(&self.fs, &self.state, self.pid);
         if let Some(mishap) = end.mishap() {
             redirected.own.iter().for_each(|growing| growing.fail(&format!("its task {mishap}")));
+        } else {
+            redirected.await_filled(&self.state).await;
         }
         let misled = self.state.failure();
         self.state.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));

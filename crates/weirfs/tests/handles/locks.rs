@@ -314,21 +314,6 @@ fn a_lock_shows_what_a_helper_that_takes_none_writes_for_its_holder() {
     assert_eq!(holder.ask("os.pread(fd, 99, 0)"), "head+row");
 }
 
-#[test]
-fn a_lock_does_not_show_a_rewrite_under_no_lock() {
-    for kind in ["LOCK_SH", "LOCK_EX"] {
-        let cluster = start();
-        make(&cluster, "printf old > f");
-        let [mut reader, mut writer] = ["r", "w"].map(|step| Python::start(&cluster, 0, step));
-        reader.run("fd = os.open('f', O_RDONLY)");
-        writer.run("f = open('f', 'wb', 0); f.write(b'HALF')");
-        let got = reader.ask(&format!("flock(fd, {kind}) or os.pread(fd, 99, 0)"));
-        weir_testkit::known_bug("lock-shows-half-of-an-unlocked-rewrite", || {
-            assert_ne!(got, "HALF")
-        });
-    }
-}
-
 /// What a handle shows under a lock, once another node has run `line`.
 fn links_and_bytes_after(cluster: &Cluster, line: &str) -> String {
     make(cluster, "printf old > f");

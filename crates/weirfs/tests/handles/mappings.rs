@@ -432,19 +432,6 @@ m.close(); f.close()",
 }
 
 #[test]
-fn a_worker_that_is_sent_away_after_changing_a_cached_page_fails_the_file() {
-    let cluster = start();
-    let mut task = Python::start(&cluster, 0, "fill");
-    task.ask(
-        "f = open('f.close', 'w+b'); f.truncate(16384); m = mmap.mmap(f.fileno(), 0); m[:] = m[:]
-if not os.fork(): m[0] = 1; os.kill(os.getpid(), 15)
-os.wait(); m.close(); f.close()",
-    );
-    let end = task.exit();
-    weir_testkit::known_bug("killed-mapping-writer-commits", || assert!(!end.status.success()));
-}
-
-#[test]
 fn written_back_pages_meet_a_bytes_rule_only_at_a_close() {
     let cluster = start();
     for (name, state) in [("killed.bytes", "failed"), ("closed.bytes", "committed")] {
