@@ -10,6 +10,7 @@ mod keeping;
 mod longest_call;
 mod network;
 mod peers;
+mod proofs;
 mod racks;
 mod remnants;
 mod silence;
