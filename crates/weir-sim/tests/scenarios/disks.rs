@@ -48,8 +48,8 @@ fn an_old_disk_and_a_node_that_lags_wait_for_the_third_however_long() {
 }
 
 /// A restored node and one that lags start without the third. The first has missed a commit by its
-/// disk and by its bookmark, which was written `later` than the backup.
-async fn restore_with_a_bookmark_that_trails(night: &Night, later: std::time::Duration) {
+/// disk. If its bookmark `trails`, that is later than the backup, and has missed the commit too.
+async fn restore_a_disk_that_has_missed_a_commit(night: &Night, trails: bool) {
     let [old, lagging, current] = shuffled(night);
     let server = night.sim.server(night.sim.with(|world| world.pid(current)).unwrap());
     let make = async |name: &str| {
@@ -59,16 +59,21 @@ async fn restore_with_a_bookmark_that_trails(night: &Night, later: std::time::Du
         server.create(DirId::ROOT, name.into(), Over::Nothing, None).await.unwrap()
     };
     let image = back_up(night, old);
-    if !later.is_zero() {
+    if trails {
         server.commit(make("early").await).await.unwrap();
-        night.sim.sleep(later).await;
+        night.sim.sleep(ms(1000)).await;
     }
     let bookmarks = night.sim.with(|world| world.machine(old).bookmarks.clone());
     stop(night, &[lagging], Stop::Crash);
     server.commit(make("late").await).await.unwrap();
+    if !trails {
+        night.sim.sleep(ms(1000)).await;
+    }
     stop(night, &[current], Stop::PowerCut);
     restore(night, old, image);
-    night.sim.world().machine_mut(old).bookmarks = bookmarks;
+    if trails {
+        night.sim.world().machine_mut(old).bookmarks = bookmarks;
+    }
     [old, lagging].into_iter().for_each(|node| night.start(node));
     night.sim.sleep(ms(40_000)).await;
     assert!(night.sim.world().serving_as(lagging).is_none(), "it serves without a commit");
@@ -78,14 +83,12 @@ async fn restore_with_a_bookmark_that_trails(night: &Night, later: std::time::Du
 
 #[test]
 fn a_disk_that_is_known_to_be_old_does_not_trust_a_bookmark_that_may_trail() {
-    scenario(3, 0, async |night| restore_with_a_bookmark_that_trails(night, ms(1000)).await);
+    scenario(3, 0, async |night| restore_a_disk_that_has_missed_a_commit(night, true).await);
 }
 
-/// The open bug `backup-with-its-bookmarks-undoes-commits`.
 #[test]
-#[should_panic = "it serves without a commit"]
-fn nor_does_a_disk_that_is_restored_with_its_bookmarks() {
-    scenario(3, 0, async |night| restore_with_a_bookmark_that_trails(night, ms(0)).await);
+fn a_restored_disk_waits_whenever_the_clusters_folder_is_intact() {
+    scenario(3, 0, async |night| restore_a_disk_that_has_missed_a_commit(night, false).await);
 }
 
 #[test]

@@ -3,13 +3,15 @@
 use super::*;
 
 /// Node 0 has a backup from before a change, and node 1 has missed the change. All are stopped. The
-/// bookmarks from the time of the backup are in the scratch folder.
+/// bookmarks from the time of the backup are in the scratch folder, and so are links to their inodes.
 fn two_are_behind() -> (Cluster, String) {
     let cluster = nodes(3).arg("--timeout=3s").start();
     cluster.task(0, "w", MAKE).succeeds();
     down(&cluster);
     back_up(&cluster, 0);
     run(&cluster, "cp", &["-a"], &[&cluster.folder().join("bookmarks"), &cluster.scratch()]);
+    let inodes = cluster.scratch().join("inodes");
+    run(&cluster, "cp", &["-al"], &[&cluster.folder().join("bookmarks"), &inodes]);
     up(&cluster);
     cluster.stop(1);
     cluster.task(2, "w", CHANGE).succeeds();
@@ -48,6 +50,26 @@ fn so_they_do_if_all_bookmarks_are_put_back_as_new_files() {
 #[test]
 fn or_are_written_over_the_present_ones() {
     restore_bookmarks_too(&["-a"]);
+}
+
+/// Nothing that the two nodes can read is newer than the snapshot.
+#[test]
+fn a_rollback_of_the_clusters_folder_too_gives_what_a_plain_folder_had_then() {
+    let (cluster, _) = two_are_behind();
+    let roll_back = format!(
+        "cd $SCRATCH; cp -a bookmarks/. inodes; rm -r {0}; mv inodes {0}; mkdir plain; cd plain; {MAKE}",
+        cluster.folder().join("bookmarks").display()
+    );
+    let plain = |line: &str| {
+        let mut command = cluster.command("bash");
+        command.args(["-ec", line]);
+        cluster.spawn(command).succeeds()
+    };
+    plain(&roll_back);
+    [0, 1].into_iter().for_each(|node| cluster.spawn_node(node, &[]));
+    cluster.wait_status("the two to serve", |it| it.nodes[..2].iter().all(|it| it.state == "up"));
+    let wanted = plain(&format!("cd $SCRATCH/plain; {LOOK}"));
+    assert_eq!(cluster.task(1, "r", LOOK).succeeds(), wanted);
 }
 
 fn assert_waits_for_the_third(cluster: &Cluster, wanted: &str) {
