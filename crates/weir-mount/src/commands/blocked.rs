@@ -38,6 +38,12 @@ struct Held {
 }
 
 impl Mount {
+    /// If `path` is growing on this node, tells by a task's key whether that writes it.
+    pub fn writers_of(&self, path: &[u8]) -> Option<impl Fn(u64) -> bool + use<>> {
+        let growing = self.fs.growing_files.within(path).find(|it| *it.named.path() == *path)?;
+        Some(move |key| growing.has_task(|task| task.key == key))
+    }
+
     /// How long the latest task to wait against the pipeline's flow has done so, if any does.
     pub fn suspect_wait(&self) -> Option<Duration> {
         let (pipeline, mut ranks) = (self.fs.node.pipeline(), HashMap::new());

@@ -23,7 +23,7 @@ const WAITS_IN_NOTES: usize = 256;
 
 impl Server {
     pub(super) fn vitals(&self) -> Vitals {
-        let (store, mut waits) = (self.node.usage(), self.waits());
+        let (store, mut waits) = (self.node.usage(), self.waits(|_| true));
         let count = |is_kind: fn(Wanted) -> bool| {
             waits.iter().filter(|wait| is_kind(wait.wanted)).count() as u64
         };
@@ -90,7 +90,10 @@ impl Server {
     }
 
     pub(super) fn notes(&self, path: &Name) -> Notes {
-        let mut waits = self.waits();
+        let writers = self.mount.writers_of(path);
+        let mut waits = self.waits(|wait| {
+            wait.path == *path || writers.as_ref().is_none_or(|writes| writes(wait.task))
+        });
         waits.sort_by_key(|wait| wait.path != *path);
         waits.truncate(WAITS_IN_NOTES);
         let error = |logged: weir_mount::Logged| {
@@ -109,13 +112,14 @@ impl Server {
     }
 
     /// Stalled writers first, then the longest waits.
-    fn waits(&self) -> Vec<Wait> {
+    fn waits(&self, is_wanted: impl Fn(&weir_mount::Wait) -> bool) -> Vec<Wait> {
         let convert = |wait: weir_mount::Wait| {
             let wanted = wanted(&wait)?;
             let step = wait.step.map(|step| step.to_string());
             Some(Wait { path: wait.path, step, pid: wait.pid, wanted, lasted: wait.waited })
         };
-        let mut waits: Vec<Wait> = self.mount.waits().into_iter().filter_map(convert).collect();
+        let mut waits: Vec<Wait> =
+            self.mount.waits().into_iter().filter(is_wanted).filter_map(convert).collect();
         waits.sort_by_key(|wait| (!wait.wanted.is_stall(), Reverse(wait.lasted)));
         waits
     }

@@ -77,3 +77,27 @@ fn files_at_rest_say_what_keeps_them() {
     why(&cluster, "x.in", &["freed by its keep rule"]);
     why(&cluster, "other", &["no rule matches it"]);
 }
+
+#[test]
+fn only_the_waits_of_a_paths_own_task_or_scan_are_followed() {
+    let rules = r#"
+        files = [
+            { path = "cal/*/*", writer = "calibrate", readers = ["image"] },
+            { path = "img/*", writer = "image" },
+        ]
+        directories = [{ path = "cal/*", writer = "calibrate", readers = ["image"], commit = { files = 4, matching = "*" } }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir -p img cal/{1,2,3,4}").succeeds();
+    let _images = ["ls cal/1", "ls cal/2", "ls cal/3", "ls cal/4 > img/last"].map(|line| {
+        let image = cluster.task(2, "image", line);
+        why(&cluster, &line[3..8], &["image (pid"]);
+        image
+    });
+    let blamed = |path, phrase| {
+        let said = why(&cluster, path, &[phrase]);
+        Vec::from_iter((1..=4).filter(|scan| said.contains(&format!("cal/{scan}"))))
+    };
+    assert_eq!(blamed("img/3", "cal/3 has not fired"), [3]);
+    assert_eq!(blamed("img/last", "cal/4 has not fired"), [4]);
+    assert_eq!(blamed("img/5", "none of the waits of image is known to hold this back"), [0; 0]);
+}

@@ -62,7 +62,10 @@ impl Case<'_> {
                 .extend(others.iter().map(|other| other.expand(&rule.path, &self.path)[..].into()));
         }
         if let Some(step) = &rule.writer {
-            self.follow_step(step, Some(home.node()));
+            // Its home reports only the waits of its writers.
+            let at_home = self.waits().filter(|(node, _)| node.id == home.node());
+            let own = Vec::from_iter(at_home.map(|(_, wait)| wait.clone()));
+            self.follow(step, own);
         }
     }
 

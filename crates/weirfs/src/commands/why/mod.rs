@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use weir_core::{FailedTask, Name, NodeId, Standing, StepState};
+use weir_core::{FailedTask, Name, Standing, StepState};
 use weir_net::NodeSpec;
 
 use crate::admin::{Ask, Client, Facts, Notes, Overview, Survey, Wait, Wanted};
@@ -199,7 +199,13 @@ impl Case<'_> {
                 "or give the step up, which ends its readers' waits: weir finish {word} --failed"
             ));
         }
-        self.follow_step(step, None);
+        let is_own =
+            |wait: &Wait| wait.step.as_deref() == Some(*step) && self.may_come_from(&wait.path);
+        let own =
+            Vec::from_iter(self.waits().map(|(_, wait)| wait).filter(|wait| is_own(wait)).cloned());
+        if !self.follow(step, own) && report.running > 0 {
+            self.say(format!("none of the waits of {shown} is known to hold this back"));
+        }
     }
 
     fn lost_nodes(&mut self) {
@@ -214,24 +220,28 @@ impl Case<'_> {
         }
     }
 
-    /// Follows what the tasks of `step` are themselves blocked on, those with the likest path first.
-    fn follow_step(&mut self, step: &str, only_on: Option<NodeId>) {
-        let is_relevant = |(node, wait): &(&NodeSpec, &Wait)| {
-            wait.step.as_deref() == Some(step)
-                && wait.path != self.path
-                && only_on.is_none_or(|id| id == node.id)
+    /// Whether the wildcards of `input` have matched what this path's have, as far as both go. One with
+    /// no rule counts only for a path that has no wildcards.
+    fn may_come_from(&self, input: &Name) -> bool {
+        let pipeline = &self.overview.rules.pipeline;
+        let matched = |path: &Name| {
+            let of_dir = || pipeline.dir_rule(path).map(|rule| &rule.path);
+            let pattern = pipeline.file_rule(path).map(|rule| &rule.path).or_else(of_dir)?;
+            Some(Vec::from_iter(pattern.captures(path).into_iter().map(<[u8]>::to_vec)))
         };
-        let mut waits: Vec<_> = self.waits().filter(is_relevant).collect();
-        let likeness = |wait: &Wait| {
-            wait.path.iter().rev().zip(self.path.iter().rev()).take_while(|(a, b)| a == b).count()
-        };
-        waits.sort_by_key(|(_, wait)| std::cmp::Reverse((likeness(wait), wait.lasted)));
-        waits.dedup_by_key(|(_, wait)| &wait.path);
-        let leads: Vec<Name> = waits.iter().take(FEW).map(|(_, wait)| wait.path.clone()).collect();
-        if !leads.is_empty() {
-            self.follower = Some(text::safe(step));
-        }
+        let own = matched(&self.path).unwrap_or_default();
+        matched(input).map_or(own.is_empty(), |its| its.iter().zip(&own).all(|(a, b)| a == b))
+    }
+
+    /// Follows the longest of these waits of `step`, and says whether there is any.
+    fn follow(&mut self, step: &str, mut waits: Vec<Wait>) -> bool {
+        waits.retain(|wait| wait.path != self.path);
+        waits.sort_by_key(|wait| std::cmp::Reverse(wait.lasted));
+        let (paths, mut seen) = (waits.into_iter().map(|wait| wait.path), BTreeSet::new());
+        let leads = Vec::from_iter(paths.filter(|path| seen.insert(path.clone())).take(FEW));
+        self.follower = (!leads.is_empty()).then(|| text::safe(step));
         self.leads.extend(leads);
+        self.follower.is_some()
     }
 
     /// Who is blocked on this path, and which errors programs were given for it.

@@ -17,7 +17,10 @@ impl Case<'_> {
     pub(super) fn failures_of(&mut self, step: &str) {
         let (all, overview) = (self.failed_tasks, self.overview);
         let tasks = all.iter().filter(|it| *it.step == *step && retries::is_awaited(it, overview));
-        tasks.take(FEW).for_each(|task| _ = self.failed_task(task));
+        let may_be_own =
+            |it: &&FailedTask| it.input.as_ref().is_none_or(|it| self.may_come_from(it));
+        let tasks = Vec::from_iter(tasks.filter(may_be_own).take(FEW));
+        tasks.into_iter().for_each(|task| _ = self.failed_task(task));
     }
 
     /// Returns whether its retry is awaited.
