@@ -44,15 +44,15 @@ def pipeline(saved: str, step: int | None = None) -> str:
     text += rule("files", "swap/*/*.exit", '"exit"')
     made = 'writer = "maker"\nreaders = ["lister"]'
     text += rule("files", "again/*/*/*", '"close"', made)
-    text += rule("directories", "again/*/*s", "{ files = 2 }", f"{made}\nstream = true") + rule(
-        "directories", "again/*/*", "{ files = 2 }", made
+    text += rule("directories", "again/*/*s", '{ files = 2, matching = "*" }', f"{made}\nstream = true") + rule(
+        "directories", "again/*/*", '{ files = 2, matching = "*" }', made
     )
     text += rule("files", "out/*c/*", '"close"', save) + rule("files", "out/*/*", '"exit"', save)
     text += rule("files", "case/*/*.exit", '"exit"') + rule("files", "case/*/*.close", '"close"')
     text += rule("files", "case/*/*.stream", '"close"', 'readers = ["follower"]\nstream = true')
     text += rule("files", "case/*/*.bytes", f"{{ bytes = {CASE_BYTES} }}")
     text += rule("files", "case/*/*.once", '"close"', 'readers = ["skimmer"]\nkeep = "until-read"')
-    text += rule("files", "case/*/*.raw", '"close"', 'keep = { until = "case/{1}/{2}.close" }')
+    text += rule("files", "case/*/*.raw", '"close"', 'keep = { until = "case/{1}/{2}.close", any_version = true }')
     text += rule("files", "store/*/**", '"exit"', 'writer = "storer"\nreaders = ["follower"]')
     text += "".join(rule("files", f"product/{how}/{path}", f'"{how}"', save) for how in ("exit", "close") for path in ("*/*", "*/*/**"))
     text += rule("files", "night/*/*", '"exit"', 'writer = "nightly"') + rule("directories", "night/*", '"exit"', 'writer = "nightly"')

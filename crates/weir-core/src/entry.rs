@@ -96,7 +96,7 @@ pub struct Generation {
     /// What the commit keeps of the task that started it.
     #[serde(default, deserialize_with = "crate::added")]
     pub signature: Option<crate::Signature>,
-    /// What was committed at the path that its `keep = { until = … }` names before it got its own
+    /// Under `any_version`, what was committed at the path that its `until` names before it got its own
     /// name. Those cannot have been made from it.
     #[serde(default, deserialize_with = "crate::added")]
     pub outdated: Vec<GenId>,
@@ -110,8 +110,7 @@ pub struct Generation {
     /// [`File::previous`]. They too are kept until a commit, and only a current one has any.
     #[serde(default, deserialize_with = "crate::added")]
     pub brought: Vec<Generation>,
-    /// The digests of the paths that were kept until its commit, and have lost their files since it
-    /// began. It may be made from those. The commit forgets them.
+    /// Log formats 5 to 8 have this. Nothing reads it.
     #[serde(default, deserialize_with = "crate::added")]
     pub lost_inputs: Vec<u64>,
     /// The [`DirInfo::floor`] of its directory when it came to be owed there, or 0.
@@ -121,13 +120,13 @@ pub struct Generation {
     /// commits becomes the previous. Only a current one has any, and only until its commit.
     #[serde(default, deserialize_with = "crate::added")]
     pub behind: Vec<Generation>,
-    /// It is older than its `keep = { until = … }`, so [`Self::outdated`] may lack something.
+    /// It is older than its `any_version`, so [`Self::outdated`] may lack something.
     #[serde(default, deserialize_with = "crate::added")]
     pub predates_keep: bool,
     /// For a freed file that new rules send elsewhere, a digest of the folder that has its copy. Otherwise 0.
     #[serde(default, deserialize_with = "crate::added")]
     pub left_in: u32,
-    /// The kept files that its tasks had opened, or that what they had opened was made from.
+    /// The versions that its tasks had opened last of the files that are kept until its commit.
     #[serde(default, deserialize_with = "crate::added")]
     pub made_from: Vec<crate::MadeFrom>,
     /// It is unfinished, and has had another name.
@@ -377,22 +376,7 @@ impl Pack for Entry {
     }
 }
 
-/// A generation that has lost this many inputs is taken to have lost any.
-const MOST_LOST_INPUTS: usize = 64;
-
 impl Generation {
-    /// See [`Self::lost_inputs`].
-    pub fn has_lost_input(&self, path: &Name) -> bool {
-        self.lost_inputs.len() >= MOST_LOST_INPUTS
-            || self.lost_inputs.contains(&crate::digest(0, [&path[..]]))
-    }
-
-    pub(crate) fn lose_input(&mut self, path: &Name) {
-        if self.state == State::Growing && !self.has_lost_input(path) {
-            self.lost_inputs.push(crate::digest(0, [&path[..]]));
-        }
-    }
-
     pub(crate) fn growing(id: GenId, shape: Shape, author: Option<Author>) -> Self {
         Self {
             id,

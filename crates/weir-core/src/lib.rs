@@ -57,7 +57,7 @@ pub use ids::*;
 pub use io::*;
 pub use likeness::{Digester, Likeness};
 pub use lost_majority::Obstacle;
-pub use made_from::{Inputs, MOST_MADE_FROM, MOST_OWN_INPUTS, MadeFrom};
+pub use made_from::MadeFrom;
 pub use message::Message;
 pub use night::{Note, Work};
 pub use node::{Core, Footprint};

@@ -25,10 +25,9 @@ pub(crate) struct Nights {
 pub struct Work {
     /// When a task of its rule's writer started that has added a name. It is renewed once a night.
     pub written_at: u64,
-    /// Likewise, when anyone else added a file that counts.
-    pub filled_at: u64,
-    /// Whether anyone else has added a folder or a hidden file. Those may be made nights ahead.
-    pub is_prepared: bool,
+    /// Log formats 5 to 8 have this and the next, for what others had added. Nothing reads them.
+    pub(crate) filled_at: u64,
+    pub(crate) is_prepared: bool,
     /// The last task that has changed it as a repeat of its maker.
     pub heir: Option<Attempt>,
     /// The number of a failed maker that no longer answers for it.
@@ -44,6 +43,7 @@ pub struct Work {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Note {
     WrittenAt(u64),
+    /// In logs of formats 5 to 8, as is the next. They do nothing.
     FilledAt(u64),
     Prepared,
     Heir(Attempt),
@@ -81,12 +81,10 @@ impl Roster {
     }
 
     /// Whether `rule`'s writer has succeeded since `dir` was made, in the night that `dir` belongs to.
-    pub fn has_succeeded_for(&self, rule: &DirRule, dir: &DirInfo, is_empty: bool) -> bool {
+    pub fn has_succeeded_for(&self, rule: &DirRule, dir: &DirInfo) -> bool {
         let Some(step) = rule.writer.as_deref() else { return false };
         let made = dir.maker.filter(|maker| maker.is_of(step)).map_or(0, |maker| maker.number);
-        let is_filled = dir.work.filled_at > 0 || !is_empty && !dir.work.is_prepared;
         let worked_at = match dir.work.written_at.max(made) {
-            0 if is_filled => Some(dir.work.filled_at.max(dir.made_at)),
             // It may have been made ahead for another night, unless the rule has no other directory.
             0 if rule.path.wildcards() > 0 => return false,
             0 => None,

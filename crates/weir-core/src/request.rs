@@ -215,7 +215,7 @@ pub enum ShardOp {
     },
     /// What is owed to `save_to`, or has been saved.
     Saving(SavingOp),
-    /// Adds this path to the generation's [`Generation::lost_inputs`].
+    /// In logs of formats 5 to 8. It only gives the entry a new version.
     LoseInput(GenId, Name),
     /// From [`ShardId::mend_trails`].
     Trail(crate::shard::TrailOp),
@@ -650,6 +650,11 @@ pub struct ShardStats {
     /// How many files have two copies that one rack's loss could take.
     #[serde(default)]
     pub together: u64,
+    /// How many files stay although their `until` output is committed, and the first few of them.
+    #[serde(default)]
+    pub unopened: u64,
+    #[serde(default)]
+    pub unopened_paths: Vec<Name>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

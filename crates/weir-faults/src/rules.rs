@@ -180,7 +180,7 @@ pub fn pipeline() -> String {
     let mut text = format!(
         "{steps}[[files]]\npath = \"never\"\nwriter = \"doomed\"\nreaders = [\"patient\"]\n\n\
          [[directories]]\npath = \"*/scan-*\"\nwriter = \"ingest\"\n\
-         readers = [\"image\"]\ncommit = {{ files = {} }}\n",
+         readers = [\"image\"]\ncommit = {{ files = {}, matching = \"*\" }}\n",
         SCAN.len()
     );
     for rule in Rule::ALL {
@@ -188,7 +188,9 @@ pub fn pipeline() -> String {
         let own = match rule {
             Rule::Short => "short_reads = true".to_owned(),
             Rule::Once => "keep = \"until-read\"".to_owned(),
-            Rule::Until => "keep = { until = \"{1}/{2}/{3}.close\" }".to_owned(),
+            Rule::Until => {
+                "keep = { until = \"{1}/{2}/{3}.close\", any_version = true }".to_owned()
+            }
             Rule::Saved => format!("save_to = \"{RESULTS}\""),
             _ => String::new(),
         };
@@ -235,10 +237,10 @@ commit = "close"
     );
     // The last digit of a chain's number chooses how its directory fires.
     for (ending, terms) in [
-        (WIDE, format!("commit = {{ files = {WIDE_BANDS} }}")),
+        (WIDE, format!("commit = {{ files = {WIDE_BANDS}, matching = \"*\" }}")),
         ("[01]", format!("commit = {{ after = {:?} }}", members("{1}/chain-{2}{3}/cal"))),
-        ("[23]", format!("commit = {{ files = {BANDS} }}\nstream = true")),
-        ("", format!("commit = {{ files = {BANDS} }}")),
+        ("[23]", format!("commit = {{ files = {BANDS}, matching = \"*\" }}\nstream = true")),
+        ("", format!("commit = {{ files = {BANDS}, matching = \"*\" }}")),
     ] {
         let _ = write!(
             text,

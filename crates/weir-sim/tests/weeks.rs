@@ -15,7 +15,7 @@ use weir_sim::world::{Server, Sim};
 
 const RULES: &str = r#"
 steps.w.tasks = 3
-files = [{ path = "raw*/*", keep = { until = "cal/{2}" } }]
+files = [{ path = "raw*/*", keep = { until = "cal/{2}", any_version = true } }]
 directories = [{ path = "out*", writer = "w", commit = "exit" }]"#;
 
 const NODES: u16 = 6;

@@ -182,7 +182,10 @@ impl Growth {
         let is_over = is_closed && self.tasks_running == 0;
         let is_in_doubt = self.doubts > 0 && !self.is_deleted;
         if let Some(mishap) = &self.task_mishap
-            && (is_in_doubt || self.terms.commit == FileCommit::Exit || self.outlives_its_tasks())
+            && (is_in_doubt
+                || self.terms.outlasts_tasks
+                || self.terms.commit == FileCommit::Exit
+                || self.outlives_its_tasks())
         {
             return Some(Err(format!("its task {mishap}")));
         }
@@ -204,6 +207,7 @@ impl Growth {
             FileCommit::Bytes(_) => false,
             FileCommit::Exit => is_over || is_closed && self.terms.is_unruled && seen.is_wanted,
         };
+        let is_met = is_met && (is_over || !self.terms.outlasts_tasks);
         (is_met && !is_in_doubt).then(|| match self.terms.shape.streamed && seen.has_hole {
             true => Err("it is streamed, and was closed with an unwritten range; \
                              with `stream = false` a hole reads as zeros"
@@ -263,6 +267,11 @@ impl Growth {
             _ if self.doubts > 0 => "weir cannot see how a process that had it open ended, \
                                      so it waits for its task to exit"
                 .into(),
+            _ if self.terms.outlasts_tasks && self.handles == 0 && self.tasks_running > 0 => {
+                "it is closed, and its task is still running; it waits for that, since its \
+                 directory's rule has no `matching`"
+                    .into()
+            }
             FileCommit::Bytes(wanted) => format!("{bytes} of its {wanted} bytes are written"),
             FileCommit::Closes(wanted) => format!("it has had {} of {wanted} closes", self.closes),
             _ if self.handles > 0 => "it is still open for writing".into(),

@@ -429,7 +429,10 @@ impl Leader {
                 let roster = around.views.roster();
                 let settled = self.seats.are_settled(replica, around.views, around.out)
                     && shard.is_following(roster);
-                Ok(Outcome::Stats(Box::new(shard.stats(settled))))
+                Ok(Outcome::Stats(Box::new(match &self.role {
+                    Role::Shard(duties) => duties.stats(shard, settled),
+                    _ => shard.stats(settled),
+                })))
             }
             _ => Err(Refusal::Invalid("the query went to the wrong group".into())),
         }

@@ -110,6 +110,11 @@ impl Duties {
         crate::view::contents(&dir.info, &dir.entries, sizes)
     }
 
+    pub fn stats(&self, shard: &Shard, settled: bool) -> crate::ShardStats {
+        let (unopened, unopened_paths) = self.prompts.unopened(shard);
+        crate::ShardStats { unopened, unopened_paths, ..shard.stats(settled) }
+    }
+
     pub fn tick(&mut self, shard: &Shard, client: &mut Client, out: &mut Outbox) {
         self.is_stale = true;
         let moves = &shard.moves.open;

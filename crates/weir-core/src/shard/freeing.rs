@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::index::Judged;
 use super::{Dir, Shard};
 use crate::output::Output;
-use crate::{DirId, GenId, Generation, Kind, MOST_MADE_FROM, MadeFrom, State};
+use crate::{DirId, GenId, Generation, Kind, MadeFrom, State};
 
 /// A shard forgets no names while they take less than this.
 const KEPT_NAME_BYTES: usize = 64 << 10;
@@ -30,8 +30,10 @@ impl Shard {
     }
 
     pub(super) fn made_from(&mut self, id: GenId, inputs: Vec<MadeFrom>, output: &mut Output) {
+        // Before edition 5 these took the place of all but a few.
+        let most = if self.following.edition < 5 { inputs.len().max(16) } else { usize::MAX };
         self.edit(id, output, |Generation { made_from, .. }| {
-            let (new, most) = (BTreeSet::from_iter(&inputs), inputs.len().max(MOST_MADE_FROM));
+            let new = BTreeSet::from_iter(&inputs);
             made_from.retain(|it| !new.contains(it));
             made_from.splice(..0, inputs);
             made_from.truncate(most);

@@ -298,9 +298,7 @@ impl Shard {
             ShardOp::Join(generation, joiner) => self.join(generation, joiner, output),
             ShardOp::SetTwinMeta(twin, change) => return self.set_twin_meta(twin, change, output),
             ShardOp::Note(dir, note) => self.note(dir, note),
-            ShardOp::LoseInput(generation, path) => {
-                self.edit(generation, output, |generation| generation.lose_input(&path))
-            }
+            ShardOp::LoseInput(generation, _) => self.edit(generation, output, |_| {}),
             ShardOp::MadeFrom(generation, inputs) => self.made_from(generation, inputs, output),
             ShardOp::Touch(generation, touch) => {
                 self.edit(generation, output, |generation| generation.touch = Some(touch.into()))
@@ -636,6 +634,7 @@ impl Shard {
             floors: self.following.floors(),
             copies: self.index.copies.clone(),
             together: (self.index.together.len() + self.index.remains_together.len()) as u64,
+            ..ShardStats::default()
         }
     }
 }

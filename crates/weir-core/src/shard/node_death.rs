@@ -6,7 +6,7 @@ use weir_rules::{DirCommit, Pipeline};
 
 use super::{Dir, Shard};
 use crate::output::Output;
-use crate::{Entry, Failure, Following, Generation, Kind, Refusal, Roster, Rules, Standing, State};
+use crate::{Entry, Failure, Following, Generation, Refusal, Roster, Rules, Standing, State};
 
 impl Shard {
     /// Whether this shard has acted on all that `roster` says.
@@ -51,9 +51,6 @@ impl Shard {
             self.date_directories(&old_rules);
             self.mark_newly_kept(&old_rules, output);
         }
-        if old.edition < 2 && self.following.edition >= 3 {
-            self.note_prepared();
-        }
         self.end_lost_removals(output.version);
         if old.floors != self.following.floors {
             self.retire(output);
@@ -62,9 +59,9 @@ impl Shard {
     }
 
     /// A directory that new rules bring under `"exit"` has been told of no night. It is of that of its
-    /// latest file, or of this one if no task's commit says when a name came.
+    /// latest file from a task. Before edition 5, any other name made it of this one.
     fn date_directories(&mut self, old: &Pipeline) {
-        let now = self.following.version;
+        let unsigned = (self.following.edition < 5).then_some(self.following.version);
         for Dir { info, entries, .. } in self.dirs.values_mut() {
             let [before, writer] = [old, &self.rules.pipeline].map(|pipeline| {
                 let rule = pipeline.dir_rule(&info.path);
@@ -72,38 +69,27 @@ impl Shard {
             });
             if writer.is_some() && writer != before && !info.fired {
                 let began = |entry: Entry| Some(entry.file()?.current.signature?.number);
-                let latest = entries.iter().map(|(_, entry)| began(entry).unwrap_or(now)).max();
+                let latest =
+                    entries.iter().filter_map(|(_, entry)| began(entry).or(unsigned)).max();
                 info.work.written_at = latest.unwrap_or(0).max(info.work.written_at);
             }
         }
     }
 
-    /// Before edition 2 no directory was told that it had only been given folders and hidden files.
-    fn note_prepared(&mut self) {
-        for id in &self.index.unfired {
-            let Some(Dir { info, entries, .. }) = self.dirs.get_mut(id) else { continue };
-            let has_only_folders = || {
-                entries.iter().all(|(name, entry)| {
-                    matches!(entry.kind, Kind::Dir(_)) || name.starts_with(b".")
-                })
-            };
-            info.work.is_prepared |= !entries.is_empty() && has_only_folders();
-            self.touched.push(*id);
-        }
-    }
-
-    /// Marks the files that new rules keep until another path than the old did.
+    /// Marks the files of which new rules would free any version, and the old did not for that path.
     fn mark_newly_kept(&mut self, old: &Pipeline, output: &mut Output) {
         let new = self.rules.pipeline.clone();
-        let [before, now] = [old, &new]
-            .map(|it| Vec::from_iter(it.files.iter().map(|rule| (&rule.path, &rule.keep))));
-        if before == now || !new.keeps_until() {
+        let [before, now] = [old, &new].map(|it| {
+            Vec::from_iter(it.files.iter().map(|rule| (&rule.path, &rule.keep, rule.any_version)))
+        });
+        if before == now || !new.files.iter().any(|rule| rule.any_version) {
             return;
         }
         self.edit_all(output, |shard, generation| {
             let is_freed = matches!(generation.state, State::Freed(_));
             let path = shard.path_of(generation.id).filter(|_| !is_freed)?;
-            new.kept_until(&path).filter(|now| old.kept_until(&path).as_ref() != Some(now))?;
+            new.any_version_kept_until(&path)
+                .filter(|now| old.any_version_kept_until(&path).as_ref() != Some(now))?;
             Some(Generation { predates_keep: true, ..generation.clone() })
         });
     }

@@ -23,9 +23,8 @@ impl Shard {
         let work = &mut dir.info.work;
         match note {
             Note::WrittenAt(at) => work.written_at = work.written_at.max(at),
-            Note::FilledAt(at) => work.filled_at = work.filled_at.max(at),
             Note::Sealed(number) => work.sealed_at = work.sealed_at.max(number),
-            Note::Prepared => work.is_prepared = true,
+            Note::FilledAt(_) | Note::Prepared => {}
             Note::Accepted(number) => work.accepted = work.accepted.max(number),
             Note::Heir(heir) => {
                 work.sealed_at = 0;

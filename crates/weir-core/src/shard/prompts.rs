@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use weir_rules::DirCommit;
 
-use super::Shard;
+use super::{NAMED_IN_STATS, Shard};
 use crate::client::Client;
 use crate::outbox::Outbox;
 use crate::view::{Moment, Proof, Views};
-use crate::{DirId, Entry, GenId, Kind, MadeFrom, Name, Upkeep};
+use crate::{DirId, Entry, GenId, Generation, Kind, MadeFrom, Name, Upkeep};
 
 #[derive(Default)]
 pub(super) struct Prompts {
@@ -22,12 +22,22 @@ pub(super) struct Prompts {
     /// What has been proposed lately, and need not be again yet.
     freeing: BTreeSet<GenId>,
     firing: BTreeSet<DirId>,
+    /// The files whose outputs, at the last look, were committed and did not free them.
+    staying: Vec<GenId>,
 }
 
 impl Prompts {
     pub fn propose_again(&mut self) {
         self.freeing.clear();
         self.firing.clear();
+    }
+
+    /// See [`ShardStats::unopened`](crate::ShardStats::unopened).
+    pub fn unopened(&self, shard: &Shard) -> (u64, Vec<Name>) {
+        // No look comes after the last kept file has gone.
+        let staying = if shard.index.kept_until.is_empty() { &[] } else { &self.staying[..] };
+        let paths = staying.iter().filter_map(|&id| shard.path_of(id)).take(NAMED_IN_STATS);
+        (staying.len() as u64, paths.collect())
     }
 
     pub fn look(
@@ -51,6 +61,7 @@ impl Prompts {
         };
 
         let (mut earlier, mut generations) = (std::mem::take(&mut self.files), Vec::new());
+        let staying = std::cell::RefCell::new(Vec::new());
         for (dir, waiting) in &shard.index.kept_until {
             let seeming = std::cell::RefCell::new(Vec::new());
             prove(None, &|proof| {
@@ -59,11 +70,18 @@ impl Prompts {
                 // Thousands may wait for one file, whose entry then lists them all.
                 for (name, kept) in &unproposed.chunk_by(|&(name, _)| name) {
                     let Some(mut awaited) = view.get(name) else { continue };
-                    if let Kind::File(file) = &mut awaited.kind {
-                        file.current.made_from.sort_unstable();
+                    let Kind::File(file) = &mut awaited.kind else { continue };
+                    if file.current.state.sum().is_none() {
+                        continue;
                     }
-                    let freed = kept.filter(|(_, id)| frees(shard, &awaited, (dir, name), *id));
-                    seeming.borrow_mut().extend(freed);
+                    file.current.made_from.sort_unstable();
+                    let at = dir.join(name);
+                    for kept @ (_, id) in kept {
+                        match frees(shard, &awaited, &at, *id) {
+                            true => seeming.borrow_mut().push(kept),
+                            false => staying.borrow_mut().push(*id),
+                        }
+                    }
                 }
                 true
             });
@@ -77,6 +95,7 @@ impl Prompts {
                 }
             }
         }
+        self.staying = staying.into_inner();
         self.freeing.extend(&generations);
         let mut work = Vec::new();
         work.extend(
@@ -102,32 +121,18 @@ impl Prompts {
     }
 }
 
-/// Whether `entry`, which is at the path that `kept` is kept until, lets it go. Its `made_from` is sorted.
-fn frees(shard: &Shard, entry: &Entry, at: (&Name, &Name), kept: GenId) -> bool {
-    let Some(file) = entry.file() else { return false };
-    // A condensed entry has lost its generation's id.
-    let is_outdated = |outdated: &[GenId]| {
-        outdated.contains(&file.current.id) || entry.is_condensed() && !outdated.is_empty()
+/// Whether `output`, which is committed `at` the path that `kept` is kept until, lets it go. Its
+/// `made_from` is sorted.
+fn frees(shard: &Shard, output: &Entry, at: &Name, kept: GenId) -> bool {
+    let (Some(file), Some(path)) = (output.file(), shard.path_of(kept)) else { return false };
+    let came_later = |kept: Generation| {
+        // A condensed entry has lost its generation's id.
+        let may_be_outdated = output.is_condensed() && !kept.outdated.is_empty();
+        !(kept.predates_keep || may_be_outdated || kept.outdated.contains(&file.current.id))
     };
-    let is_missed = |dir: DirId, name: &Name| {
-        let input = |path: Name| MadeFrom::new(&at.0.join(at.1), &path, Some(kept));
-        !file.current.made_from.is_empty()
-            && shard.dir(dir).is_ok_and(|dir| {
-                input(dir.info.path.join(name)).is_missed_by(&file.current.made_from)
-            })
-    };
-    file.current.state.sum().is_some()
-        && shard.place(kept).is_some_and(|(dir, name, input)| {
-            !is_missed(dir, &name)
-                && input.generation(kept).is_some_and(|kept| {
-                    !is_outdated(&kept.outdated) && (!kept.predates_keep || is_later(entry, &input))
-                })
-        })
-}
-
-/// Whether `output` was written after `input`, by both of the times that they have.
-fn is_later(output: &Entry, input: &Entry) -> bool {
-    output.meta.mtime_ns > input.meta.mtime_ns && output.meta.ctime_ns > input.meta.ctime_ns
+    file.current.made_from.binary_search(&MadeFrom::new(at, &path, kept)).is_ok()
+        || shard.rules.pipeline.file_rule(&path).is_some_and(|rule| rule.any_version)
+            && shard.generation(kept).is_some_and(came_later)
 }
 
 /// Whether a directory's `exit` or `after` rule is met.
@@ -137,9 +142,7 @@ fn fires(shard: &Shard, dir: DirId, proof: &mut Proof<'_>) -> bool {
     };
     shard.rules.pipeline.dir_rule(&dir.info.path).is_some_and(|rule| match &rule.commit {
         DirCommit::Files { .. } => false,
-        DirCommit::Exit => {
-            proof.roster().has_succeeded_for(rule, &dir.info, dir.entries.is_empty())
-        }
+        DirCommit::Exit => proof.roster().has_succeeded_for(rule, &dir.info),
         DirCommit::After(paths) => paths
             .iter()
             .all(|path| proof.is_complete(&path.expand(&rule.path, &dir.info.path)[..].into())),

@@ -4,6 +4,10 @@
 //! calls. So the bytes are made safe in either case, and the task's inputs stay until the file commits
 //! for as long as that cannot fill the cluster.
 
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,9 +15,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
+use weir_core::{Entry, Kind, Launch, Name, Note, Request, ShardOp};
 use weir_node::{Node, Writer};
 use weir_process::descriptors::{is_standard_error, is_standard_input};
-use weir_rules::{FileRule, Keep};
+use weir_rules::{DirCommit, DirRule, FileRule, Keep};
 
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
@@ -143,10 +148,35 @@ impl Drop for Held {
     }
 }
 
-/// Counts what is read of the standard input of `weir run`, which has `pid`, towards `"until-read"`.
+/// Tells the directories that fire on the task's step that it has worked in them, if another has opened
+/// its output there. `printed` is its standard output, which it may have left empty.
+pub(super) async fn date_folders(fs: &Fs, task: &TaskState, printed: Option<&Name>) {
+    let (Some(step), Some(attempt)) = (task.step.as_deref(), task.identity.attempt) else { return };
+    let (node, pipeline) = (&fs.node, fs.node.pipeline());
+    let mut folders = task.ledger.lock().lent_in.clone();
+    folders.extend(printed.map(|path| Name::from(path.split().0)));
+    let above = |path: &Name| (!path.is_empty()).then(|| Name::from(path.split().0));
+    let all = folders.into_iter().flat_map(|folder| std::iter::successors(Some(folder), above));
+    let is_its =
+        |rule: &DirRule| rule.commit == DirCommit::Exit && rule.writer.as_deref() == Some(step);
+    for path in BTreeSet::from_iter(all.filter(|it| pipeline.dir_rule(it).is_some_and(is_its))) {
+        if let Ok((_, Entry { kind: Kind::Dir(dir), .. })) = node.resolve(&path, true).await {
+            let note = ShardOp::Note(dir, Note::WrittenAt(attempt.number));
+            // Only a retired node is refused, and then the task's end is too.
+            drop(node.call(Request::Shard(dir.shard(), note)).await);
+        }
+    }
+}
+
+/// Counts the standard input of `weir run`, which has `pid`, as opened by its task, and what is read of
+/// it towards `"until-read"`.
 pub(super) async fn count_input(fs: &Arc<Fs>, task: &TaskState, pid: u32) {
     let (pipeline, Some(step)) = (fs.node.pipeline(), task.step.as_deref()) else { return };
-    let counts = |rule: &FileRule| rule.keep == Keep::UntilRead && rule.is_reader(step);
+    let counts = |rule: &FileRule| match rule.keep {
+        Keep::UntilRead => rule.is_reader(step),
+        Keep::Until(_) => true,
+        Keep::UntilDeleted => false,
+    };
     if !pipeline.files.iter().any(counts) {
         return;
     }
@@ -158,8 +188,12 @@ pub(super) async fn count_input(fs: &Arc<Fs>, task: &TaskState, pid: u32) {
         let path = handle.file.named.path();
         pipeline.file_rule(&path).is_some_and(counts) && is_standard_input(pid, &path)
     });
-    if let [handle] = &handles[..]
-        && let Some(reader) = handle.file.reader().filter(|it| it.coverage.get().is_none())
+    let [handle] = &handles[..] else { return };
+    let path = handle.file.named.path();
+    if pipeline.kept_until(&path).is_some() {
+        let version = handle.file.content().generation();
+        version.inspect(|&version| task.identity.sources.opened(&pipeline, path, version));
+    } else if let Some(reader) = handle.file.reader().filter(|it| it.coverage.get().is_none())
         && let Some(Ok(size)) = reader.try_size()
         && let Some(coverage) = task.reads.open(reader.reading.id(), Some(size))
         && reader.coverage.set(coverage.clone()).is_ok()
@@ -168,4 +202,11 @@ pub(super) async fn count_input(fs: &Arc<Fs>, task: &TaskState, pid: u32) {
         // No read of what the kernel has cached would come here.
         fs.drop_pages(handle.file.node_id).await;
     }
+}
+
+/// The path in the mounts of a task's standard output.
+pub(super) fn printed_in_mount(fs: &Fs, launch: &Launch) -> Option<Name> {
+    let path = Path::new(OsStr::from_bytes(&launch.setting.output.as_ref()?.0));
+    let below = fs.node.cluster().nodes.iter().find_map(|it| path.strip_prefix(&it.mount).ok())?;
+    Some(below.as_os_str().as_bytes().into())
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, join_all};
 use weir_core::{
-    Ending, Launch, Outcome, Refusal, Request, RootOp, ShardOp, Started, TaskId, Topic,
+    Ending, Launch, Name, Outcome, Refusal, Request, RootOp, ShardOp, Started, TaskId, Topic,
 };
 use weir_node::awaiting::WANTED_FOR;
 use weir_node::coverage::mark;
@@ -13,7 +13,7 @@ use weir_node::coverage::mark;
 use crate::calls::names::saving;
 use crate::commands::fence::{self, Fence};
 use crate::commands::outcome::{report, settle_success, shortened};
-use crate::commands::redirected::{Redirected, count_input};
+use crate::commands::redirected::{Redirected, count_input, date_folders, printed_in_mount};
 use crate::fs::Fs;
 use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
@@ -51,6 +51,8 @@ pub struct Task {
     step: Arc<str>,
     state: Arc<TaskState>,
     fence: Fence,
+    /// Where its standard output goes, if that is in a mount.
+    printed: Option<Name>,
     pub started: Started,
 }
 
@@ -84,7 +86,8 @@ impl Task {
         fs.callers.tasks.insert(pid, state.clone());
         let tag = fs.callers.remnants.tag(pid);
         let fence = Fence::watch(&fs, &state, id);
-        let task = Self { fs, id, pid, tag, step, state, fence, started };
+        let printed = printed_in_mount(&fs, &launch);
+        let task = Self { printed, fs, id, pid, tag, step, state, fence, started };
         let alone = task.fs.node.await_fenced(&task.started.earlier);
         task.while_member(alone.map(Ok)).await?;
         Ok(task)
@@ -126,6 +129,8 @@ impl Task {
         {
             self.state.fail(&format!("could not have its folders saved: {refusal}"));
         }
+        let dated = date_folders(&self.fs, &self.state, self.printed.as_ref());
+        drop(self.while_member(dated.map(Ok)).await);
         let mut redirected = Redirected::of(&self.fs, &self.state, self.pid);
         if let Some(mishap) = end.mishap() {
             redirected.own.iter().for_each(|growing| growing.fail(&format!("its task {mishap}")));

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{OptionFuture, join_all};
 use tokio::sync::Semaphore;
-use weir_core::{Attempt, Inputs, Name, Refusal, Request, ShardOp, Topic};
+use weir_core::{Attempt, Name, Refusal, Request, ShardOp, Topic};
 use weir_node::Node;
 use weir_node::awaiting::denied_by;
 use weir_tasks::{Ending, Event};
@@ -75,25 +75,19 @@ impl GrowingFile {
             )));
         }
         if !self.is_deleted() {
-            Box::pin(self.spare_successors(node, &place.path)).await?;
+            Box::pin(self.log_inputs(node, &place.path)).await?;
         }
         self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await.map(drop)
     }
 
-    /// Keeps its commit at `path` from freeing other versions of its inputs than its tasks have opened.
-    async fn spare_successors(&self, node: &Node, path: &Name) -> Result<(), Refusal> {
+    /// Has its commit at `path` free what its tasks have opened of the files that are kept until then.
+    async fn log_inputs(&self, node: &Node, path: &Name) -> Result<(), Refusal> {
         let tasks = {
             let State { tasks, borrowers, .. } = &*self.state.borrow();
             [&tasks[..], borrowers].concat()
         };
-        let mut inputs = Inputs::default();
-        for task in &tasks {
-            task.identity.sources.add_inputs_of(path, &mut inputs);
-            if inputs.latest.is_empty() {
-                inputs.latest = task.identity.sources.latest_before(self.written_ns.load(Relaxed));
-            }
-        }
-        node.spare_successors(self.id, path, inputs).await
+        let inputs = tasks.iter().flat_map(|task| task.identity.sources.inputs_of(path));
+        node.log_inputs(self.id, &Vec::from_iter(inputs)).await
     }
 
     /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no

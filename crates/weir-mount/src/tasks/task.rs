@@ -100,6 +100,8 @@ pub(crate) struct Ledger {
     pub failures: Vec<(Arc<NamedFile>, GenId, Arc<str>, bool)>,
     /// Files that another task opened, and that it writes through an inherited descriptor.
     borrowed: HashMap<GenId, Arc<dyn Output>>,
+    /// The folders of those, also once they have ended.
+    pub lent_in: HashSet<Name>,
     /// Completes "it …".
     failure: Option<Arc<str>>,
     /// Set once it is over, with its mishap if it ended badly.
@@ -190,7 +192,9 @@ impl TaskState {
 
     /// Has `growing` fail with this task, which writes it without having opened it.
     pub fn borrow(&self, id: GenId, growing: Arc<dyn Output>) {
-        self.ledger.lock().borrowed.insert(id, growing);
+        let (folder, mut ledger) = (growing.named().path().split().0.into(), self.ledger.lock());
+        ledger.lent_in.insert(folder);
+        ledger.borrowed.insert(id, growing);
     }
 
     /// Fails the task, whatever its status: it commits nothing more. `cause` completes "it …".

@@ -408,10 +408,8 @@ async fn cannot_fire(node: &Node, dir: DirId, path: &Name, rule: &DirRule, sourc
             let Why::NeverWritten(step) = why else { break why };
             node.sync(Topic::Dir(dir)).await;
             let mut changes = node.roster_changes();
-            let state = |view: &DirView| (view.info().clone(), view.entries().next().is_none());
-            let (info, is_empty) = node.look(dir, state).await;
-            match node.roster(|all| (all.step(&step), all.has_succeeded_for(rule, &info, is_empty)))
-            {
+            let info = node.look(dir, |view| view.info().clone()).await;
+            match node.roster(|all| (all.step(&step), all.has_succeeded_for(rule, &info))) {
                 (StepState::Succeeded, false) => break Why::MadeLate(step),
                 (StepState::Succeeded, true) if changes.changed().await.is_err() => pending().await,
                 _ => {}

@@ -4,7 +4,7 @@ mod commit_or_fail;
 mod create;
 mod open;
 mod room;
-mod successors;
+mod until;
 
 use std::ops::Deref;
 use std::sync::Arc;

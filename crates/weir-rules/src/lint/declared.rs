@@ -2,10 +2,12 @@
 //! are made here and not while reading: its cluster still starts, and acts on the safe side.
 
 use super::Findings;
-use crate::Draft;
+use crate::pattern::Example;
+use crate::{Draft, FileCommit, Keep};
 
 /// Each must be quick, since `weir status` runs it, and must name the rule and what to add.
-const CHECKS: &[fn(&Draft, &mut Findings)] = &[save_to_is_a_directory, super::stores::are_declared];
+const CHECKS: &[fn(&Draft, &mut Findings)] =
+    &[until_is_opened, counts_are_declared, save_to_is_a_directory, super::stores::are_declared];
 
 pub(crate) fn examine(draft: &Draft) -> Findings {
     let mut findings = Findings::default();
@@ -17,6 +19,50 @@ fn save_to_is_a_directory(draft: &Draft, findings: &mut Findings) {
     for (rule, span) in draft.pipeline.files.iter().zip(&draft.file_spans) {
         if let Some(why) = rule.save_to.as_deref().and_then(crate::unserved) {
             findings.error(span, why);
+        }
+    }
+}
+
+/// An `until` frees only what its output's task has opened, so one whose writer is no reader never would.
+fn until_is_opened(draft: &Draft, findings: &mut Findings) {
+    let pipeline = &draft.pipeline;
+    let patterns = Vec::from_iter(pipeline.files.iter().map(|rule| &rule.path));
+    for (index, (rule, span)) in pipeline.files.iter().zip(&draft.file_spans).enumerate() {
+        if let Keep::Until(until) = &rule.keep
+            && !rule.any_version
+            && let Example::Found(path) = rule.path.example(&patterns[..index])
+            && let Some(output) = pipeline.file_rule(&until.expand(&rule.path, &path))
+            && let Some(writer) = output.writer.as_ref().filter(|it| !rule.is_reader(it))
+        {
+            findings.error(span, format!(
+                "\"{}\" is kept until \"{until}\", which frees only what its task has opened, and its \
+                 writer {writer:?} is no reader here; name a reader's output, or use each name once \
+                 and write keep = {{ until = \"{until}\", any_version = true }}",
+                rule.path
+            ));
+        }
+    }
+}
+
+/// A file that commits before its task ends may still be renamed, and would have made up the count.
+fn counts_are_declared(draft: &Draft, findings: &mut Findings) {
+    let pipeline = &draft.pipeline;
+    let patterns = Vec::from_iter(pipeline.directories.iter().map(|rule| &rule.path));
+    for (index, (rule, span)) in pipeline.directories.iter().zip(&draft.dir_spans).enumerate() {
+        if rule.lacks_matching()
+            && let Example::Found(dir) = rule.path.example(&patterns[..index])
+        {
+            let mut open = pipeline.rules_in(&dir).filter(|it| it.path.last_name().contains('*'));
+            let takes_all = |name: &str| name.bytes().all(|byte| byte == b'*');
+            let first =
+                open.find(|it| it.commit != FileCommit::Exit || takes_all(it.path.last_name()));
+            if let Some(early) = first.filter(|it| it.commit != FileCommit::Exit) {
+                findings.error(span, format!(
+                    "\"{}\" does not say which names count, and under \"{}\" a temporary one could commit \
+                     and fire it early; add matching = {:?} to its commit, or a narrower pattern",
+                    rule.path, early.path, early.path.last_name().replace("**", "*")
+                ));
+            }
         }
     }
 }

@@ -21,7 +21,7 @@ path = "mid/*/*.vis"
 writer = "calibrate"
 readers = ["image"]
 commit= "close"
-keep = { until = "cal/{1}/{2}.vis" }
+keep = { until = "cal/{1}/{2}.vis", any_version = true }
 save_to = "results"
 
 [[directories]]

@@ -169,6 +169,15 @@ fn catalog_problems(overview: &Overview) -> Vec<String> {
             text::some_of(overview.failed_paths())
         ));
     }
+    if let unopened @ 1.. = overview.answered().map(|shard| shard.unopened).sum() {
+        problems.push(format!(
+            "{} kept although the `until` output is committed, since its task did not open that \
+             version: {}; make the output again from it, or remove it. For a later step's output \
+             or a flag, the rule needs any_version = true",
+            text::count(unopened, "file"),
+            text::some_of(overview.answered().flat_map(|shard| &shard.unopened_paths))
+        ));
+    }
     if files.unsaved > 0 {
         problems
             .push(format!("{} still to be copied to save_to", text::count(files.unsaved, "file")));

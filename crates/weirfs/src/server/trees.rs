@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use weir_core::{Attempt, Entry, Kind, Name, Refusal, Request, ShardOp, State, Symlink};
+use weir_core::{Attempt, Kind, Name, Refusal, Request, ShardOp, State, Symlink};
 use weir_node::Walked;
 
 use super::Server;
@@ -102,17 +102,6 @@ impl Server {
         undone.try_fold(0, |sum, count| async move { Ok(sum + count) }).await
     }
 
-    /// Keeps what is being made from these files from freeing their successors.
-    async fn will_vacate(&self, paths: impl IntoIterator<Item = Name>) -> Result<(), Refusal> {
-        let note = |path: Name| async move {
-            match self.node.pipeline().kept_until(&path) {
-                Some(awaited) => self.node.will_vacate(&path, &awaited[..].into()).await,
-                None => Ok(()),
-            }
-        };
-        stream::iter(paths).map(note).buffer_unordered(AT_ONCE).try_collect().await
-    }
-
     /// Counts the names that it removed.
     pub(super) async fn remove(&self, path: &Name, recursive: bool) -> Result<u64> {
         ensure!(!path.is_empty(), "it is the top of the mount; name what is in it");
@@ -132,18 +121,10 @@ impl Server {
     async fn remove_found(&self, Walked { dir, path, entry }: &Walked) -> Result<u64> {
         let (dir, name) = (*dir, Name::from(path.split().1));
         let Kind::Dir(child) = entry.kind else {
-            self.will_vacate([path.clone()]).await?;
             self.node.call(Request::Shard(dir.shard(), ShardOp::Unlink { dir, name })).await?;
             self.node.excuse_lost(path).await?;
             return Ok(1);
         };
-        if self.node.pipeline().keeps_until() {
-            let has_bytes = |entry: &Entry| entry.generations().any(|it| !it.holders.is_empty());
-            let mut files = Vec::new();
-            let note = |it: Walked| files.extend(has_bytes(&it.entry).then(|| path.join(&it.path)));
-            self.node.walk(child, note).await;
-            self.will_vacate(files).await?;
-        }
         let count = self.node.clear(child).await? + 1;
         self.node.rmdir(dir, name).await?;
         self.node.excuse_lost(path).await?;

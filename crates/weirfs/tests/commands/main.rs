@@ -42,7 +42,7 @@ commit  = "exit"
 path    = "cal/*"
 writer  = "calibrate"
 readers = ["image"]
-commit  = { files = 3 }
+commit  = { files = 3, matching = "*" }
 
 [[files]]
 path    = "images/*"

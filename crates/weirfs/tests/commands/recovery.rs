@@ -12,7 +12,7 @@ files = [
     { path = "cal/*", writer = "calibrate", readers = ["image"] },
     { path = "sky", writer = "image" },
 ]
-directories = [{ path = "cal", writer = "calibrate", readers = ["image"], commit = { files = 2 } }]
+directories = [{ path = "cal", writer = "calibrate", readers = ["image"], commit = { files = 2, matching = "*" } }]
 "#;
 
 fn json(cluster: &Cluster, arguments: &[&str]) -> Vec<Value> {
@@ -82,7 +82,7 @@ fn a_listed_retry_is_the_very_same_command() {
 
 #[test]
 fn accepted_files_fire_their_directories_and_no_committed_version_is_destroyed() {
-    let rules = "[[directories]]\npath = 'raw/*'\nreaders = ['image']\ncommit = { files = 300 }";
+    let rules = "[[directories]]\npath = 'raw/*'\nreaders = ['image']\ncommit = { files = 300, matching = '*' }";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "ingest", "mkdir -p raw/{1,2}; echo old > old; echo x > other").succeeds();
     let line = "for f in raw/{1,2}/{1..300} old other; do echo $f > $f; done; : > raw/2/1; exit 1";

@@ -98,6 +98,7 @@ fn comes_back_whole(format: u32) {
         cluster.wait_healthy();
         let status = cluster.weir(&["status"]).succeeds();
         assert_says(&status, &["202 files committed", "4 failed, 8 freed"]);
+        assert_says(&status, &["a stored rule needs a change", "pipeline.toml:", "add matching"]);
         // It meets errors on purpose, which would fail a task.
         cluster.shell(node, CONTENTS).succeeds();
         cluster.weir(&["down"]).succeeds();
@@ -105,9 +106,14 @@ fn comes_back_whole(format: u32) {
 
     // The rules go on from where they were, and count the freed files.
     cluster.restart();
-    // The rule was written when a file committed at its close unless told otherwise.
-    let last = r#"echo last > raw/201.vis; "$WEIR" wait raw/201.vis; echo 2 > cal/2.sum"#;
-    cluster.task(0, "ingest", last).succeeds();
+    // The directory's rule would now be refused, and a temporary name must not make up its count.
+    let last = "echo last > raw/tmp.vis; echo closed; read -r; mv raw/tmp.vis raw/201.vis";
+    let mut last = cluster.task(0, "ingest", last);
+    last.wait_for_output("closed");
+    assert_ne!(brief_wait(&cluster, "raw"), Some(0));
+    last.send_line("");
+    last.succeeds();
+    cluster.task(0, "calibrate", "wc -l < raw/2.vis > cal/2.sum; test -e raw/201.vis").succeeds();
     cluster.task(1, "calibrate", "test $(ls raw | wc -l) = 201").succeeds();
     weir_testkit::wait_until("a file to be freed", || {
         fs::read(cluster.path(2, "raw/2.vis")).is_err()

@@ -67,7 +67,7 @@ wait_limit = "1s"
 path = "scan"
 writer = "ingest"
 readers = ["calibrate"]
-commit = { files = 3 }
+commit = { files = 3, matching = "*" }
 "#;
 
 fn start() -> Cluster {

@@ -47,7 +47,7 @@ readers = ["work"]
 path = "scan"
 writer = "make"
 readers = ["work"]
-commit = { files = 2 }
+commit = { files = 2, matching = "*" }
 stream = true
 "#;
 

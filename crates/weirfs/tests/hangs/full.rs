@@ -14,7 +14,7 @@ fn night(raw_keep: &str) -> String {
             {{ path = "cal/*/*", writer = "calibrate", readers = ["image"], commit = "close", keep = {{ until = "{{1}}.sum" }} }},
             {{ path = "*.sum", writer = "image", commit = "close" }},
         ]
-        directories = [{{ path = "cal/*", writer = "calibrate", readers = ["image"], commit = {{ files = 3 }} }}]
+        directories = [{{ path = "cal/*", writer = "calibrate", readers = ["image"], commit = {{ files = 3, matching = "*" }} }}]
         "#
     )
 }

@@ -59,7 +59,7 @@ fn a_freed_name_costs_tens_of_bytes() {
         writer = "ingest"
         readers = ["calibrate"]
         commit= "close"
-        keep = { until = "done" }
+        keep = { until = "done", any_version = true }
     "#;
     let cluster = small(pipeline, "0").start();
     let write = format!("for n in $(seq -w {FILES}); do echo $RANDOM > raw/chunk-$n.vis; done");
@@ -75,8 +75,8 @@ fn a_freed_name_costs_tens_of_bytes() {
 #[test]
 fn old_freed_names_cost_nothing_and_still_fail_count_and_go() {
     let pipeline = r#"
-        files = [{ path = "raw/*", writer = "w", readers = ["r"], keep = { until = "done" } }]
-        directories = [{ path = "raw", writer = "w", readers = ["r"], commit = { files = 4001 } }]
+        files = [{ path = "raw/*", writer = "w", readers = ["r"], keep = { until = "done", any_version = true } }]
+        directories = [{ path = "raw", writer = "w", readers = ["r"], commit = { files = 4001, matching = "*" } }]
     "#;
     let cluster = small(pipeline, "0").start();
     shell(&cluster, 0, "mkdir raw; touch done").succeeds();
@@ -114,8 +114,8 @@ fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one(
     const NIGHTS: u64 = 20;
     const FILES: u64 = 1000;
     let pipeline = r#"
-        files = [{ path = "*/*.vis", writer = "w", readers = ["r"], keep = { until = "done" } }]
-        directories = [{ path = "night*", writer = "w", readers = ["r"], commit = { files = 1000 } }]
+        files = [{ path = "*/*.vis", writer = "w", readers = ["r"], keep = { until = "done", any_version = true } }]
+        directories = [{ path = "night*", writer = "w", readers = ["r"], commit = { files = 1000, matching = "*" } }]
     "#;
     let cluster = small(pipeline, "1GiB").start();
     shell(&cluster, 0, "mkdir links flat; touch done").succeeds();

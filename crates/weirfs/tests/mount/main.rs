@@ -112,7 +112,7 @@ commit = { files = 2, matching = "*.dat" }
 path = "flows/*"
 writer = "w"
 readers = ["r"]
-commit = { files = 3 }
+commit = { files = 3, matching = "*" }
 stream = true
 
 [[directories]]
@@ -125,7 +125,7 @@ commit = "exit"
 path = "short"
 writer = "once"
 readers = ["r"]
-commit = { files = 2 }
+commit = { files = 2, matching = "*" }
 "#;
 
 const EIO: &str = "Input/output error";

@@ -14,7 +14,7 @@ keep    = "until-read"
 path    = "cal/*"
 writer  = "w"
 readers = ["r"]
-commit  = { files = 3 }
+commit  = { files = 3, matching = "*" }
 
 [[files]]
 path    = "exit/*/*"

@@ -8,7 +8,7 @@ directories = [{ path = "*/cal", writer = "w", readers = ["r"], commit = "exit" 
 
 const COUNTED: &str = r#"
 files = [{ path = "*/cal/*", writer = "w", commit = "close" }]
-directories = [{ path = "*/cal", writer = "w", readers = ["r"], commit = { files = 2 } }]"#;
+directories = [{ path = "*/cal", writer = "w", readers = ["r"], commit = { files = 2, matching = "?" } }]"#;
 
 fn list(cluster: &Cluster, night: &str) -> Running {
     cluster.task(1, "r", &format!("ls {night}/cal"))
@@ -65,9 +65,55 @@ fn a_rename_under_the_same_rule_keeps_the_expected_count() {
 }
 
 #[test]
-fn a_temporary_name_does_not_fire_a_directory() {
+fn a_name_that_matching_leaves_out_does_not_fire_a_directory() {
     let cluster = Cluster::start(WEIR, COUNTED);
-    let line = format!("mkdir -p mon/cal; cd mon/cal; echo > a; echo > b.tmp; {PAUSE}; mv b.tmp b");
+    for (night, name) in [("mon", "b.tmp"), ("tue", "bXk3f"), ("wed", "$(mktemp b.XXXXXXXX)")] {
+        let write = format!("t={name}; echo > a; echo > $t; $WEIR wait a $t");
+        let line = format!("mkdir -p {night}/cal; cd {night}/cal; {write}; {PAUSE}; mv $t b");
+        let writer = paused(cluster.task(0, "w", &line));
+        let reader = list(&cluster, night);
+        resumed(writer).succeeds();
+        assert_eq!(reader.succeeds(), "a\nb\n");
+    }
+}
+
+#[test]
+fn a_count_of_files_that_commit_at_their_close_needs_matching() {
+    let cluster = Cluster::start(WEIR, "");
+    std::fs::write(cluster.root().join("p.toml"), COUNTED.replace(", matching = \"?\"", ""))
+        .unwrap();
+    for command in ["check", "apply"] {
+        cluster.spawn_weir(&[command, "p.toml"]).fails_with("add matching = ");
+    }
+    apply(&cluster, &COUNTED.replace('?', "*"));
+    let line = format!("mkdir -p mon/cal; touch mon/cal/{{a,b.tmp}}; {PAUSE}");
+    let _writer = paused(cluster.task(0, "w", &line));
+    assert_eq!(list(&cluster, "mon").succeeds(), "a\nb.tmp\n");
+}
+
+/// As in the tutorial: a temporary name has no rule.
+const UNMATCHED: &str = r#"
+files = [{ path = "*/cal/*.vis", writer = "w" }, { path = "stage/*", commit = "close" }]
+directories = [{ path = "*/cal", writer = "w", readers = ["r"], commit = { files = 2 } }]"#;
+
+#[test]
+fn a_temporary_name_that_another_task_asks_for_does_not_fire_a_directory() {
+    let cluster = Cluster::start(WEIR, UNMATCHED);
+    cluster.task(0, "w", "mkdir -p mon/cal; echo > mon/cal/a.vis").succeeds();
+    let line = format!("cd mon/cal; echo > bXk3f; {PAUSE}; mv bXk3f b.vis");
+    let writer = paused(cluster.task(0, "w", &line));
+    let mut curious = cluster.task(2, "monitor", "cat mon/cal/bXk3f");
+    curious.assert_blocked();
+    let reader = list(&cluster, "mon");
+    resumed(writer).succeeds();
+    assert_eq!(reader.succeeds(), "a.vis\nb.vis\n");
+}
+
+#[test]
+fn a_temporary_name_that_arrives_with_its_folder_does_not_fire_it() {
+    let cluster = Cluster::start(WEIR, &UNMATCHED.replace("*/cal/*.vis", "other"));
+    let stage = "mkdir stage mon; touch stage/{a,b.tmp}; $WEIR wait stage/{a,b.tmp}";
+    let line = format!("{stage}; mv stage mon/cal; {PAUSE}; mv mon/cal/b.tmp mon/cal/b");
     let writer = paused(cluster.task(0, "w", &line));
     let mut reader = list(&cluster, "mon");
     reader.assert_blocked();
@@ -89,8 +135,8 @@ fn a_task_from_before_a_reset_cannot_fail_the_next_night() {
 fn folders_and_hidden_files_that_are_made_ahead_belong_to_no_night() {
     let cluster = Cluster::start(WEIR, NIGHTS);
     cluster.shell(0, "mkdir -p mon/cal tue/cal/a wed/cal; touch wed/cal/.keep").succeeds();
-    // The shell writes for the task, as it does with a redirection.
-    cluster.shell(0, "mkdir mon/cal/a; echo > mon/cal/a/table").succeeds();
+    let task = format!("$WEIR run --step w --node {} -- echo", cluster.name(0));
+    cluster.shell(0, &format!("mkdir mon/cal/a; {task} > mon/cal/a/table")).succeeds();
     cluster.weir(&["finish", "w"]).succeeds();
     assert_eq!(list(&cluster, "mon").succeeds(), "a\n");
     for night in ["tue", "wed"] {
@@ -104,7 +150,7 @@ fn folders_and_hidden_files_that_are_made_ahead_belong_to_no_night() {
 }
 
 #[test]
-fn a_folder_that_is_renamed_into_a_rule_waits_for_tonights_success() {
+fn a_folder_that_is_renamed_into_a_rule_fires_for_the_night_that_works_in_it() {
     let cluster = Cluster::start(WEIR, NIGHTS);
     cluster.shell(0, "mkdir -p one old/two/cal tue; touch one/x old/two/cal/x").succeeds();
     cluster.weir(&["finish", "w"]).succeeds();
@@ -113,8 +159,13 @@ fn a_folder_that_is_renamed_into_a_rule_waits_for_tonights_success() {
     let mut readers = ["tue", "wed"].map(|night| list(&cluster, night));
     readers.iter_mut().for_each(Running::assert_blocked);
     named(&cluster, 0, "w", "a", "echo > tue/cal/a").succeeds();
-    named(&cluster, 0, "w", "b", "true").succeeds();
-    assert_eq!(readers.map(Running::succeeds), ["a\nx\n", "x\n"]);
+    named(&cluster, 0, "w", "b", "mkdir -p own thu; touch own/y; mv own thu/cal").succeeds();
+    let [worked_in, only_filled] = readers;
+    assert_eq!(worked_in.succeeds(), "a\nx\n");
+    assert_eq!(list(&cluster, "thu").succeeds(), "y\n");
+    only_filled.fails_with(EIO);
+    cluster.weir(&["expect", "wed/cal", "--files", "1"]).succeeds();
+    assert_eq!(list(&cluster, "wed").succeeds(), "x\n");
 }
 
 #[test]
@@ -141,23 +192,31 @@ fn a_member_that_went_before_the_firing_cannot_come_back() {
 }
 
 #[test]
-fn an_unusual_temporary_name_does_not_fire_a_directory() {
-    let cluster = Cluster::start(WEIR, COUNTED);
-    let line = format!("mkdir -p mon/cal; cd mon/cal; echo > a; echo > bXk3f; {PAUSE}; mv bXk3f b");
-    let _writer = paused(cluster.task(0, "w", &line));
-    let waited = cluster.weir(&["wait", "--timeout", "45s", "mon/cal"]);
-    weir_testkit::known_bug("temporary-name-fires-a-directory", || drop(waited.fails()));
-}
-
-#[test]
 fn a_file_that_is_added_ahead_does_not_fire_a_later_nights_directory() {
     let cluster = Cluster::start(WEIR, NIGHTS);
     cluster.shell(0, "mkdir -p mon/cal tue/cal; echo > tue/cal/README").succeeds();
     for scan in ["a", "b"] {
         named(&cluster, 0, "w", scan, &format!("echo > mon/cal/{scan}")).succeeds();
     }
-    let listed = list(&cluster, "tue").wait();
-    weir_testkit::known_bug("prepared-directory-fires-a-night-early", || drop(listed.fails()));
+    assert_eq!(list(&cluster, "mon").succeeds(), "a\nb\n");
+    list(&cluster, "tue").fails_with(EIO);
+    cluster.weir(&["reset"]).succeeds();
+    for scan in ["a", "b"] {
+        named(&cluster, 0, "w", scan, &format!("echo > tue/cal/{scan}")).succeeds();
+    }
+    assert_eq!(cluster.task(1, "r", "LC_ALL=C ls tue/cal").succeeds(), "README\na\nb\n");
+}
+
+#[test]
+fn a_redirected_output_makes_its_directory_the_steps_own() {
+    let cluster = Cluster::start(WEIR, NIGHTS);
+    let task = format!("$WEIR run --step w --node {} --task", cluster.name(0));
+    let line = format!(
+        "mkdir -p {{empty,third}}/cal; {task} a -- true > empty/cal/a; \
+         {task} b -- sh -c 'echo >&3' 3> third/cal/b"
+    );
+    cluster.shell(0, &line).succeeds();
+    assert_eq!(["empty", "third"].map(|it| list(&cluster, it).succeeds()), ["a\n", "b\n"]);
 }
 
 #[test]
@@ -190,24 +249,9 @@ fn clearing_up_after_an_unfinished_night_does_not_fire_its_directory() {
 }
 
 #[test]
-fn a_name_from_mktemp_does_not_fire_a_directory() {
-    let cluster = Cluster::start(WEIR, COUNTED);
-    let python = "/usr/bin/python3 -c 'import tempfile; print(tempfile.mkstemp(dir=\".\")[1])'";
-    for (night, make) in [("mon", "mktemp b.XXXXXXXK"), ("tue", python)] {
-        let line =
-            format!("mkdir -p {night}/cal; cd {night}/cal; echo > a; t=$({make}); echo > $t");
-        let writer = paused(cluster.task(0, "w", &format!("{line}; {PAUSE}; mv $t b")));
-        let mut reader = list(&cluster, night);
-        reader.assert_blocked();
-        resumed(writer).succeeds();
-        assert_eq!(reader.succeeds(), "a\nb\n");
-    }
-}
-
-#[test]
 fn a_rule_that_is_applied_tonight_fires_each_directory_for_its_own_night() {
     let cluster = Cluster::start(WEIR, &NIGHTS.replace("*/cal", "other"));
-    cluster.shell(0, "mkdir -p {mon,tue}/cal").succeeds();
+    cluster.shell(0, "mkdir -p {mon,tue,wed}/cal; echo > wed/cal/README").succeeds();
     for scan in ["a", "b"] {
         named(&cluster, 0, "w", scan, &format!("echo > mon/cal/{scan}")).succeeds();
     }
@@ -219,6 +263,7 @@ fn a_rule_that_is_applied_tonight_fires_each_directory_for_its_own_night() {
     reader.assert_blocked();
     named(&cluster, 0, "w", "b", "echo > tue/cal/b").succeeds();
     assert_eq!(reader.succeeds(), "a\nb\n");
+    list(&cluster, "wed").fails_with(EIO);
 }
 
 #[test]

@@ -4,8 +4,16 @@ use crate::*;
 
 #[test]
 fn an_earlier_output_does_not_free_a_new_input() {
-    let cluster =
-        Cluster::start(WEIR, r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }]"#);
+    outlives_an_earlier_output(UNTIL_CAL);
+}
+
+#[test]
+fn an_earlier_output_does_not_free_a_new_input_under_any_version() {
+    outlives_an_earlier_output(UNTIL_ANY_CAL);
+}
+
+fn outlives_an_earlier_output(rules: &str) {
+    let cluster = Cluster::start(WEIR, rules);
     cluster.shell(0, "mkdir new cal; touch cal/{a,b,c}; echo 1 > new/a; mv new raw").succeeds();
     cluster.task(0, "w", "echo 2 > b; mv b raw/b; echo 3 > raw/c; echo > raw/d").succeeds();
     cluster.task(1, "r", "cp raw/d cal/d").succeeds();
@@ -72,6 +80,8 @@ fn survives(cluster: &Cluster, before: &str, removal: &str, after: &str) -> bool
 }
 
 const UNTIL_CAL: &str = r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }]"#;
+const UNTIL_ANY_CAL: &str =
+    r#"files = [{ path = "raw/*", keep = { until = "cal/{1}", any_version = true } }]"#;
 
 #[test]
 fn what_is_being_made_from_a_removed_input_does_not_free_its_successor() {
@@ -79,8 +89,7 @@ fn what_is_being_made_from_a_removed_input_does_not_free_its_successor() {
     let by_command = ["$WEIR rm raw/a", "$WEIR rm -r raw; mkdir raw"];
     let removals = ["rm raw/a", "mv raw/a old", "rm -r raw; mkdir raw", "mv raw old; mkdir raw"];
     for removal in removals.into_iter().chain(by_command) {
-        // The output's own task opens no input, so only the removal can tell.
-        assert!(survives(&cluster, "echo old > cal/a", removal, "true"), "{removal}");
+        assert!(survives(&cluster, "cat raw/a > cal/a", removal, "true"), "{removal}");
         assert_eq!(cluster.task(2, "r", "tee cal/a < raw/a").succeeds(), "new\n");
         wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
     }
@@ -89,7 +98,7 @@ fn what_is_being_made_from_a_removed_input_does_not_free_its_successor() {
 #[test]
 fn an_output_that_has_lost_one_input_frees_its_others() {
     let cluster = Cluster::start(WEIR, r#"files = [{ path = "raw/*", keep = { until = "sum" } }]"#);
-    let sum = paused(cluster.task(1, "r", &format!("echo > sum; {PAUSE}")));
+    let sum = paused(cluster.task(1, "r", &format!("echo > sum; {PAUSE}; cat raw/* >> sum")));
     cluster.task(0, "w", "mkdir raw; echo > raw/bad; echo > raw/next").succeeds();
     cluster.task(0, "w", "rm raw/bad; mv raw/next raw/a; echo > raw/next").succeeds();
     resumed(sum).succeeds();
@@ -114,6 +123,8 @@ fn a_committed_output_that_is_renamed_late_does_not_free_its_inputs_successor() 
     let cluster = Cluster::start(WEIR, &rules);
     let before = "cp raw/a cal/new; $WEIR wait cal/new";
     assert!(survives(&cluster, before, "true", "mv cal/new cal/a"));
+    cluster.task(1, "r", &format!("{before}; mv cal/new cal/a")).succeeds();
+    wait_until("its own input to be freed", || is_freed(&cluster, "raw/a"));
 }
 
 #[test]
@@ -123,66 +134,64 @@ fn an_output_that_another_task_makes_late_from_an_old_input_does_not_free_its_su
     let stages = [stage("cp raw/a cal/half"), stage("cp cal/half cal/most")].join("; ");
     for removal in ["true", "rm raw/a"] {
         assert!(survives(&cluster, &stages, removal, "cp cal/most cal/a"), "{removal}");
-        cluster.task(1, "r", &format!("{stages}; cp cal/most cal/a")).succeeds();
+        cluster.task(1, "r", "cp raw/a cal/a").succeeds();
         wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
     }
 }
 
-/// Which of 40 inputs are left once `first` and then `last` have worked on them, if `raw/3` and `raw/40`
-/// are written again in between.
-fn left_of_many(cluster: &Cluster, first: &[&str], last: &str) -> String {
-    let fill = "rm -rf raw cal half most sum; mkdir raw cal half most; echo old | tee raw/{1..40}";
-    cluster.task(0, "w", fill).succeeds();
-    first.iter().for_each(|line| drop(cluster.task(1, "first", line).succeeds()));
-    cluster.task(0, "w", "echo new | tee raw/{3,40}; echo > raw/later").succeeds();
-    cluster.task(2, "r", last).succeeds();
-    cluster.task(2, "r", "touch cal/later").succeeds();
-    let left =
-        || cluster.shell(0, "$WEIR ls raw | grep ^committed | grep -o '[^ /]*$' | xargs || :");
-    wait_until("the others to be freed", || {
-        left().succeeds().split_whitespace().all(|it| ["3", "40"].contains(&it))
-    });
-    left().succeeds().trim().into()
+/// Returns once `weir status` says that `count` files stay, and gives what it says.
+fn staying(cluster: &Cluster, count: &str) -> String {
+    let status = || cluster.weir(&["status"]).succeeds();
+    wait_until("status to name them", || status().contains(&format!(" {count} kept although")));
+    status()
 }
 
-const EACH_TO_HALF: &str = "for n in {1..40}; do cp raw/$n half/$n; done";
-
 #[test]
-fn what_came_through_tasks_with_many_inputs_frees_those_and_not_their_successors() {
+fn what_came_of_a_whole_batch_of_inputs_frees_no_version_of_them() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);
-    assert_eq!(left_of_many(&cluster, &[EACH_TO_HALF], "cp half/* cal"), "3 40");
-    let next = "for n in {40..1}; do cat half/$n half/20 > most/$n; done";
-    assert_eq!(left_of_many(&cluster, &[EACH_TO_HALF, next], "cp most/* cal"), "3 40");
-    // Nor does what it reads of the old ones keep the new.
-    let again = "for n in 3 40; do cat raw/$n half/* > most/$n; done";
-    cluster.task(1, "first", again).succeeds();
-    cluster.task(2, "r", "cp most/* cal").succeeds();
-    wait_until("both to be freed", || is_freed(&cluster, "raw/3") && is_freed(&cluster, "raw/40"));
+    cluster.task(0, "w", "mkdir raw cal; echo old | tee raw/{1..40}").succeeds();
+    cluster.task(1, "first", "cat raw/{1..40} > all").succeeds();
+    cluster.task(0, "w", "echo new | tee raw/{3,40}").succeeds();
+    cluster.task(2, "r", "tee cal/{1..40} < all").succeeds();
+    let status = staying(&cluster, "40 files");
+    assert!(status.contains("raw/") && status.contains("any_version = true"), "{status}");
+    assert_eq!(cluster.task(2, "r", "cat raw/{3,40}").succeeds(), "new\nnew\n");
+    cluster.task(2, "r", "cp raw/{2..40} cal").succeeds();
+    assert!(staying(&cluster, "1 file").contains("raw/1;"));
+    cluster.shell(0, "rm raw/1").succeeds();
+    wait_until("none to be named", || !cluster.weir(&["status"]).succeeds().contains("although"));
 }
 
 #[test]
-fn a_task_with_many_inputs_frees_those_that_it_edits_on_their_way() {
-    let cluster = Cluster::start(WEIR, UNTIL_CAL);
-    let edits = "for n in {1..40}; do sed -i s/old/OLD/ raw/$n; echo $n > half/$n; done";
-    assert_eq!(left_of_many(&cluster, &[edits], "cp half/* cal"), "3 40");
-}
-
-#[test]
-fn an_output_of_many_inputs_does_not_free_their_successors() {
-    let rules = r#"files = [{ path = "raw/later", keep = { until = "cal/later" } },
-        { path = "raw/*", keep = { until = "sum" } }]"#;
+fn an_output_of_more_inputs_than_fit_a_log_entry_frees_just_what_it_opened() {
+    let rules = r#"files = [{ path = "raw/*/*", keep = { until = "sum" } }]"#;
     let cluster = Cluster::start(WEIR, rules);
-    let each_in_a_task = "for n in {1..40}; do $WEIR run --step one -- cp raw/$n half/$n; done";
-    assert_eq!(left_of_many(&cluster, &[each_in_a_task], "cat half/* > sum"), "3 40");
+    let fill = "mkdir -p raw/{1..8}; for n in {1..8}; do touch raw/$n/{1..513} & done; wait";
+    cluster.task(0, "w", fill).succeeds();
+    let sum = paused(cluster.task(1, "r", &format!("cat raw/*/* > sum; {PAUSE}")));
+    cluster.task(0, "w", "echo new > raw/3/3").succeeds();
+    resumed(sum).succeeds();
+    wait_until("the others to be freed", || cluster.status().files.more["freed"] == 8 * 513 - 1);
+    assert!(staying(&cluster, "1 file").contains("raw/3/3;"));
 }
 
 #[test]
-fn what_came_of_a_whole_batch_of_inputs_does_not_free_their_successors() {
+fn an_output_that_another_task_renames_into_place_frees_nothing() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);
-    let batch = "cat raw/{1..40} > half/all";
-    let left = left_of_many(&cluster, &[batch], "tee cal/{1..40} < half/all");
-    assert!(left.ends_with("40"));
-    weir_testkit::racing_bug("until-frees-for-last-nights-output", || assert_eq!(left, "3 40"));
+    cluster.task(0, "w", "mkdir raw cal; echo > raw/a; cp raw/a half").succeeds();
+    cluster.task(1, "r", "cat raw/a; mv half cal/a").succeeds();
+    staying(&cluster, "1 file");
+}
+
+#[test]
+fn a_task_frees_the_input_that_its_shell_has_opened_for_it() {
+    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    cluster.task(0, "w", "mkdir raw cal; echo 1 | tee raw/{bash,dash}").succeeds();
+    for shell in ["bash", "dash"] {
+        let task = format!("$WEIR run --step r --node {} -- tee cal/{shell}", cluster.name(1));
+        cluster.shell(1, &format!("{shell} -c '{task} < raw/{shell}; true'")).succeeds();
+    }
+    wait_until("both to be freed", || cluster.status().files.more["freed"] == 2);
 }
 
 #[test]
@@ -206,12 +215,13 @@ fn an_output_of_many_inputs_does_not_free_those_whose_rename_it_has_overtaken() 
 fn a_late_flag_for_an_old_input_does_not_free_its_successor() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);
     let is_kept = survives(&cluster, "$WEIR run --step first -- cat raw/a", "true", "touch cal/a");
-    weir_testkit::racing_bug("until-frees-for-last-nights-output", || assert!(is_kept));
+    assert!(is_kept);
+    staying(&cluster, "1 file");
 }
 
 #[test]
-fn a_flag_frees_an_input_though_its_task_has_read_what_came_of_an_older_one() {
-    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+fn under_any_version_a_flag_frees_whatever_has_the_name() {
+    let cluster = Cluster::start(WEIR, UNTIL_ANY_CAL);
     cluster.task(0, "w", "mkdir raw cal; echo monday > raw/a").succeeds();
     cluster.task(1, "first", "cp raw/a monday").succeeds();
     cluster.task(0, "w", "echo tuesday > raw/a; echo > raw/b").succeeds();
@@ -253,17 +263,18 @@ fn an_output_does_not_free_the_next_input_that_its_own_task_has_written() {
 }
 
 #[test]
-fn an_input_that_its_own_task_edits_is_freed() {
+fn an_input_that_its_own_task_edits_is_freed_if_it_opens_the_edit() {
     let cluster = Cluster::start(WEIR, UNTIL_CAL);
     cluster.task(0, "w", "mkdir raw cal; echo old | tee raw/{a,b}").succeeds();
-    let line = "cat raw/a; echo OLD 1<> raw/a; sed -i s/old/OLD/ raw/b; touch cal/{a,b}";
+    let line = "cat raw/a; echo OLD 1<> raw/a; sed -i s/old/OLD/ raw/b; cat raw/b; touch cal/{a,b}";
     cluster.task(1, "r", line).succeeds();
-    wait_until("both to be freed", || cluster.status().files.more["freed"] == 2);
+    wait_until("one to be freed", || is_freed(&cluster, "raw/b"));
+    assert!(staying(&cluster, "1 file").contains("raw/a;"));
 }
 
 #[test]
 fn an_earlier_output_does_not_free_an_input_that_comes_with_its_folder() {
-    let cluster = Cluster::start(WEIR, UNTIL_CAL);
+    let cluster = Cluster::start(WEIR, UNTIL_ANY_CAL);
     cluster.task(0, "w", "mkdir new cal; echo old > cal/a; echo new | tee new/{a,b}").succeeds();
     cluster.task(0, "w", "mv new raw").succeeds();
     cluster.task(1, "r", "cp raw/b cal/b").succeeds();
@@ -279,15 +290,16 @@ fn a_task_that_reads_the_new_input_too_frees_it() {
 }
 
 #[test]
-fn a_rule_that_is_applied_late_frees_only_for_later_outputs() {
-    let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "w", "mkdir raw cal; echo monday > cal/a").succeeds();
-    cluster.task(0, "w", "echo tuesday > raw/a; echo > raw/b").succeeds();
-    cluster.task(1, "r", "cp raw/b cal/b").succeeds();
-    apply(&cluster, UNTIL_CAL);
-    wait_until("the other file to be freed", || is_freed(&cluster, "raw/b"));
-    assert_eq!(cluster.task(2, "r", "tee cal/a < raw/a").succeeds(), "tuesday\n");
-    wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
+fn a_rule_that_is_applied_late_frees_only_what_is_opened_under_it() {
+    for rules in [UNTIL_CAL, UNTIL_ANY_CAL] {
+        let cluster = Cluster::start(WEIR, "");
+        cluster.task(0, "w", "mkdir raw cal; echo monday > cal/a").succeeds();
+        cluster.task(0, "w", "echo tuesday > raw/a").succeeds();
+        apply(&cluster, rules);
+        staying(&cluster, "1 file");
+        assert_eq!(cluster.task(2, "r", "tee cal/a < raw/a").succeeds(), "tuesday\n");
+        wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
+    }
 }
 
 #[test]
@@ -367,19 +379,4 @@ fn a_scripts_own_read_of_its_tasks_standard_input_frees_nothing() {
     );
     cluster.shell(1, &line).succeeds();
     assert!(!is_freed(&cluster, "raw"));
-}
-
-#[test]
-fn what_came_of_two_nights_batches_frees_all_of_the_second() {
-    let cluster = Cluster::start(WEIR, UNTIL_CAL);
-    for (night, order) in [("monday", "1..40"), ("tuesday", "40..1")] {
-        cluster.task(0, "w", "mkdir -p raw cal; echo 1 | tee raw/{1..40}").succeeds();
-        cluster.task(1, "first", &format!("cat raw/{{{order}}} > {night}")).succeeds();
-    }
-    cluster.task(2, "r", "cat monday tuesday | tee cal/{1..40}").succeeds();
-    cluster.task(0, "w", "echo > raw/later").succeeds();
-    cluster.task(2, "r", "cp raw/later cal").succeeds();
-    wait_until("a later file to be freed", || is_freed(&cluster, "raw/later"));
-    let is_freed = is_freed(&cluster, "raw/40");
-    weir_testkit::known_bug("until-keeps-inputs-whose-output-has-committed", || assert!(is_freed));
 }

@@ -6,7 +6,7 @@ mod as_root {
     use crate::*;
 
     const RULES: &str = r#"
-    files = [{ path = "raw*/*", keep = { until = "cal{1}/{2}" } }]
+    files = [{ path = "raw*/*", keep = { until = "cal{1}/{2}", any_version = true } }]
     directories = [{ path = "scan*", commit = { after = ["cal{1}/chunk"] } }]"#;
 
     /// Two nodes other than the first that lead shards, or failing that any two.

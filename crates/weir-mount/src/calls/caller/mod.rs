@@ -13,4 +13,5 @@ pub mod sharing;
 pub mod stale;
 pub mod taking;
 pub mod tar;
+pub mod until;
 pub mod whereabouts;

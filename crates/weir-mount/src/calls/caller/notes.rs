@@ -1,10 +1,9 @@
 //! What the log is told ahead of a change to a name, so that it holds even if the caller's node is lost:
-//! who answers for a folder, which night a directory belongs to, and which files are too old to free
-//! the new one.
+//! who answers for a folder, and which night a directory belongs to.
 
 use weir_core::{
-    Attempt, DirId, DirInfo, DirView, Entry, GenId, Inputs, Kind, MadeFrom, Name, Note, Query,
-    Refusal, Request, ShardOp, State, Topic,
+    Attempt, DirId, DirInfo, DirView, Entry, Kind, Name, Note, Query, Refusal, Request, ShardOp,
+    Topic,
 };
 use weir_node::Node;
 use weir_node::awaiting::Place;
@@ -12,16 +11,14 @@ use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use crate::calls::call::Call;
 use crate::calls::caller::name_locks;
+use crate::calls::caller::until;
 use crate::error::{Result, Why};
-use crate::files::sources::awaited_by;
 use crate::waits::waiters::Awaited;
 
 /// What a change does to a directory above it.
 #[derive(Clone, Copy, PartialEq)]
 enum Effect {
-    Fills,
-    /// It adds a folder, or something under a name that does not count.
-    Prepares,
+    Adds,
     Removes,
 }
 
@@ -29,13 +26,13 @@ pub(crate) async fn will_make_dir(call: &Call, place: &Place) -> Result<()> {
     if call.identity().attempt.is_none() {
         call.identity().folders.will_make(&place.path);
     }
-    Box::pin(will_change(call, place, Effect::Prepares)).await
+    Box::pin(will_change(call, place, Effect::Adds)).await
 }
 
 /// Comes before any other name is made or written over.
 pub(crate) async fn will_add(call: &Call, place: &Place) -> Result<()> {
     call.identity().folders.will_write(&place.path);
-    Box::pin(will_change(call, place, Effect::Fills)).await
+    Box::pin(will_change(call, place, Effect::Adds)).await
 }
 
 /// Comes before a name is removed or renamed.
@@ -56,8 +53,7 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
 async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
     let adds = effect != Effect::Removes;
     let (node, identity) = (&call.fs.node, call.identity());
-    let has_exit_rule = node.pipeline().directories.iter().any(|it| it.commit == DirCommit::Exit);
-    if identity.attempt.is_none() && !(adds && has_exit_rule) {
+    if identity.attempt.is_none() {
         return Ok(());
     }
     for (dir, info) in call.wait(&place.path, Awaited::Cluster, above(node, place)).await? {
@@ -143,35 +139,23 @@ async fn stamp(call: &Call, place: &Place, id: DirId, dir: &DirInfo, effect: Eff
     let Some((rule, step)) = rule.and_then(|it| Some((it, it.writer.as_deref()?))) else {
         return Ok(());
     };
-    let below = place.path.strip_prefix(&*dir.path.join(b""));
-    let member = below.and_then(|below| below.split(|&byte| byte == b'/').next());
-    let fills = effect == Effect::Fills && member.is_none_or(|member| rule.counts(member));
     let is_old = |at: u64| at == 0 || at < node.roster(|roster| roster.night_began(step));
-    let stamp = match call.identity().attempt.filter(|attempt| attempt.is_of(step)) {
-        Some(Attempt { number, .. }) => {
-            // Clearing up after the step's earlier night does not redo that, where each has its own
-            // directory. But its success must not fire the directory between the removal of a failed
-            // member and its return.
-            let is_staged = work.written_at == 0
-                && dir.tally.is_quiet()
-                && !dir.maker.is_some_and(|maker| maker.is_of(step));
-            let is_work = effect != Effect::Removes
-                || is_staged
-                || rule.path.wildcards() == 0
-                || node.roster(|roster| roster.has_succeeded_for(rule, dir, false));
-            (is_work && work.written_at < number && is_old(work.written_at))
-                .then_some(Note::WrittenAt(number))
-        }
-        None if work.written_at > 0 || effect == Effect::Removes => None,
-        None if fills => {
-            call.wait(&place.path, Awaited::Cluster, node.sync(Topic::Roster)).await?;
-            is_old(work.filled_at).then(|| Note::FilledAt(node.roster(|roster| roster.version)))
-        }
-        None => (!work.is_prepared).then_some(Note::Prepared),
+    let Some(Attempt { number, .. }) = call.identity().attempt.filter(|it| it.is_of(step)) else {
+        return Ok(());
     };
-    match stamp {
-        Some(stamp) => note(call, place, id, stamp).await,
-        None => Ok(()),
+    // Clearing up after the step's earlier night does not redo that, where each has its own
+    // directory. But its success must not fire the directory between the removal of a failed
+    // member and its return.
+    let is_staged = work.written_at == 0
+        && dir.tally.is_quiet()
+        && !dir.maker.is_some_and(|maker| maker.is_of(step));
+    let is_work = effect != Effect::Removes
+        || is_staged
+        || rule.path.wildcards() == 0
+        || node.roster(|roster| roster.has_succeeded_for(rule, dir));
+    match is_work && work.written_at < number && is_old(work.written_at) {
+        true => note(call, place, id, Note::WrittenAt(number)).await,
+        false => Ok(()),
     }
 }
 
@@ -190,60 +174,11 @@ async fn stamp_arrivals(call: &Call, from: &Place, to: &Place, top: DirId) -> Re
     }
     for (dir, old, path) in dirs {
         if exit_rule(&pipeline, &old).is_none() && exit_rule(&pipeline, &path).is_some() {
-            let look = |view: &DirView| (view.info().clone(), view.entries().next().is_none());
-            let (info, is_empty) = call.look(dir, &old, look).await?;
-            let effect = if is_empty { Effect::Prepares } else { Effect::Fills };
-            stamp(call, to, dir, &DirInfo { path, fired: false, ..info }, effect).await?;
+            let info = call.look(dir, &old, |view| view.info().clone()).await?;
+            stamp(call, to, dir, &DirInfo { path, fired: false, ..info }, Effect::Adds).await?;
         }
     }
     Ok(())
-}
-
-/// The path that a file at `path` is kept until, unless a file at `other` is kept until that too.
-fn awaited(call: &Call, path: &Name, other: Option<&Name>) -> Option<Name> {
-    let pipeline = call.fs.node.pipeline();
-    let of = |path: &Name| awaited_by(&pipeline, path);
-    of(path).filter(|it| other.and_then(of).as_ref() != Some(it))
-}
-
-/// What is committed at the path that a file at `path` would be kept until, unless it awaits that at
-/// `from` already. What grows there is included if it may be made from an earlier file at `path`.
-pub(crate) async fn outdated(call: &Call, path: &Name, from: Option<&Name>) -> Result<Vec<GenId>> {
-    let Some(awaited) = awaited(call, path, from) else { return Ok(Vec::new()) };
-    let node = &call.fs.node;
-    let mut earlier = call.wait(path, Awaited::Cluster, node.versions(&awaited, true)).await?;
-    let replaces = earlier.iter().any(|it| it.state == State::Growing)
-        && call.wait(path, Awaited::Cluster, node.has_had_commit(path)).await?;
-    earlier.retain(|it| it.state.sum().is_some() || replaces || it.has_lost_input(path));
-    Ok(earlier.iter().map(|generation| generation.id).collect())
-}
-
-/// Comes before the file at `path` is removed, or moved `to` another. What is being made from it must
-/// not free the next file there.
-pub(crate) async fn will_vacate(
-    call: &Call,
-    place: &Place,
-    path: &Name,
-    to: Option<&Name>,
-) -> Result<()> {
-    let Some(awaited) = awaited(call, path, to) else { return Ok(()) };
-    let noted = call.wait(&place.path, Awaited::Cluster, call.fs.node.will_vacate(path, &awaited));
-    noted.await?.map_err(|refusal| Why::from(refusal).at(&place.path))
-}
-
-/// Keeps `earlier`, which is from [`outdated`], from freeing `kept`.
-pub(crate) async fn outdate(
-    call: &Call,
-    place: &Place,
-    kept: GenId,
-    earlier: Vec<GenId>,
-) -> Result<()> {
-    match earlier.is_empty() {
-        true => Ok(()),
-        false => {
-            log(call, place, Request::Shard(kept.shard(), ShardOp::Outdate(kept, earlier))).await
-        }
-    }
 }
 
 /// Comes before `entry` is renamed, with all that is below it.
@@ -258,39 +193,7 @@ pub(crate) async fn will_rename(
     if let Kind::Dir(dir) = entry.kind {
         Box::pin(stamp_arrivals(call, from, to, dir)).await?;
     }
-    if !call.fs.node.pipeline().keeps_until() {
-        return Ok(());
-    }
-    let kept = |entry: &Entry| {
-        let current = entry.file().map(|file| &file.current);
-        current.filter(|it| !matches!(it.state, State::Freed(_))).map(|current| current.id)
-    };
-    let mut files = Vec::from_iter(kept(entry).map(|id| (id, from.path.clone(), to.path.clone())));
-    if let Kind::Dir(dir) = entry.kind {
-        let walked = call.fs.node.walk(dir, |found| {
-            let paths = |id| (id, from.path.join(&found.path), to.path.join(&found.path));
-            files.extend(kept(&found.entry).map(paths));
-        });
-        call.wait(&from.path, Awaited::Cluster, walked).await?;
-    }
-    for (id, from, path) in files {
-        Box::pin(will_vacate(call, to, &from, Some(&path))).await?;
-        // A task may claim its input by moving it, and then open it under the new name.
-        if let Some(until) = awaited(call, &from, Some(&path)) {
-            call.identity().sources.opened_kept(from.clone(), until, id);
-        }
-        outdate(call, to, id, outdated(call, &path, Some(&from)).await?).await?;
-        // One that grows here does this as it commits.
-        if !call.fs.growing_files.contains(id) {
-            let mut inputs = Inputs::default();
-            call.identity().sources.add_inputs_of(&path, &mut inputs);
-            inputs.made_from.retain(|it| it.until == MadeFrom::key(&path));
-            let spared = call.fs.node.spare_successors(id, &path, inputs);
-            let spared = call.wait(&to.path, Awaited::Cluster, spared).await?;
-            spared.map_err(|refusal| Why::from(refusal).at(&to.path))?;
-        }
-    }
-    Ok(())
+    Box::pin(until::will_rename(call, from, to, entry)).await
 }
 
 /// The directory's view shows the note afterwards, so it is not sent again.

@@ -36,6 +36,8 @@ pub(crate) async fn must_grow_again(
     let old = call.terms(&from.path);
     match terms.commit {
         _ if terms.is_unruled => false,
+        // Its task may still run, and have yet to give it its last name.
+        _ if terms.outlasts_tasks && !old.outlasts_tasks && old.commit != FileCommit::Exit => true,
         FileCommit::Close | FileCommit::Closes(1) => false,
         FileCommit::Bytes(wanted) => bytes != wanted,
         FileCommit::Closes(_) | FileCommit::Exit => old.is_unruled || old.commit != terms.commit,
@@ -94,7 +96,9 @@ pub(crate) async fn hold_below(
     let pipeline = call.fs.node.pipeline();
     let has_rules = |path: &Name| {
         let mut rules = pipeline.files.iter().filter(|rule| rule.commit != FileCommit::Close);
+        let mut counts = pipeline.directories.iter().filter(|rule| rule.lacks_matching());
         rules.any(|rule| rule.path.can_match_below(path))
+            || counts.any(|rule| rule.path.matches(path) || rule.path.can_match_below(path))
     };
     // Nothing need be copied for a rename that is sure to be refused.
     if let Some(&Entry { kind: Kind::Dir(other), .. }) = replaced.filter(|_| has_rules(to)) {

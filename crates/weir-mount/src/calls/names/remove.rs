@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
-use weir_core::{DirId, Entry, Kind, Name, Outcome, Query, Request, ShardOp, State};
+use weir_core::{DirId, Entry, Kind, Name, Outcome, Query, Request, ShardOp};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
@@ -54,12 +54,6 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     Box::pin(taking::will_remove(call, &place)).await?;
     // Readers that have it open are owed the commit of a file that was closed before this.
     let (entry, hold) = current_entry::held_entry(call, &place, false).await?;
-    let has_bytes = |entry: &Entry| {
-        entry.generations().any(|it| matches!(it.state, State::Growing | State::Committed(_)))
-    };
-    if entry.as_ref().is_some_and(has_bytes) {
-        Box::pin(notes::will_vacate(call, &place, &place.path, None)).await?;
-    }
     let is_own = entry.as_ref().is_some_and(|entry| process.task.identity.made.has(entry));
     let unlink = match is_own && !process.removals.keeps_copies.load(Relaxed) {
         true => ShardOp::Retract { dir: place.dir, name },

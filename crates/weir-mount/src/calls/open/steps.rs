@@ -12,7 +12,6 @@ use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{new_file, small};
 use crate::calls::{older_handles, pages};
 use crate::error::{Error, Result};
-use crate::files::sources::awaited_by;
 use crate::handles::handle::{Content, Handle};
 use crate::ids::inode::{Inode, OnStat, Placeholder};
 use crate::processes::second_walk::{SecondWalk, Want};
@@ -98,10 +97,7 @@ pub(crate) async fn open_node(
     if let Ok(handle) = call.fs.handles.get(opened.handle) {
         match handle.file.content() {
             Content::Growing(growing) if access.truncates() => {
-                let path = growing.named.path();
-                if let Some(until) = awaited_by(&call.fs.node.pipeline(), &path) {
-                    call.identity().sources.empties(path, until, growing.id);
-                }
+                call.identity().sources.emptied(&call.fs.node.pipeline(), growing.named.path());
             }
             _ if access.reads() => note_source(call, &handle),
             _ => {}
@@ -111,10 +107,8 @@ pub(crate) async fn open_node(
 }
 
 fn note_source(call: &Call, Handle { file, .. }: &Handle) {
-    let path = file.named.path();
-    let until = awaited_by(&call.fs.node.pipeline(), &path);
-    if let Some((until, version)) = until.zip(file.content().generation()) {
-        call.identity().sources.opened_kept(path, until, version);
+    if let Some(version) = file.content().generation() {
+        call.identity().sources.opened(&call.fs.node.pipeline(), file.named.path(), version);
     }
 }
 
@@ -145,9 +139,6 @@ impl Opening<'_> {
             let wanted =
                 u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;
             call.permit(entry.meta.mode, wanted)?;
-            if self.access.reads() && !self.access.truncates() {
-                call.identity().sources.inherit(&path, &file.current.made_from);
-            }
             let named = call.fs.inodes.named(found.clone(), &entry);
             match self.plan(&path, &entry, &file.current, rule).map_err(|why| why.at(&path))? {
                 Some(plan) => {

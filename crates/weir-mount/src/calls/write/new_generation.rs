@@ -1,27 +1,21 @@
 //! Starting a generation: empty, or as a copy of a committed one.
 
-use std::sync::Arc;
-
 use weir_core::{Author, Basis, Create, Entry, Generation, Name, Over};
 use weir_node::Writer;
 use weir_node::awaiting::Place;
 use weir_tasks::{Start, Terms};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, name_locks, notes, retry};
+use crate::calls::caller::{guests, name_locks, notes, retry, until};
 use crate::calls::write::copy::{copy, copy_growing, while_locked};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
-use crate::files::sources::awaited_by;
 use crate::fs::new_meta;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::growing::night_record::FileEvent;
-use crate::handles::handle::{Content, Handle, OpenFile};
+use crate::handles::handle::{Content, OpenFile};
 use crate::waits::waiters::Awaited;
-
-/// That of a file from `mkstemp`.
-const PRIVATE_MODE: u16 = 0o600;
 
 /// What a new generation starts from.
 pub(crate) enum Origin<'a> {
@@ -83,8 +77,6 @@ pub(crate) async fn start(
         Origin::Copy { of, .. } | Origin::Same { of, .. } => &of.outdated[..],
         _ => &[],
     };
-    let is_private = matches!(origin, Origin::New { mode: PRIVATE_MODE });
-    // A hard link that another node makes meanwhile must not miss this change.
     let twins = match origin {
         Origin::Copy { of, .. } | Origin::Same { of, .. } | Origin::Moved { of, .. } => {
             Some(of.twins.clone())
@@ -94,9 +86,6 @@ pub(crate) async fn start(
     };
     let (over, moved_from, source) = match origin {
         Origin::New { mode } => {
-            if is_private && call.process().task.step.is_some() {
-                terms = terms.for_private_file(&node.pipeline(), path);
-            }
             meta.mode = mode;
             (Over::Nothing, None, None)
         }
@@ -138,7 +127,7 @@ pub(crate) async fn start(
     // Otherwise that is looked up after the create, so that nothing can come between the two. But
     // the source of a rename would then pass for an earlier file of this name.
     let outdated = match moved_from {
-        Some(_) => Some(notes::outdated(call, path, None).await?),
+        Some(_) => Some(until::outdated(call, path, None).await?),
         None => None,
     };
     let name = place.name.clone();
@@ -155,16 +144,6 @@ pub(crate) async fn start(
     let created = call.logged(path, created).await?;
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
-    if let Some(until) = awaited_by(&node.pipeline(), path) {
-        let replaced = entry.file().and_then(|file| file.previous.as_ref()).map(|it| it.id);
-        let edits = |old| {
-            call.identity().sources.edits(path.clone(), until.clone(), old, hold.growing().id)
-        };
-        moved_from.or(replaced).into_iter().for_each(edits);
-    }
-    if is_private {
-        note_replacement(call, hold.growing());
-    }
     let noted = async {
         guests::sign(call, hold.growing()).await?;
         if !shares {
@@ -172,11 +151,11 @@ pub(crate) async fn start(
         }
         let mut outdated = match outdated {
             Some(outdated) => outdated,
-            None => notes::outdated(call, path, None).await?,
+            None => until::outdated(call, path, None).await?,
         };
         outdated.retain(|id| !inherited.contains(id));
         outdated.extend(inherited);
-        notes::outdate(call, place, hold.growing().id, outdated).await?;
+        until::outdate(call, place, hold.growing().id, outdated).await?;
         if is_new { Box::pin(notes::added(call, place, true)).await } else { Ok(()) }
     };
     if let Err(error) = noted.await {
@@ -195,26 +174,6 @@ pub(crate) async fn start(
         }
     }
     Ok(hold)
-}
-
-/// `sed -i` and its like edit a file in a temporary one beside it, which they make while they have it open.
-fn note_replacement(call: &Call, temporary: &GrowingFile) {
-    let (sources, pipeline) = (&call.identity().sources, call.fs.node.pipeline());
-    if !sources.has_kept() {
-        return;
-    }
-    let is_beside = |handle: &Handle| {
-        Arc::ptr_eq(&handle.opener, call.process())
-            && handle.file.named.dir() == temporary.named.dir()
-    };
-    for handle in call.fs.handles.matching(is_beside) {
-        let path = handle.file.named.path();
-        if let Some((until, old)) =
-            awaited_by(&pipeline, &path).zip(handle.file.content().generation())
-        {
-            sources.edits(path, until, old, temporary.id);
-        }
-    }
 }
 
 /// Makes a new generation the caller's task's, to be judged by `terms`.
