@@ -5,7 +5,9 @@
 
 **Cause.** An empty folder is saved when its task or a retry succeeds. `mkdir -p` leaves the one that it finds to the failed task, and a wait that names nothing does not look for it.
 
-**Fix.** A wait that names nothing asks the shards which tasks have made the links and empty folders under saved names. It gives 1 for an unsaved one of a failed task, if the store or that task's folder around it has
+**Fix.** A task that writes over a failed task's file may end that failure, after which no wait could tell that the folder had been left unfinished. So on success it saves that task's links and empty folders, as a retry does.
+
+For the rest, a wait that names nothing asks the shards which tasks have made the links and empty folders under saved names. It gives 1 for an unsaved one of a failed task, if the store or that task's folder around it has
 files and all are committed. A folder that still has a failed file, or has no file, does not look finished, and is passed over as before. Saving them unasked was rejected, since a failed task's link could replace a good one.
 
-**Test.** `saving folders::a_wait_does_not_pass_over_an_empty_folder_when_another_task_redoes_a_failed_ones_work`.
+**Tests.** `saving folders::an_empty_folder_is_saved_when_another_task_redoes_a_failed_ones_work`, and the one after it.

@@ -1,6 +1,6 @@
 //! Which task a `weir run` is: whose retry or repeat.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use parking_lot::Mutex;
 use weir_core::{Attempt, Ending, File, Launch, Started, StepState};
@@ -33,7 +33,7 @@ pub(crate) struct Identity {
     pub links: Links,
     pub sources: Sources,
     /// The attempts whose failed files it has written again.
-    mended: Mutex<BTreeSet<u64>>,
+    mended: Mutex<BTreeMap<u64, Attempt>>,
 }
 
 impl Identity {
@@ -65,7 +65,11 @@ impl Identity {
 
     pub fn mends(&self, failed: Attempt) {
         let mended = &mut *self.mended.lock();
-        mended.extend((mended.len() < MOST_MENDED).then_some(failed.number));
+        mended.extend((mended.len() < MOST_MENDED).then_some((failed.number, failed)));
+    }
+
+    pub fn mended(&self) -> Vec<Attempt> {
+        self.mended.lock().values().copied().collect()
     }
 
     pub fn is_sound(&self, attempt: u64) -> bool {
@@ -79,7 +83,7 @@ impl Identity {
 
     /// Without the cause of a failure.
     pub fn ending(&self) -> Ending {
-        let mended = self.mended.lock().iter().copied().collect();
+        let mended = self.mended.lock().keys().copied().collect();
         Ending { mended, at_ns: weir_node::wall_ns(), ..Ending::default() }
     }
 }

@@ -346,11 +346,20 @@ fn a_file_that_its_task_renamed_and_back_is_saved_though_another_deletes_it() {
 }
 
 #[test]
-fn a_wait_does_not_pass_over_an_empty_folder_when_another_task_redoes_a_failed_ones_work() {
+fn an_empty_folder_is_saved_when_another_task_redoes_a_failed_ones_work() {
     let cluster = cluster();
     let line = "mkdir -p out/a/empty; echo 1 > out/a/f";
     cluster.task(0, "image", &format!("{line}; exit 1")).fails();
     cluster.task(1, "image", line).succeeds();
+    assert_eq!(saved(&cluster, "out/a"), ["empty/", "f: 1"]);
+}
+
+#[test]
+fn a_wait_does_not_pass_over_one_that_a_failed_task_has_left_among_committed_files() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir -p out/a/empty out/b; exit 1").fails();
+    assert_eq!(saved(&cluster, "out"), [""; 0]);
+    cluster.task(1, "repair", "echo 1 > out/a/f").succeeds();
     assert_says(&cluster.weir(&["wait", "--saved"]).fails(), "out/a/empty is not saved");
     cluster.weir(&["accept", "out/a"]).succeeds();
     assert_eq!(saved(&cluster, "out/a"), ["empty/", "f: 1"]);

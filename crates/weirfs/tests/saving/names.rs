@@ -29,6 +29,7 @@ fn rename_freed_folder_and(wait: &[&str]) {
     begin_outage(&cluster);
     ingest.send_line("");
     ingest.succeeds();
+    cluster.weir(&["finish", "ingest"]).succeeds();
     end_outage(&cluster);
     cluster.weir(wait).succeeds();
     assert_eq!(contents(&archive(&cluster).join("night")), ["freed.vis: sky", "kept.vis: sky"]);
@@ -37,10 +38,15 @@ fn rename_freed_folder_and(wait: &[&str]) {
 
 /// Each file in `raw/in` has its name for its text, and is saved and freed. `results` is then out of reach.
 pub fn with_freed_files(names: &str) -> Cluster {
+    with_freed(names, false)
+}
+
+/// Unless its files are separate, `raw/in` is a store.
+pub fn with_freed(names: &str, is_separate: bool) -> Cluster {
     let rule = |top, save_to| {
         let rest = format!(
             "writer = 'ingest'\nreaders = ['calibrate']\n\
-             commit = 'close'\nkeep = 'until-read'\nsave_to = '{save_to}'\n"
+             commit = 'close'\nkeep = 'until-read'\nsave_to = '{save_to}'\nseparate = {is_separate}\n"
         );
         format!("[[files]]\npath = '{top}/*'\n{rest}[[files]]\npath = '{top}/*/**'\n{rest}")
     };
@@ -59,12 +65,15 @@ pub fn with_freed_files(names: &str) -> Cluster {
 
 #[test]
 fn a_freed_files_copy_outlasts_a_new_file_under_its_old_name() {
-    let cluster = with_freed_files("a b");
-    cluster.task(1, "tidy", "cd raw; mkdir done; mv in/a done; mv in/b in/b.1").succeeds();
-    cluster.task(0, "ingest", "echo 2 | tee raw/in/{a,b}").succeeds();
-    cluster.weir(&["rm", "raw/in/b"]).succeeds();
-    end_outage(&cluster);
-    assert_eq!(saved(&cluster, "raw"), ["done/a: a", "first/", "in/a: 2", "in/b.1: b", "in/b: 2"]);
+    for is_separate in [true, false] {
+        let cluster = with_freed("a b", is_separate);
+        cluster.task(1, "tidy", "cd raw; mkdir done; mv in/a done; mv in/b in/b.1").succeeds();
+        cluster.task(0, "ingest", "echo 2 | tee raw/in/{a,b}").succeeds();
+        cluster.weir(&["rm", "raw/in/b"]).succeeds();
+        end_outage(&cluster);
+        let all = ["done/a: a", "first/", "in/a: 2", "in/b.1: b", "in/b: 2"];
+        assert_eq!(saved(&cluster, "raw"), all[..if is_separate { 5 } else { 4 }]);
+    }
 }
 
 #[test]
@@ -72,6 +81,7 @@ fn a_freed_files_copy_is_kept_for_another_folder_that_is_out_of_reach() {
     let cluster = with_freed_files("a");
     cluster.task(1, "tidy", "mv raw/in/a other").succeeds();
     cluster.task(0, "ingest", "echo 2 > raw/in/a").succeeds();
+    cluster.weir(&["finish", "ingest"]).succeeds();
     end_outage(&cluster);
     cluster.weir(&["wait", "--saved", "raw"]).succeeds();
     fs::remove_file(cluster.root().join("bad")).unwrap();
@@ -96,12 +106,17 @@ fn a_freed_files_copy_is_carried_through_a_second_folder_to_a_third() {
 
 #[test]
 fn a_freed_files_copy_is_not_withdrawn_for_an_earlier_file_under_its_new_name() {
-    let cluster = with_freed_files("a");
-    cluster.task(0, "ingest", "echo own > raw/b; $WEIR wait raw/b; rm raw/b").succeeds();
-    cluster.task(1, "tidy", "mv raw/in/a raw/b").succeeds();
-    cluster.weir(&["rm", "raw/b"]).succeeds();
-    end_outage(&cluster);
-    assert_eq!(saved(&cluster, "raw"), ["b: a", "first/", "in/a: a"]);
+    for is_separate in [true, false] {
+        let cluster = with_freed("a", is_separate);
+        cluster.task(0, "ingest", "echo own > raw/b; $WEIR wait raw/b; rm raw/b").succeeds();
+        cluster.task(1, "tidy", "mv raw/in/a raw/b").succeeds();
+        cluster.weir(&["rm", "raw/b"]).succeeds();
+        end_outage(&cluster);
+        assert_eq!(
+            saved(&cluster, "raw"),
+            ["b: a", "first/", if is_separate { "in/a: a" } else { "in/" }]
+        );
+    }
 }
 
 #[test]
@@ -131,16 +146,19 @@ fn a_freed_file_is_saved_when_its_folder_is_renamed_within_a_product() {
 
 #[test]
 fn freed_files_are_saved_through_any_chain_of_renames() {
-    let cluster = with_freed_files("a b c d");
-    let line = "cd raw; mkdir last; mv in/a last; mv last/a first
+    for is_separate in [true, false] {
+        let cluster = with_freed("a b c d", is_separate);
+        let line = "cd raw; mkdir last; mv in/a last; mv last/a first
         cd in; mv b t; mv c b; mv t c; mv d e; mv e f";
-    cluster.task(1, "tidy", line).succeeds();
-    cluster.task(0, "ingest", "echo 2 > raw/in/e").succeeds();
-    cluster.weir(&["rm", "raw/in/e"]).succeeds();
-    end_outage(&cluster);
-    let saved = saved(&cluster, "raw");
-    for file in ["first/a: a", "in/b: c", "in/c: b", "in/e: 2", "in/f: d"] {
-        assert!(saved.iter().any(|it| it == file), "{file:?} is not in {saved:?}");
+        cluster.task(1, "tidy", line).succeeds();
+        cluster.task(0, "ingest", "echo 2 > raw/in/e").succeeds();
+        cluster.weir(&["rm", "raw/in/e"]).succeeds();
+        end_outage(&cluster);
+        let saved = saved(&cluster, "raw");
+        for file in ["first/a: a", "in/b: c", "in/c: b", "in/e: 2", "in/f: d"] {
+            let stays = is_separate || file != "in/e: 2";
+            assert_eq!(saved.iter().any(|it| it == file), stays, "{file:?} in {saved:?}");
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 
 use weir_testkit::wait_until;
 
-use super::names::with_freed_files;
+use super::names::{with_freed, with_freed_files};
 use super::*;
 
 const RULES: &str = "[[files]]\npath = 'raw/*'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
@@ -21,27 +21,36 @@ fn assert_lacks(cluster: &Cluster, path: &str) {
 
 #[test]
 fn a_freed_file_that_comes_back_from_an_unsaved_name_is_not_given_its_successors_bytes() {
-    let cluster = with_freed_files("a");
-    end_outage(&cluster);
-    cluster.task(1, "tidy", "mv raw/in/a out").succeeds();
-    for text in [2, 3] {
-        cluster.task(0, "ingest", &format!("echo {text} > raw/in/a")).succeeds();
-        cluster.weir(&["wait", "--saved"]).succeeds();
+    for is_separate in [true, false] {
+        let cluster = with_freed("a", is_separate);
+        end_outage(&cluster);
+        cluster.task(1, "tidy", "mv raw/in/a out").succeeds();
+        for text in [2, 3] {
+            cluster.task(0, "ingest", &format!("echo {text} > raw/in/a")).succeeds();
+            cluster.weir(&["wait", "--saved"]).succeeds();
+        }
+        let mut aside = set_aside(&cluster, "raw/in/a");
+        // In a store, the freed file's copy was gone before the next one took its protected place.
+        aside.retain(|it| is_separate || it != ": 2");
+        assert_eq!(aside, [": a"]);
+        cluster.task(1, "tidy", "mv out/a raw/in/b").succeeds();
+        assert_eq!(saved(&cluster, "raw/in"), ["a: 3", "b: a"]);
     }
-    assert_eq!(set_aside(&cluster, "raw/in/a"), [": a"]);
-    cluster.task(1, "tidy", "mv out/a raw/in/b").succeeds();
-    assert_eq!(saved(&cluster, "raw/in"), ["a: 3", "b: a"]);
 }
 
 #[test]
 fn it_gets_its_own_copy_back_under_its_old_name_and_after_a_withdrawal() {
-    let cluster = with_freed_files("a b c");
-    cluster.task(1, "tidy", "mv raw/in/* out").succeeds();
-    cluster.task(0, "ingest", "cd raw/in; echo 2 > a; echo b > b; $WEIR wait b; rm b").succeeds();
-    end_outage(&cluster);
-    assert_eq!(saved(&cluster, "raw/in"), ["a: 2", "c: c"]);
-    cluster.task(1, "tidy", "mv out/* raw/in").succeeds();
-    assert_eq!(saved(&cluster, "raw/in"), ["a: a", "b: b", "c: c"]);
+    for is_separate in [true, false] {
+        let cluster = with_freed("a b c", is_separate);
+        cluster.task(1, "tidy", "mv raw/in/* out").succeeds();
+        cluster
+            .task(0, "ingest", "cd raw/in; echo 2 > a; echo b > b; $WEIR wait b; rm b")
+            .succeeds();
+        end_outage(&cluster);
+        assert_eq!(saved(&cluster, "raw/in"), ["a: 2", "c: c"][..if is_separate { 2 } else { 1 }]);
+        cluster.task(1, "tidy", "mv out/* raw/in").succeeds();
+        assert_eq!(saved(&cluster, "raw/in"), ["a: a", "b: b", "c: c"]);
+    }
 }
 
 #[test]
@@ -91,7 +100,7 @@ fn with_condensed_name() -> Cluster {
     let fill =
         |part: usize| cluster.task(part % 3, "ingest", &format!("touch raw/{part}-{{1..129}}"));
     Vec::from_iter((0..8).map(fill)).into_iter().for_each(|task| drop(task.succeeds()));
-    cluster.task(1, "calibrate", "cat raw/*-*").succeeds();
+    cluster.task(1, "calibrate", "cat raw/{0..7}-{1..129}").succeeds();
     let is_condensed = || cluster.path(0, "raw/a").metadata().is_ok_and(|it| it.mtime() == 0);
     wait_until("a condensed name", is_condensed);
     cluster
@@ -165,15 +174,21 @@ fn files_that_end_in_their_own_checksums_are_told_apart() {
 
 #[test]
 fn what_is_cut_short_overwrites_no_whole_copy_and_its_note_follows_it() {
-    let cluster = with_freed_files("a b");
-    end_outage(&cluster);
-    cluster.task(0, "ingest", "exec > raw/in/a; echo half; $WEIR status >&2; kill -9 $$").fails();
-    cluster.weir(&["accept", "raw/in/a"]).succeeds();
-    cluster.task(1, "calibrate", "cat raw/in/a").succeeds();
-    cluster.wait_status("two freed files", |status| status.files.more["freed"] == 2);
-    assert_eq!(set_aside(&cluster, "raw/in/a"), [": a"]);
-    cluster.task(1, "tidy", "cd raw/in; mv a c; mv b a").succeeds();
-    let mut saved = saved(&cluster, "raw/in");
-    saved.iter_mut().for_each(|it| it.truncate(it.find(" Its writer").unwrap_or(it.len())));
-    assert_eq!(saved, ["a: b", "b: b", "c.weir-cut-short:", "c: half"]);
+    for is_separate in [true, false] {
+        let cluster = with_freed("a b", is_separate);
+        end_outage(&cluster);
+        cluster
+            .task(0, "ingest", "exec > raw/in/a; echo half; $WEIR status >&2; kill -9 $$")
+            .fails();
+        cluster.weir(&["accept", "raw/in/a"]).succeeds();
+        cluster.task(1, "calibrate", "cat raw/in/a").succeeds();
+        cluster.wait_status("two freed files", |status| status.files.more["freed"] == 2);
+        assert_eq!(set_aside(&cluster, "raw/in/a"), [": a"]);
+        cluster.task(1, "tidy", "cd raw/in; mv a c; mv b a").succeeds();
+        let mut saved = saved(&cluster, "raw/in");
+        saved.iter_mut().for_each(|it| it.truncate(it.find(" Its writer").unwrap_or(it.len())));
+        let mut wanted = vec!["a: b", "b: b", "c.weir-cut-short:", "c: half"];
+        wanted.retain(|&it| is_separate || it != "b: b");
+        assert_eq!(saved, wanted);
+    }
 }

@@ -90,7 +90,8 @@ fn rules_that_go_back_to_a_folder_mix_no_versions_there() {
         .succeeds();
     apply(PIPELINE);
     assert_eq!(saved(&cluster, "out/z"), ["1: new", "d/4: new"]);
-    assert_eq!(saved(&cluster, "out/same"), ["1: old", "2: old", "c/3: old", "link -> 1"]);
+    assert_eq!(saved(&cluster, "out/same"), ["1: old", "c/3: old", "link -> 1"]);
+    assert_eq!(set_aside(&cluster, "out/same").len(), 1, "only the deleted file");
     assert_eq!(set_aside(&cluster, "out/z"), ["1: old", "2: old", "c/3: old"]);
 }
 

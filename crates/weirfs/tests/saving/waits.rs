@@ -49,6 +49,7 @@ fn a_wait_for_what_no_rule_saves_is_refused() {
     cluster
         .task(0, "image", "mkdir out/d; echo a | tee out/{a.fits,a-psf.fits,a.png,d/a}")
         .succeeds();
+    cluster.weir(&["finish", "image"]).succeeds();
     cluster.weir(&["wait", "--saved", "out/a.fits", "out"]).succeeds();
     for path in ["out/a-psf.fits", "out/a.png", "out/d"] {
         assert_says(&cluster.weir(&["wait", "--saved", path]).fails(), "no rule");

@@ -188,6 +188,12 @@ pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Resu
     };
     let dirs: HashSet<_> = others.values().filter_map(dir_of).collect();
     let (node, mut errands) = (&fs.node, unnoted(&fs.node, task).await?);
+    // It has redone their work, so their folders now count as finished.
+    for failed in
+        task.identity.mended().into_iter().filter(|_| !node.pipeline().targets().is_empty())
+    {
+        errands.extend(node.left_by(failed).await?);
+    }
     let is_own = |entry: &Entry| others.contains_key(&entry.inode);
     let mut unseen = others.clone();
     unseen.retain(|_, it| !it.unlinked.load(Relaxed));
