@@ -15,5 +15,13 @@ as the kernel itself does for `copy_file_range`.
 copies beside 13,000 writes, and got no zeros. That kernel ran with `preempt=none`, so only one that preempts itself, or a host that stops a virtual core, is likely to open it.
 
 The copier sends no request for a cached page, and the kernel drops that page before the write reaches the server, which so cannot mend it. The server can only keep the padded page from being made.
-That was built: while the file was open for writing, `sendfile` and `splice` were refused its short last page. Python's `shutil.copy` of an open file of 10,000 bytes then got `EINVAL` after two pages, and its task failed.
-Refusing that page to all callers also gives a mapping of it `SIGBUS`. Copy the file between writes, or with `read`.
+Each way to do that breaks a correct program:
+
+| While the file is open for writing | Outcome |
+|---|---|
+| Refuse `sendfile` and `splice` its short last page | Built. Python's `shutil.copy` of an open file of 10,000 bytes got `EINVAL` after two pages, and its task failed |
+| Refuse that page to all callers | A mapping of it gets `SIGBUS` |
+| Refuse them every page, where `/proc` shows the call and no library | Built. `shutil.copy` fell back on `read`. But `os.sendfile` and `os.splice` of 300,000 bytes that nobody was changing got `EINVAL`. After a mapping had cached the first pages, `sendfile` stopped at 131,072 bytes. Under Yama the call is hidden, and looks like a page fault |
+| Hold a write until no thread can still have the old page | Reasoned. Nothing names the threads that have taken a cached page, so it would be a timer |
+
+Copy the file between writes, or with `read`.

@@ -10,10 +10,10 @@ It does not if that is only the copy which a rename makes for another rule, sinc
 
 **Test.** `handles locks::a_file_that_another_node_has_moved_and_changed…` and `a_lock_follows_a_file_that_another_node_has_renamed…`.
 
-**Open.** A lock on another file leaves such a handle on its old bytes: `a_lock_on_another_file_does_not_break…`, whose last check is expected to fail. Lock the file itself, or open it after the lock.
+A lock on another file follows it too, and the handle then gives the new bytes or `ESTALE`: `older::a_lock_on_another_file_leaves_no_handle…`.
 
-**Failed attempt.** Every lock followed all of its task's files. A review found that a reader of a rotated log then got `ESTALE` after any unrelated lock. The kernel does not say which files a lock guards, and
-moving the handle instead would give such a reader two generations.
+**Trade-off.** That was once undone, because a reader of a rotated log then gets `ESTALE` after any unrelated lock. The kernel does not say which files a lock guards, and
+moving the handle instead would give such a reader two generations. [The error is the lesser harm](../older-handles.md#moved-files).
 
 **Cost.** One more question in protocol 8. The first `fstat` or lock after another node has moved or removed an open file reads its folder's view, and may wait for all shards.
 A voter keeps a second copy of each file's name in folders that renames cross. None of this was measured.

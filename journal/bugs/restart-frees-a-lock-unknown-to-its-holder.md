@@ -5,14 +5,15 @@ After a long pause, so did a `weir run` that the command started.
 
 **Cause.** Only the server's memory knew who had lost a lock, and tasks were not checked against that.
 
-**Fix.** While such a process holds an exclusive lock, it has a mark in its soft `RLIMIT_RSS`, which Linux does not enforce. A new server looks for marked processes, and gives them and their descendants `EIO`. Tasks below the holder of a lost exclusive lock get it too.
-A first version also refused them for a shared one, and read `/proc` in every call on the node while such a holder lived. A review found both, and each process is now looked up once for each loss.
+**First fix.** An exclusive lock's holder had a mark of its process id in its soft `RLIMIT_RSS`. A new server looked for marked processes, and walked `/proc` from each caller to find them.
+That missed an orphan, a shared lock's holder, [a job with a memory limit](lost-lock-goes-on-under-a-memory-limit.md), and [a child whose parents could not be read](failed-proc-read-clears-a-lost-locks-child.md).
 
-**Test.** `handles locks::a_holder_outside_a_task_is_refused_after…` and `a_task_that_is_started_under_a_lost_lock…`.
+**Fix.** The mark names the mount and the node's incarnation, and so means the same on every process that inherits it. A caller with an earlier incarnation's mark gets `EIO`. Shared locks set it too, and where it cannot be set the lock gets `ENOLCK`.
+The file's opener is marked, with the caller and those between them, or a subshell that ran `flock 9` would have none. A holder loses its mark with its last lock, unless it had inherited it.
 
-**Cost.** Six system calls for each such lock, and a look at all processes when a server starts. A shell that held one at the crash can use that mount no more.
+**Test.** `handles lost_locks::`.
 
-**Open.** A child that has inherited the lock is not refused once the process that opened the file has exited: `a_child_that_is_left_a_lost_lock_is_refused`, which is expected to fail. A restart also misses a shared lock's holder, one with a real limit on resident memory,
-and one that the server's user may not mark. A task that is started under a lost shared lock is not refused. By reading, nor is a child whose parents `/proc` failed to show at its first call. Take the lock inside `weir run`.
+**Cost.** About eight system calls for a process's first lock, and three for each process's first call in an incarnation. A shell that held a lock at the crash can use that mount no more, nor can a daemon that was once started under one.
+Each mount needs a limit of its own, so a process can be under locks in two mounts at once, or in one under Slurm.
 
-**Left to try.** Finding the heirs by their descriptors of the locked file.
+A worker that was started before the lock has no mark, although the walk had found it while its parent lived. Like any other helper that takes no lock itself, it is not refused.
