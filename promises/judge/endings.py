@@ -1,6 +1,6 @@
 """Rules for the errors of calls that change things, and for the status of `weir run`."""
 
-from errno import EBUSY, EIO, ENOENT, EPERM
+from errno import EBUSY, EIO, ENOENT, EPERM, ESTALE
 
 from promises.judge.history import Gen, name_of, named, tainted_at
 from promises.judge.ledgers import Ledgers
@@ -124,6 +124,10 @@ class Endings(Races, Ledgers):
         rivals = [each for each in others if "t0" in named(each, "open")]
         if last.get("err") == EIO:
             return any(each["rc"] != 0 and self.excused(each) for each in rivals)
+        if last.get("err") == ESTALE:
+            # Only the library can correct the position of an append that another node's has overtaken.
+            is_overtaken = any(each["node"] != task["node"] and each["t1"] > task["t0"] for each in rivals)
+            return last["op"] == "write" and not task.get("library") and is_overtaken
         return last.get("err") == EBUSY and bool(rivals)
 
     def joined_a_failure(self, task: Json, gen: Gen | None) -> bool:
