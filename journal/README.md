@@ -92,6 +92,8 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Which task is which](which-task-is-which.md) |  |
 | [A task is its name](a-tasks-name.md) | Knowing a repeat by its files: 7173be9 |
 | [Which night a directory belongs to](which-night.md) |  |
+| [What a directory counts](what-a-directory-counts.md) | Guessing temporary names: 7173be9 |
+| [`until` frees what was opened](until-frees-what-was-opened.md) | Tracing inputs through other files: 7173be9 |
 | [Circles of waits](circles-of-waits.md) |  |
 | [When a listing ends](when-a-listing-ends.md) |  |
 | [Finishing a night after a failure](finishing-a-night.md) |  |

@@ -114,8 +114,8 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [succeeded-task-loses-its-file](succeeded-task-loses-its-file.md) | A success outlived its output | `input-freed-before-output-commits` |
 | [task-from-before-reset-fails-new-night](task-from-before-reset-fails-new-night.md) | Last night's straggler failed tonight's step | `last-nights-task-fails-tonights-step` |
 | [older-attempt-overwrites-its-repeat](older-attempt-overwrites-its-repeat.md) | An older attempt overwrote its repeat's result |  |
-| [temporary-name-fires-a-directory](temporary-name-fires-a-directory.md) **(open)** | A temporary name fired a directory |  |
-| [until-frees-for-last-nights-output](until-frees-for-last-nights-output.md) **(open)** | Last night's output freed tonight's input |  |
+| [temporary-name-fires-a-directory](temporary-name-fires-a-directory.md) | A temporary name fired a directory |  |
+| [until-frees-for-last-nights-output](until-frees-for-last-nights-output.md) | Last night's output freed tonight's input |  |
 | [wait-ends-during-retry](wait-ends-during-retry.md) | `weir wait` passed a half-written folder | `half-written-folder-passes-wait` |
 | [wait-for-retries-gives-up-early](wait-for-retries-gives-up-early.md) | `--wait-for-retries` gave up between two retries |  |
 | [wait-passes-folder-being-written](wait-passes-folder-being-written.md) | A folder that was being filled counted as whole |  |
@@ -372,7 +372,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [pool-workers-sys-exit-commits-half](pool-workers-sys-exit-commits-half.md) | A pool's job that ended by `sys.exit` committed half |  |
 | [position-wrong-after-a-cut](position-wrong-after-a-cut.md) **(open)** | The position after an append is wrong once the file has been cut |  |
 | [power-cut-leaves-drafts-in-products](power-cut-leaves-drafts-in-products.md) | Power cuts left empty `.weir-*` folders in saved products |  |
-| [prepared-directory-fires-a-night-early](prepared-directory-fires-a-night-early.md) **(open)** | A directory that was prepared ahead fired a night early |  |
+| [prepared-directory-fires-a-night-early](prepared-directory-fires-a-night-early.md) | A directory that was prepared ahead fired a night early |  |
 | [product-filled-by-moves-mixes-two-versions](product-filled-by-moves-mixes-two-versions.md) | A product that its maker filled with `mv` was mixed with last night's |  |
 | [published-folder-mixes-two-versions](published-folder-mixes-two-versions.md) | A folder that another task published by a rename was mixed with its last version |  |
 | [python-3-14s-default-pool-commits-half](python-3-14s-default-pool-commits-half.md) | Python 3.14 committed half a file in two more ways |  |
@@ -458,7 +458,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [truncate-that-loses-a-race-fails-its-task](truncate-that-loses-a-race-fails-its-task.md) | A truncation that lost to a removal failed its task |  |
 | [two-dead-seconds-in-a-row](two-dead-seconds-in-a-row.md) | A lost rack delayed a scan by over three seconds |  |
 | [unlisted-failure-counts-twice](unlisted-failure-counts-twice.md) | A step failed though all its failed tasks had been retried |  |
-| [until-keeps-inputs-whose-output-has-committed](until-keeps-inputs-whose-output-has-committed.md) **(open)** | `until` keeps some inputs whose output has committed |  |
+| [until-keeps-inputs-whose-output-has-committed](until-keeps-inputs-whose-output-has-committed.md) | `until` keeps some inputs whose output has committed |  |
 | [up-after-killed-down-fails](up-after-killed-down-fails.md) | `weir up` failed once after a killed `weir down` |  |
 | [up-one-node-drops-its-pipeline](up-one-node-drops-its-pipeline.md) | `weir up --node` dropped its new rules |  |
 | [upgrade-doubts-a-freed-file-that-was-touched](upgrade-doubts-a-freed-file-that-was-touched.md) **(open)** | After an upgrade, a freed file that was touched does not count as saved |  |

@@ -4,12 +4,10 @@
 
 **Cause.** Any name that was added gave the directory [a night](../which-night.md).
 
-**Fix.** Folders and names that the rule does not count give it none, unless the writer step adds them. A counted file still does, since a shell opens a task's redirected output.
+**First fix.** Folders and names that the rule does not count gave it none. A `README` still did, since a shell opens a task's redirected output with the same calls.
 
-**Test.** `tasks firing::folders_and_hidden_files_that_are_made_ahead_belong_to_no_night`.
+**Fix.** [Only the writer step's own work](../what-a-directory-counts.md#which-night) gives it a night.
 
-**Cost.** Such a directory, if nothing is written in it, needs `weir expect`.
+**Tests.** `tasks firing::folders_and_hidden_files_that_are_made_ahead_belong_to_no_night`, `a_file_that_is_added_ahead_does_not_fire_a_later_nights_directory`, `a_redirected_output_makes_its_directory_the_steps_own`.
 
-**Open.** A file that counts, such as a `README`, still lets the night in which it was added fire the directory: `a_file_that_is_added_ahead_does_not_fire_a_later_nights_directory`.
-No fix is possible without being told. The calls are those of a night whose files another program has put there, and whose writer step found nothing to change in them. That directory must fire.
-Give the file a name that starts with a dot, or make the directory in its own night.
+**Cost.** A directory that only others fill needs `weir expect`.

@@ -109,8 +109,10 @@ impl Case<'_> {
                 }));
             }
             Keep::Until(other) => {
+                let by =
+                    if rule.any_version { "" } else { " by a task that has opened this version" };
                 self.say(format!(
-                    "it is kept until {} is committed",
+                    "it is kept until {} is committed{by}",
                     text::safe(other.expand(&rule.path, &self.path))
                 ));
             }
