@@ -66,6 +66,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 |---|---|
 | [Which node id a caller gets](node-ids.md) |  |
 | [Keeping a file's node ids in step](node-ids-in-step.md) |  |
+| [Handles that are older than a change](older-handles.md) |  |
 | [The shape of the mount](shape-of-the-mount.md) | Layers: f921c99 |
 | [How few requests a committed file needs](requests-for-a-committed-file.md) | Filling the page cache ahead: 3773812 |
 | [Does lingering pay on a real night?](lingering.md) |  |

@@ -288,7 +288,8 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [fast-writer-is-blamed-for-its-ring](fast-writer-is-blamed-for-its-ring.md) | A fast writer's file failed, for memory that it had not overwritten |  |
 | [fenced-saver-sets-good-copies-aside](fenced-saver-sets-good-copies-aside.md) | A saver that was being fenced out moved good copies aside |  |
 | [file-vanishes-for-a-task-that-ran-beside](file-vanishes-for-a-task-that-ran-beside.md) | A failed file vanished for a task that had run beside its writer |  |
-| [first-lock-of-two-readers-gets-estale](first-lock-of-two-readers-gets-estale.md) **(open)** | Two tasks that opened a file before its first lock got `ESTALE` |  |
+| [first-lock-of-two-readers-gets-estale](first-lock-of-two-readers-gets-estale.md) | Two tasks that opened a file before its first lock got `ESTALE` |  |
+| [failed-proc-read-clears-a-lost-locks-child](failed-proc-read-clears-a-lost-locks-child.md) | A failed read of `/proc` cleared a lost lock's child |  |
 | [folder-is-not-known-for-one-product](folder-is-not-known-for-one-product.md) **(open)** | A folder that is one product is taken for a night's separate results |  |
 | [folder-moved-from-another-node-loses-its-links](folder-moved-from-another-node-loses-its-links.md) | Links and empty folders were not saved if another node moved their folder |  |
 | [folder-reader-and-peer-wait-for-each-other](folder-reader-and-peer-wait-for-each-other.md) | A folder's reader and a task of its writer wait for each other |  |
@@ -349,7 +350,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [missing-disks-are-erased-on-return](missing-disks-are-erased-on-return.md) | Disks that were missing at a start were erased when they came back |  |
 | [mkdir-lock-reads-an-old-value](mkdir-lock-reads-an-old-value.md) | Under a `mkdir` or `O_EXCL` lock, a task read an old value |  |
 | [mkdir-of-a-bad-address-crashes](mkdir-of-a-bad-address-crashes.md) | `mkdir` of a bad address crashed its program |  |
-| [moved-and-changed-file-counts-no-links](moved-and-changed-file-counts-no-links.md) **(open)** | A file that another node has moved and changed counts no links |  |
+| [moved-and-changed-file-counts-no-links](moved-and-changed-file-counts-no-links.md) | A file that another node has moved and changed counts no links |  |
 | [moved-folder-counts-as-fired-under-its-new-rule](moved-folder-counts-as-fired-under-its-new-rule.md) | A renamed folder passed for fired under its new rule |  |
 | [moved-folder-is-freed-by-last-nights-output](moved-folder-is-freed-by-last-nights-output.md) | Inputs that came with their folder were freed for last night's outputs |  |
 | [moved-folder-loses-cut-short-marks](moved-folder-loses-cut-short-marks.md) | A file that was cut short passed for whole once its folder had moved |  |
@@ -358,7 +359,8 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [new-file-overwrites-freed-files-copy](new-file-overwrites-freed-files-copy.md) | A new file overwrote the only copy of a freed file that had been renamed |  |
 | [new-target-says-freed-file-is-saved](new-target-says-freed-file-is-saved.md) | A freed file counted as saved in a folder that had never had it |  |
 | [old-disk-trusts-a-trailing-bookmark](old-disk-trusts-a-trailing-bookmark.md) | A disk that was known to be old voted by a bookmark that trailed |  |
-| [older-handle-misses-an-unsynced-page](older-handle-misses-an-unsynced-page.md) **(open)** | A read-only handle missed what its task had not synced in a mapping |  |
+| [older-handle-misses-an-unsynced-page](older-handle-misses-an-unsynced-page.md) | A read-only handle missed what its task had not synced in a mapping |  |
+| [older-handle-misses-its-own-tasks-write](older-handle-misses-its-own-tasks-write.md) | A handle missed its own task's write |  |
 | [outage-drops-an-open-replaced-file](outage-drops-an-open-replaced-file.md) | An outage dropped a replaced file that a task had open |  |
 | [output-frees-a-successor-that-its-task-moved-in](output-frees-a-successor-that-its-task-moved-in.md) | An output freed the next input, if its own task had put that there |  |
 | [own-mapping-and-second-descriptor-disagree](own-mapping-and-second-descriptor-disagree.md) | One task's mapping and its other descriptors disagreed |  |
@@ -395,7 +397,8 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [rename-into-a-rule-makes-an-old-file-look-new](rename-into-a-rule-makes-an-old-file-look-new.md) | A rename into a rule made an old file look new |  |
 | [rename-refused-beside-silent-holders](rename-refused-beside-silent-holders.md) | A rename got `EINVAL` while the file's holders were silent |  |
 | [repair-leaves-a-disk-file-in-memory](repair-leaves-a-disk-file-in-memory.md) | A repair left a saved file in memory |  |
-| [restart-frees-a-lock-unknown-to-its-holder](restart-frees-a-lock-unknown-to-its-holder.md) **(open)** | A holder outside `weir run` wrote on after its lock was freed |  |
+| [restart-frees-a-lock-unknown-to-its-holder](restart-frees-a-lock-unknown-to-its-holder.md) | A holder outside `weir run` wrote on after its lock was freed |  |
+| [lost-lock-goes-on-under-a-memory-limit](lost-lock-goes-on-under-a-memory-limit.md) | Under a memory limit, a lost lock's holder wrote on |  |
 | [restore-leaves-a-failed-tasks-links](restore-leaves-a-failed-tasks-links.md) | `salvage --restore` left a failed task's links |  |
 | [restored-backup-says-old-version-is-saved](restored-backup-says-old-version-is-saved.md) | After a restore from a backup, a later version's copy passed for the restored file's |  |
 | [restored-catalog-says-old-version-is-saved](restored-catalog-says-old-version-is-saved.md) | After an accepted loss, a later version's copy passed for the restored file's |  |
