@@ -253,6 +253,8 @@ enum Rewrite {
     CommitsAfter,
     FailsBefore,
     BeginsAfter,
+    /// It fails before, and a third version fails after.
+    FailsTwice,
 }
 
 /// Both shards are formed again. Returns how many holders each name's last committed version has.
@@ -272,7 +274,7 @@ fn forget_a_rewritten_files_rename(seed: u64, rewrite: Rewrite) -> [Option<usize
             Rewrite::BeginsAfter => None,
             _ => Some(create(from).await),
         };
-        if let (Rewrite::FailsBefore, Some(second)) = (rewrite, second) {
+        if let (Rewrite::FailsBefore | Rewrite::FailsTwice, Some(second)) = (rewrite, second) {
             writer.fail(second).await.unwrap();
         }
         sim.sleep(ms(500)).await;
@@ -281,6 +283,7 @@ fn forget_a_rewritten_files_rename(seed: u64, rewrite: Rewrite) -> [Option<usize
         match (rewrite, second) {
             (Rewrite::CommitsAfter, Some(second)) => writer.commit(second).await.unwrap(),
             (Rewrite::BeginsAfter, _) => drop(create(to).await),
+            (Rewrite::FailsTwice, _) => writer.fail(create(to).await).await.unwrap(),
             _ => {}
         }
         sim.sleep(ms(500)).await;
@@ -306,6 +309,14 @@ fn so_it_does_to_a_file_that_is_being_written_again() {
         names.collect::<Vec<_>>()
     });
     assert_eq!(ended, [[[None, Some(2)]; 4]; 3]);
+}
+
+/// journal/bugs/failed-file-keeps-two-names-after-an-accepted-loss.md
+#[test]
+#[should_panic = "it has two names"]
+fn so_it_does_to_one_that_has_failed_under_each_name() {
+    let names = forget_a_rewritten_files_rename(0, Rewrite::FailsTwice);
+    assert!(names.contains(&None), "it has two names: {names:?}");
 }
 
 #[test]

@@ -79,3 +79,12 @@ fn nothing_counts_as_saved_to_a_url_that_an_earlier_release_has_stored() {
     cluster.weir(&["apply", rules.to_str().unwrap()]).succeeds();
     assert_eq!(saved(&cluster, ""), ["a.fits: 1"]);
 }
+
+#[test]
+fn a_stored_rule_for_any_depth_makes_stores_and_an_earlier_removal_is_not_forgotten() {
+    let cluster = upgraded("thinned");
+    assert_says(&cluster.weir(&["status", "--json"]).stdout, "separate = true");
+    assert_eq!(saved(&cluster, "out/z"), ["b: 1", "c: 1"]);
+    cluster.task(0, "flag", "rm out/z/b").succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["c: 1"]);
+}
