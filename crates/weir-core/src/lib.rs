@@ -65,8 +65,9 @@ pub use racks::Racks;
 pub use request::*;
 pub use roster::*;
 pub use shard::{
-    Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, Gone, NewFolder, OwedFile, Rank,
-    Replacement, SavingOp, SavingQuery, Seen, Site, Transfer, Unsaved, finish_move, take_number,
+    Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, Gone, LeftoverOp, LeftoverPage,
+    LeftoverQuery, NewFolder, OwedFile, Rank, Replacement, SavingOp, SavingQuery, Seen, Site,
+    Taken, Transfer, Unsaved, finish_move, take_number,
 };
 pub use standby::{Standby, StandbyEffect};
 pub use task::*;

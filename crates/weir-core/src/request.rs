@@ -196,9 +196,9 @@ pub enum ShardOp {
         up_to: u64,
     },
     /// This unfinished generation holds the bytes of a task that is about to succeed. Should it
-    /// fail, no retry of another task may go back to the version before it.
+    /// fail, no clean retry of another task may restore the version before it.
     Share(GenId),
-    /// Another task writes this unfinished generation too, so its retries may go back as well.
+    /// Another task writes this unfinished generation too, so its clean retries may restore it as well.
     Join(GenId, Attempt),
     /// As `SetMeta`, for the other name of a hard link, wherever that is by now.
     SetTwinMeta(GenId, MetaChange),
@@ -221,7 +221,7 @@ pub enum ShardOp {
     Trail(crate::shard::TrailOp),
     /// Adds to this generation's [`Generation::made_from`].
     MadeFrom(GenId, Vec<crate::MadeFrom>),
-    /// Sets this generation's [`Generation::touch`].
+    /// In logs of formats 7 and 8, as is the next: sets this generation's [`Generation::touch`].
     Touch(GenId, crate::Touch),
     /// Clears that, if it is this attempt's.
     KeepTouch(GenId, Attempt),
@@ -241,6 +241,8 @@ pub enum ShardOp {
     },
     /// Comes before a truncation to less than this generation's [`Generation::start_bytes`].
     Cut(GenId),
+    /// What a restore needs.
+    Leftover(crate::LeftoverOp),
 }
 
 /// What a lock covers.
@@ -316,7 +318,7 @@ pub enum Over {
     Anything,
     /// This generation, of which the new one is a copy, or it is refused with [`Refusal::Changed`].
     Generation(GenId),
-    /// Nothing: it goes [behind](Generation::behind) this one, which must be growing under the name.
+    /// In logs up to format 8. Nothing: it goes [behind](Generation::behind) this one, which must be growing under the name.
     Behind(GenId),
     /// As `Anything`, but a missing name is refused with [`Refusal::NotFound`].
     Something,
@@ -532,6 +534,8 @@ pub enum Query {
     Arrival(ShardId, u64),
     /// Refused with [`Refusal::Busy`] until this shard refuses that incarnation's requests.
     Retired(ShardId, Incarnation),
+    /// Answered with [`Outcome::Leftovers`].
+    Leftovers(ShardId, crate::LeftoverQuery),
 }
 
 /// How a request ended.
@@ -603,6 +607,7 @@ pub enum Outcome {
     /// The core follows this up itself.
     Replaced(bool),
     Place(DirId, Name),
+    Leftovers(Box<crate::LeftoverPage>),
 }
 
 /// When a lock was granted, in versions of its shard.
@@ -733,6 +738,7 @@ impl Request {
                 | Query::Audit(shard, _)
                 | Query::Absent(shard, ..)
                 | Query::Arrival(shard, _)
+                | Query::Leftovers(shard, _)
                 | Query::Retired(shard, _)
                 | Query::Trails(shard, _)
                 | Query::Saving(shard, _),

@@ -410,6 +410,9 @@ impl Leader {
             (Request::Query(Query::Arrival(_, inode)), State::Shard(shard), _) => {
                 Ok(shard.arrival(*inode))
             }
+            (Request::Query(Query::Leftovers(_, query)), State::Shard(shard), _) => {
+                Ok(Outcome::Leftovers(shard.leftovers(query).into()))
+            }
             (Request::Query(Query::Trails(_, query)), State::Shard(shard), _) => {
                 Ok(shard.trails(query))
             }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_rules::{DirCommit, FileRule, Keep, Pipeline};
 
+use super::leftovers::Left;
 use crate::{
     DirId, DirInfo, Entry, FileCounts, Following, GenId, Generation, Incarnation, Kind, Name,
     OwedAt, State, Tally,
@@ -26,6 +27,7 @@ pub(super) struct Index {
     pub copies: BTreeMap<Incarnation, u64>,
     pub lost: BTreeSet<GenId>,
     pub failed: BTreeSet<GenId>,
+    pub left: Left,
     /// What is owed to `save_to`, in the order in which the saver is given it.
     pub unsaved: BTreeSet<Owing>,
     /// Directories that have had an [`Entry::uncopied`] file under a saved name.
@@ -201,6 +203,7 @@ impl Index {
         old: Option<&Entry>,
         new: Option<&Entry>,
     ) {
+        self.left.update((dir, name), old, new);
         for (entry, add) in [(old, false), (new, true)] {
             if let Some(Entry { kind: Kind::Symlink(link), .. }) = entry
                 && let Some(maker) = link.maker
@@ -286,6 +289,7 @@ impl Index {
             + self.remains_together.len()
             + self.lately_freed.len())
             * MARK_BYTES
+            + self.left.heap_bytes()
             + self.unsaved.len() * 3 * MARK_BYTES
             + (self.kept as usize + self.links.len()) * KEPT_BYTES
     }

@@ -12,6 +12,7 @@ mod freeing;
 mod holders;
 mod index;
 mod kept;
+mod leftovers;
 mod locks;
 mod mending;
 mod moves;
@@ -44,6 +45,8 @@ use self::errands::Errands;
 pub use self::errands::{Action, Departure, Errand, ErrandId, NewFolder, Seen};
 pub(crate) use self::format_1::UnpackedShard;
 use self::index::{Index, Judged};
+use self::leftovers::Takers;
+pub use self::leftovers::{LeftoverOp, LeftoverPage, LeftoverQuery, Taken};
 pub(crate) use self::locks::Locks;
 use self::locks::Releases;
 pub(crate) use self::moves::Moves;
@@ -98,6 +101,8 @@ pub(crate) struct Shard {
     /// By the empty directory, each with the version at which it began.
     #[serde(default, deserialize_with = "crate::added")]
     replacements: BTreeMap<DirId, (Replacement, u64)>,
+    #[serde(default, deserialize_with = "crate::added")]
+    takers: Takers,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -146,6 +151,7 @@ impl Shard {
             replacements: BTreeMap::new(),
             moves: Moves::default(),
             locks: Locks::default(),
+            takers: Takers::default(),
             content_bytes: 0,
             places: Places::default(),
             arrivals: Arrivals::default(),
@@ -280,6 +286,7 @@ impl Shard {
                 self.give_path(dir, path, version, number, output)
             }
             ShardOp::Saving(op) => return self.apply_saving(sender, op, output),
+            ShardOp::Leftover(op) => self.apply_leftover(op, output)?,
             ShardOp::Trail(op) => self.apply_trail(op, output),
             ShardOp::EndMove { dir, name, version } => self.end_move((dir, name), version),
             ShardOp::Lock { id, span } => return self.lock(member?, id, span, output.version),

@@ -187,7 +187,10 @@ impl Shard {
         }
         let old = self.vacancy(dir, &name, true)?;
         let old = old.as_ref();
-        let over = old.and_then(Entry::file).map_or(over, |file| as_meant(over, author, file));
+        let over = old
+            .and_then(Entry::file)
+            .filter(|_| self.following.edition < 5)
+            .map_or(over, |file| as_meant(over, author, file));
         let renamer = moved_from.and(Some(sender)).filter(|_| self.keeps_all());
         match (over, old) {
             (Over::Nothing, Some(_)) => return Err(Refusal::Exists),
@@ -476,7 +479,7 @@ impl Shard {
     }
 }
 
-/// A retry sees its task's failed file as it was before. So it may replace what it has not seen.
+/// Before edition 5, a retry saw its task's failed file as it was before. So it could replace what it had not seen.
 fn as_meant(over: Over, author: Option<Author>, old: &File) -> Over {
     let Some(Author::Task(retry)) = author else { return over };
     let is_own = old.current.failed_attempts().any(|failed| failed.precedes(retry));

@@ -23,6 +23,7 @@ impl Shard {
             + self.content_bytes
             + derived_bytes
             + self.arrivals.heap_bytes()
+            + self.takers.heap_bytes()
             + self.errands.heap_bytes()
             + self.saving.heap_bytes()
     }

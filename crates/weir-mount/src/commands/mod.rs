@@ -5,4 +5,5 @@ mod fence;
 pub mod mount;
 mod outcome;
 mod redirected;
+mod retry;
 pub mod run;

@@ -9,6 +9,7 @@ use weir_core::{Ending, GenId, Request, RootOp, TaskId};
 use weir_node::coverage::mark;
 use weir_tasks::by_folder;
 
+use crate::commands::retry;
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::tasks::task::{PATHS_REPORTED, TaskReport, TaskState};
@@ -81,6 +82,7 @@ pub(super) async fn settle_success(
     let stands = succeeded && settled.is_ok();
     if let Some(step) = state.step.as_ref().filter(|_| stands) {
         mark(&fs.node, task, step, read).await;
+        retry::succeeded(&fs, &state).await;
     }
     stands
 }

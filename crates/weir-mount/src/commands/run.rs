@@ -14,9 +14,11 @@ use crate::calls::names::saving;
 use crate::commands::fence::{self, Fence};
 use crate::commands::outcome::{report, settle_success, shortened};
 use crate::commands::redirected::{Redirected, count_input, date_folders, printed_in_mount};
+use crate::commands::retry;
 use crate::fs::Fs;
 use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
+use crate::tasks::earlier::Earlier;
 use crate::tasks::identity::Identity;
 use crate::tasks::task::{ENDED_AT_ONCE, TaskReport, TaskState};
 
@@ -63,6 +65,7 @@ impl Task {
         launch: Launch,
         pid: u32,
     ) -> Result<Self, Refusal> {
+        retry::check_launch(&fs, step, &launch)?;
         let id = fs.node.new_task().await;
         let step = Arc::<str>::from(step);
         let start =
@@ -81,6 +84,9 @@ impl Task {
             fs.callers.totals(&step),
             true,
         );
+        if launch.id.is_some() {
+            state.earlier.get_or_init(|| Earlier::of(&started).into());
+        }
         state.gatherer.get_or_init(|| fs.node.gatherer(step.clone()));
         count_input(&fs, &state, pid).await;
         fs.callers.tasks.insert(pid, state.clone());
@@ -90,6 +96,14 @@ impl Task {
         let task = Self { printed, fs, id, pid, tag, step, state, fence, started };
         let alone = task.fs.node.await_fenced(&task.started.earlier);
         task.while_member(alone.map(Ok)).await?;
+        if let Err(refusal) =
+            task.while_member(Box::pin(retry::restore(&task.fs, &task.state, &task.step))).await
+        {
+            task.state
+                .fail(&format!("could not have its earlier attempts' files restored: {refusal}"));
+            Box::pin(task.log_end(TaskEnd::Vanished, true)).await;
+            return Err(refusal);
+        }
         Ok(task)
     }
 
@@ -121,6 +135,11 @@ impl Task {
         if end == TaskEnd::Exited(0) {
             self.await_closes().await;
             self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));
+        }
+        if end == TaskEnd::Exited(0) && self.state.failure().is_none() {
+            let checked = retry::check_mended(&self.fs, &self.state, &self.step).map(Ok);
+            // A retired node's task fails as its end is logged.
+            drop(self.while_member(Box::pin(checked)).await);
         }
         if end == TaskEnd::Exited(0)
             && self.state.failure().is_none()
@@ -201,6 +220,7 @@ impl Task {
                 }
                 false => {
                     mark(&self.fs.node, id, &self.step, read).await;
+                    retry::succeeded(&fs, &state).await;
                     None
                 }
             };
@@ -214,6 +234,9 @@ impl Task {
                     }
                 });
             }
+        } else {
+            let advice = retry::advice(&self.fs, &self.state, &self.step).map(Ok);
+            report.advice = self.while_member(Box::pin(advice)).await.ok().flatten();
         }
         report
     }

@@ -18,7 +18,6 @@ use crate::eager::Eager;
 use crate::error::{Error, Result, Why};
 use crate::files::named::{Named, NamedFile};
 use crate::growing::append_turns::AppendTurns;
-use crate::growing::appended::Appended;
 use crate::growing::night_record::Events;
 use crate::growing::pace::Pace;
 use crate::processes::process::Process;
@@ -71,8 +70,6 @@ pub(crate) struct GrowingFile {
     /// The same, whatever time a program sets.
     pub(super) written_ns: AtomicI64,
     pub append_turns: AppendTurns,
-    #[allow(dead_code)]
-    pub appended: parking_lot::Mutex<Appended>,
     /// Another task's unfinished file has taken its name, and it grows on behind that.
     pub is_displaced: AtomicBool,
     /// Writes that have returned may still be in here.
@@ -154,7 +151,6 @@ impl GrowingFile {
             mtime_ns: wall_ns().into(),
             written_ns: wall_ns().into(),
             append_turns: AppendTurns::default(),
-            appended: Default::default(),
             is_displaced: false.into(),
             ring_slot: Default::default(),
             zeros_end: 0.into(),

@@ -6,8 +6,6 @@
 
 pub mod after_close;
 pub mod append_turns;
-#[allow(dead_code)]
-pub mod appended;
 pub mod commit_or_fail;
 pub mod death;
 pub mod file;

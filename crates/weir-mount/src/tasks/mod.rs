@@ -1,5 +1,6 @@
 //! Tasks: one `weir run` with its descendants, or one process outside any.
 
+pub mod earlier;
 pub mod folders;
 pub mod gate;
 pub mod identity;

@@ -14,6 +14,7 @@ use weir_tasks::Failed;
 
 use crate::files::named::NamedFile;
 use crate::files::told_sizes::ToldSizes;
+use crate::tasks::earlier::Earlier;
 use crate::tasks::gate::Gate;
 use crate::tasks::identity::Identity;
 use crate::tasks::locks::TaskLocks;
@@ -38,6 +39,8 @@ pub struct TaskReport {
     pub ok: bool,
     /// Why not, although the command did.
     pub cause: Option<String>,
+    /// What to do about an earlier attempt's file that was in its way.
+    pub advice: Option<String>,
 }
 
 /// A growing file, as the tasks that write it know it.
@@ -66,6 +69,8 @@ pub(crate) struct TaskState {
     /// How many steps come before its own.
     pub rank: u8,
     pub identity: Identity,
+    /// Set under `weir run --task`.
+    pub earlier: OnceLock<Box<Earlier>>,
     pub gate: Gate,
     pub reads: Reads,
     /// The last that it opened of the files that a rule is to free.
@@ -124,6 +129,7 @@ impl TaskState {
             guest: OnceLock::new(),
             rank,
             identity,
+            earlier: OnceLock::new(),
             gate: Gate::default(),
             reads: Reads::default(),
             last_input: Mutex::default(),

@@ -194,6 +194,7 @@ fn report(report: TaskReport) -> Report {
         problems.push(format!("{} failed too", text::count(more, "more file")));
     }
     problems.extend(report.cause.map(|cause| format!("the task has failed: {cause}")));
+    problems.extend(report.advice);
     let committed = report.committed.iter().map(ToString::to_string).collect();
     Report { succeeded: report.ok, committed, committed_count: report.committed_count, problems }
 }

@@ -2,16 +2,13 @@
 
 use std::collections::HashSet;
 
-use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use weir_core::{Attempt, Kind, Name, Refusal, Request, ShardOp, State, Symlink};
-use weir_node::Walked;
+use anyhow::{Result, ensure};
+use weir_core::{Attempt, Kind, Name, Request, ShardOp, State, Symlink};
+use weir_node::{TakenBack, Walked};
 
 use super::Server;
 use crate::admin::Restored;
 use crate::{paths, text};
-
-const AT_ONCE: usize = 64;
 
 impl Server {
     pub(super) async fn wait(
@@ -71,35 +68,10 @@ impl Server {
                     || going.contains(&folder)
                     || target.is_relative() && reached.is_some_and(|it| going.contains(&it)))
         });
-        // In this order, the command can be run again if it is cut short.
-        let mut removed = links.len() as u64;
-        for (_, Walked { dir, path, .. }) in links {
-            let retract = ShardOp::Retract { dir, name: path.split().1.into() };
-            self.node
-                .call(Request::Shard(dir.shard(), retract))
-                .await
-                .with_context(|| path.to_string())?;
-        }
-        removed += self.undo_each(added).await?;
-        for Walked { dir, path, .. } in made.into_iter().rev() {
-            // One that holds something else stays.
-            drop(self.node.rmdir(dir, path.split().1.into()).await);
-        }
-        Ok(Restored { files: self.undo_each(rewritten).await?, removed, left: left.len() as u64 })
-    }
-
-    /// Counts those that it undid. The others have been written again or deleted meanwhile.
-    async fn undo_each(&self, files: Vec<Walked>) -> Result<u64> {
-        let undo = |Walked { dir, path, entry }| async move {
-            let failed = entry.file().context("it is not a file")?.current.id;
-            let undo = ShardOp::Undo { dir, name: path.split().1.into(), failed };
-            match self.node.call(Request::Shard(dir.shard(), undo)).await {
-                Err(Refusal::Changed) => Ok(0),
-                undone => undone.map(|_| 1).with_context(|| path.to_string()),
-            }
-        };
-        let undone = stream::iter(files).map(undo).buffer_unordered(AT_ONCE);
-        undone.try_fold(0, |sum, count| async move { Ok(sum + count) }).await
+        let links = links.into_iter().map(|(_, found)| found);
+        let going = links.chain(added).chain(made).chain(rewritten).collect();
+        let TakenBack { restored, removed } = self.node.take_back(going).await?;
+        Ok(Restored { files: restored, removed, left: left.len() as u64 })
     }
 
     /// Counts the names that it removed.

@@ -1,4 +1,4 @@
-//! What a retry sees, and readers that wait for one.
+//! What a retry is told, and readers that wait for one.
 
 use crate::*;
 
@@ -11,38 +11,18 @@ directories = [{ path = "out", writer = "w", readers = ["r"], commit = "exit" }]
 const EIO: &str = "Input/output error";
 
 #[test]
-fn only_the_retry_sees_failed_files_as_they_were_before() {
+fn a_retry_finds_its_failed_files_as_everyone_does() {
     let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "w", "echo old | tee log kept moved").succeeds();
-    named(&cluster, 0, "w", "1", "echo bad | tee -a new log kept moved gone; exit 1").fails();
-    named(&cluster, 1, "w", "1", "exit 1").fails();
-
-    let look = "echo *; cat log; stat -c %s kept; test ! -e new; echo ready; read -r";
-    let write = "set -C; echo good > new; echo good >> log; mv moved there; mkdir gone; ls";
-    let mut retry = named(&cluster, 1, "w", "1", &format!("{look}; {write}"));
-    assert_eq!(retry.wait_for_output("ready"), "kept log moved\nold\n4\nready\n");
-    for (node, path) in [(1, "new"), (1, "log"), (2, "log")] {
-        named(&cluster, node, "w", "2", &format!("cat {path}")).fails_with(EIO);
-        cluster.shell(node, &format!("cat {path}")).fails_with(EIO);
+    cluster.task(0, "w", "echo old | tee log kept").succeeds();
+    named(&cluster, 0, "w", "1", "echo bad | tee -a new log kept gone; exit 1").fails();
+    for line in ["cat new", "cat log", "echo good >> log"] {
+        named(&cluster, 1, "w", "1", line).fails_with(EIO);
     }
-    retry.send_line("");
-    assert!(retry.succeeds().ends_with("ready\ngone\nkept\nlog\nnew\nthere\n"));
-    assert_eq!(cluster.shell(2, "cat new log there").succeeds(), "good\nold\ngood\nold\n");
+    named(&cluster, 1, "w", "1", "mkdir gone").fails_with("File exists");
+    let write = "echo *; echo good > new; echo good > part; mv part log; rm gone";
+    assert_eq!(named(&cluster, 1, "w", "1", write).succeeds(), "gone kept log new\n");
+    assert_eq!(cluster.shell(2, "cat new log").succeeds(), "good\ngood\n");
     assert_eq!(cluster.state(2, "kept").unwrap(), "failed");
-}
-
-#[test]
-fn a_retry_finds_an_earlier_attempts_folder_unless_it_will_make_it_again() {
-    let cluster = Cluster::start(WEIR, "");
-    let line = "mkdir d; echo made; read -r; echo > d/f; exit 1";
-    for node in [0, 1] {
-        let mut attempt = named(&cluster, node, "w", "1", line);
-        attempt.wait_for_output("made");
-        assert_eq!(cluster.state(2, "d/f").is_some(), node == 1);
-        attempt.send_line("");
-        attempt.fails();
-    }
-    named(&cluster, 1, "w", "1", "test ! -e d/f; echo good > d/f").succeeds();
 }
 
 #[test]
@@ -65,50 +45,19 @@ fn worker(cluster: &Cluster, job: &str) -> Running {
 }
 
 #[test]
-fn a_worker_that_passed_for_a_retry_fails_if_it_went_by_what_only_a_retry_sees() {
-    for job in ["cat part* > sum", "test -e part2 || echo none > sum", "cp old sum"] {
-        let cluster = Cluster::start(WEIR, "");
-        cluster.task(0, "first", "echo 1 | tee part1 old").succeeds();
-        worker(&cluster, "echo 2 | tee part2 old; exit 1").fails();
-        worker(&cluster, job).fails_with("--task");
-        assert_eq!(cluster.state(1, "sum").unwrap(), "failed");
+fn a_queues_next_worker_gets_an_error_from_a_failed_job() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "first", "echo 1 | tee part1 old").succeeds();
+    worker(&cluster, "echo 2 | tee part2 old; exit 1").fails();
+    for job in ["cat part* > sum", "test ! -e part2 || cat part2", "cp old sum"] {
+        worker(&cluster, job).fails_with(EIO);
     }
 }
 
 #[test]
-fn a_queues_failed_job_stays_failed_to_its_other_workers_until_one_does_it_again() {
+fn a_retry_can_remove_what_its_lost_attempt_left() {
     let cluster = Cluster::start(WEIR, "");
-    worker(&cluster, "echo 1 > part1").succeeds();
-    worker(&cluster, "mkdir d; echo bad | tee part2 d/2; exit 1").fails();
-    assert_eq!(
-        worker(&cluster, "mkdir -p d; echo 3 > d/3; echo part*").succeeds(),
-        "part1 part2\n"
-    );
-    assert_eq!(cluster.weir(&["retries"]).succeeds().matches("weir run").count(), 1);
-    worker(&cluster, "echo 2 >> part2; echo 2 >> d/2").succeeds();
-    assert_eq!(cluster.shell(1, "cat part2 d/*").succeeds(), "2\n2\n3\n");
-    assert_says(&cluster.weir(&["retries"]).succeeds(), &["No task has to be run again"]);
-
-    worker(&cluster, "echo bad > part4; exit 1").fails();
-    worker(&cluster, "test -e part4 || echo none").fails_with("--task");
-}
-
-#[test]
-fn a_worker_does_not_fail_for_a_folder_that_another_makes_again_before_it_can() {
-    let cluster = Cluster::start(WEIR, "");
-    worker(&cluster, "echo 1 > part1").succeeds();
-    worker(&cluster, "mkdir d; echo bad > d/2; exit 1").fails();
-    let mut slow = worker(&cluster, "test ! -d d; echo ready; read -r; test -d d; echo 3 > d/3");
-    slow.wait_for_output("ready");
-    worker(&cluster, "mkdir -p d; echo 4 > d/4").succeeds();
-    slow.send_line("");
-    slow.succeeds();
-}
-
-#[test]
-fn a_retry_starts_clean_after_its_node_was_lost_and_can_remove_what_it_cannot_see() {
-    let cluster = Cluster::start(WEIR, "");
-    let line = "rm -rf tree; mkdir -p tree/a/b; echo $$ > tree/a/b/$$; echo one >> log; \
+    let line = "rm -rf tree log; mkdir -p tree/a/b; echo $$ > tree/a/b/$$; echo one >> log; \
                 echo ready; read -r";
     cluster.task(0, "w", line).wait_for_output("ready");
     cluster.kill(0);
@@ -118,6 +67,38 @@ fn a_retry_starts_clean_after_its_node_was_lost_and_can_remove_what_it_cannot_se
     retry.succeeds();
     assert_eq!(cluster.shell(2, "cat log; cat tree/a/b/* | wc -l").succeeds(), "one\n1\n");
     assert_eq!(cluster.status().files.failed, 0);
+}
+
+#[test]
+fn weir_advises_no_second_run_of_a_source_step_unless_it_starts_clean() {
+    let rule = r#"files = [{ path = "*.vis", writer = "ingest", readers = ["calibrate"] }]"#;
+    for (key, is_repeatable) in [("", false), ("steps.ingest.retry = 'clean'", true)] {
+        let cluster = Cluster::start(WEIR, &format!("{key}\n{rule}"));
+        let feed = |sky| std::fs::write(cluster.scratch().join("feed"), sky).unwrap();
+        feed("at two");
+        named(&cluster, 0, "ingest", "7", "cat $SCRATCH/feed > 7.vis; grep -q eight 7.vis").fails();
+        named(&cluster, 1, "calibrate", "7", "cat 7.vis").fails_with(EIO);
+        feed("at eight");
+        let why = cluster.weir(&["why", "7.vis"]).succeeds();
+        assert_eq!(
+            why.contains("weir retries") || why.contains("weir run"),
+            is_repeatable,
+            "{why}"
+        );
+        let listed = cluster.weir(&["retries", "--json", "ingest"]).succeeds();
+        assert_eq!(listed.contains("weir run"), is_repeatable, "{listed}");
+
+        let mut bash = cluster.command("bash");
+        bash.args(["-c", "PATH=${WEIR%/*}:$PATH; weir retries | bash -e"]);
+        assert_eq!(cluster.spawn(bash).wait().status.success(), is_repeatable);
+        let sky = cluster.weir(&["salvage", "7.vis", "-"]).succeeds();
+        assert_eq!(sky, if is_repeatable { "at eight" } else { "at two" });
+        if !is_repeatable {
+            assert_says(&why, &["weir accept 7.vis", "retry = \"clean\""]);
+            cluster.weir(&["write-off", "--step", "ingest"]).succeeds();
+            assert!(!cluster.weir(&["why", "7.vis"]).succeeds().contains("weir run"));
+        }
+    }
 }
 
 #[test]

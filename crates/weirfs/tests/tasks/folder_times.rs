@@ -60,10 +60,7 @@ fn a_retry_does_not_trust_the_time_of_a_folder_in_which_its_task_made_a_name() {
     let job = "test cal -nt raw || cp raw cal/2; test -e $SCRATCH/mended; cat cal/*";
     named(&cluster, 0, "w", "a", job).fails();
     touch(&cluster, "mended");
-    let retry = named(&cluster, 1, "w", "a", job).wait();
-    weir_testkit::known_bug("retry-of-make-trusts-a-folders-time", || {
-        assert!(!retry.status.success() || retry.stdout == "1\n2\n")
-    });
+    named(&cluster, 1, "w", "a", job).fails_with(EIO);
 }
 
 #[test]
@@ -72,6 +69,5 @@ fn a_retry_sees_a_folders_touch_that_spoke_for_a_committed_file() {
     cluster.task(0, "prep", "mkdir cal; echo 1 > cal/f; touch -d @1000 cal").succeeds();
     named(&cluster, 0, "w", "a", "exec > log; echo 2 > cal/f; touch -d @2000 cal; exit 1").fails();
     let time = named(&cluster, 1, "w", "a", "stat -c %Y cal").succeeds();
-    let bug = "retry-undoes-a-folders-touch-whose-cause-stays";
-    weir_testkit::known_bug(bug, || assert_eq!(time, "2000\n"));
+    assert_eq!(time, "2000\n");
 }

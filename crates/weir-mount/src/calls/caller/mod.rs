@@ -8,7 +8,6 @@ pub mod notes;
 pub mod places;
 pub mod programs;
 pub mod retry;
-#[allow(dead_code)]
 pub mod sharing;
 pub mod stale;
 pub mod taking;

@@ -48,14 +48,6 @@ pub(crate) fn note_handle(call: &Call, handle: &Arc<Handle>) {
     handle.write_handle.get().inspect(|write_handle| handle.joined(&write_handle.growing));
 }
 
-/// Whether the caller's appends could so far be kept without those of the file's other writers.
-pub(crate) fn is_apart(call: &Call, growing: &GrowingFile) -> bool {
-    let task = &call.process().task;
-    task.step.is_some()
-        && growing.has_task(|other| other.key != task.key)
-        && !growing.appended.lock().is_mixed(task.key)
-}
-
 /// Whether `stat` tells the caller a growing file's real size. A database must be looked at
 /// before it can be locked, and commits only when nobody uses it.
 pub(crate) fn sees_size(call: &Call, growing: &GrowingFile) -> bool {

@@ -1,42 +1,91 @@
-//! What is noted before a task takes away a name that was there before it. No restore can put that back.
+//! What is noted before a task takes away something that was there before it. No restore can put that back.
 
-use weir_core::{Entry, Kind};
+use weir_core::{Entry, Generation, Kind, MetaChange, State, Taken};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
-use crate::error::Result;
+use crate::error::{Result, Why};
 
-/// Comes before a name is removed or renamed.
+/// Comes before a name is removed.
 pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
-    if call.identity().attempt.is_some()
-        && let Some(entry) = call.entry_at(place).await?
-    {
-        will_vacate(call, place, &entry);
-    }
-    Ok(())
+    let Some(entry) = will_vacate(call, place).await? else { return Ok(()) };
+    will_take(call, place, &entry, None).await
 }
 
-/// A rename also takes away what it replaces.
 pub(crate) async fn will_rename(
     call: &Call,
     from: &Place,
     to: &Place,
     no_replace: bool,
 ) -> Result<()> {
-    will_remove(call, from).await?;
-    if no_replace { Ok(()) } else { will_remove(call, to).await }
+    let Some(moved) = will_vacate(call, from).await?.filter(|_| from != to) else { return Ok(()) };
+    will_take(call, from, &moved, Some(moved.inode)).await?;
+    let replaced = if no_replace { None } else { will_vacate(call, to).await? };
+    // What the task's own file replaces is kept until that commits.
+    let is_rewrite = moved.file().is_some_and(|file| is_written(call, &file.current));
+    match replaced.filter(|_| !is_rewrite) {
+        Some(replaced) => will_take(call, to, &replaced, None).await,
+        None => Ok(()),
+    }
 }
 
-/// A link that the caller makes at `place` is not new, unless `entry` was.
-fn will_vacate(call: &Call, place: &Place, entry: &Entry) {
-    let is_new = match &entry.kind {
-        Kind::Symlink(link) => {
-            link.maker == call.identity().attempt && link.is_new(place.dir, &place.name)
-        }
-        Kind::File(_) => entry.generations().all(|it| it.state.sum().is_none()),
-        Kind::Dir(_) | Kind::Pipe => false,
+/// A committed file's time or mode may say that work is done, as a stamp tells `make`.
+pub(crate) async fn will_alter(
+    call: &Call,
+    place: &Place,
+    entry: &Entry,
+    change: MetaChange,
+) -> Result<()> {
+    let is_news = change.mtime_ns.is_some_and(|ns| ns != entry.meta.mtime_ns)
+        || change.mode.is_some_and(|mode| mode != entry.meta.mode);
+    match entry.file().is_some_and(|file| file.current.state.sum().is_some()) && is_news {
+        true => will_take(call, place, entry, None).await,
+        false => Ok(()),
+    }
+}
+
+async fn will_take(call: &Call, place: &Place, entry: &Entry, inode: Option<u64>) -> Result<()> {
+    let Some(earlier) = call.process().task.earlier.get().filter(|it| it.may_take()) else {
+        return Ok(());
     };
-    if !is_new {
+    if is_new(call, place, entry).await? {
+        return Ok(());
+    }
+    call.admit(&place.path).await?;
+    let noted = earlier.will_take(&call.fs.node, Taken { path: place.path.clone(), inode });
+    call.logged(&place.path, noted).await?.map_err(|refusal| Why::from(refusal).at(&place.path))
+}
+
+/// Whether it holds nothing but what the caller's attempt has made, or what has failed.
+async fn is_new(call: &Call, place: &Place, entry: &Entry) -> Result<bool> {
+    let own = call.identity().attempt;
+    Ok(match &entry.kind {
+        Kind::File(_) => entry
+            .generations()
+            .all(|it| matches!(it.state, State::Failed(_)) || is_written(call, it)),
+        Kind::Symlink(link) => link.maker == own,
+        Kind::Dir(dir) => call.look(*dir, &place.path, |view| view.info().maker).await? == own,
+        Kind::Pipe => true,
+    })
+}
+
+fn is_written(call: &Call, generation: &Generation) -> bool {
+    // In this order, since it may end meanwhile.
+    call.fs.growing_files.get(generation.id).is_some_and(|it| it.is_written_by(call.process()))
+        || call.identity().made.wrote_already(generation.id)
+}
+
+/// What is at `place`, under `weir run`. A link that the caller makes there is not new, unless that was.
+async fn will_vacate(call: &Call, place: &Place) -> Result<Option<Entry>> {
+    let Some(own) = call.identity().attempt else { return Ok(None) };
+    let entry = call.entry_at(place).await?;
+    let was_there = |entry: &Entry| match &entry.kind {
+        Kind::Symlink(link) => link.maker != Some(own) || !link.is_new(place.dir, &place.name),
+        Kind::File(_) => entry.generations().any(|it| it.state.sum().is_some()),
+        Kind::Dir(_) | Kind::Pipe => true,
+    };
+    if entry.as_ref().is_some_and(was_there) {
         call.identity().links.will_vacate(place);
     }
+    Ok(entry)
 }

@@ -6,6 +6,7 @@ use weir_core::{Meta, MetaChange, Outcome, ShardOp};
 use weir_node::wall_ns;
 
 use crate::calls::call::Call;
+use crate::calls::caller::taking;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{folder_times, getattr, other_names, queries};
 use crate::calls::write::bytes;
@@ -107,6 +108,7 @@ async fn set_meta(call: &Call, named: &NamedFile, change: MetaChange) -> Result<
     } else if call.entry_of(named).await?.is_none() {
         return Err(Why::Stale("another node has moved or removed it").at(&place.path));
     } else {
+        Box::pin(taking::will_alter(call, &place, &entry, change)).await?;
         let set = ShardOp::SetMeta { dir: place.dir, name: place.name.clone(), change };
         if let Outcome::Entry(changed) = call.change(&place, set).await? {
             entry = changed;

@@ -43,7 +43,7 @@ fn a_retry_does_not_append_to_what_its_failed_attempt_left_growing() {
         let flag = name.replace(".dat", ".done").replace(".thrice", ".unused");
         let line = format!("for n in 1 2 3; do echo $n >> {name}; done; : > {flag}");
         named(&cluster, node, "w", name, &line).fails_with(EIO);
-        named(&cluster, node, "w", name, &line).succeeds();
+        named(&cluster, node, "w", name, &format!("rm {name}; {line}")).succeeds();
         assert_eq!(cluster.task(2, "r", &format!("cat {name}")).succeeds(), "1\n2\n3\n", "{name}");
     }
 }
@@ -68,48 +68,33 @@ fn a_file_commits_though_its_folder_has_moved_with_its_prerequisite() {
 }
 
 #[test]
-fn a_retry_writes_its_slice_again_beside_another_tasks() {
-    let cluster = Cluster::start(WEIR, RULES);
-    let slice = |nth: u8| format!("printf {nth} | dd of=a.dat conv=notrunc bs=1 seek={nth}");
-    named(&cluster, 0, "w", "0", &slice(0)).succeeds();
-    named(&cluster, 0, "w", "1", &format!("{}; exit 1", slice(1))).fails();
-    named(&cluster, 1, "w", "1", &slice(1)).fails_with("busy");
-    named(&cluster, 0, "w", "1", &format!("{}; : > a.done", slice(1))).succeeds();
-    assert_eq!(cluster.task(2, "r", "cat a.dat").succeeds(), "01");
-}
-
-#[test]
-fn a_retry_does_not_append_twice_to_a_file_that_a_successful_task_shares() {
+fn a_file_fails_with_any_task_that_wrote_it_and_so_do_the_others() {
     let cluster = Cluster::start(WEIR, RULES);
     named(&cluster, 0, "w", "0", "echo 0 >> a.dat").succeeds();
     named(&cluster, 0, "w", "1", "echo 1 >> a.dat; exit 1").fails();
-    let retry = named(&cluster, 0, "w", "1", "echo 1 >> a.dat; : > a.done").wait();
-    weir_testkit::known_bug("retry-appends-to-its-failed-attempt-under-after", || {
-        if retry.status.success() {
-            assert_eq!(cluster.task(2, "r", "cat a.dat").succeeds(), "0\n1\n");
-        }
-    });
+    for node in [0, 1] {
+        named(&cluster, node, "w", "1", "echo 1 >> a.dat; : > a.done").fails_with(EIO);
+    }
+    wait_until("both tasks to be listed", || awaited(&cluster) == 2);
+    assert_eq!(cluster.weir(&["salvage", "a.dat", "-"]).succeeds(), "0\n1\n");
 }
 
 #[test]
-fn a_retry_that_reads_what_its_failed_attempt_left_growing_comes_to_an_end() {
-    let cluster = Cluster::start(WEIR, RULES);
-    named(&cluster, 0, "w", "1", "echo 1 > a.dat; exit 1").fails();
-    let mut retry = paused(named(&cluster, 0, "w", "1", "echo paused; wc -l < a.dat; : > a.done"));
-    weir_testkit::racing_bug("retry-hangs-reading-its-failed-attempts-after-file", || {
-        let ended = weir_testkit::poll(std::time::Duration::from_secs(4), || retry.try_wait());
-        assert!(ended.is_some(), "it still waits");
-    });
-}
-
-#[test]
-fn a_retry_does_not_append_twice_to_a_file_that_it_has_touched() {
+fn a_retry_gets_an_error_at_once_from_what_its_failed_attempt_had_closed() {
     let cluster = Cluster::start(WEIR, RULES);
     named(&cluster, 0, "w", "1", "touch a.dat; echo 1 >> a.dat; exit 1").fails();
-    let retry = named(&cluster, 0, "w", "1", "touch a.dat; echo 1 >> a.dat; : > a.done").wait();
-    weir_testkit::known_bug("retry-appends-to-its-failed-attempt-under-after", || {
-        if retry.status.success() {
-            assert_eq!(cluster.task(2, "r", "cat a.dat").succeeds(), "1\n");
-        }
-    });
+    for line in ["wc -l < a.dat", "touch a.dat; echo 1 >> a.dat"] {
+        named(&cluster, 0, "w", "1", &format!("{line}; : > a.done")).fails_with(EIO);
+    }
+}
+
+#[test]
+fn the_readers_of_a_writer_that_dies_between_its_closes_get_an_error() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let writer = paused(cluster.task(0, "w", &format!("echo 1 > a.thrice; {PAUSE}")));
+    let mut readers =
+        [(1, "r"), (2, "audit")].map(|(node, step)| cluster.task(node, step, "cat a.thrice"));
+    readers.iter_mut().for_each(|reader| reader.assert_blocked());
+    writer.signal(weir_testkit::Signal::KILL);
+    readers.into_iter().for_each(|reader| _ = reader.fails_with(EIO));
 }

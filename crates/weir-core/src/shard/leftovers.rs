@@ -1,0 +1,263 @@
+//! What a task's earlier attempts have left, and what they took away that no restore can put back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+use crate::output::Output;
+use crate::{Attempt, DirId, Entry, Kind, Name, Refusal, ShardId};
+
+/// The most names, and the most folders, in one answer.
+const PAGE: usize = 64;
+/// Beyond this many attempts in a shard, the oldest is forgotten, and counts as having taken anything.
+const MOST_TAKERS: usize = 4096;
+/// What a name costs in an index, or a record without its path.
+const RECORD_BYTES: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LeftoverOp {
+    /// Comes before the change, in the attempt's [`Attempt::shard`].
+    Take(Attempt, Taken),
+    /// This attempt has succeeded, so nothing of it or of those before it will be restored.
+    Forget(Attempt),
+    /// Removes a symbolic link, unless something else has its name by now.
+    RemoveLink { dir: DirId, name: Name, inode: u64 },
+}
+
+/// Something that was there before an attempt, and that it has removed, moved or altered.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Taken {
+    pub path: Name,
+    /// Set if it was only moved, so that it may be moved back.
+    pub inode: Option<u64>,
+}
+
+/// Asks for the next page of what the attempts before this one have left in a shard.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LeftoverQuery {
+    pub attempt: Attempt,
+    after_name: Option<(DirId, Name)>,
+    after_folder: Option<DirId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LeftoverPage {
+    /// Failed files and symbolic links, each with its directory and its path.
+    pub names: Vec<(DirId, Name, Entry)>,
+    /// The folders that they made, each with its path and its maker.
+    pub folders: Vec<(DirId, Name, Attempt)>,
+    /// By [`Attempt::number`].
+    pub taken: Vec<(u64, Taken)>,
+    /// Any attempt up to this number may have taken something.
+    pub forgotten: u64,
+    /// See [`Roster::floors`](crate::Roster::floors). A lost node's files fail when the shard hears of it.
+    pub floors: u64,
+    pub next: Option<LeftoverQuery>,
+}
+
+impl LeftoverQuery {
+    pub fn before(attempt: Attempt) -> Self {
+        Self { attempt, ..Self::default() }
+    }
+}
+
+impl Attempt {
+    /// Which of this many shards records what its task has [`Taken`].
+    pub fn shard(self, shards: usize) -> ShardId {
+        ShardId((self.key % shards.max(1) as u64) as u16)
+    }
+}
+
+impl Entry {
+    /// The attempts that have failed this file, or the one that made this link.
+    pub fn left_by(&self) -> Vec<Attempt> {
+        match &self.kind {
+            Kind::File(file) => file.current.failed_attempts().collect(),
+            Kind::Symlink(link) => link.maker.into_iter().collect(),
+            Kind::Dir(_) | Kind::Pipe => Vec::new(),
+        }
+    }
+}
+
+/// The names that have an [`Entry::left_by`], by [`Attempt::key`].
+#[derive(Default)]
+pub(super) struct Left(BTreeSet<(u64, DirId, Name)>);
+
+impl Left {
+    /// Follows the change of one name's entry.
+    pub fn update(
+        &mut self,
+        (dir, name): (DirId, &Name),
+        old: Option<&Entry>,
+        new: Option<&Entry>,
+    ) {
+        let of = |entry: Option<&Entry>| {
+            entry.map(Entry::left_by).into_iter().flatten().map(|it| (it.key, dir, name.clone()))
+        };
+        of(old).for_each(|gone| _ = self.0.remove(&gone));
+        self.0.extend(of(new));
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.0.len() * RECORD_BYTES
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Takers {
+    /// By the attempt's key and number.
+    taken: BTreeMap<(u64, u64), Vec<Taken>>,
+    /// See [`LeftoverPage::forgotten`].
+    forgotten: u64,
+}
+
+impl Takers {
+    fn add(&mut self, by: Attempt, taken: Taken) {
+        self.taken.entry((by.key, by.number)).or_default().push(taken);
+        if self.taken.len() > MOST_TAKERS
+            && let Some(&oldest) = self.taken.keys().min_by_key(|(_, number)| number)
+        {
+            self.taken.remove(&oldest);
+            self.forgotten = self.forgotten.max(oldest.1);
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.taken.len() * 4 * RECORD_BYTES
+    }
+}
+
+impl Shard {
+    pub(super) fn apply_leftover(
+        &mut self,
+        op: LeftoverOp,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        match op {
+            LeftoverOp::Take(by, taken) => self.takers.add(by, taken),
+            LeftoverOp::Forget(Attempt { key, number, .. }) => {
+                self.takers.taken.extract_if((key, 0)..=(key, number), |_, _| true).for_each(drop)
+            }
+            LeftoverOp::RemoveLink { dir, name, inode } => {
+                let is_it = |it: Entry| it.inode == inode && matches!(it.kind, Kind::Symlink(_));
+                if !self.entry(dir, &name).is_ok_and(is_it) {
+                    return Err(Refusal::Changed);
+                }
+                self.remove(dir, &name, true, output)
+            }
+        }
+        Ok(())
+    }
+
+    pub fn leftovers(&self, query: &LeftoverQuery) -> LeftoverPage {
+        let (attempt, mut next) = (query.attempt, query.clone());
+        let (dir, name) = query.after_name.clone().unwrap_or((DirId::ROOT, Name::default()));
+        let names = self.index.left.0.range((Excluded((attempt.key, dir, name)), Unbounded));
+        let names =
+            names.take_while(|(key, ..)| *key == attempt.key).filter_map(|(_, dir, name)| {
+                let info = Some(&self.dirs.get(dir)?.info).filter(|info| info.exists)?;
+                let entry = self.entry(*dir, name).ok()?;
+                let is_earlier = entry.left_by().iter().any(|it| it.precedes(attempt));
+                is_earlier.then(|| (*dir, info.path.join(name), entry))
+            });
+        let names = Vec::from_iter(names.take(PAGE));
+        let folders = self.dirs.range((query.after_folder.map_or(Unbounded, Excluded), Unbounded));
+        let folders = folders.filter_map(|(&id, dir)| {
+            let maker = dir.info.maker.filter(|it| it.precedes(attempt) && dir.info.exists)?;
+            Some((id, dir.info.path.clone(), maker))
+        });
+        let folders = Vec::from_iter(folders.take(PAGE));
+        let last_name = names.last().map(|(dir, path, _)| (*dir, path.split().1.into()));
+        next.after_name = last_name.or(next.after_name);
+        next.after_folder = folders.last().map(|(dir, ..)| *dir).or(next.after_folder);
+        let taken = self.takers.taken.range((attempt.key, 0)..(attempt.key, attempt.number));
+        let taken = taken.flat_map(|(&(_, by), all)| all.iter().map(move |it| (by, it.clone())));
+        LeftoverPage {
+            next: (names.len() == PAGE || folders.len() == PAGE).then_some(next),
+            names,
+            folders,
+            taken: taken.collect(),
+            forgotten: self.takers.forgotten,
+            floors: self.following.floors(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Incarnation, Meta, NodeId, Outcome, ShardOp, Symlink};
+
+    fn attempt(key: u64, number: u64) -> Attempt {
+        Attempt { key, number, step: 0 }
+    }
+
+    fn apply(shard: &mut Shard, version: u64, op: ShardOp) -> crate::Answer {
+        let mut output = Output { version, ..Output::default() };
+        shard.apply(Some(Incarnation::new(NodeId(0), 2)), op, &mut output)
+    }
+
+    fn link(name: &str, maker: Attempt) -> ShardOp {
+        let link = Symlink { maker: Some(maker), .."x".into() };
+        ShardOp::Symlink { dir: DirId::ROOT, name: name.into(), meta: Meta::default(), link }
+    }
+
+    #[test]
+    fn the_pages_have_all_that_earlier_attempts_left_and_nothing_else() {
+        let mut shard = Shard::new(ShardId(0));
+        for nth in 1..=150 {
+            for (prefix, maker) in
+                [("a", attempt(7, 1)), ("b", attempt(7, 2)), ("c", attempt(8, 1))]
+            {
+                apply(&mut shard, nth, link(&format!("{prefix}{nth}"), maker)).unwrap();
+            }
+            let dir = DirId { serial: nth << 16, ..DirId::ROOT };
+            let maker = Some(attempt(7, 1 + nth % 2));
+            apply(&mut shard, nth, ShardOp::MakeDir { dir, path: "d".into(), made_at: 0, maker })
+                .unwrap();
+        }
+        let (mut names, mut folders) = (BTreeSet::new(), 0);
+        let mut next = Some(LeftoverQuery::before(attempt(7, 2)));
+        while let Some(page) = next.map(|query| shard.leftovers(&query)) {
+            page.names.into_iter().for_each(|(_, path, _)| assert!(names.insert(path)));
+            (folders, next) = (folders + page.folders.len(), page.next);
+        }
+        assert_eq!((names.len(), folders), (150, 75));
+        assert!(names.iter().all(|path| path.starts_with(b"a")));
+    }
+
+    #[test]
+    fn a_late_restore_leaves_a_newer_attempts_link_alone() {
+        let (mut shard, dir, name) = (Shard::new(ShardId(0)), DirId::ROOT, Name::from("l"));
+        let Ok(Outcome::Entry(old)) = apply(&mut shard, 1, link("l", attempt(7, 1))) else {
+            panic!()
+        };
+        let remove = ShardOp::Leftover(LeftoverOp::RemoveLink { dir, name, inode: old.inode });
+        assert_eq!(apply(&mut shard, 2, remove.clone()), Ok(Outcome::Done));
+        apply(&mut shard, 3, link("l", attempt(7, 3))).unwrap();
+        assert_eq!(apply(&mut shard, 4, remove), Err(Refusal::Changed));
+    }
+
+    #[test]
+    fn what_was_taken_is_known_until_a_success_and_is_never_silently_forgotten() {
+        let mut shard = Shard::new(ShardId(0));
+        let take =
+            |by| ShardOp::Leftover(LeftoverOp::Take(by, Taken { path: "f".into(), inode: None }));
+        let seen = |shard: &Shard| {
+            let page = shard.leftovers(&LeftoverQuery::before(attempt(7, 9)));
+            (Vec::from_iter(page.taken.iter().map(|it| it.0)), page.forgotten)
+        };
+        for number in [1, 3, 9] {
+            apply(&mut shard, 1, take(attempt(7, number))).unwrap();
+        }
+        assert_eq!(seen(&shard), (vec![1, 3], 0));
+        apply(&mut shard, 1, ShardOp::Leftover(LeftoverOp::Forget(attempt(7, 2)))).unwrap();
+        assert_eq!(seen(&shard), (vec![3], 0));
+        for number in 1..MOST_TAKERS as u64 {
+            apply(&mut shard, 1, take(attempt(8, 100 + number))).unwrap();
+        }
+        assert_eq!(seen(&shard), (vec![], 3));
+    }
+}

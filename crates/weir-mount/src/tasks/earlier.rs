@@ -1,0 +1,81 @@
+//! What a task with an id knows of its earlier attempts, and has logged for its later ones.
+
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use weir_core::{Attempt, Name, Refusal, Started, Taken};
+use weir_node::Node;
+
+/// Past this many moves, nobody is expected to move them all back.
+const MOST_MOVES: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Earlier {
+    /// Its own.
+    attempt: Attempt,
+    /// Whether a task may have had that id before, in this night.
+    is_repeat: bool,
+    /// What an earlier attempt took away, so that its files could not be restored.
+    pub missed: OnceLock<Name>,
+    /// The file for which [`Self::left_failed`] has failed it.
+    pub stumbled: OnceLock<Name>,
+    /// How many moves it has logged. One more than [`MOST_MOVES`] once it has taken something for good.
+    moves: tokio::sync::Mutex<usize>,
+    /// Whether the log has anything that it or an earlier attempt has taken.
+    has_taken: AtomicBool,
+}
+
+impl Earlier {
+    pub fn of(started: &Started) -> Self {
+        Self { attempt: started.attempt, is_repeat: !started.is_new_id, ..Self::default() }
+    }
+
+    /// Comes before its command starts, and after its earlier attempts have been fenced.
+    pub async fn restore(&self, node: &Node, step: &str) -> Result<(), Refusal> {
+        if self.is_repeat
+            && node.pipeline().retries_clean(step)
+            && let Some(missed) = node.restore_earlier_attempts(step, self.attempt).await?
+        {
+            self.missed.get_or_init(|| missed);
+        }
+        Ok(())
+    }
+
+    /// Whether [`Self::will_take`] could have anything to log.
+    pub fn may_take(&self) -> bool {
+        self.moves.try_lock().ok().is_none_or(|moves| *moves <= MOST_MOVES)
+    }
+
+    pub async fn will_take(&self, node: &Node, mut taken: Taken) -> Result<(), Refusal> {
+        let mut moves = self.moves.lock().await;
+        if *moves > MOST_MOVES {
+            return Ok(());
+        }
+        taken.inode.take_if(|_| *moves == MOST_MOVES);
+        let after = if taken.inode.is_some() { *moves + 1 } else { MOST_MOVES + 1 };
+        self.has_taken.store(true, Relaxed);
+        node.will_take(self.attempt, taken).await?;
+        *moves = after;
+        Ok(())
+    }
+
+    /// A file with a rule that an earlier attempt failed, and that is failed still. Its readers would get
+    /// an error from a step that has succeeded.
+    pub async fn left_failed(&self, node: &Node, step: &str) -> Result<Option<Name>, Refusal> {
+        if !self.is_repeat {
+            return Ok(None);
+        }
+        let (left, pipeline) = (node.leftovers(step, self.attempt).await?, node.pipeline());
+        self.has_taken.fetch_or(left.has_taken, Relaxed);
+        let files = left.names.into_iter().filter(|it| it.entry.file().is_some());
+        Ok(files.map(|it| it.path).find(|path| pipeline.file_rule(path).is_some()))
+    }
+
+    /// Follows a success that stands.
+    pub async fn succeeded(&self, node: &Node) {
+        if self.has_taken.load(Relaxed) {
+            node.forget_taken(self.attempt).await;
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! Taking back what failed tasks have left: for `weir salvage --restore`, and before a clean retry.
+//!
+//! Each change names the very generation, link or folder that it takes back. So a restore that is cut
+//! short can be run again, and one that comes late leaves a newer attempt's work alone.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use weir_core::{
+    Attempt, DirId, File, Kind, LeftoverOp, LeftoverPage, LeftoverQuery, Name, Outcome, Query,
+    Refusal, Request, ShardId, ShardOp, Taken, Topic,
+};
+use weir_rules::DirCommit;
+
+use crate::awaiting::are_committed;
+use crate::{Node, Walked};
+
+const AT_ONCE: usize = 64;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
+
+/// How many names a restore has changed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TakenBack {
+    /// Files that are their last committed versions again.
+    pub restored: u64,
+    /// New files and links.
+    pub removed: u64,
+}
+
+/// What the earlier attempts of a task have left in this night.
+#[derive(Default)]
+pub struct Leftovers {
+    /// Failed files and links, with their paths from the top of the mount.
+    pub names: Vec<Walked>,
+    /// Whether the log has anything that they have [`Taken`].
+    pub has_taken: bool,
+    folders: Vec<(DirId, Name, Attempt)>,
+}
+
+impl Node {
+    /// Takes back these failed files and links, and then removes those of the folders that are empty. What has
+    /// been written again or deleted meanwhile is left alone.
+    pub async fn take_back(&self, all: Vec<Walked>) -> Result<TakenBack, Refusal> {
+        let (mut folders, names): (Vec<_>, Vec<_>) =
+            all.into_iter().partition(|it| matches!(it.entry.kind, Kind::Dir(_)));
+        let (rewritten, new): (Vec<_>, Vec<_>) = names
+            .into_iter()
+            .partition(|it| it.entry.file().is_some_and(|it| it.previous.is_some()));
+        // The operator's command finds the rest by the rewritten files, so those come last.
+        let (files, links) = new.into_iter().partition(|it| it.entry.file().is_some());
+        let removed = self.undo_each(links).await? + self.undo_each(files).await?;
+        folders.sort_by_key(|it| std::cmp::Reverse(it.path.len()));
+        for folder in &folders {
+            self.remove_if_empty(folder).await?;
+        }
+        Ok(TakenBack { removed, restored: self.undo_each(rewritten).await? })
+    }
+
+    async fn undo_each(&self, names: Vec<Walked>) -> Result<u64, Refusal> {
+        let undo = |Walked { dir, path, entry }| async move {
+            let name = path.split().1.into();
+            let undo = match entry.file() {
+                Some(file) => ShardOp::Undo { dir, name, failed: file.current.id },
+                None => ShardOp::Leftover(LeftoverOp::RemoveLink { dir, name, inode: entry.inode }),
+            };
+            match self.call(Request::Shard(dir.shard(), undo)).await {
+                Ok(_) => Ok(1),
+                Err(Refusal::Changed) => Ok(0),
+                Err(refusal) => Err(Refusal::Invalid(format!("{path}: {refusal}"))),
+            }
+        };
+        let undone = stream::iter(names).map(undo).buffer_unordered(AT_ONCE);
+        undone.try_fold(0, |sum, count| async move { Ok(sum + count) }).await
+    }
+
+    async fn remove_if_empty(&self, Walked { dir, path, entry }: &Walked) -> Result<(), Refusal> {
+        let (node, dir, name, kind) =
+            (self.clone(), *dir, Name::from(path.split().1), entry.kind.clone());
+        let removed = self.to_the_end(async move {
+            match node.pin_dirs([(dir, &name)]).await {
+                ([Ok(child)], _pins) if kind == Kind::Dir(child) => {
+                    node.remove_dir(dir, name, child).await
+                }
+                _ => Ok(()),
+            }
+        });
+        removed
+            .await
+            .or_else(|refusal| if refusal == Refusal::NotEmpty { Ok(()) } else { Err(refusal) })
+    }
+
+    /// Restores what the earlier attempts of a task of `step` have left, once they change nothing more.
+    ///
+    /// Without something that an attempt took away, the task would start from a state that never was. So
+    /// what that attempt and those before it have left stays as it is, and this returns the path taken.
+    pub async fn restore_earlier_attempts(
+        &self,
+        step: &str,
+        attempt: Attempt,
+    ) -> Result<Option<Name>, Refusal> {
+        let Leftovers { names, folders, .. } = self.leftovers(step, attempt).await?;
+        let mut verdicts = Verdicts { node: self, known: BTreeMap::new() };
+        let (mut going, mut missed) = (Vec::new(), None);
+        for found in names {
+            let mut verdict = Verdict::Goes;
+            for writer in found.entry.left_by() {
+                // The others that wrote it have failed with it, and their retries must start clean too.
+                let is_alike = writer.step == attempt.step && writer.number < attempt.number;
+                let is_over =
+                    is_alike && (writer.key == attempt.key || self.has_ended(writer).await);
+                verdict =
+                    verdict.max(if is_over { verdicts.of(writer).await? } else { Verdict::Stays });
+            }
+            match (verdict, found.entry.file()) {
+                (Verdict::Goes, Some(file)) if !self.can_go_back(&found, file).await => {}
+                (Verdict::Goes, _) => going.push(found),
+                (Verdict::Misses(path), Some(_)) => missed = Some(path),
+                _ => {}
+            }
+        }
+        for (child, path, maker) in folders {
+            // Many tasks fill a folder that is counted, or that waits for its whole step.
+            let is_shared = (self.pipeline().dir_rule(&path))
+                .is_some_and(|rule| !matches!(rule.commit, DirCommit::After(_)));
+            if !is_shared
+                && verdicts.of(maker).await? == Verdict::Goes
+                && let Ok((dir, entry)) = self.resolve(&path, true).await
+                && entry.kind == Kind::Dir(child)
+            {
+                going.push(Walked { dir, path, entry });
+            }
+        }
+        let TakenBack { restored, removed } = self.take_back(going).await?;
+        if restored + removed > 0 {
+            tracing::info!("for a clean retry in {step}: {restored} restored, {removed} removed");
+        }
+        Ok(missed)
+    }
+
+    async fn has_ended(&self, attempt: Attempt) -> bool {
+        let end = self.call(Request::Query(Query::OwnEnd(attempt.number))).await;
+        matches!(end, Ok(_) | Err(Refusal::Invalid(_)))
+    }
+
+    /// Whether taking a failed file back shows nobody anything but what was there before.
+    async fn can_go_back(&self, found: &Walked, file: &File) -> bool {
+        let (folder, name) = found.path.split();
+        // What a rename has brought here has not met this name's rule.
+        let former = file.previous.as_ref().and_then(|it| it.former.as_ref());
+        if former.is_some_and(|it| it.place != Some((found.dir, name.into())))
+            || file.current.growing_behind().is_some()
+        {
+            return false;
+        }
+        // The failure may be all that keeps its directory from firing without it.
+        let pipeline = self.pipeline();
+        let Some(rule) = pipeline.dir_rule(folder).filter(|rule| rule.counts(name)) else {
+            return true;
+        };
+        let DirCommit::After(paths) = &rule.commit else { return true };
+        let paths = Vec::from_iter(paths.iter().map(|it| it.expand(&rule.path, folder)[..].into()));
+        self.sync(Topic::Dir(found.dir)).await;
+        self.look(found.dir, |view| view.info().fired).await
+            || !Box::pin(are_committed(self, &paths)).await
+    }
+
+    pub async fn leftovers(&self, step: &str, attempt: Attempt) -> Result<Leftovers, Refusal> {
+        self.sync(Topic::Roster).await;
+        let (shards, night) = self.roster(|it| (Vec::from_iter(it.shards()), it.night_began(step)));
+        let of_shard = |shard| async move {
+            let (mut pages, mut next) = (Vec::new(), Some(LeftoverQuery::before(attempt)));
+            while let Some(query) = next {
+                let mut page = self.leftover_page(shard, query).await?;
+                next = page.next.take();
+                pages.push(page);
+            }
+            Ok::<_, Refusal>(pages)
+        };
+        let is_tonights = |it: &Attempt| it.precedes(attempt) && it.number > night;
+        let mut all = Leftovers::default();
+        for page in try_join_all(shards.into_iter().map(of_shard)).await?.into_iter().flatten() {
+            let names =
+                page.names.into_iter().map(|(dir, path, entry)| Walked { dir, path, entry });
+            all.names.extend(names.filter(|it| it.entry.left_by().iter().any(is_tonights)));
+            all.folders.extend(page.folders.into_iter().filter(|(.., maker)| is_tonights(maker)));
+            all.has_taken |= !page.taken.is_empty();
+        }
+        Ok(all)
+    }
+
+    /// Waits until the shard has failed the files of every node that is lost.
+    async fn leftover_page(
+        &self,
+        shard: ShardId,
+        query: LeftoverQuery,
+    ) -> Result<LeftoverPage, Refusal> {
+        loop {
+            let ask = Request::Query(Query::Leftovers(shard, query.clone()));
+            let Outcome::Leftovers(page) = self.call(ask).await? else {
+                return Err(Refusal::Invalid("the catalog did not say what is left".into()));
+            };
+            if page.floors == self.roster(|roster| roster.floors()) {
+                return Ok(*page);
+            }
+            tokio::time::sleep(BETWEEN_LOOKS).await;
+        }
+    }
+
+    /// Comes before `attempt` removes, moves or alters what was there before it.
+    pub async fn will_take(&self, attempt: Attempt, taken: Taken) -> Result<(), Refusal> {
+        let take = ShardOp::Leftover(LeftoverOp::Take(attempt, taken));
+        self.call(Request::Shard(self.shard_of(attempt), take)).await.map(drop)
+    }
+
+    /// Follows the success of a task that has taken something, in this attempt or an earlier one.
+    pub async fn forget_taken(&self, attempt: Attempt) {
+        let forget = ShardOp::Leftover(LeftoverOp::Forget(attempt));
+        // Only a retired node is refused, and a record that stays harms nothing.
+        drop(self.call(Request::Shard(self.shard_of(attempt), forget)).await);
+    }
+
+    fn shard_of(&self, attempt: Attempt) -> ShardId {
+        attempt.shard(self.roster(|roster| roster.shards().count()))
+    }
+}
+
+/// What becomes of that which one attempt has left. For a file of several, the greatest holds.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    Goes,
+    Stays,
+    /// It stays, since that attempt or a later one took this away.
+    Misses(Name),
+}
+
+struct Verdicts<'a> {
+    node: &'a Node,
+    /// By [`Attempt::number`].
+    known: BTreeMap<u64, Verdict>,
+}
+
+impl Verdicts<'_> {
+    async fn of(&mut self, attempt: Attempt) -> Result<Verdict, Refusal> {
+        if let Some(known) = self.known.get(&attempt.number) {
+            return Ok(known.clone());
+        }
+        let verdict = self.find(attempt).await?;
+        self.known.insert(attempt.number, verdict.clone());
+        Ok(verdict)
+    }
+
+    async fn find(&self, attempt: Attempt) -> Result<Verdict, Refusal> {
+        let node = self.node;
+        match node.call(Request::Query(Query::Attempt(attempt.number))).await {
+            // What it has left is part of a success: its own, or a retry's.
+            Ok(_) => return Ok(Verdict::Stays),
+            Err(Refusal::Retired) => return Err(Refusal::Retired),
+            Err(_) => {}
+        }
+        let query = LeftoverQuery::before(Attempt { number: u64::MAX, ..attempt });
+        let page = node.leftover_page(node.shard_of(attempt), query).await?;
+        for (_, Taken { path, inode }) in page.taken.into_iter().filter(|it| it.0 >= attempt.number)
+        {
+            let is_back =
+                node.resolve(&path, true).await.is_ok_and(|(_, it)| Some(it.inode) == inode);
+            if !is_back {
+                return Ok(Verdict::Misses(path));
+            }
+        }
+        Ok(if attempt.number <= page.forgotten { Verdict::Stays } else { Verdict::Goes })
+    }
+}

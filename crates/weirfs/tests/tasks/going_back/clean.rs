@@ -1,0 +1,239 @@
+//! Under `retry = "clean"`, a retry gives what a first run does, or an error.
+
+use super::{MARKS, PARTS, after_stop, resuming};
+use crate::*;
+
+fn start(rules: &str) -> Cluster {
+    Cluster::builder(WEIR, &format!("steps.w.retry = 'clean'\n{rules}")).nodes(4).start()
+}
+
+const TREE: &str = "find . -mindepth 1 | sort | xargs";
+
+#[test]
+fn a_task_of_a_clean_step_needs_an_id() {
+    let cluster = start("");
+    cluster.task(0, "w", "touch $SCRATCH/ran").fails_with("needs --task");
+    assert!(!cluster.scratch().join("ran").exists());
+    assert_eq!(awaited(&cluster), 0);
+}
+
+#[test]
+fn all_that_earlier_attempts_left_is_restored_for_everyone_before_the_command_starts() {
+    let cluster = start("");
+    cluster
+        .task(0, "prep", "mkdir d; echo old | tee log edited d/f; touch -d @1000 log")
+        .succeeds();
+    named(&cluster, 0, "w", "other", "echo bad > others; exit 1").fails();
+    let job = "echo bad | tee -a new log d/f d/new; sed -i s/old/bad/ edited; ln -s log link
+        mkdir -p w/{empty,sub}; echo bad > w/sub/a; ln -s sub/a w/latest; mv w tree; exit 1";
+    for node in [0, 1] {
+        named(&cluster, node, "w", "a", job).fails_with("exited with status 1");
+    }
+    let retry = paused(named(&cluster, 2, "w", "a", PAUSE));
+    let look = format!("{TREE}; cat log edited d/f; stat -c %Y log");
+    let wanted = "./d ./d/f ./edited ./log ./others\nold\nold\nold\n1000\n";
+    assert_eq!(cluster.task(3, "r", &look).succeeds(), wanted);
+    assert_eq!(cluster.state(3, "others").as_deref(), Some("failed"));
+    resumed(retry).succeeds();
+}
+
+#[test]
+fn a_retry_starts_clean_at_once_after_its_node_was_lost() {
+    let cluster = start("");
+    cluster.task(0, "prep", "echo old > log").succeeds();
+    let job =
+        "mkdir -p tree/{1..9}; for n in {1..9}; do echo $n >> tree/$n/f; done; echo one >> log";
+    let _lost = paused(named(&cluster, 3, "w", "a", &format!("{job}; {PAUSE}")));
+    cluster.kill(3);
+    named(&cluster, 1, "w", "a", job).succeeds();
+    assert_eq!(
+        cluster.task(2, "r", "cat log tree/*/f | xargs").succeeds(),
+        "old one 1 2 3 4 5 6 7 8 9\n"
+    );
+}
+
+#[test]
+fn a_retry_starts_clean_while_its_earlier_attempt_still_runs() {
+    let cluster = start("");
+    let job = "mkdir d; echo one >> d/log";
+    let first =
+        paused(named(&cluster, 0, "w", "a", &format!("{job}; {PAUSE}; echo late >> d/log")));
+    named(&cluster, 1, "w", "a", job).succeeds();
+    drop(first);
+    assert_eq!(cluster.task(2, "r", "cat d/log").succeeds(), "one\n");
+}
+
+/// More of each kind than a shard gives in one answer.
+const MANY: &str = "mkdir many; for n in {1..70}; do mkdir many/$n; echo $n >> many/$n.txt; ln -s x many/$n.link; done
+    echo one >> log";
+const MANY_SHOWN: &str = "cat log; cat many/*.txt | wc -l; ls many | wc -l";
+
+/// Starts a retry of [`MANY`] on node 3, and returns once its restore has begun.
+fn restoring(cluster: &Cluster) -> Running {
+    cluster.task(0, "prep", "echo old > log").succeeds();
+    named(cluster, 0, "w", "a", &format!("{MANY}; exit 1")).fails();
+    let retry = named(cluster, 3, "w", "a", "read -r");
+    let link = cluster.mount(0).join("many/1.link");
+    wait_until("the restore to begin", || link.symlink_metadata().is_err());
+    retry
+}
+
+#[test]
+fn a_restore_that_a_crash_has_cut_is_finished_by_the_next_attempt() {
+    let cluster = start("");
+    let _lost = restoring(&cluster);
+    cluster.kill(3);
+    named(&cluster, 1, "w", "a", MANY).succeeds();
+    assert_eq!(cluster.task(2, "r", MANY_SHOWN).succeeds(), "old\none\n70\n210\n");
+}
+
+#[test]
+fn a_restore_that_a_newer_attempt_overtakes_leaves_that_ones_work_alone() {
+    let cluster = start("");
+    let overtaken = restoring(&cluster);
+    named(&cluster, 1, "w", "a", MANY).succeeds();
+    drop(overtaken);
+    assert_eq!(cluster.task(2, "r", MANY_SHOWN).succeeds(), "old\none\n70\n210\n");
+}
+
+#[test]
+fn a_retry_starts_clean_after_its_task_has_moved_or_removed_its_own_files() {
+    let cluster = start("");
+    let ways = [
+        "mv a busy; cat busy/d >> all; mv busy a",
+        "mkdir new; cat a/d >> new/all; mv new out; cat out/all >> all; rm -r out",
+        "cp a/d own; cat own >> all; rm own",
+        "cat all a/d > new; mv new all",
+        "cat a/d >> all; sed -i s/x/y/ all; chmod 600 all; touch all",
+        "ln -s a/d link; mv link latest; cat latest >> all; rm latest",
+    ];
+    for (nth, way) in ways.into_iter().enumerate() {
+        let job = format!("{way}; stop; stop; cat all; ls");
+        let retry = after_stop(
+            &cluster,
+            "w",
+            &format!("p{nth}"),
+            "mkdir a; echo 1 > a/d; echo 0 > all",
+            &job,
+        );
+        assert_eq!(retry.succeeds(), "0\n1\na\nall\n", "{way}");
+    }
+}
+
+#[test]
+fn nothing_is_restored_after_an_attempt_has_taken_what_was_there_before_it() {
+    let cluster = start("");
+    for (nth, &mark) in MARKS.iter().enumerate().take(8) {
+        let retry =
+            after_stop(&cluster, "w", &format!("p{nth}"), PARTS, &resuming(mark, nth % 2 == 0))
+                .wait();
+        assert!(!retry.status.success() && retry.stderr.contains(EIO), "{mark:?}");
+        assert!(retry.stderr.contains("which weir cannot undo"), "{}", retry.stderr);
+    }
+    // Its own folders and links go with its files, so all is done again.
+    for (nth, &mark) in MARKS.iter().enumerate().skip(8).take(2) {
+        let retry = after_stop(&cluster, "w", &format!("p{nth}"), PARTS, &resuming(mark, false));
+        assert_eq!(retry.succeeds(), "0\n1\n2\n3\n", "{mark:?}");
+    }
+}
+
+#[test]
+fn what_an_attempt_took_is_remembered_through_the_loss_of_its_node() {
+    let cluster = start("");
+    cluster.task(0, "prep", "echo 1 > part").succeeds();
+    let job = "test ! -e part || { cat part >> all; sync all; rm part; }";
+    let _lost = paused(named(&cluster, 3, "w", "a", &format!("{job}; {PAUSE}")));
+    cluster.kill(3);
+    named(&cluster, 1, "w", "a", &format!("{job}; echo 2 >> all")).fails_with("altered part");
+    assert_eq!(cluster.weir(&["salvage", "all", "-"]).succeeds(), "1\n");
+}
+
+#[test]
+fn a_job_that_first_removes_its_earlier_version_is_retried_and_later_starts_clean_again() {
+    let cluster = start("");
+    let job = "rm -rf out; mkdir out; echo new >> out/f; stop; stop; cat out/*";
+    assert_eq!(
+        after_stop(&cluster, "w", "p", "mkdir out; echo old > out/g", job).succeeds(),
+        "new\n"
+    );
+    named(&cluster, 0, "w", "p", "echo more >> p/out/f; exit 1").fails();
+    assert_eq!(named(&cluster, 2, "w", "p", "cat p/out/f").succeeds(), "new\n");
+}
+
+#[test]
+fn the_folders_and_links_of_a_success_are_no_leftovers() {
+    let cluster = start("");
+    named(&cluster, 0, "w", "a", "mkdir empty; ln -s x link").succeeds();
+    named(&cluster, 0, "w", "a", "mkdir gone; ln -s x gone/link; echo > new; exit 1").fails();
+    assert_eq!(named(&cluster, 1, "w", "a", TREE).succeeds(), "./empty ./link\n");
+}
+
+#[test]
+fn a_folder_stays_if_it_holds_a_commit_or_many_tasks_fill_it() {
+    let cluster = start(
+        r#"files = [{ path = "kept/*", commit = "close" }]
+        directories = [
+            { path = "counted", commit = { files = 2, matching = "*" } },
+            { path = "table", commit = { after = ["table/head"] } },
+        ]"#,
+    );
+    let job = "mkdir kept counted table; echo | tee {kept,counted,table}/f table/head; $WEIR wait kept/f; exit 1";
+    named(&cluster, 0, "w", "a", job).fails();
+    assert_eq!(named(&cluster, 1, "w", "a", TREE).succeeds(), "./counted ./kept ./kept/f\n");
+}
+
+#[test]
+fn a_restore_does_not_fire_a_directory_without_its_failed_member() {
+    let cluster = start(
+        r#"files = [{ path = "flag", commit = "close" }]
+        directories = [{ path = "set", writer = "w", readers = ["r"], commit = { after = ["flag"] } }]"#,
+    );
+    named(&cluster, 0, "w", "a", "mkdir set; echo bad > set/f; : > flag; $WEIR wait flag; exit 1")
+        .fails();
+    let retry = paused(named(&cluster, 1, "w", "a", &format!("{PAUSE}; echo good > set/f")));
+    assert_eq!(cluster.state(2, "set/f").as_deref(), Some("failed"));
+    resumed(retry).succeeds();
+    assert_eq!(cluster.task(2, "r", "cat set/*").succeeds(), "good\n");
+}
+
+#[test]
+fn a_restore_commits_nothing_under_a_name_whose_rule_it_has_not_met() {
+    let cluster = start(r#"files = [{ path = "draft", commit = "close" }, { path = "final" }]"#);
+    let job = "echo text > draft; $WEIR wait draft; mv draft final";
+    named(&cluster, 0, "w", "a", &format!("{job}; exit 1")).fails();
+    let retry = paused(named(&cluster, 1, "w", "a", &format!("{PAUSE}; {job}")));
+    assert_eq!(cluster.state(2, "final").as_deref(), Some("failed"));
+    resumed(retry).succeeds();
+    assert_eq!(cluster.task(2, "r", "cat final").succeeds(), "text\n");
+}
+
+#[test]
+fn a_file_of_several_tasks_is_restored_once_all_have_failed_and_start_clean() {
+    let cluster = start("files = [{ path = '*' }]");
+    for (other, log) in [("w", "alike"), ("resumes", "mixed")] {
+        let begin = |step, id: &str| {
+            paused(named(&cluster, 0, step, id, &format!("echo {id} >> {log}; {PAUSE}; exit 1")))
+        };
+        let (first, second) = (begin("w", log), begin(other, "b"));
+        resumed(first).fails();
+        let retry = || named(&cluster, 1, "w", log, &format!("echo again >> {log}; cat {log}"));
+        retry().fails_with(EIO);
+        resumed(second).fails();
+        match other {
+            "w" => assert_eq!(retry().succeeds(), "again\n"),
+            _ => _ = retry().fails_with(EIO),
+        }
+    }
+}
+
+#[test]
+fn a_retry_starts_from_the_growing_file_that_it_had_renamed_its_own_over() {
+    let cluster = start("files = [{ path = 'f' }]");
+    cluster.task(0, "prep", "echo old > f").succeeds();
+    let other = paused(named(&cluster, 0, "w", "a", &format!("echo other > f; {PAUSE}")));
+    named(&cluster, 0, "w", "b", "echo bad > new; mv new f; exit 1").fails();
+    let retry = || named(&cluster, 1, "w", "b", "echo good >> f; cat f");
+    retry().fails_with(EIO);
+    resumed(other).succeeds();
+    assert_eq!(retry().succeeds(), "other\ngood\n");
+}
