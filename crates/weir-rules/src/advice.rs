@@ -18,7 +18,8 @@ impl Pipeline {
                 (commit, _) => format!("That ends when its rule fires {commit}"),
             });
         }
-        let inflows = self.inflows_to_listing(step, dir);
+        let inflows =
+            [self.inflows_to_listing(step, dir), self.inflows_to_input(step, dir)].concat();
         let ends = self.ends_of(&inflows)?;
         Some(format!(
             "That ends when {ends}. To end it sooner, give the folder a `[[directories]]` rule. \

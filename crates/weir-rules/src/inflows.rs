@@ -52,6 +52,12 @@ impl Pipeline {
         self.inflows(self.inputs_below(step, dir), dir, next_name)
     }
 
+    /// What it waits for as well, if an input of `step` has come as this folder and not as a file.
+    pub fn inflows_to_input(&self, step: &str, dir: &[u8]) -> Vec<Inflow> {
+        let rule = self.file_rule(dir).filter(|rule| rule.is_awaited_by(step));
+        self.inflows(Vec::from_iter(rule.map(Rule::from)), dir, |_| None)
+    }
+
     /// What may yet make a missing `path` a folder of inputs of `step`.
     pub fn inflows_to_missing(&self, step: &str, path: &[u8]) -> Vec<Inflow> {
         let mut all = self.inflows(self.inputs_if_folder(step, path), path, |_| Some(path.into()));

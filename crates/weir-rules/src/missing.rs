@@ -82,11 +82,15 @@ impl Pipeline {
         self.file_rule(&child).filter(|rule| rule.path.matches(&join(&child, ANY_NAME)))
     }
 
+    /// The rule under which `step` reads all that is in `dir`, which is then one whole, as a zarr store is.
+    pub fn whole_input(&self, step: &str, dir: &[u8]) -> Option<&FileRule> {
+        self.tree_rule(dir).or(self.file_rule(dir)).filter(|rule| rule.is_awaited_by(step))
+    }
+
     /// Whether `dir` is in a tree none of whose files `step` could read before their task has exited.
     pub fn is_read_at_exit(&self, step: &str, dir: &[u8]) -> bool {
-        self.tree_rule(dir).or(self.file_rule(dir)).is_some_and(|rule| {
-            rule.is_awaited_by(step) && rule.commit == FileCommit::Exit && !rule.streams_to(step)
-        })
+        self.whole_input(step, dir)
+            .is_some_and(|it| it.commit == FileCommit::Exit && !it.streams_to(step))
     }
 
     /// Whether the listings of some step may wait for the tasks of this one.

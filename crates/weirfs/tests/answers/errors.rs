@@ -84,7 +84,7 @@ fn a_freed_name_can_be_written_over_without_o_trunc_but_not_patched() {
     let rules = r#"files = [{ path = "*", writer = "w", readers = ["r"], keep = "until-read" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "printf 12345 | tee h5 long cut patched holed updated").succeeds();
-    cluster.task(1, "r", "cat *").succeeds();
+    cluster.task(1, "r", "cat h5 long cut patched holed updated").succeeds();
     cluster.wait_status("all to be freed", |status| status.files.more["freed"] == 6);
     cluster.task(0, "w", &python(r#"import h5py; h5py.File("h5", "a")"#)).fails();
     cluster.task(0, "w", &python(r#"import h5py; h5py.File("h5", "w").close()"#)).succeeds();

@@ -1,7 +1,5 @@
 //! A listed reader never takes a part of its inputs for all of them.
 
-use weir_testkit::known_bug;
-
 use crate::*;
 
 const PIPELINE: &str = r#"
@@ -13,7 +11,7 @@ files = [
     { path = "ms/**", writer = "w", readers = ["r"] },
     { path = "ping/*", writer = "one", readers = ["r"], commit = "close" },
     { path = "*.dat", writer = "w", readers = ["top"] },
-    { path = "pong", writer = "r", readers = ["one", "w"] },
+    { path = "pong", writer = "r", readers = ["one"] },
 ]
 directories = [
     { path = "out", writer = "w", readers = ["r"], commit = { files = 2 } },
@@ -21,19 +19,12 @@ directories = [
 ]
 "#;
 
-/// Starts a reader, and returns once it has ended or waits for `folder`.
-fn lister(cluster: &Cluster, folder: &str, line: &str) -> Running {
-    let mut reader = cluster.task(1, "r", line);
-    wait_ended_or_waiting(cluster, &mut reader, folder);
-    reader
-}
-
 #[test]
 fn a_glob_waits_for_the_rest_of_its_writers_tasks() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.task(0, "two", "mkdir -p raw/1; echo a > raw/1/a.vis").succeeds();
-    let scan = lister(&cluster, "raw/1", "cat raw/1/*.vis");
-    let night = lister(&cluster, "raw", "cat raw/*/*.vis");
+    let scan = waiting_reader(&cluster, "raw/1", "cat raw/1/*.vis");
+    let night = waiting_reader(&cluster, "raw", "cat raw/*/*.vis");
     assert_eq!(cluster.task(1, "monitor", "cat raw/*/*.vis").succeeds(), "a\n");
     cluster.task(0, "two", "mkdir raw/2; echo b > raw/1/b.vis; echo c > raw/2/c.vis").succeeds();
     assert_eq!([scan, night].map(Running::succeeds), ["a\nb\n", "a\nb\nc\n"]);
@@ -84,11 +75,13 @@ fn a_glob_waits_for_a_scan_that_has_not_begun() {
             reader.assert_blocked();
             reader
         };
-        let mut readers = vec![count(format!(r#"glob.glob("{top}/7/*.vis")"#))];
-        readers
-            .extend((step == "one").then(|| count(r#"pathlib.Path("b/7").glob("*.vis")"#.into())));
+        let globs = [r#"glob.glob("TOP/7/*.vis")"#, r#"pathlib.Path("TOP/7").glob("*.vis")"#];
+        let readers = globs.map(|glob| count(glob.replace("TOP", top)));
         let never = count(format!(r#"glob.glob("{top}/8/*.vis")"#));
         finish(writer);
+        if step == "w" {
+            end_step(&cluster, step);
+        }
         readers.into_iter().for_each(|reader| assert_eq!(reader.succeeds(), "\n2\n"));
         assert_eq!(never.succeeds(), "\n0\n");
     }
@@ -104,17 +97,20 @@ fn a_glob_waits_for_inputs_that_the_rules_spell_out() {
     let mut writer =
         started(&cluster, 0, "w", &format!("mkdir choice names; {}; {}", write("a"), write("b")));
     let [choice, names] =
-        ["choice", "names"].map(|it| lister(&cluster, it, &format!("cat {it}/*")));
+        ["choice", "names"].map(|it| waiting_reader(&cluster, it, &format!("cat {it}/*")));
     writer.send_line("");
     assert_eq!(names.succeeds(), "a\nb\n");
     finish(writer);
+    end_step(&cluster, "w");
     assert_eq!(choice.succeeds(), "a\nb\n");
 }
 
 #[test]
 fn a_reader_can_remove_its_own_scratch_folder_while_a_writer_runs() {
-    let cluster =
-        Cluster::start(WEIR, r#"files = [{ path = "**.dat", writer = "w", readers = ["r"] }]"#);
+    let cluster = Cluster::start(
+        WEIR,
+        r#"files = [{ path = "**.dat", writer = "w", readers = ["r"], await_folders = false }]"#,
+    );
     let _writer = started(&cluster, 0, "w", "echo; read -r");
     let scratch = r#"import tempfile
 with tempfile.TemporaryDirectory(dir=".") as top: os.mkdir(top + "/a"); open(top + "/a/x", "w").close()"#;
@@ -139,103 +135,9 @@ fn a_folder_that_is_opened_for_another_use_does_not_wait_and_is_not_listed_too_s
 fn a_glob_fails_with_its_writer_step() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.task(0, "two", "mkdir -p raw/1; echo a > raw/1/a.vis").succeeds();
-    let reader = lister(&cluster, "raw/1", "cat raw/1/*.vis");
+    let reader = waiting_reader(&cluster, "raw/1", "cat raw/1/*.vis");
     cluster.weir(&["finish", "two", "--failed"]).succeeds();
     reader.fails_with("has failed");
-}
-
-#[test]
-fn a_glob_waits_for_the_task_that_made_its_folder() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    let line = "mkdir open; echo a > open/a.vis; echo; read -r; echo b > open/b.vis";
-    let writer = started(&cluster, 0, "w", line);
-    let reader = lister(&cluster, "open", "cat open/*.vis");
-    finish(writer);
-    assert_eq!(reader.succeeds(), "a\nb\n");
-}
-
-#[test]
-fn a_glob_waits_for_the_running_tasks_of_a_step_without_a_count() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    cluster.shell(0, "mkdir open").succeeds();
-    let first = lister(&cluster, "open", "cat open/*.vis");
-    let write = |name| format!("echo; read -r; echo {name} | tee {name}.dat > open/{name}.vis");
-    let [a, b] = ["a", "b"].map(|name| started(&cluster, 0, "w", &write(name)));
-    finish(a);
-    let mut readers =
-        [first, cluster.task(2, "r", "cat open/*.vis"), cluster.task(2, "top", "cat *.dat")];
-    readers.iter_mut().for_each(Running::assert_blocked);
-    let list = python(r#"os.listdir(os.open("open", os.O_RDONLY))"#);
-    cluster.task(1, "r", &list).fails_with(EIO);
-    finish(b);
-    assert_eq!(readers.map(Running::succeeds), ["a\nb\n"; 3]);
-    cluster.task(1, "r", &list).succeeds();
-}
-
-#[test]
-fn a_glob_fails_with_a_task_that_dies_in_a_later_or_an_earlier_scan() {
-    let rules = r#"files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;
-    let cluster = Cluster::start(WEIR, rules);
-    let write = |scan| format!("mkdir -p raw/{scan}; echo a > raw/{scan}/a.vis");
-    cluster.task(0, "w", &write(9)).succeeds();
-    let outcome = |scan| {
-        let mut other =
-            started(&cluster, 0, "w", &format!("{}; echo; read -r; exit 1", write(scan)));
-        let reader = lister(&cluster, "raw/9", "cat raw/9/*.vis");
-        other.send_line("");
-        other.fails();
-        reader
-    };
-    // It may be going through the scans backwards.
-    outcome(10).fails_with("was given an error for raw/9");
-    assert_eq!(cluster.task(1, "r", "cat raw/9/*.vis").succeeds(), "a\n");
-    cluster.task(1, "r", "ls raw/10").fails_with(EIO);
-    // It may have been about to cross into the next.
-    outcome(8).fails_with("was given an error for raw/9");
-}
-
-#[test]
-fn a_glob_outlives_the_failure_of_a_task_that_writes_elsewhere() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    cluster.task(0, "w", "mkdir open; echo a > open/a.vis").succeeds();
-    let mut other = started(&cluster, 0, "w", "echo > b.dat; echo; read -r; exit 1");
-    let reader = lister(&cluster, "open", "cat open/*.vis");
-    other.send_line("");
-    other.fails();
-    let read = reader.wait();
-    known_bug("listing-fails-for-another-scans-task", || drop(read.succeeds()));
-}
-
-#[test]
-fn a_glob_fails_with_a_task_that_may_have_had_more_for_its_folder() {
-    let rules =
-        r#"files = [{ path = "*/*.vis", writer = "w", readers = ["r"], commit = "close" }]"#;
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "mkdir 1 2; echo a | tee 1/a.vis > 2/a.vis").succeeds();
-    // One has yet to write, and one is a scan behind the first.
-    for begin in [":", "echo b > 1/b.vis"] {
-        let mut other = started(&cluster, 0, "w", &format!("{begin}; echo; read -r; exit 1"));
-        let reader = lister(&cluster, "2", "cat 2/*.vis");
-        other.send_line("");
-        other.fails();
-        reader.fails_with("was given an error for 2");
-    }
-}
-
-#[test]
-fn a_glob_fails_if_a_colleague_of_its_writers_has_died_in_another_scan() {
-    let rules =
-        r#"files = [{ path = "*/*.vis", writer = "w", readers = ["r"], commit = "close" }]"#;
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "mkdir 1 2 3; echo a | tee 1/a.vis > 2/a.vis").succeeds();
-    cluster.task(0, "w", "echo c > 3/c.vis").succeeds();
-    let write = "echo b > 1/b.vis; test -e $SCRATCH/mended; echo b > 2/b.vis";
-    cluster.task(0, "w", write).fails();
-    cluster.task(1, "r", "cat 2/*.vis").fails_with("was given an error for 2");
-    assert_eq!(cluster.task(1, "r", "cat 3/*.vis").succeeds(), "c\n");
-    std::fs::write(cluster.scratch().join("mended"), "").unwrap();
-    cluster.task(0, "w", write).succeeds();
-    assert_eq!(cluster.task(1, "r", "cat 2/*.vis").succeeds(), "a\nb\n");
 }
 
 #[test]
@@ -245,102 +147,10 @@ fn a_glob_waits_for_a_spelled_out_input_whose_step_has_not_begun() {
         Cluster::start(WEIR, &format!("files = [{}]", ["a", "b", "c"].map(rule).join(", ")));
     cluster.task(0, "a", "mkdir in; echo a > in/a").succeeds();
     cluster.task(0, "c", "true").succeeds();
-    let reader = lister(&cluster, "in", "cat in/*");
+    end_step(&cluster, "c");
+    let reader = waiting_reader(&cluster, "in", "cat in/*");
     cluster.task(0, "b", "echo b > in/b").succeeds();
     assert_eq!(reader.succeeds(), "a\nb\n");
-}
-
-#[test]
-fn a_glob_under_a_rule_with_no_writer_waits_for_the_maker_of_an_empty_folder() {
-    let cluster = Cluster::start(WEIR, r#"files = [{ path = "*/*.vis", readers = ["r"] }]"#);
-    let writer = started(&cluster, 0, "w", "mkdir out; echo; read -r; touch out/{a,b}.vis");
-    cluster.task(1, "r", "mkdir own; ls own").succeeds();
-    let reader = lister(&cluster, "out", "ls out");
-    finish(writer);
-    assert_eq!(reader.succeeds(), "a.vis\nb.vis\n");
-}
-
-#[test]
-fn a_glob_under_a_rule_with_no_writer_waits_for_one_that_has_not_begun() {
-    let cluster = Cluster::start(WEIR, r#"files = [{ path = "out/*", readers = ["r"] }]"#);
-    cluster.shell(0, "mkdir out").succeeds();
-    let mut reader = cluster.task(1, "r", "ls out");
-    wait_until("it to end", || !reader.is_running());
-    cluster.task(0, "w", "touch out/a").succeeds();
-    let read = reader.succeeds();
-    known_bug("listing-misses-inputs-still-to-come", || assert_eq!(read, "a\n"));
-}
-
-#[test]
-fn a_glob_fails_with_a_writer_that_died_before_it_or_during_it() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    cluster.shell(0, "mkdir open").succeeds();
-    let slow = started(&cluster, 0, "w", "echo; read -r; echo a > open/a.vis");
-    let reader = lister(&cluster, "open", "cat open/*.vis");
-    cluster.task(2, "w", "exit 1").fails();
-    finish(slow);
-    reader.fails_with("was given an error for open");
-    cluster.weir(&["write-off", "--step", "w"]).succeeds();
-    assert_eq!(cluster.task(1, "r", "cat open/*.vis").succeeds(), "a\n");
-    let write = "echo b > open/b.vis; test -e $SCRATCH/mended; echo c > open/c.vis";
-    cluster.task(0, "w", write).fails();
-    cluster.task(1, "r", "cat open/*.vis").fails_with("was given an error for open");
-    std::fs::write(cluster.scratch().join("mended"), "").unwrap();
-    cluster.task(0, "w", write).succeeds();
-    assert_eq!(cluster.task(1, "r", "cat open/*.vis").succeeds(), "a\nb\nc\n");
-}
-
-#[test]
-fn a_glob_under_a_rule_with_no_writer_waits_for_those_who_have_written() {
-    let rules = r#"files = [{ path = "out/*", readers = ["r"], commit = "close" }]"#;
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.shell(0, "mkdir out").succeeds();
-    let write =
-        |name| format!("echo {name} > out/{name}1; echo; read -r; echo {name} > out/{name}2");
-    let writers = ["a", "b"].map(|step| started(&cluster, 0, step, &write(step)));
-    let _bystander = started(&cluster, 0, "c", "echo; read -r");
-    let reader = lister(&cluster, "out", "cat out/*");
-    drop(writers.map(finish));
-    assert_eq!(reader.succeeds(), "a\na\nb\nb\n");
-}
-
-#[test]
-fn a_reader_that_counted_on_its_listing_fails_if_an_input_comes_while_it_runs() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    cluster.task(0, "w", "mkdir open; echo a > open/a.vis").succeeds();
-    let mut names = 0..;
-    let mut add = || format!("echo b > open/{}.vis", names.next().unwrap());
-    let mut outcome = |line: &str, has_to_wait: bool| {
-        let writer =
-            has_to_wait.then(|| started(&cluster, 0, "w", &format!("echo; read -r; {}", add())));
-        let mut reader = cluster.task(1, "r", line);
-        if let Some(writer) = writer {
-            wait_ended_or_waiting(&cluster, &mut reader, "open");
-            finish(writer);
-        }
-        reader.wait_for_output("a\n");
-        cluster.task(0, "w", &add()).succeeds();
-        reader.send_line("");
-        reader
-    };
-    outcome("cat open/*.vis; read -r", true).fails_with("before open/1.vis came");
-    outcome("cat open/*.vis; read -r; ls open", true).succeeds();
-    outcome("cat open/a*; read -r", true).succeeds();
-    outcome("cat open/*.vis; read -r", false).succeeds();
-}
-
-#[test]
-fn a_glob_lasts_through_the_gaps_of_a_loop_of_writers() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    cluster.shell(0, "mkdir open").succeeds();
-    let mut reader = lister(&cluster, "open", "cat open/*.vis; read -r");
-    let each =
-        "for n in a b c; do $WEIR run --step w --node n1 -- sh -c \"echo $n > open/$n.vis\"; done";
-    cluster.shell(0, each).succeeds();
-    reader.send_line("");
-    // An overloaded machine may leave too long a gap.
-    let read = reader.wait();
-    assert!(read.stdout == "a\nb\nc\n" || read.fails().contains("listed its inputs before"));
 }
 
 #[test]
@@ -349,6 +159,7 @@ fn a_folder_outlives_the_failure_of_the_task_that_made_it() {
     for (step, folder) in [("w", "open"), ("one", "ping")] {
         cluster.task(0, step, &format!("mkdir -p {folder}; exit 1")).fails();
         cluster.task(0, step, &format!("mkdir -p {folder}; echo a > {folder}/a.vis")).succeeds();
+        end_step(&cluster, step);
         assert_eq!(cluster.task(1, "r", &format!("cat {folder}/*.vis")).succeeds(), "a\n");
     }
 }
@@ -356,8 +167,13 @@ fn a_folder_outlives_the_failure_of_the_task_that_made_it() {
 #[test]
 fn a_glob_fails_if_the_folders_maker_has_left_it_unfinished() {
     let cluster = Cluster::start(WEIR, PIPELINE);
-    cluster.task(0, "w", "mkdir open; echo a > open/a.vis; exit 1").fails();
-    cluster.task(1, "r", "cat open/*.vis").fails_with("was given an error for open");
+    cluster.task(0, "w", "mkdir open; exec 3> open/a.vis; exit 1").fails();
+    cluster.task(0, "w", "mkdir -p ms/a; exit 1").fails();
+    end_step(&cluster, "w");
+    for folder in ["open", "ms/a"] {
+        let glob = cluster.task(1, "r", &format!("echo {folder}/*"));
+        glob.fails_with(&format!("was given an error for {folder}"));
+    }
 }
 
 #[test]
@@ -365,10 +181,10 @@ fn tar_waits_for_a_folder_of_inputs() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.task(0, "two", "mkdir -p raw/1; echo a > raw/1/a.vis").succeeds();
     assert_eq!(cluster.task(1, "r", "tar -C raw/1 -c a.vis | tar -xO").succeeds(), "a\n");
-    let packer = lister(&cluster, "raw", "tar -c --sort=name raw | tar -xO");
+    let packer = waiting_reader(&cluster, "raw", "tar -c --sort=name raw | tar -xO");
     let mut by_increments = cluster.task(2, "r", "tar -g $SCRATCH/state -c raw/1 | tar -xO");
     by_increments.assert_blocked();
-    let inside = lister(&cluster, "raw/1", "tar -C raw/1 -c --sort=name . | tar -xO");
+    let inside = waiting_reader(&cluster, "raw/1", "tar -C raw/1 -c --sort=name . | tar -xO");
     cluster.task(0, "two", "echo b > raw/1/b.vis").succeeds();
     assert_eq!([packer, by_increments, inside].map(Running::succeeds), ["a\nb\n"; 3]);
 }
@@ -389,18 +205,6 @@ fn an_incremental_tar_that_follows_links_waits_for_a_folder_of_inputs() {
 }
 
 #[test]
-fn a_glob_waits_for_a_later_task_of_a_step_without_a_count() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    cluster.task(0, "w", "mkdir open; echo a > open/a.vis").succeeds();
-    let mut reader = cluster.task(1, "r", "cat open/*.vis");
-    wait_until("it to end", || !reader.is_running());
-    cluster.task(0, "w", "echo b > open/b.vis").succeeds();
-    cluster.weir(&["finish", "w"]).succeeds();
-    let read = reader.succeeds();
-    known_bug("listing-misses-inputs-still-to-come", || assert_eq!(read, "a\nb\n"));
-}
-
-#[test]
 fn a_listing_that_its_writer_waits_for_is_a_circle() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     cluster.shell(0, "mkdir ping").succeeds();
@@ -408,26 +212,6 @@ fn a_listing_that_its_writer_waits_for_is_a_circle() {
     let reader = cluster.task(1, "r", "exec > pong; echo ping/*");
     wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
     drop([writer, reader].map(Running::fails));
-}
-
-#[test]
-fn a_listing_that_its_folders_maker_waits_for_is_a_circle() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    let writer = started(&cluster, 0, "w", "mkdir open; exec 3> open/a.vis; echo; read -r < pong");
-    let reader = cluster.task(1, "r", "exec > pong; echo open/*");
-    wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
-    drop([writer, reader].map(Running::fails));
-}
-
-#[test]
-fn a_listing_that_a_running_task_of_its_writer_waits_for_is_a_circle() {
-    let cluster = Cluster::start(WEIR, PIPELINE);
-    cluster.shell(0, "mkdir open").succeeds();
-    let writer = started(&cluster, 0, "w", "exec 3> open/a.vis; echo; read -r < pong");
-    let reader = cluster.task(1, "r", "exec > pong; echo open/*");
-    wait_until("one to be told", || cluster.logs().contains("Resource deadlock avoided"));
-    writer.fails();
-    reader.fails();
 }
 
 #[test]
@@ -439,6 +223,7 @@ fn mv_takes_a_folder_out_only_once_it_is_whole() {
     wait_until("it to wait", || cluster.weir(&["status"]).stdout.contains("ms/a"));
     mover.assert_blocked();
     finish(writer);
+    end_step(&cluster, "w");
     assert_eq!(mover.succeeds(), "first\nsecond\n");
 }
 
@@ -447,12 +232,12 @@ fn a_waiting_listing_goes_on_to_the_folder_that_takes_its_path() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     for clear in ["mv out old", "rmdir out"] {
         cluster.task(0, "w", "rm -rf out; mkdir out").succeeds();
-        let reader = lister(&cluster, "out", "echo out/*");
+        let reader = waiting_reader(&cluster, "out", "echo out/*");
         cluster.task(0, "w", &format!("{clear}; mkdir out; touch out/a out/b")).succeeds();
         assert_eq!(reader.succeeds(), "out/a out/b\n");
     }
     cluster.task(0, "w", "mkdir flow").succeeds();
-    let reader = lister(&cluster, "flow", "echo flow/*");
+    let reader = waiting_reader(&cluster, "flow", "echo flow/*");
     cluster.task(0, "w", "mv flow ebb").succeeds();
     reader.fails_with("was given an error for flow");
 }
@@ -479,4 +264,131 @@ fn a_directory_fires_after_a_link_to_a_committed_file() {
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir scan; echo > scan/a; echo > real; ln -s real done").succeeds();
     assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a\n");
+}
+
+#[test]
+fn a_glob_after_a_step_without_a_count_waits_until_that_is_finished() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.shell(0, "mkdir open").succeeds();
+    let first = waiting_reader(&cluster, "open", "cat open/*.vis");
+    let write = |name| format!("echo {name} | tee {name}.dat > open/{name}.vis");
+    cluster.task(0, "w", &write("a")).succeeds();
+    let second = waiting_reader(&cluster, "open", "cat open/*.vis");
+    let (at_the_top, wait) =
+        (cluster.task(2, "top", "cat *.dat"), cluster.spawn_weir(&["wait", "open"]));
+    let list = python(r#"os.listdir(os.open("open", os.O_RDONLY))"#);
+    cluster.task(1, "r", &list).fails_with(EIO);
+    let why = cluster.weir(&["why", "open"]).stdout;
+    assert!(why.contains("`weir finish`") && why.contains("`tasks`"), "{why}");
+    cluster.task(0, "w", &write("b")).succeeds();
+    let mut all = [first, second, at_the_top, wait];
+    all.iter_mut().for_each(Running::assert_blocked);
+    end_step(&cluster, "w");
+    assert_eq!(all.map(Running::succeeds), ["a\nb\n", "a\nb\n", "a\nb\n", ""]);
+    cluster.task(1, "r", &list).succeeds();
+}
+
+#[test]
+fn a_glob_waits_through_its_writers_failures_for_their_retries() {
+    let rules =
+        r#"files = [{ path = "*/*.vis", writer = "w", readers = ["r"], commit = "close" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir 1 2 3; echo a > 2/a.vis").succeeds();
+    let during = waiting_reader(&cluster, "2", "cat 2/*.vis");
+    // They die before they have written, in an earlier scan, in this one and in a later one.
+    let writes =
+        [":", "echo b > 1/b.vis", "echo b > 2/b.vis", "echo b > 3/b.vis"].into_iter().zip('c'..);
+    let writes = Vec::from_iter(writes.map(|(begin, name)| {
+        format!("{begin}; test -e $SCRATCH/mended; echo {name} > 2/{name}.vis")
+    }));
+    writes.iter().for_each(|write| drop(cluster.task(0, "w", write).fails()));
+    let after = waiting_reader(&cluster, "2", "cat 2/*.vis");
+    std::fs::write(cluster.scratch().join("mended"), "").unwrap();
+    writes.iter().for_each(|write| drop(cluster.task(0, "w", write).succeeds()));
+    end_step(&cluster, "w");
+    assert_eq!([during, after].map(Running::succeeds), ["a\nb\nc\nd\ne\nf\n"; 2]);
+}
+
+#[test]
+fn a_directory_rule_spares_a_glob_the_failure_of_another_scans_task() {
+    let rules = r#"files = [{ path = "*/*.vis", writer = "w", readers = ["r"] }]
+        directories = [{ path = "*", writer = "w", readers = ["r"], commit = { files = 1 } }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir 1; echo a > 1/a.vis").succeeds();
+    cluster.task(0, "w", "mkdir 2; echo b > 2/b.vis; exit 1").fails();
+    assert_eq!(cluster.task(1, "r", "cat 1/*.vis").succeeds(), "a\n");
+}
+
+#[test]
+fn with_no_writer_a_listing_needs_a_directory_rule_or_poll() {
+    let rules = r#"files = [{ path = "*/*", readers = ["r", "monitor"], poll = ["monitor"] }]
+        directories = [{ path = "ruled", commit = { after = ["done"] } }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir out ruled").succeeds();
+    cluster.task(1, "r", "ls out").fails_with(EIO);
+    cluster.task(0, "w", "touch out/a ruled/a").succeeds();
+    cluster.task(1, "r", "echo out/*").fails_with("no `writer`");
+    assert!(cluster.weir(&["wait", "out"]).fails().contains("no `writer`"));
+    assert_eq!(cluster.task(1, "monitor", "ls out").succeeds(), "a\n");
+    let reader = waiting_reader(&cluster, "ruled", "ls ruled");
+    cluster.task(0, "other", "touch ruled/b done").succeeds();
+    assert_eq!(reader.succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_directory_that_has_fired_ends_the_waits_below_it() {
+    let rules = r#"files = [{ path = "*.ms/**", writer = "w", readers = ["r"] }]
+        directories = [{ path = "*.ms", writer = "w", readers = ["r"], commit = { after = ["{1}.ms/table.dat"] } }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let write =
+        "mkdir -p a.ms/FIELD; touch a.ms/{table.dat,FIELD/a}; echo; read -r; touch a.ms/FIELD/b";
+    let writer = started(&cluster, 0, "w", write);
+    let list = waiting_reader(&cluster, "a.ms/FIELD", "ls a.ms/FIELD");
+    let look =
+        waiting_reader(&cluster, "a.ms/FIELD/c", "test ! -e a.ms/FIELD/c; test ! -e a.ms/SOURCE/c");
+    let wait = cluster.spawn_weir(&["wait", "a.ms/FIELD"]);
+    finish(writer);
+    assert_eq!([list, look, wait].map(Running::succeeds), ["a\nb\n", "", ""]);
+}
+
+#[test]
+fn a_late_task_adds_to_a_folder_whose_maker_has_ended() {
+    let rules = r#"steps.w.tasks = 2
+        files = [{ path = "raw/*/**", writer = "w", readers = ["r"], commit = "close" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir -p raw/1/sub raw/2; touch raw/1/a raw/2/b").succeeds();
+    let reader = waiting_reader(&cluster, "raw/1", "echo raw/1/* raw/1/sub/*");
+    let mut wait = cluster.spawn_weir(&["wait", "raw/1"]);
+    wait.assert_blocked();
+    cluster.task(2, "w", "mkdir raw/1/new; mv raw/2/b raw/1/b; touch raw/1/sub/c").succeeds();
+    assert_eq!(reader.succeeds(), "raw/1/a raw/1/b raw/1/new raw/1/sub raw/1/sub/c\n");
+    wait.succeeds();
+}
+
+#[test]
+fn a_long_wait_says_what_would_end_it_and_new_rules_do() {
+    let rules = |more| {
+        format!(r#"files = [{{ path = "raw/*/*.vis", writer = "w", readers = ["r"]{more} }}]"#)
+    };
+    let cluster = Cluster::start(WEIR, &rules(""));
+    cluster.task(0, "w", "mkdir -p raw/1; touch raw/1/a.vis").succeeds();
+    let list = waiting_reader(&cluster, "raw/1", "ls raw/1");
+    let look = waiting_reader(&cluster, "raw/STOP", "test ! -e raw/STOP");
+    for (reader, what, key) in [
+        (&list, "to list raw/1", r#"`poll = ["r"]`"#),
+        (&look, "for raw/STOP", "`await_folders = false`"),
+    ] {
+        wait_until("it to be told", || reader.stderr().ends_with('\n'));
+        let said = reader.stderr();
+        assert!([what, key, "`weir finish`"].iter().all(|it| said.contains(it)), "{said}");
+    }
+    let apply = |more| {
+        let file = cluster.scratch().join("new.toml");
+        std::fs::write(&file, rules(more)).unwrap();
+        cluster.weir(&["apply", file.to_str().unwrap()]).succeeds();
+    };
+    apply(", await_folders = false");
+    look.succeeds();
+    apply(r#", poll = ["r"]"#);
+    assert_eq!(list.succeeds(), "a.vis\n");
 }

@@ -5,12 +5,10 @@ mod declared;
 mod errors;
 mod interpreters;
 mod listings;
+mod loops;
 mod missing;
-mod passing;
 mod reads;
 mod renames;
-mod scripts;
-mod seals;
 mod sizes;
 mod unwinding;
 
@@ -41,4 +39,23 @@ fn wait_ended_or_waiting(cluster: &Cluster, task: &mut Running, path: &str) {
     wait_until("it to end or to wait", || {
         !task.is_running() || cluster.weir(&["why", path]).stdout.contains(" has waited ")
     });
+}
+
+/// Starts a task of step `r`, and returns once one more call waits for `path`.
+fn waiting_reader(cluster: &Cluster, path: &str, line: &str) -> Running {
+    let waits = || {
+        let status = cluster.status();
+        let all = status.more["waits"].as_array().into_iter().flatten();
+        Vec::from_iter(all.filter(|wait| wait["path"] == path).map(|wait| wait["pid"].clone()))
+    };
+    let (before, mut reader) = (waits(), cluster.task(1, "r", line));
+    wait_until("it to wait", || {
+        assert!(reader.is_running(), "{line} has not waited: {}", reader.stderr());
+        waits().iter().any(|pid| !before.contains(pid))
+    });
+    reader
+}
+
+fn end_step(cluster: &Cluster, step: &str) {
+    cluster.weir(&["finish", step]).succeeds();
 }

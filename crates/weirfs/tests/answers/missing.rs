@@ -43,106 +43,80 @@ fn a_part_that_was_denied_cannot_come_later() {
 }
 
 #[test]
-fn a_look_waits_for_a_scan_whose_name_has_a_dot() {
-    let rules = r#"steps.w.tasks = 1
-        files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.shell(0, "mkdir raw").succeeds();
-    cluster.task(1, "r", "test ! -e raw/STOP").succeeds();
-    let mut reader = cluster.task(1, "r", "test -d raw/7.1");
-    wait_ended_or_waiting(&cluster, &mut reader, "raw");
-    cluster.task(0, "w", "mkdir raw/7.1").succeeds();
-    reader.succeeds();
+fn a_look_waits_for_a_scan_of_any_name() {
+    for count in ["steps.w.tasks = 1", ""] {
+        let rules = r#"files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;
+        let cluster = Cluster::start(WEIR, &format!("{count}\n{rules}"));
+        cluster.shell(0, "mkdir raw").succeeds();
+        let look = |test, path| waiting_reader(&cluster, path, &format!("test {test} {path}"));
+        let scans = ["raw/orion", "raw/7.1", "raw/7.new"].map(|path| look("-d", path));
+        let others = ["raw/STOP", "raw/ack1"].map(|path| look("! -e", path));
+        let writer = started(&cluster, 0, "w", "mkdir raw/{orion,7.1,7.new}; echo; read -r");
+        drop(scans.map(Running::succeeds));
+        finish(writer);
+        if count.is_empty() {
+            end_step(&cluster, "w");
+        }
+        drop(others.map(Running::succeeds));
+    }
 }
 
 #[test]
-fn pathlib_waits_for_a_scan_of_any_name() {
-    let rules = r#"files = [{ path = "*/*.vis", writer = "w", readers = ["r"] }]"#;
+fn pathlib_waits_for_a_scan_of_any_name_though_a_look_does_not() {
+    let rules =
+        r#"files = [{ path = "*/*.vis", writer = "w", readers = ["r"], await_folders = false }]"#;
     let cluster = Cluster::start(WEIR, rules);
-    let writer = started(&cluster, 0, "w", "echo; read -r; mkdir orion; touch orion/{a,b}.vis");
     let own = r#"import pathlib; own = pathlib.Path("own"); own.is_dir() or own.mkdir()"#;
-    cluster.task(1, "r", &python(own)).succeeds();
-    let globs =
-        [r#"Path("orion").glob("*")"#, r#"Path().glob("orion/*")"#, r#"Path("lyra").glob("*")"#];
-    let readers = globs.map(|glob| {
-        let code = format!("from pathlib import Path; print(); print(len(list({glob})))");
-        let mut reader = started(&cluster, 1, "r", &python(&code));
-        reader.assert_blocked();
-        reader
+    cluster.task(1, "r", &format!("test ! -e STOP; {}", python(own))).succeeds();
+    let globs = [
+        ("orion", r#"Path("orion").glob("*")"#),
+        ("orion", r#"Path().glob("orion/*")"#),
+        ("lyra", r#"Path("lyra").glob("*")"#),
+    ];
+    let readers = globs.map(|(path, glob)| {
+        let code = format!("from pathlib import Path; print(len(list({glob})))");
+        waiting_reader(&cluster, path, &python(&code))
     });
-    finish(writer);
-    assert_eq!(readers.map(Running::succeeds), ["\n2\n", "\n2\n", "\n0\n"]);
+    let shell = waiting_reader(&cluster, "orion", "echo orion/*");
+    cluster.task(0, "w", "mkdir orion; touch orion/{a,b}.vis").succeeds();
+    end_step(&cluster, "w");
+    assert_eq!(readers.map(Running::succeeds), ["2\n", "2\n", "0\n"]);
+    assert_eq!(shell.succeeds(), "orion/a.vis orion/b.vis\n");
 }
 
 #[test]
-fn a_glob_of_an_optional_folder_beside_the_scans_does_not_wait() {
+fn a_glob_of_an_optional_folder_beside_the_scans_waits_unless_that_has_a_rule() {
     let rules = r#"steps.w.tasks = 1
-        files = [{ path = "*/*.vis", writer = "w", readers = ["r"] }]"#;
+    files = [
+        { path = "cache/**", writer = "r" },
+        { path = "*/*.vis", writer = "w", readers = ["r"] },
+    ]"#;
     let cluster = Cluster::start(WEIR, rules);
-    let code = r#"import pathlib; print(); list(pathlib.Path("cache").glob("*.npy"))"#;
-    let mut reader = started(&cluster, 1, "r", &python(code));
-    let has_ended = || (!reader.is_running()).then_some(());
-    let ended = weir_testkit::poll(std::time::Duration::from_secs(3), has_ended);
-    let bug = "pathlib-glob-of-an-optional-folder-waits-for-the-night";
-    weir_testkit::known_bug(bug, || assert!(ended.is_some()));
+    let glob = |folder| {
+        python(&format!(r#"import pathlib; print(*pathlib.Path("{folder}").glob("*.npy"))"#))
+    };
+    let own = format!("{0}; mkdir cache; touch cache/a.npy; {0}", glob("cache"));
+    assert_eq!(cluster.task(1, "r", &own).succeeds(), "\ncache/a.npy\n");
+    let reader = waiting_reader(&cluster, "other", &glob("other"));
     cluster.task(0, "w", "true").succeeds();
-    reader.succeeds();
+    assert_eq!(reader.succeeds(), "\n");
 }
 
 #[test]
-fn a_look_waits_for_a_scan_whose_name_has_no_digit() {
+fn a_name_beside_the_scans_that_has_a_rule_is_not_awaited() {
     let rules = r#"steps.w.tasks = 1
-        files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.shell(0, "mkdir raw").succeeds();
-    let mut reader = cluster.task(1, "r", "test -d raw/orion");
-    wait_ended_or_waiting(&cluster, &mut reader, "raw");
-    cluster.task(0, "w", "mkdir raw/orion").succeeds();
-    let looked = reader.wait();
-    weir_testkit::known_bug("glob-of-a-scan-that-has-not-begun-is-empty", || {
-        drop(looked.succeeds())
-    });
-}
-
-#[test]
-fn a_reader_can_make_the_numbered_name_that_its_writer_polls_for() {
-    let rules = r#"steps.w.tasks = 1
-        files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"], commit = "close" }]"#;
+    files = [
+        { path = "raw/*/*.vis", writer = "w", readers = ["r"], commit = "close" },
+        { path = "raw/ack*", writer = "r", commit = "close" },
+        { path = "raw/STOP" },
+    ]"#;
     let cluster = Cluster::start(WEIR, rules);
     let write = "mkdir -p raw/1; echo 1 > raw/1/a.vis; echo
         until [ -e raw/ack1 ]; do sleep 0.2; done; mkdir raw/2; echo 2 > raw/2/a.vis";
     let writer = started(&cluster, 0, "w", write);
-    let read = "cp raw/1/a.vis raw/ack1; test -d raw/2; cat raw/2/a.vis";
+    let read = "test ! -e raw/STOP; cp raw/1/a.vis raw/ack1; test -d raw/2; cat raw/2/a.vis";
     assert_eq!(cluster.task(1, "r", read).succeeds(), "2\n");
     writer.succeeds();
-}
-
-#[test]
-fn a_look_at_a_numbered_name_beside_the_scans_does_not_wait() {
-    let rules = r#"steps.w.tasks = 1
-        files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.shell(0, "mkdir raw").succeeds();
-    let mut reader = cluster.task(1, "r", "test ! -e raw/ack1");
-    wait_ended_or_waiting(&cluster, &mut reader, "raw");
-    let has_ended = !reader.is_running();
-    weir_testkit::known_bug("look-for-a-numbered-name-beside-scans-hangs", || assert!(has_ended));
-    cluster.task(0, "w", "true").succeeds();
-    reader.succeeds();
-}
-
-#[test]
-fn a_finished_scan_is_listed_before_the_next_scans_task_starts() {
-    let rules = r#"steps.w.tasks = 2
-        files = [{ path = "raw/*/*.vis", writer = "w", readers = ["r"] }]"#;
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "mkdir -p raw/1; echo 1 > raw/1/a.vis").succeeds();
-    let mut reader = cluster.task(1, "r", "cat raw/1/*.vis");
-    wait_ended_or_waiting(&cluster, &mut reader, "raw/1");
-    let has_ended = !reader.is_running();
-    weir_testkit::known_bug("scan-by-scan-script-hangs-in-a-listing", || assert!(has_ended));
-    cluster.task(0, "w", "mkdir raw/2; echo 2 > raw/2/a.vis").succeeds();
-    assert_eq!(reader.succeeds(), "1\n");
 }
 
 #[test]
@@ -169,52 +143,42 @@ fn a_listing_waits_for_a_name_that_a_rule_spells_out_below_a_wildcard() {
     files = [
         { path = "raw/*/vis/*.vis", writer = "w", readers = ["r"] },
         { path = "logs/*/run.log", writer = "w", readers = ["r"] },
-        { path = "raw/*/answer/*", writer = "later", readers = ["r"] },
+        { path = "raw/*/answer/*", writer = "later", readers = ["r"], poll = ["r"] },
         { path = "question", writer = "r", readers = ["later"] },
     ]"#;
     let cluster = Cluster::start(WEIR, rules);
     let write = "mkdir -p raw/7 logs/7; echo; read -r; mkdir raw/7/vis; echo 1 | tee raw/7/vis/a.vis > logs/7/run.log";
     let writer = started(&cluster, 0, "w", write);
     let lines = ["cat raw/7/*/*.vis", "tar -c raw/7 | tar -xO", "cat logs/7/*"];
-    let readers = lines.map(|line| {
-        let mut reader = cluster.task(1, "r", line);
-        wait_ended_or_waiting(
-            &cluster,
-            &mut reader,
-            if line.contains("raw") { "raw/7" } else { "logs/7" },
-        );
-        reader
-    });
+    let folder = |line: &str| if line.contains("raw") { "raw/7" } else { "logs/7" };
+    let readers = lines.map(|line| waiting_reader(&cluster, folder(line), line));
     finish(writer);
-    let read = readers.map(|reader| reader.wait().stdout);
-    weir_testkit::known_bug("listing-misses-a-spelled-out-folder", || assert_eq!(read, ["1\n"; 3]));
+    assert_eq!(readers.map(Running::succeeds), ["1\n"; 3]);
 }
 
 #[test]
-fn a_glob_of_a_finished_scan_does_not_wait_for_another_steps_optional_folder() {
+fn a_glob_of_a_finished_scan_waits_for_another_steps_folder_until_that_is_made_or_cannot_be() {
     let rules = r#"steps.w.tasks = 1
     files = [
         { path = "s/*/*.vis", writer = "w", readers = ["r"] },
         { path = "s/*/flags/*.txt", writer = "monitor", readers = ["r"], commit = "close" },
     ]"#;
     let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "mkdir -p s/1; echo a > s/1/a.vis").succeeds();
-    assert_eq!(cluster.task(1, "r", "cat s/1/*.vis").succeeds(), "a\n");
-    let monitor = started(&cluster, 2, "monitor", "echo; read -r");
-    assert_eq!(cluster.task(1, "r", "cat s/1/*.vis").succeeds(), "a\n");
-    finish(monitor);
+    cluster.task(0, "w", "mkdir -p s/{1,2}; echo a | tee s/1/a.vis > s/2/a.vis").succeeds();
+    let [first, second] =
+        ["s/1", "s/2"].map(|it| waiting_reader(&cluster, it, &format!("cat {it}/*.vis")));
+    cluster.task(2, "monitor", "mkdir s/1/flags").succeeds();
+    assert_eq!(first.succeeds(), "a\n");
+    end_step(&cluster, "monitor");
+    assert_eq!(second.succeeds(), "a\n");
 }
 
 #[test]
 fn a_listing_of_the_top_folder_waits_for_a_folder_that_a_rule_spells_out() {
     let rules = r#"files = [{ path = "raw/*.vis", writer = "w", readers = ["r"] }]"#;
     let cluster = Cluster::start(WEIR, rules);
-    let writer = started(&cluster, 0, "w", "echo; read -r; mkdir raw; touch raw/a.vis");
-    let mut reader = cluster.task(1, "r", "echo */*.vis");
-    wait_until("it to end", || !reader.is_running());
-    finish(writer);
-    let read = reader.succeeds();
-    weir_testkit::known_bug("listing-misses-a-spelled-out-folder", || {
-        assert_eq!(read, "raw/a.vis\n")
-    });
+    let reader = waiting_reader(&cluster, "", "echo */*.vis");
+    cluster.task(0, "w", "mkdir raw; touch raw/a.vis").succeeds();
+    end_step(&cluster, "w");
+    assert_eq!(reader.succeeds(), "raw/a.vis\n");
 }

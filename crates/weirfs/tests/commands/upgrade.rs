@@ -153,6 +153,7 @@ fn the_first_night_after_an_upgrade_fires_only_its_own_directory() {
 #[test]
 fn a_folder_that_failed_before_an_upgrade_stays_so_until_a_retry_succeeds() {
     let cluster = upgraded_between_nights();
+    cluster.weir(&["finish", "make"]).succeeds();
     cluster.weir(&["wait", "sets/whole"]).succeeds();
 
     let line = "echo started; read -r; echo 2 > sets/retried/2";
@@ -161,6 +162,7 @@ fn a_folder_that_failed_before_an_upgrade_stays_so_until_a_retry_succeeds() {
     assert_ne!(brief_wait(&cluster, "sets/retried"), Some(0));
     retry.send_line("");
     retry.succeeds();
+    cluster.weir(&["finish", "make"]).succeeds();
     cluster.weir(&["wait", "sets/retried"]).succeeds();
 
     named(&cluster, 1, "make", "failed-again", "exit 1").fails();
@@ -178,5 +180,6 @@ fn a_folder_whose_retry_had_not_succeeded_before_an_upgrade_is_not_whole() {
     }
     named(&cluster, 1, "make", "interrupted", "echo 2 > sets/interrupted/2").succeeds();
     cluster.weir(&["accept", "sets/failed-twice"]).succeeds();
+    cluster.weir(&["finish", "make"]).succeeds();
     cluster.weir(&["wait", "sets/failed-twice", "sets/interrupted"]).succeeds();
 }

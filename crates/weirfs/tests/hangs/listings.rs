@@ -6,7 +6,8 @@ const FILL: &str = "for n in {1..8}; do head -c 4M /dev/zero > raw$n; done";
 
 fn rules(more: &str) -> String {
     format!(
-        r#"files = [
+        r#"steps.ingest.tasks = 1
+        files = [
             {{ path = "raw*", writer = "ingest", readers = ["sum"], commit = "close", keep = "until-read" }},
             {more}
         ]"#
@@ -14,18 +15,17 @@ fn rules(more: &str) -> String {
 }
 
 #[test]
-fn a_listing_goes_on_if_its_writer_needs_the_room_that_it_would_free() {
+fn a_listing_fails_if_its_writer_needs_the_room_that_it_would_free() {
     let cluster = small(&rules(""), "0").start();
     let write =
         "for n in 1 2 3 4; do head -c 4M /dev/zero > raw$n; done; head -c 14M /dev/zero > log";
     let mut writer = cluster.task(0, "ingest", &format!("{write}; echo logged; read; echo > raw5"));
     wait_until_full(&cluster);
-    assert_eq!(cluster.task(1, "sum", "cat raw* | wc -c").succeeds(), "16777216\n");
+    cluster.task(1, "sum", "ls").fails_with("Resource deadlock avoided");
+    assert_eq!(cluster.task(1, "sum", "cat raw{1..4} | wc -c").succeeds(), "16777216\n");
     writer.wait_for_output("logged");
-    // The reader has taken four for all.
     writer.send_line("");
-    writer.fails_with("Operation not permitted");
-    cluster.task(0, "ingest", "echo > raw5").succeeds();
+    writer.succeeds();
 }
 
 #[test]
@@ -37,7 +37,8 @@ fn so_does_one_whose_writer_waits_for_the_stalled_step() {
     middle.wait_for_output("started");
     let writer = cluster.task(0, "ingest", "head -c 12M /dev/zero > raw2");
     wait_until_full(&cluster);
-    assert!(cluster.task(1, "image", "cksum cal/*").succeeds().ends_with(" cal/0\n"));
+    cluster.task(1, "image", "ls cal").fails_with("Resource deadlock avoided");
+    cluster.task(1, "image", "cksum cal/0").succeeds();
     [writer, middle].into_iter().for_each(|task| drop(task.succeeds()));
 }
 

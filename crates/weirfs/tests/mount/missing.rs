@@ -102,7 +102,7 @@ fn a_name_that_never_comes_is_missing_once_its_step_has_ended() {
 }
 
 #[test]
-fn a_listing_of_a_tree_waits_for_the_task_that_makes_it() {
+fn a_listing_of_a_tree_waits_for_the_step_that_makes_it() {
     let cluster = start();
     let glob = python(r#"import pathlib; print(len(list(pathlib.Path("tree").glob("*/*"))))"#);
     let ways = ["echo tree/a/* | wc -w", "find tree -type f | wc -l", &glob];
@@ -116,6 +116,7 @@ fn a_listing_of_a_tree_waits_for_the_task_that_makes_it() {
     let mut late = ways.map(|line| cluster.task(0, "r", line));
     late.iter_mut().for_each(Running::assert_blocked);
     finish(writer);
+    cluster.weir(&["finish", "w"]).succeeds();
     assert_eq!([early, late].map(|readers| readers.map(Running::succeeds)), [["2\n"; 3]; 2]);
 }
 
@@ -209,6 +210,7 @@ fn an_awaited_file_may_come_as_a_folder() {
     let mut writer = cluster.task(0, "w", "mkdir a.in; echo; read -r; echo b > a.in/b");
     writer.wait_for_output("\n");
     finish(writer);
+    cluster.weir(&["finish", "w"]).succeeds();
     assert_eq!(readers.map(Running::succeeds), ["b\n"; 2]);
 }
 

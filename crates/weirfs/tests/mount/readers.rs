@@ -24,8 +24,9 @@ fn a_missing_file_is_awaited_only_by_a_listed_readers_open() {
 fn a_reader_may_make_names_that_it_would_otherwise_wait_for() {
     let cluster = start();
     let line = "mkdir deep; mkdir deep/a; mkdir -p deep/b/c; echo x > deep/notes; echo y > a.whole
-        set -C; echo z > b.stream; cat deep/notes a.whole b.stream; ls deep";
-    assert_eq!(cluster.task(0, "r", line).succeeds(), "x\ny\nz\na\nb\nnotes\n");
+        set -C; echo z > b.stream; cat deep/notes a.whole b.stream";
+    assert_eq!(cluster.task(0, "r", line).succeeds(), "x\ny\nz\n");
+    assert_eq!(cluster.shell(0, "ls deep").succeeds(), "a\nb\nnotes\n");
 }
 
 #[test]
@@ -264,8 +265,7 @@ fn a_look_for_a_missing_input_waits_for_it() {
 #[test]
 fn a_reader_is_told_at_once_of_a_name_that_it_polls_for_or_that_cannot_come() {
     let cluster = start();
-    let line =
-        "for f in a.stream unruled deep/notes deep/x/other; do test ! -e $f; done; rm -f a.whole";
+    let line = "for f in a.stream unruled deep/x/other; do test ! -e $f; done; rm -f a.whole";
     cluster.task(1, "r", line).succeeds();
     let mut reader = cluster.task(1, "r", "test ! -e a.once");
     reader.assert_blocked();

@@ -14,14 +14,15 @@ stream = true
 path = "in"
 writer = "w"
 readers = ["r"]
-commit = { files = 5 }
+commit = { files = 5, matching = "*" }
 stream = true
 "#;
 
 #[test]
 fn an_empty_directory_lists_and_touch_commits() {
     let cluster = crate::cluster(PIPELINE).start();
-    assert_eq!(cluster.task(1, "r", "ls; mkdir empty; ls -A empty").succeeds(), "");
+    assert_eq!(cluster.task(1, "w", "ls -A").succeeds(), "");
+    assert_eq!(cluster.task(1, "r", "mkdir empty; ls -A empty").succeeds(), "");
     let mut reader = cluster.task(1, "r", "wc -c < in/flag");
     reader.assert_blocked();
     assert_eq!(cluster.task(0, "w", "mkdir in; ls in; touch in/flag").succeeds(), "");

@@ -105,6 +105,7 @@ print(t.getcol("DATA").sum(), t.getcol("ANTENNA1").sum(), t.getkeyword("CALIBRAT
     let right = cluster.shell(0, &script("$SCRATCH/disk", survey)).succeeds();
     for folder in ["exit/ms", "close/ms", "unruled"] {
         cluster.task(0, "w", &script(folder, write)).succeeds();
+        cluster.weir(&["finish", "w"]).succeeds();
         // Both take locks, which casacore records by writing to the lock file.
         let readers = [1, 2].map(|node| cluster.task(node, "r", &script(folder, survey)));
         assert_eq!(readers.map(Running::succeeds), [right.as_str(); 2], "{folder}");

@@ -9,7 +9,7 @@ use crate::*;
 const RULES: &str = r#"
 steps.w.tasks = 1
 files = [
-    { path = "raw", readers = ["w"], keep = "until-read" },
+    { path = "raw", readers = ["w"], poll = true, keep = "until-read" },
     { path = "late", writer = "w", commit = { after = ["flag"] } },
     { path = "*.out", writer = "w" },
 ]"#;

@@ -120,40 +120,6 @@ fn a_folders_wait_lasts_while_a_task_runs_that_ran_beside_its_maker() {
 }
 
 #[test]
-fn a_folder_that_was_taken_for_whole_refuses_a_late_tasks_names() {
-    let cluster = Cluster::start(WEIR, &STORE.replace("tasks = 2", "tasks = 9"));
-    let part = |store| {
-        format!("mkdir -p out/{store}/c; echo a > out/{store}/.a; mv out/{store}/.a out/{store}/a")
-    };
-    for store in ["waited", "listed", "untouched"] {
-        named(&cluster, 0, "w", store, &part(store)).succeeds();
-    }
-    let early = paused(named(
-        &cluster,
-        1,
-        "w",
-        "early",
-        &format!("ls out/*; {PAUSE}; echo > out/waited/b"),
-    ));
-    cluster.weir(&["wait", "out/waited"]).succeeds();
-    assert_eq!(cluster.task(2, "r", "ls out/listed; echo > out/listed/lock").succeeds(), "a\nc\n");
-    resumed(early).fails_with("Operation not permitted");
-    for add in [
-        "echo > out/listed/b",
-        "echo > out/waited/c/0",
-        "mkdir out/listed/d",
-        "echo > b; mv b out/listed",
-    ] {
-        named(&cluster, 1, "w", "late", add).fails_with("Operation not permitted");
-    }
-    assert!(cluster.weir(&["why", "out/listed/b"]).stdout.contains("taken for whole"));
-    named(&cluster, 1, "w", "late", "echo > out/untouched/b").succeeds();
-    named(&cluster, 1, "w", "listed", &part("listed")).succeeds();
-    cluster.weir(&["reset"]).succeeds();
-    named(&cluster, 1, "w", "next night", "echo > out/waited/b").succeeds();
-}
-
-#[test]
 fn a_folders_wait_lasts_for_a_later_task_that_has_written_in_it() {
     let cluster = Cluster::start(WEIR, &STORE.replace("] }", r#"], commit = "close" }"#));
     named(&cluster, 0, "w", "a", FIRST_PART).succeeds();
@@ -184,12 +150,13 @@ fn a_wait_for_the_folder_of_a_whole_step_lasts_for_its_later_tasks() {
 }
 
 #[test]
-fn a_folders_reader_does_not_wait_for_a_task_that_may_need_its_output() {
+fn a_fired_folders_reader_does_not_wait_for_a_task_that_needs_its_output() {
     let rules = r#"steps.w.tasks = 2
         files = [
             { path = "out/**", writer = "w", readers = ["r"] },
             { path = "gains", writer = "r", readers = ["w"] },
-        ]"#;
+        ]
+        directories = [{ path = "out/*", writer = "w", commit = { after = ["out/{1}/a"] } }]"#;
     let cluster = Cluster::start(WEIR, rules);
     let second = paused(named(&cluster, 1, "w", "b", "echo paused; cat gains"));
     named(&cluster, 0, "w", "a", FIRST_PART).succeeds();
@@ -214,28 +181,11 @@ fn a_failed_tasks_folder_can_be_accepted() {
     cluster.weir(&["accept", "out/store/a"]).succeeds();
     cluster.spawn_weir(&["wait", "out/store"]).fails_with("weir accept");
     assert!(cluster.weir(&["accept", "out"]).succeeds().contains("2 folders"));
+    cluster.weir(&["finish", "w"]).succeeds();
     cluster.weir(&["wait", "out/store"]).succeeds();
     assert_eq!(cluster.task(1, "r", "ls out/store").succeeds(), "a\n");
     named(&cluster, 0, "w", "a", "mkdir out/store/more; exit 1").fails();
     cluster.spawn_weir(&["wait", "out/store"]).fails_with("has failed");
-}
-
-#[test]
-fn a_folders_reader_does_not_wait_for_a_task_that_polls_for_its_output() {
-    let rules = r#"steps.w.tasks = 2
-        files = [{ path = "out/**", writer = "w", readers = ["r"] }]"#;
-    let cluster = Cluster::start(WEIR, rules);
-    let polls = "echo paused; until [ -e gains ]; do sleep 0.1; done";
-    let second = paused(named(&cluster, 1, "w", "b", polls));
-    named(&cluster, 0, "w", "a", FIRST_PART).succeeds();
-    let mut reader = cluster.task(2, "r", "ls out/store; echo > gains");
-    // The poll must last for 10 s, and is measured every 2 s.
-    let has_ended = || (!reader.is_running()).then_some(());
-    assert!(
-        weir_testkit::poll(std::time::Duration::from_secs(10 + 2 * 2 + 3), has_ended).is_some()
-    );
-    second.succeeds();
-    assert_eq!(reader.succeeds(), "a\n");
 }
 
 #[test]

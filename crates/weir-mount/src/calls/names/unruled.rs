@@ -6,8 +6,7 @@
 //! the C library's way of opening one waits, and after any other a listing that comes too soon is refused.
 
 use parking_lot::Mutex;
-use weir_core::{DirId, Name, Topic};
-use weir_node::Node;
+use weir_core::{Attempt, DirId, DirView, Name, Query, Refusal, Request, Topic};
 use weir_node::awaiting::Why::{Endless, StepFailed, Unfilled};
 use weir_node::awaiting::{are_over, await_inflows};
 use weir_process::syscall::{self, Syscall};
@@ -15,6 +14,7 @@ use weir_process::{executable, python};
 use weir_rules::{Inflow, Pipeline};
 
 use crate::calls::call::Call;
+use crate::calls::caller::inputs::is_writer;
 use crate::calls::caller::{missing, programs, retry, tar};
 use crate::error::{Error, Result, Why};
 use crate::handles::listing::{Names, Snapshot};
@@ -32,7 +32,8 @@ const RMTREE: &[(&str, &str)] =
 
 pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> {
     let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
-    let inflows = |pipeline: &Pipeline| inflows(call, pipeline, path);
+    let maker = maker(call, dir, path).await?;
+    let inflows = |pipeline: &Pipeline| inflows(call, pipeline, path, maker);
     let first = inflows(&pipeline);
     if first.is_empty()
         || programs::is_remover(call).await
@@ -45,8 +46,9 @@ pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> 
     }
     let filled = || {
         let filled = async {
+            check_whole(call, dir, path).await?;
             await_inflows(node, path, inflows).await?;
-            check_whole(node, dir, path).await
+            check_whole(call, dir, path).await
         };
         let filled = while_in_place(node, dir, path, filled);
         call.wait_within(path, Awaited::Directory, missing::longest_wait(&first), filled)
@@ -61,10 +63,10 @@ pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> 
 
 /// For a listing whose `open` has not waited.
 pub(crate) async fn check_filled(call: &Call, dir: DirId, path: &Name) -> Result<()> {
-    let node = &call.fs.node;
+    let (node, maker) = (&call.fs.node, maker(call, dir, path).await?);
     let filled = async {
-        match are_over(node, path, &inflows(call, &node.pipeline(), path)).await? {
-            true => check_whole(node, dir, path).await,
+        match are_over(node, path, &inflows(call, &node.pipeline(), path, maker)).await? {
+            true => check_whole(call, dir, path).await,
             false => Err(Unfilled.at(path).into()),
         }
     };
@@ -81,17 +83,49 @@ pub(crate) async fn awaits_missing(call: &Call, path: &Name) -> bool {
         || call.is_step(|step| pipeline.may_be_scan(step, path)) && means_to_list(call).await
 }
 
-fn inflows(call: &Call, pipeline: &Pipeline, path: &Name) -> Vec<Inflow> {
-    let step = call.process().task.step.as_deref();
-    step.map(|step| pipeline.inflows_to_listing(step, path)).unwrap_or_default()
+/// The task that made the folder, if that may itself be an input.
+async fn maker(call: &Call, dir: DirId, path: &Name) -> Result<Option<Attempt>> {
+    match call.is_step(|step| call.fs.node.pipeline().is_input(step, path)) {
+        true => call.look(dir, path, |view| view.info().maker).await,
+        false => Ok(None),
+    }
 }
 
-/// Brings this node's view of the folder up to date, once no more inputs can come.
-async fn check_whole(node: &Node, dir: DirId, path: &Name) -> Result<()> {
+fn inflows(call: &Call, pipeline: &Pipeline, path: &Name, maker: Option<Attempt>) -> Vec<Inflow> {
+    let Some(step) = call.process().task.step.as_deref() else { return Vec::new() };
+    let mut inflows = pipeline.inflows_to_listing(step, path);
+    if pipeline.file_rule(path).zip(maker).is_some_and(|(rule, it)| is_writer(call, rule, it)) {
+        inflows.extend(pipeline.inflows_to_input(step, path));
+    }
+    inflows
+}
+
+/// Brings this node's view of the folder up to date. An error if that shows that inputs are gone, or that
+/// the task that made it has left it unfinished.
+async fn check_whole(call: &Call, dir: DirId, path: &Name) -> Result<()> {
+    let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
     node.sync(Topic::Dir(dir)).await;
+    let info = node.look(dir, |view| view.info().clone()).await;
     // It would look as if the inputs that are freed and forgotten had never come.
-    let has_forgotten = node.look(dir, |view| view.info().forgotten.is_some()).await;
-    if has_forgotten { Err(Why::Freed.at(path)) } else { Ok(()) }
+    if info.forgotten.is_some() {
+        return Err(Why::Freed.at(path));
+    }
+    let Some(maker) = info.last_maker() else { return Ok(()) };
+    let is_whole =
+        |step: &str| pipeline.whole_input(step, path).is_some_and(|it| is_writer(call, it, maker));
+    let has_failed_file = |view: &DirView| {
+        view.entries().any(|(name, entry)| {
+            entry.file().is_some_and(|file| file.current.failed_attempt() == Some(maker))
+                && call.is_step(|step| pipeline.is_input(step, &path.join(&name)))
+        })
+    };
+    let is_unfinished = node.look(dir, has_failed_file).await
+        || call.is_step(is_whole)
+            && matches!(
+                node.call(Request::Query(Query::Maker(maker))).await,
+                Err(Refusal::Invalid(_))
+            );
+    if is_unfinished { Err(Why::MemberFailed.at(path)) } else { Ok(()) }
 }
 
 async fn means_to_list(call: &Call) -> bool {
