@@ -2,13 +2,35 @@
 
 A folder with no directory rule has no moment at which it is whole. A listing that waits for too little gives a part of the inputs. One that waits for every writer hangs when a writer is waiting for it.
 
-The rule is that a listing waits for whatever the pipeline file says may still come. It goes on only when it sees that the writer is waiting for it, and never because time has passed or because of a folder's name.
-A look at a scan's missing folder is the same wait, and ends in the same ways.
+**Only the pipeline file ends a wait.** Each rule that can put an input below a folder is an *inflow* (rules `inflows.rs`). It is over when its writer step has ended, when a directory at or above the folder has fired,
+or when the one name that it spells out exists. A listing, a look at a name that could be a folder, and `weir wait` all wait for their inflows (node `awaiting/paths/inflows.rs`).
 
-## Going on, and answering for it
+## Why the guesses went
 
-A writer's node looks at its processes twice a second (process `idleness.rs`). Only if one polls, or only waits for a task that it has started, does the node ask the others. The search for circles through room asks the same question.
-Both end in a *pass*, which lets one reader go on without some writers (tasks `standby.rs`, `listers.rs`). What follows depends on how sure it is that the writer's later names are meant to come later.
+Up to 0.8.0 (7173be9), a listing in a step without `tasks` ended after a lull of 2 s. Each writer's node read `/proc` twice a second, to see whether that writer was waiting for its reader, and a look waited only for a name with a digit.
+Nine bugs stayed open, three of them wrong answers. For most of them, two programs that make the same calls need opposite answers: a script that runs a writer, a reader and the writer again leaves the same log as one whose second writer is late.
+Only the user knows which is meant. The guesses took about 1,500 lines, and a seal cost a round trip for each create below a scan.
+
+The price is that loops and scan-by-scan scripts now wait until they are declared. So `weir run` says after 30 s what would end the wait, and a waiting call takes up new rules from `weir apply`.
+
+## Where a firing above is not enough
+
+The plain rule is that any fired directory above ends the wait. Two cases would have turned working pipelines into wrong answers, so they wait on:
+
+- The directory's writer is not the inputs' writer. A scan that `ingest` has finished says nothing of the flags that a monitor writes below it.
+- The directory counts files, and the inputs' rule takes none of those. Sixteen `.vis` files say nothing of `raw/*/flags/*`. For the same reason a count denies no missing file below it but its own members, and hidden names.
+
+## Other choices
+
+- A rule for a name says that it is no folder, but not if the rule takes every name. A last rule for `**` would otherwise have switched off every wait for a scan.
+- `await_folders = false` spares only looks. An `opendir` shows that the name is meant as a folder, and under CAPIO-CL, whose translation sets the key, a glob of a late scan would otherwise have been empty again.
+- A rule that an earlier one shadows brings nothing. The patterns' automata are run abreast from the folder down, so `cal/*.vis` above `*/*.vis` is seen to leave nothing in `cal`.
+- `weir wait` on a folder whose files no step reads and no `tasks` promises still goes by the task that made it. Nothing in the pipeline file speaks of such a folder's end, and every script that waits for a saved store would have needed `weir finish`.
+- A log may still hold `Note::Sealed`. It is replayed, and nothing reads it.
+
+## What 0.8.0 did
+
+A *pass* let one reader go on without some writers. A *seal* was a number in the directory's record, which the writer's mount checked before each new name and again after that was logged.
 
 | The writer | Its later names | Why |
 |---|---|---|
@@ -19,9 +41,7 @@ Both end in a *pass*, which lets one reader go on without some writers (tasks `s
 | Has not started, and its script waits for the reader | Are let in. The reader has got `EDEADLK`, after 10 minutes | Other scripts may be about to start tasks too |
 | Has not started, in a step without | Are let in. A reader that had to wait for its inputs fails if it is still running | See below |
 
-A *seal* is one number in the directory's record (node `awaiting/seal.rs`). The writer's mount checks it before each new name, and again after that is logged. It first brings its view of each folder above that could be sealed up to date, unless the task made that folder.
-
-## Turned down
+These were turned down then:
 
 | Option | Why not |
 |---|---|

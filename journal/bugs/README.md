@@ -165,7 +165,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [fortran-appends-at-stand-in-size](fortran-appends-at-stand-in-size.md) | gfortran used the stand-in size | `fortran-tells-stand-in-size` |
 | [growing-file-looks-empty-and-is-deleted](growing-file-looks-empty-and-is-deleted.md) | A growing file looked empty |  |
 | [large-read-hides-a-failure](large-read-hides-a-failure.md) | A large read gave a short count for a failed file |  |
-| [listing-misses-inputs-still-to-come](listing-misses-inputs-still-to-come.md) **(open)** | A listing gave a part of the inputs | `mv-of-unfinished-folder-loses-files` |
+| [listing-misses-inputs-still-to-come](listing-misses-inputs-still-to-come.md) | A listing gave a part of the inputs | `mv-of-unfinished-folder-loses-files` |
 | [optional-part-is-denied-early](optional-part-is-denied-early.md) | An optional part came after a reader was told that it was missing |  |
 | [python-exception-commits-half](python-exception-commits-half.md) | A Python exception committed half a file |  |
 | [renamed-folder-keeps-its-old-rule](renamed-folder-keeps-its-old-rule.md) | Files that moved with their folder kept their old rule |  |
@@ -306,7 +306,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [gathered-copy-meets-a-reused-node-id](gathered-copy-meets-a-reused-node-id.md) | A gathered copy could have filled a later generation's pages |  |
 | [git-add-waits-for-a-file-that-it-was-not-given](git-add-waits-for-a-file-that-it-was-not-given.md) | `git add` waited for a file that it was not given |  |
 | [git-and-busybox-pack-the-size-so-far](git-and-busybox-pack-the-size-so-far.md) | `git add` and `busybox tar` packed a part of a growing file |  |
-| [glob-of-a-scan-that-has-not-begun-is-empty](glob-of-a-scan-that-has-not-begun-is-empty.md) **(open)** | A glob of a scan that had not begun was empty |  |
+| [glob-of-a-scan-that-has-not-begun-is-empty](glob-of-a-scan-that-has-not-begun-is-empty.md) | A glob of a scan that had not begun was empty |  |
 | [good-hdf5-file-is-held-for-another-files-exception](good-hdf5-file-is-held-for-another-files-exception.md) | A good HDF5 file was held for another file's exception |  |
 | [growing-files-synced-bytes-are-not-counted](growing-files-synced-bytes-are-not-counted.md) | A growing file's synced bytes were on one node, and nothing said so |  |
 | [h5py-and-fortran-cannot-write-a-freed-name-again](h5py-and-fortran-cannot-write-a-freed-name-again.md) **(open)** | h5py and gfortran could not write a freed name again |  |
@@ -329,12 +329,12 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [library-dates-a-file-late](library-dates-a-file-late.md) | With the library, a file's time was up to 40 ms after its last write |  |
 | [listing-does-not-pass-a-writer-that-awaits-its-output](listing-does-not-pass-a-writer-that-awaits-its-output.md) | A listing did not go on past a writer that waited for its output |  |
 | [listing-does-not-wait-for-a-choice-of-names](listing-does-not-wait-for-a-choice-of-names.md) | A listing did not wait for inputs that the rules spell out |  |
-| [listing-fails-for-another-scans-task](listing-fails-for-another-scans-task.md) **(open)** | A listing fails with another scan's task |  |
-| [listing-fails-if-its-writer-looks-for-a-stop-flag](listing-fails-if-its-writer-looks-for-a-stop-flag.md) **(open)** | A reader fails if its writer idles and looks for a stop flag |  |
-| [listing-misses-a-spelled-out-folder](listing-misses-a-spelled-out-folder.md) **(open)** | A listing misses a folder that a rule spells out |  |
+| [listing-fails-for-another-scans-task](listing-fails-for-another-scans-task.md) | A listing fails with another scan's task |  |
+| [listing-fails-if-its-writer-looks-for-a-stop-flag](listing-fails-if-its-writer-looks-for-a-stop-flag.md) | A reader fails if its writer idles and looks for a stop flag |  |
+| [listing-misses-a-spelled-out-folder](listing-misses-a-spelled-out-folder.md) | A listing misses a folder that a rule spells out |  |
 | [listing-misses-a-writer-that-died](listing-misses-a-writer-that-died.md) | A listing passed over a writer that had died |  |
 | [listing-skips-writers-that-the-rule-does-not-name](listing-skips-writers-that-the-rule-does-not-name.md) | A listing did not wait under a rule with no writer |  |
-| [listing-waits-for-a-writer-that-polls-unseen](listing-waits-for-a-writer-that-polls-unseen.md) **(open)** | A listing waits for a writer that polls in a way that is not seen |  |
+| [listing-waits-for-a-writer-that-polls-unseen](listing-waits-for-a-writer-that-polls-unseen.md) | A listing waits for a writer that polls in a way that is not seen |  |
 | [listing-waits-for-its-launcher](listing-waits-for-its-launcher.md) | A listing waited for the writer that had started it |  |
 | [listing-waits-for-stalled-writer](listing-waits-for-stalled-writer.md) | A listing waited for a writer that only its reader could give room |  |
 | [local-git-clone-fails](local-git-clone-fails.md) **(open)** | `git clone` from one folder of the mount to another fails |  |
@@ -342,7 +342,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [lock-is-granted-to-a-node-that-was-lost-meanwhile](lock-is-granted-to-a-node-that-was-lost-meanwhile.md) | A lock was granted after its node had been lost |  |
 | [lock-is-never-taken-under-a-quick-timer](lock-is-never-taken-under-a-quick-timer.md) | A free lock was never taken under a quick timer |  |
 | [lock-shows-half-of-an-unlocked-rewrite](lock-shows-half-of-an-unlocked-rewrite.md) | A lock showed half of a rewrite that was made under none |  |
-| [look-for-a-numbered-name-beside-scans-hangs](look-for-a-numbered-name-beside-scans-hangs.md) **(open)** | A look at a numbered name beside the scans waits |  |
+| [look-for-a-numbered-name-beside-scans-hangs](look-for-a-numbered-name-beside-scans-hangs.md) | A look at a numbered name beside the scans waits |  |
 | [loop-into-one-file-frees-inputs-before-its-output](loop-into-one-file-frees-inputs-before-its-output.md) | A loop of tasks with one output freed its inputs too soon |  |
 | [lost-rename-leaves-two-names](lost-rename-leaves-two-names.md) | A rename that half of the catalog had lost left two names |  |
 | [lost-task-takes-its-retrys-success](lost-task-takes-its-retrys-success.md) | `weir run` gave 0 for a lost task, whose files had failed |  |
@@ -366,7 +366,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [own-mapping-and-second-descriptor-disagree](own-mapping-and-second-descriptor-disagree.md) | One task's mapping and its other descriptors disagreed |  |
 | [parent-waits-for-its-workers-good-file-until-it-fails](parent-waits-for-its-workers-good-file-until-it-fails.md) | A parent waits for its worker's good file |  |
 | [parked-freed-file-loses-its-copy](parked-freed-file-loses-its-copy.md) | A freed file under an unsaved name lost its only copy |  |
-| [pathlib-glob-of-an-optional-folder-waits-for-the-night](pathlib-glob-of-an-optional-folder-waits-for-the-night.md) **(open)** | A glob of an optional folder beside the scans waits |  |
+| [pathlib-glob-of-an-optional-folder-waits-for-the-night](pathlib-glob-of-an-optional-folder-waits-for-the-night.md) | A glob of an optional folder beside the scans waits |  |
 | [paused-node-keeps-another-files-bytes](paused-node-keeps-another-files-bytes.md) | A paused node kept another file's bytes |  |
 | [pool-jobs-caught-stopiteration-holds-a-good-file](pool-jobs-caught-stopiteration-holds-a-good-file.md) **(open)** | A file whose job caught its exception waits for the pool's owner |  |
 | [pool-that-ends-well-fails-its-last-files](pool-that-ends-well-fails-its-last-files.md) | A pool that ended well failed its last files |  |
@@ -436,7 +436,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [salvage-calls-a-cut-short-file-whole](salvage-calls-a-cut-short-file-whole.md) | `weir salvage` called an accepted file whole |  |
 | [saved-copy-is-taken-for-another-with-its-own-crc](saved-copy-is-taken-for-another-with-its-own-crc.md) | One saved copy was taken for another |  |
 | [saved-store-mixes-two-versions-under-a-tree-rule](saved-store-mixes-two-versions-under-a-tree-rule.md) | Under `out/*.zarr/**`, a store was saved mixed with last night's |  |
-| [scan-by-scan-script-hangs-in-a-listing](scan-by-scan-script-hangs-in-a-listing.md) **(open)** | A script that writes and reads scan by scan hangs |  |
+| [scan-by-scan-script-hangs-in-a-listing](scan-by-scan-script-hangs-in-a-listing.md) | A script that writes and reads scan by scan hangs |  |
 | [second-re-forming-repeats-versions](second-re-forming-repeats-versions.md) | A shard ignored the roster after a second re-forming |  |
 | [sh-script-hangs-on-its-tasks-redirected-exit-file](sh-script-hangs-on-its-tasks-redirected-exit-file.md) | A script hung on the file that its own task had written |  |
 | [shards-cannot-change-on-several-hosts](shards-cannot-change-on-several-hosts.md) | `--shards` could not be changed on several hosts |  |

@@ -9,9 +9,11 @@ something else, and be about to add to the folder. So the reader fails unless it
 
 A review of the first fix got a part of the inputs in three ways. A writer that looked for the name between its writes counted as polling, a writer's own background job could make the name, and a pass outlasted the name's removal.
 
-**Test.** `tasks waits::a_folders_reader_does_not_wait_for_a_task_that_polls_for_its_output`, and `answers passing`.
-
 **Cost.** The reader waits for 10 s, or for 10 minutes if something else may bring the name. A writer that polls for somebody else's file for that long fails the reader that waits for it.
 
 **Related.** The review's three ways were `listing-passes-a-busy-writer-that-looks-for-feedback`, `listing-is-excused-by-the-writers-own-flag` and `listing-reuses-an-old-pass`. A second review found three more, also fixed:
 `listing-passes-a-writer-that-fills-a-sized-file` (only growth counted as work), `listing-passes-a-writer-whose-other-thread-waits` (one thread stood for the task) and `listing-is-excused-by-a-mkdir-above-the-flag` (a folder stood for the polled name).
+
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is back, unless the folder has a directory rule or the reader polls.
+
+**Test.** `answers loops`.

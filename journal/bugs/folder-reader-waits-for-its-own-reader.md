@@ -6,4 +6,6 @@ One task of a step made a MeasurementSet. Another waited for the gains that were
 
 **Fix.** Not if the rules lead from that step through others back to it (`Pipeline::leads_to`). There a folder that several tasks fill needs a directory rule.
 
-**Test.** `tasks waits::a_folders_reader_does_not_wait_for_a_task_that_may_need_its_output`.
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is back, unless the folder has a directory rule or the reader polls.
+
+**Test.** `answers loops`.

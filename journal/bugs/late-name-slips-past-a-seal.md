@@ -8,4 +8,6 @@
 
 **Cost.** One more round trip for such a call, in a step with `tasks`, below a scan's folder that has no directory rule and that another task made.
 
-**Test.** `answers seals`. `…_behind_a_cut_link` is the one that needs the fresh views.
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). There are no seals. The listing waits for the late task, and has its names.
+
+**Test.** `answers listings::a_late_task_adds_to_a_folder_whose_maker_has_ended`.

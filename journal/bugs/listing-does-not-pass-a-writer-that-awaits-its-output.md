@@ -8,4 +8,6 @@
 
 **Cost.** Each round of such a loop takes 10 s. A writer that still has an input open gets `EDEADLK` as before.
 
-**Test.** `answers passing`: `…_waits_for_its_open_output`, `…_is_in_weir_wait_for_its_output`, `a_reader_fails_if_the_writer_gives_up_waiting_for_its_open_output`.
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is back, unless the folder has a directory rule or the reader polls.
+
+**Test.** `answers loops`.

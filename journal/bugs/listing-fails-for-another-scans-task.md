@@ -7,9 +7,11 @@
 **Tried.** The first fix spared any task that had written only in another folder. A review of it killed a task that was about to cross from one scan into the next, and got a part of that scan.
 The second spared only a task in a later scan. That gave a part if the task went through the scans backwards. Both were undone, since an error is better than a part.
 
-**Open.** Any task that fails while the listing waits for it fails the listing. No fix is possible. It has left the same log as one whose next file was meant for this folder, and there an error is the right answer.
+**In 0.8.0.** Any task that fails while the listing waits for it fails the listing. No fix is possible. It has left the same log as one whose next file was meant for this folder, and there an error is the right answer.
 Give the scans' folders a directory rule, or run the reader again.
 
-**Test.** `answers listings`: `a_glob_fails_with_a_task_that_dies_in_a_later_or_an_earlier_scan`, `a_glob_fails_with_a_task_that_may_have_had_more_for_its_folder`, and `a_glob_outlives_the_failure_of_a_task_that_writes_elsewhere`, which is expected to fail.
-
 **Related.** The review's case was `listing-spares-a-task-that-died-before-its-second-scan`.
+
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The listing waits for the step, and so for the retry. With a directory rule it does not.
+
+**Test.** `answers listings`: `a_glob_waits_through_its_writers_failures_for_their_retries`, `a_directory_rule_spares_a_glob_the_failure_of_another_scans_task`.

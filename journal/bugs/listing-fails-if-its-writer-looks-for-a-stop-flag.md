@@ -8,7 +8,9 @@
 
 **Cost.** If the reader is the one to make such a flag, and its writer only polls for it, both wait. A rule that names the reader as the flag's `writer` lets it go on.
 
-**Open.** With a flag of any other name, the reader still fails. No fix is possible: a poll for `dawn` that a person ends and a poll for `gains` that the reader ends are the same calls, and an error in one was chosen over an endless wait in the other.
+**In 0.8.0.** With a flag of any other name, the reader still fails. No fix is possible: a poll for `dawn` that a person ends and a poll for `gains` that the reader ends are the same calls, and an error in one was chosen over an endless wait in the other.
 Give the folder a directory rule, or give the flag a rule whose `writer` is not the reader or a step after it.
 
-**Test.** `answers passing`: `a_glob_outlasts_a_writer_that_idles_and_looks_for_a_stop_flag`, and `…_a_flag_of_any_name`, which is expected to fail.
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). What the writer looks for is not asked. The reader waits, and gets every input.
+
+**Test.** `answers loops::a_glob_outlasts_whatever_its_writers_wait_for`.

@@ -1,6 +1,6 @@
 # A listing misses a folder that a rule spells out
 
-**Open.** Under `raw/*/vis/*.vis`, a listed reader's `find`, `tar` or glob of `raw/7` gives nothing with status 0, while its writer has yet to make `vis`. So does `*/*.vis` under `raw/*.vis`, and `logs/7/*` under `logs/*/run.log`.
+**In 0.8.0.** Under `raw/*/vis/*.vis`, a listed reader's `find`, `tar` or glob of `raw/7` gives nothing with status 0, while its writer has yet to make `vis`. So does `*/*.vis` under `raw/*.vis`, and `logs/7/*` under `logs/*/run.log`.
 A tester of ordinary programs found it.
 
 **Cause.** A listing waits only where a rule has a wildcard, or spells out a file's whole path.
@@ -12,5 +12,6 @@ A tester of ordinary programs found it.
 
 **To avoid it,** name the folder, as in `find raw/7/vis`, or make it beforehand.
 
-**Test.** `answers missing`: `a_glob_of_a_finished_scan_does_not_wait_for_another_steps_optional_folder`; and `a_listing_waits_for_a_name_that_a_rule_spells_out_below_a_wildcard` and
-`a_listing_of_the_top_folder_waits_for_a_folder_that_a_rule_spells_out`, which are expected to fail.
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). A listing waits for a name that a rule spells out, at any depth. An optional folder needs `poll`, or `weir finish` for its step.
+
+**Test.** `answers missing`: `a_listing_waits_for_a_name_that_a_rule_spells_out_below_a_wildcard`, `a_listing_of_the_top_folder_waits_for_a_folder_that_a_rule_spells_out`.

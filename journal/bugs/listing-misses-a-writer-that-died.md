@@ -7,8 +7,10 @@
 **Fix.** At its end it asks for the step's failed tasks. One counts if it started after the reader, or if it awaits its retry and has written in the folder or in another scan beside its writers, or is the last to have run where the rule has only this folder.
 Under a rule with no writer, one counts if it has written there. A spelled-out input that is missing fails the listing while its step has a failed task.
 
-**Test.** `answers passing::a_glob_fails_after_a_writers_death_under_spelled_out_names_or_a_rule_with_no_writer`, `answers listings::a_glob_fails_with_a_writer_that_died_before_it_or_during_it`, `a_glob_fails_if_a_colleague_of_its_writers_has_died_in_another_scan`.
-
 **Cost.** Such a listing gives `EIO` until the task is run again or written off.
 
 **Related.** A review of the first fix found that it left out spelled-out names and rules with no writer: `listing-ignores-a-writer-that-died-before-it`.
+
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The listing waits for the step, and so for the retry.
+
+**Test.** `answers listings::a_glob_waits_through_its_writers_failures_for_their_retries`.

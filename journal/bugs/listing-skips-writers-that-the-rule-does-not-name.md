@@ -8,6 +8,8 @@
 
 A review of that fix hung two readers that both wrote there, and a writer that waited in `open` for the lister's output. The rule's own readers are now left out, and such a wait counts as [polling](../when-a-listing-ends.md).
 
-**Test.** `answers passing`, and `answers listings::a_glob_under_a_rule_with_no_writer_waits_for_those_who_have_written` and `…_waits_for_the_maker_of_an_empty_folder`.
-
 **Related.** The review's case was `listings-under-a-writerless-rule-wait-for-each-other`.
+
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). Such a listing is refused, unless a directory rule or `poll` says when it ends.
+
+**Test.** `answers listings::with_no_writer_a_listing_needs_a_directory_rule_or_poll`.

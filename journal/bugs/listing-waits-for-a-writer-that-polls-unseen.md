@@ -1,6 +1,6 @@
 # A listing waits for a writer that polls in a way that is not seen
 
-**Open.** A writer waits for its reader's output by listing a folder again and again, by reading a file's contents, by looking outside the mount, or with an input still open. The reader's listing waits for that writer, so both wait for ever. A reading of the code found it.
+**In 0.8.0.** A writer waits for its reader's output by listing a folder again and again, by reading a file's contents, by looking outside the mount, or with an input still open. The reader's listing waits for that writer, so both wait for ever. A reading of the code found it.
 
 **Cause.** A listing [goes on](../when-a-listing-ends.md) only past a writer that asks for a missing name or waits for the reader's file.
 
@@ -8,4 +8,6 @@ No fix is possible. An ingest that idles between scans and prints `ls cal | wc -
 
 **To avoid it,** have the writer ask for the name, as `test -e` and `weir wait` do. Or give the folder a directory rule, or add the reader to `poll`.
 
-**Test.** `answers passing::a_glob_does_not_wait_for_a_writer_that_polls_by_listing`, which is expected to fail.
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is the rule, and says why after 30 s. A directory rule or `poll` ends it.
+
+**Test.** `answers loops`: `a_glob_outlasts_whatever_its_writers_wait_for`, `a_declared_glob_ends_while_its_writers_wait_for_it`.

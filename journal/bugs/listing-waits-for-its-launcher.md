@@ -8,9 +8,11 @@
 
 The first fix looked only for a chain of single children on the reader's node. It left the hang for a step with `tasks`, a pipe, a thread, another local node, and two writers that each start a reader.
 
-**Test.** `answers passing`.
-
 **Cost.** The listing takes about a second. A launcher that waits through `ssh` or `srun`, or with a timer, shows nothing of what it waits for: there the listing gets `EDEADLK` after 10 idle minutes.
 Counting Python's timed `wait` as waiting was tried, and passed a launcher that paced its writes with it.
 
 **Related.** A review found the fault with the timed `wait`, as `listing-passes-a-launcher-that-waits-with-a-timeout`.
+
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is back, unless the folder has a directory rule or the reader polls.
+
+**Test.** `answers loops`.

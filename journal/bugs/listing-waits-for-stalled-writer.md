@@ -10,6 +10,8 @@ A shell then passes the pattern on as a name, so a failed task does not wait for
 
 The first fix gave every such listing `EDEADLK`. That stopped pipelines whose writer had nothing more for the folder, as when it is stalled in its log.
 
-**Test.** `hangs listings`.
-
 **Cost.** A pipeline that globs one scan at a time from a folder that cannot hold the night loses its writer. It needs `poll`, a directory rule, or inputs that it opens by name.
+
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). Every such listing gets `EDEADLK`, and its writer loses nothing.
+
+**Test.** `hangs listings`.

@@ -6,6 +6,8 @@
 
 **Fix.** The look now waits as a listing of `raw` does, so it [goes on past a writer that waits for it](../when-a-listing-ends.md), after 10 s.
 
-**Open.** While the writer is at work or has yet to start, the look still waits for its step. No fix is possible: `test -e raw/ack1` and `test -d raw/7` are one call, and the second must not miss its scan. Give the name a suffix such as `.txt`, or keep it in another folder.
+**In 0.8.0.** While the writer is at work or has yet to start, the look still waits for its step. No fix is possible: `test -e raw/ack1` and `test -d raw/7` are one call, and the second must not miss its scan. Give the name a suffix such as `.txt`, or keep it in another folder.
 
-**Test.** `answers missing`: `a_reader_can_make_the_numbered_name_that_its_writer_polls_for`, and `a_look_at_a_numbered_name_beside_the_scans_does_not_wait`, which is expected to fail.
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is the rule, with or without a digit. A rule for the name ends it.
+
+**Test.** `answers missing`: `a_look_waits_for_a_scan_of_any_name`, `a_name_beside_the_scans_that_has_a_rule_is_not_awaited`.

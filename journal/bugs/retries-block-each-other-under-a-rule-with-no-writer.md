@@ -6,4 +6,6 @@
 
 **Fix.** Only a task that wrote under that rule counts, and not if its step comes after a reader.
 
-**Test.** `answers passing::a_later_steps_failure_does_not_fail_a_glob_under_a_rule_with_no_writer`.
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). Such a listing goes by a directory rule or `poll`, and asks about no task's failure.
+
+**Test.** `answers listings::with_no_writer_a_listing_needs_a_directory_rule_or_poll`.

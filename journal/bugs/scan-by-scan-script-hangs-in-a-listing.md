@@ -11,7 +11,9 @@ A tester of real programs found it. It works on 0.4.0.
 
 **Cost.** If a second such script starts its writer over 10 minutes after the first's has ended, the first's reader gets that error too.
 
-**Open.** The script does not succeed. And it waits on if it cannot be seen to wait: it uses `ssh` or `srun`, has a timer or another process at work, or is an interactive shell. No fix is possible. A writer, a reader and then silence is also what weir sees
+**In 0.8.0.** The script does not succeed. And it waits on if it cannot be seen to wait: it uses `ssh` or `srun`, has a timer or another process at work, or is an interactive shell. No fix is possible. A writer, a reader and then silence is also what weir sees
 while a second writer of that same folder is late. One needs the listing to end and the other needs it to last. Give the scans' folders a directory rule, start the readers in the background, or leave `tasks` out.
 
-**Test.** `answers scripts`, of which the test of the error takes 10 minutes and so runs only on request. `answers missing::a_finished_scan_is_listed_before_the_next_scans_task_starts` is expected to fail.
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is the rule, and says why after 30 s. A directory rule or `poll` ends it.
+
+**Test.** `answers loops`: `a_script_that_goes_scan_by_scan_waits_for_all_its_writers_tasks`, `a_declared_glob_ends_for_the_writer_or_the_script_that_has_started_it`.

@@ -9,6 +9,8 @@ Under `out/**`, `weir wait out/store` gave 0 and a listed reader took one part o
 That left a task which starts after the maker has ended. Waiting for the whole step would keep a night of one MeasurementSet for each scan from calibrating until its last scan. So the folder is
 [sealed](../when-a-listing-ends.md), and the late task's new names are refused. A folder that all the step's tasks share, such as `out` itself, is waited for until the step ends.
 
-**Test.** `tasks waits::`: `a_folders_wait_lasts_while_a_task_runs_that_ran_beside_its_maker`, `a_folder_that_was_taken_for_whole_refuses_a_late_tasks_names` and the two after it.
-
 **Cost.** A reader of one task's MeasurementSet starts only when the tasks that overlapped with it have ended too. A seal is one log entry. A script that waits for a folder between two tasks that both fill it gets an error, or waits, until the folder has a directory rule.
+
+**Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). There are no seals. The wait lasts until the step has succeeded, or a directory above has fired.
+
+**Test.** `answers listings::a_late_task_adds_to_a_folder_whose_maker_has_ended`.
