@@ -100,6 +100,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Finishing a night after a failure](finishing-a-night.md) |  |
 | [Saving what was committed](saving.md) |  |
 | [One saver](one-saver.md) | Each shard's leader saves: 965d4d2 |
+| [What `save_to` matches is saved as one thing](stores.md) |  |
 | [Commands and launching](commands-and-launching.md) |  |
 | [Launching over ssh and in Slurm](launching-on-many-hosts.md) |  |
 | [The night's report](the-night-report.md) |  |

@@ -290,7 +290,9 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [file-vanishes-for-a-task-that-ran-beside](file-vanishes-for-a-task-that-ran-beside.md) | A failed file vanished for a task that had run beside its writer |  |
 | [first-lock-of-two-readers-gets-estale](first-lock-of-two-readers-gets-estale.md) | Two tasks that opened a file before its first lock got `ESTALE` |  |
 | [failed-proc-read-clears-a-lost-locks-child](failed-proc-read-clears-a-lost-locks-child.md) | A failed read of `/proc` cleared a lost lock's child |  |
-| [folder-is-not-known-for-one-product](folder-is-not-known-for-one-product.md) **(open)** | A folder that is one product is taken for a night's separate results |  |
+| [failed-file-keeps-two-names-after-an-accepted-loss](failed-file-keeps-two-names-after-an-accepted-loss.md) **(open)** | After an accepted loss, a file that failed before and after a rename has both names |  |
+| [folder-is-not-known-for-one-product](folder-is-not-known-for-one-product.md) | A folder that is one product is taken for a night's separate results |  |
+| [accept-misses-what-an-earlier-attempt-deleted](accept-misses-what-an-earlier-attempt-deleted.md) | After `weir accept`, a store's copy kept what an earlier attempt had deleted |  |
 | [folder-moved-from-another-node-loses-its-links](folder-moved-from-another-node-loses-its-links.md) | Links and empty folders were not saved if another node moved their folder |  |
 | [folder-reader-and-peer-wait-for-each-other](folder-reader-and-peer-wait-for-each-other.md) | A folder's reader and a task of its writer wait for each other |  |
 | [folder-reader-waits-for-its-own-reader](folder-reader-waits-for-its-own-reader.md) | A folder's reader waited for a task that was waiting for it |  |
@@ -390,7 +392,8 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [reader-cannot-remove-its-own-scratch-folder](reader-cannot-remove-its-own-scratch-folder.md) | A reader could not remove its own scratch folder |  |
 | [redirected-output-fails-after-its-input-is-freed](redirected-output-fails-after-its-input-is-freed.md) | An input was freed before the output that a shell had opened was committed |  |
 | [redirected-output-of-a-dead-task-commits-empty](redirected-output-of-a-dead-task-commits-empty.md) | The redirected output of a dead task was committed, empty |  |
-| [redone-work-leaves-an-empty-folder-unsaved](redone-work-leaves-an-empty-folder-unsaved.md) **(open)** | An empty folder stays unsaved when another command redoes a failed task's work |  |
+| [redone-work-leaves-an-empty-folder-unsaved](redone-work-leaves-an-empty-folder-unsaved.md) | An empty folder stays unsaved when another command redoes a failed task's work |  |
+| [s3-url-is-saved-to-a-local-folder](s3-url-is-saved-to-a-local-folder.md) | A URL in `save_to` was taken for a local folder |  |
 | [refused-folder-rename-fails-its-committed-files](refused-folder-rename-fails-its-committed-files.md) | A folder's rename that was refused failed the files in it |  |
 | [removed-file-keeps-its-link-count-under-a-lock](removed-file-keeps-its-link-count-under-a-lock.md) | A removed file kept its count of links under a lock |  |
 | [rename-in-a-deleted-store-mixes-two-saved-versions](rename-in-a-deleted-store-mixes-two-saved-versions.md) | A file that was renamed and back, and then deleted, was never saved |  |
