@@ -34,7 +34,7 @@ pub struct Work {
     pub accepted: u64,
     /// How many members its writer has removed since it fired, and has yet to put back.
     pub missing: u64,
-    /// Set if it was taken for whole while more could come: the newest attempt that this counted on.
+    /// Logs and snapshots of format 8 and before may set it. Nothing goes by it.
     #[serde(default, deserialize_with = "crate::added")]
     pub sealed_at: u64,
 }

@@ -20,7 +20,7 @@ const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct Args {
     /// Files to wait for until they are committed, ruled directories until they fire, and other folders
-    /// until the task that made them has ended and all in them is committed
+    /// until no more can come in them and all in them is committed
     #[arg(value_name = "PATH", required_unless_present = "saved")]
     paths: Vec<PathBuf>,
     /// Then wait until they are in their save_to folders. With no PATH, wait for all that is committed

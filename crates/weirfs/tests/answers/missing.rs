@@ -51,6 +51,8 @@ fn a_look_waits_for_a_scan_of_any_name() {
         let look = |test, path| waiting_reader(&cluster, path, &format!("test {test} {path}"));
         let scans = ["raw/orion", "raw/7.1", "raw/7.new"].map(|path| look("-d", path));
         let others = ["raw/STOP", "raw/ack1"].map(|path| look("! -e", path));
+        let why = cluster.weir(&["why", "raw/STOP"]).stdout;
+        assert!(why.contains("`await_folders = false`"), "{why}");
         let writer = started(&cluster, 0, "w", "mkdir raw/{orion,7.1,7.new}; echo; read -r");
         drop(scans.map(Running::succeeds));
         finish(writer);

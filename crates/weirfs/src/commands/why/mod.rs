@@ -133,16 +133,27 @@ impl Case<'_> {
     fn missing(&mut self) {
         let pipeline = &self.overview.rules.pipeline;
         self.say(format!("{} does not exist", self.path));
+        let look = |step| {
+            let end = pipeline.end_of_look(step, &self.path)?;
+            Some(format!("a look by step {} waits for it. {end}", text::safe(step)))
+        };
+        let steps = pipeline.step_names().into_iter();
+        let steps = steps.filter(|step| pipeline.is_only_a_folder(step, &self.path));
+        let looks = Vec::from_iter(steps.filter_map(look).take(FEW));
         let file_rule = pipeline.file_rule(&self.path).map(|rule| (rule.to_string(), &rule.writer));
         match file_rule
             .or(pipeline.dir_rule(&self.path).map(|rule| (rule.to_string(), &rule.writer)))
         {
-            None => self.say("no rule matches it, so nobody waits for it to appear"),
+            None if looks.is_empty() => {
+                self.say("no rule matches it, so nobody waits for it to appear")
+            }
+            None => self.say("no rule matches it"),
             Some((rule, writer)) => {
                 self.say(format!("rule {rule}"));
                 self.writer_step(writer.as_deref());
             }
         }
+        self.lines.extend(looks);
     }
 
     /// Explains why `step` has not produced something yet.
