@@ -216,9 +216,11 @@ impl<H: Host> Second<H> {
             return true;
         }
         let room_bytes = cx.host.room().bytes_for(Class::Home { rank: self.rank });
-        let margin = cx.node.closed.add(self.blob.size(), room_bytes);
-        self.closed_bytes = (margin != Margin::None).then(|| self.blob.size());
-        if margin == Margin::Tight && self.blob.size() > 0 {
+        // Another handle may be writing, and what is counted now must be taken off later.
+        let bytes = self.blob.size();
+        let margin = cx.node.closed.add(bytes, room_bytes);
+        self.closed_bytes = (margin != Margin::None).then_some(bytes);
+        if margin == Margin::Tight && bytes > 0 {
             self.lead(cx);
         }
         margin != Margin::None

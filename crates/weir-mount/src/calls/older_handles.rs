@@ -96,6 +96,8 @@ async fn may_follow(call: &Call, reader: &Arc<Handle>) -> bool {
         || pages::is_private(call, file);
     match is_own {
         true => reader.note_sharer(),
+        // Its `close` had only just been heard of.
+        false if file.handles().is_empty() => {}
         false => leave_behind(call, reader).await,
     }
     is_own

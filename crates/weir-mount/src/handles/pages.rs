@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use weir_core::GenId;
 
 use crate::handles::handle::{Content, Handle, OpenFile, Openers};
+use crate::handles::mappers::still_open;
 use crate::weak_collections::push_pruning;
 
 impl OpenFile {
@@ -105,8 +106,7 @@ impl OpenFile {
     /// read them without asking, so its task has failed.
     pub fn note_refill(&self) {
         let is_here = |it: &Arc<Handle>| it.file.node_id == self.node_id;
-        let behind = self.openers.left_behind.lock().clone();
-        for handle in behind.iter().filter_map(Weak::upgrade).filter(is_here) {
+        for handle in still_open(&self.openers.left_behind).into_iter().filter(is_here) {
             let path = self.named.path();
             handle.opener.task.fail(&format!(
                 "may have read old bytes of {path}, which has been written since it was opened; \

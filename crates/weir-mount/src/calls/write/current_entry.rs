@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use weir_core::{Entry, GenId, Kind, Name, Outcome, Query, Request, State};
+use weir_core::{Entry, File, GenId, Kind, Name, Outcome, Query, Request, State};
 use weir_node::awaiting::{Place, WANTED_FOR, await_settled, wanting_to_write};
 use weir_rules::{FileCommit, FileRule};
 
@@ -95,10 +95,20 @@ pub(crate) async fn free_entry(call: &Call, place: &Place) -> Result<Option<Entr
         );
         if call.wait(&place.path, Awaited::Cluster, settled).await?.is_err() {
             // Its create may have been answered, here, since the first look.
-            let is_here = call.fs.growing_files.contains(generation);
-            return if is_here { Ok(entry) } else { Err(Why::Busy.at(&place.path)) };
+            if call.fs.growing_files.contains(generation) {
+                return Ok(entry);
+            } else if !has_ended_here(call, place, generation).await? {
+                return Err(Why::Busy.at(&place.path));
+            }
         }
     }
+}
+
+/// Whether a generation looks like another node's only because it has ended here since the last look.
+pub(crate) async fn has_ended_here(call: &Call, place: &Place, id: GenId) -> Result<bool> {
+    let grows = |file: &File| file.current.id == id && file.current.state == State::Growing;
+    Ok(call.fs.node.incarnation() == Some(id.home)
+        && !call.entry_at(place).await?.as_ref().and_then(Entry::file).is_some_and(grows))
 }
 
 /// Refuses a change in place of a file that has another name.

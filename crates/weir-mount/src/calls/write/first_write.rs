@@ -149,6 +149,9 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
             }
         }
         let of = &file.current;
+        if of.state == State::Growing && current_entry::has_ended_here(call, &place, of.id).await? {
+            continue;
+        }
         let (origin, end) = match (edit, committed_bytes(of)) {
             (Edit::Resize(0), _) => (Origin::Emptied { creates: false }, 0),
             // gfortran writes from the start, and cuts off the rest afterwards. Others may go on to ask
