@@ -25,6 +25,8 @@ pub(crate) enum Change {
     SucceededAt(Arc<str>, Option<u64>),
     Nights(Arc<str>, crate::night::Nights),
     Fenced(crate::TaskId, Option<Arc<str>>),
+    /// With none, the task is forgotten.
+    Sealed(crate::TaskId, Vec<crate::Sealed>),
 }
 
 impl Change {

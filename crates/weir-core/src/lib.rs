@@ -6,7 +6,7 @@
 //! | `client` | What every node does: join, hold a lease, find leaders, ask them, audit its copies |
 //! | `view` | Local copies of the roster and of directories, and the tree that pushes them |
 //! | `group` | What a voter does: apply the log, and as leader serve requests and replace voters |
-//! | `root` | The root group's state (members, rules, steps) and its leader's duties |
+//! | `root` | The root group's state (members, rules, steps, queues) and its leader's duties |
 //! | `shard` | A shard's state (names, commits, holders) and its leader's duties |
 //! | `encoding` | How messages and stored values become bytes, and how their types may grow |
 //! | `entries`, `packed` | How shards and views keep a directory's entries small |
@@ -36,6 +36,7 @@ mod node;
 mod outbox;
 mod output;
 mod packed;
+mod queue;
 mod racks;
 mod request;
 mod root;
@@ -61,6 +62,7 @@ pub use made_from::MadeFrom;
 pub use message::Message;
 pub use night::{Note, Work};
 pub use node::{Core, Footprint};
+pub use queue::*;
 pub use racks::Racks;
 pub use request::*;
 pub use roster::*;

@@ -384,6 +384,9 @@ pub struct Following {
     pub edition: u32,
     #[serde(default, deserialize_with = "crate::added")]
     pub racks: crate::Racks,
+    /// The outputs that retired nodes were to commit. See [`Roster::sealed`](crate::Roster::sealed).
+    #[serde(default, deserialize_with = "crate::added")]
+    pub sealed: Vec<crate::Sealed>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -457,6 +460,8 @@ pub enum RootOp {
         task: TaskId,
         cause: Arc<str>,
     },
+    /// Changes the queue of this step.
+    Queue(Arc<str>, crate::QueueOp),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -536,6 +541,8 @@ pub enum Query {
     Retired(ShardId, Incarnation),
     /// Answered with [`Outcome::Leftovers`].
     Leftovers(ShardId, crate::LeftoverQuery),
+    /// About the queue of a step.
+    Queue(crate::QueueQuery),
 }
 
 /// How a request ended.
@@ -608,6 +615,7 @@ pub enum Outcome {
     Replaced(bool),
     Place(DirId, Name),
     Leftovers(Box<crate::LeftoverPage>),
+    Orders(Box<crate::Orders>),
 }
 
 /// When a lock was granted, in versions of its shard.
@@ -752,6 +760,7 @@ impl Request {
                 | Query::Peers(_)
                 | Query::Running(_)
                 | Query::FailedTasks { .. }
+                | Query::Queue(_)
                 | Query::RootSettled,
             ) => GroupId::Root,
             Self::Query(Query::Sync(topic)) => topic.group(),

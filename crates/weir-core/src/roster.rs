@@ -33,6 +33,10 @@ pub struct Roster {
     /// nothing more. Each cause completes "it …".
     #[serde(default, deserialize_with = "crate::added")]
     pub fenced: BTreeMap<TaskId, Arc<str>>,
+    /// The outputs of each attempt of `weir work` whose node was lost between its success and its word
+    /// that they had committed. Shards commit these in place of failing them.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub sealed: BTreeMap<crate::TaskId, Vec<crate::Sealed>>,
     /// How far a node's view has come.
     #[serde(skip)]
     pub version: u64,
@@ -124,6 +128,12 @@ impl PartialEq for Rules {
     }
 }
 
+impl StepState {
+    pub fn has_ended(self) -> bool {
+        matches!(self, Self::Succeeded | Self::Failed)
+    }
+}
+
 impl Member {
     pub fn is_live(&self) -> bool {
         matches!(self.standing, Standing::Up | Standing::Draining)
@@ -184,6 +194,8 @@ impl Roster {
             Change::Nights(name, nights) => _ = self.nights.insert(name.clone(), nights.clone()),
             Change::Fenced(task, None) => _ = self.fenced.remove(task),
             Change::Fenced(task, Some(cause)) => _ = self.fenced.insert(*task, cause.clone()),
+            Change::Sealed(task, outputs) if outputs.is_empty() => _ = self.sealed.remove(task),
+            Change::Sealed(task, outputs) => _ = self.sealed.insert(*task, outputs.clone()),
             Change::Entry(..) | Change::Entries(_) | Change::Info(_) | Change::Progress(..) => {}
         }
     }
@@ -200,6 +212,7 @@ impl Roster {
             .extend(self.nights.iter().map(|(name, it)| Change::Nights(name.clone(), it.clone())));
         changes
             .extend(self.fenced.iter().map(|(task, it)| Change::Fenced(*task, Some(it.clone()))));
+        changes.extend(self.sealed.iter().map(|(task, it)| Change::Sealed(*task, it.clone())));
         let successes = self.succeeded_at.iter();
         changes.extend(successes.map(|(name, at)| Change::SucceededAt(name.clone(), Some(*at))));
         changes

@@ -36,6 +36,9 @@ pub struct Launch {
     pub waits_for_retries: bool,
     #[serde(default)]
     pub setting: Setting,
+    /// Set if `weir work` has started it.
+    #[serde(default)]
+    pub claim: Option<crate::Claim>,
 }
 
 /// What a task was given besides its command line.
@@ -152,6 +155,9 @@ pub struct Ending {
     /// Whether it is known to have read nothing from its standard input.
     #[serde(default)]
     pub has_left_input: bool,
+    /// Set if `weir work` has started it.
+    #[serde(default)]
+    pub attempt: Option<Box<crate::AttemptEnd>>,
 }
 
 /// A task that failed or was lost, and whose place no repeat has taken.
@@ -192,7 +198,7 @@ impl Launch {
     ) -> Self {
         let of_step = digest(0, [step.as_bytes()]);
         let (key, family) = match &id {
-            Some(id) => (digest(!of_step, [&id[..]]), Some(of_step)),
+            Some(id) => (task_key(step, id), Some(of_step)),
             None => {
                 let of_command = digest(of_step, command.iter().map(|word| &word[..]));
                 // Slurm gives rank 0 to a job's script too, and a login has none.
@@ -206,7 +212,7 @@ impl Launch {
             command.clear();
         }
         let setting = Setting::default();
-        Self { key, family, id, rank, command, dir, waits_for_retries: false, setting }
+        Self { key, family, id, rank, command, dir, waits_for_retries: false, claim: None, setting }
     }
 
     /// Tasks of one step that have the same name are one task: its id, or else its command line,
@@ -300,6 +306,11 @@ impl FailedTask {
 
 fn bytes_of<'a>(words: impl IntoIterator<Item = &'a Name>) -> usize {
     words.into_iter().map(|word| word.len() + 1).sum()
+}
+
+/// The [`Launch::key`] of a task with an id.
+pub(crate) fn task_key(step: &str, id: &[u8]) -> u64 {
+    digest(!digest(0, [step.as_bytes()]), [id])
 }
 
 /// A hash that is the same in every release, since logs hold it.

@@ -9,6 +9,7 @@ use rustc_hash::FxHashSet;
 
 use super::Around;
 use super::machine::{Command, Machine, State};
+use super::polls::Polls;
 use super::publisher::Publisher;
 use super::seats::Seats;
 use crate::change::Change;
@@ -64,6 +65,7 @@ pub(super) struct Leader {
     /// The syncs that have been confirmed, each with the version by then. One waits for the renames
     /// out of its directory, since another shard may already have shown their new names.
     syncs: Vec<(NodeId, RequestId, Topic, u64)>,
+    polls: Polls,
     full_until: Duration,
     /// Those that are yet to be sent, and since when the first has waited.
     replies: (Vec<(NodeId, Reply)>, Duration),
@@ -92,6 +94,7 @@ impl Leader {
             confirming: Vec::new(),
             round: 0,
             syncs: Vec::new(),
+            polls: Polls::default(),
             full_until: Duration::ZERO,
             replies: Default::default(),
         }
@@ -257,6 +260,11 @@ impl Leader {
         }
         self.answer_reads(replica, machine, around);
         self.answer_syncs(machine, around.out);
+        if let State::Root(root) = &machine.state {
+            for (node, id, answer) in self.polls.take_due(root, around.out) {
+                self.reply(node, Reply { id, answer, version: 0, names: Vec::new() }, around.out);
+            }
+        }
         self.propose(replica) | self.confirm_reads(replica)
     }
 
@@ -336,6 +344,11 @@ impl Leader {
                     if let Request::Query(Query::Sync(topic)) = ask.request =>
                 {
                     self.syncs.push((node, ask.id, topic, machine.clock))
+                }
+                (Read::Query(node, ref ask), ..)
+                    if let Request::Query(Query::Queue(query)) = &ask.request =>
+                {
+                    self.polls.add(node, ask.id, query.clone(), around.out)
                 }
                 (Read::Query(node, ask), ..) => {
                     let answer = self.query(&ask, replica, machine, around);

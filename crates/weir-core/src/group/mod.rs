@@ -3,6 +3,7 @@
 mod dormancy;
 mod leader;
 mod machine;
+mod polls;
 mod publisher;
 mod restart;
 mod seats;

@@ -3,6 +3,7 @@
 mod leases;
 mod marks;
 mod node_death;
+mod queues;
 mod steps;
 mod successes;
 mod unmended;
@@ -33,10 +34,19 @@ pub(crate) struct Root {
     steps: Steps,
     #[serde(default, deserialize_with = "crate::added")]
     pub marks: marks::Marks,
+    #[serde(default, deserialize_with = "crate::added")]
+    queues: queues::Queues,
 }
 
 impl Root {
-    pub fn apply(&mut self, op: RootOp, output: &mut Output) -> Answer {
+    pub fn apply(&mut self, mut op: RootOp, output: &mut Output) -> Answer {
+        let event = self.admit(&mut op)?;
+        let outcome = self.carry_out(op, output)?;
+        self.follow_event(event, output);
+        Ok(outcome)
+    }
+
+    fn carry_out(&mut self, op: RootOp, output: &mut Output) -> Answer {
         let mut outcome = Outcome::Done;
         match op {
             RootOp::Apply { rules } => self.set_rules(rules, output)?,
@@ -118,6 +128,7 @@ impl Root {
                 self.marks.done(task, shard, moved);
                 return Ok(outcome);
             }
+            RootOp::Queue(step, op) => return self.apply_queue(step, op, output).map(|()| outcome),
             RootOp::ForgetIdleSteps => {
                 for step in self.steps.idle(&self.roster.rules.pipeline) {
                     self.steps.forget(&step);
@@ -212,15 +223,17 @@ impl Root {
     }
 
     fn publish_step(&mut self, name: Arc<str>, output: &mut Output) {
-        let state = self.steps.state(&name, &self.roster.rules.pipeline);
+        let state = self.step_state(&name);
+        let has_credit = match self.queues.is_working(&name) {
+            true => state == StepState::Succeeded,
+            false => self.steps.has_credit(&name),
+        };
         let is_new = self.roster.step(&name) != state;
         match self.roster.succeeded_at.contains_key(&name) {
             false if is_new && state == StepState::Succeeded => {
                 self.change(Change::SucceededAt(name.clone(), Some(output.version)), output)
             }
-            true if !self.steps.has_credit(&name) => {
-                self.change(Change::SucceededAt(name.clone(), None), output)
-            }
+            true if !has_credit => self.change(Change::SucceededAt(name.clone(), None), output),
             _ => {}
         }
         if is_new {
@@ -249,7 +262,9 @@ impl Root {
     }
 
     pub fn step_reports(&self) -> BTreeMap<Arc<str>, StepReport> {
-        self.steps.reports(&self.roster.rules.pipeline)
+        let mut reports = self.steps.reports(&self.roster.rules.pipeline);
+        self.report_queues(&mut reports);
+        reports
     }
 
     pub fn check_over(&self, attempt: u64) -> Result<(), Refusal> {
@@ -261,7 +276,10 @@ impl Root {
     }
 
     pub fn check_maker(&self, maker: Attempt) -> Result<(), Refusal> {
-        self.steps.check_maker(maker)
+        self.steps.check_maker(maker).map_err(|refusal| match refusal {
+            Refusal::Invalid(_) if self.is_trying(maker) => Refusal::Busy { home: Incarnation(0) },
+            refusal => refusal,
+        })
     }
 
     pub fn check_peers_over(&self, attempt: u64) -> Result<(), Refusal> {
@@ -273,7 +291,7 @@ impl Root {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.steps.heap_bytes()
+        self.steps.heap_bytes() + self.queues.heap_bytes()
     }
 
     fn live_member(&self, incarnation: Incarnation) -> Option<&Member> {
@@ -290,6 +308,7 @@ impl Root {
     }
 
     fn set_member(&mut self, member: Member, output: &mut Output) {
+        self.lose_workers(&member, output);
         self.steps.lose(&member, &self.roster.rules.pipeline, output.version);
         self.change(Change::Member(member), output);
         let lost = self.roster.fenced.keys().filter(|&&task| !self.steps.is_running(task));

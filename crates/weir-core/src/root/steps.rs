@@ -269,6 +269,15 @@ impl Steps {
         self.steps.entry(name).or_default().finished = Some(succeeded);
     }
 
+    /// The verdict of `weir finish`.
+    pub fn finished(&self, name: &str) -> Option<bool> {
+        self.steps.get(name)?.finished
+    }
+
+    pub fn has_running(&self, name: &str) -> bool {
+        self.steps.get(name).is_some_and(|step| step.running > 0)
+    }
+
     /// Starts these steps afresh, or all if none is named.
     pub fn reset(&mut self, names: &[Arc<str>], version: u64) {
         for (name, step) in &mut self.steps {

@@ -20,11 +20,16 @@ impl Shard {
 
     pub(super) fn follow(
         &mut self,
-        following: Following,
+        mut following: Following,
         output: &mut Output,
     ) -> Result<(), Refusal> {
         if following.version <= self.following.version {
             return Ok(());
+        }
+        // As if their home had asked just before its retirement. Most are of other shards.
+        for it in std::mem::take(&mut following.sealed) {
+            let holders = [it.generation.home, it.second];
+            drop(self.commit(it.generation, it.sum, holders, it.mtime_ns, output));
         }
         let new_rules = following.rules_version != self.rules.version;
         let (mut is_judged_anew, old_rules) = (false, self.rules.pipeline.clone());
@@ -140,7 +145,7 @@ impl Following {
         self.floors.values().fold(0, |sum, (_, floor)| floor.0.wrapping_add(sum))
     }
 
-    pub(super) fn of(roster: &Roster, version: u64, at_ns: i64) -> Self {
+    pub(crate) fn of(roster: &Roster, version: u64, at_ns: i64) -> Self {
         let draining =
             roster.members.values().filter(|member| member.standing == Standing::Draining);
         Self {
@@ -156,6 +161,7 @@ impl Following {
             at_ns,
             edition: 5,
             racks: roster.racks(),
+            sealed: roster.sealed.values().flatten().cloned().collect(),
         }
     }
 }

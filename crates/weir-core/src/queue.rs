@@ -1,0 +1,167 @@
+//! What the workers of `weir work` and the root group say to each other.
+//!
+//! A step has one *queue* of matches. One of its workers, the *scout*, reports what matches. The root
+//! group gives each match to a worker as a *claim*, under which that worker starts one attempt.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Attempt, Entry, GenId, Incarnation, Kind, Name, NodeId, Sum, TaskId, digest};
+
+/// One `weir work`, for one incarnation of its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WorkerId(pub TaskId);
+
+/// Tells one generation, directory or link from every other, whatever its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version(pub u64);
+
+/// What a task of `weir work` is started under.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub number: u64,
+    /// The pattern of `--each`.
+    pub each: Arc<str>,
+}
+
+/// An output that two nodes hold whole, and that commits if its attempt's success is logged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sealed {
+    pub generation: GenId,
+    pub sum: Sum,
+    pub second: Incarnation,
+    pub mtime_ns: Option<i64>,
+}
+
+/// What an attempt's node adds to its [`Ending`](crate::Ending).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AttemptEnd {
+    /// All its outputs, if it has succeeded. [`QueueOp::Committed`] must follow.
+    pub sealed: Vec<Sealed>,
+    /// The version of its match that it opened. The claimed one may have been replaced by then.
+    pub opened: Option<Version>,
+    /// Another step's file or directory, whose failure it met.
+    pub failed_input: Option<Name>,
+}
+
+/// What the scout has seen at a path that matches.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub path: Name,
+    pub version: Version,
+    pub condition: Condition,
+    /// The nodes that have its bytes.
+    pub near: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Ready,
+    /// A directory whose rule has yet to fire.
+    Unfired,
+    Failed,
+    /// Dropped by its `keep` rule, so it will never be reported again.
+    Freed,
+    Gone,
+}
+
+/// What has become of an input whose failure an attempt met.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InputState {
+    Sound,
+    Awaited,
+    /// It is still failed or missing, and its writer step has ended.
+    Hopeless,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum QueueOp {
+    /// `sources` are the steps that write what `each` matches. A worker joins again when they change.
+    Join { worker: WorkerId, each: Arc<str>, slots: u32, sources: Vec<Arc<str>> },
+    /// Its claims that have not started go back, and use up no attempt.
+    Leave(WorkerId),
+    /// As `Leave`, if this claim has not started.
+    Return(WorkerId, u64),
+    /// These attempts of the worker's, by number, have been waiting for other tasks.
+    Stalled(WorkerId, Vec<u64>),
+    /// From the scout. Refused unless the number is the present [`Scouting::round`].
+    Report(u64, Report),
+    /// This attempt has begun to wait for a directory, and gives its slot up.
+    Park(TaskId),
+    /// It wants its slot back: see [`QueueQuery::Slot`].
+    Resume(TaskId),
+    /// An attempt is about to commit or move these to paths that match. They are no matches.
+    Own(Vec<Version>),
+    /// The sealed outputs of this attempt no longer grow. With a cause, one could not commit.
+    Committed(TaskId, Option<String>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Report {
+    /// Oldest first.
+    Seen(Vec<Sighting>),
+    /// All that matched when this round began has been reported in it.
+    Surveyed,
+    Input(Name, InputState),
+}
+
+/// The leader keeps these waiting until it has news, or for some seconds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum QueueQuery {
+    /// Answered with [`Outcome::Orders`](crate::Outcome::Orders). The number is the last [`Orders::news`].
+    /// Refused with [`Refusal::NotFound`](crate::Refusal::NotFound) if the worker has left.
+    Orders(Arc<str>, WorkerId, u64),
+    /// Refused with [`Refusal::Changed`](crate::Refusal::Changed) while this attempt lacks a slot.
+    Slot(Arc<str>, TaskId),
+    /// Refused likewise while the match of this attempt is still being tried.
+    Tried(Attempt),
+}
+
+/// What a worker is to do.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Orders {
+    /// It grows whenever there is something new for this worker.
+    pub news: u64,
+    /// Its claims that have not started, by number.
+    pub claims: Vec<(u64, Name)>,
+    pub scouting: Option<Scouting>,
+    pub verdict: Option<Verdict>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Scouting {
+    /// In each round, the scout starts afresh from views that are up to date.
+    pub round: u64,
+    /// The inputs that matches wait for.
+    pub inputs: Vec<(Name, InputState)>,
+    /// The outputs of each successful attempt whose node was lost before it said that they had committed.
+    pub orphans: Vec<(TaskId, Vec<GenId>)>,
+}
+
+/// How a step has ended.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub succeeded: u64,
+    pub given_up: u64,
+    /// The first few of those, each with a clause that says why.
+    pub causes: Vec<(Name, String)>,
+    /// What `weir finish` said, if that ended it.
+    pub finished: Option<bool>,
+    /// A step that writes its input and has failed, so that matches may be missing.
+    pub failed_source: Option<Arc<str>>,
+}
+
+impl Version {
+    pub fn of_file(id: GenId) -> Self {
+        Self(digest(id.home.0, [&id.serial.to_le_bytes()[..]]))
+    }
+
+    pub fn of(entry: &Entry) -> Self {
+        match &entry.kind {
+            Kind::File(file) => Self::of_file(file.current.id),
+            Kind::Dir(dir) => Self(digest(!dir.maker.0, [&dir.serial.to_le_bytes()[..]])),
+            Kind::Symlink(_) | Kind::Pipe => Self(entry.inode),
+        }
+    }
+}

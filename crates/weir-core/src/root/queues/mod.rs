@@ -1,0 +1,387 @@
+//! The queues of `weir work`, and how they follow tasks, steps and members.
+//!
+//! An attempt's outputs commit all or none. Its node has two copies of each sealed, and logs them here
+//! with its success. It then commits them. If it is lost first, the entry that retires it puts them in
+//! the roster, and each shard commits them in the entry in which it would have failed them.
+
+mod dispatch;
+mod queue;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use self::queue::{Queue, Slot, Stage, Worker};
+use super::Root;
+use crate::change::Change;
+use crate::output::Output;
+use crate::{
+    Answer, Attempt, AttemptEnd, Launch, Member, Orders, Outcome, QueueOp, QueueQuery, Refusal,
+    Report, RootOp, Scouting, StepReport, StepState, TaskId, Verdict, WorkerId,
+};
+
+/// How many of the matches that were given up a worker is told of.
+const CAUSES_TOLD: usize = 20;
+/// About what a match takes in memory, before and after its success.
+const OPEN_BYTES: usize = 320;
+const DONE_BYTES: usize = 32;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Queues(BTreeMap<Arc<str>, Queue>);
+
+/// What a request means for the queues, if it is not refused.
+pub(super) enum Event {
+    Starts(Arc<str>, u64, TaskId, bool),
+    Ends(TaskId, Result<(), String>, AttemptEnd),
+    Reset(Vec<Arc<str>>),
+    Other,
+}
+
+impl Queues {
+    pub fn heap_bytes(&self) -> usize {
+        let bytes =
+            |it: &Queue| it.open.len() * OPEN_BYTES + (it.done.len() + it.own.len()) * DONE_BYTES;
+        self.0.values().map(bytes).sum()
+    }
+
+    pub fn is_working(&self, step: &str) -> bool {
+        self.0.get(step).is_some_and(Queue::is_in_use)
+    }
+
+    fn of_task(&mut self, task: TaskId) -> Option<(&mut Queue, u64)> {
+        self.0.values_mut().find_map(|queue| queue.key_of(task).map(|key| (queue, key)))
+    }
+}
+
+impl Root {
+    /// Refuses a start under a claim that is void, and takes out of `op` what is for the queues.
+    pub(super) fn admit(&self, op: &mut RootOp) -> Result<Event, Refusal> {
+        Ok(match op {
+            RootOp::StartTask { task, step, launch: Some(launch) } if launch.id.is_some() => {
+                self.check_claim(step, launch, *task)?;
+                Event::Starts(step.clone(), launch.key, *task, launch.claim.is_some())
+            }
+            RootOp::EndTask { task, succeeded, ending } => {
+                let result = if *succeeded { Ok(()) } else { Err(ending.cause.clone()) };
+                let end = ending.attempt.take();
+                if result.is_ok() && end.is_some() && !self.may_succeed(*task, end.as_deref()) {
+                    return Err(Refusal::Invalid(
+                        "worked on a match that another task has taken".into(),
+                    ));
+                }
+                Event::Ends(*task, result, end.map(|end| *end).unwrap_or_default())
+            }
+            RootOp::Reset { steps } => Event::Reset(steps.clone()),
+            _ => Event::Other,
+        })
+    }
+
+    fn check_claim(&self, step: &str, launch: &Launch, task: TaskId) -> Result<(), Refusal> {
+        let claimed = self.queues.0.get(step).and_then(|queue| queue.claims.get(&launch.key));
+        let problem = match (&launch.claim, claimed) {
+            (Some(claim), Some(it))
+                if it.number == claim.number
+                    && it.task.is_none()
+                    && it.worker.is_some_and(|worker| worker.0.node == task.node) =>
+            {
+                return Ok(());
+            }
+            (Some(_), _) => "its claim has been taken back",
+            (None, Some(it)) if it.sealed.is_some() => {
+                "`weir work` is committing the outputs of this very task"
+            }
+            (None, _) => return Ok(()),
+        };
+        Err(Refusal::Invalid(problem.into()))
+    }
+
+    /// Not if another task has taken its claim over, or what it has read has had a success.
+    fn may_succeed(&self, task: TaskId, end: Option<&AttemptEnd>) -> bool {
+        self.queues.0.values().any(|queue| {
+            let opened = end.and_then(|end| end.opened.as_ref());
+            queue.key_of(task).is_some_and(|key| opened.is_none() || queue.done.get(&key) != opened)
+        })
+    }
+
+    /// Comes after every request that has taken effect.
+    pub(super) fn follow_event(&mut self, event: Event, output: &mut Output) {
+        let pipeline = self.roster.rules.pipeline.clone();
+        match event {
+            Event::Starts(step, key, task, has_claim) => {
+                if let Some(queue) = self.queues.0.get_mut(&step) {
+                    if !has_claim {
+                        queue.claim(key, None, Slot::Held);
+                    }
+                    let claim = queue.claims.get_mut(&key);
+                    claim.into_iter().for_each(|it| it.task = Some((task, output.version)));
+                }
+            }
+            Event::Ends(task, result, end) => match (self.queues.of_task(task), result) {
+                (Some((queue, key)), Ok(())) => queue.succeed(key, end),
+                (Some((queue, key)), Err(cause)) => {
+                    queue.fail(key, cause, end, pipeline.attempts(&queue.step))
+                }
+                (None, _) => {}
+            },
+            Event::Reset(steps) => {
+                let queues = self.queues.0.values_mut();
+                queues
+                    .filter(|it| steps.is_empty() || steps.contains(&it.step))
+                    .for_each(Queue::reset);
+            }
+            Event::Other => {}
+        }
+        // The end of one step may end the next, whatever the order of their names.
+        while self.advance_queues(output) {}
+    }
+
+    /// True if a step's state has changed.
+    fn advance_queues(&mut self, output: &mut Output) -> bool {
+        let mut has_changed = false;
+        for step in Vec::from_iter(self.queues.0.keys().cloned()) {
+            let is_finished = self.steps.finished(&step).is_some();
+            let (Some(queue), roster) = (self.queues.0.get_mut(&step), &self.roster) else {
+                continue;
+            };
+            let mut states = queue.sources.iter().map(|source| roster.step(source));
+            queue.follow(!queue.sources.is_empty() && states.all(StepState::has_ended));
+            if is_finished {
+                queue.recall(|_| true);
+            }
+            queue.dispatch(!is_finished);
+            let before = roster.step(&step);
+            self.publish_step(step.clone(), output);
+            has_changed |= self.roster.step(&step) != before;
+            let has_ended = self.has_verdict(&step);
+            if let Some(queue) = self.queues.0.get_mut(&step)
+                && std::mem::replace(&mut queue.has_ended, has_ended) != has_ended
+            {
+                Vec::from_iter(queue.workers.keys().copied())
+                    .into_iter()
+                    .for_each(|it| queue.tell(Some(it)));
+            }
+        }
+        has_changed
+    }
+
+    /// The state of any step.
+    pub(super) fn step_state(&self, step: &str) -> StepState {
+        let counted = self.steps.state(step, &self.roster.rules.pipeline);
+        let Some(queue) = self.queues.0.get(step).filter(|it| it.is_in_use()) else {
+            return counted;
+        };
+        let is_counted_out = queue.sources.is_empty() && counted == StepState::Succeeded;
+        if self.steps.finished(step).is_some() {
+            counted
+        } else if queue.is_idle()
+            && !self.steps.has_running(step)
+            && (queue.is_closed || is_counted_out)
+        {
+            let is_whole = queue.open.is_empty() && self.failed_source(queue).is_none();
+            if is_whole { StepState::Succeeded } else { StepState::Failed }
+        } else if queue.spent > 0 || queue.workers.is_empty() && counted == StepState::Troubled {
+            StepState::Troubled
+        } else {
+            StepState::Open
+        }
+    }
+
+    /// A step that has had only workers has a report too.
+    pub(super) fn report_queues(&self, reports: &mut BTreeMap<Arc<str>, StepReport>) {
+        for (step, _) in self.queues.0.iter().filter(|(_, queue)| queue.is_in_use()) {
+            let state = self.step_state(step);
+            let blank = StepReport { state, running: 0, succeeded: 0, failed: 0, unnamed_repeats: Default::default() };
+            reports.entry(step.clone()).or_insert(blank).state = state;
+        }
+    }
+
+    fn failed_source<'q>(&self, queue: &'q Queue) -> Option<&'q Arc<str>> {
+        queue.sources.iter().find(|source| self.roster.step(source) == StepState::Failed)
+    }
+
+    /// A worker that comes after the end looks for new matches before it goes.
+    fn has_verdict(&self, step: &str) -> bool {
+        self.queues.0.get(step).is_some_and(|it| it.is_surveyed && it.claims.is_empty())
+            && self.roster.step(step).has_ended()
+    }
+
+    /// Comes before the change that retires `member`'s earlier incarnations.
+    pub(super) fn lose_workers(&mut self, member: &Member, output: &mut Output) {
+        let (node, floor) = (member.incarnation.node(), member.floor());
+        let is_lost = |task: TaskId| task.node.node() == node && task.node < floor;
+        let mut orphans = Vec::new();
+        for queue in self.queues.0.values_mut() {
+            let workers = queue.workers.keys().copied().filter(|worker| is_lost(worker.0));
+            Vec::from_iter(workers).into_iter().for_each(|worker| queue.leave(worker));
+            let started = queue.claims.iter().filter_map(|(&key, it)| Some((key, it.task?.0)));
+            for (key, task) in Vec::from_iter(started.filter(|&(_, task)| is_lost(task))) {
+                match queue.claims[&key].sealed.clone() {
+                    Some(sealed) => {
+                        orphans.push(Change::Sealed(task, sealed));
+                        queue.tell(queue.scout);
+                    }
+                    None => {
+                        let cause = format!("its node {} was lost", member.host.name);
+                        let attempts = self.roster.rules.pipeline.attempts(&queue.step);
+                        queue.fail(key, cause, AttemptEnd::default(), attempts);
+                    }
+                }
+            }
+        }
+        orphans.into_iter().for_each(|change| self.change(change, output));
+    }
+
+    pub(super) fn apply_queue(
+        &mut self,
+        step: Arc<str>,
+        op: QueueOp,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        if let QueueOp::Join { worker, each, slots, sources } = op {
+            return self.add_worker(step, worker, each, slots, sources);
+        }
+        let queue = self.queues.0.get_mut(&step).ok_or(Refusal::NotFound)?;
+        match op {
+            QueueOp::Join { .. } => {}
+            QueueOp::Leave(worker) => queue.leave(worker),
+            QueueOp::Return(worker, number) => {
+                if queue.claims.values().any(|it| it.number == number && it.task.is_none()) {
+                    queue.leave(worker);
+                }
+            }
+            QueueOp::Stalled(worker, attempts) => {
+                for claim in queue.claims.values_mut().filter(|it| it.worker == Some(worker)) {
+                    claim.is_stalled = claim.task.is_some_and(|it| attempts.contains(&it.1));
+                }
+            }
+            QueueOp::Report(round, _) if round != queue.round => return Err(Refusal::Changed),
+            QueueOp::Report(_, Report::Seen(all)) => all.into_iter().for_each(|it| queue.see(it)),
+            QueueOp::Report(_, Report::Surveyed) => queue.surveyed(),
+            QueueOp::Report(_, Report::Input(path, state)) => queue.judge_input(&path, state),
+            QueueOp::Park(task) => queue.park(task),
+            QueueOp::Resume(task) => {
+                let claim = queue.claim_of(task).filter(|claim| claim.slot == Slot::Parked);
+                claim.into_iter().for_each(|claim| claim.slot = Slot::Wanted);
+            }
+            QueueOp::Own(versions) => queue.own.extend(versions),
+            QueueOp::Committed(task, failure) => {
+                let key = queue.key_of(task).filter(|key| queue.claims[key].sealed.is_some());
+                let attempts = self.roster.rules.pipeline.attempts(&step);
+                match (key.ok_or(Refusal::NotFound)?, failure) {
+                    (key, None) => queue.committed(key),
+                    (key, Some(cause)) => queue.fail(key, cause, AttemptEnd::default(), attempts),
+                }
+                if self.roster.sealed.contains_key(&task) {
+                    queue.tell(queue.scout);
+                    self.change(Change::Sealed(task, Vec::new()), output);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add_worker(
+        &mut self,
+        step: Arc<str>,
+        worker: WorkerId,
+        each: Arc<str>,
+        slots: u32,
+        sources: Vec<Arc<str>>,
+    ) -> Result<(), Refusal> {
+        let queue = self.queues.0.entry(step.clone()).or_default();
+        if queue.each != each && (!queue.workers.is_empty() || !queue.open.is_empty()) {
+            return Err(Refusal::Invalid(format!(
+                "step {step:?} works on {:?}; to change that, stop its workers and run `weir reset` for it",
+                queue.each
+            )));
+        }
+        if queue.each != each || queue.sources != sources {
+            (queue.step, queue.each, queue.sources, queue.is_closed) = (step, each, sources, false);
+            queue.begin_round();
+        }
+        let news = queue.tick();
+        queue.workers.insert(worker, Worker { slots, news });
+        Ok(())
+    }
+
+    /// See [`QueueQuery::Tried`].
+    pub fn is_trying(&self, attempt: Attempt) -> bool {
+        let mut queues = self.queues.0.values().filter(|it| attempt.is_of(&it.step));
+        queues.any(|it| it.is_trying(attempt.key) && self.steps.finished(&it.step).is_none())
+    }
+
+    /// Whether the answer to `query` is worth sending yet.
+    pub fn has_news(&self, query: &QueueQuery) -> bool {
+        match query {
+            QueueQuery::Orders(step, worker, news) => {
+                let worker = self.queues.0.get(step).and_then(|queue| queue.workers.get(worker));
+                worker.is_none_or(|worker| worker.news != *news)
+            }
+            QueueQuery::Slot(step, task) => self.queues.0.get(step).is_none_or(|queue| {
+                queue.key_of(*task).is_none_or(|key| {
+                    let claim = &queue.claims[&key];
+                    // The attempts of a worker that has left have no slots to share.
+                    claim.slot == Slot::Held
+                        || claim.worker.is_none_or(|it| !queue.workers.contains_key(&it))
+                })
+            }),
+            QueueQuery::Tried(attempt) => !self.is_trying(*attempt),
+        }
+    }
+
+    pub fn answer_queue(&self, query: &QueueQuery) -> Answer {
+        match query {
+            QueueQuery::Orders(step, worker, _) => {
+                let orders = self.queues.0.get(step).and_then(|queue| self.orders(queue, *worker));
+                orders.map(|it| Outcome::Orders(it.into())).ok_or(Refusal::NotFound)
+            }
+            _ if self.has_news(query) => Ok(Outcome::Done),
+            _ => Err(Refusal::Changed),
+        }
+    }
+
+    fn orders(&self, queue: &Queue, worker: WorkerId) -> Option<Orders> {
+        let idle =
+            queue.claims.iter().filter(|(_, it)| it.worker == Some(worker) && it.task.is_none());
+        let mut claims =
+            Vec::from_iter(idle.map(|(key, it)| (it.number, queue.open[key].seen.path.clone())));
+        claims.sort_unstable();
+        let orphans = self.roster.sealed.iter().filter(|(task, _)| queue.key_of(**task).is_some());
+        let scouting = (queue.scout == Some(worker)).then(|| Scouting {
+            round: queue.round,
+            inputs: queue.blocked.iter().map(|(path, it)| (path.clone(), it.0)).collect(),
+            orphans: orphans
+                .map(|(&task, all)| (task, all.iter().map(|it| it.generation).collect()))
+                .collect(),
+        });
+        let verdict = queue.has_ended.then(|| self.verdict(queue));
+        Some(Orders { news: queue.workers.get(&worker)?.news, claims, scouting, verdict })
+    }
+
+    fn verdict(&self, queue: &Queue) -> Verdict {
+        let causes = queue.open.values().take(CAUSES_TOLD).map(|found| {
+            let cause = match &found.stage {
+                Stage::Spent => {
+                    format!("attempt {} failed: {}", found.failed_on.len(), found.cause)
+                }
+                Stage::Blocked(input) => format!("its input {input} has failed, or will not come"),
+                _ if found.seen.condition == crate::Condition::Failed => "it has failed".into(),
+                _ => "`weir finish` ended the step first".into(),
+            };
+            (found.seen.path.clone(), cause)
+        });
+        Verdict {
+            succeeded: queue.succeeded,
+            given_up: queue.open.len() as u64,
+            causes: causes.collect(),
+            finished: self.steps.finished(&queue.step),
+            failed_source: self.failed_source(queue).cloned(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod nights;
+#[cfg(test)]
+mod tests;

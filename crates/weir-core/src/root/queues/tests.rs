@@ -1,0 +1,212 @@
+//! Each rule of a queue by itself, on a root group with no log around it.
+
+use super::*;
+use crate::{
+    Claim, Condition, Ending, Host, Incarnation, InputState, Membership, Name, NodeId, Sighting,
+    Version,
+};
+
+/// Step `s` works on what step `in` writes.
+pub(super) struct Bench {
+    pub root: Root,
+    version: u64,
+}
+
+pub(super) fn sighting(path: &str, version: u64, condition: Condition) -> Sighting {
+    Sighting { path: path.into(), version: Version(version), condition, near: Vec::new() }
+}
+
+impl Bench {
+    pub fn new() -> Self {
+        let mut bench = Self { root: Root::default(), version: 1 };
+        let found = Membership::Found { shards: vec![Vec::new()], rules: "".into() };
+        bench.apply(RootOp::Membership(found)).unwrap();
+        bench
+    }
+
+    pub fn apply(&mut self, op: RootOp) -> Answer {
+        self.version += 1;
+        self.root.apply(op, &mut Output { version: self.version, ..Output::default() })
+    }
+
+    pub fn tell(&mut self, op: QueueOp) -> Answer {
+        self.apply(RootOp::Queue("s".into(), op))
+    }
+
+    /// On a new incarnation of `node`, which retires its last.
+    pub fn worker(&mut self, node: u16, slots: u32) -> WorkerId {
+        let (node, nonce, edition) = (NodeId(node), self.version, crate::ROOT_EDITION);
+        let after = self.root.roster.members.get(&node).map(|it| it.incarnation);
+        let host = Host { name: format!("n{}", node.0), ..Host::default() };
+        let join = Membership::Join { node, nonce, after, host, at_ns: 0, edition };
+        let Ok(Outcome::Joined(node)) = self.apply(RootOp::Membership(join)) else { panic!() };
+        let worker = WorkerId(TaskId { node, serial: 0 });
+        self.join(worker, slots);
+        worker
+    }
+
+    pub fn join(&mut self, worker: WorkerId, slots: u32) {
+        let (each, sources) = ("*/*".into(), vec!["in".into()]);
+        self.tell(QueueOp::Join { worker, each, slots, sources }).unwrap();
+    }
+
+    pub fn retire(&mut self, incarnation: Incarnation) {
+        self.apply(RootOp::Membership(Membership::Retire { incarnation, at_ns: 0 })).unwrap();
+    }
+
+    pub fn orders(&self, worker: WorkerId) -> Option<Orders> {
+        self.root.orders(&self.root.queues.0["s"], worker)
+    }
+
+    pub fn start(
+        &mut self,
+        worker: WorkerId,
+        (number, path): (u64, Name),
+    ) -> Option<(TaskId, Attempt)> {
+        let mut launch = Launch::new("s", Some(path), Vec::new(), Vec::new(), Name::default());
+        launch.claim = Some(Claim { number, each: "*/*".into() });
+        let task = TaskId { serial: self.version, ..worker.0 };
+        match self.apply(RootOp::StartTask { task, step: "s".into(), launch: Some(launch) }) {
+            Ok(Outcome::Started(started)) => Some((task, started.attempt)),
+            _ => None,
+        }
+    }
+
+    pub fn end(&mut self, task: TaskId, succeeded: bool, end: AttemptEnd) -> Answer {
+        let ending = Ending { attempt: Some(end.into()), ..Ending::default() };
+        self.apply(RootOp::EndTask { task, succeeded, ending })
+    }
+
+    pub fn end_input(&mut self, succeeded: bool) {
+        self.apply(RootOp::Finish { step: "in".into(), succeeded }).unwrap();
+    }
+
+    fn report(&mut self, report: Report) {
+        self.tell(QueueOp::Report(self.root.queues.0["s"].round, report)).unwrap();
+    }
+
+    fn see(&mut self, condition: Condition, paths: &[&str]) {
+        self.report(Report::Seen(paths.iter().map(|path| sighting(path, 1, condition)).collect()));
+    }
+
+    fn offered(&self, worker: WorkerId) -> Vec<String> {
+        self.orders(worker).unwrap().claims.iter().map(|it| it.1.to_string()).collect()
+    }
+
+    /// Starts the worker's one claim, which must be of `path`.
+    #[track_caller]
+    fn run(&mut self, worker: WorkerId, path: &str) -> (TaskId, Attempt) {
+        assert_eq!(self.offered(worker), [path]);
+        self.start(worker, self.orders(worker).unwrap().claims.remove(0)).unwrap()
+    }
+
+    #[track_caller]
+    fn run_to_end(&mut self, worker: WorkerId, path: &str, succeeded: bool) {
+        let (task, _) = self.run(worker, path);
+        self.end(task, succeeded, AttemptEnd::default()).unwrap();
+    }
+
+    fn has_slot(&self, task: TaskId) -> bool {
+        self.root.has_news(&QueueQuery::Slot("s".into(), task))
+    }
+}
+
+#[test]
+fn the_oldest_scan_comes_first_whatever_its_name() {
+    let mut bench = Bench::new();
+    let worker = bench.worker(0, 1);
+    bench.see(Condition::Ready, &["9/a", "10/a", "9/b"]);
+    ["9/a", "9/b", "10/a"].into_iter().for_each(|path| bench.run_to_end(worker, path, true));
+}
+
+#[test]
+fn a_match_goes_to_its_bytes_and_its_retry_waits_for_another_node() {
+    let mut bench = Bench::new();
+    let [far, near] = [0, 1].map(|node| bench.worker(node, 1));
+    let seen = Sighting { near: vec![NodeId(1)], ..sighting("1/a", 1, Condition::Ready) };
+    bench.report(Report::Seen(vec![seen, sighting("1/b", 1, Condition::Ready)]));
+    let (other, _) = bench.run(far, "1/b");
+    bench.run_to_end(near, "1/a", false);
+    assert!(bench.offered(near).is_empty());
+    bench.end(other, true, AttemptEnd::default()).unwrap();
+    bench.run_to_end(far, "1/a", false);
+    bench.run_to_end(near, "1/a", false);
+    assert_eq!(bench.root.roster.step("s"), StepState::Troubled);
+    assert!(bench.offered(near).is_empty() && bench.offered(far).is_empty());
+}
+
+#[test]
+fn an_older_retry_runs_beside_newer_attempts_only_while_those_wait() {
+    let mut bench = Bench::new();
+    let [lost, left] = [0, 1].map(|node| bench.worker(node, 1));
+    bench.see(Condition::Ready, &["1/a", "2/a", "3/a"]);
+    bench.run(lost, "1/a");
+    let (_, newer) = bench.run(left, "2/a");
+    bench.retire(lost.0.node);
+    assert!(bench.offered(left).is_empty());
+    bench.tell(QueueOp::Stalled(left, vec![newer.number])).unwrap();
+    bench.run_to_end(left, "1/a", true);
+    assert!(bench.offered(left).is_empty());
+}
+
+#[test]
+fn a_directory_holds_no_slot_until_it_fires() {
+    let mut bench = Bench::new();
+    let worker = bench.worker(0, 1);
+    bench.see(Condition::Unfired, &["cal/1"]);
+    let (first, _) = bench.run(worker, "cal/1");
+    bench.see(Condition::Ready, &["cal/2"]);
+    let (second, _) = bench.run(worker, "cal/2");
+    bench.see(Condition::Ready, &["cal/1"]);
+    assert!(bench.has_slot(second) && !bench.has_slot(first));
+    bench.tell(QueueOp::Park(second)).unwrap();
+    bench.tell(QueueOp::Resume(second)).unwrap();
+    assert!(bench.has_slot(first) && !bench.has_slot(second));
+}
+
+#[test]
+fn a_failed_input_uses_up_no_attempt_and_is_given_up_with_its_writer() {
+    let mut bench = Bench::new();
+    let worker = bench.worker(0, 1);
+    bench.see(Condition::Ready, &["1/a"]);
+    for state in [InputState::Sound; 5].into_iter().chain([InputState::Awaited]) {
+        let (task, attempt) = bench.run(worker, "1/a");
+        let end = AttemptEnd { failed_input: Some("gains".into()), ..AttemptEnd::default() };
+        bench.end(task, false, end).unwrap();
+        assert!(bench.offered(worker).is_empty() && bench.root.is_trying(attempt));
+        bench.report(Report::Input("gains".into(), state));
+    }
+    bench.end_input(true);
+    bench.see(Condition::Ready, &["1/a"]);
+    bench.report(Report::Surveyed);
+    assert_eq!(bench.root.roster.step("s"), StepState::Open);
+    bench.report(Report::Input("gains".into(), InputState::Hopeless));
+    assert_eq!(bench.orders(worker).unwrap().verdict.unwrap().given_up, 1);
+    assert_eq!(bench.root.roster.step("s"), StepState::Failed);
+}
+
+#[test]
+fn a_success_counts_for_the_version_that_it_read() {
+    let mut bench = Bench::new();
+    let worker = bench.worker(0, 1);
+    bench.see(Condition::Ready, &["1/a"]);
+    let (task, _) = bench.run(worker, "1/a");
+    bench
+        .end(task, true, AttemptEnd { opened: Some(Version(2)), ..AttemptEnd::default() })
+        .unwrap();
+    assert!(bench.offered(worker).is_empty());
+    bench.report(Report::Seen(vec![sighting("1/a", 2, Condition::Ready)]));
+    assert!(bench.offered(worker).is_empty());
+    bench.report(Report::Seen(vec![sighting("1/a", 3, Condition::Ready)]));
+    bench.run(worker, "1/a");
+}
+
+#[test]
+fn a_step_whose_source_has_failed_does_not_succeed() {
+    let mut bench = Bench::new();
+    let worker = bench.worker(0, 1);
+    bench.end_input(false);
+    bench.report(Report::Surveyed);
+    assert_eq!(bench.root.roster.step("s"), StepState::Failed);
+    assert_eq!(bench.orders(worker).unwrap().verdict.unwrap().failed_source, Some("in".into()));
+}
