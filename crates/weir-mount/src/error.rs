@@ -109,6 +109,8 @@ pub(crate) enum Why {
     Busy,
     #[error("another step is writing it; `weir wait` waits for its commit")]
     OfOtherStep,
+    #[error("another task is writing it, and a task of `weir work` must write its files alone")]
+    OfAttempt,
     #[error(
         "bytes of a streamed file are final once written; \
          with `stream = false` a program may go back and rewrite them"
@@ -179,7 +181,9 @@ impl Why {
             | Self::Refused(Refusal::CatalogFull | Refusal::CrossShard | Refusal::Invalid(_)) => {
                 Harm::None
             }
-            Self::Busy | Self::OfOtherStep | Self::Refused(Refusal::Changed) => Harm::Rival,
+            Self::Busy | Self::OfOtherStep | Self::OfAttempt | Self::Refused(Refusal::Changed) => {
+                Harm::Rival
+            }
             Self::Linked
             | Self::Rewrite
             | Self::Complete
@@ -221,7 +225,7 @@ impl Why {
             Self::Stale(_) | Self::Outdated => libc::ESTALE,
             Self::Remnant => libc::ENOTCONN,
             Self::Deadlock(_) => libc::EDEADLK,
-            Self::Busy | Self::OfOtherStep => libc::EBUSY,
+            Self::Busy | Self::OfOtherStep | Self::OfAttempt => libc::EBUSY,
             Self::Linked | Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,
             Self::TooManyWaiting(_) => libc::ENOMEM,

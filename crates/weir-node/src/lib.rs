@@ -26,6 +26,7 @@ mod removals;
 mod replacing;
 mod restore;
 mod save;
+pub mod scout;
 mod shell;
 mod standby;
 mod tasks;

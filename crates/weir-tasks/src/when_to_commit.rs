@@ -16,6 +16,8 @@
 //! | none | as `"exit"`, or it is closed and another task waits for it | as `"exit"` |
 //! | `after` | it is closed, and those files are committed | a task of its has failed |
 //!
+//! An attempt of `weir work` *reserves* its files. Under any rule, those are judged only when it has ended.
+//!
 //! While it is in doubt how one of its writers ended, it does not commit, and fails with any of its
 //! tasks. A streamed file with a hole fails where it would commit.
 
@@ -59,6 +61,8 @@ pub enum Event {
     TaskJoined {
         is_in_run: bool,
     },
+    /// Its task is an attempt of `weir work`.
+    Reserved,
     /// With a clause such as "exited with status 1", if badly.
     TaskEnded(Option<Arc<str>>),
     /// A process has ended with it open, and its status is not known.
@@ -99,6 +103,7 @@ pub struct Growth {
     doubts: u32,
     task_mishap: Option<Arc<str>>,
     is_in_run: bool,
+    is_reserved: bool,
     is_deleted: bool,
     step_ended: bool,
     prerequisites_met: bool,
@@ -118,6 +123,7 @@ impl Growth {
             doubts: 0,
             task_mishap: None,
             is_in_run: false,
+            is_reserved: false,
             is_deleted: false,
             step_ended: false,
             prerequisites_met: false,
@@ -143,6 +149,7 @@ impl Growth {
                 self.tasks_running -= 1;
                 self.task_mishap = self.task_mishap.take().or(mishap);
             }
+            Event::Reserved => self.is_reserved = true,
             Event::Doubted => self.doubts += 1,
             Event::Cleared => self.doubts -= 1,
             Event::Renamed(_) if self.is_deleted => {}
@@ -185,9 +192,13 @@ impl Growth {
             && (is_in_doubt
                 || self.terms.outlasts_tasks
                 || self.terms.commit == FileCommit::Exit
+                || self.is_reserved()
                 || self.outlives_its_tasks())
         {
             return Some(Err(format!("its task {mishap}")));
+        }
+        if self.is_reserved() && !is_over {
+            return None;
         }
         let is_met = match self.terms.commit {
             FileCommit::Close => is_closed,
@@ -208,6 +219,9 @@ impl Growth {
             FileCommit::Exit => is_over || is_closed && self.terms.is_unruled && seen.is_wanted,
         };
         let is_met = is_met && (is_over || !self.terms.outlasts_tasks);
+        if !is_met && self.is_reserved() {
+            return Some(Err("its rule was not met when its task of `weir work` ended".into()));
+        }
         (is_met && !is_in_doubt).then(|| match self.terms.shape.streamed && seen.has_hole {
             true => Err("it is streamed, and was closed with an unwritten range; \
                              with `stream = false` a hole reads as zeros"
@@ -223,6 +237,11 @@ impl Growth {
 
     pub fn are_prerequisites_met(&self) -> bool {
         self.prerequisites_met
+    }
+
+    /// Whether it is to commit together with the other outputs of an attempt.
+    pub fn is_reserved(&self) -> bool {
+        self.is_reserved && !self.is_deleted
     }
 
     pub fn is_held(&self) -> bool {
@@ -275,6 +294,7 @@ impl Growth {
             FileCommit::Bytes(wanted) => format!("{bytes} of its {wanted} bytes are written"),
             FileCommit::Closes(wanted) => format!("it has had {} of {wanted} closes", self.closes),
             _ if self.handles > 0 => "it is still open for writing".into(),
+            _ if self.is_reserved() => "it is closed, and its task is still running".into(),
             FileCommit::Close => "it is closed".into(),
             FileCommit::Exit => "it is closed, and its task is still running".into(),
             FileCommit::After(_) => {

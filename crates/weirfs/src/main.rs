@@ -33,7 +33,7 @@ use clap::{CommandFactory, Parser};
 
 use commands::{
     accept, check, doctor, down, init, ls, manual, members, report, retries, rm, run, salvage,
-    status, steer, top, up, wait, why,
+    status, steer, top, up, wait, why, work,
 };
 
 /// A distributed in-memory file layer that lets a pipeline's steps run at once
@@ -62,6 +62,8 @@ enum Command {
     Up(up::Args),
     /// Run a command as a task of a step
     Run(run::Args),
+    /// Run a command for each file or directory that matches, with other workers, and retry it
+    Work(work::Args),
     /// Inside a task, say what it will read, to have that brought to its node as it is written
     WillRead(run::WillReadArgs),
     /// Show the nodes, the files, the steps and what is stalled
@@ -121,7 +123,8 @@ enum Command {
 
 fn main() -> ExitCode {
     let Cli { cluster, command } = Cli::parse();
-    let failure = if matches!(command, Command::Run(_)) { run::FAILED } else { 1 };
+    let failure =
+        if matches!(command, Command::Run(_) | Command::Work(_)) { run::FAILED } else { 1 };
     dispatch(&cluster, command).unwrap_or_else(|error| {
         let message = format!("{error:#}");
         eprintln!(
@@ -135,6 +138,7 @@ fn main() -> ExitCode {
 fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
     match command {
         Command::Run(args) => return run::run(dir, args),
+        Command::Work(args) => return work::run(dir, args),
         Command::WillRead(args) => run::will_read(dir, args),
         Command::Node(args) => server::run(dir, args),
         Command::Demo(args) => weir_bench::demo(args, &std::env::current_exe()?),

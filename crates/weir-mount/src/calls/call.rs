@@ -314,14 +314,26 @@ impl Call {
         let earlier = resumed.remove(&self.tid).map(|(_, earlier)| earlier);
         let earlier = earlier.filter(|earlier| earlier.what == what && earlier.is_recent());
         let began = earlier.as_ref().map_or_else(Instant::now, |earlier| earlier.began);
+        let work = self.process().task.work.get().filter(|_| awaited == Awaited::Directory);
         let future = async {
             match awaited {
+                Awaited::Directory if let Some(work) = work => tokio::select! {
+                    biased;
+                    ended = future => ended,
+                    never = Box::pin(work.park(&self.fs.node)) => never,
+                },
                 Awaited::Missing | Awaited::Directory => future.await,
                 _ => wanting(&self.fs.node, path, future).await,
             }
         };
         let limited = within(path, limit, began.elapsed(), future);
         let interrupted = match self.wait(path, awaited, limited).await {
+            Ok(Ok(ended)) if let Some(work) = work => {
+                return self
+                    .wait(path, Awaited::Cluster, work.resume(&self.fs.node))
+                    .await
+                    .map(|()| ended);
+            }
             Ok(ended) => return ended,
             Err(interrupted) => interrupted,
         };

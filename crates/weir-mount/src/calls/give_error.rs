@@ -42,6 +42,15 @@ fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
         step: process.task.step.clone(),
         pid: process.pid,
     });
+    if let Some(work) = process.task.work.get() {
+        use weir_node::awaiting::Why::{NeverFired, StepFailed, StepTroubled};
+        if let Why::Failed(_)
+        | Why::MemberFailed
+        | Why::Unmet(StepFailed(_) | StepTroubled(_) | NeverFired(_)) = error.why
+        {
+            work.failed_input.get_or_init(|| path.clone());
+        }
+    }
     let fails = match harm {
         Harm::None => false,
         // Outside `weir run` there is no step to say that its programs notice these.

@@ -1,6 +1,7 @@
 //! What the server and weir's own commands ask of the mount.
 
-pub mod blocked;
+pub mod attempt;
+mod blocked;
 mod fence;
 pub mod mount;
 mod outcome;

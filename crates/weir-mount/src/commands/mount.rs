@@ -17,7 +17,7 @@ use crate::fuse::pruning::Pruning;
 use crate::fuse::session::{self, Options};
 use crate::growing::night_record::FileEvent;
 use crate::growing::room::{self, Refusals};
-use crate::waits::waiters::Wait;
+use crate::waits::waiters::{Awaited, Wait};
 
 /// What one step's programs have moved through this mount.
 #[derive(Clone, Debug)]
@@ -91,6 +91,23 @@ impl Mount {
             Wait { path, step, task: process.task.key, pid, awaited, waited: since.elapsed() }
         };
         waiting.collect::<Vec<_>>().into_iter().map(describe).collect()
+    }
+
+    /// The numbers of `step`'s attempts of `weir work` with a call that has waited this long for others.
+    pub fn stalled_attempts(&self, step: &str, waited: std::time::Duration) -> Vec<u64> {
+        let waits = self
+            .waits()
+            .into_iter()
+            .filter(|it| it.waited >= waited && it.awaited != Awaited::Cluster);
+        let waiting = Vec::from_iter(waits.map(|wait| wait.task));
+        let tasks = self.fs.callers.tasks.iter();
+        let stalled = tasks.filter(|it| {
+            waiting.contains(&it.key) && it.work.get().is_some_and(|work| *work.step == *step)
+        });
+        let mut numbers =
+            Vec::from_iter(stalled.filter_map(|it| Some(it.identity.attempt?.number)));
+        numbers.sort_unstable();
+        numbers
     }
 
     /// `weir run` has passed `signal` on to process `pid`.

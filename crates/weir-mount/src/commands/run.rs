@@ -11,6 +11,7 @@ use weir_node::awaiting::WANTED_FOR;
 use weir_node::coverage::mark;
 
 use crate::calls::names::saving;
+use crate::commands::attempt::Outputs;
 use crate::commands::fence::{self, Fence};
 use crate::commands::outcome::{report, settle_success, shortened};
 use crate::commands::redirected::{Redirected, count_input, date_folders, printed_in_mount};
@@ -21,6 +22,7 @@ use crate::growing::file::GrowingFile;
 use crate::tasks::earlier::Earlier;
 use crate::tasks::identity::Identity;
 use crate::tasks::task::{ENDED_AT_ONCE, TaskReport, TaskState};
+use crate::tasks::work::Work;
 
 /// How a task's command ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +88,9 @@ impl Task {
         );
         if launch.id.is_some() {
             state.earlier.get_or_init(|| Earlier::of(&started).into());
+        }
+        if let Some((claim, path)) = launch.claim.clone().zip(launch.id.clone()) {
+            state.work.get_or_init(|| Work::new(id, step.clone(), path, claim.each).into());
         }
         state.gatherer.get_or_init(|| fs.node.gatherer(step.clone()));
         count_input(&fs, &state, pid).await;
@@ -159,7 +164,11 @@ impl Task {
         let misled = self.state.failure();
         self.state.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
-        let mut unfinished = self.settle(self.growing_files()).await;
+        let (files, work) = (self.growing_files(), self.state.work.get());
+        let sealed =
+            work.map(|it| Outputs::seal(&self.fs, &self.state, it, files.clone(), end.mishap()));
+        let outputs = OptionFuture::from(sealed.map(Box::pin)).await;
+        let mut unfinished = if outputs.is_some() { Vec::new() } else { self.settle(files).await };
         if end == TaskEnd::Exited(0) && misled.is_none() {
             join_all(unfinished.iter().map(|it| self.leave(it))).await;
         }
@@ -189,12 +198,15 @@ impl Task {
         // The root group is not told of these, so they stay if this node is lost.
         let held = held.map(|held| (held, std::mem::take(&mut read)));
         let is_provisional = report.ok && !unfinished.is_empty();
-        let ending = Ending {
+        let mut ending = Ending {
             read: if report.ok && !is_provisional { read.clone() } else { Vec::new() },
             is_provisional,
             has_left_input,
             ..self.ending(end, &report)
         };
+        if let Some(outputs) = &outputs {
+            ending.attempt = Some(outputs.ending(report.ok, &ending.cause).await.into());
+        }
         if !report.ok {
             self.state.gate.shut().await;
         }
@@ -203,6 +215,8 @@ impl Task {
             report.cause = self.state.failure().map(|cause| format!("it {cause}"));
         } else if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
             report.ok = false;
+            OptionFuture::from(outputs.as_ref().map(|it| it.abort("was not counted as a success")))
+                .await;
             report.cause = Some(match refusal {
                 Refusal::Invalid(cause) => {
                     fence::stop(&self.fs, &self.state, self.id, &cause).await;
@@ -210,6 +224,11 @@ impl Task {
                 }
                 refusal => format!("it was counted as lost: {refusal}"),
             });
+        }
+        if let Some(outputs) = outputs.filter(|_| report.ok)
+            && let Err(cause) = outputs.commit().await
+        {
+            (report.ok, report.cause) = (false, Some(cause));
         }
         if report.ok {
             self.fs.callers.remnants.succeeded(self.tag);

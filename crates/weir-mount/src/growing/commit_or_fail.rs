@@ -17,6 +17,10 @@ use crate::tasks::task::{ENDED_AT_ONCE, TaskState};
 
 impl GrowingFile {
     pub async fn log(self: Arc<Self>, table: Arc<GrowingFiles>, decided: Ending) {
+        // An attempt's outputs wait for each other, so they cannot take turns.
+        if decided.is_ok() && self.attempt().is_some() {
+            return self.log_now(&table, decided).await;
+        }
         let task = self.first_task();
         let (turns, pace) = match decided {
             Ok(()) => (task.as_ref().map(|task| &task.turns_to_commit), &table.commits),
@@ -77,7 +81,15 @@ impl GrowingFile {
         if !self.is_deleted() {
             Box::pin(self.log_inputs(node, &place.path)).await?;
         }
-        self.writer.commit(Some(self.mtime_ns.load(Relaxed))).await.map(drop)
+        let (mtime_ns, attempt) = (Some(self.mtime_ns.load(Relaxed)), self.attempt());
+        let Some(work) = attempt.as_ref().and_then(|task| task.work.get()) else {
+            return self.writer.commit(mtime_ns).await.map(drop);
+        };
+        tokio::select! {
+            biased;
+            cause = work.await_failure() => Err(Refusal::Invalid(cause.to_string())),
+            ended = self.writer.commit_after(mtime_ns, |sealed| work.await_success(sealed)) => ended.map(drop),
+        }
     }
 
     /// Has its commit at `path` free what its tasks have opened of the files that are kept until then.

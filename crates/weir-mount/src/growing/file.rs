@@ -259,7 +259,8 @@ impl GrowingFile {
 
     /// Whether a `close` can meet its rule before its task has ended.
     pub fn commits_on_a_close(&self) -> bool {
-        self.state.borrow().growth.terms().commit != FileCommit::Exit
+        let growth = &self.state.borrow().growth;
+        growth.terms().commit != FileCommit::Exit && !growth.is_reserved()
     }
 
     /// `None` if it is too late.

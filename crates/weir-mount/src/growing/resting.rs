@@ -125,6 +125,7 @@ impl GrowingFile {
             && growth.handles() == 0
             && growth.terms().commit == FileCommit::Exit
             && !growth.is_deleted()
+            && !growth.is_reserved()
             && suspects.is_empty()
             && borrowers.is_empty()
             && tasks.len() == 1;

@@ -17,6 +17,16 @@ impl GrowingFile {
         self.has_task(|task| task.key == process.task.key) || self.has_author(process)
     }
 
+    /// Whether `task` must not join its writers: an attempt's outputs are its alone.
+    pub fn excludes(&self, task: &TaskState) -> bool {
+        self.state.borrow().excludes(task)
+    }
+
+    /// The attempt of `weir work` whose success it waits for.
+    pub fn attempt(&self) -> Option<Arc<TaskState>> {
+        self.first_task().filter(|task| task.work.get().is_some() && !self.is_deleted())
+    }
+
     /// Whether several tasks write it.
     pub fn is_shared(&self) -> bool {
         self.state.borrow().tasks.len() > 1
@@ -92,6 +102,13 @@ impl Hold {
         self.0.update(|state| {
             state.add_author(process);
             if state.tasks.iter().all(|known| known.key != task.key) {
+                if state.excludes(task) {
+                    let cause =
+                        "a task of `weir work` must write its files alone, through its own mount";
+                    state.tell(Event::Failed(cause.into()));
+                } else if task.work.get().is_some() {
+                    state.tell(Event::Reserved);
+                }
                 has_joined = !state.tasks.is_empty();
                 state.tasks.reserve_exact(1);
                 state.tasks.push(task.clone());
@@ -112,6 +129,14 @@ impl Hold {
 }
 
 impl State {
+    fn excludes(&self, task: &TaskState) -> bool {
+        let is_attempt = task.work.get().is_some();
+        let mut others = self.tasks.iter().filter(|other| other.key != task.key);
+        !self.growth.is_deleted()
+            && (task.is_foreign_attempt()
+                || others.any(|other| is_attempt || other.work.get().is_some()))
+    }
+
     /// A task that has failed commits nothing more.
     fn heed(&mut self, task: &TaskState) {
         if let Some(cause) = task.failure() {

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use dashmap::DashMap;
 use weir_process::life::Life;
-use weir_process::remnants::{Remnants, step_of_run};
+use weir_process::remnants::{Remnants, is_attempt, step_of_run};
 
 use crate::processes::process::{Bar, Process};
 use crate::tasks::task::{Guest, TaskState};
@@ -64,7 +64,11 @@ impl Callers {
     fn guest(self: &Arc<Self>, run: u32) -> Option<Arc<TaskState>> {
         let (task, tag) = (self.process(run).task.clone(), weir_process::tag::get(run).ok()?);
         if task.step.is_none() {
-            task.guest.get_or_init(|| Guest { tag, step: step_of_run(run) });
+            task.guest.get_or_init(|| Guest {
+                tag,
+                step: step_of_run(run),
+                is_attempt: is_attempt(run),
+            });
         }
         Some(task)
     }

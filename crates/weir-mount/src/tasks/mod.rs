@@ -11,3 +11,4 @@ pub mod stale;
 pub mod task;
 pub mod totals;
 pub mod views;
+pub(crate) mod work;

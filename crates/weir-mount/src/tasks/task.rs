@@ -58,6 +58,7 @@ pub(crate) struct Guest {
     pub tag: u64,
     /// It gets nothing of its step here but the policy.
     pub step: Option<String>,
+    pub is_attempt: bool,
 }
 
 /// What the mount keeps about a task.
@@ -66,6 +67,8 @@ pub(crate) struct TaskState {
     /// `None` outside `weir run`.
     pub step: Option<Arc<str>>,
     pub guest: OnceLock<Guest>,
+    /// Set if it is an attempt of `weir work`.
+    pub work: OnceLock<Box<crate::tasks::work::Work>>,
     /// How many steps come before its own.
     pub rank: u8,
     pub identity: Identity,
@@ -127,6 +130,7 @@ impl TaskState {
             key,
             step,
             guest: OnceLock::new(),
+            work: OnceLock::new(),
             rank,
             identity,
             earlier: OnceLock::new(),
@@ -214,6 +218,11 @@ impl TaskState {
         drop(ledger);
         let cause = format!("its task {cause}");
         growing_files.iter().for_each(|growing| growing.fail(&cause));
+    }
+
+    /// Whether it stands for an attempt of `weir work` that belongs to another node.
+    pub fn is_foreign_attempt(&self) -> bool {
+        self.guest.get().is_some_and(|guest| guest.is_attempt)
     }
 
     pub fn is_over(&self) -> bool {

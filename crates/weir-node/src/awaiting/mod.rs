@@ -5,6 +5,7 @@ mod new_rules;
 mod parts;
 mod paths;
 mod quiet;
+mod rewrites;
 mod source;
 mod unmet;
 mod walk;
@@ -16,6 +17,7 @@ pub use paths::{
     await_settled, await_whole, within,
 };
 pub use quiet::gone_quiet;
+pub use rewrites::await_rewrite;
 pub use source::{Source, TROUBLE_LIMIT};
 pub use unmet::{Unmet, Why};
 pub use walk::{Place, Walk, walk};

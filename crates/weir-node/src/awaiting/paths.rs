@@ -20,6 +20,7 @@ use crate::Node;
 use crate::awaiting::links::{MOST_LINKS, Target, await_target, follow};
 use crate::awaiting::new_rules::{changed, sources_changed};
 use crate::awaiting::parts;
+use crate::awaiting::rewrites::{await_member, await_rewrite};
 use crate::awaiting::source::Source;
 use crate::awaiting::unmet::{Result, Unmet, Why};
 use crate::awaiting::walk::{Place, Walk, walk};
@@ -79,6 +80,7 @@ async fn committed(node: &Node, path: &Name) -> Result<Option<(Place, weir_core:
         match settled.as_ref().and_then(|entry| entry.generation(current.id)) {
             Some(settled) if settled.is_lost() => return Err(Why::Lost.at(path)),
             Some(settled) => match &settled.state {
+                State::Failed(_) if Box::pin(await_rewrite(node, &place, settled)).await => {}
                 State::Failed(failure) => {
                     return Err(Why::Failed((&*failure.cause).into()).at(path));
                 }
@@ -318,10 +320,19 @@ pub async fn await_fired(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -
     let in_force = || node.pipeline().dir_rule(path).cloned();
     let mut rule = Some(rule.clone());
     while let Some(current) = &rule {
+        let fired = async {
+            loop {
+                let ended = fired_under(node, dir, path, current).await;
+                let is_broken = matches!(ended, Err(Unmet { why: Why::MemberFailed, .. }));
+                if !is_broken || !Box::pin(await_member(node, dir, path)).await {
+                    return ended;
+                }
+            }
+        };
         tokio::select! {
             biased;
             () = changed(node, &rule, in_force) => {}
-            ended = fired_under(node, dir, path, current) => return ended,
+            ended = fired => return ended,
         }
         rule = in_force();
     }

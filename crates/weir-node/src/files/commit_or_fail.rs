@@ -55,6 +55,15 @@ impl Writer {
     /// [`Refusal::NotFound`] means that the file was deleted. After [`Refusal::Retired`] only the
     /// catalog knows whether it was committed.
     pub async fn commit(&self, mtime_ns: Option<i64>) -> Result<Sum, Refusal> {
+        self.commit_after(mtime_ns, |_| async {}).await
+    }
+
+    /// The same, with a wait for `leave` between the two. That is asked again if the second is replaced.
+    pub async fn commit_after<F: Future<Output = ()>>(
+        &self,
+        mtime_ns: Option<i64>,
+        leave: impl Fn(weir_core::Sealed) -> F,
+    ) -> Result<Sum, Refusal> {
         let generation = self.id();
         let duties = self.node.0.replacing.take(generation);
         let (began, mut has_warned) = (Instant::now(), false);
@@ -76,6 +85,7 @@ impl Writer {
                 }
                 continue;
             }
+            leave(weir_core::Sealed { generation, sum, second, mtime_ns }).await;
             match self.log(ShardOp::Commit { generation, sum, second, mtime_ns }).await {
                 Ok(_) => {
                     let (second_us, log_us) =

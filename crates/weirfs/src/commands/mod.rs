@@ -19,3 +19,4 @@ pub mod top;
 pub mod up;
 pub mod wait;
 pub mod why;
+pub mod work;

@@ -75,6 +75,12 @@ pub struct Args {
     /// Send every file call through the mount, with no library preloaded
     #[arg(long, env = "WEIR_NO_PRELOAD", value_parser = clap::builder::FalseyValueParser::new())]
     no_preload: bool,
+    /// The number of the claim under which `weir work` starts it
+    #[arg(long, hide = true, requires_all = ["each", "task"])]
+    claim: Option<u64>,
+    /// That worker's pattern
+    #[arg(long, hide = true, requires = "claim")]
+    each: Option<String>,
     /// The command and its arguments. It finds the mount in WEIR_MOUNT
     #[arg(value_name = "CMD", required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
@@ -99,7 +105,7 @@ pub fn will_read(dir: &Path, args: WillReadArgs) -> Result<()> {
 }
 
 /// Each from the top of the mount.
-fn patterns(cluster: &Cluster, typed: &[PathBuf]) -> Result<Vec<String>> {
+pub(super) fn patterns(cluster: &Cluster, typed: &[PathBuf]) -> Result<Vec<String>> {
     let bytes: usize = typed.iter().map(|path| path.as_os_str().len()).sum();
     ensure!(
         typed.len() <= MOST_PATTERNS && bytes <= MOST_PATTERN_BYTES,
@@ -116,7 +122,7 @@ fn patterns(cluster: &Cluster, typed: &[PathBuf]) -> Result<Vec<String>> {
 
 pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     ensure!((1..=255).contains(&args.step.len()), "a step's name has from 1 to 255 bytes");
-    let is_fit = |id: &OsString| (1..=255).contains(&id.len());
+    let is_fit = |id: &OsString| (1..=255).contains(&id.len()) || args.claim.is_some();
     ensure!(args.task.as_ref().is_none_or(is_fit), "a task's ID has from 1 to 255 bytes");
     args.needs.iter().try_for_each(|need| setting::check(need))?;
     let cluster = Cluster::load(dir)?;
@@ -130,6 +136,8 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     }
     let input_position = setting::input_position();
     launch.waits_for_retries = args.wait_for_retries;
+    let claim = args.claim.zip(args.each.as_deref());
+    launch.claim = claim.map(|(number, each)| weir_core::Claim { number, each: each.into() });
     let begun: Result<Begun, String> =
         server.ask(&Begin { step: args.step.clone(), launch, will_read })?;
     let begun = begun.map_err(|refusal| anyhow!(refusal))?;
@@ -194,7 +202,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
 }
 
 /// A launcher's processes are not its descendants, so they would quietly be of no step.
-fn refuse_launchers(cluster: &Cluster, program: &OsString) -> Result<()> {
+pub(super) fn refuse_launchers(cluster: &Cluster, program: &OsString) -> Result<()> {
     let name = Path::new(program).file_name().and_then(|name| name.to_str()).unwrap_or_default();
     ensure!(
         !(name == "srun" || matches!(name, "mpirun" | "mpiexec") && !folder::is_local(cluster)),
@@ -223,7 +231,10 @@ fn tell(report: &Report) -> bool {
 }
 
 /// Only a node on this host has a socket that takes a connection.
-fn connect<'c>(cluster: &'c Cluster, name: Option<&str>) -> Result<(&'c NodeSpec, UnixStream)> {
+pub(super) fn connect<'c>(
+    cluster: &'c Cluster,
+    name: Option<&str>,
+) -> Result<(&'c NodeSpec, UnixStream)> {
     if let Some(name) = name {
         let node = folder::node_named(cluster, name)?;
         return match dial(node) {

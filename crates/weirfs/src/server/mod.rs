@@ -15,6 +15,7 @@ pub mod saved;
 mod tasks;
 mod trees;
 mod vitals;
+mod workers;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -196,6 +197,23 @@ async fn serve(
 }
 
 impl Server {
+    /// Refuses unless this node takes new tasks.
+    fn check_open(&self) -> Result<(), String> {
+        let spec = self.node.spec();
+        if self.node.roster(|roster| {
+            roster
+                .members
+                .get(&spec.id)
+                .is_some_and(|me| me.standing == weir_core::Standing::Draining)
+        }) {
+            return Err(format!("node {} is being drained; run the task on another", spec.name));
+        }
+        if self.is_leaving.load(std::sync::atomic::Ordering::SeqCst) {
+            return Err(format!("node {} is stopping", spec.name));
+        }
+        Ok(())
+    }
+
     /// Unmounts, leaves the cluster, and saves or discards this node's files. It happens once.
     async fn stop(&self, discard: bool) -> Result<()> {
         self.is_stopping.store(true, Ordering::SeqCst);

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
-use weir_core::{Launch, Standing, StepState};
+use weir_core::{Launch, StepState};
 use weir_mount::{Task, TaskEnd, TaskReport};
 use weir_rules::Pattern;
 
@@ -43,12 +43,10 @@ pub(super) async fn serve(server: Arc<Server>, listener: UnixListener) {
             Ok((socket, _)) => {
                 let server = server.clone();
                 tokio::spawn(async move {
-                    server.running_tasks.fetch_add(1, Ordering::SeqCst);
                     if let Err(error) = attend(&server, BufReader::with_capacity(256, socket)).await
                     {
                         tracing::debug!("a `weir run` hung up: {error}");
                     }
-                    server.running_tasks.fetch_sub(1, Ordering::SeqCst);
                 });
             }
             Err(error) => {
@@ -60,13 +58,27 @@ pub(super) async fn serve(server: Arc<Server>, listener: UnixListener) {
 }
 
 async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
-    let Begin { step, launch, will_read: patterns } = match receive(&mut socket).await? {
-        FirstLine::Begin(begin) => begin,
+    match receive(&mut socket).await? {
+        FirstLine::Begin(begin) => {
+            server.running_tasks.fetch_add(1, Ordering::SeqCst);
+            let ended = attend_run(server, socket, begin).await;
+            server.running_tasks.fetch_sub(1, Ordering::SeqCst);
+            ended
+        }
+        FirstLine::Enlist(enlist) => {
+            let admitted = check_caller(server, socket.get_ref()).map(drop);
+            Box::pin(super::workers::attend(server, socket, enlist, admitted)).await;
+            Ok(())
+        }
         FirstLine::WillRead(WillRead { patterns }) => {
             let answer = will_read(server, socket.get_ref(), &patterns);
-            return send(&mut socket, &answer).await;
+            send(&mut socket, &answer).await
         }
-    };
+    }
+}
+
+async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Result<()> {
+    let Begin { step, launch, will_read: patterns } = first;
     // A task that was given up while the node was not serving must not count as failed later.
     tokio::select! {
         () = server.node.serving() => {}
@@ -134,6 +146,26 @@ async fn begin(
     socket: &UnixStream,
 ) -> Result<Task, String> {
     let spec = server.node.spec();
+    let pid = check_caller(server, socket)?;
+    server.check_open()?;
+    if !weir_process::descriptors::has_room_for_task(socket) {
+        return Err(format!(
+            "node {} is short of file descriptors; run fewer tasks on it, \
+             or raise its server's limit (`ulimit -Hn`)",
+            spec.name
+        ));
+    }
+    server.check_mount().await.map_err(|error| format!("node {}: {error:#}", spec.name))?;
+    server
+        .mount
+        .begin_task(step, launch, pid as u32)
+        .await
+        .map_err(|refusal| format!("cannot start the task: {refusal}"))
+}
+
+/// Gives its process id.
+fn check_caller(server: &Server, socket: &UnixStream) -> Result<i32, String> {
+    let spec = server.node.spec();
     let caller = socket.peer_cred().map_err(|error| error.to_string())?;
     if !weir_net::trust::is_trusted(caller.uid()) {
         return Err(format!("node {} belongs to another user", spec.name));
@@ -142,27 +174,7 @@ async fn begin(
         .pid()
         .filter(|pid| *pid > 0)
         .ok_or("the server cannot see this process; run both in one PID namespace")?;
-    if server.node.roster(|roster| {
-        roster.members.get(&spec.id).is_some_and(|me| me.standing == Standing::Draining)
-    }) {
-        return Err(format!("node {} is being drained; run the task on another", spec.name));
-    }
-    if !weir_process::descriptors::has_room_for_task(socket) {
-        return Err(format!(
-            "node {} is short of file descriptors; run fewer tasks on it, \
-             or raise its server's limit (`ulimit -Hn`)",
-            spec.name
-        ));
-    }
-    if server.is_leaving.load(Ordering::SeqCst) {
-        return Err(format!("node {} is stopping", spec.name));
-    }
-    server.check_mount().await.map_err(|error| format!("node {}: {error:#}", spec.name))?;
-    server
-        .mount
-        .begin_task(step, launch, pid as u32)
-        .await
-        .map_err(|refusal| format!("cannot start the task: {refusal}"))
+    Ok(pid)
 }
 
 /// A mistyped step would quietly get none of its rules.

@@ -7,6 +7,7 @@ pub mod preload;
 pub mod setting;
 pub mod sight;
 pub mod supervise;
+pub mod worker;
 
 use std::fs::File;
 use std::io;
@@ -22,6 +23,7 @@ pub const SOCKET_NAME: &str = "control.sock";
 pub enum FirstLine {
     Begin(Begin),
     WillRead(WillRead),
+    Enlist(worker::Enlist),
 }
 
 /// The only line from `weir will-read`. The server answers with a `Result<(), String>`.

@@ -61,7 +61,17 @@ fn input() -> Stdin {
 
 /// Its standard output, if that is in a mount.
 pub fn output(cluster: &Cluster) -> Option<PathBuf> {
-    path_of(1).filter(|path| cluster.nodes.iter().any(|node| path.starts_with(&node.mount)))
+    in_mount(cluster, 1)
+}
+
+/// Whether its standard output or error is.
+pub fn prints_into_mount(cluster: &Cluster) -> bool {
+    in_mount(cluster, 1).or_else(|| in_mount(cluster, 2)).is_some()
+}
+
+fn in_mount(cluster: &Cluster, descriptor: u8) -> Option<PathBuf> {
+    path_of(descriptor)
+        .filter(|path| cluster.nodes.iter().any(|node| path.starts_with(&node.mount)))
 }
 
 /// This process's, with none of its launchers' variables.

@@ -19,7 +19,7 @@ use rustix::process::{
 use super::{Ending, Passed};
 
 /// Signals that ask a program to stop. A task that was passed one has failed.
-const TERMINATING: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM];
+pub const TERMINATING: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM];
 /// Signals that are about this process itself: its faults, and job control. All others are passed on,
 /// since a scheduler's warning may be any of them.
 const OWN: [Signal; 12] = {
@@ -165,7 +165,7 @@ fn reap(child: Pid, reaped: &mut VecDeque<(u32, i32)>) -> Option<Ending> {
 }
 
 /// Whether whoever started this process, such as `nohup`, wanted `signal` to do nothing.
-fn is_ignored(signal: i32) -> bool {
+pub fn is_ignored(signal: i32) -> bool {
     let mut action = MaybeUninit::<libc::sigaction>::zeroed();
     // SAFETY: with no new action this only fills in `action`, for which all zeros are valid too.
     unsafe {

@@ -190,9 +190,7 @@ impl Root {
     /// A step that has had only workers has a report too.
     pub(super) fn report_queues(&self, reports: &mut BTreeMap<Arc<str>, StepReport>) {
         for (step, _) in self.queues.0.iter().filter(|(_, queue)| queue.is_in_use()) {
-            let state = self.step_state(step);
-            let blank = StepReport { state, running: 0, succeeded: 0, failed: 0, unnamed_repeats: Default::default() };
-            reports.entry(step.clone()).or_insert(blank).state = state;
+            reports.entry(step.clone()).or_default().state = self.step_state(step);
         }
     }
 

@@ -147,7 +147,7 @@ impl Queue {
         self.spent -= u64::from(found.stage == Stage::Spent);
         let scan = found.seen.path.split().0;
         self.scans.get_mut(scan).into_iter().for_each(|(_, count)| *count -= 1);
- if self.scans.get(scan).is_some_and(|&(_, count)| count == 0) {
+        if self.scans.get(scan).is_some_and(|&(_, count)| count == 0) {
             self.scans.remove(scan);
         }
         if let Stage::Blocked(input) = &found.stage

@@ -1,5 +1,6 @@
 //! What a caller sees. That depends on its program, its task and its locks.
 
+pub(crate) mod attempts;
 pub mod guests;
 pub mod inputs;
 pub mod missing;

@@ -7,7 +7,7 @@ use weir_node::awaiting::Place;
 use weir_tasks::Terms;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{notes, places, retry, taking};
+use crate::calls::caller::{attempts, notes, places, retry, taking};
 use crate::calls::names::hard_links;
 use crate::calls::names::new_rule::{self, HeldBelow, may_change_rule, must_grow_again};
 use crate::calls::names::{make, remove, saving, thinning};
@@ -36,6 +36,7 @@ pub(crate) async fn rename(
         return Err(Why::OfOtherStep.at(&from.path));
     }
     notes::will_rename(call, &from, &to, &entry).await?;
+    Box::pin(attempts::will_move(call, &entry, &to.path)).await?;
     let replaced = replaced.filter(|_| !no_replace);
     let is_new = replaced.is_none();
     let mut below = match entry.kind {

@@ -59,9 +59,14 @@ impl Opening<'_> {
             && rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));
         let read = |pace| Some(Plan::Read(current.clone(), pace));
         Ok(match (growing, committed_bytes(current)) {
+            (Some(growing), _) if access.will_write() && growing.excludes(&call.process().task) => {
+                return Err(Why::OfAttempt);
+            }
             (Some(growing), _)
                 if access.will_write()
-                    || may_join && is_colleague(&growing)
+                    || may_join
+                        && is_colleague(&growing)
+                        && !growing.excludes(&call.process().task)
                     || sharing::shares(call, &growing) =>
             {
                 Some(Plan::Join(growing))

@@ -7,7 +7,7 @@ use weir_node::awaiting::Place;
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
-use crate::calls::caller::{retry, sharing};
+use crate::calls::caller::{attempts, retry, sharing};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{new_file, small};
 use crate::calls::{older_handles, pages};
@@ -107,6 +107,10 @@ pub(crate) async fn open_node(
 }
 
 fn note_source(call: &Call, Handle { file, .. }: &Handle) {
+    if let (Some(work), Content::Reader(reader)) = (call.process().task.work.get(), file.content())
+    {
+        work.note_opened(&file.named.path(), reader.reading.id());
+    }
     if let Some(version) = file.content().generation() {
         call.identity().sources.opened(&call.fs.node.pipeline(), file.named.path(), version);
     }
@@ -139,6 +143,13 @@ impl Opening<'_> {
             let wanted =
                 u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;
             call.permit(entry.meta.mode, wanted)?;
+            if !self.access.will_write()
+                && !self.in_create
+                && Box::pin(attempts::await_retried(call, &found, &entry)).await?
+            {
+                place = Some(found);
+                continue;
+            }
             let named = call.fs.inodes.named(found.clone(), &entry);
             match self.plan(&path, &entry, &file.current, rule).map_err(|why| why.at(&path))? {
                 Some(plan) => {

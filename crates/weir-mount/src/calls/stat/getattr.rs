@@ -8,7 +8,7 @@ use weir_rules::FileRule;
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
-use crate::calls::caller::{guests, inputs, missing, retry, sharing, whereabouts};
+use crate::calls::caller::{attempts, guests, inputs, missing, retry, sharing, whereabouts};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{folder_times, other_names, so_far};
@@ -169,6 +169,8 @@ pub(crate) async fn await_final(call: &Call, path: &Name) -> Result<Error> {
             {
                 await_size(call, &place, current.id, rule).await?;
             }
+            Walk::Found(place, entry)
+                if Box::pin(attempts::await_retried(call, &place, &entry)).await? => {}
             _ => return Ok(Error::plain(libc::ESTALE)),
         }
     }
@@ -244,6 +246,9 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
             }
             None => (entry, safe_bytes) = measure(call, named, id).await?,
         }
+    }
+    if need == Need::Final && Box::pin(attempts::await_retried(call, &place, &entry)).await? {
+        return Err(Box::pin(await_final(call, &place.path)).await?);
     }
     let size = match entry.generation(id) {
         found if waits && found.is_none_or(|found| found.state == State::Growing) => {

@@ -1,0 +1,129 @@
+//! The end of an attempt of `weir work`, whose outputs commit all or none. They are sealed first, then
+//! its success is logged, and only then do they commit. Core `root/queues` covers this node's loss.
+
+use std::sync::Arc;
+
+use futures_util::future::{join_all, try_join_all};
+use weir_core::{AttemptEnd, Kind, Name, QueueOp, Version};
+use weir_node::awaiting::{Walk, walk};
+
+use crate::fs::Fs;
+use crate::growing::file::GrowingFile;
+use crate::tasks::task::TaskState;
+use crate::tasks::work::Work;
+
+pub(super) struct Outputs<'t> {
+    fs: &'t Fs,
+    work: &'t Work,
+    files: Vec<Arc<GrowingFile>>,
+}
+
+impl<'t> Outputs<'t> {
+    /// For a task whose `files` have been told that it is over. Returns once two nodes hold each whole,
+    /// or all have failed.
+    pub async fn seal(
+        fs: &'t Fs,
+        state: &'t TaskState,
+        work: &'t Work,
+        mut files: Vec<Arc<GrowingFile>>,
+        mishap: Option<String>,
+    ) -> Self {
+        files.retain(|growing| !growing.is_deleted());
+        let outputs = Self { fs, work, files };
+        if let Some(mishap) = state.failure().as_deref().or(mishap.as_deref()) {
+            outputs.abort(mishap).await;
+        } else if let Err(cause) = outputs.try_to_seal().await {
+            state.fail(&cause);
+            outputs.abort(&cause).await;
+        }
+        outputs
+    }
+
+    /// An error completes "it …".
+    async fn try_to_seal(&self) -> Result<(), String> {
+        if self.work.opened.lock().is_some_and(|(_, has_mixed)| has_mixed) {
+            return Err(format!("opened two versions of {}", self.work.path));
+        }
+        try_join_all(self.files.iter().map(|growing| self.seal_one(growing))).await?;
+        let own = self.files.iter().filter(|growing| self.work.matches(&growing.named.path()));
+        let own = Vec::from_iter(own.map(|growing| Version::of_file(growing.id)));
+        if !own.is_empty() {
+            let told = self.fs.node.tell_queue(&self.work.step, QueueOp::Own(own)).await;
+            told.map_err(|refusal| format!("was counted as lost: {refusal}"))?;
+        }
+        Ok(())
+    }
+
+    async fn seal_one(&self, growing: &GrowingFile) -> Result<(), String> {
+        if growing.is_open() {
+            growing.released().await;
+        }
+        growing.judged().await;
+        growing.fail("it was still open when its task ended");
+        let mut sealed = self.work.sealed.subscribe();
+        tokio::select! {
+            _ = sealed.wait_for(|sealed| sealed.contains_key(&growing.id)) => {}
+            () = growing.ended() => {}
+        }
+        match growing.failure().filter(|_| !growing.is_deleted()) {
+            Some(why) => Err(format!("wrote {}, and {why}", growing.named.path())),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns once the log has every failure, so that the next attempt finds none growing.
+    pub async fn abort(&self, mishap: &str) {
+        let cause = format!("its task {mishap}");
+        self.work.decide(Err(cause.as_str().into()));
+        self.files.iter().for_each(|growing| growing.fail(&cause));
+        join_all(self.files.iter().map(|growing| growing.ended())).await;
+    }
+
+    /// What to log with the task's end. If it has failed, for `cause`, so do its outputs first.
+    pub async fn ending(&self, has_succeeded: bool, cause: &str) -> AttemptEnd {
+        if !has_succeeded {
+            self.abort(cause.strip_prefix("it ").unwrap_or("has failed")).await;
+            return AttemptEnd { failed_input: self.failed_input().await, ..AttemptEnd::default() };
+        }
+        AttemptEnd {
+            sealed: self.work.sealed.borrow().values().cloned().collect(),
+            opened: self.work.opened.lock().map(|(version, _)| version),
+            failed_input: None,
+        }
+    }
+
+    /// For a task whose success is logged. An error is the cause for which that does not stand.
+    pub async fn commit(&self) -> Result<(), String> {
+        self.work.decide(Ok(()));
+        join_all(self.files.iter().map(|growing| growing.ended())).await;
+        let lost = "its node was lost after its success was logged, so others commit its outputs";
+        if self.fs.node.incarnation() != Some(self.work.task.node) {
+            return Err(lost.into());
+        }
+        let mut named = self.files.iter().filter(|growing| !growing.is_deleted());
+        let failed = named.find_map(|it| Some(format!("{}: {}", it.named.path(), it.failure()?)));
+        if !self.work.sealed.borrow().is_empty() {
+            let committed = QueueOp::Committed(self.work.task, failed.clone());
+            self.fs.node.tell_queue(&self.work.step, committed).await.map_err(|_| lost)?;
+        }
+        failed.map_or(Ok(()), Err)
+    }
+
+    /// Not what its own step has failed, nor a path of which the scout could not tell when it is mended.
+    async fn failed_input(&self) -> Option<Name> {
+        let (node, path, step) = (&self.fs.node, self.work.failed_input.get()?, &*self.work.step);
+        let pipeline = node.pipeline();
+        let is_input = match walk(node, path, false).await.ok()? {
+            Walk::Found(_, entry) => match entry.kind {
+                Kind::File(file) => !file.current.failed_attempt().is_some_and(|it| it.is_of(step)),
+                Kind::Dir(_) => pipeline.dir_rule(path).is_some(),
+                Kind::Symlink(_) | Kind::Pipe => false,
+            },
+            Walk::Missing(_) => {
+                pipeline.file_rule(path).is_some() || pipeline.dir_rule(path).is_some()
+            }
+        };
+        let is_own = weir_node::awaiting::Source::of(node, path).writer.as_deref() == Some(step);
+        (is_input && (!is_own || *path == self.work.path)).then(|| path.clone())
+    }
+}

@@ -1,0 +1,94 @@
+//! What the mount keeps about a task that is an attempt of `weir work`.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use weir_core::{
+    GenId, Name, Query, QueueOp, QueueQuery, Refusal, Request, Sealed, TaskId, Version,
+};
+use weir_node::Node;
+use weir_rules::Pattern;
+
+/// A wait for a directory that has fired is over by then.
+const PARK_AFTER: Duration = Duration::from_millis(100);
+
+type Decision = Option<Result<(), Arc<str>>>;
+
+pub(crate) struct Work {
+    pub task: TaskId,
+    pub step: Arc<str>,
+    /// Its match.
+    pub path: Name,
+    each: Arc<str>,
+    pattern: OnceLock<Option<Pattern>>,
+    /// The first version of its match that it opened, and whether it has opened another since.
+    pub opened: Mutex<Option<(Version, bool)>>,
+    /// The first path for which it was given the error of a failed file or step.
+    pub failed_input: OnceLock<Name>,
+    /// Whether it is known to hold a slot.
+    has_slot: AtomicBool,
+    pub sealed: watch::Sender<BTreeMap<GenId, Sealed>>,
+    decision: watch::Sender<Decision>,
+}
+
+impl Work {
+    pub fn new(task: TaskId, step: Arc<str>, path: Name, each: Arc<str>) -> Self {
+        let (pattern, opened, failed_input, has_slot, sealed, decision) = Default::default();
+        Self { task, step, path, each, pattern, opened, failed_input, has_slot, sealed, decision }
+    }
+
+    /// Whether its step would take something at `path` for a match.
+    pub fn matches(&self, path: &Name) -> bool {
+        let pattern = self.pattern.get_or_init(|| Pattern::new(&self.each).ok());
+        pattern.as_ref().is_some_and(|pattern| pattern.matches(path))
+    }
+
+    pub fn note_opened(&self, path: &Name, generation: GenId) {
+        if *path == self.path {
+            let (version, mut opened) = (Version::of_file(generation), self.opened.lock());
+            let (first, has_mixed) = opened.get_or_insert((version, false));
+            *has_mixed |= *first != version;
+        }
+    }
+
+    /// Lets its sealed outputs commit, or has them fail. Only the first call counts.
+    pub fn decide(&self, decision: Result<(), Arc<str>>) {
+        self.decision.send_modify(|first| _ = first.get_or_insert(decision));
+    }
+
+    /// For an output that two nodes hold whole. Returns once it may commit.
+    pub async fn await_success(&self, sealed: Sealed) {
+        self.sealed.send_modify(|all| _ = all.insert(sealed.generation, sealed));
+        drop(self.decision.subscribe().wait_for(|it| matches!(it, Some(Ok(())))).await);
+    }
+
+    /// Returns if its outputs are to fail, with the cause.
+    pub async fn await_failure(&self) -> Arc<str> {
+        let mut decision = self.decision.subscribe();
+        let failed = decision.wait_for(|it| matches!(it, Some(Err(_)))).await;
+        failed.ok().and_then(|it| it.clone()?.err()).unwrap_or_default()
+    }
+
+    /// Gives up its slot if it is polled for long. It never returns.
+    pub async fn park<T>(&self, node: &Node) -> T {
+        tokio::time::sleep(PARK_AFTER).await;
+        self.has_slot.store(false, Relaxed);
+        // The change runs to its end, and comes before a later `Resume` or is undone by its repeat.
+        drop(node.tell_queue(&self.step, QueueOp::Park(self.task)).await);
+        std::future::pending().await
+    }
+
+    /// Returns once it holds a slot, or has been lost.
+    pub async fn resume(&self, node: &Node) {
+        let slot = Request::Query(Query::Queue(QueueQuery::Slot(self.step.clone(), self.task)));
+        while !self.has_slot.load(Relaxed) {
+            drop(node.tell_queue(&self.step, QueueOp::Resume(self.task)).await);
+            self.has_slot.store(node.call(slot.clone()).await != Err(Refusal::Changed), Relaxed);
+        }
+    }
+}

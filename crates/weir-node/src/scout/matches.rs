@@ -1,0 +1,190 @@
+//! Following every directory in which a pattern can match, and reporting its matches as they change.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+use weir_core::{
+    Attempt, Author, Condition, DirId, DirView, Entry, Kind, Name, NodeId, QueueOp, Report,
+    Sighting, State, Topic, Version,
+};
+use weir_rules::Pattern;
+
+use crate::Node;
+
+const SIGHTINGS_PER_ENTRY: usize = 512;
+
+/// A folder's path, and the names that have changed in it, or `None` if any may have.
+type Touched = (Name, Option<Vec<Name>>);
+
+struct Scout {
+    node: Node,
+    step: Arc<str>,
+    each: Pattern,
+    /// Those that match, or can have a match below them.
+    folders: BTreeMap<Name, Folder>,
+    /// What has been reported and is still there.
+    seen: BTreeMap<Name, (Version, Condition)>,
+    touched: mpsc::Sender<Touched>,
+    to_visit: Vec<Touched>,
+    /// What is yet to be reported, with when it was made.
+    news: BTreeMap<Name, (i64, Sighting)>,
+}
+
+struct Folder {
+    id: DirId,
+    /// Its version and its time, unless it is the top of the mount.
+    entry: Option<(Version, i64)>,
+    is_synced: bool,
+    _watch: AbortOnDropHandle<()>,
+}
+
+/// Reports what `each` matches, until `round` is over or this node is retired.
+pub async fn report_matches(node: Node, step: Arc<str>, each: Pattern, round: u64) {
+    let (touched, mut touches) = mpsc::channel(256);
+    let (folders, seen, to_visit, news) = Default::default();
+    let mut scout = Scout { node, step, each, folders, seen, touched, to_visit, news };
+    scout.follow(Name::default(), DirId::ROOT, None);
+    let mut surveyed = Some(Report::Surveyed);
+    loop {
+        while let Some((path, names)) = scout.to_visit.pop() {
+            scout.visit(path, names).await;
+        }
+        let mut news = Vec::from_iter(std::mem::take(&mut scout.news).into_values());
+        news.sort_by_key(|&(made_ns, _)| made_ns);
+        let batches = news.chunks(SIGHTINGS_PER_ENTRY);
+        let seen = batches.map(|some| Report::Seen(some.iter().map(|it| it.1.clone()).collect()));
+        for report in Vec::from_iter(seen.chain(surveyed.take())) {
+            if scout.node.tell_queue(&scout.step, QueueOp::Report(round, report)).await.is_err() {
+                return;
+            }
+        }
+        touches.recv_many(&mut scout.to_visit, usize::MAX).await;
+    }
+}
+
+impl Scout {
+    fn follow(&mut self, path: Name, id: DirId, entry: Option<(Version, i64)>) {
+        let (mut changes, touched, at) =
+            (self.node.changed_names(id), self.touched.clone(), path.clone());
+        let watch =
+            async move { while touched.send((at.clone(), changes.next().await)).await.is_ok() {} };
+        let _watch = AbortOnDropHandle::new(self.node.runtime().spawn(watch));
+        self.folders.insert(path.clone(), Folder { id, entry, is_synced: false, _watch });
+        self.to_visit.push((path, None));
+    }
+
+    async fn visit(&mut self, path: Name, names: Option<Vec<Name>>) {
+        let Some(folder) = self.folders.get_mut(&path) else { return };
+        let (id, entry) = (folder.id, folder.entry);
+        if !std::mem::replace(&mut folder.is_synced, true) {
+            self.node.sync(Topic::Dir(id)).await;
+        }
+        let view = self.node.look(id, DirView::snapshot).await;
+        if let Some((version, made_ns)) = entry
+            && self.each.matches(&path)
+            && !self.is_own(view.info().maker)
+        {
+            let pipeline = self.node.pipeline();
+            let waits = pipeline.dir_rule(&path).is_some_and(|rule| rule.is_reader(&self.step));
+            let condition =
+                if waits && !view.info().fired { Condition::Unfired } else { Condition::Ready };
+            self.sight(&path, version, condition, Vec::new(), made_ns);
+        }
+        if !self.each.can_match_below(&path) {
+            return;
+        }
+        let names = names.unwrap_or_else(|| {
+            let known = below(&self.seen, &path).into_iter().chain(below(&self.folders, &path));
+            let known =
+                known.filter(|it| *it.split().0 == *path).map(|it| Name::from(it.split().1));
+            let gone = known.filter(|name| view.get(name).is_none());
+            gone.chain(view.entries().map(|(name, _)| name)).collect()
+        });
+        names.into_iter().for_each(|name| self.note(path.join(&name), view.get(&name)));
+    }
+
+    fn note(&mut self, path: Name, entry: Option<Entry>) {
+        let dir = entry
+            .as_ref()
+            .and_then(|it| if let Kind::Dir(dir) = it.kind { Some(dir) } else { None });
+        if let Some(folder) = self.folders.get(&path) {
+            if Some(folder.id) == dir {
+                return;
+            }
+            below(&self.folders, &path)
+                .iter()
+                .chain([&path])
+                .for_each(|it| drop(self.folders.remove(it)));
+            below(&self.seen, &path)
+                .iter()
+                .chain([&path])
+                .for_each(|it| self.end(it, Condition::Gone));
+        }
+        let Some(entry) = entry else { return self.end(&path, Condition::Gone) };
+        let (is_match, made_ns) = (self.each.matches(&path), entry.meta.ctime_ns);
+        match &entry.kind {
+            Kind::Dir(dir) if is_match || self.each.can_match_below(&path) => {
+                self.end(&path, Condition::Gone);
+                self.follow(path, *dir, Some((Version::of(&entry), made_ns)));
+            }
+            Kind::Symlink(link) if is_match && !self.is_own(link.maker) => {
+                self.sight(&path, Version::of(&entry), Condition::Ready, Vec::new(), made_ns)
+            }
+            Kind::File(file) if is_match => {
+                // An attempt that rewrites its match in place is still working on the version before.
+                let generation = match file.current.author {
+                    Some(Author::Task(task)) if self.is_own(Some(task)) => file.previous.as_deref(),
+                    _ => Some(&file.current),
+                };
+                let Some(generation) = generation else { return self.end(&path, Condition::Gone) };
+                let condition = match generation.state {
+                    State::Freed(_) => return self.end(&path, Condition::Freed),
+                    State::Failed(_) => Condition::Failed,
+                    State::Growing | State::Committed(_) => Condition::Ready,
+                };
+                let home = (generation.state == State::Growing).then_some(&generation.id.home);
+                let near = generation.holders.iter().chain(home).map(|it| it.node()).collect();
+                self.sight(&path, Version::of_file(generation.id), condition, near, made_ns);
+            }
+            _ => self.end(&path, Condition::Gone),
+        }
+    }
+
+    fn is_own(&self, maker: Option<Attempt>) -> bool {
+        maker.is_some_and(|maker| maker.is_of(&self.step))
+    }
+
+    fn sight(
+        &mut self,
+        path: &Name,
+        version: Version,
+        condition: Condition,
+        near: Vec<NodeId>,
+        made_ns: i64,
+    ) {
+        if self.seen.insert(path.clone(), (version, condition)) != Some((version, condition)) {
+            let sighting = Sighting { path: path.clone(), version, condition, near };
+            self.news.insert(path.clone(), (made_ns, sighting));
+        }
+    }
+
+    fn end(&mut self, path: &Name, condition: Condition) {
+        if let Some((version, _)) = self.seen.remove(path) {
+            let sighting = Sighting { path: path.clone(), version, condition, near: Vec::new() };
+            self.news.insert(path.clone(), (0, sighting));
+        }
+    }
+}
+
+/// The paths in `all` that lie below `top`.
+fn below<T>(all: &BTreeMap<Name, T>, top: &Name) -> Vec<Name> {
+    let prefix = top.join(b"");
+    let paths = all.range(prefix.clone()..).map(|(path, _)| path);
+    paths
+        .take_while(|path| path.starts_with(&prefix))
+        .filter(|path| !path.is_empty())
+        .cloned()
+        .collect()
+}
