@@ -80,6 +80,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [What is left of a failed task](remnants.md) |  |
 | [What a lock protects](locks.md) | Only exclusive locks between nodes: f69eea6 |
 | [Retrying a file that several tasks wrote](retrying-a-shared-file.md) |  |
+| [Undoing nothing for a retry](undoing-nothing-for-a-retry.md) | Hiding failed files from a retry: 7173be9 |
 | [io_uring and the kernel's offset](io-uring.md) | Answering POLL: e49c5cb |
 | [What an open listing holds](open-listings.md) |  |
 | [Ordinary users on a distribution's kernel](old-kernels.md) |  |

@@ -1,5 +1,7 @@
 # Retrying a file that several tasks wrote
 
+This describes releases up to 0.8.0. Since then [nothing is undone for a retry](undoing-nothing-for-a-retry.md), and no interim version is made.
+
 Two promises meet here. A retry sees its failed file as it was before, and no update is lost silently. Task A appends to B's growing log and exits 0, and
 B then fails. If B's retry starts from the last committed version, A's line is gone. At first that happened. The repair left the file failed for everybody, so
 B's retry got `EIO`. And only a file's creator was on record, so a joiner's retry got `EIO` even when nobody had been told 0.

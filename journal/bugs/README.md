@@ -106,7 +106,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [rerun-outside-job-script-counts-twice](rerun-outside-job-script-counts-twice.md) | A job script's rank was taken for a task's |  |
 | [retries-forgets-failed-task](retries-forgets-failed-task.md) | Another task passed for a retry, and the failure was forgotten | `second-array-passes-for-a-retry` |
 | [retries-script-drops-input](retries-script-drops-input.md) | A line from `weir retries` did other work than its task | `retry-line-loses-slurm-rank`, `retry-runs-outside-its-mount`, `retries-fail-after-drain` |
-| [retry-gets-eio-for-good](retry-gets-eio-for-good.md) **(open)** | A retry got `EIO` for good from a file that it shared |  |
+| [retry-gets-eio-for-good](retry-gets-eio-for-good.md) | A retry got `EIO` for good from a file that it shared |  |
 | [run-exits-0-with-file-still-open](run-exits-0-with-file-still-open.md) | `weir run` exited 0 with a file still open | `run-exits-0-before-delayed-release` |
 | [sleeping-thread-gets-false-deadlock](sleeping-thread-gets-false-deadlock.md) | A thread on a timer was taken to be stuck |  |
 | [srun-in-a-script-leaves-its-step](srun-in-a-script-leaves-its-step.md) | `srun` in a task's script left the step |  |
@@ -282,7 +282,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [failed-file-looks-empty-through-a-handle](failed-file-looks-empty-through-a-handle.md) | A failed file looked empty through an open handle |  |
 | [failed-folder-stays-failed](failed-folder-stays-failed.md) | A failed task's folder could never be used again |  |
 | [failed-rename-removes-the-empty-target](failed-rename-removes-the-empty-target.md) | A rename that failed removed the empty folder that it was to replace |  |
-| [failed-task-breaks-the-lock-file-that-it-made](failed-task-breaks-the-lock-file-that-it-made.md) **(open)** | A task's failure breaks the empty lock file that it made |  |
+| [failed-task-breaks-the-lock-file-that-it-made](failed-task-breaks-the-lock-file-that-it-made.md) | A task's failure breaks the empty lock file that it made |  |
 | [failed-task-saves-its-input-as-the-result](failed-task-saves-its-input-as-the-result.md) | A failed task saved its input as its result |  |
 | [failed-tasks-redirected-output-commits-half](failed-tasks-redirected-output-commits-half.md) | A failed task's redirected output was committed, half written |  |
 | [fast-writer-is-blamed-for-its-ring](fast-writer-is-blamed-for-its-ring.md) | A fast writer's file failed, for memory that it had not overwritten |  |
@@ -311,7 +311,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [glob-of-a-scan-that-has-not-begun-is-empty](glob-of-a-scan-that-has-not-begun-is-empty.md) | A glob of a scan that had not begun was empty |  |
 | [good-hdf5-file-is-held-for-another-files-exception](good-hdf5-file-is-held-for-another-files-exception.md) | A good HDF5 file was held for another file's exception |  |
 | [growing-files-synced-bytes-are-not-counted](growing-files-synced-bytes-are-not-counted.md) | A growing file's synced bytes were on one node, and nothing said so |  |
-| [h5py-and-fortran-cannot-write-a-freed-name-again](h5py-and-fortran-cannot-write-a-freed-name-again.md) **(open)** | h5py and gfortran could not write a freed name again |  |
+| [h5py-and-fortran-cannot-write-a-freed-name-again](h5py-and-fortran-cannot-write-a-freed-name-again.md) | h5py and gfortran could not write a freed name again |  |
 | [header-after-lstat-gets-an-error](header-after-lstat-gets-an-error.md) | Reading a header after `lstat` gets an error |  |
 | [holders-chase-a-ring-of-forwards](holders-chase-a-ring-of-forwards.md) | Holders chased a file round a ring of forwards |  |
 | [import-zarr-waits-for-the-writers-task](import-zarr-waits-for-the-writers-task.md) | `import zarr` waited for the writer's task |  |
@@ -411,28 +411,31 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [retries-line-replaces-a-loops-failed-output](retries-line-replaces-a-loops-failed-output.md) | A line from `weir retries` replaced a loop's failed output with its first row |  |
 | [retries-line-that-appends-always-fails](retries-line-that-appends-always-fails.md) | A line from `weir retries` that appends got `EIO` |  |
 | [retries-line-truncates-a-shared-output](retries-line-truncates-a-shared-output.md) | A line from `weir retries` emptied a file that several tasks had printed into |  |
-| [retry-appends-to-its-failed-attempt-under-after](retry-appends-to-its-failed-attempt-under-after.md) **(open)** | A retry appended to its failed attempt's file |  |
-| [retry-doubles-rows-after-moving-a-folder-back](retry-doubles-rows-after-moving-a-folder-back.md) **(open)** | A retry doubles its rows after its task has moved a folder away and back |  |
+| [retry-appends-to-its-failed-attempt-under-after](retry-appends-to-its-failed-attempt-under-after.md) | A retry appended to its failed attempt's file |  |
+| [retry-doubles-rows-after-moving-a-folder-back](retry-doubles-rows-after-moving-a-folder-back.md) | A retry doubles its rows after its task has moved a folder away and back |  |
 | [retry-elsewhere-is-busy-for-good-under-after](retry-elsewhere-is-busy-for-good-under-after.md) | Under `after`, a retry on another node got `EBUSY` for good |  |
 | [retry-finds-its-folder-with-only-a-link-in-it](retry-finds-its-folder-with-only-a-link-in-it.md) | A retry found its folder, with only a link in it |  |
 | [retry-finds-old-bytes-under-the-finished-name](retry-finds-old-bytes-under-the-finished-name.md) | A retry found an unedited input under its output's name |  |
-| [retry-hangs-reading-its-failed-attempts-after-file](retry-hangs-reading-its-failed-attempts-after-file.md) **(open)** | A retry hangs when it reads its failed attempt's `after` file |  |
+| [retry-hangs-reading-its-failed-attempts-after-file](retry-hangs-reading-its-failed-attempts-after-file.md) | A retry hangs when it reads its failed attempt's `after` file |  |
 | [retry-leaves-deleted-chunks-in-the-saved-folder](retry-leaves-deleted-chunks-in-the-saved-folder.md) | A store's deleted chunks stayed in its copy, after a retry or a change of target |  |
 | [retry-leaves-empty-folders-unsaved](retry-leaves-empty-folders-unsaved.md) | Links and empty folders that a task had no note of were never saved |  |
 | [retry-loses-another-tasks-sqlite-rows](retry-loses-another-tasks-sqlite-rows.md) | A retry lost what its task had taken from another task's file |  |
 | [retry-loses-parts-consumed-into-a-new-archive](retry-loses-parts-consumed-into-a-new-archive.md) | A retry lost the parts that its task had put in a new archive |  |
-| [retry-loses-parts-that-it-claimed-before-reading](retry-loses-parts-that-it-claimed-before-reading.md) **(open)** | A retry lost the parts that its task had claimed first |  |
-| [retry-loses-work-of-empty-or-linked-tickets](retry-loses-work-of-empty-or-linked-tickets.md) **(open)** | A retry loses the work whose tickets its task removed unread |  |
-| [retry-loses-work-of-folders-from-its-own-success](retry-loses-work-of-folders-from-its-own-success.md) **(open)** | A retry loses the work on folders that its task's earlier success had made |  |
+| [retry-loses-parts-that-it-claimed-before-reading](retry-loses-parts-that-it-claimed-before-reading.md) | A retry lost the parts that its task had claimed first |  |
+| [retry-loses-work-of-empty-or-linked-tickets](retry-loses-work-of-empty-or-linked-tickets.md) | A retry loses the work whose tickets its task removed unread |  |
+| [retry-loses-work-of-folders-from-its-own-success](retry-loses-work-of-folders-from-its-own-success.md) | A retry loses the work on folders that its task's earlier success had made |  |
 | [retry-loses-work-of-moved-folders](retry-loses-work-of-moved-folders.md) | A retry lost the work on folders that its task had moved |  |
 | [retry-of-make-sees-old-bytes-with-a-temporary-files-time](retry-of-make-sees-old-bytes-with-a-temporary-files-time.md) | A retry saw old bytes with the failed attempt's time, on a node that knew the file |  |
-| [retry-of-make-trusts-a-folders-time](retry-of-make-trusts-a-folders-time.md) **(open)** | A retry of `make` trusts a folder's time |  |
+| [retry-matrix](retry-matrix.md) | Most jobs that resume ended wrong after a retry |  |
+| [retries-overwrites-the-sky](retries-overwrites-the-sky.md) | `weir why` advised a retry that overwrote the sky |  |
+| [dead-writer-under-closes-hangs-its-readers](dead-writer-under-closes-hangs-its-readers.md) | The readers of a dead writer's `closes` file waited for ever |  |
+| [retry-of-make-trusts-a-folders-time](retry-of-make-trusts-a-folders-time.md) | A retry of `make` trusts a folder's time |  |
 | [retry-of-make-trusts-a-touched-stamp](retry-of-make-trusts-a-touched-stamp.md) | A retry of `make` trusted a stamp that its failed task had touched |  |
 | [retry-trusts-a-progress-file](retry-trusts-a-progress-file.md) | A retry trusted a progress file that was ahead of its results |  |
-| [retry-trusts-a-stamp-touched-before-the-work](retry-trusts-a-stamp-touched-before-the-work.md) **(open)** | A retry trusts a stamp that was touched before the work |  |
-| [retry-undoes-a-folders-touch-whose-cause-stays](retry-undoes-a-folders-touch-whose-cause-stays.md) **(open)** | A retry is not shown a folder's touch whose cause stays |  |
+| [retry-trusts-a-stamp-touched-before-the-work](retry-trusts-a-stamp-touched-before-the-work.md) | A retry trusts a stamp that was touched before the work |  |
+| [retry-undoes-a-folders-touch-whose-cause-stays](retry-undoes-a-folders-touch-whose-cause-stays.md) | A retry is not shown a folder's touch whose cause stays |  |
 | [retry-with-a-temporary-name-is-failed](retry-with-a-temporary-name-is-failed.md) | A retry was failed for listing its own temporary file's folder |  |
-| [retrys-new-folder-has-the-failed-attempts-links](retrys-new-folder-has-the-failed-attempts-links.md) **(open)** | A retry's new folder has the failed attempt's links |  |
+| [retrys-new-folder-has-the-failed-attempts-links](retrys-new-folder-has-the-failed-attempts-links.md) | A retry's new folder has the failed attempt's links |  |
 | [rewritten-name-leaves-saved-product](rewritten-name-leaves-saved-product.md) | A name that was deleted from a product and written again was missing from its copy |  |
 | [rmdir-succeeds-for-a-folder-that-was-renamed](rmdir-succeeds-for-a-folder-that-was-renamed.md) | Two nodes both removed one folder, or one removed what another had renamed |  |
 | [run-gives-0-while-a-rename-holds-its-file](run-gives-0-while-a-rename-holds-its-file.md) | `weir run` gave 0 while another task's call held its file |  |

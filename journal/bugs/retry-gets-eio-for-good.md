@@ -20,7 +20,7 @@ If it had not looked at the file, and nobody else has written since, all of it i
 **Cost.** A displaced file takes room until its successor commits, and that successor goes to disk first. If the displaced file fails meanwhile, so does its task.
 A task that leaves a shared file copies it, up to 16 MiB. Its bytes may be at a lower offset for the retry.
 
-**Open.** The retry still gets `EIO` in four cases. Use `weir accept`, remove the file, or give each task its own.
+**Open in 0.8.0.** The retry still gets `EIO` in four cases. Use `weir accept`, remove the file, or give each task its own.
 
 - *The successful task had read the file, seen its size (as `fopen` and Python do when they append), or written in place.* No fix is possible. `n=$(wc -l < log); echo $n >> log` and `wc -l < log; echo 7 >> log` make the same calls.
   The first's line is false without the failed task's, and the second's must be kept.
@@ -31,3 +31,5 @@ A task that leaves a shared file copies it, up to 16 MiB. Its bytes may be at a 
   A tester of ordinary programs reported it as `retry-of-make-fails-for-good-after-a-ticket-is-removed`.
 - *The task has appended to a log, and then made a file with no rule that another has read and that the retry uses again:* `a_retry_that_appends_to_its_log_may_use_its_own_file_that_another_has_read`. No fix is possible.
   These are the calls of [results and their progress file](retry-trusts-a-progress-file.md), where going on gives a wrong answer. Remove the log. A review found it, as `retry-with-a-log-cannot-read-its-own-earlier-file`.
+
+**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). That error is now the rule, until the file is removed or accepted. The test is `tasks going_back::a_file_that_holds_a_successful_tasks_bytes_stays_failed`.

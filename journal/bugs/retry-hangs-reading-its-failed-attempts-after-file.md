@@ -5,6 +5,8 @@
 
 **Cause.** [The closed file grows on](retry-appends-to-its-failed-attempt-under-after.md) when its task fails. The retry has not written it, so it waits for the commit like any reader.
 
-**Open.** No fix was tried. Have the task remove the file first, and write it again.
+**Open in 0.8.0.** No fix was tried. Have the task remove the file first, and write it again.
 
-**Test.** `tasks endings::after::a_retry_that_reads_what_its_failed_attempt_left_growing_comes_to_an_end`, which is expected to fail.
+**Test.** `tasks endings::after::a_retry_that_reads_what_its_failed_attempt_left_growing_comes_to_an_end` in 0.8.0.
+
+**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The file fails with its task, so the retry gets `EIO` at once. The test is `tasks endings::after::a_retry_gets_an_error_at_once_from_what_its_failed_attempt_had_closed`.

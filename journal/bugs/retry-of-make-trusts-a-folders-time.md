@@ -7,6 +7,8 @@ So it does with [a stamp that is touched before the work](retry-trusts-a-stamp-t
 
 **Fix,** for `touch cal`. A task with files that still grow logs the folder's old time with the new. If it fails, its retry is shown the old one, until a name there comes or goes: `going_back::a_retry_does_not_trust_the_time_that_its_task_gave_to_a_folder`.
 
-**Open.** The time that a failed task gave a folder by making, renaming or removing a name in it, as with `sort raw > cal/t; mv cal/t cal/f`, does not go back, nor one that it set before it wrote anything: `folder_times::a_retry_does_not_trust_the_time_of_a_folder_in_which_its_task_made_a_name`, which is expected to fail. Use a stamp file as the target.
+**Open in 0.8.0.** The time that a failed task gave a folder by making, renaming or removing a name in it, as with `sort raw > cal/t; mv cal/t cal/f`, does not go back, nor one that it set before it wrote anything: `folder_times::a_retry_does_not_trust_the_time_of_a_folder_in_which_its_task_made_a_name` in 0.8.0. Use a stamp file as the target.
 
 **Left to try.** Keeping the time before a task's first change in a folder. A removal does not say whose it is. And the time must not go back past a name that stays, or `make` would skip a target that depends on the folder.
+
+**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The retry gets `EIO` from the failed file. The test is `tasks folder_times::a_retry_does_not_trust_the_time_of_a_folder_in_which_its_task_made_a_name`.

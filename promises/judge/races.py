@@ -193,9 +193,20 @@ class Races(History):
                 and any(other.task.get("label") == path for other in self.rivals(gen, gen.began, gen.task["t1"]))
                 for gen in gens
             )
+            # A file that holds another task's bytes too is not restored.
+            shared = any(
+                gen.task.get("label") != path
+                and any(
+                    other.task.get("label") == path
+                    and other.node == gen.node
+                    and (other.rule != "renamed" or other.began < named(gen.task, "open").get("t1", 0))
+                    for other in self.rivals(gen, gen.began, gen.task["t1"])
+                )
+                for gen in self.at[path]
+            )
             self.expect(
                 "clean",
-                op["err"] != EIO or others,
+                op["err"] != EIO or others or shared,
                 task,
                 f"{path} gave EIO to the retry of the task that failed it{', by a rename over a growing file' * over}: {gens}",
             )

@@ -14,7 +14,7 @@ PROMISES = {
     "busy": "one node at a time writes a file",
     "ahead": "of writers that race for one name, none is told 0 for what the log refused",
     "claim": "only one task is told that it made a folder, or the others fail",
-    "clean": "a failed file gives EIO, except to its task's retry, which sees it as it was before",
+    "clean": "a failed file gives EIO, until its task's clean retry has restored it",
     "remade": "a listed reader's listing outlasts a folder that is made again, or its task fails",
     "size": "a size is final unless the task polls, never shrinks or runs ahead, and user.weir.state is true",
     "listing": "a ruled directory's listing ends only once its rule is met",

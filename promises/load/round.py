@@ -135,6 +135,8 @@ class Round:
             launch = ["env", f"WEIR_MOUNT={local}"]
         else:
             node, tags["library"] = node or self.node(), self.rng.random() < 0.8
+            # A step that retries clean takes no task without a name.
+            name = tags.get("label") or step == "swap" and f"alone-{next(world.ids)}"
             launch = [
                 *node.inside,
                 world.cluster.weir,
@@ -143,7 +145,7 @@ class Round:
                 node.name,
                 "--step",
                 step,
-                *(["--task", tags["label"]] if tags.get("label") else []),
+                *(["--task", name] if name else []),
                 *["--no-preload"] * (not tags["library"]),
                 "--",
             ]

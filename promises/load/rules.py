@@ -57,6 +57,7 @@ def pipeline(saved: str, step: int | None = None) -> str:
     text += "".join(rule("files", f"product/{how}/{path}", f'"{how}"', save) for how in ("exit", "close") for path in ("*/*", "*/*/**"))
     text += rule("files", "night/*/*", '"exit"', 'writer = "nightly"') + rule("directories", "night/*", '"exit"', 'writer = "nightly"')
     text += f"[steps.nightly]\ntasks = {STEP_TASKS}\n\n"
+    text += '[steps.swap]\nretry = "clean"\n\n'
     text += "".join(f"[steps.{name}]\nhandles_errors = true\n\n" for name in HANDLE_ERRORS)
     if step:
         parties = f'writer = "s{step}"\nreaders = ["gather"]'

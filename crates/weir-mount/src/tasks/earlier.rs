@@ -20,8 +20,8 @@ pub(crate) struct Earlier {
     pub missed: OnceLock<Name>,
     /// The file for which [`Self::left_failed`] has failed it.
     pub stumbled: OnceLock<Name>,
-    /// How many moves it has logged. One more than [`MOST_MOVES`] once it has taken something for good.
-    moves: tokio::sync::Mutex<usize>,
+    /// The [`Taken::inode`] of all that it has logged. Once one has none, no more is worth logging.
+    taken: tokio::sync::Mutex<Vec<Option<u64>>>,
     /// Whether the log has anything that it or an earlier attempt has taken.
     has_taken: AtomicBool,
 }
@@ -44,19 +44,20 @@ impl Earlier {
 
     /// Whether [`Self::will_take`] could have anything to log.
     pub fn may_take(&self) -> bool {
-        self.moves.try_lock().ok().is_none_or(|moves| *moves <= MOST_MOVES)
+        self.taken.try_lock().ok().is_none_or(|taken| !taken.contains(&None))
     }
 
     pub async fn will_take(&self, node: &Node, mut taken: Taken) -> Result<(), Refusal> {
-        let mut moves = self.moves.lock().await;
-        if *moves > MOST_MOVES {
+        let mut logged = self.taken.lock().await;
+        // What moves again must still come back to where it was at first.
+        if logged.contains(&None) || logged.contains(&taken.inode) {
             return Ok(());
         }
-        taken.inode.take_if(|_| *moves == MOST_MOVES);
-        let after = if taken.inode.is_some() { *moves + 1 } else { MOST_MOVES + 1 };
+        taken.inode.take_if(|_| logged.len() == MOST_MOVES);
         self.has_taken.store(true, Relaxed);
+        let inode = taken.inode;
         node.will_take(self.attempt, taken).await?;
-        *moves = after;
+        logged.push(inode);
         Ok(())
     }
 

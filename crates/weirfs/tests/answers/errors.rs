@@ -110,8 +110,8 @@ fn a_freed_name_can_be_written_over_without_o_trunc_but_not_patched() {
 fn h5py_can_replace_a_failed_file() {
     let cluster = Cluster::start(WEIR, r#"files = [{ path = "*", writer = "w" }]"#);
     cluster.task(0, "w", "echo half > h5; exit 1").fails();
-    let again =
-        cluster.task(0, "w", &python(r#"import h5py; h5py.File("h5", "w").close()"#)).wait();
-    let bug = "h5py-and-fortran-cannot-write-a-freed-name-again";
-    weir_testkit::known_bug(bug, || drop(again.succeeds()));
+    let open = |mode| python(&format!(r#"import h5py; h5py.File("h5", "{mode}").close()"#));
+    cluster.task(0, "w", &open("a")).fails_with("Input/output error");
+    cluster.task(0, "w", &open("w")).succeeds();
+    cluster.task(1, "r", &open("r")).succeeds();
 }

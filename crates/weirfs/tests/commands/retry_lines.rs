@@ -9,7 +9,9 @@ const ROW: &str =
     r#"$WEIR run --step w --task $i -- sh -c '! grep -qsx $0 $SCRATCH/broken && echo $0' $i"#;
 
 fn with_broken(row: u32, nodes: usize) -> Cluster {
-    let cluster = Cluster::builder(WEIR, "").nodes(nodes).start();
+    // Only the lines of a step that reads can be run.
+    let rules = r#"files = [{ path = "input", readers = ["w"] }]"#;
+    let cluster = Cluster::builder(WEIR, rules).nodes(nodes).start();
     std::fs::write(cluster.scratch().join("broken"), format!("{row}\n")).unwrap();
     cluster
 }

@@ -360,8 +360,7 @@ fn a_file_that_another_node_has_moved_and_changed_still_counts_its_name() {
 fn a_lock_file_outlasts_the_failure_of_the_task_that_made_it() {
     let cluster = start();
     cluster.task(0, "add", "flock lock true; exit 1").fails();
-    let next = cluster.task(1, "add", "flock lock true").wait();
-    weir_testkit::known_bug("failed-task-breaks-the-lock-file-that-it-made", || {
-        assert_eq!(next.stderr, "");
-    });
+    cluster.task(1, "add", "flock lock true").succeeds();
+    cluster.task(2, "other", "flock lock true; exec 9>> lock; flock 9").succeeds();
+    cluster.task(1, "add", "cat lock").fails_with("Input/output error");
 }

@@ -3,10 +3,12 @@
 use crate::*;
 
 const BROKEN: &str = "test -e $SCRATCH/mended || exit";
+/// Only the lines of a step that reads can be run.
+const REPEATABLE: &str = r#"files = [{ path = "input", readers = ["w"] }]"#;
 
 #[test]
 fn a_line_has_every_variable_of_the_tasks_launcher() {
-    let cluster = Cluster::start(WEIR, "");
+    let cluster = Cluster::start(WEIR, REPEATABLE);
     let mut rank =
         run(&cluster, 0, "w", &[], &format!("{BROKEN}; echo $SLURM_PROCID/$SLURM_NTASKS"));
     rank.envs([("PMI_RANK", "2"), ("SLURM_PROCID", "2"), ("SLURM_NTASKS", "3")]);
@@ -17,7 +19,7 @@ fn a_line_has_every_variable_of_the_tasks_launcher() {
 
 #[test]
 fn a_line_runs_on_the_node_whose_mount_it_names() {
-    let cluster = Cluster::start(WEIR, "");
+    let cluster = Cluster::start(WEIR, REPEATABLE);
     cluster.task(0, "first", "echo half > raw; exit 1").fails();
     cluster.weir(&["write-off", "--step", "first"]).succeeds();
     let mut command = cluster.task_command(1, "w");
@@ -29,7 +31,7 @@ fn a_line_runs_on_the_node_whose_mount_it_names() {
 
 #[test]
 fn a_line_has_the_tasks_redirections_and_refuses_to_run_without_its_variables() {
-    let cluster = Cluster::start(WEIR, "");
+    let cluster = Cluster::start(WEIR, REPEATABLE);
     let job = format!("sh -c 'read n; {BROKEN}; echo $((n * ${{GAIN:-1}}))'");
     let line =
         format!("echo 2 > $SCRATCH/n; GAIN=3 $WEIR run --step w -- {job} < $SCRATCH/n > out");
@@ -43,7 +45,7 @@ fn a_line_has_the_tasks_redirections_and_refuses_to_run_without_its_variables() 
 #[test]
 fn a_line_refuses_to_run_without_what_the_task_read_from_a_pipe() {
     for (job, is_refused) in [("cat", true), ("true", false)] {
-        let cluster = Cluster::start(WEIR, "");
+        let cluster = Cluster::start(WEIR, REPEATABLE);
         cluster
             .shell(0, &format!("$WEIR run --step w -- sh -c '{job}; {BROKEN}' <<< list"))
             .fails();
@@ -55,7 +57,7 @@ fn a_line_refuses_to_run_without_what_the_task_read_from_a_pipe() {
 
 #[test]
 fn a_line_leaves_the_mount_of_a_node_that_has_been_drained() {
-    let cluster = Cluster::builder(WEIR, "").nodes(4).start();
+    let cluster = Cluster::builder(WEIR, REPEATABLE).nodes(4).start();
     cluster.shell(0, &format!("$WEIR run --step w -- sh -c '{BROKEN}; echo > a'")).fails();
     touch(&cluster, "mended");
     cluster.weir(&["drain", cluster.name(0)]).succeeds();
@@ -82,20 +84,20 @@ fn a_reader_waits_for_all_of_a_steps_retries() {
 }
 
 #[test]
-fn a_retry_may_list_the_folder_in_which_it_left_a_random_temporary_name() {
-    let cluster = Cluster::start(WEIR, "");
+fn a_clean_retry_does_not_find_the_random_temporary_name_that_it_left() {
+    let cluster = Cluster::start(WEIR, "steps.w.retry = 'clean'");
     let ways = [
         ("file", "t=$(mktemp a.XXXX)", ""),
         ("folder", "t=$(mktemp -d tmp.XXXXXX)/a", "rmdir ${t%/a};"),
         ("uuid", "t=$(cat /proc/sys/kernel/random/uuid).tmp", ""),
     ];
-    for (step, choose, tidy) in ways {
-        let broken = BROKEN.replace("mended", step);
-        let job = format!("cd {step}; {choose}; echo 1 > $t; {broken}; mv $t a; {tidy} ls");
-        cluster.shell(0, &format!("mkdir {step}")).succeeds();
-        cluster.task(0, step, &job).fails();
-        touch(&cluster, step);
-        assert_eq!(cluster.task(0, step, &job).succeeds(), "a\n");
+    for (id, choose, tidy) in ways {
+        let broken = BROKEN.replace("mended", id);
+        let job = format!("cd {id}; {choose}; echo 1 > $t; {broken}; mv $t a; {tidy} ls");
+        cluster.shell(0, &format!("mkdir {id}")).succeeds();
+        named(&cluster, 0, "w", id, &job).fails();
+        touch(&cluster, id);
+        assert_eq!(named(&cluster, 0, "w", id, &job).succeeds(), "a\n");
     }
 }
 
@@ -113,21 +115,12 @@ fn a_temporary_name_does_not_excuse_another_workers_failed_result() {
 
 #[test]
 fn a_retry_starts_clean_after_such_a_rename_under_a_lock() {
-    let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "w", "echo old > f").succeeds();
+    let cluster = Cluster::start(WEIR, "steps.w.retry = 'clean'");
+    cluster.task(0, "prep", "echo old > f").succeeds();
     let other = paused(named(&cluster, 0, "w", "a", &format!("echo other > f; {PAUSE}")));
     named(&cluster, 0, "w", "b", "echo bad > new; flock lock mv new f; exit 1").fails();
     resumed(other).succeeds();
     assert_eq!(named(&cluster, 1, "w", "b", "cat f; echo good > f").succeeds(), "other\n");
-}
-
-#[test]
-fn a_retry_may_list_a_temporary_name_that_looks_like_its_result() {
-    let cluster = Cluster::start(WEIR, "");
-    let job = format!("t=$(mktemp result.XXXXXX); echo 1 > $t; {BROKEN}; mv $t result.txt; ls");
-    cluster.task(0, "w", &job).fails();
-    touch(&cluster, "mended");
-    assert_eq!(cluster.task(0, "w", &job).succeeds(), "result.txt\n");
 }
 
 const SCANS: &str = r#"files = [{ path = "cal/*/**", writer = "w", readers = ["r"] }]"#;
