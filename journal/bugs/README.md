@@ -402,6 +402,8 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [repair-leaves-a-disk-file-in-memory](repair-leaves-a-disk-file-in-memory.md) | A repair left a saved file in memory |  |
 | [restart-frees-a-lock-unknown-to-its-holder](restart-frees-a-lock-unknown-to-its-holder.md) | A holder outside `weir run` wrote on after its lock was freed |  |
 | [lost-lock-goes-on-under-a-memory-limit](lost-lock-goes-on-under-a-memory-limit.md) | Under a memory limit, a lost lock's holder wrote on |  |
+| [close-beside-a-write-miscounts-room](close-beside-a-write-miscounts-room.md) | A close beside a write miscounted the room for closed files |  |
+| [racing-append-gets-ebusy-on-one-node](racing-append-gets-ebusy-on-one-node.md) | An append got `EBUSY` from its own node |  |
 | [restore-leaves-a-failed-tasks-links](restore-leaves-a-failed-tasks-links.md) | `salvage --restore` left a failed task's links |  |
 | [restored-backup-says-old-version-is-saved](restored-backup-says-old-version-is-saved.md) | After a restore from a backup, a later version's copy passed for the restored file's |  |
 | [restored-catalog-says-old-version-is-saved](restored-catalog-says-old-version-is-saved.md) | After an accepted loss, a later version's copy passed for the restored file's |  |

@@ -10,8 +10,9 @@ use crate::calls::call::Call;
 use crate::calls::caller::{attempts, retry, sharing};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{new_file, small};
+use crate::calls::write::current_entry::has_ended_here;
 use crate::calls::{older_handles, pages};
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, Why};
 use crate::handles::handle::{Content, Handle};
 use crate::ids::inode::{Inode, OnStat, Placeholder};
 use crate::processes::second_walk::{SecondWalk, Want};
@@ -151,7 +152,14 @@ impl Opening<'_> {
                 continue;
             }
             let named = call.fs.inodes.named(found.clone(), &entry);
-            match self.plan(&path, &entry, &file.current, rule).map_err(|why| why.at(&path))? {
+            let plan = match self.plan(&path, &entry, &file.current, rule) {
+                Err(Why::Busy) if has_ended_here(call, &found, file.current.id).await? => {
+                    place = Some(found);
+                    continue;
+                }
+                plan => plan.map_err(|why| why.at(&path))?,
+            };
+            match plan {
                 Some(plan) => {
                     if let Some(opened) = self.carry_out(plan, &found, &named, rule).await? {
                         return Ok(opened);
