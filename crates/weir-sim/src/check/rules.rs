@@ -153,7 +153,7 @@ impl Ledger {
             b"mid" => self.may_have_come(&sibling(&path, "raw"), b"0.vis"),
             b"end" => {
                 let has_maker = self.dirs.get(&dir).is_some_and(|dir| dir.has_maker);
-                self.may_have_succeeded() && (has_maker || self.members(dir).next().is_some())
+                self.may_have_succeeded() && has_maker
             }
             _ => false,
         }

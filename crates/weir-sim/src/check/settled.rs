@@ -166,11 +166,8 @@ impl World {
         let is_met = match area(path).0 {
             b"raw" => committed >= info.expected_files.unwrap_or(RAW_FILES),
             b"mid" => has_come("raw", b"0.vis"),
-            // An empty one that the step has not made may be another night's.
-            b"end" => {
-                step == Some(StepState::Succeeded)
-                    && (info.maker.is_some() || !listing.entries.is_empty())
-            }
+            // One that the step has not made may be another night's, whatever is in it.
+            b"end" => step == Some(StepState::Succeeded) && info.maker.is_some(),
             _ => false,
         };
         require(info.tally.committed == committed, || format!("{path} is miscounted"))?;
