@@ -98,10 +98,12 @@ async fn stat_open(call: &Call, file: &OpenFile, seeks: bool) -> Result<Attribut
         Content::Reader(reader) => size_for_reader(call, file, &reader, seeks).await?,
         // Its size is final, and any read gets the error.
         Content::Unreadable(Why::Freed) => return stat_named(call, &file.named).await,
-        Content::Unreadable(why) => {
-            let size = size_for_writing_step(call, &file.named).await?;
-            size.ok_or_else(|| why.at(&file.named.path()))?
-        }
+        Content::Unreadable(why) => match size_for_writing_step(call, &file.named).await? {
+            Some(size) => size,
+            // The library asks after a lock. Nothing can be read there, and a write gets the error.
+            None if file.is_for_appenders() => return stat_named(call, &file.named).await,
+            None => return Err(why.at(&file.named.path())),
+        },
     };
     Ok(Attributes { size, ..stat_named(call, &file.named).await? })
 }
