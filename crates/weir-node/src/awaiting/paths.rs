@@ -320,7 +320,8 @@ pub async fn await_fired(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -
     let in_force = || node.pipeline().dir_rule(path).cloned();
     let mut rule = Some(rule.clone());
     while let Some(current) = &rule {
-        let fired = async {
+        // With its type erased, since callers' futures nest deeper than the compiler follows.
+        let fired: BoxFuture<'_, Result<()>> = Box::pin(async {
             loop {
                 let ended = fired_under(node, dir, path, current).await;
                 let is_broken = matches!(ended, Err(Unmet { why: Why::MemberFailed, .. }));
@@ -328,7 +329,7 @@ pub async fn await_fired(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -
                     return ended;
                 }
             }
-        };
+        });
         tokio::select! {
             biased;
             () = changed(node, &rule, in_force) => {}
