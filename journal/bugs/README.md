@@ -217,7 +217,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [mount-with-slash-never-restarts](mount-with-slash-never-restarts.md) | `--mount DIR/` could not start again |  |
 | [moved-folder-loses-files](moved-folder-loses-files.md) | Renaming the project's folder lost every file |  |
 | [refused-store-is-wiped](refused-store-is-wiped.md) | `weir up` replaced a secret, and wiped the store that it then refused | `up-overwrites-own-secret` |
-| [restarting-mount-is-a-bare-folder](restarting-mount-is-a-bare-folder.md) **(open)** | Without namespaces, a restarting mount was a bare folder |  |
+| [restarting-mount-is-a-bare-folder](restarting-mount-is-a-bare-folder.md) | Without namespaces, a restarting mount was a bare folder |  |
 | [rm-dots-after-link-removes-other-folder](rm-dots-after-link-removes-other-folder.md) | `link/..` was dropped as text |  |
 | [rm-removes-another-folder](rm-removes-another-folder.md) | `weir rm` removed a folder of the same name elsewhere |  |
 | [salvage-writes-through-link](salvage-writes-through-link.md) | `weir salvage --force` wrote outside its destination |  |
@@ -244,14 +244,14 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [accepted-folder-mixes-two-versions](accepted-folder-mixes-two-versions.md) | An accepted product was saved mixed with last night's |  |
 | [add-from-a-second-host-hangs-the-first-added](add-from-a-second-host-hangs-the-first-added.md) | A second node with one number hung the first |  |
 | [after-commits-though-its-flag-is-gone](after-commits-though-its-flag-is-gone.md) | A file under `after` committed though its flag had gone |  |
-| [append-from-another-node-during-a-link-changes-one-name](append-from-another-node-during-a-link-changes-one-name.md) **(open)** | An append from another node during `ln` changes only one name |  |
+| [append-from-another-node-during-a-link-changes-one-name](append-from-another-node-during-a-link-changes-one-name.md) | An append from another node during `ln` changes only one name |  |
 | [applied-directory-rule-fires-on-last-nights-success](applied-directory-rule-fires-on-last-nights-success.md) | A rule that was applied tonight fired a directory on last night's success |  |
 | [applied-keep-frees-for-last-nights-output](applied-keep-frees-for-last-nights-output.md) | A rule that was applied late freed tonight's input for last night's output |  |
 | [apply-and-back-mixes-two-versions](apply-and-back-mixes-two-versions.md) | Going back to a target mixed two versions of a folder |  |
 | [astropy-reads-a-whole-image-and-it-is-never-freed](astropy-reads-a-whole-image-and-it-is-never-freed.md) | An image that was read through a mapping was never freed |  |
 | [async-with-commits-half](async-with-commits-half.md) | An exception in `async with` committed half a file |  |
 | [away-host-brings-back-old-rules](away-host-brings-back-old-rules.md) | A host that had missed new rules brought the old ones back |  |
-| [backup-with-its-bookmarks-undoes-commits](backup-with-its-bookmarks-undoes-commits.md) **(open)** | A backup that its bookmarks do not give away can undo commits |  |
+| [backup-with-its-bookmarks-undoes-commits](backup-with-its-bookmarks-undoes-commits.md) | A backup that its bookmarks do not give away can undo commits |  |
 | [busy-holders-update-dies-with-the-next](busy-holders-update-dies-with-the-next.md) | A lock holder's closed update was lost with the next holder |  |
 | [busy-mapping-refused-beside-own-change](busy-mapping-refused-beside-own-change.md) | A busy mapping was refused beside its own task's change |  |
 | [busy-server-passes-its-cap](busy-server-passes-its-cap.md) | A busy server passed its cap |  |
@@ -266,6 +266,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [copy-misses-a-mapped-change](copy-misses-a-mapped-change.md) | A copy missed what its task had just changed in a mapping |  |
 | [crashed-accept-leaves-a-failed-draft](crashed-accept-leaves-a-failed-draft.md) | A node's death in `weir accept` left a failed draft |  |
 | [cut-short-copy-loses-its-note](cut-short-copy-loses-its-note.md) | A cut-short file's note was set aside with last night's version |  |
+| [dangling-link-fires-a-directory](dangling-link-fires-a-directory.md) | A link to nothing met an `after` rule |  |
 | [dead-first-host-blocks-the-next-night](dead-first-host-blocks-the-next-night.md) | A dead founder blocked the next night |  |
 | [deleted-folder-lands-on-deleted-file](deleted-folder-lands-on-deleted-file.md) | A deleted folder took the place of the deleted file that followed it |  |
 | [deleted-folder-lands-on-its-successor](deleted-folder-lands-on-its-successor.md) | A deleted folder pushed aside the file or link that had replaced it |  |
@@ -299,12 +300,13 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [folder-rename-commits-a-short-bytes-file](folder-rename-commits-a-short-bytes-file.md) | A growing file that moved with its folder into a `bytes` rule committed at any size |  |
 | [folder-rename-commits-another-folders-file](folder-rename-commits-another-folders-file.md) | A folder's rename gave its rule to a file of the folder that had its path before |  |
 | [folders-time-is-when-a-node-first-looked](folders-time-is-when-a-node-first-looked.md) | A folder's time was when a node first looked at it |  |
-| [follower-keeps-a-draft-whose-folder-was-moved-aside](follower-keeps-a-draft-whose-folder-was-moved-aside.md) **(open)** | A follower kept a draft whose folder had been moved aside |  |
+| [follower-keeps-a-draft-whose-folder-was-moved-aside](follower-keeps-a-draft-whose-folder-was-moved-aside.md) | A follower kept a draft whose folder had been moved aside |  |
 | [forced-drains-vouch-for-an-old-log](forced-drains-vouch-for-an-old-log.md) | Forced drains let an old log go on without `--accept-loss` |  |
 | [forgotten-rename-deletes-the-bytes](forgotten-rename-deletes-the-bytes.md) | A shard that had forgotten a rename had the file's bytes deleted |  |
 | [forgotten-stopover-deletes-the-bytes](forgotten-stopover-deletes-the-bytes.md) | A shard that forgot a file that had passed through it had the bytes deleted |  |
 | [forkserver-pools-exception-commits-half](forkserver-pools-exception-commits-half.md) | An exception in a fork server's worker committed half a file |  |
 | [freed-file-misses-third-target](freed-file-misses-third-target.md) | A freed file that was renamed twice never reached the third `save_to` folder |  |
+| [fullest-remains-are-matched-within-one-rack](fullest-remains-are-matched-within-one-rack.md) | A failed file's synced bytes were all in one rack |  |
 | [gathered-copy-meets-a-reused-node-id](gathered-copy-meets-a-reused-node-id.md) | A gathered copy could have filled a later generation's pages |  |
 | [git-add-waits-for-a-file-that-it-was-not-given](git-add-waits-for-a-file-that-it-was-not-given.md) | `git add` waited for a file that it was not given |  |
 | [git-and-busybox-pack-the-size-so-far](git-and-busybox-pack-the-size-so-far.md) | `git add` and `busybox tar` packed a part of a growing file |  |
@@ -315,14 +317,14 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [header-after-lstat-gets-an-error](header-after-lstat-gets-an-error.md) | Reading a header after `lstat` gets an error |  |
 | [holders-chase-a-ring-of-forwards](holders-chase-a-ring-of-forwards.md) | Holders chased a file round a ring of forwards |  |
 | [import-zarr-waits-for-the-writers-task](import-zarr-waits-for-the-writers-task.md) | `import zarr` waited for the writer's task |  |
-| [incremental-tar-misses-a-renamed-file](incremental-tar-misses-a-renamed-file.md) **(open)** | `tar -g` misses a file that was renamed into place |  |
+| [incremental-tar-misses-a-renamed-file](incremental-tar-misses-a-renamed-file.md) | `tar -g` misses a file that was renamed into place |  |
 | [incremental-tar-that-follows-links-fails](incremental-tar-that-follows-links-fails.md) | `tar -h -g` fails on a folder that is still being filled |  |
 | [inotify-misses-folders-made-in-a-crowd](inotify-misses-folders-made-in-a-crowd.md) | inotify misses folders that are made in a long queue |  |
 | [input-on-a-tasks-standard-input-is-never-freed](input-on-a-tasks-standard-input-is-never-freed.md) | An input on a task's standard input was never freed |  |
 | [kept-appends-move-to-another-offset](kept-appends-move-to-another-offset.md) | A successful task's appends moved for a retry |  |
 | [last-nights-success-fires-tonights-directory](last-nights-success-fires-tonights-directory.md) | Last night's success fired a directory that was in use tonight |  |
 | [late-discard-wipes-the-next-night](late-discard-wipes-the-next-night.md) | A late discard wiped the next night |  |
-| [late-follower-fails-for-a-folder-rotated-after-the-commit](late-follower-fails-for-a-folder-rotated-after-the-commit.md) **(open)** | A late follower fails for a folder that was rotated after the commit |  |
+| [late-follower-fails-for-a-folder-rotated-after-the-commit](late-follower-fails-for-a-folder-rotated-after-the-commit.md) | A late follower fails for a folder that was rotated after the commit |  |
 | [late-joiners-retry-drops-an-update](late-joiners-retry-drops-an-update.md) | A late joiner's retry dropped a finished task's bytes |  |
 | [late-name-slips-past-a-seal](late-name-slips-past-a-seal.md) | A late name slipped past a seal |  |
 | [late-withdrawal-removes-later-copy](late-withdrawal-removes-later-copy.md) | A withdrawal took away the copy of a later file |  |
@@ -450,7 +452,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [shards-cannot-change-on-several-hosts](shards-cannot-change-on-several-hosts.md) | `--shards` could not be changed on several hosts |  |
 | [short-pause-makes-drain-fail-tasks](short-pause-makes-drain-fail-tasks.md) | A short pause made a drain fail a task |  |
 | [signal-lost-between-two-waits](signal-lost-between-two-waits.md) | A signal did not end a read that the library had begun |  |
-| [size-shrinks-while-an-append-copies](size-shrinks-while-an-append-copies.md) **(open)** | A size shrinks while an append copies its file |  |
+| [size-shrinks-while-an-append-copies](size-shrinks-while-an-append-copies.md) | A size shrinks while an append copies its file |  |
 | [sqlite-waits-for-a-new-journal](sqlite-waits-for-a-new-journal.md) | SQLite hung in `stat` of its journal, on one node |  |
 | [starved-leader-stalls-every-node](starved-leader-stalls-every-node.md) | A starved leader kept its place, and every node waited |  |
 | [stopping-node-hides-files](stopping-node-hides-files.md) | A task on a stopping node took committed files for absent |  |
@@ -488,6 +490,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [weir-rm-in-a-container-mixes-two-versions](weir-rm-in-a-container-mixes-two-versions.md) | In a container, `weir rm` mixed two versions of a saved folder |  |
 | [weir-rm-in-a-task-mixes-two-versions](weir-rm-in-a-task-mixes-two-versions.md) | `weir rm` in a task did not count as that task's removal |  |
 | [why-asks-only-a-mute-node](why-asks-only-a-mute-node.md) | `weir why` gave up with one node cut off |  |
+| [why-blames-another-scan](why-blames-another-scan.md) | `weir why` blamed another scan |  |
 | [wipe-during-founding-asks-the-operator](wipe-during-founding-asks-the-operator.md) | One wiped disk during the first start asked for `--accept-loss` |  |
 | [withdrawal-takes-a-later-link](withdrawal-takes-a-later-link.md) | A link that was made again was withdrawn from the archive |  |
 | [write-during-a-folders-rename-is-overwritten](write-during-a-folders-rename-is-overwritten.md) | A write that came while a rename copied its file was overwritten by that copy |  |

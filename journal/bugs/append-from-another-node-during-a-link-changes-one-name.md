@@ -5,6 +5,9 @@ After the `ln`, the append gets `EPERM`. A developer found it by reading [the fi
 
 **Cause.** The two names are noted as twins only after the copy, with no check that the original is still current. The lock that keeps writers out until then is one node's.
 
-**Open.** No fix was tried. The link could note the twins before it copies, or fail if the original has changed. Let `ln` end before anything writes the file.
+**Fix.** The log refuses whichever comes second. A link is noted only while its original is current; otherwise `ln` removes its copy and gets `EBUSY`. That alone leaves the other order, in which the writer's view lacks the link.
+So a create names the twins that its sender has seen, and is refused if there is another.
 
-**Test.** `answers renames::an_append_from_another_node_during_a_link_changes_both_names_or_fails`, which is expected to fail.
+Noting the twins before the copy was rejected: a copy that failed would leave the original unwritable.
+
+**Test.** `answers renames::a_change_from_another_node_during_a_link_changes_both_names_or_fails`, and for both orders core's `of_a_link_and_a_change_that_have_not_seen_each_other_the_later_is_refused`.

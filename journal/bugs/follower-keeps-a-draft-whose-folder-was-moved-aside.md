@@ -6,6 +6,16 @@
 
 **Fix.** If its folder has had another path since before the commit, the `close` looks at what has the old path now, and gets `EIO` if that is another file.
 
-**Open.** A reader that has entered the folder, as by `cd out/a; cat f`, and does not stream, stays in it and gets the committed draft, as on a disk. Run after its writer, it would get the final file. No fix has been tried. Open inputs by their paths from the top.
+**Still wrong after that.** A reader that had entered the folder, as by `cd out/a; cat f`, stayed in it and got the committed draft. Run after its writer, it would have got the final file.
 
-**Test.** `answers reads::a_follower_fails_if_its_folder_is_moved_aside_for_another_before_the_commit`, and `a_reader_that_stands_in_a_folder_which_is_moved_aside_gets_no_draft`, which is expected to fail.
+**Second fix.** A task remembers the path by which it last came to each folder (mount `tasks/views.rs`). If the folder has left that path, a listed reader's `open` asks whether the file was ever there once committed. If not, and another file is, it gets `EIO`.
+
+| What the catalog could keep | Verdict |
+|---|---|
+| A digest of the path at the commit | 9 bytes for every file. It also refuses a folder that was published by a rename and rotated later |
+| The paths that it left while growing | Misses a file that was made after the move |
+| Digests of the first 16 paths with readers that it has left since its commit | Chosen. A file that stays has none |
+
+**Limit.** A task that looks the moved folder up by its new name has asked for it, and gets it by either way from then on.
+
+**Test.** `answers reads::a_follower_fails_if_its_folder_is_moved_aside_for_another_before_the_commit`, `a_reader_that_stands_in_a_folder_which_is_moved_aside_gets_no_draft` and `a_reader_that_stands_in_a_folder_keeps_what_was_committed_there`.

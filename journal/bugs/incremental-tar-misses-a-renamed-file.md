@@ -3,8 +3,8 @@
 **How it showed.** A file was written before one `tar -g`, and renamed over `d/a` after it. The next `tar -g` gave 0 and left `d/a` out, so a restore has the old bytes.
 On a disk it is in the archive, and so is a file that is renamed to a new name in the mount. A tester of ordinary programs found it.
 
-**Cause.** `tar` takes a name that it knows only if its `mtime` or `ctime` is new. A rename in the mount does not change `ctime`, as the manual says.
+**Cause.** `tar` takes a name that it knows only if its `mtime` or `ctime` is new. A rename in the mount did not change `ctime`.
 
-**Open.** No fix was tried. `touch` the file after the rename.
+**Fix.** The shard sets the `ctime` of a renamed file, link or pipe, from edition 5 of its log on. A folder's is left, since an old folder's `mtime` is worked out from it.
 
-**Test.** `answers renames::an_incremental_tar_has_a_file_that_was_renamed_into_place`, which is expected to fail.
+**Test.** `answers renames::an_incremental_tar_has_a_file_that_was_renamed_into_place`.

@@ -4,6 +4,9 @@
 
 **Cause.** The new generation is logged before it is filled, and its size so far is that of the copy. Only those who are told sizes so far meet this.
 
-**Open.** No fix was built. [The lock that keeps writers out](write-during-a-folders-rename-is-overwritten.md) is one node's, and `ls -l` must not wait. Every node would need the copy's size, from the entry that creates it. Use `weir wait` first.
+**Fix.** The entry that creates a copy carries its size, and no node shows less. A truncation below that is logged first, or the old size would be shown for bytes that are gone.
+A size from the home alone would not do, since other nodes see the entry before any report of progress.
 
-**Test.** `answers renames::a_size_does_not_shrink_while_an_append_copies_its_file`, which is expected to fail.
+**Limit.** Under `poll`, an unstreamed file has no safe bytes until its commit, so its new generation still shows 0.
+
+**Test.** `answers renames::a_size_does_not_shrink_while_an_append_copies_its_file`, and `a_copy_that_is_cut_is_not_shown_with_its_old_size`.
