@@ -1,5 +1,7 @@
 //! Starting a generation: empty, or as a copy of a committed one.
 
+use std::sync::Arc;
+
 use weir_core::{Author, Basis, Create, Entry, Generation, Name, Over};
 use weir_node::Writer;
 use weir_node::awaiting::Place;
@@ -142,9 +144,11 @@ pub(crate) async fn start(
             Create { dir, name, generation, shape, meta, over, moved_from, author, inode, basis };
         writer.log_create(create).await.map(|entry| (writer, entry))
     };
+    let pass = call.pass(path)?;
     let created = call.logged(path, created).await?;
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
+    keep_until_adopted(call, hold.growing(), pass);
     let noted = async {
         guests::sign(call, hold.growing()).await?;
         if !shares {
@@ -175,6 +179,20 @@ pub(crate) async fn start(
         }
     }
     Ok(hold)
+}
+
+/// A fence waits for the files that its task knows of. Until it knows of this one, `pass` stands for it.
+fn keep_until_adopted(call: &Call, growing: &Arc<GrowingFile>, pass: impl Send + 'static) {
+    if call.identity().attempt.is_some() {
+        let growing = growing.clone();
+        call.fs.runtime.spawn(async move {
+            tokio::select! {
+                _ = growing.await_first_task() => {}
+                _ = growing.ended() => {}
+            }
+            drop(pass);
+        });
+    }
 }
 
 /// Makes a new generation the caller's task's, to be judged by `terms`.
