@@ -69,5 +69,5 @@ fails, although its workers exit 0, since they gave nothing up.
 
 ## Checks
 
-`root/queues/nights.rs` in the core runs 300 seeded nights of the real root group and two real shards, with stale claims, late reports, resets, snapshots, and
+`root/queues/nights.rs` in the core runs 100 seeded nights of the real root group and two real shards, with stale claims, late reports, resets, snapshots, and
 nodes that die between any two steps. `crates/weir-sim/plant-bugs queue` shows that it notices.

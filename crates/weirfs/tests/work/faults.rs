@@ -106,22 +106,42 @@ fn successes_outlast_down_and_up() {
     assert_eq!(read(&cluster, 0, "cal/1/[ab].vis"), "1/a\n1/b\n");
 }
 
-/// The kill comes as soon as one of an attempt's outputs has committed, which is mostly before the last has.
-#[test]
-fn a_node_that_dies_among_its_commits_leaves_all_of_them_and_no_second_success() {
+/// Strikes node 3 as soon as one of its attempt's outputs has committed, which is mostly before the last has.
+fn is_struck_among_its_commits(strike: impl FnOnce(&Cluster)) {
     let cluster = nodes(4).start();
     let line = "for n in {1..600}; do echo $try > out/$((n % 8))/$n; done; note written";
     cluster.task(0, "prepare", "mkdir -p out/{0..7}").succeeds();
-    let _doomed = calibrator(&cluster, 3, 1, line);
+    let _struck = calibrator(&cluster, 3, 1, line);
     ingest(&cluster, 0, "1/a");
     await_notes(&cluster, "written", 1);
-    let spare = calibrator(&cluster, 1, 1, line);
-    let pid = cluster.pid(3);
-    cluster.shell(0, &format!("read -r < out/1/1; kill -9 {pid}")).succeeds();
+    cluster.shell(0, "read -r < out/1/1").succeeds();
+    strike(&cluster);
     finish(&cluster, "ingest");
-    exits(spare, 0);
+    exits(calibrator(&cluster, 1, 1, line), 0);
     assert_eq!(notes(&cluster, "tries-1-a"), ["3"]);
     assert_eq!(read(&cluster, 2, "out/*/*"), "1\n".repeat(600));
+}
+
+#[test]
+fn a_node_that_dies_among_its_commits_leaves_all_of_them_and_no_second_success() {
+    is_struck_among_its_commits(|cluster| cluster.kill(3));
+}
+
+#[test]
+fn so_does_one_that_is_paused_until_it_is_lost() {
+    is_struck_among_its_commits(|cluster| {
+        cluster.pause(3);
+        cluster.task(0, "check", "cat out/*/*").succeeds();
+        cluster.resume(3);
+    });
+}
+
+#[test]
+fn so_does_a_cluster_that_goes_down_and_up() {
+    is_struck_among_its_commits(|cluster| {
+        cluster.down();
+        cluster.restart();
+    });
 }
 
 #[test]

@@ -45,7 +45,7 @@ fn bad_patterns_and_placeholders_are_refused() {
         command.args(["echo", word]);
         exits(cluster.spawn(command), 125)
     };
-    for each in ["raw/[a", "../*", "/etc/*", ".", "!raw"] {
+    for each in ["raw/[a", "../*", "raw/{a", ".", "!raw"] {
         assert!(refusal(each, "{}").contains("is no pattern"), "{each}");
     }
     assert!(refusal(RAW, "{3}").contains("has 2 wildcards"));

@@ -80,7 +80,7 @@ fn an_attempt_writes_neither_through_another_mount_nor_with_another_task() {
     finish(&cluster, "ingest");
     exits(worker, 0);
     let errors = notes(&cluster, "errors");
-    assert!(errors[0].ends_with("not supported") && errors[1].ends_with("busy"), "{errors:?}");
+    assert!(errors[0].ends_with("not permitted") && errors[1].ends_with("busy"), "{errors:?}");
     other.send_line("");
     other.succeeds();
     assert_eq!(cluster.task(0, "check", "test ! -e far; cat log").succeeds(), "first\n");

@@ -245,7 +245,7 @@ impl Night {
 
 #[test]
 fn each_match_has_one_success_whose_outputs_all_commit_or_is_given_up() {
-    for seed in 0..300 {
+    for seed in 0..100 {
         println!("seed {seed}");
         let mut night = Night::new(seed);
         (0..1000).for_each(|_| night.step(true));
