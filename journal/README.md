@@ -27,6 +27,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Old and empty disks](old-disks.md) |  |
 | [Connections between nodes](links.md) |  |
 | [Racks](racks.md) |  |
+| [Sharing out a step's work, and running it again](work.md) |  |
 | [One cut link](cut-links.md) |  |
 
 ## Bytes
