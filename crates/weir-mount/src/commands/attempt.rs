@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use futures_util::future::{join_all, try_join_all};
-use weir_core::{AttemptEnd, Kind, Name, QueueOp, Version};
+use weir_core::{AttemptEnd, Kind, Name, QueueOp, Refusal, Version};
 use weir_node::awaiting::{Walk, walk};
 
 use crate::fs::Fs;
@@ -72,7 +72,7 @@ impl<'t> Outputs<'t> {
     }
 
     /// Returns once the log has every failure, so that the next attempt finds none growing.
-    pub async fn abort(&self, mishap: &str) {
+    async fn abort(&self, mishap: &str) {
         let cause = format!("its task {mishap}");
         self.work.decide(Err(cause.as_str().into()));
         self.files.iter().for_each(|growing| growing.fail(&cause));
@@ -90,6 +90,16 @@ impl<'t> Outputs<'t> {
             opened: self.work.opened.lock().map(|(version, _)| version),
             failed_input: None,
         }
+    }
+
+    /// For a task whose end the root group has refused.
+    pub async fn refused(&self, refusal: &Refusal) {
+        // Its success may be logged all the same, and a shard that has not heard of the retirement
+        // would still believe this incarnation that an output has failed.
+        if *refusal == Refusal::Retired && !self.work.is_decided() {
+            self.fs.node.retired(self.work.task.node).await;
+        }
+        self.abort("was not counted as a success").await;
     }
 
     /// For a task whose success is logged. An error is the cause for which that does not stand.

@@ -215,8 +215,7 @@ impl Task {
             report.cause = self.state.failure().map(|cause| format!("it {cause}"));
         } else if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
             report.ok = false;
-            OptionFuture::from(outputs.as_ref().map(|it| it.abort("was not counted as a success")))
-                .await;
+            OptionFuture::from(outputs.as_ref().map(|it| it.refused(&refusal))).await;
             report.cause = Some(match refusal {
                 Refusal::Invalid(cause) => {
                     fence::stop(&self.fs, &self.state, self.id, &cause).await;

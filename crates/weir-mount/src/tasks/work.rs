@@ -61,6 +61,10 @@ impl Work {
         self.decision.send_modify(|first| _ = first.get_or_insert(decision));
     }
 
+    pub fn is_decided(&self) -> bool {
+        self.decision.borrow().is_some()
+    }
+
     /// For an output that two nodes hold whole. Returns once it may commit.
     pub async fn await_success(&self, sealed: Sealed) {
         self.sealed.send_modify(|all| _ = all.insert(sealed.generation, sealed));

@@ -73,6 +73,7 @@ async fn input_state(node: &Node, path: &Name, sources: &[Arc<str>], sync: bool)
 
 /// Waits until the shards have committed a lost node's sealed outputs, and says so in its place.
 async fn see_off(node: &Node, step: &Arc<str>, task: TaskId, outputs: Vec<GenId>) {
+    tracing::info!(%step, outputs = outputs.len(), "a lost node had a success to commit");
     let mut failure = None;
     for id in outputs {
         loop {
