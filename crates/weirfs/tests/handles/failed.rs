@@ -8,13 +8,16 @@ fn fail_an_update(cluster: &Cluster) {
 }
 
 #[test]
-fn a_failed_file_has_no_size_even_to_its_own_step() {
+fn a_failed_file_never_looks_empty_and_gives_no_bytes_even_to_its_own_step() {
     let cluster = start();
     fail_an_update(&cluster);
     assert_eq!(cluster.shell(1, "find f -empty").succeeds(), "");
     let mut next = Python::start(&cluster, 1, "add");
     assert_ne!(next.ask("os.stat('f').st_size"), "0");
-    assert_eq!(next.ask("os.fstat(os.open('f', O_RDWR | O_CREAT)).st_size"), "EIO");
+    let open = "os.open('f', O_RDWR | O_CREAT)";
+    assert_eq!(next.ask(&format!("os.fstat({open}).st_size")), next.ask("os.stat('f').st_size"));
+    assert_eq!(next.ask(&format!("os.read({open}, 1)")), "EIO");
+    assert_eq!(next.ask(&format!("os.write({open}, b'new')")), "EIO");
     next.exit().fails();
 }
 
