@@ -30,6 +30,9 @@ impl Display for FileRule {
 impl Display for DirRule {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         write!(f, "{}/: fires {}", self.path, self.commit)?;
+        if let Some(crate::Short { at_least, deadline }) = self.short {
+            write!(f, ", or {} after {at_least} have", humantime::format_duration(deadline))?;
+        }
         steps(f, &self.writer, &self.readers, &self.stream)?;
         wait_limit(f, self.wait_limit)
     }

@@ -17,6 +17,7 @@ mod pipeline;
 mod read_toml;
 mod saving;
 mod schema;
+mod short;
 mod size;
 mod slips;
 mod template;
@@ -29,6 +30,7 @@ pub use nix::sys::signal::Signal;
 pub use pattern::{Pattern, PatternError};
 pub use pipeline::{DirCommit, DirRule, FileCommit, FileRule, Keep, Pipeline, Retry, Step, Stream};
 pub use saving::unserved;
+pub use short::{AtLeast, Short};
 pub use size::{SizeError, parse_size};
 pub use template::Template;
 

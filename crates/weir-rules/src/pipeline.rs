@@ -144,6 +144,11 @@ pub struct DirRule {
     pub stream: Stream,
     /// As [`FileRule::await_folders`], for the folders above these.
     pub await_folders: bool,
+    // Off by default, since results may then lack some of their inputs. With it, a dead node or a hung
+    // task delays a directory by its deadline, and not for ever. Turn it on where a marked result is
+    // better than none. See journal/short-firings.md.
+    /// Only with [`DirCommit::Files`].
+    pub short: Option<crate::Short>,
     pub wait_limit: Option<Duration>,
 }
 

@@ -7,7 +7,7 @@ use crate::finding::Fault;
 use crate::pipeline::MAX_RULES;
 use crate::size::parse_exact_size;
 use crate::{
-    DirCommit, DirRule, Draft, FileCommit, FileRule, Keep, Pattern, Retry, Signal, Step, Stream,
+    AtLeast, Short, DirCommit, DirRule, Draft, FileCommit, FileRule, Keep, Pattern, Retry, Signal, Step, Stream,
     Template,
 };
 
@@ -144,7 +144,8 @@ fn dir_rule(table: &Table) -> Result<DirRule, Fault> {
         return Err(commit_node
             .fault("\"exit\" waits for the writer step, and this rule has none; add \"writer\""));
     }
-    Ok(DirRule {
+    let mut rule = DirRule {
+        short: None,
         stream: table.read("stream", |node| stream(node, &readers))?.unwrap_or_default(),
         await_folders: table.read("await_folders", Node::flag)?.unwrap_or(true),
         wait_limit: table.read("wait_limit", wait_limit)?,
@@ -152,7 +153,45 @@ fn dir_rule(table: &Table) -> Result<DirRule, Fault> {
         writer,
         readers,
         commit,
-    })
+    };
+    rule.short = short(table, &rule)?;
+    Ok(rule)
+}
+
+fn short(table: &Table, rule: &DirRule) -> Result<Option<Short>, Fault> {
+    let (node, deadline) = match (table.get("at_least"), table.get("deadline")) {
+        (None, None) => return Ok(None),
+        (Some(node), None) => {
+            return Err(node.fault("say how long the others may take, as in deadline = \"30s\""));
+        }
+        (None, Some(node)) => {
+            return Err(node.fault("say how many files are enough, as in at_least = \"95%\""));
+        }
+        (Some(node), Some(deadline)) => (node, wait_limit(deadline)?),
+    };
+    let at_least = match &node.value {
+        Value::Text(text) => AtLeast::share(text).ok_or_else(|| {
+            node.expected("a count without quotes, or a share from \"0.01%\" to \"100%\"")
+        })?,
+        _ => AtLeast::Files(node.count()?),
+    };
+    let problem: String = match (&rule.commit, at_least) {
+        (DirCommit::Exit | DirCommit::After(_), _) => {
+            "\"at_least\" is part of a count, so it needs commit = { files = N }".into()
+        }
+        (DirCommit::Files { count, .. }, AtLeast::Files(least)) if least > *count => {
+            format!("that is more than the {count} that this rule waits for")
+        }
+        _ if rule.stream != Stream::Off => {
+            "a streamed listing could give a name that is later left out; remove \"stream\" from this rule"
+                .into()
+        }
+        _ if rule.writer.as_ref().is_some_and(|writer| rule.is_reader(writer)) => {
+            "late files are hidden from readers, so the writer cannot be among them".into()
+        }
+        _ => return Ok(Some(Short { at_least, deadline })),
+    };
+    Err(node.fault(problem))
 }
 
 fn rule_path(node: &Node) -> Result<Pattern, Fault> {

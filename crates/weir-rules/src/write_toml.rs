@@ -81,6 +81,14 @@ fn dir_lines(rule: &DirRule) -> Vec<Line> {
     };
     let mut lines =
         shared_lines(&rule.path, &rule.writer, &rule.readers, Some(commit), &rule.stream);
+    if let Some(crate::Short { at_least, deadline }) = rule.short {
+        let at_least = match at_least {
+            crate::AtLeast::Files(count) => count.to_string(),
+            share => string(&share.to_string()),
+        };
+        let deadline = string(&humantime::format_duration(deadline).to_string());
+        lines.extend([("at_least", Some(at_least)), ("deadline", Some(deadline))]);
+    }
     lines.extend([await_folders(rule.await_folders), wait_limit(rule.wait_limit)]);
     lines
 }

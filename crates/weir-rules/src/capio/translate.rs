@@ -190,6 +190,7 @@ fn dir_rule(path: Pattern, Region { facts, span, .. }: &Region) -> Result<Option
         stream: facts.stream(),
         readers: facts.readers.into_iter().collect(),
         commit,
+        short: None,
         wait_limit: None,
     }))
 }
