@@ -145,6 +145,13 @@ pub struct Generation {
     /// The digests of the first few paths with listed readers that it has left since its commit.
     #[serde(default, deserialize_with = "crate::added")]
     pub past_paths: Vec<u64>,
+    /// Set if it was made from a directory that fired short, or from a file that was cut short.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub incomplete: Option<crate::Mark>,
+    /// Its directory has fired short without this name. It does not count there, and listed readers do
+    /// not see it. Only a current one's means anything.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub is_left_out: bool,
 }
 
 /// A change of a committed file's or a folder's modification time, which its task's retry is not shown.
@@ -279,6 +286,10 @@ pub struct DirInfo {
     pub floor: u64,
     #[serde(default, deserialize_with = "crate::added")]
     pub times: DirTimes,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub quorum: Option<crate::Quorum>,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub short: Option<crate::Shortfall>,
 }
 
 /// When a directory last changed. Until it has, the times of its entry stand.
@@ -401,6 +412,8 @@ impl Generation {
             fingerprint: None,
             start_bytes: 0,
             past_paths: Vec::new(),
+            incomplete: None,
+            is_left_out: false,
             made_from: Vec::new(),
             has_moved: false,
             touch: None,

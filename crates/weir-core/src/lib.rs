@@ -43,6 +43,7 @@ mod root;
 mod roster;
 mod seat;
 mod shard;
+mod short;
 mod standby;
 mod task;
 mod view;
@@ -71,6 +72,7 @@ pub use shard::{
     LeftoverQuery, NewFolder, OwedFile, Rank, Replacement, SavingOp, SavingQuery, Seen, Site,
     Taken, Transfer, Unsaved, finish_move, take_number,
 };
+pub use short::{Mark, Quorum, Shortfall};
 pub use standby::{Standby, StandbyEffect};
 pub use task::*;
 pub use view::DirView;

@@ -67,9 +67,9 @@ impl DirInfo {
         self.work.heir.or(self.maker).filter(|maker| maker.number != self.work.accepted)
     }
 
-    /// Whether a member has failed, or has been taken away to be written again.
+    /// Whether a member that it needs has failed, or has been taken away since it fired.
     pub fn is_broken(&self) -> bool {
-        self.tally.failed > 0 || self.work.missing > 0
+        self.tally.failed > 0 && !self.may_fire_short() || self.has_lost_members()
     }
 }
 

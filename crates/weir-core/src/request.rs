@@ -243,6 +243,8 @@ pub enum ShardOp {
     Cut(GenId),
     /// What a restore needs.
     Leftover(crate::LeftoverOp),
+    /// Adds to an unfinished generation's [`Generation::incomplete`]. A commit is sent only after this is answered.
+    Incomplete(GenId, crate::Mark),
 }
 
 /// What a lock covers.
@@ -364,6 +366,9 @@ pub enum Upkeep {
     Forget(Vec<DirId>),
     /// The sender holds these whole copies, each in place of a holder that is short of room.
     TakeOver(Vec<(GenId, Sum, Incarnation)>),
+    /// This directory's deadline has passed, or its writer step has ended. If it is still at this path and
+    /// has `at_least` committed members, it fires with those.
+    FireShort { dir: DirId, path: Name, rules_version: u64 },
 }
 
 /// The part of the roster that a shard's decisions depend on.
@@ -577,6 +582,8 @@ pub enum Outcome {
     Departed {
         sum: Sum,
         holders: Vec<Incarnation>,
+        #[serde(default)]
+        incomplete: Option<crate::Mark>,
     },
     /// A directory's subdirectories, and the paths that they should have at this version of it.
     Paths {
@@ -668,6 +675,14 @@ pub struct ShardStats {
     pub unopened: u64,
     #[serde(default)]
     pub unopened_paths: Vec<Name>,
+    /// The files that were left out of directories that fired short, and are still kept: how many, the bytes
+    /// that the log knows of, and the first few.
+    #[serde(default)]
+    pub left_out: u64,
+    #[serde(default)]
+    pub left_out_bytes: u64,
+    #[serde(default)]
+    pub left_out_paths: Vec<Name>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

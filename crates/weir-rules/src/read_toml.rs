@@ -7,8 +7,8 @@ use crate::finding::Fault;
 use crate::pipeline::MAX_RULES;
 use crate::size::parse_exact_size;
 use crate::{
-    AtLeast, Short, DirCommit, DirRule, Draft, FileCommit, FileRule, Keep, Pattern, Retry, Signal, Step, Stream,
-    Template,
+    AtLeast, DirCommit, DirRule, Draft, FileCommit, FileRule, Keep, Pattern, Retry, Short, Signal,
+    Step, Stream, Template,
 };
 
 const FILE_KEYS: &[&str] = &[

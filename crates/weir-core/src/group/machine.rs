@@ -309,7 +309,8 @@ mod tests {
         let (State::Shard(old), State::Shard(new)) = (&machine.state, &restored.state) else {
             panic!("not shards")
         };
-        let departed = Outcome::Departed { sum: SUM, holders: vec![HOME, SECOND] };
+        let departed =
+            Outcome::Departed { sum: SUM, holders: vec![HOME, SECOND], incomplete: None };
         assert_eq!(new.fate(generation(1)), departed);
         assert!(new.locate(generation(2)).is_some());
         assert_eq!(new.snapshot_bytes(), old.snapshot_bytes());

@@ -584,7 +584,7 @@ impl Core {
             ) => {}
             (Asker::Locate(generation), _) => match answer {
                 Ok(Outcome::Located(located)) => self.views.located(generation, located, out),
-                Ok(Outcome::Departed { sum, holders }) => {
+                Ok(Outcome::Departed { sum, holders, .. }) => {
                     self.views.settle(generation, crate::Fate::Committed { sum, holders }, out);
                 }
                 _ => {}

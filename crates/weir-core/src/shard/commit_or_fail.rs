@@ -73,6 +73,7 @@ impl Shard {
     ) -> Result<(), Refusal> {
         let (dir, name, entry) = self.place(failed).ok_or(Refusal::Changed)?;
         remains.current.outdated = entry.generations().flat_map(|it| it.outdated.clone()).collect();
+        remains.current.incomplete = entry.record(failed).and_then(|it| it.incomplete.clone());
         self.put(from.0, &from.1, None, output);
         self.replace(dir, &name, Some(Entry { kind: Kind::File(remains), ..entry }), output);
         Ok(())

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::deadlines::Deadlines;
 use super::prompts::Prompts;
 use super::repairs::Repairs;
 use super::{Dir, ERRANDS_SHARD, Shard};
@@ -43,6 +44,7 @@ pub(crate) struct Duties {
     owed_files: bool,
     next_look: Duration,
     prompts: Prompts,
+    deadlines: Deadlines,
     tidied_at: Duration,
     condensed_at: Duration,
     /// The latest rename of a directory that was half done at the last tick.
@@ -177,6 +179,7 @@ impl Duties {
                 ))));
             }
         }
+        work.extend(self.deadlines.look(shard, (views.roster(), version), out));
         let index = &shard.index;
         // The first file need not wait for the next tick.
         if !std::mem::replace(&mut self.owed_files, !index.unsaved.is_empty()) && self.owed_files {

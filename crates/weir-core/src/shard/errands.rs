@@ -89,6 +89,8 @@ pub enum Action {
         digest: Option<u64>,
         #[serde(default, deserialize_with = "crate::added")]
         mtime_ns: Option<i64>,
+        #[serde(default, deserialize_with = "crate::added")]
+        incomplete: Option<crate::Mark>,
     },
     /// A store, or a folder in one, has come to this path. What is saved there is set aside just before
     /// the first of its names is saved.

@@ -44,8 +44,17 @@ impl Shard {
         freed.saved = follows;
         let (Likeness { sum, digest, mtime_ns }, dir) = (likeness, follows.then_some(dir));
         let is_cut_short = follows && freed.is_cut_short();
-        let carry =
-            Action::Carry { from, sum, arrived_at: at, dir, is_cut_short, digest, mtime_ns };
+        let incomplete = freed.incomplete.clone();
+        let carry = Action::Carry {
+            from,
+            sum,
+            arrived_at: at,
+            dir,
+            is_cut_short,
+            digest,
+            mtime_ns,
+            incomplete,
+        };
         Some(Errand::new(path, to.next_number(), carry))
     }
 

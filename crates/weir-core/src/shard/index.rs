@@ -40,6 +40,11 @@ pub(super) struct Index {
     pub kept_until: BTreeMap<Name, BTreeSet<(Name, GenId)>>,
     /// Directories whose `exit` or `after` rule has not fired.
     pub unfired: BTreeSet<DirId>,
+    /// Directories that have `at_least` members, and wait for the rest.
+    pub quorate: BTreeSet<DirId>,
+    /// The files that were left out and are not freed, and the bytes of theirs that the log knows of.
+    pub left_out: BTreeSet<GenId>,
+    pub left_out_bytes: u64,
     tally: Tally,
     /// How many files are in `kept_until`.
     pub kept: u64,
@@ -167,13 +172,25 @@ impl Index {
         };
         let current = &file.current;
         count(self.tally.slot(&current.state), 1);
-        count(dir_tally.slot(&current.state), u64::from(judged.is_member));
+        count(dir_tally.slot(&current.state), u64::from(judged.is_member && !current.is_left_out));
+        let kept_bytes = match &current.state {
+            State::Growing => Some(0),
+            State::Committed(sum) => Some(sum.bytes),
+            State::Failed(failure) => Some(failure.safe_bytes),
+            State::Freed(_) => None,
+        };
+        if let Some(bytes) = kept_bytes.filter(|_| current.is_left_out) {
+            mark(&mut self.left_out, current.id, add);
+            count(&mut self.left_out_bytes, bytes);
+        }
         match &current.state {
             State::Growing => {}
             State::Freed(_) => {
                 count(&mut self.freed, 1);
-                // A condensed name would pass for a whole file's.
-                if !entry.is_condensed() && !current.is_cut_short() {
+                // A condensed name would pass for a whole file's, and for a member's.
+                let is_plain =
+                    !current.is_cut_short() && current.incomplete.is_none() && !current.is_left_out;
+                if !entry.is_condensed() && is_plain {
                     mark(&mut self.lately_freed, (entry.version, current.id), add);
                 }
             }
@@ -273,6 +290,7 @@ impl Index {
     }
 
     pub fn account_dir(&mut self, pipeline: &Pipeline, dir: DirId, info: &DirInfo) {
+        mark(&mut self.quorate, dir, info.exists && info.has_quorum());
         let waits = pipeline
             .dir_rule(&info.path)
             .is_some_and(|rule| !matches!(rule.commit, DirCommit::Files { .. }));
@@ -287,6 +305,7 @@ impl Index {
         let sets = [&self.needy, &self.together, &self.needy_remains, &self.lost, &self.failed];
         (sets.map(BTreeSet::len).iter().sum::<usize>()
             + self.remains_together.len()
+            + self.left_out.len()
             + self.lately_freed.len())
             * MARK_BYTES
             + self.left.heap_bytes()

@@ -3,6 +3,7 @@
 mod arrivals;
 mod behind;
 mod commit_or_fail;
+mod deadlines;
 mod debts;
 mod duties;
 mod errands;
@@ -23,6 +24,7 @@ mod places;
 mod prompts;
 mod repairs;
 mod replacements;
+mod short;
 mod size;
 mod thinned;
 mod trails;
@@ -103,6 +105,9 @@ pub(crate) struct Shard {
     replacements: BTreeMap<DirId, (Replacement, u64)>,
     #[serde(default, deserialize_with = "crate::added")]
     takers: Takers,
+    /// The marks of those of `departed` that have one.
+    #[serde(default, deserialize_with = "crate::added")]
+    departed_marks: VecDeque<(GenId, crate::Mark)>,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -127,6 +132,8 @@ struct Dir {
     entries: Entries,
     #[serde(default, deserialize_with = "crate::added")]
     vacancies: notes::Vacancies,
+    #[serde(default, deserialize_with = "crate::added")]
+    members: short::Members,
 }
 
 impl Dir {
@@ -157,6 +164,7 @@ impl Shard {
             arrivals: Arrivals::default(),
             index: Index::default(),
             departed: VecDeque::new(),
+            departed_marks: VecDeque::new(),
             touched: Vec::new(),
             errands: Errands::default(),
             transfers: Transfers::default(),
@@ -306,6 +314,7 @@ impl Shard {
             ShardOp::SetTwinMeta(twin, change) => return self.set_twin_meta(twin, change, output),
             ShardOp::Note(dir, note) => self.note(dir, note),
             ShardOp::LoseInput(generation, _) => self.edit(generation, output, |_| {}),
+            ShardOp::Incomplete(id, mark) => self.mark_incomplete(id, &mark, output),
             ShardOp::MadeFrom(generation, inputs) => self.made_from(generation, inputs, output),
             ShardOp::Touch(generation, touch) => {
                 self.edit(generation, output, |generation| generation.touch = Some(touch.into()))
@@ -335,12 +344,17 @@ impl Shard {
                 self.disown(member?, generation, output)?
             }
             ShardOp::Upkeep(
-                Upkeep::Free { rules_version, .. } | Upkeep::Fire { rules_version, .. },
+                Upkeep::Free { rules_version, .. }
+                | Upkeep::Fire { rules_version, .. }
+                | Upkeep::FireShort { rules_version, .. },
             ) if rules_version != self.rules.version => {}
             ShardOp::Upkeep(Upkeep::Free { generations, .. }) => {
                 self.free_awaited(&generations, output)
             }
             ShardOp::Upkeep(Upkeep::Fire { dir, .. }) => self.fire(dir),
+            ShardOp::Upkeep(Upkeep::FireShort { dir, path, .. }) => {
+                self.fire_short(dir, &path, output)
+            }
             ShardOp::Upkeep(Upkeep::Condense(generations)) => self.condense(&generations, output),
             ShardOp::Upkeep(Upkeep::Forget(dirs)) => {
                 dirs.into_iter().for_each(|dir| self.forget_names(dir, output))
@@ -399,6 +413,7 @@ impl Shard {
         }
         if let Some(Entry { kind: Kind::File(file), .. }) = &mut entry {
             file.current.take_number(dir.info.floor);
+            file.current.is_left_out = judged.is_member && dir.fired_without(name);
         }
         if entry.as_ref().is_some_and(|it| it.uncopied().is_some()) && judged.is_saved() {
             self.index.uncopied.insert(id);
@@ -420,7 +435,11 @@ impl Shard {
         self.index.account_link(&judged, (id, name), old.as_ref(), entry.as_deref());
         self.index.account(&judged, old.as_ref(), false, &mut dir.info.tally);
         self.index.account(&judged, entry.as_deref(), true, &mut dir.info.tally);
-        if judged.is_member && old.is_some() != entry.is_some() && self.following.edition > 1 {
+        if judged.is_member
+            && old.is_some() != entry.is_some()
+            && self.following.edition > 1
+            && dir.info.short.is_none()
+        {
             dir.note_member(name, entry.is_some());
         }
         if !dir.info.exists {
@@ -446,12 +465,14 @@ impl Shard {
             }
             output.release(gone);
             if let (State::Committed(sum) | State::Freed(sum), true) =
-                (&gone.state, gone.shape.streamed)
+                (&gone.state, gone.shape.streamed || gone.incomplete.is_some())
             {
                 if self.departed.len() >= MAX_DEPARTED {
-                    self.departed.pop_front();
+                    let oldest = self.departed.pop_front().map(|it| it.0);
+                    self.departed_marks.pop_front_if(|it| Some(it.0) == oldest);
                 }
                 self.departed.push_back((gone.id, *sum, gone.holders.clone()));
+                self.departed_marks.extend(gone.incomplete.clone().map(|mark| (gone.id, mark)));
             }
         }
     }
@@ -503,6 +524,7 @@ impl Shard {
     fn conclude(&mut self, id: DirId, output: &mut Output) {
         let Some(dir) = self.dirs.get_mut(&id).filter(|dir| dir.info.exists) else { return };
         let info = &mut dir.info;
+        info.quorum = None;
         if let Some(rule) = self.rules.pipeline.dir_rule(&info.path) {
             let wanted = info.expected_files.or(match rule.commit {
                 DirCommit::Files { count, .. } => Some(count),
@@ -510,6 +532,10 @@ impl Shard {
             });
             info.fired |= info.tally.is_quiet()
                 && wanted.is_some_and(|wanted| info.tally.committed >= wanted);
+            info.quorum = (rule.short.zip(wanted)).map(|(short, wanted)| crate::Quorum {
+                at_least: short.at_least.of(wanted),
+                wanted,
+            });
         }
         self.index.account_dir(&self.rules.pipeline, id, info);
         dir.version = output.version;
@@ -531,6 +557,11 @@ impl Shard {
         let info = &mut self.dirs.get_mut(&id).ok_or(Refusal::NotFound)?.info;
         if self.rules.pipeline.dir_rule(&info.path).is_none() {
             return Err(Refusal::Invalid("no directory rule matches it".into()));
+        }
+        if info.short.is_some() {
+            let why =
+                "it has fired short, so its members are fixed; move the files to a new directory";
+            return Err(Refusal::Invalid(why.into()));
         }
         if info.fired && files > info.tally.committed {
             return Err(Refusal::Fired);
@@ -615,7 +646,11 @@ impl Shard {
         let located = self.locate(id);
         let departed = || self.departed.iter().rev().find(|departed| departed.0 == id);
         match located.is_none().then(departed).flatten() {
-            Some((_, sum, holders)) => Outcome::Departed { sum: *sum, holders: holders.clone() },
+            Some((_, sum, holders)) => Outcome::Departed {
+                sum: *sum,
+                holders: holders.clone(),
+                incomplete: self.departed_mark(id),
+            },
             None => Outcome::Located(located),
         }
     }
@@ -630,6 +665,9 @@ impl Shard {
             files,
             lost_paths: paths(&self.index.lost),
             failed_paths: paths(&self.index.failed),
+            left_out: self.index.left_out.len() as u64,
+            left_out_bytes: self.index.left_out_bytes,
+            left_out_paths: paths(&self.index.left_out),
             filling: (self.dirs.values().map(|dir| &dir.info))
                 .filter(|info| !info.fired && info.tally != Tally::default())
                 .take(NAMED_IN_STATS)

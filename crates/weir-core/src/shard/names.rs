@@ -66,6 +66,7 @@ impl Shard {
         let expected_files = rule.and(old.expected_files);
         // Its step's success is not to be had again.
         let stays_fired = old.fired && rule.is_some_and(|rule| rule.commit == DirCommit::Exit);
+        let stays_fired = stays_fired || old.short.is_some();
         let vacancies = self.dirs.get_mut(&id).map(|dir| std::mem::take(&mut dir.vacancies));
         let vacancies = vacancies.filter(|_| stays_fired).unwrap_or_default();
         let work =
@@ -81,6 +82,7 @@ impl Shard {
             dir.info =
                 DirInfo { removed_at, made_at, maker, crossed_at, forgotten, ..Dir::at(path).info };
             (dir.info.number, dir.info.times) = (number, old.times.clone());
+            dir.info.short = old.short.clone();
         }
         let (new, version) = (self.dir(id)?.info.clone(), output.version);
         self.owe_moved_dir(id, entries.is_empty(), version);
@@ -411,18 +413,20 @@ impl Shard {
             _ => return Ok(()),
         };
         let pipeline = &self.rules.pipeline;
-        let dir = self
-            .dirs
-            .get(dir)
-            .filter(|dir| dir.info.fired && !dir.entries.contains(name) && !dir.has_had(name));
+        let dir = self.dirs.get(dir).filter(|dir| {
+            dir.fired_without(name)
+                || dir.info.fired && !dir.entries.contains(name) && !dir.has_had(name)
+        });
         let rule = dir.and_then(|dir| pipeline.dir_rule(&dir.info.path));
         let Some((dir, rule)) = dir.zip(rule.filter(|rule| rule.counts(name))) else {
             return Ok(());
         };
         let is_folder = match op {
-            ShardOp::Rename(rename) => {
-                matches!(self.entry(rename.from_dir, &rename.from)?.kind, Kind::Dir(_))
-            }
+            ShardOp::Rename(rename) => match self.entry(rename.from_dir, &rename.from)?.kind {
+                // It is late, and will be left out.
+                Kind::File(_) if dir.info.short.is_some() => return Ok(()),
+                kind => matches!(kind, Kind::Dir(_)),
+            },
             op => matches!(op, ShardOp::LinkDir { .. }),
         };
         let is_apart = is_folder
@@ -456,6 +460,7 @@ impl Shard {
         if adds_file
             && dir.info.fired
             && !dir.has_had(name)
+            && dir.info.short.is_none()
             && Judged::new(&self.rules.pipeline, &self.following, &dir.info, name).is_member
         {
             return Err(Refusal::Fired);

@@ -128,7 +128,12 @@ fn frees(shard: &Shard, output: &Entry, at: &Name, kept: GenId) -> bool {
     let came_later = |kept: Generation| {
         // A condensed entry has lost its generation's id.
         let may_be_outdated = output.is_condensed() && !kept.outdated.is_empty();
-        !(kept.predates_keep || may_be_outdated || kept.outdated.contains(&file.current.id))
+        // Nothing says that these went into it.
+        let may_be_unused = file.current.incomplete.is_some() || kept.is_left_out;
+        !(kept.predates_keep
+            || may_be_outdated
+            || may_be_unused
+            || kept.outdated.contains(&file.current.id))
     };
     file.current.made_from.binary_search(&MadeFrom::new(at, &path, kept)).is_ok()
         || shard.rules.pipeline.file_rule(&path).is_some_and(|rule| rule.any_version)

@@ -11,7 +11,7 @@ const STORED_DIR_BYTES: usize = 52;
 impl Dir {
     /// The part of its cost that varies.
     pub(super) fn content_bytes(&self) -> usize {
-        self.info.path.len() + self.entries.heap_bytes()
+        self.info.path.len() + self.members.len() * 2 * size_of::<u64>() + self.entries.heap_bytes()
     }
 }
 

@@ -185,6 +185,7 @@ impl Shard {
             | ShardOp::Touch(generation, _)
             | ShardOp::KeepTouch(generation, _)
             | ShardOp::MadeFrom(generation, _)
+            | ShardOp::Incomplete(generation, _)
             | ShardOp::SetTwinMeta(generation, _)
             | ShardOp::Upkeep(Upkeep::Disown(generation)) => {
                 self.check_here(*generation)?;

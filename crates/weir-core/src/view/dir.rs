@@ -59,6 +59,16 @@ impl DirView {
         Self { info, entries, ahead, ..Self::default() }
     }
 
+    /// As [`Self::snapshot`], without the files that were [left out](Entry::is_left_out).
+    pub fn snapshot_of_members(&self) -> Self {
+        let mut snapshot = self.snapshot();
+        if self.info.short.is_some() {
+            let left_out = self.entries().filter(|(_, entry)| entry.is_left_out());
+            snapshot.ahead.extend(left_out.map(|(name, _)| (name, (0, None))));
+        }
+        snapshot
+    }
+
     /// The entries whose names sort after `last`.
     pub fn entries_after(&self, last: &[u8]) -> impl Iterator<Item = (Name, Entry)> {
         let pushed = self.entries.iter_from(last).skip_while(move |(name, _)| **name == *last);

@@ -107,6 +107,8 @@ impl Catalog for View {
                 fingerprint: None,
                 start_bytes: 0,
                 past_paths: Vec::new(),
+                incomplete: None,
+                is_left_out: false,
                 made_from: Vec::new(),
                 has_moved: false,
                 touch: None,

@@ -170,24 +170,24 @@ pub(super) async fn date_folders(fs: &Fs, task: &TaskState, printed: Option<&Nam
 
 /// Counts the standard input of `weir run`, which has `pid`, as opened by its task, and what is read of
 /// it towards `"until-read"`.
-pub(super) async fn count_input(fs: &Arc<Fs>, task: &TaskState, pid: u32) {
+pub(super) async fn count_input(fs: &Arc<Fs>, task: &Arc<TaskState>, pid: u32) {
     let (pipeline, Some(step)) = (fs.node.pipeline(), task.step.as_deref()) else { return };
     let counts = |rule: &FileRule| match rule.keep {
         Keep::UntilRead => rule.is_reader(step),
         Keep::Until(_) => true,
         Keep::UntilDeleted => false,
     };
-    if !pipeline.files.iter().any(counts) {
-        return;
-    }
     // A shell opens it before or after it forks.
     let parent = weir_process::family(pid).ok().map(|(_, parent)| parent);
     let is_near = |it: &Handle| it.opener.pid == pid || Some(it.opener.pid) == parent;
     let mut handles = fs.handles.matching(is_near);
-    handles.retain(|handle| {
-        let path = handle.file.named.path();
-        pipeline.file_rule(&path).is_some_and(counts) && is_standard_input(pid, &path)
-    });
+    handles.retain(|handle| is_standard_input(pid, &handle.file.named.path()));
+    for Handle { file, .. } in handles.iter().map(|it| &**it) {
+        if let Some(id) = file.content().generation() {
+            fs.growing_files.note_input(task, &file.named, id).await;
+        }
+    }
+    handles.retain(|handle| pipeline.file_rule(&handle.file.named.path()).is_some_and(counts));
     let [handle] = &handles[..] else { return };
     let path = handle.file.named.path();
     if pipeline.kept_until(&path).is_some() {

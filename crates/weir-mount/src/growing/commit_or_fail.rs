@@ -54,6 +54,8 @@ impl GrowingFile {
             let tasks = self.state.borrow().tasks.clone();
             let joiners = tasks.iter().skip(1).map(|task| task.identity.attempt);
             join_all(joiners.map(|joiner| self.log_joiner(&table.node, joiner))).await;
+            // For `weir accept`.
+            drop(self.log_mark(&table.node, self.known_mark()).await);
             // A refusal means that it is deleted, or that its node's retirement has failed it.
             if self.writer.fail(cause.to_string()).await.is_err() {
                 self.log_size(table);
@@ -80,6 +82,7 @@ impl GrowingFile {
         }
         if !self.is_deleted() {
             Box::pin(self.log_inputs(node, &place.path)).await?;
+            Box::pin(self.log_final_mark(node)).await?;
         }
         let (mtime_ns, attempt) = (Some(self.mtime_ns.load(Relaxed)), self.attempt());
         let Some(work) = attempt.as_ref().and_then(|task| task.work.get()) else {
@@ -94,10 +97,7 @@ impl GrowingFile {
 
     /// Has its commit at `path` free what its tasks have opened of the files that are kept until then.
     async fn log_inputs(&self, node: &Node, path: &Name) -> Result<(), Refusal> {
-        let tasks = {
-            let State { tasks, borrowers, .. } = &*self.state.borrow();
-            [&tasks[..], borrowers].concat()
-        };
+        let tasks = self.writing_tasks();
         let inputs = tasks.iter().flat_map(|task| task.identity.sources.inputs_of(path));
         node.log_inputs(self.id, &Vec::from_iter(inputs)).await
     }

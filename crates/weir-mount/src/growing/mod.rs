@@ -9,6 +9,7 @@ pub mod append_turns;
 pub mod commit_or_fail;
 pub mod death;
 pub mod file;
+pub mod incomplete;
 pub mod kernel_size;
 pub mod news_for_writers;
 pub mod night_record;

@@ -65,6 +65,11 @@ impl Snapshot {
         Self { view: view.snapshot(), passed: (0, None) }
     }
 
+    /// For a listed reader.
+    pub fn of_members(view: &DirView) -> Self {
+        Self { view: view.snapshot_of_members(), passed: (0, None) }
+    }
+
     /// Offers names from the `first` on, until `is_full`. False if there are none.
     pub fn offer(&mut self, first: usize, mut is_full: impl FnMut(&Item) -> bool) -> bool {
         if first < self.passed.0 {

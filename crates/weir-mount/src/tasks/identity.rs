@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use parking_lot::Mutex;
 use weir_core::{Attempt, Ending, File, Launch, Started, StepState};
 
+use crate::files::gaps::Gaps;
 use crate::files::sources::Sources;
 use crate::tasks::links::Links;
 use crate::tasks::made::Made;
@@ -32,6 +33,7 @@ pub(crate) struct Identity {
     pub made: Made,
     pub links: Links,
     pub sources: Sources,
+    pub gaps: Gaps,
     /// The attempts whose failed files it has written again.
     mended: Mutex<BTreeMap<u64, Attempt>>,
 }

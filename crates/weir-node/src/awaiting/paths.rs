@@ -439,6 +439,19 @@ async fn cannot_fire(node: &Node, dir: DirId, path: &Name, rule: &DirRule, sourc
                 why = source.given_up(node, false) => why,
             }
         }
+        DirCommit::Files { .. } if rule.short.is_some() => {
+            let why = source.given_up(node, true).await;
+            // A troubled step's growing files may never end.
+            let may_grow = !matches!(why, Why::StepTroubled(_));
+            node.sync(Topic::Dir(dir)).await;
+            let has_too_few = node.wait_for(dir, None, |view, _| {
+                let DirInfo { tally, quorum, .. } = view.info();
+                let most = tally.committed + if may_grow { tally.growing } else { 0 };
+                quorum.is_some_and(|it| most < it.at_least).then_some(())
+            });
+            has_too_few.await;
+            if let Why::NeverWritten(step) = why { Why::NeverFired(step) } else { why }
+        }
         DirCommit::Files { count, .. } => match source.given_up(node, true).await {
             Why::NeverWritten(step) => {
                 // Files that are still growing may yet make up the count.

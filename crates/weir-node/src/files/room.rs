@@ -60,7 +60,16 @@ fn implied_rules(pipeline: &Pipeline) -> Vec<DirRule> {
         let path = Pattern::new(rule.path.as_str().rsplit_once('/')?.0).ok()?;
         let (writer, commit) = (rule.writer.clone(), DirCommit::Exit);
         let (stream, await_folders, short) = (Stream::Off, rule.await_folders, None);
-        Some(DirRule { path, writer, readers, commit, stream, await_folders, short, wait_limit: None })
+        Some(DirRule {
+            path,
+            writer,
+            readers,
+            commit,
+            stream,
+            await_folders,
+            short,
+            wait_limit: None,
+        })
     };
     pipeline.files.iter().filter_map(imply).collect()
 }

@@ -11,7 +11,7 @@ use weir_core::{Action, Debts, Departure, Likeness, Name, Rank, ShardId};
 use super::fence::{ASIDE, list, open_file};
 use super::likeness::{Match, compare};
 use super::order::Debt;
-use super::target::{Target, descend, place_aside};
+use super::target::{Flaws, Target, descend, place_aside};
 
 /// The copies that are yet to be carried, by their paths.
 #[derive(Default)]
@@ -79,7 +79,7 @@ impl Target {
         path: &Name,
         from: &Departure,
         file: Likeness,
-        is_cut_short: bool,
+        flaws: &Flaws,
     ) -> io::Result<bool> {
         let is_back = (path, &self.save_to) == (&from.path, &from.save_to);
         if is_back && self.holds(path, file)? {
@@ -104,7 +104,7 @@ impl Target {
             tracing::warn!("{path} has been freed, and {save_to:?} has no copy of it at {from}");
             return Ok(false);
         };
-        self.install_file(&draft, path, file, is_cut_short, false).map(|()| true)
+        self.install_file(&draft, path, file, flaws, false).map(|()| true)
     }
 
     /// Makes a draft of the file at `path` below `top`, if it is a copy of `file`. Unless that `needs_proof`, the
@@ -181,7 +181,12 @@ mod tests {
         let [same, other] = [b"sky", b"sea"].map(|bytes| weir_store::crc(bytes));
         for (name, crc) in [("same", same), ("other", other), ("condensed", 0)] {
             target
-                .carry(&name.into(), &from, weir_core::Sum { bytes: 3, crc }.into(), false)
+                .carry(
+                    &name.into(),
+                    &from,
+                    weir_core::Sum { bytes: 3, crc }.into(),
+                    &Flaws::default(),
+                )
                 .unwrap();
             assert_eq!(top.path().join(name).exists(), name != "other", "{name}");
         }

@@ -7,6 +7,7 @@
 mod carry;
 mod doubts;
 mod fence;
+mod incomplete;
 mod inherited;
 mod likeness;
 mod marks;

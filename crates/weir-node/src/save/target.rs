@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs::{File, Permissions};
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use parking_lot::Mutex;
 use rustix::fs::{self, AtFlags, FileType};
 use rustix::io::Errno;
-use weir_core::{Likeness, Meta, Name, Sum, digest};
+use weir_core::{Likeness, Mark, Meta, Name, Sum, digest};
 use weir_rules::Pipeline;
 
 use super::fence::{
@@ -25,6 +25,7 @@ use crate::wall_ns;
 /// keeps extended attributes, nor does every way of copying.
 const CUT_SHORT: &str = ".weir-cut-short";
 const CUT_SHORT_TEXT: &[u8] = b"Its writer failed. This is the part that `weir accept` found.\n";
+const INCOMPLETE: &str = ".weir-incomplete";
 const MOST_NAME_BYTES: usize = 255;
 
 pub(super) struct Target {
@@ -33,6 +34,13 @@ pub(super) struct Target {
     pub rules: Arc<Pipeline>,
     /// The folders whose changes are yet to be synced.
     pub changed: Mutex<BTreeSet<Name>>,
+}
+
+/// What the notes beside a copy are to say.
+#[derive(Default)]
+pub(super) struct Flaws {
+    pub is_cut_short: bool,
+    pub incomplete: Option<Mark>,
 }
 
 /// Whether a path begins with one of the names that the saver keeps for itself.
@@ -60,6 +68,17 @@ pub(super) fn note_of(path: &Name) -> Name {
     let (dir, name) = path.split();
     let name = &name[..name.len().min(MOST_NAME_BYTES - CUT_SHORT.len())];
     Name::from(dir).join(&[name, CUT_SHORT.as_bytes()].concat())
+}
+
+/// The same for one that is incomplete. A long name is shortened, and ends in its digest.
+pub(super) fn incomplete_note_of(path: &Name) -> Name {
+    let (dir, name) = path.split();
+    let suffix = match name.len() + INCOMPLETE.len() > MOST_NAME_BYTES {
+        true => format!("-{:016x}{INCOMPLETE}", digest(0, [name])),
+        false => INCOMPLETE.into(),
+    };
+    let name = &name[..name.len().min(MOST_NAME_BYTES - suffix.len())];
+    Name::from(dir).join(&[name, suffix.as_bytes()].concat())
 }
 
 /// Gives a whole draft its mode and time.
@@ -91,31 +110,31 @@ impl Target {
         Ok(fs::renameat(&self.fence.work, draft, dir, name)?)
     }
 
-    /// The same for a file. One that is cut short gets a note, and overwrites no other.
+    /// The same for a file. One with a flaw gets a note first, and overwrites no whole one.
     pub fn install_file(
         &self,
         draft: &str,
         path: &Name,
         file: Likeness,
-        is_cut_short: bool,
+        flaws: &Flaws,
         is_aside: bool,
     ) -> io::Result<()> {
-        if is_cut_short {
+        if flaws.is_cut_short {
             if !is_aside && !self.holds(path, file)? {
                 self.retire(path)?;
             }
             self.note_cut_short(path, is_aside)?;
         }
+        if let Some(mark) = &flaws.incomplete {
+            self.note_incomplete(path, file, mark, is_aside)?;
+        }
         self.install(draft, path, is_aside)
     }
 
     fn note_cut_short(&self, path: &Name, is_aside: bool) -> io::Result<()> {
-        let (note, draft) = (note_of(path), self.fence.new_name());
+        let note = note_of(path);
         if is_aside || self.find(&note)?.is_none() {
-            let mut file = self.fence.create(&draft)?;
-            file.write_all(CUT_SHORT_TEXT)?;
-            finish_draft(&file, Meta { mode: 0o644, mtime_ns: wall_ns(), ..Meta::default() })?;
-            self.install(&draft, &note, is_aside)?;
+            self.install(&self.draft_note(CUT_SHORT_TEXT)?, &note, is_aside)?;
             self.sync()?;
         }
         Ok(())
@@ -140,7 +159,10 @@ impl Target {
     /// Removes the file at `path` if it has this sum. Any other is set aside.
     pub fn withdraw(&self, path: &Name, sum: Sum) -> io::Result<()> {
         match self.find(path)? {
-            Some((_, FileType::RegularFile)) if self.holds(path, sum.into())? => self.remove(path),
+            Some((_, FileType::RegularFile)) if self.holds(path, sum.into())? => {
+                self.remove(path)?;
+                self.end_incomplete_note(path)
+            }
             Some((_, FileType::RegularFile)) => self.retire(path),
             _ => Ok(()),
         }
@@ -231,9 +253,15 @@ impl Target {
         earlier: &HashSet<u64>,
         place: &Name,
     ) -> io::Result<()> {
-        for (below, kind) in self.names_below(folder)? {
+        let names = self.names_below(folder)?;
+        let notes: HashSet<_> = names.iter().map(|(below, _)| incomplete_note_of(below)).collect();
+        for (below, kind) in names {
             match kind {
                 _ if !earlier.contains(&name_key(&below)) => {}
+                // It goes when its file does.
+                FileType::RegularFile
+                    if notes.contains(&below)
+                        && self.is_incomplete_note(&folder.join(&below))? => {}
                 FileType::Directory => {
                     let (place, path) = (place.join(&below), folder.join(&below));
                     self.fence.way_aside(&place).and_then(|(aside, name)| enter(aside, name))?;
@@ -256,9 +284,11 @@ impl Target {
 
     pub fn set_aside(&self, path: &Name, place: &[u8]) -> io::Result<()> {
         let Some((dir, _)) = self.find(path)? else { return Ok(()) };
+        self.copy_incomplete_note(path, place)?;
         self.changed.lock().insert(path.split().0.into());
         self.note_aside(place);
-        self.fence.set_aside(dir, path.split().1, place)
+        self.fence.set_aside(dir, path.split().1, place)?;
+        self.end_incomplete_note(path)
     }
 
     /// Any folder on the way to `place` may be new.

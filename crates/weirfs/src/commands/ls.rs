@@ -37,6 +37,12 @@ struct Row {
     /// Whether it is what survived of a failed file.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     cut_short: bool,
+    /// Whether its directory has fired short without it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    left_out: bool,
+    /// What was missing from its inputs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    incomplete: Option<String>,
     /// The part of the catalog that holds a directory's entries.
     #[serde(skip_serializing_if = "Option::is_none")]
     shard: Option<u16>,
@@ -78,6 +84,8 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         nodes: Vec::new(),
         cause: None,
         cut_short: false,
+        left_out: false,
+        incomplete: None,
         shard: None,
         failed: None,
     };
@@ -107,6 +115,8 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         cause,
         failed,
         cut_short: generation.is_cut_short(),
+        left_out: generation.is_left_out,
+        incomplete: generation.incomplete.as_ref().map(ToString::to_string),
         ..plain(state)
     }
 }
@@ -114,7 +124,12 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
 fn cells(row: &Row) -> Vec<String> {
     let bytes = row.bytes.map_or("-".into(), |bytes| bytes.to_string());
     let nodes = if row.nodes.is_empty() { "-".into() } else { row.nodes.join(",") };
-    let mark = if row.cut_short { ", cut short" } else { "" };
+    let marks = [
+        (row.cut_short, ", cut short"),
+        (row.incomplete.is_some(), ", incomplete"),
+        (row.left_out, ", left out"),
+    ];
+    let mark: String = marks.into_iter().filter_map(|(has, mark)| has.then_some(mark)).collect();
     vec![format!("{}{mark}", row.state), bytes, nodes, row.path.to_string()]
 }
 

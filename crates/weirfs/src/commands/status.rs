@@ -178,6 +178,15 @@ fn catalog_problems(overview: &Overview) -> Vec<String> {
             text::some_of(overview.answered().flat_map(|shard| &shard.unopened_paths))
         ));
     }
+    if let left_out @ 1.. = overview.answered().map(|shard| shard.left_out).sum() {
+        let bytes: u64 = overview.answered().map(|shard| shard.left_out_bytes).sum();
+        problems.push(format!(
+            "{} left out of directories that fired short, and kept, with at least {bytes} bytes: {}; \
+             copy out what is wanted, and remove it",
+            text::count(left_out, "file"),
+            text::some_of(overview.answered().flat_map(|shard| &shard.left_out_paths))
+        ));
+    }
     if files.unsaved > 0 {
         problems
             .push(format!("{} still to be copied to save_to", text::count(files.unsaved, "file")));

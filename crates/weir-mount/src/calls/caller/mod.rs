@@ -10,6 +10,7 @@ pub mod places;
 pub mod programs;
 pub mod retry;
 pub mod sharing;
+pub mod short;
 pub mod stale;
 pub mod taking;
 pub mod tar;

@@ -7,6 +7,7 @@ use weir_core::{DirView, Entry, File, Kind, Name, State, StepState};
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, Walk, walk};
 
 use crate::calls::call::Call;
+use crate::calls::caller::short;
 use crate::error::{Error, Result, Why};
 use crate::waits::waiters::Awaited;
 
@@ -92,5 +93,12 @@ pub(crate) async fn through_retries<T, F: Future<Output = Result<T>>>(
 pub(crate) async fn await_entry(call: &Call, path: &Name) -> Result<(Place, Entry)> {
     let (node, limit) = (&call.fs.node, Source::of(&call.fs.node, path).limit);
     let entry = || awaiting::await_entry(node, path).err_into();
-    through_retries(call, path, || call.wait_within(path, Awaited::Missing, limit, entry())).await
+    loop {
+        let wait = || call.wait_within(path, Awaited::Missing, limit, entry());
+        match through_retries(call, path, wait).await {
+            Ok((place, entry)) if short::await_member(call, &place, &entry).await? => {}
+            Ok(found) => return Ok(found),
+            Err(error) => Box::pin(short::explain_missing(call, path, error)).await?,
+        }
+    }
 }

@@ -4,7 +4,7 @@ use weir_core::{Name, State};
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, places};
+use crate::calls::caller::{guests, places, short};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::placeholder;
 use crate::calls::stat::attributes::Attributes;
@@ -44,6 +44,7 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         }
         Ok(dir) => match places::place_below(call, &parent, dir, name).await? {
             (place, Some(entry)) => {
+                short::check_found(call, &place, Some(&entry)).await?;
                 if call.is_step(|_| true) {
                     call.process().task.views.came_by(&place, &entry);
                 }
@@ -57,7 +58,10 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
                 let own_id = found::id_for_follower(call, &place, &entry).await;
                 return Ok(own_id.unwrap_or_else(|| found::found(call, place, &entry, parent_id)));
             }
-            (place, None) => place.path,
+            (place, None) => {
+                short::check_found(call, &place, None).await?;
+                place.path
+            }
         },
         Err(missing) => missing.join(&name),
     };

@@ -71,6 +71,7 @@ pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> 
                 Ok(())
             };
             while_locked(&call.fs.node, twin, copy).await?;
+            twin.log_mark_of(&call.fs.node, growing.id).await?;
             twin.writer.stand_in_for_growing(&growing.writer).await?;
         } else {
             // The committed name may be removed next, as the second half of a rename.

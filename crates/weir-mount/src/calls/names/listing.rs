@@ -9,7 +9,7 @@ use weir_node::awaiting::{await_fired, walk};
 use weir_rules::DirRule;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{missing, places, retry};
+use crate::calls::caller::{missing, places, retry, short};
 use crate::calls::names::{remove, unruled};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -83,12 +83,14 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
                 }
                 Err(error) => return Err(error),
             };
-            let look = |view: &DirView| (Snapshot::of(view), view.info().work.missing > 0);
-            let (snapshot, is_short) = call.look(dir.id, &path, look).await?;
-            let end = if is_short { Err(Why::MemberFailed.at(&path)) } else { end };
+            let look =
+                |view: &DirView| (Snapshot::of_members(view), view.info().has_lost_members());
+            let (snapshot, has_lost_members) = call.look(dir.id, &path, look).await?;
+            let end = if has_lost_members { Err(Why::MemberFailed.at(&path)) } else { end };
             Names::Awaited(snapshot.into(), end)
         }
     };
+    Box::pin(short::note(call, dir.id, &path)).await?;
     let dot = |name: &str, inode| Item { name: name.into(), inode, kind: FileKind::Dir };
     let dots = [dot(".", dir.inode()), dot("..", dir.parent_inode)];
     Ok(call.fs.listings.insert(Arc::new(Listing {

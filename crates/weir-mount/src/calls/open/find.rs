@@ -5,7 +5,7 @@ use weir_node::awaiting::{Place, Walk, walk};
 use weir_process::syscall::{self, Syscall};
 use weir_rules::FileRule;
 
-use crate::calls::caller::{inputs, retry};
+use crate::calls::caller::{inputs, retry, short};
 use crate::calls::open::new_file;
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::write::current_entry;
@@ -51,6 +51,9 @@ impl Opening<'_> {
                 _ => call.entry_at(&place).await?,
             };
             if let Some(entry) = entry {
+                if short::await_member(call, &place, &entry).await? {
+                    return Box::pin(self.find(Some(place), path, rule)).await;
+                }
                 // It may have been started since, or be another file than the kernel found.
                 if let Some(named) = call.fs.growing_here(&entry).map(|it| it.named.clone()) {
                     drop(call.wait(path, Awaited::Room, named.starting.lock()).await?);

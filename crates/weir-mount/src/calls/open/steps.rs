@@ -103,6 +103,11 @@ pub(crate) async fn open_node(
             _ if access.reads() => note_source(call, &handle),
             _ => {}
         }
+        let content = handle.file.content();
+        let is_own = matches!(&content, Content::Growing(it) if it.is_written_by(call.process()) && it.len() == 0);
+        if let Some(id) = content.generation().filter(|_| access.reads() && !is_own) {
+            call.fs.growing_files.note_input(&call.process().task, &handle.file.named, id).await;
+        }
     }
     Ok(opened)
 }

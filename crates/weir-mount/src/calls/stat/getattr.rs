@@ -8,6 +8,7 @@ use weir_rules::FileRule;
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
+use crate::calls::caller::short::await_member;
 use crate::calls::caller::{attempts, guests, inputs, missing, retry, sharing, whereabouts};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
@@ -216,6 +217,12 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
         Some(unfinished) => size_need(call, unfinished, rule).await,
         None => Need::Nothing,
     };
+    if need == Need::Final && await_member(call, &place, &entry).await? {
+        if call.entry_at(&place).await?.is_none_or(|it| it.generation(id).is_none()) {
+            return Err(Box::pin(await_final(call, &place.path)).await?);
+        }
+        (entry, safe_bytes) = measure(call, named, id).await?;
+    }
     if need == Need::Final && call.process().task.identity.waits_for_retries {
         let has_failed = entry.generation(id).is_some_and(|it| it.state != State::Growing);
         retry::await_retry(call, &place.path).await?;

@@ -1,6 +1,6 @@
 //! `access`, `statfs` and extended attributes.
 
-use weir_core::State;
+use weir_core::{Outcome, Query, Request, State};
 
 use crate::calls::call::Call;
 use crate::calls::caller::missing;
@@ -9,6 +9,7 @@ use crate::error::{Error, Result};
 use crate::files::sizes::safe_size;
 use crate::handles::handle::Content;
 use crate::ids::inode::{FileNode, Inode, OnStat, Placeholder};
+use crate::waits::waiters::Awaited;
 
 pub(crate) async fn access(call: &Call, node_id: u64, wanted: u16) -> Result<()> {
     match call.fs.inodes.get(node_id)?.as_ref() {
@@ -51,6 +52,11 @@ pub(crate) async fn getxattr(call: &Call, node_id: u64, name: &[u8]) -> Result<V
             let is_cut_short = entry.generation(id).is_some_and(|it| it.is_cut_short());
             return Ok(is_cut_short.to_string().into());
         }
+        Inode::File(node) if name == b"user.weir.incomplete" => return mark(call, node).await,
+        Inode::Dir(dir) if name == b"user.weir.incomplete" => {
+            let short = call.look(dir.id, &dir.path(), |view| view.info().short.clone()).await?;
+            return short.map(|it| it.mark.to_string().into()).ok_or(Error::plain(libc::ENODATA));
+        }
         Inode::File(node) if name.starts_with(b"user.weir.") => condition(call, node).await?,
         _ => return Err(Error::plain(libc::ENODATA)),
     };
@@ -59,6 +65,25 @@ pub(crate) async fn getxattr(call: &Call, node_id: u64, name: &[u8]) -> Result<V
         b"user.weir.safe_bytes" => Ok(safe_bytes.to_string().into()),
         _ => Err(Error::plain(libc::ENODATA)),
     }
+}
+
+/// From the log, since a reader may get its end-of-file before this node's view shows the commit.
+async fn mark(call: &Call, node: &FileNode) -> Result<Vec<u8>> {
+    let (stale, path) = (|| Error::plain(libc::ESTALE), node.named.path());
+    let open = node.open_file().and_then(|file| file.content().generation());
+    let id = open.or(node.generation()).ok_or_else(stale)?;
+    let mark = match node.named.last_entry().record(id).filter(|it| it.state.sum().is_some()) {
+        Some(committed) => committed.mark(&path),
+        None => {
+            let fate = call.fs.node.call(Request::Query(Query::Fate(id)));
+            match call.wait(&path, Awaited::Cluster, fate).await? {
+                Ok(Outcome::Located(Some(found))) => found.generation.mark(&path),
+                Ok(Outcome::Departed { incomplete, .. }) => incomplete,
+                _ => return Err(stale()),
+            }
+        }
+    };
+    mark.map(|mark| mark.to_string().into()).ok_or(Error::plain(libc::ENODATA))
 }
 
 async fn condition(call: &Call, node: &FileNode) -> Result<(&'static str, u64)> {

@@ -15,6 +15,7 @@ use crate::error::{Result, Why};
 use crate::files::sizes::committed_bytes;
 use crate::fs::new_meta;
 use crate::growing::file::{GrowingFile, Hold};
+use crate::growing::incomplete::merged;
 use crate::growing::night_record::FileEvent;
 use crate::handles::handle::{Content, OpenFile};
 use crate::waits::waiters::Awaited;
@@ -78,6 +79,13 @@ pub(crate) async fn start(
     let inherited = match origin {
         Origin::Copy { of, .. } | Origin::Same { of, .. } => &of.outdated[..],
         _ => &[],
+    };
+    let mark = match origin {
+        Origin::Copy { of, .. } => of.mark(path),
+        Origin::Same { of, .. } | Origin::Moved { of, .. } | Origin::Linked { of, .. } => {
+            of.incomplete.clone()
+        }
+        Origin::New { .. } | Origin::Emptied { .. } => None,
     };
     let twins = match origin {
         Origin::Copy { of, .. } | Origin::Same { of, .. } | Origin::Moved { of, .. } => {
@@ -151,6 +159,11 @@ pub(crate) async fn start(
     keep_until_adopted(call, hold.growing(), pass);
     let noted = async {
         guests::sign(call, hold.growing()).await?;
+        let mark = merged([mark, call.identity().gaps.mark.lock().clone()]);
+        if mark.is_some() {
+            let logged = call.logged(path, hold.growing().log_mark(node, mark)).await?;
+            logged.map_err(|refusal| Why::from(refusal).at(path))?;
+        }
         if !shares {
             Box::pin(name_locks::taken(call, place, true)).await?;
         }

@@ -8,11 +8,11 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use rustix::fs::AtFlags;
 use tokio::time::timeout;
-use weir_core::{Digester, Fingerprint, Likeness, Meta, OwedFile, Sum};
+use weir_core::{Digester, Fingerprint, Likeness, Meta, Name, OwedFile, Sum};
 
 use super::{Change, Round};
 use crate::save::order::Debt;
-use crate::save::target::{finish_draft, note_of};
+use crate::save::target::{Flaws, finish_draft, incomplete_note_of, note_of};
 
 /// A round ends with the file that passes either of these.
 const MOST_FILES: usize = 1024;
@@ -49,14 +49,24 @@ impl Round<'_> {
         }
         let mut removals = Vec::<(_, Change<_>)>::new();
         let mut saved = Vec::new();
-        for (debt, (copy, has_stale_note)) in self.change(installs).await {
-            let note = note_of(debt.path());
-            // A file of that name in the mount is somebody's own.
-            if has_stale_note && !self.has_name(&note).await {
-                removals.push((debt, Box::new(move |it| it.remove(&note).map(|()| copy))));
-            } else {
-                saved.push((debt, copy));
+        for (debt, (copy, stale_notes)) in self.change(installs).await {
+            let mut notes = Vec::new();
+            for note in stale_notes {
+                // A file of that name in the mount is somebody's own.
+                if !self.has_name(&note).await {
+                    notes.push(note);
+                }
             }
+            if notes.is_empty() {
+                saved.push((debt, copy));
+                continue;
+            }
+            let remove: Change<_> = Box::new(move |it| {
+                // No power cut may bring the flawed copy back without them.
+                it.sync()?;
+                notes.iter().try_for_each(|note| it.remove(note)).map(|()| copy)
+            });
+            removals.push((debt, remove));
         }
         saved.extend(self.change(removals).await);
         for (debt, (version, fingerprint)) in saved {
@@ -141,16 +151,29 @@ fn is_alike(one: &OwedFile, other: &OwedFile) -> bool {
     one == other
 }
 
-/// It gives the entry's version and the copy's fingerprint, and whether a note says that the file is cut short
-/// though it is not.
-fn install(file: &OwedFile, (draft, digest): (String, u64)) -> Change<((u64, Fingerprint), bool)> {
+/// It gives the entry's version and the copy's fingerprint, and the notes that tell of a flaw which
+/// the file does not have.
+fn install(
+    file: &OwedFile,
+    (draft, digest): (String, u64),
+) -> Change<((u64, Fingerprint), Vec<Name>)> {
     let (path, version, is_aside) = (file.path.clone(), file.version, file.is_overtaken);
-    let is_cut_short = file.generation.is_cut_short();
+    let flaws = Flaws {
+        is_cut_short: file.generation.is_cut_short(),
+        incomplete: file.generation.incomplete.clone(),
+    };
     let sum = file.generation.state.sum().unwrap_or(Sum { bytes: 0, crc: 0 });
     let copy = (version, Fingerprint { digest, mtime_ns: file.meta.mtime_ns });
     Box::new(move |target| {
         let file = Likeness { digest: Some(digest), ..sum.into() };
-        target.install_file(&draft, &path, file, is_cut_short, is_aside)?;
-        Ok((copy, !is_cut_short && !is_aside && target.has_note(&note_of(&path))?))
+        target.install_file(&draft, &path, file, &flaws, is_aside)?;
+        let mut stale = Vec::new();
+        if !is_aside && !flaws.is_cut_short && target.has_note(&note_of(&path))? {
+            stale.push(note_of(&path));
+        }
+        if !is_aside && flaws.incomplete.is_none() && target.incomplete_note(&path)?.is_some() {
+            stale.push(incomplete_note_of(&path));
+        }
+        Ok((copy, stale))
     })
 }

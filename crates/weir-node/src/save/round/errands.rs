@@ -8,7 +8,7 @@ use weir_core::{Action, GenId, Kind, Likeness, Query, Refusal, Request, SavingOp
 
 use super::{Change, Round, Settled};
 use crate::save::order::{Debt, Order, contested_names};
-use crate::save::target::note_of;
+use crate::save::target::{Flaws, incomplete_note_of, note_of};
 
 const LOOKS_AT_ONCE: usize = 64;
 
@@ -115,13 +115,19 @@ impl Round<'_> {
             }
             Action::MakeFolder => Box::new(move |it| it.make_folder(&path)),
             Action::MakeLink { target } => Box::new(move |it| it.make_link(&path, &target)),
-            Action::Carry { from, sum, is_cut_short, digest, mtime_ns, .. } => {
+            Action::Carry { from, sum, is_cut_short, digest, mtime_ns, incomplete, .. } => {
                 // A file of that name in the mount is somebody's own.
                 let note = note_of(&path);
                 let ends_note = !is_cut_short && !self.has_name(&note).await;
+                let is_whole =
+                    incomplete.is_none() && !self.has_name(&incomplete_note_of(&path)).await;
+                let flaws = Flaws { is_cut_short, incomplete };
                 return Step::Carry(Box::new(move |it| {
                     let is_carried =
-                        it.carry(&path, &from, Likeness { sum, digest, mtime_ns }, is_cut_short)?;
+                        it.carry(&path, &from, Likeness { sum, digest, mtime_ns }, &flaws)?;
+                    if is_carried && is_whole {
+                        it.end_incomplete_note(&path)?;
+                    }
                     if is_carried && ends_note && it.has_note(&note)? {
                         it.remove(&note)?;
                     }

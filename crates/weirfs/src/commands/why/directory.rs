@@ -29,6 +29,9 @@ impl Case<'_> {
         };
         let others = format!("{} growing and {} failed", tally.growing, tally.failed);
         self.say(match wanted {
+            _ if let Some(short) = &info.short => {
+                format!("{shown} has fired short: {}", text::safe(short.mark.to_string()))
+            }
             _ if info.fired => {
                 format!("{shown} has fired, with {}", text::count(tally.committed, "file"))
             }

@@ -1,0 +1,14 @@
+//! What a task's inputs lack, which marks its outputs as incomplete.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+use weir_core::{GenId, Mark};
+
+#[derive(Default)]
+pub(crate) struct Gaps {
+    pub mark: Mutex<Option<Mark>>,
+    /// The inputs that were growing when it opened them, and may yet be marked. One leaves only after
+    /// its last mark has been added.
+    pub followed: Mutex<BTreeSet<GenId>>,
+}
