@@ -101,12 +101,18 @@ async fn stat_open(call: &Call, file: &OpenFile, seeks: bool) -> Result<Attribut
         Content::Unreadable(Why::Freed) => return stat_named(call, &file.named).await,
         Content::Unreadable(why) => match size_for_writing_step(call, &file.named).await? {
             Some(size) => size,
-            // The library asks after a lock. Nothing can be read there, and a write gets the error.
-            None if file.is_for_appenders() => return stat_named(call, &file.named).await,
+            // The library asks after a lock. Any read or write still gets the error.
+            None if has_open_to_append(call, file) => return stat_named(call, &file.named).await,
             None => return Err(why.at(&file.named.path())),
         },
     };
     Ok(Attributes { size, ..stat_named(call, &file.named).await? })
+}
+
+fn has_open_to_append(call: &Call, file: &OpenFile) -> bool {
+    let handles = file.handles();
+    let mut own = handles.iter().filter(|it| it.opener.task.key == call.process().task.key);
+    own.any(|it| !it.may_read && it.appends.load(Relaxed))
 }
 
 /// What `stat` tells the step that wrote a failed file. HDF5 measures a file before it empties it.
