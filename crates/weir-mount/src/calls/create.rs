@@ -55,7 +55,7 @@ pub(crate) async fn create(
         started => started?,
     };
     if access.0 & libc::O_EXCL != 0 {
-        let taken = Box::pin(name_locks::taken(call, &place, true)).await;
+        let taken = Box::pin(name_locks::taken(call, &place)).await;
         taken.inspect_err(|it| {
             hold.growing().fail(&format!("its creation was cut short: {}", it.why))
         })?;

@@ -10,12 +10,10 @@ use crate::calls::call::Call;
 use crate::error::Result;
 
 /// Follows the making of such a name. Its maker must see all that was done before its last removal, in any
-/// directory. A create's answer has brought its own folder's view up to date, which `is_shown` says.
-pub(crate) async fn taken(call: &Call, place: &Place, is_shown: bool) -> Result<()> {
+/// directory. The log's answer has shown only the new name, so its own folder's view may trail too.
+pub(crate) async fn taken(call: &Call, place: &Place) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
-    if !is_shown {
-        call.logged(&place.path, node.sync(Topic::Dir(place.dir))).await?;
-    }
+    call.logged(&place.path, node.sync(Topic::Dir(place.dir))).await?;
     if node.try_look(place.dir, |view| view.info().removed_at == 0) == Some(true) {
         return Ok(());
     }

@@ -68,12 +68,11 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
     Ok(())
 }
 
-/// Follows the logging of a new name. A create's answer has brought its own folder's view up to date, which
-/// `is_shown` says.
-pub(crate) async fn added(call: &Call, place: &Place, is_shown: bool) -> Result<()> {
+/// Follows the logging of a new name.
+pub(crate) async fn added(call: &Call, place: &Place) -> Result<()> {
     let is_file = |view: &DirView| view.get(&place.name).is_some_and(|it| it.file().is_some());
-    if !is_shown && call.fs.node.try_look(place.dir, is_file) != Some(true) {
-        name_locks::taken(call, place, false).await?;
+    if call.fs.node.try_look(place.dir, is_file) != Some(true) {
+        name_locks::taken(call, place).await?;
     }
     Ok(())
 }

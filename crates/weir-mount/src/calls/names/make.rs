@@ -39,7 +39,7 @@ async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
     match call.logged(&place.path, made).await? {
         Ok(entry) => {
             saving::made(call, place, &entry).await?;
-            Box::pin(notes::added(call, place, false)).await.map(|()| entry)
+            Box::pin(notes::added(call, place)).await.map(|()| entry)
         }
         Err(refusal) => Err(refused(call, place, refusal).await),
     }
@@ -71,7 +71,7 @@ pub(crate) async fn symlink(call: &Call, parent: u64, name: Name, target: Name) 
     match call.change(&place, link).await? {
         Outcome::Entry(entry) => {
             saving::made(call, &place, &entry).await?;
-            Box::pin(notes::added(call, &place, false)).await?;
+            Box::pin(notes::added(call, &place)).await?;
             Ok(found::found(call, place, &entry, parent))
         }
         _ => Err(Error::plain(libc::EIO)),

@@ -76,7 +76,7 @@ pub(crate) async fn rename(
         new_rule::follow_directory(call, &from.path, &to.path);
     }
     call.fs.inodes.get(parents.1).iter().for_each(|parent| parent.note_slow_call(call.tid));
-    if is_new { Box::pin(notes::added(call, &to, false)).await } else { Ok(()) }
+    if is_new { Box::pin(notes::added(call, &to)).await } else { Ok(()) }
 }
 
 async fn move_entry(

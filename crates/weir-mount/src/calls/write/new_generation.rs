@@ -142,7 +142,6 @@ pub(crate) async fn start(
         None => None,
     };
     let name = place.name.clone();
-    let is_new = node.try_look(place.dir, |view| view.get(&name).is_none()) == Some(true);
     let basis = Basis { bytes: source.as_ref().map_or(0, |&(_, bytes)| bytes), twins };
     let created = async {
         let (dir, shape, inode) = (place.dir, terms.shape, None);
@@ -165,7 +164,7 @@ pub(crate) async fn start(
             logged.map_err(|refusal| Why::from(refusal).at(path))?;
         }
         if !shares {
-            Box::pin(name_locks::taken(call, place, true)).await?;
+            Box::pin(name_locks::taken(call, place)).await?;
         }
         let mut outdated = match outdated {
             Some(outdated) => outdated,
@@ -173,8 +172,7 @@ pub(crate) async fn start(
         };
         outdated.retain(|id| !inherited.contains(id));
         outdated.extend(inherited);
-        until::outdate(call, place, hold.growing().id, outdated).await?;
-        if is_new { Box::pin(notes::added(call, place, true)).await } else { Ok(()) }
+        until::outdate(call, place, hold.growing().id, outdated).await
     };
     if let Err(error) = noted.await {
         hold.growing().fail(&format!("its creation was cut short: {}", error.why));
