@@ -19,7 +19,10 @@ from collections.abc import Callable
 
 from promises.cluster import Cluster
 from promises.judge.checker import Checker
+from promises.load.attempts import Fence, Namesakes, Retry
 from promises.load.changes import Edit, FolderLock, Glimpse, Refusal, Remains, Scratch, Slices
+from promises.load.declared import Awaited, Mirror, Until
+from promises.load.handles import OldHandle
 from promises.load.keeping import Archive, Results, Trickle, Vault, inspect_results
 from promises.load.names import Moves, Remade, Shuttle
 from promises.load.nights import Ending, Inputs, Night, Product, Skim
@@ -28,7 +31,8 @@ from promises.load.round import HANG_SECONDS, Round, World, start
 from promises.load.rules import MEMORY, pipeline
 from promises.load.sharing import Ledger, Registers, Swap
 from promises.load.steps import Scan, Steps
-from promises.plant import missed
+from promises.load.work import Queue
+from promises.plant import CALM_SECONDS, missed
 from promises.record import load
 from promises.troubles import KINDS, Troubles
 
@@ -64,8 +68,15 @@ SCENARIOS: list[type[Round]] = [
     Skim,
     Night,
     Product,
+    Retry,
+    Fence,
+    Namesakes,
+    Awaited,
+    Until,
+    Mirror,
+    OldHandle,
+    Queue,
 ]
-CALM_SECONDS = 20  # Before the first fault. The lies are planted there.
 
 
 def options() -> argparse.Namespace:

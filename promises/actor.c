@@ -1,6 +1,6 @@
 /* Runs a script of ordinary file calls, and records each on standard output.
  *
- * Each argument is one operation, "name,key=value,...". Paths are relative to $WEIR_MOUNT.
+ * Each argument is one operation, "name,key=value,...". Paths are relative to $WEIR_MOUNT, and end in any $SUFFIX.
  * An operation prints a JSON line when it starts and another when it ends. An error ends the
  * program with status 1 and its files open, unless the operation has soft=1. With quit=ERRNO, that
  * error ends it with status 0.
@@ -88,7 +88,11 @@ static char *joined(const char *dir, const char *name) {
     return both;
 }
 
-static char *path(const char *key) { return joined(getenv("WEIR_MOUNT"), text(key)); }
+static char *path(const char *key) {
+    char *name;
+    if (asprintf(&name, "%s/%s%s", getenv("WEIR_MOUNT"), text(key), getenv("SUFFIX") ?: "") < 0) _exit(99);
+    return name;
+}
 
 static void rest(long microseconds) {
     struct timespec left = {microseconds / 1000000, microseconds % 1000000 * 1000};

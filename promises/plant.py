@@ -8,11 +8,12 @@ import pickle
 from collections import Counter
 from collections.abc import Callable
 
-from promises import case_lies, lies
+from promises import attempt_lies, case_lies, lies
 from promises.judge.checker import Checker
 from promises.record import NEVER, Json
 
-LIES = lies.LIES | case_lies.LIES
+LIES = lies.LIES | case_lies.LIES | attempt_lies.LIES
+CALM_SECONDS = 60  # Before the first fault.
 
 
 def counts(entries: list[Json]) -> Counter[str]:
@@ -21,7 +22,7 @@ def counts(entries: list[Json]) -> Counter[str]:
 
 def missed(entries: list[Json], say: Callable[[str], object] = print) -> list[str]:
     """The lies that were planted and not caught. One that finds no place in the record is skipped."""
-    calm_until = min([each["t0"] for each in entries if each["type"] == "fault"] + [entries[0]["t"] + 25])
+    calm_until = min([each["t0"] for each in entries if each["type"] == "fault"] + [entries[0]["t"] + CALM_SECONDS + 5])
     calm = [each for each in entries if each.get("t1", NEVER) < calm_until]
     uncaught, skipped, honest, frozen = [], [], counts(calm), pickle.dumps(calm)
     for lie, promise in LIES.items():

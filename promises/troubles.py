@@ -8,6 +8,7 @@ import time
 
 from promises.cluster import Node
 from promises.faults import Faults
+from promises.load.handles import LostLock
 from promises.load.nights import Consumers, Hoard, Lost
 from promises.load.round import Round
 from promises.nemesis import RETIRING, TOLD_OF_CRASH, TOLD_OF_SILENCE
@@ -114,6 +115,29 @@ class Troubles(Faults):
         time.sleep(13)
         case.run_again(other)
         node.signal(signal.SIGCONT)
+        self.episode["lifted"] = now()
+        case.end()
+
+    def fault_pause_past_a_lock(self) -> None:
+        node, other = self.choose(2)
+        case = LostLock(self.world, f"lock/{now()}")
+        case.begin(node, 18)
+        time.sleep(1)
+        self.episode["struck"] = now()
+        self.hurt([node], told=TOLD_OF_SILENCE)
+        node.signal(signal.SIGSTOP)
+        case.take_over(other)
+        time.sleep(14)
+        node.signal(signal.SIGCONT)
+        self.episode["lifted"] = now()
+        case.end()
+
+    def fault_kill_past_a_lock(self) -> None:
+        node, other = self.choose(2)
+        case = LostLock(self.world, f"lock/{now()}")
+        case.begin(node, 14)
+        time.sleep(1)
+        self.crash(node, lambda _: case.take_over(other))
         self.episode["lifted"] = now()
         case.end()
 

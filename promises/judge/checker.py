@@ -1,16 +1,19 @@
 """Judges a record by every rule."""
 
+from promises.judge.attempts import Attempts
 from promises.judge.changes import Changes
 from promises.judge.commands import Commands
+from promises.judge.declared import Declared
 from promises.judge.endings import Endings
+from promises.judge.handles import Handles
 from promises.judge.health import Health
 from promises.judge.history import JUDGED_APART
-from promises.judge.nights import Nights
 from promises.judge.reads import Reads
 from promises.judge.verdict import Verdict
+from promises.judge.work import Work
 
 
-class Checker(Reads, Endings, Commands, Health, Changes, Nights):
+class Checker(Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work):
     def judge(self) -> Verdict:
         for task in self.tasks:
             if task["step"] == "saved":

@@ -126,7 +126,12 @@ class Endings(Races, Ledgers):
             return any(each["rc"] != 0 and self.excused(each) for each in rivals)
         if last.get("err") == ESTALE:
             # Only the library can correct the position of an append that another node's has overtaken.
-            is_overtaken = any(each["node"] != task["node"] and each["t1"] > task["t0"] for each in rivals)
+            is_overtaken = any(
+                each["node"] != task["node"]
+                and each["t1"] > named(task, "open")["t0"]
+                and named(each, "write").get("t0", NEVER) < last["t1"]
+                for each in rivals
+            )
             return last["op"] == "write" and not task.get("library") and is_overtaken
         return last.get("err") == EBUSY and bool(rivals)
 

@@ -32,16 +32,16 @@ class Nights(Cases):
             excused = read["err"] and not story.calm and (unmounted or read["err"] not in (ENOENT, ENOTDIR))
             self.claim("inputs", holds(read, story.facts["writes"][read["path"]]) or excused, story, f"{read['path']} gave {outcome(read)}")
 
-    def case_skim(self, story: Story) -> None:
+    def case_skim(self, story: Story, promise: str = "freed") -> None:
         path, facts = story.facts["path"], story.facts
         for read in story.reads("kept"):
             fair = holds(read, facts["write"]) or read["err"] not in (0, ENODATA) and not story.calm
-            self.claim("freed", fair, story, f"after {facts['way']}, {path} gave {outcome(read)}")
-        self.works("freed", story, "user")
+            self.claim(promise, fair, story, f"after {facts['way']}, {path} gave {outcome(read)}")
+        self.works(promise, story, "user")
         if story.all("freed") and not self.during(facts["t0"], facts["t1"]):
             read = story.all("freed")[-1]["ops"][0]
             self.claim(
-                "freed",
+                promise,
                 read.get("err") == ENODATA or not story.calm,
                 story,
                 f"{FREED_WITHIN} s after its rule was met, {path} gave {outcome(read)}",

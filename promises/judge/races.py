@@ -193,13 +193,16 @@ class Races(History):
                 and any(other.task.get("label") == path for other in self.rivals(gen, gen.began, gen.task["t1"]))
                 for gen in gens
             )
-            # A file that holds another task's bytes too is not restored.
+            # A file is not restored if a task that has succeeded opened it after the failed one had renamed it there.
             shared = any(
                 gen.task.get("label") != path
+                and gen.succeeded
+                and gen.began < t1
                 and any(
                     other.task.get("label") == path
                     and other.node == gen.node
-                    and (other.rule != "renamed" or other.began < named(gen.task, "open").get("t1", 0))
+                    and other.rule == "renamed"
+                    and other.began < named(gen.task, "open")["t1"]
                     for other in self.rivals(gen, gen.began, gen.task["t1"])
                 )
                 for gen in self.at[path]

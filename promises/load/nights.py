@@ -58,9 +58,13 @@ class Skim(Case):
         elif way != "old output":
             peek = op("peek", stride=8 * KIB if way == "strides" else write["len"])
             self.act("skimmer", [op("open", path=path, flags="r"), peek, op("close"), EXIT], step="skimmer")
+        self.use(path, self.whole(output, self.write()) if way == "old output" else [self.get(path)])
+        return {"path": path, "way": way, "write": write}
+
+    def use(self, path: str, ops: list[Json]) -> None:
+        """Looks whether the file is still there, meets its rule with these operations, and watches it go."""
         time.sleep(0.5)
         self.witness("kept", path)
-        ops = self.whole(output, self.write()) if way == "old output" else [self.get(path)]
         if succeeded(user := self.act("user", [*ops, EXIT], step="skimmer")):
             late = False
             while not late and not self.over:
@@ -68,7 +72,6 @@ class Skim(Case):
                 if self.witness("freed", path)["ops"][0].get("err"):
                     break
                 time.sleep(0.2)
-        return {"path": path, "way": way, "write": write}
 
 
 class Night(Case):

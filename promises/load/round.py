@@ -152,6 +152,7 @@ class Round:
         task = {"id": next(world.ids), "step": step, "node": node and node.name, "t0": now(), **tags}
         child = subprocess.Popen(
             [*launch, world.actor, *words],
+            env=os.environ | {"SUFFIX": ""} | tags.get("env", {}),
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,

@@ -5,6 +5,7 @@ FIXED_BYTES = 2 * MIB
 CASE_BYTES = 64 * KIB
 SCAN_FILES = 4
 STEP_TASKS = 3
+ATTEMPTS = 3
 MEMORY = 64 * MIB
 LEAST_SHARE = 0.5  # docs/memory.md gives the first step 54% of a node.
 HANDLE_ERRORS = ("audit", "watch", "witness")
@@ -56,7 +57,16 @@ def pipeline(saved: str, step: int | None = None) -> str:
     text += rule("files", "store/*/**", '"exit"', 'writer = "storer"\nreaders = ["follower"]')
     text += "".join(rule("files", f"product/{how}/{path}", f'"{how}"', save) for how in ("exit", "close") for path in ("*/*", "*/*/**"))
     text += rule("files", "night/*/*", '"exit"', 'writer = "nightly"') + rule("directories", "night/*", '"exit"', 'writer = "nightly"')
-    text += f"[steps.nightly]\ntasks = {STEP_TASKS}\n\n"
+    text += rule("files", "named/*/*", '"exit"', 'writer = "named"') + rule("directories", "named/*", '"exit"', 'writer = "named"')
+    text += rule("files", "fed/*/*/*.dat", '"exit"', 'writer = "feeder"\nreaders = ["awaiter", "poller"]\npoll = ["poller"]')
+    text += rule("files", "case/*/*.in", '"close"', 'readers = ["skimmer"]\nkeep = { until = "case/{1}/{2}.out" }')
+    text += rule("files", "case/*/*.out", '"exit"', 'writer = "skimmer"')
+    text += rule("files", "case/*/new/*.exit", '"exit"')
+    text += rule("files", "apart/**", '"exit"', f"{save}\nseparate = true")
+    text += rule("files", "queue/*/*.in", '"exit"', 'writer = "source"\nreaders = ["worker"]')
+    text += rule("files", "queue/*/*.{a,b}", '"close"', 'writer = "worker"\nreaders = ["follower"]')
+    text += "".join(f"[steps.{name}]\ntasks = {STEP_TASKS}\n\n" for name in ("nightly", "named"))
+    text += f"[steps.worker]\nattempts = {ATTEMPTS}\n\n"
     text += '[steps.swap]\nretry = "clean"\n\n'
     text += "".join(f"[steps.{name}]\nhandles_errors = true\n\n" for name in HANDLE_ERRORS)
     if step:

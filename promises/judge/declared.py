@@ -1,0 +1,43 @@
+"""Rules for the cases of load/declared.py."""
+
+from errno import ENOENT
+
+from promises.judge.cases import Story, holds, outcome
+from promises.judge.history import named
+from promises.judge.nights import Nights
+from promises.record import NEVER
+
+
+class Declared(Nights):
+    def case_awaited(self, story: Story) -> None:
+        finished = min((each["t0"] for each in story.all("finish")), default=NEVER)
+        self.works("declared", story, "lister", "looker", "in vain", "poller")
+        for task in story.all("lister", "looker", "in vain"):
+            look = task["ops"][0]
+            if "err" not in look or look["err"] and not story.calm and (look["err"] != ENOENT or self.is_unmounted(task, look["t1"])):
+                continue
+            names = sorted(name for name, _ in look.get("names", []))
+            fair = {
+                "lister": not look["err"] and look["t1"] > finished and names == story.facts["names"],
+                "looker": not look["err"],
+                "in vain": look["err"] == ENOENT and look["t1"] > finished,
+            }[task["role"]]
+            why = f"{look['op']} of {look['path']} gave {names} and {outcome(look)}, {look['t1'] - finished:+.1f} s from weir finish"
+            self.claim("declared", fair, story, why)
+
+    def case_until(self, story: Story) -> None:
+        self.case_skim(story, "until")
+
+    def case_mirror(self, story: Story) -> None:
+        self.works("store", story, "saved")
+        path, way, writes, [copy] = story.facts["path"], story.facts["way"], story.facts["writes"], story.all("copy")
+        listing, *reads = copy["ops"]
+        if any(each["rc"] != 0 for each in story.all("saved", "mount")) or "err" not in copy["ops"][-1]:
+            return
+        wanted = {name for name, _ in named(story.all("mount")[0], "list")["names"]} if "thinned" in way else set(writes)
+        # A removal that a fault has interrupted may take effect after the look at the mount.
+        unsure = {each["path"][-1] for each in story.all("remover")[0]["ops"] if "t0" in each and "path" in each and each.get("err") != 0}
+        found = {name for name, _ in listing.get("names", [])}
+        self.claim("store", found ^ wanted <= unsure, story, f"{way}, the copy of {path} has {sorted(found)}, not {sorted(wanted)}")
+        gone = [name for name, write in writes.items() if not any(read["member"] == name and holds(read, write) for read in reads)]
+        self.claim("store", not gone, story, f"{way}, the saved {gone} of {path} are neither there nor set aside")

@@ -1,0 +1,107 @@
+"""Cases of what the pipeline file declares: waits, `until` and stores. judge/declared.py has their rules."""
+
+import glob
+import os
+import time
+
+from promises.load.case import Case
+from promises.load.nights import Skim
+from promises.load.round import EXIT, op, succeeded
+from promises.load.rules import KIB
+from promises.record import Json
+
+
+class Awaited(Case):
+    """Listed readers list a folder with no directory rule, and look for others, while its step rests between two tasks.
+
+    Only one lane may run this, since the step is shared.
+    """
+
+    def folder(self) -> str:
+        return f"fed/{self.number}"
+
+    def feed(self, *names: str) -> bool:
+        ops = []
+        for path in (f"{self.top}/{name}" for name in names):
+            ops += [op("mkdir", path=os.path.dirname(path)), *self.whole(path, self.write())]
+        return self.retry(lambda: succeeded(self.act("feeder", [*ops, EXIT], step="feeder", label=f"{self.top}/{names[0]}")))
+
+    def story(self) -> Json | None:
+        if not succeeded(self.order("reset", "reset", "feeder")) or not self.feed("a/1.dat"):
+            return None
+        looks = {
+            "lister": op("list", path=f"{self.top}/a", soft=1),
+            "looker": op("stat", path=f"{self.top}/b", soft=1),
+            "in vain": op("stat", path=f"{self.top}/STOP", soft=1),
+        }
+        readers = [self.world.thread(self.act, role, [look, EXIT], None, "awaiter") for role, look in looks.items()]
+        self.act("poller", [looks["lister"], EXIT], step="poller")
+        time.sleep(self.rng.choice([0.2, 3, 3, 11]))
+        fed = self.feed("a/2.dat", "b/1.dat")
+        time.sleep(self.rng.choice([0.2, 3]))
+        self.retry(lambda: succeeded(self.order("finish", "finish", "feeder")))
+        for reader in readers:
+            reader.join()
+        return {"names": ["1.dat", "2.dat"]} if fed else None
+
+
+class Until(Skim):
+    """A file is kept until an output. That is first written by a task that skips the file, fails, or has read an older version."""
+
+    def story(self) -> Json | None:
+        way, path, output = self.rng.choice(["skipped", "read by another", "failed", "rewritten"]), f"{self.top}/f.in", f"{self.top}/f.out"
+        if not (write := self.commit(path)):
+            return None
+        make = self.whole(output, self.write())
+        if way == "rewritten":
+            seen: list[Json] = []
+            ops = [self.get(path), op("sleep", ms=1000), *make, EXIT]
+            user = self.world.thread(lambda: seen.append(self.act("skimmer", ops, step="skimmer")))
+            time.sleep(0.5)
+            first, write = write, self.commit(path)
+            user.join()
+            if not write or [run[0] for run in seen[0]["ops"][0].get("runs", [])] != [first["id"]]:
+                return None
+        else:
+            if way == "read by another":
+                self.act("skimmer", [self.get(path), EXIT], step="skimmer")
+            self.act("skimmer", [self.get(path), *make, self.doom()] if way == "failed" else [*make, EXIT], step="skimmer")
+        self.use(path, [self.get(path), *self.whole(output, self.write())])
+        return {"path": path, "way": way, "write": write}
+
+
+class Mirror(Case):
+    """Another task removes some files of a saved store and perhaps dies, or removes all of it. Or the files are `separate`."""
+
+    def folder(self) -> str:
+        self.way = self.rng.choice(["thinned", "thinned by a task that dies", "thinned outside a task", "removed", "separate"])
+        return f"apart/{self.number}" if self.way == "separate" else f"product/{self.rng.choice(['exit', 'close'])}/{self.number}"
+
+    def story(self) -> Json | None:
+        way, store, saved = self.way, f"{self.top}/store", self.world.saved
+        writes = {name: self.write(self.size(8 * KIB)) for name in "abcde"}
+        ops = [op("mkdir", path=store), *(each for name, write in writes.items() for each in self.whole(f"{store}/{name}", write)), EXIT]
+        if not succeeded(self.act("setup", ops)) or not succeeded(self.order("setup", "wait", "--saved", store, "--timeout", "60s")):
+            return None
+        ops = [op("rmtree", path=store)] if way == "removed" else [op("unlink", path=f"{store}/{name}") for name in "bd"]
+        node = self.node()
+        local = node.mount if "outside" in way else None
+        remover = self.act("remover", [*ops, self.doom() if "dies" in way else EXIT], node, local=local)
+        if way == "removed":
+            if not succeeded(remover):
+                return None
+            time.sleep(1)
+        else:
+            self.act("mount", [op("list", path=store), EXIT], step="witness")
+            self.order("saved", "wait", "--saved", store, "--timeout", "60s")
+        copies = {
+            name: [f"{store}/{name}", *glob.glob(f".weir-replaced/{store}/{name}/*", root_dir=saved), *self.aside(store, name)]
+            for name in writes
+        }
+        gets = [self.get(path, ways="r", soft=1, member=name) for name, paths in copies.items() for path in paths]
+        self.act("copy", [op("list", path=store, soft=1), *gets], local=saved)
+        return {"path": store, "way": way, "writes": writes}
+
+    def aside(self, store: str, name: str) -> list[str]:
+        """Where a file is if its whole store has been set aside."""
+        return glob.glob(f".weir-replaced/{store}/*/{name}", root_dir=self.world.saved)
