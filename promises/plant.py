@@ -8,11 +8,11 @@ import pickle
 from collections import Counter
 from collections.abc import Callable
 
-from promises import attempt_lies, case_lies, lies
+from promises import case_lies, lies, pipeline_lies
 from promises.judge.checker import Checker
 from promises.record import NEVER, Json
 
-LIES = lies.LIES | case_lies.LIES | attempt_lies.LIES
+LIES = lies.LIES | case_lies.LIES | pipeline_lies.LIES
 CALM_SECONDS = 60  # Before the first fault.
 
 
