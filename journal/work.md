@@ -71,3 +71,25 @@ fails, although its workers exit 0, since they gave nothing up.
 
 `root/queues/nights.rs` in the core runs 100 seeded nights of the real root group and two real shards, with stale claims, late reports, resets, snapshots, and
 nodes that die between any two steps. `crates/weir-sim/plant-bugs queue` shows that it notices.
+All nine planted bugs were caught. On real servers, a node was killed (three runs) or paused (one) between an attempt's logged success and its word that its
+400 outputs had committed. Each time all 400 were read whole, and the match was not run again.
+
+Two mistakes came out on the way. The worker first started its tasks as `/proc/self/exe`, so their name was `exe`, another node's mount did not know them for
+`weir run`, and let them write. And a node can be told `Retired` for a success that is logged, before it knows of its own retirement. It then failed its
+outputs, which a shard that was behind would have believed. That was found by reading; it now waits for its retirement first.
+
+## Figures
+
+Commit a4aa6eeb, four servers with a worker of 8 slots each, on 32 AMD EPYC cores that other work kept at a load of 115 to 170. So these are loose bounds, and no speed work has been done.
+
+| | Three runs | Goal |
+|---|---|---|
+| Tasks a second, 1,600 matches, `true` | 459, 867, 611 | 2,000 |
+| The same with `cp` of two bytes to one output | 219, 289, 238 | |
+| From a create to its command's start, 300 files, median | 24, 15, 25 ms | |
+| The same, p99 | 41, 28, 44 ms | 20 ms |
+
+## What is left
+
+A reader that has opened a streamed output gets `EIO` when that attempt fails, even if it has had no byte yet. Its handle, node id and cached pages belong to
+one generation, and nothing moves them to the next.
