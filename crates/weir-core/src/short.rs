@@ -81,7 +81,7 @@ impl Entry {
 
 impl DirInfo {
     /// Whether enough have committed for its deadline to run.
-    pub(crate) fn has_quorum(&self) -> bool {
+    pub fn has_quorum(&self) -> bool {
         !self.fired && self.quorum.is_some_and(|it| self.tally.committed >= it.at_least)
     }
 

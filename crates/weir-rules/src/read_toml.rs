@@ -25,8 +25,17 @@ const FILE_KEYS: &[&str] = &[
     "separate",
     "wait_limit",
 ];
-const DIR_KEYS: &[&str] =
-    &["path", "writer", "readers", "commit", "stream", "await_folders", "wait_limit"];
+const DIR_KEYS: &[&str] = &[
+    "path",
+    "writer",
+    "readers",
+    "commit",
+    "stream",
+    "await_folders",
+    "wait_limit",
+    "at_least",
+    "deadline",
+];
 const QUOTED_FLAGS: &[&str] = &["true", "false", "yes", "no"];
 const MAX_STEP_NAME_BYTES: usize = 255;
 /// Far longer than any run, and short enough to add to any clock's reading.

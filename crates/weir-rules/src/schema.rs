@@ -118,6 +118,16 @@ fn dir_rule() -> Value {
             after(),
         ],
     });
+    keys["at_least"] = json!({
+        "description": "It may fire with this many of its files, or this share, such as \"95%\". Needs a deadline.",
+        "type": ["integer", "string"],
+        "minimum": 1,
+    });
+    keys["deadline"] = json!({
+        "description": "How long the other files may take once at_least have committed: seconds, or a time such as \"30s\".",
+        "type": ["number", "string"],
+        "exclusiveMinimum": 0,
+    });
     table(&["path", "commit"], keys)
 }
 

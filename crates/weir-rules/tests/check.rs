@@ -270,3 +270,28 @@ fn a_finding_far_into_a_long_line_can_be_shown() {
     GraphicalReportHandler::new().render_report(&mut shown, &error).unwrap();
     assert!(shown.contains("p.toml:1: expected") && shown.len() < 1000, "{shown}");
 }
+
+#[test]
+fn a_directory_may_fire_short_only_where_that_can_be_kept() {
+    let rule = |keys: &str| format!("[[directories]]\npath = 'a/*'\nwriter = 'w'\n{keys}");
+    let counted = |keys: &str| rule(&format!("commit.files = 4\n{keys}"));
+    for at_least in ["3", "'62.5%'"] {
+        let pipeline = parse(&counted(&format!("at_least = {at_least}\ndeadline = '1m 30s'")));
+        let short = pipeline.directories[0].short.unwrap();
+        assert_eq!((short.at_least.of(4), short.deadline), (3, Duration::from_secs(90)));
+        assert_eq!(parse(&pipeline.to_toml()), pipeline);
+    }
+    for (keys, wanted) in [
+        ("at_least = 3", "as in deadline"),
+        ("deadline = 3", "as in at_least"),
+        ("at_least = 5\ndeadline = 3", "more than the 4"),
+        ("at_least = '3'\ndeadline = 3", "a count without quotes"),
+        ("at_least = '101%'\ndeadline = 3", "a share from"),
+        ("at_least = 3\ndeadline = 0", "above zero"),
+        ("at_least = 3\ndeadline = 3\nreaders = 'r'\nstream = true", "later left out"),
+        ("at_least = 3\ndeadline = 3\nreaders = 'w'", "cannot be among them"),
+    ] {
+        assert_refused(&counted(keys), wanted);
+    }
+    assert_refused(&rule("commit = 'exit'\nat_least = 3\ndeadline = 3"), "needs commit = { files");
+}

@@ -2,6 +2,8 @@
 
 #[path = "scenarios/disks.rs"]
 mod disks;
+#[path = "scenarios/short.rs"]
+mod short;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -53,7 +53,15 @@ impl Mount {
     }
 
     pub async fn blocked(&self) -> Vec<Blocked> {
-        let (fs, mut all) = (self.fs.clone(), held(&self.fs));
+        let (fs, mut all) = (self.fs.clone(), Vec::new());
+        'tasks: for task in held(&fs) {
+            for (_, need) in &task.waits {
+                if has_deadline(&fs.node, &need.path).await {
+                    continue 'tasks;
+                }
+            }
+            all.push(task);
+        }
         for (_, need) in Vec::from_iter(all.iter_mut().flat_map(|held| &mut held.waits)) {
             if need.request >= FIRST_COMMAND {
                 need.lacks = lack_at(&fs.node, &need.path).await;
@@ -108,6 +116,20 @@ impl Mount {
         let call = Call::new(self.fs.clone(), NEXT.fetch_add(1, Relaxed), pid, 0);
         call.wait(path, Awaited::Commit, wait(call.process().task.identity.attempt)).await
     }
+}
+
+/// Whether `path` is a directory whose deadline is running, or is in one. A wait for it is in no circle.
+async fn has_deadline(node: &Node, path: &Name) -> bool {
+    for dir in [path.clone(), path.split().0.into()] {
+        if node.pipeline().dir_rule(&dir).is_some_and(|rule| rule.short.is_some())
+            && let Ok((_, entry)) = node.resolve(&dir, false).await
+            && let Kind::Dir(dir) = entry.kind
+            && node.look(dir, |view| view.info().has_quorum()).await
+        {
+            return true;
+        }
+    }
+    false
 }
 
 async fn lack_at(node: &Node, path: &Name) -> Lack {

@@ -155,6 +155,12 @@ impl Task {
         }
         let dated = date_folders(&self.fs, &self.state, self.printed.as_ref());
         drop(self.while_member(dated.map(Ok)).await);
+        if let Some(printed) = &self.printed
+            && let Err(refusal) =
+                self.while_member(self.fs.growing_files.mark_printed(&self.state, printed)).await
+        {
+            self.state.fail(&format!("could not have its output marked as incomplete: {refusal}"));
+        }
         let mut redirected = Redirected::of(&self.fs, &self.state, self.pid);
         if let Some(mishap) = end.mishap() {
             redirected.own.iter().for_each(|growing| growing.fail(&format!("its task {mishap}")));

@@ -30,6 +30,18 @@ impl GrowingFiles {
         join_all(open.iter().map(|it| it.log_mark(&self.node, Some(mark.clone())))).await;
     }
 
+    /// Marks the file that an ending task's standard output goes to, even if it has printed nothing.
+    pub async fn mark_printed(
+        self: &Arc<Self>,
+        task: &Arc<TaskState>,
+        path: &Name,
+    ) -> Result<(), Refusal> {
+        for printed in Vec::from_iter(self.within(path)) {
+            printed.log_marks_of_tasks(&self.node, std::slice::from_ref(task)).await?;
+        }
+        Ok(())
+    }
+
     /// Notes that `task` has opened generation `id` of `named` for reading.
     pub async fn note_input(self: &Arc<Self>, task: &Arc<TaskState>, named: &NamedFile, id: GenId) {
         let entry = named.last_entry();
@@ -103,16 +115,23 @@ impl GrowingFile {
 
     /// Those of its tasks, as far as this node has heard.
     pub(super) fn known_mark(&self) -> Option<Mark> {
-        merged(self.writing_tasks().iter().map(|task| task.identity.gaps.mark.lock().clone()))
+        known_mark(&self.writing_tasks())
     }
 
     /// Comes before its commit.
     pub(super) async fn log_final_mark(&self, node: &Node) -> Result<(), Refusal> {
-        let tasks = self.writing_tasks();
+        self.log_marks_of_tasks(node, &self.writing_tasks()).await
+    }
+
+    async fn log_marks_of_tasks(
+        &self,
+        node: &Node,
+        tasks: &[Arc<TaskState>],
+    ) -> Result<(), Refusal> {
         let followed = tasks.iter().flat_map(|task| task.identity.gaps.followed.lock().clone());
         let asks = Vec::from_iter(followed.filter(|&id| id != self.id).map(|id| ask(node, id)));
         let marks = try_join_all(asks).await?.into_iter().map(|(mark, _)| mark);
-        self.log_mark(node, merged(marks.chain([self.known_mark()]))).await
+        self.log_mark(node, merged(marks.chain([known_mark(tasks)]))).await
     }
 
     /// Gives it the mark of the unfinished file that it is a copy of.
@@ -125,6 +144,10 @@ impl GrowingFile {
         let op = ShardOp::Incomplete(self.id, mark);
         Box::pin(node.call(Request::Shard(self.id.shard(), op))).await.map(drop)
     }
+}
+
+fn known_mark(tasks: &[Arc<TaskState>]) -> Option<Mark> {
+    merged(tasks.iter().map(|task| task.identity.gaps.mark.lock().clone()))
 }
 
 pub(crate) fn merged(marks: impl IntoIterator<Item = Option<Mark>>) -> Option<Mark> {

@@ -13,6 +13,7 @@ mod peers;
 mod proofs;
 mod racks;
 mod remnants;
+mod short;
 mod silence;
 mod strangers;
 

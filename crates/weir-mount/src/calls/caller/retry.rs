@@ -61,6 +61,13 @@ pub(crate) async fn await_retry(call: &Call, path: &Name) -> Result<()> {
         }
         Ok(())
     };
+    let retried = async {
+        tokio::select! {
+            biased;
+            retried = retried => retried,
+            () = Box::pin(short::has_gone_on(call, path)) => Ok(()),
+        }
+    };
     let limit = source.limit.or(Some(TROUBLE_LIMIT));
     call.wait_within(path, Awaited::Commit, limit, retried).await
 }

@@ -4,7 +4,7 @@ use std::future::pending;
 
 use weir_core::{DirId, DirView, Entry, Kind, Name, State};
 use weir_node::awaiting::Why::{LeftOut, NeverWritten, StepFailed, StepTroubled};
-use weir_node::awaiting::{Place, Walk, await_fired, walk};
+use weir_node::awaiting::{Place, await_fired};
 
 use crate::calls::call::Call;
 use crate::error::{Error, Result, Why};
@@ -111,10 +111,10 @@ pub(crate) async fn explain_missing(call: &Call, path: &Name, error: Error) -> R
         Why::Unmet(LeftOut | NeverWritten(_) | StepFailed(_) | StepTroubled(_))
     );
     let Some(rule) = pipeline.dir_rule(&dir).filter(|_| is_end) else { return Err(error) };
-    let id = match call.wait(path, Awaited::Cluster, walk(node, &dir, false)).await? {
-        _ if dir.is_empty() => DirId::ROOT,
-        Ok(Walk::Found(_, Entry { kind: Kind::Dir(id), .. })) => id,
-        _ => return Err(error),
+    let Ok((_, Entry { kind: Kind::Dir(id), .. })) =
+        call.wait(path, Awaited::Cluster, node.resolve(&dir, false)).await?
+    else {
+        return Err(error);
     };
     if rule.short.is_some() {
         let ended = async { Ok(await_fired(node, id, &dir, rule).await.is_ok()) };
@@ -127,4 +127,27 @@ pub(crate) async fn explain_missing(call: &Call, path: &Name, error: Error) -> R
         true => Err(LeftOut.at(path).into()),
         false => Err(error),
     }
+}
+
+/// Returns once a short firing has decided on `path`, a directory or a name in one, so that no retry can matter.
+pub(crate) async fn has_gone_on(call: &Call, path: &Name) {
+    let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
+    let (above, name) = path.split();
+    let may_be_short = |dir: &[u8]| pipeline.dir_rule(dir).is_some_and(|it| it.short.is_some());
+    let (dir, name) = match (may_be_short(path), may_be_short(above) && is_listed(call, above)) {
+        (true, _) => (path.clone(), None),
+        (_, true) => (above.into(), Some(name)),
+        _ => return pending().await,
+    };
+    let Ok((_, Entry { kind: Kind::Dir(id), .. })) = node.resolve(&dir, false).await else {
+        return pending().await;
+    };
+    let is_decided = |view: &DirView| match name {
+        Some(name) => view.get(name).is_none_or(|entry| entry.is_left_out()),
+        None => !view.info().is_broken(),
+    };
+    node.wait_for(id, None, |view, _| {
+        (view.info().short.is_some() && is_decided(view)).then_some(())
+    })
+    .await
 }
