@@ -148,7 +148,7 @@ mod tests {
     #[test]
     fn a_step_whose_files_free_others_comes_after_their_writer() {
         let text = r#"files = [
-            { path = "a/*.vis", writer = "ingest", keep = { until = "b/{1}.vis" } },
+            { path = "a/*.vis", writer = "ingest", keep = { until = "b/{1}.vis", any_version = true } },
             { path = "b/*.vis", writer = "calibrate" },
         ]"#;
         assert_eq!(ranks(text), ([0, 1, 0, 0], 1, false));

@@ -68,7 +68,7 @@ fn a_restored_file_has_its_old_time() {
 
 #[test]
 fn a_retry_sees_the_old_time_with_the_old_bytes() {
-    let cluster = cluster(3, "").start();
+    let cluster = cluster(3, "steps.w.retry = \"clean\"").start();
     cluster.task(0, "make", "echo old > f; touch -d @1000000 f").succeeds();
     attempt(&cluster, 0, "one", "echo half > f; exit 1").fails();
     assert_eq!(attempt(&cluster, 0, "one", "cat f; stat -c %Y f").succeeds(), "old\n1000000\n");
