@@ -30,6 +30,7 @@ from promises.load.races import Race, Stream
 from promises.load.round import HANG_SECONDS, Round, World, start
 from promises.load.rules import MEMORY, pipeline
 from promises.load.sharing import Ledger, Registers, Swap
+from promises.load.short import Straggler
 from promises.load.steps import Scan, Steps
 from promises.load.work import Queue
 from promises.plant import CALM_SECONDS, missed
@@ -76,6 +77,7 @@ SCENARIOS: list[type[Round]] = [
     Mirror,
     OldHandle,
     Queue,
+    Straggler,
 ]
 
 

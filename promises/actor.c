@@ -381,6 +381,7 @@ static int perform(void) {
     if (IS("list")) return do_list();
     if (IS("stat")) return do_stat(-1);
     if (IS("fstat")) return do_stat(fds[slot]);
+    if (IS("mark")) return CALL(getxattr(path("path"), "user.weir.incomplete", incoming, 65536)) < 0 ? errno : 0;
     if (IS("peek")) return do_peek(fds[slot]);
     if (IS("outlive")) return do_outlive();
     if (IS("hoard")) return do_hoard();

@@ -1,10 +1,11 @@
-"""Lies about retries, declared waits, stores, handles and workers, each with the rule that must catch it."""
+"""Lies about retries, declared waits, stores, handles, workers and short firings, each with the rule that must catch it."""
 
 from errno import EIO, ENODATA, ENOENT
 
 from promises.case_lies import find, invent
 from promises.judge.cases import Story, holds
 from promises.judge.history import named
+from promises.load.rules import AT_LEAST, DEADLINE
 from promises.record import Json
 
 
@@ -140,6 +141,32 @@ def error_before_a_retry(entries: list[Json]) -> None:
     worked(entries)[0].reads("follower")[0]["err"] = EIO
 
 
+def fired_short(entries: list[Json]) -> Story:
+    return find(entries, "Straggler", lambda story: len(story.reads("imager")[0].get("names", [])) == AT_LEAST)
+
+
+def late_member_shown(entries: list[Json]) -> None:
+    fired_short(entries).reads("imager")[1]["names"].append([f"{AT_LEAST}.vis", 0])
+
+
+def fired_before_its_deadline(entries: list[Json]) -> None:
+    story = fired_short(entries)
+    exits = sorted(task["ops"][-1]["t0"] for task in story.all("member") if task["rc"] == 0)
+    story.reads("imager")[0]["t1"] = exits[AT_LEAST - 1] + DEADLINE / 2
+
+
+def late_member_dropped(entries: list[Json]) -> None:
+    fired_short(entries).reads("late")[0]["err"] = ENOENT
+
+
+def unmarked_output(entries: list[Json]) -> None:
+    fired_short(entries).reads("mark")[1]["err"] = ENODATA
+
+
+def saved_without_its_note(entries: list[Json]) -> None:
+    fired_short(entries).reads("note")[0]["err"] = ENOENT
+
+
 LIES = {
     undone_unasked: "undo",
     retry_that_left_a_failure: "undo",
@@ -163,4 +190,9 @@ LIES = {
     second_success: "once",
     forgotten_match: "queue",
     error_before_a_retry: "queue",
+    late_member_shown: "short",
+    fired_before_its_deadline: "short",
+    late_member_dropped: "short",
+    unmarked_output: "marked",
+    saved_without_its_note: "marked",
 }

@@ -9,11 +9,12 @@ from promises.judge.handles import Handles
 from promises.judge.health import Health
 from promises.judge.history import JUDGED_APART
 from promises.judge.reads import Reads
+from promises.judge.short import Short
 from promises.judge.verdict import Verdict
 from promises.judge.work import Work
 
 
-class Checker(Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work):
+class Checker(Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work, Short):
     def judge(self) -> Verdict:
         for task in self.tasks:
             if task["step"] == "saved":

@@ -54,6 +54,8 @@ PROMISES = {
     "outputs": "an attempt's outputs commit only after its success, and then all do",
     "once": "a match has one success at most",
     "queue": "a match is tried as often as it should be, its readers wait for that, and a worker's status is true",
+    "short": "a directory fires short only past its deadline, with the same committed members for all, and keeps a late one",
+    "marked": "what is made from a directory that fired short is marked, also where it is saved, and nothing else is",
     "stall": "a call waits no longer than the fault allows",
     "crowd": "nor does one of hundreds in one folder",
     "room": "no node stays full, with its writers stalled, while the load fills under half of the cluster",

@@ -6,6 +6,7 @@ CASE_BYTES = 64 * KIB
 SCAN_FILES = 4
 STEP_TASKS = 3
 ATTEMPTS = 3
+AT_LEAST, DEADLINE = 3, 1
 MEMORY = 64 * MIB
 LEAST_SHARE = 0.5  # docs/memory.md gives the first step 54% of a node.
 HANDLE_ERRORS = ("audit", "watch", "witness")
@@ -65,6 +66,9 @@ def pipeline(saved: str, step: int | None = None) -> str:
     text += rule("files", "apart/**", '"exit"', f"{save}\nseparate = true")
     text += rule("files", "queue/*/*.in", '"exit"', 'writer = "source"\nreaders = ["worker"]')
     text += rule("files", "queue/*/*.{a,b}", '"close"', 'writer = "worker"\nreaders = ["follower"]')
+    beams = 'writer = "beam"\nreaders = ["imager"]'
+    text += rule("files", "short/*/*.vis", '"exit"', beams) + rule("files", "made/*/*", '"exit"', save)
+    text += rule("directories", "short/*", count, f'{beams}\nat_least = {AT_LEAST}\ndeadline = "{DEADLINE}s"')
     text += "".join(f"[steps.{name}]\ntasks = {STEP_TASKS}\n\n" for name in ("nightly", "named"))
     text += f"[steps.worker]\nattempts = {ATTEMPTS}\n\n"
     text += '[steps.swap]\nretry = "clean"\n\n'
