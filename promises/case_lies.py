@@ -45,9 +45,8 @@ def restored_with_a_new_time(entries: list[Json]) -> None:
 
 
 def empty_failure(entries: list[Json]) -> None:
-    named(find(entries, "Edit", lambda story: "size" not in named(story.all("sizer")[0], "fstat"), "edit").all("sizer")[0], "fstat")[
-        "size"
-    ] = 0
+    story = find(entries, "Edit", lambda story: named(story.all("sizer")[0], "fstat").get("size") != 0, "edit")
+    named(story.all("sizer")[0], "fstat")["size"] = 0
 
 
 def patched_failure(entries: list[Json]) -> None:
