@@ -172,6 +172,11 @@ pub fn successor(path: &str) -> String {
     path.replace("/raw/", "/cal/").replace(".until", ".close")
 }
 
+/// Whether [`successor`] frees this file even if its task has not opened it.
+pub fn frees_any_version(path: &str) -> bool {
+    !path.contains("/chain-")
+}
+
 pub fn pipeline() -> String {
     // The workload's programs record each error that they get, and carry on.
     let steps = [Step::Ingest, Step::Calibrate, Step::Image, Step::Watch]

@@ -7,7 +7,7 @@ use super::history::{Call, Handle, History, NEVER};
 use super::reads::Reading;
 use super::{Promise, Verdict};
 use crate::record::{Op, Outcome};
-use crate::rules::{Rule, Step, successor};
+use crate::rules::{Rule, Step, frees_any_version, successor};
 
 /// A task that leaves no more than this unread has read a file through.
 const UNREAD_BYTES: u64 = 4096;
@@ -47,9 +47,16 @@ pub fn may_be_freed(history: &History, attempts: &Attempts, attempt: &Attempt, a
                 next.may_be_committed(history, at_ns)
                     && !history.surely_precedes(settled_ns, attempt.create.began_ns)
                     && !is_from_predecessor(history, attempts, attempt, next)
+                    && (frees_any_version(path) || may_have_opened(history, attempt, next))
             }),
             _ => false,
         }
+}
+
+/// Whether the task that made `output` may have opened `kept` itself.
+fn may_have_opened(history: &History, kept: &Attempt, output: &Attempt) -> bool {
+    last_open(history, output, &kept.handle.path)
+        .is_some_and(|open| !history.surely_precedes(open.ended_ns, kept.create.began_ns))
 }
 
 /// The last time that the task which made `output` opened `path`.
@@ -60,7 +67,8 @@ fn last_open<'h>(history: &'h History, output: &Attempt, path: &str) -> Option<&
     opens.max_by_key(|open| open.ended_ns)
 }
 
-/// Whether `output` surely was growing or its task had done opening `kept`'s name, and `kept` surely took the place of a file that could be read.
+/// Whether `output`'s task surely had done opening `kept`'s name, or without an open `output` was growing,
+/// and `kept` surely took the place of a file that could be read.
 fn is_from_predecessor(
     history: &History,
     attempts: &Attempts,
@@ -72,8 +80,8 @@ fn is_from_predecessor(
         history.surely_precedes(old.proved_ns, began_ns)
             && !attempts.may_be_nameless(history, old.handle.id, began_ns - 1)
     };
-    let opened_ns = last_open(history, output, path).map_or(NEVER, |open| open.ended_ns);
-    history.surely_precedes(output.create.ended_ns.min(opened_ns), began_ns)
+    let chosen_ns = last_open(history, output, path).unwrap_or(output.create).ended_ns;
+    history.surely_precedes(chosen_ns, began_ns)
         && !attempts.at(&successor(path)).any(|any| any.may_be_committed(history, ended_ns))
         && attempts.at(path).any(was_there)
 }

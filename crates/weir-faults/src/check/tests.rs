@@ -570,6 +570,25 @@ fn a_file_that_is_freed_early_or_never_is_caught() {
     assert_eq!(is_there(made(false).pass(6), until), [FreedByRule]);
     assert_eq!(is_gone(&mut made(false), until), []);
 
+    // In a chain, only the open counts. It may come after the output is begun.
+    let (raw, cal) = ("a/chain-1/raw/5.until", "a/chain-1/cal/5.close");
+    let begun_first = |opens: bool, is_rewrite: bool| {
+        let mut story = Story::default();
+        if is_rewrite {
+            story.committed(2, raw, 9);
+        }
+        story.writer(3, cal, 9).committed(1, raw, 100);
+        if opens {
+            story.note(Event::Handle { task: 3, handle: 30, path: raw.into() });
+            story.call(30, Op::Open, Outcome::Done);
+        }
+        is_gone(story.close(3).end(3, 0), raw)
+    };
+    for is_rewrite in [false, true] {
+        assert_eq!(begun_first(true, is_rewrite), []);
+        assert_eq!(begun_first(false, is_rewrite), [FreedByRule], "nobody has opened it");
+    }
+
     // The open returns before the rewrite's create does, so only its bytes tell which version it got.
     let raced = |version: u64| {
         let mut story = Story::default();
