@@ -183,3 +183,31 @@ fn a_folder_whose_retry_had_not_succeeded_before_an_upgrade_is_not_whole() {
     cluster.weir(&["finish", "make"]).succeeds();
     cluster.weir(&["wait", "sets/failed-twice", "sets/interrupted"]).succeeds();
 }
+
+#[test]
+fn a_folder_that_was_taken_for_whole_before_an_upgrade_waits_for_its_step_again() {
+    let cluster = stored("sealed");
+    cluster.restart();
+    cluster.wait_healthy();
+    let reader = cluster.task(1, "image", "echo sets/listed/* sets/listed/sub/* sets/waited/*");
+    weir_testkit::wait_until("it to wait", || {
+        cluster.weir(&["why", "sets/listed"]).stdout.contains(" has waited ")
+    });
+    assert_ne!(brief_wait(&cluster, "sets/waited"), Some(0));
+    named(&cluster, 0, "make", "late", "touch sets/{listed,waited}/b").succeeds();
+    named(&cluster, 2, "make", "last", "touch sets/listed/sub/c").succeeds();
+    let all = reader.succeeds().replace("sets/", "");
+    assert_eq!(all, "listed/a listed/b listed/sub listed/sub/c waited/a waited/b waited/sub\n");
+}
+
+#[test]
+fn a_stored_until_for_a_later_steps_output_is_named_and_frees_no_more() {
+    let cluster = stored("sealed");
+    cluster.restart();
+    cluster.wait_healthy();
+    let status = || cluster.weir(&["status"]).succeeds();
+    assert_says(&status(), &["a stored rule needs a change", "any_version = true", "1 freed"]);
+    cluster.task(0, "image", "cp cal/kept images").succeeds();
+    weir_testkit::wait_until("status to name it", || status().contains("1 file kept although"));
+    assert_eq!(cluster.shell(1, "cat raw/kept").succeeds(), "raw\n");
+}
