@@ -80,6 +80,12 @@ impl Roster {
         nights.map(|nights| nights.began).max().unwrap_or(0)
     }
 
+    /// Whether `step` has succeeded, and has done so since each of these attempts started.
+    pub fn has_succeeded_since(&self, step: &str, attempts: &[u64]) -> bool {
+        let at = self.succeeded_at.get(step).copied().unwrap_or(0);
+        self.step(step) == StepState::Succeeded && attempts.iter().all(|&number| number < at)
+    }
+
     /// Whether `rule`'s writer has succeeded since `dir` was made, in the night that `dir` belongs to.
     pub fn has_succeeded_for(&self, rule: &DirRule, dir: &DirInfo) -> bool {
         let Some(step) = rule.writer.as_deref() else { return false };

@@ -111,16 +111,19 @@ impl Pipeline {
     }
 
     /// The directories at or above `dir` whose firing ends what `rule` brings to it. One above speaks only
-    /// for its own writer, and a count of files only for a rule that takes the files that it counts.
+    /// for its own writer. A count speaks only for the files that it counts, since it keeps no others out.
     fn directories_ending(&self, rule: &Rule, dir: &[u8]) -> Vec<Vec<u8>> {
         let upwards = std::iter::successors(Some(dir), |it| (!it.is_empty()).then(|| split(it).0));
         let ends = |top: &&[u8]| {
-            self.dir_rule(top).is_some_and(|above| {
-                let writers = above.writer.as_ref().zip(rule.writer.as_ref());
-                let is_count = matches!(above.commit, DirCommit::Files { .. });
-                *top == dir
-                    || writers.is_none_or(|(one, other)| one == other)
-                        && (!is_count || rule.path.can_match_child(top))
+            self.dir_rule(top).is_some_and(|above| match &above.commit {
+                DirCommit::Files { matching, .. } => {
+                    let counted = matching.clone().unwrap_or_else(Pattern::any_name);
+                    *top == dir && rule.path.can_match_child_like(dir, &counted)
+                }
+                DirCommit::Exit | DirCommit::After(_) => {
+                    let writers = above.writer.as_ref().zip(rule.writer.as_ref());
+                    *top == dir || writers.is_none_or(|(one, other)| one == other)
+                }
             })
         };
         upwards.filter(ends).map(Into::into).collect()
@@ -188,6 +191,8 @@ mod tests {
             { path = 'ms/*.ms/log/*', writer = 'other', readers = ['r'] },
             { path = 'counted/*/*.vis', writer = 'w', readers = ['r'] },
             { path = 'counted/*/late/*', writer = 'w', readers = ['r'] },
+            { path = 'counted/*/*.flag', writer = 'flagger', readers = ['r'] },
+            { path = 'counted/*/**', writer = 'rest', readers = ['r'] },
             { path = 'quick/*/*', writer = 'w', readers = ['r'], await_folders = false },
             { path = 'odd/\*/{a,a/b}', writer = 'w', readers = ['r'] },
             { path = 'inbox/*', readers = ['r'] },
@@ -220,8 +225,8 @@ mod tests {
             ("raw/7/other", ""),
             ("ms/a.ms/FIELD", "w ms/a.ms"),
             ("ms/a.ms/log", "other, w ms/a.ms"),
-            ("counted/1", "w counted/1, w counted/1/late counted/1"),
-            ("counted/1/late", "w"),
+            ("counted/1", "flagger, rest counted/1, w counted/1, w counted/1/late"),
+            ("counted/1/late", "rest, w"),
             ("odd", "w odd/*"),
             ("odd/*", "w odd/*/a"),
             ("inbox", "nobody"),

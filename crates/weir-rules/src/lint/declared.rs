@@ -3,7 +3,7 @@
 
 use super::Findings;
 use crate::pattern::Example;
-use crate::{Draft, FileCommit, Keep};
+use crate::{Draft, FileCommit, FileRule, Keep};
 
 /// Each must be quick, since `weir status` runs it, and must name the rule and what to add.
 const CHECKS: &[fn(&Draft, &mut Findings)] =
@@ -48,15 +48,22 @@ fn until_is_opened(draft: &Draft, findings: &mut Findings) {
 fn counts_are_declared(draft: &Draft, findings: &mut Findings) {
     let pipeline = &draft.pipeline;
     let patterns = Vec::from_iter(pipeline.directories.iter().map(|rule| &rule.path));
+    let is_open = |rule: &&FileRule| rule.path.last_name().contains('*');
+    let is_early = |rule: &&FileRule| rule.commit != FileCommit::Exit;
+    let takes_all = |rule: &FileRule| rule.path.last_name().bytes().all(|byte| byte == b'*');
+    let early_in = |dir: Vec<u8>| {
+        let mut open = pipeline.rules_in(&dir).filter(is_open);
+        open.find(|it| is_early(it) || takes_all(it)).filter(is_early)
+    };
+    let suspects = Vec::from_iter(pipeline.files.iter().filter(is_open).filter(is_early));
     for (index, (rule, span)) in pipeline.directories.iter().zip(&draft.dir_spans).enumerate() {
         if rule.lacks_matching()
             && let Example::Found(dir) = rule.path.example(&patterns[..index])
         {
-            let mut open = pipeline.rules_in(&dir).filter(|it| it.path.last_name().contains('*'));
-            let takes_all = |name: &str| name.bytes().all(|byte| byte == b'*');
-            let first =
-                open.find(|it| it.commit != FileCommit::Exit || takes_all(it.path.last_name()));
-            if let Some(early) = first.filter(|it| it.commit != FileCommit::Exit) {
+            // A rule for files may take only some of its directories.
+            let narrower = suspects.iter().filter_map(|it| rule.path.example_holding(&it.path));
+            let narrower = narrower.filter(|dir| pipeline.dir_rule(dir) == Some(rule));
+            if let Some(early) = std::iter::once(dir).chain(narrower).find_map(early_in) {
                 findings.error(span, format!(
                     "\"{}\" does not say which names count, and under \"{}\" a temporary one could commit \
                      and fire it early; add matching = {:?} to its commit, or a narrower pattern",

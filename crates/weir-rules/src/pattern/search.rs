@@ -23,6 +23,11 @@ struct Position {
     starts_name: bool,
 }
 
+/// Letters and digits come first, to make an example readable.
+fn readable_first() -> impl Iterator<Item = u8> {
+    (b'a'..=b'z').chain(b'0'..=b'9').chain(1..=u8::MAX)
+}
+
 impl Pattern {
     /// A short path that matches this pattern and none of `rivals`.
     pub(crate) fn example(&self, rivals: &[&Pattern]) -> Example {
@@ -46,6 +51,44 @@ impl Pattern {
         rivals.is_empty() || !matches!(self.search(dir, rivals), Example::Taken(_))
     }
 
+    /// Whether it can match a name in `dir` that `names` matches too.
+    pub(crate) fn can_match_child_like(&self, dir: &[u8], names: &Pattern) -> bool {
+        names.shared_path(self, dir, |state| self.0.automaton.outlook(state).already).is_some()
+    }
+
+    /// A directory that it matches, and in which `files` can match a name.
+    pub(crate) fn example_holding(&self, files: &Pattern) -> Option<Vec<u8>> {
+        let inner = &files.0.automaton;
+        self.shared_path(files, b"", |state| inner.outlook(inner.step(state, b'/')).by_a_name)
+    }
+
+    /// The shortest path that it matches and that leads `other`, from `dir`, to a state that `fits`.
+    fn shared_path(
+        &self,
+        other: &Pattern,
+        dir: &[u8],
+        fits: impl Fn(State) -> bool,
+    ) -> Option<Vec<u8>> {
+        let (own, other) = (&self.0.automaton, &other.0.automaton);
+        let mut queue = VecDeque::from([((own.start(), other.enter(dir), true), Vec::new())]);
+        let mut seen = HashSet::new();
+        while let Some(((mine, theirs, starts_name), path)) = queue.pop_front() {
+            if !starts_name && own.outlook(mine).already && fits(theirs) {
+                return Some(path);
+            }
+            for byte in readable_first().filter(|&byte| byte != b'/' || !starts_name) {
+                let next = (own.step(mine, byte), other.step(theirs, byte), byte == b'/');
+                if next.0 != DEAD && next.1 != DEAD && seen.insert(next) {
+                    queue.push_back((next, [&path[..], &[byte]].concat()));
+                }
+            }
+            if seen.len() > MAX_STEPS / 256 {
+                break;
+            }
+        }
+        None
+    }
+
     /// What it finds is the part below `dir`.
     fn search(&self, dir: &[u8], rivals: &[&Pattern]) -> Example {
         let own = &self.0.automaton;
@@ -66,8 +109,7 @@ impl Pattern {
                     None => return Example::Found(path),
                 }
             }
-            // Letters and digits come first, to make the example readable.
-            for byte in (b'a'..=b'z').chain(b'0'..=b'9').chain(1..=u8::MAX) {
+            for byte in readable_first() {
                 let state = own.step(at.own, byte);
                 if state == DEAD || (byte == b'/' && at.starts_name) {
                     continue;

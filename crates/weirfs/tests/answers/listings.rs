@@ -392,3 +392,44 @@ fn a_long_wait_says_what_would_end_it_and_new_rules_do() {
     apply(r#", poll = ["r"]"#);
     assert_eq!(list.succeeds(), "a.vis\n");
 }
+
+#[test]
+fn a_count_of_files_ends_no_listing_of_what_it_does_not_count() {
+    let rules = r#"files = [
+            { path = "1/*.flag", writer = "w", readers = ["r"] },
+            { path = "2/**", writer = "w", readers = ["r"] },
+            { path = "3/*.vis", writer = "w", readers = ["r"] },
+        ]
+        directories = [{ path = "?", writer = "w", commit = { files = 1, matching = "*.vis" } }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let write = |name| format!("mkdir -p 1 2/store 3; touch 1/{name}.flag 2/store/{name}");
+    cluster.task(0, "w", &format!("{}; touch {{1,2,3}}/a.vis", write("a"))).succeeds();
+    cluster.weir(&["wait", "1", "2", "3"]).succeeds();
+    assert_eq!(cluster.task(1, "r", "ls 3").succeeds(), "a.vis\n");
+    let flags = waiting_reader(&cluster, "1", "echo 1/*.flag");
+    let store = waiting_reader(&cluster, "2/store", "ls 2/store");
+    cluster.task(0, "w", &write("b")).succeeds();
+    end_step(&cluster, "w");
+    assert_eq!([flags, store].map(Running::succeeds), ["1/a.flag 1/b.flag\n", "a\nb\n"]);
+}
+
+#[test]
+fn a_glob_waits_for_a_task_that_has_started_since_its_step_succeeded() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "one", "mkdir ping").succeeds();
+    cluster.task(0, "w", "mkdir open").succeeds();
+    end_step(&cluster, "w");
+    for (step, folder) in [("one", "ping"), ("w", "open")] {
+        let line = format!("cd {folder}; echo a > a.vis; echo; read -r; echo b > b.vis");
+        let late = started(&cluster, 0, step, &line);
+        let reader = waiting_reader(&cluster, folder, &format!("cat {folder}/*.vis"));
+        let list = python(&format!(r#"os.listdir(os.open("{folder}", os.O_RDONLY))"#));
+        cluster.task(1, "r", &list).fails_with(EIO);
+        finish(late);
+        assert_eq!(reader.succeeds(), "a\nb\n");
+    }
+    let _stuck = started(&cluster, 0, "w", "echo; read -r");
+    let reader = waiting_reader(&cluster, "open", "ls open");
+    end_step(&cluster, "w");
+    assert_eq!(reader.succeeds(), "a.vis\nb.vis\n");
+}

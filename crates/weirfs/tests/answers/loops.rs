@@ -102,6 +102,20 @@ fn two_steps_that_list_each_others_folders_are_a_circle() {
     drop(tasks.map(Running::fails));
 }
 
+/// It is no circle, since the step does not end with its tasks.
+#[test]
+fn weir_finish_ends_a_glob_that_a_step_without_a_count_waits_for() {
+    let cluster = Cluster::start(WEIR, &undeclared());
+    let wait = "echo; read -r < sum";
+    let maker = started(&cluster, 0, "w", &format!("mkdir -p raw/1; touch raw/1/a; {wait}"));
+    let other = started(&cluster, 2, "w", &format!("touch raw/1/b; {wait}"));
+    let reader = waiting_reader(&cluster, "raw/1", "exec > sum; echo raw/1/*");
+    wait_until("it to say why it waits", || reader.stderr().contains("`weir finish`"));
+    end_step(&cluster, "w");
+    drop([reader, maker, other].map(Running::succeeds));
+    assert_eq!(cluster.shell(0, "cat sum").succeeds(), "raw/1/a raw/1/b\n");
+}
+
 #[test]
 fn a_look_for_a_folder_whose_writer_waits_for_the_reader_is_a_circle() {
     let cluster = Cluster::start(WEIR, &format!("steps.w.tasks = 1\n{}", undeclared()));

@@ -4,7 +4,7 @@ use std::future::pending;
 use std::time::Duration;
 
 use futures_util::future::{select_all, try_join_all};
-use weir_core::{Name, StepState, Topic};
+use weir_core::{Name, Outcome, Query, Request, StepState, Topic};
 use weir_rules::{Inflow, Pipeline};
 
 use super::{appears, are_committed, await_commit, within};
@@ -13,6 +13,9 @@ use crate::awaiting::new_rules::changed;
 use crate::awaiting::source::Source;
 use crate::awaiting::unmet::{Result, Unmet, Why};
 use crate::awaiting::walk::{Walk, walk};
+
+/// The rest between two looks at a step that has succeeded, and still runs a later task.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// Waits until all that the rules in force bring to `path` is over. This node's view of the folder may
 /// still be behind.
@@ -43,7 +46,9 @@ pub async fn are_over(node: &Node, path: &Name, inflows: &[Inflow]) -> Result<bo
     let mut are_over = true;
     for inflow in inflows {
         let state = source(inflow).state(node);
-        if state == StepState::Succeeded || has_ended_early(node, inflow).await {
+        if state == StepState::Succeeded && is_at_rest(node, inflow).await
+            || has_ended_early(node, inflow).await
+        {
             continue;
         }
         if let (StepState::Failed, Some(step)) = (state, &inflow.writer) {
@@ -60,6 +65,27 @@ fn refuse_endless(path: &Name, inflows: &[Inflow]) -> Result<()> {
 
 fn source(inflow: &Inflow) -> Source {
     Source { writer: inflow.writer.clone(), limit: inflow.limit }
+}
+
+/// Whether its step has succeeded, and runs no task that has started since. The success says nothing of such
+/// a task, which may be the next night's.
+async fn is_at_rest(node: &Node, inflow: &Inflow) -> bool {
+    let Some(step) = inflow.writer.as_deref() else { return false };
+    let running = node.call(Request::Query(Query::Running(step.into()))).await;
+    let Ok(Outcome::Numbers(running)) = running else { return false };
+    // A reset also empties that list.
+    node.sync(Topic::Roster).await;
+    node.roster(|roster| roster.has_succeeded_since(step, &running))
+}
+
+async fn step_ended(node: &Node, inflow: &Inflow) -> Why {
+    loop {
+        let why = source(inflow).given_up(node, true).await;
+        if !matches!(why, Why::NeverWritten(_)) || is_at_rest(node, inflow).await {
+            return why;
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
 }
 
 async fn has_ended_early(node: &Node, inflow: &Inflow) -> bool {
@@ -80,11 +106,10 @@ async fn end(node: &Node, path: &Name, inflow: &Inflow) -> Result<()> {
             None => pending().await,
         }
     };
-    let source = source(inflow);
     let failure = tokio::select! {
         biased;
         () = has_come => return Ok(()),
-        why = source.given_up(node, true) => match why {
+        why = Box::pin(step_ended(node, inflow)) => match why {
             Why::NeverWritten(_) => return Ok(()),
             why => why,
         },
