@@ -18,7 +18,7 @@ The price is that loops and scan-by-scan scripts now wait until they are declare
 The plain rule is that any fired directory above ends the wait. Two cases would have turned working pipelines into wrong answers, so they wait on:
 
 - The directory's writer is not the inputs' writer. A scan that `ingest` has finished says nothing of the flags that a monitor writes below it.
-- The directory counts files, and the inputs' rule takes none of those. Sixteen `.vis` files say nothing of `raw/*/flags/*`. For the same reason a count denies no missing file below it but its own members, and hidden names.
+- The directory counts files. Sixteen `.vis` files say nothing of `raw/*/flags/*`, [nor of a store or of `*.flag` beside them](bugs/count-ends-a-listing-of-other-files.md). For the same reason a count denies no missing file below it but its own members, and hidden names.
 
 ## Other choices
 

@@ -336,6 +336,10 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [listing-fails-for-another-scans-task](listing-fails-for-another-scans-task.md) | A listing fails with another scan's task |  |
 | [listing-fails-if-its-writer-looks-for-a-stop-flag](listing-fails-if-its-writer-looks-for-a-stop-flag.md) | A reader fails if its writer idles and looks for a stop flag |  |
 | [listing-misses-a-spelled-out-folder](listing-misses-a-spelled-out-folder.md) | A listing misses a folder that a rule spells out |  |
+| [count-ends-a-listing-of-other-files](count-ends-a-listing-of-other-files.md) | A count ended a listing of files that it does not count |  |
+| [listing-passes-a-task-of-a-finished-step](listing-passes-a-task-of-a-finished-step.md) | A listing passed over a running task of a step that had succeeded |  |
+| [accepted-count-fails-closed-files](accepted-count-fails-closed-files.md) | `weir check` accepted a count under which closed files did not commit |  |
+| [checker-went-by-an-outputs-start](checker-went-by-an-outputs-start.md) | The checker took a rightly freed input for a loss |  |
 | [listing-misses-a-writer-that-died](listing-misses-a-writer-that-died.md) | A listing passed over a writer that had died |  |
 | [listing-skips-writers-that-the-rule-does-not-name](listing-skips-writers-that-the-rule-does-not-name.md) | A listing did not wait under a rule with no writer |  |
 | [listing-waits-for-a-writer-that-polls-unseen](listing-waits-for-a-writer-that-polls-unseen.md) | A listing waits for a writer that polls in a way that is not seen |  |
