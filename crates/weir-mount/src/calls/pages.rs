@@ -52,10 +52,37 @@ pub(crate) async fn will_read(fs: &Arc<Fs>, mappings: Vec<Arc<OpenFile>>, offset
 }
 
 /// After a write past the page cache. The kernel has dropped its pages before it, and may have read
-/// them again too soon.
-pub(crate) async fn written(fs: &Arc<Fs>, by: &Handle, growing: &GrowingFile, at: Range<u64>) {
-    tell(fs, &by.file, at.clone(), false).await;
+/// them again too soon. The answer raises its size to `kernels_end`, which is too little for an append
+/// that another has overtaken.
+pub(crate) async fn written(
+    fs: &Arc<Fs>,
+    by: &Handle,
+    growing: &GrowingFile,
+    at: Range<u64>,
+    kernels_end: u64,
+) {
+    drop_padding(fs, &by.file, at.start).await;
+    tell(fs, &by.file, at.clone(), kernels_end < at.end).await;
     tell_peers(fs, &by.file, growing, at, None).await;
+}
+
+/// Before an answer that gives the kernel the size of a node id.
+pub(crate) async fn will_tell_size(fs: &Arc<Fs>, node_id: u64, size: u64) {
+    let file = match fs.inodes.get(node_id).as_deref() {
+        Ok(Inode::File(node)) => node.open_file(),
+        _ => None,
+    };
+    if let Some(file) = file {
+        Box::pin(drop_padding(fs, &file, size)).await;
+    }
+}
+
+/// Has the kernel drop the pages whose padding a `size` would uncover, ahead of the writes that are to.
+async fn drop_padding(fs: &Arc<Fs>, file: &OpenFile, size: u64) {
+    let Content::Growing(growing) = file.content() else { return };
+    for at in growing.extensions.below(size).into_iter().filter(|_| file.has_pages()) {
+        in_kernel(fs, file.node_id, move |kernel, id| forget(kernel, id, at)).await;
+    }
 }
 
 /// After a write-back.
@@ -216,6 +243,9 @@ async fn tell(fs: &Arc<Fs>, file: &OpenFile, at: Range<u64>, may_have_grown: boo
     let last = if is_misled || may_have_grown { last_byte(fs, file).await } else { None };
     if at.is_none() && last.is_none() {
         return;
+    }
+    if let Some((offset, _)) = last {
+        drop_padding(fs, file, offset + 1).await;
     }
     let told = in_kernel(fs, file.node_id, move |kernel, id| {
         at.into_iter().for_each(|at| forget(kernel, id, at));

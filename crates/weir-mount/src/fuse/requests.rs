@@ -79,6 +79,9 @@ impl Filesystem for Edge {
         serve!(self, request, |call| {
             let found = directory_locks::catch_up(&call).and_then(|()| name::lookup(&call, parent.0, name));
             let found = found.and_then(|found| ahead::look_ahead(&call, found)).await;
+            if let Ok(found) = &found {
+                pages::will_tell_size(&call.fs, found.node_id, found.attributes.size).await;
+            }
             replies::entry(&call, reply, stale::noted(&call, parent.0, found).await);
         });
     }
@@ -103,6 +106,9 @@ impl Filesystem for Edge {
                 Box::pin(pages::will_read(&call.fs, handle.mappings_ahead(), 0, pages::ALL.end)).await;
             }
             let found = stale::noted(&call, ino.0, getattr::getattr(&call, ino.0, fh.is_some()).await).await;
+            if let Ok(found) = &found {
+                pages::will_tell_size(&call.fs, ino.0, found.size).await;
+            }
             replies::answer(&call, reply, found, |reply, found| {
                 reply.attr(NO_CACHING, &replies::file_attr(&call, found, None));
             });
@@ -129,6 +135,10 @@ impl Filesystem for Edge {
         let changes = Changes { size: set.size, uid: set.uid, gid: set.gid, meta, drops_set_ids };
         serve!(self, request, |call| {
             let changed = stale::noted(&call, ino.0, setattr::setattr(&call, ino.0, fh.map(|fh| fh.0), changes).await).await;
+            // A truncation holds up its own node id's pages.
+            if let (Ok(changed), None) = (&changed, set.size) {
+                pages::will_tell_size(&call.fs, ino.0, changed.size).await;
+            }
             replies::answer(&call, reply, changed, |reply, changed| {
                 reply.attr(NO_CACHING, &replies::file_attr(&call, changed, None));
             });

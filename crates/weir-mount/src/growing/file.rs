@@ -18,6 +18,7 @@ use crate::eager::Eager;
 use crate::error::{Error, Result, Why};
 use crate::files::named::{Named, NamedFile};
 use crate::growing::append_turns::AppendTurns;
+use crate::growing::extensions::Extensions;
 use crate::growing::night_record::Events;
 use crate::growing::pace::Pace;
 use crate::processes::process::Process;
@@ -70,6 +71,7 @@ pub(crate) struct GrowingFile {
     /// The same, whatever time a program sets.
     pub(super) written_ns: AtomicI64,
     pub append_turns: AppendTurns,
+    pub extensions: Extensions,
     /// Another task's unfinished file has taken its name, and it grows on behind that.
     pub is_displaced: AtomicBool,
     /// Writes that have returned may still be in here.
@@ -152,6 +154,7 @@ impl GrowingFile {
             written_ns: wall_ns().into(),
             append_turns: AppendTurns::default(),
             is_displaced: false.into(),
+            extensions: Default::default(),
             ring_slot: Default::default(),
             zeros_end: 0.into(),
             freed_bytes: 0.into(),

@@ -8,6 +8,7 @@ pub mod after_close;
 pub mod append_turns;
 pub mod commit_or_fail;
 pub mod death;
+pub mod extensions;
 pub mod file;
 pub mod incomplete;
 pub mod kernel_size;

@@ -1,8 +1,8 @@
 //! Processes outside `weir run` that work under a lock which is lost.
 //!
 //! A lock lasts no longer than its node's incarnation. Its holder carries a mark of that incarnation,
-//! and passes it on to all that it starts, as with `flock FILE COMMAND`. A task's processes need
-//! none, since a task ends with its incarnation.
+//! and passes it on to all that it starts, as with `flock FILE COMMAND`. Workers that it had started before
+//! are known by the mark above them. A task's processes need none, since a task ends with its incarnation.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,6 +13,7 @@ use weir_core::Incarnation;
 use weir_node::Node;
 use weir_process::lock_marks::LockMark;
 
+use crate::processes::callers::Callers;
 use crate::processes::process::Process;
 
 pub(crate) struct LostHolders {
@@ -60,16 +61,31 @@ impl LostHolders {
         Ok(Mark { holder, mark, node: self.node.clone(), incarnation })
     }
 
-    /// Whether a process held a lock when an earlier incarnation ended, or was started under one then.
-    pub fn includes(&self, process: &Process) -> bool {
+    /// Whether a process held a lock when an earlier incarnation ended, or descends from one that did.
+    /// So it does for now if that cannot be told.
+    pub fn includes(&self, process: &Process, callers: &Callers) -> bool {
         let Some(now) = self.node.incarnation() else { return false };
-        if process.cleared_in.load(Relaxed) == now.0 {
+        let is_cleared = |process: &Process| process.cleared_in.load(Relaxed) == now.0;
+        if is_cleared(process) {
             return false;
         }
-        let is_lost = self.mark_of(now).is_outdated_on(process.pid);
-        if !is_lost {
-            process.cleared_in.store(now.0, Relaxed);
+        let (mark, mut pid) = (self.mark_of(now), process.pid);
+        while pid != 0 && !callers.known(pid).is_some_and(|it| is_cleared(&it)) {
+            if mark.is_outdated_on(pid) {
+                return true;
+            }
+            pid = match weir_process::family(pid) {
+                Ok((_, parent)) => parent,
+                Err(error) if is_shortage(&error) => return true,
+                // It has gone, or is another user's and hidden.
+                Err(_) => 0,
+            };
         }
-        is_lost
+        process.cleared_in.store(now.0, Relaxed);
+        false
     }
+}
+
+fn is_shortage(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
 }

@@ -69,6 +69,15 @@ fn a_child_that_is_left_a_lost_lock_is_refused() {
     update_under_a_lost_lock("bash -c 'exec 9< lock; flock 9; ({}) &' | cat", UPDATE, crash);
 }
 
+/// As in a pool of workers. The subshell that updates the file starts only after the fault.
+#[test]
+fn a_worker_that_was_started_before_its_parents_lock_is_refused() {
+    let holder = "mkfifo $SCRATCH/go; (read -r _ < $SCRATCH/go; {}) &
+        exec 9< lock; flock 9; echo > $SCRATCH/go; wait";
+    update_under_a_lost_lock(holder, UPDATE, crash);
+    update_under_a_lost_lock(holder, TASK, pause);
+}
+
 #[test]
 fn a_subshell_that_has_locked_its_shells_descriptor_is_refused() {
     update_under_a_lost_lock("exec 9< lock; (flock 9; {}) | cat", UPDATE, crash);

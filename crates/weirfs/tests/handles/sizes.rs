@@ -113,6 +113,90 @@ fn sendfile_beside_its_tasks_writes_gives_no_zeros_without_the_library() {
     weir_testkit::racing_bug("copy-of-own-file-gets-zeros", || assert_eq!(spoilt, 0));
 }
 
+/// One thread appends, while another keeps asking for the size of the file that a third reads.
+#[test]
+fn a_size_that_is_asked_for_beside_a_write_uncovers_no_zeros() {
+    let source = r#"#define _GNU_SOURCE
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+#include <unistd.h>
+static int reading, writing;
+static _Atomic int is_done;
+static char *name, record[5000], copy[1 << 20];
+static void *append(void *unused) {
+    for (int n = 0; n < 100; n++) if (write(writing, record, 5000) != 5000) _exit(1);
+    is_done = 1;
+    return 0;
+}
+static void *measure(void *unused) {
+    for (struct stat found; !is_done;) fstat(reading, &found), stat(name, &found);
+    return 0;
+}
+int main(int count, char **names) {
+    int spoilt = 0;
+    memset(record, 'x', 5000);
+    for (int n = 1; n < count; n++) {
+        int is_older = n % 3, sends = n % 3 != 1, out = memfd_create("out", 0);
+        name = names[n];
+        if (is_older) reading = open(name, O_RDONLY);
+        writing = open(name, O_WRONLY | O_APPEND);
+        if (write(writing, record, 1) != 1) return 1;
+        if (!is_older) reading = open(name, O_RDONLY);
+        pthread_t threads[2];
+        is_done = 0;
+        pthread_create(threads, 0, append, 0), pthread_create(threads + 1, 0, measure, 0);
+        long total = 0;
+        for (long got = 1, was_done = 0; got || !was_done; total += got) {
+            was_done = is_done;
+            got = sends ? sendfile(out, reading, 0, 1 << 19) : read(reading, copy + total, 1 << 19);
+            if (got < 0) return 2;
+        }
+        pthread_join(threads[0], 0), pthread_join(threads[1], 0);
+        if (total != 500004 || (sends && pread(out, copy, total, 0) != total)) return 3;
+        spoilt += memchr(copy, 0, total) != 0;
+        close(out), close(reading), close(writing);
+    }
+    printf("%d", spoilt);
+}"#;
+    let cluster = start();
+    let program = compile(&cluster, source);
+    make(&cluster, "printf old | tee {1..30}");
+    let spoilt: u32 = cluster.task(0, "w", &format!("{program} *")).succeeds().parse().unwrap();
+    // Before a size waited for the padded page to go, about half had zeros. That part is fixed.
+    assert!(spoilt <= 2, "{spoilt} of 30 copies had zeros");
+    weir_testkit::racing_bug("copy-of-own-file-gets-zeros", || assert_eq!(spoilt, 0));
+}
+
+/// The kernel places both at one offset, and each of the two node ids counts only its own.
+#[test]
+fn sendfile_reaches_the_end_of_two_appends_that_have_raced() {
+    let cluster = start();
+    let mut task = Python::start(&cluster, 0, "w");
+    task.run(
+        "import threading
+def is_whole(name):
+    put(name, b'x')
+    os.system(f'$WEIR wait {name}')
+    both = [os.open(name, access | O_APPEND) for access in (O_WRONLY, O_RDWR)]
+    for fd in both: os.write(fd, b'x')
+    reading, out, sent = os.open(name, O_RDONLY), os.memfd_create('out'), 0
+    for turn in range(1, 101):
+        threads = [threading.Thread(target=os.write, args=(fd, b'x' * 5000)) for fd in both]
+        for thread in threads: thread.start()
+        for thread in threads: thread.join()
+        while more := os.sendfile(out, reading, None, 1 << 20): sent += more
+        if sent != 3 + turn * 10000: return False
+    return True",
+    );
+    assert_eq!(task.ask("{is_whole(f'{n}.close') for n in range(3)}"), "{True}");
+    task.exit().succeeds();
+}
+
 /// The server leaves a few bytes in the ring for a while.
 #[test]
 fn a_file_is_not_dated_after_one_that_was_written_later() {

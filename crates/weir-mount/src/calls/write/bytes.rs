@@ -187,7 +187,7 @@ pub(crate) async fn write(
     write_handle.sign(call.process(), call.tid);
     // Other tasks' pages will be out of date, but do not count as that until it has been made.
     let (mappable, mut passed_at) = (handle.mappable_peers(growing.id), None);
-    let peers = handle.file.peers(growing.id);
+    let (peers, mut extension) = (handle.file.peers(growing.id), None);
     let passed = || peers.iter().chain([&handle.file]).map(|file| &file.seen.passing);
     let written = async {
         let turn = match write.offset {
@@ -201,6 +201,7 @@ pub(crate) async fn write(
         for passing in passed() {
             passing.begin(at.clone()).await;
         }
+        extension = (at.end > growing.len()).then(|| growing.extensions.begin(at.clone()));
         let written = growing.writer.write_held(offset, bytes).await;
         written.map_err(|error| growing.refuse(error.into()))?;
         if turn.is_some() {
@@ -212,8 +213,9 @@ pub(crate) async fn write(
     if let Ok(at) = &written {
         growing.ring_slot.close();
         handle.note_passing_write(growing, bytes.len(), &mappable);
-        Box::pin(pages::written(&call.fs, handle, growing, at.clone())).await;
+        Box::pin(pages::written(&call.fs, handle, growing, at.clone(), write.kernels_end)).await;
     }
+    drop(extension);
     if let Some(at) = passed_at {
         for passing in passed() {
             passing.end(&at).await;
