@@ -11,7 +11,12 @@ as the kernel itself does for `copy_file_range`.
 
 **Test.** `handles sizes::sendfile_beside_its_tasks_writes_gives_no_zeros`, and for what is left, `…_without_the_library`.
 
-**Open.** Without the library that window remains. It is known from reading the kernel, and has not been seen: a copier at idle priority that shared one core with its writer and server made 2.7 million
+A `stat` beside the write [opened a wide window](stat-beside-a-write-uncovers-zeros.md), which is closed.
+
+**Open.** Zeros need all of these: a task reads through the page cache a file that it is making longer; the reader has taken the padded last page; and it loses its core, in the few instructions before it reads the size,
+until that page has been dropped and the size raised. Reads pass through the cache in `sendfile` and `splice` without the library, and through a read-only handle that is older than the task's first write, with it too.
+
+That window is known from reading the kernel, and has not been seen: a copier at idle priority that shared one core with its writer and server made 2.7 million
 copies beside 13,000 writes, and got no zeros. That kernel ran with `preempt=none`, so only one that preempts itself, or a host that stops a virtual core, is likely to open it.
 
 The copier sends no request for a cached page, and the kernel drops that page before the write reaches the server, which so cannot mend it. The server can only keep the padded page from being made.
@@ -23,5 +28,7 @@ Each way to do that breaks a correct program:
 | Refuse that page to all callers | A mapping of it gets `SIGBUS` |
 | Refuse them every page, where `/proc` shows the call and no library | Built. `shutil.copy` fell back on `read`. But `os.sendfile` and `os.splice` of 300,000 bytes that nobody was changing got `EINVAL`. After a mapping had cached the first pages, `sendfile` stopped at 131,072 bytes. Under Yama the call is hidden, and looks like a page fault |
 | Hold a write until no thread can still have the old page | Reasoned. Nothing names the threads that have taken a cached page, so it would be a timer |
+| Hold it until the page's last reference has gone | Reasoned. A pipe keeps one too, so a program that splices, appends and then reads its pipe would hang |
+| Hold it until each running thread of the task has slept or used a clock tick | Reasoned. It is exact and confined, but costs a survey of `/proc` for each write after a cached read, and nothing here can make the fault show to test it |
 
-Copy the file between writes, or with `read`.
+Copy the file between writes, or with `read` through a handle that is newer than the first.

@@ -23,4 +23,7 @@ both are refused, or neither. To act sooner, every writer would have to wait for
 On one node, moving idle appenders to each generation that another task starts was built. It mended the position, and was undone: such a handle's `fstat` gave the other task's uncommitted or failed size,
 and its append got `EIO` once that file had been removed (`idle-appender-gets-another-tasks-failed-draft`). The kernel has one size for both uses.
 
+Two more ways were reasoned about, and not built. `EINTR`, once the kernel has been told the size, is retried by Go and Python, but C's stdio gives up, so a shell's racing `>>` would lose lines.
+An answer of 0 bytes is retried by stdio, but is an error to Go, and a silent loss to a program that does not look.
+
 **Cost.** Without the library, appends that race between nodes can get `ESTALE` as well as `EBUSY`. One more system call for each seek on a descriptor with no ring, and a request if it appends to a file in the mount. A cut beside an appender starts `/bin/sh`.

@@ -16,4 +16,4 @@ The file's opener is marked, with the caller and those between them, or a subshe
 **Cost.** About eight system calls for a process's first lock, and three for each process's first call in an incarnation. A shell that held a lock at the crash can use that mount no more, nor can a daemon that was once started under one.
 Each mount needs a limit of its own, so a process can be under locks in two mounts at once, or in one under Slurm.
 
-A worker that was started before the lock has no mark, although the walk had found it while its parent lived. Like any other helper that takes no lock itself, it is not refused.
+A worker that was started before the lock has no mark, and is [found by its parent's](older-worker-writes-under-a-lost-lock.md).

@@ -283,7 +283,9 @@ impl Call {
         let process = self.process();
         match process.task.locks.lost() {
             Some(locked) => Err(Why::LockLost(locked).at(path)),
-            None if self.fs.lost_holders.includes(process, &self.fs.callers) => Err(Why::UnderLostLock.at(path)),
+            None if self.fs.lost_holders.includes(process, &self.fs.callers) => {
+                Err(Why::UnderLostLock.at(path))
+            }
             None => Ok(()),
         }
     }
