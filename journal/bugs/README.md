@@ -148,6 +148,8 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [reader-gets-next-writers-half](reader-gets-next-writers-half.md) | A reader with no lock followed the next writer |  |
 | [run-gives-0-for-update-that-is-then-lost](run-gives-0-for-update-that-is-then-lost.md) | The next lock holder's death took back a finished update | `next-lock-holders-death-fails-finished-update` |
 | [sendfile-copies-old-size](sendfile-copies-old-size.md) | A node id kept an old size | `position-wrong-after-append` |
+| [sendfile-stops-short-of-racing-appends](sendfile-stops-short-of-racing-appends.md) | `sendfile` stopped short after two appends had raced |  |
+| [stat-beside-a-write-uncovers-zeros](stat-beside-a-write-uncovers-zeros.md) | A `stat` beside a write uncovered zeros |  |
 | [shell-reads-old-value-under-flock](shell-reads-old-value-under-flock.md) | A lock left a view as it was | `fresh-lock-file-shows-old-data` |
 | [size-zero-under-lock-loses-update](size-zero-under-lock-loses-update.md) | A lock's holder was told a size that trailed |  |
 | [unlinked-file-emptied-by-write](unlinked-file-emptied-by-write.md) | A write to an unlinked file emptied it |  |
@@ -409,6 +411,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [repair-leaves-a-disk-file-in-memory](repair-leaves-a-disk-file-in-memory.md) | A repair left a saved file in memory |  |
 | [restart-frees-a-lock-unknown-to-its-holder](restart-frees-a-lock-unknown-to-its-holder.md) | A holder outside `weir run` wrote on after its lock was freed |  |
 | [lost-lock-goes-on-under-a-memory-limit](lost-lock-goes-on-under-a-memory-limit.md) | Under a memory limit, a lost lock's holder wrote on |  |
+| [older-worker-writes-under-a-lost-lock](older-worker-writes-under-a-lost-lock.md) | A worker that was older than its parent's lock wrote on after it was lost |  |
 | [close-beside-a-write-miscounts-room](close-beside-a-write-miscounts-room.md) | A close beside a write miscounted the room for closed files |  |
 | [racing-append-gets-ebusy-on-one-node](racing-append-gets-ebusy-on-one-node.md) | An append got `EBUSY` from its own node |  |
 | [restore-leaves-a-failed-tasks-links](restore-leaves-a-failed-tasks-links.md) | `salvage --restore` left a failed task's links |  |
