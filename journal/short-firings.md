@@ -54,4 +54,4 @@ A first version marked a redirected output through the tasks that had written to
 ## Checks
 
 `faults short` runs real servers: a dead writer's node, the leader's death before and after the firing, down and up, a reset, renames, and each way that a mark travels.
-The simulator's scenarios watch every node's view while writers straggle and a node crashes, under 24 seeds. `plant-bugs "short firing"` plants nine bugs for them.
+The simulator's scenarios watch every node's view while writers straggle and a node crashes, under 24 seeds. `plant-bugs "short firing"` plants nine bugs for them, and each is caught.

@@ -173,7 +173,7 @@ fn catalog_problems(overview: &Overview) -> Vec<String> {
         problems.push(format!(
             "{} kept although the `until` output is committed, since its task did not open that \
              version: {}; make the output again from it, or remove it. For a later step's output \
-             or a flag, the rule needs any_version = true",
+             or a flag, the rule needs any_version = true, and the output must not be incomplete",
             text::count(unopened, "file"),
             text::some_of(overview.answered().flat_map(|shard| &shard.unopened_paths))
         ));
