@@ -112,8 +112,7 @@ impl Recipe {
         Self::check_count(places.len())?;
         let dir = &std::path::absolute(dir)?;
         private::check(dir)?;
-        // Two clusters may be given the same scratch folder.
-        let scratch = format!("weir-{:08x}", fastrand::u32(..));
+        let scratch = scratch_name();
         let home = site.as_ref().map_or(dir.clone(), |_| Path::new(LOCAL_DISK).join(&scratch));
         let data_dirs = match &self.data_dir {
             Some(parent) => std::path::absolute(parent)?.join(&scratch),
@@ -162,7 +161,11 @@ impl Recipe {
             }
             nodes.push(node);
         }
-        Ok(Cluster::create(dir, settings, nodes, rules.unwrap_or_default())?)
+        let mut cluster = Cluster::create(dir, settings, nodes, rules.unwrap_or_default())?;
+        if keep_mounts_safe(&mut cluster)? {
+            cluster.save()?;
+        }
+        Ok(cluster)
     }
 
     /// Overrides whichever settings were given.
@@ -191,6 +194,17 @@ impl Recipe {
         );
         Ok(())
     }
+}
+
+/// Two clusters may be given the same scratch folder.
+fn scratch_name() -> String {
+    format!("weir-{:08x}", fastrand::u32(..))
+}
+
+/// Moves the mounts out of a stopped cluster's folder if its disk cannot hold them, and says whether it has.
+pub fn keep_mounts_safe(cluster: &mut Cluster) -> Result<bool> {
+    let local = Path::new(LOCAL_DISK).join(scratch_name()).join("mnt");
+    mountpoint::move_to_own_disk(cluster, &cluster.dir.join("mnt"), &local)
 }
 
 impl Place {

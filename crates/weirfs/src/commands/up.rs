@@ -242,6 +242,9 @@ async fn revise(
     if is_all_down && !cluster.nodes.iter().all(|node| ports::is_free(&node.address)) {
         move_to_free_ports(&mut cluster, ports)?;
     }
+    if is_stopped {
+        folder::keep_mounts_safe(&mut cluster)?;
+    }
     if is_local(&cluster) {
         part_mounts(&mut cluster, &args.only)?;
     }

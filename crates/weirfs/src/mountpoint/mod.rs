@@ -4,6 +4,7 @@
 //! server's mount stays and gives errors, and a stopped server leaves a link that leads nowhere.
 //! The folder beneath a mount admits nobody. A place where that cannot be kept up is refused.
 
+mod own_disk;
 mod table;
 
 use std::ffi::{CString, OsStr};
@@ -27,6 +28,7 @@ use rustix::mount::{
 };
 use rustix::thread::UnshareFlags;
 
+pub use self::own_disk::move_to_own_disk;
 use self::table::is_mounted;
 pub use self::table::{Changes, Device, device, find, is_weirs};
 use crate::{private, text};

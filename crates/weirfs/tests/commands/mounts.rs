@@ -140,3 +140,34 @@ fn the_kernel_kills_tasks_before_servers() {
     let scores = Vec::from_iter(printed.lines().map(|score| score.parse::<u32>().unwrap()));
     assert!(scores[0] > scores[1], "{scores:?}");
 }
+
+/// Runs `line` in a folder that cannot swap two names, as on NFS. Another cluster's mount is one.
+fn on_a_shared_disk(line: &str) -> String {
+    let disk = Cluster::start(WEIR, "");
+    let script = format!(
+        r#"weir() {{ "$0" "$@"; }}; unset WEIR_CLUSTER; home={}; small="--memory 32MiB --data-dir $SCRATCH"
+        finish() {{ weir down --discard >&2; local own=$(readlink $home/.weir/mnt); rm -r $own; rmdir ${{own%/mnt}}; }}
+        {line}"#,
+        disk.mount(0).display()
+    );
+    let mut shell = disk.command("bash");
+    shell.args(["-ec", &script, WEIR]);
+    disk.spawn(shell).succeeds()
+}
+
+#[test]
+fn a_cluster_starts_from_a_folder_in_which_no_mount_can_be_replaced() {
+    let line = "cd $home; weir up $small >&2; trap finish EXIT
+        echo kept > .weir/mnt/n1/f; weir wait $PWD/.weir/mnt/n1/f; weir down >&2
+        if mkdir -p .weir/mnt/n1/bare; then exit 1; fi
+        weir up --nodes 4 >&2; find .weir/mnt/n4 -name f -exec cat {} +";
+    assert_eq!(on_a_shared_disk(line), "kept\n");
+}
+
+#[test]
+fn so_does_one_whose_mounts_were_there() {
+    let line = "cd $SCRATCH; weir up $small >&2; echo kept > .weir/mnt/n1/f
+        ln -s $home/.weir/mnt/n1/f .weir/mnt/n1/link; weir down >&2; cp -a .weir $home
+        cd $home; weir up >&2; trap finish EXIT; cat .weir/mnt/n2/link";
+    assert_eq!(on_a_shared_disk(line), "kept\n");
+}
