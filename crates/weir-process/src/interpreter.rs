@@ -40,6 +40,8 @@ enum Part {
     Interpreter(Build),
     /// It needs a library that is one.
     Caller,
+    /// The dynamic loader, which is the program of whatever was started as `ld.so PROGRAM`.
+    Loader,
     Nothing,
 }
 
@@ -48,7 +50,7 @@ static PARTS: LazyLock<DashMap<(u64, u64, i64, i64), Part>> = LazyLock::new(Dash
 
 /// `None` unless the thread's program is Python, or is linked to it.
 ///
-/// Libraries are searched only for a program that needs one of Python's functions. An `exec` that
+/// Libraries are searched only for the loader, and for a program that needs one of Python's functions. An `exec` that
 /// closes a file keeps its process's list of them locked until the mount has answered.
 pub async fn of(tid: u32) -> Option<Python> {
     let look = move || {
@@ -58,6 +60,7 @@ pub async fn of(tid: u32) -> Option<Python> {
             Some(Part::Caller) => {
                 Some(among_libraries(tid).map_or(Python::Unreadable, |it| it.python))
             }
+            Some(Part::Loader) => among_libraries(tid).map(|it| it.python),
             // A static build exports nothing, and a name can only add a wait.
             Some(Part::Nothing) | None => is_called_python(&program).then_some(Python::Unreadable),
         })
@@ -83,7 +86,7 @@ fn among_libraries(tid: u32) -> Option<Build> {
 fn defined_in(file: &Path) -> Option<Build> {
     match part_of(file)? {
         Part::Interpreter(build) => Some(build),
-        Part::Caller | Part::Nothing => None,
+        Part::Caller | Part::Loader | Part::Nothing => None,
     }
 }
 
@@ -119,6 +122,10 @@ fn read_part(file: &ReadCache<File>) -> Option<Part> {
     };
     let defined = |name: &[u8]| named(name).filter(|it| !it.is_undefined(endian));
     if defined(b"Py_GetVersion").is_none() {
+        // glibc's, and musl's.
+        if defined(b"_rtld_global").or_else(|| defined(b"_dl_debug_addr")).is_some() {
+            return Some(Part::Loader);
+        }
         let starts = ["Py_BytesMain", "Py_Main", "Py_Initialize", "Py_InitializeEx"];
         let mut starts = starts.into_iter().chain(["Py_InitializeFromConfig"]);
         return starts.any(|name| named(name.as_bytes()).is_some()).then_some(Part::Caller);

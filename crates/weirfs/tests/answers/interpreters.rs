@@ -107,6 +107,24 @@ int Py_BytesMain(void) { FILE *f = fopen("a.close", "w"); fputs("half", f); fclo
 }
 
 #[test]
+fn so_is_one_that_is_started_through_the_dynamic_loader() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let loaded =
+        |code| format!("$(ldd /usr/bin/python3 | grep -o '/.*/ld-[^ ]*') {}", python(code));
+    let save = r#"with open("a.close", "w") as file: file.write("half"); raise ValueError"#;
+    cluster.task(0, "w", &loaded(save)).fails_with("ValueError");
+    cluster.task(1, "r", "cat a.close").fails_with(EIO);
+
+    let writer = half_written(&cluster, "a");
+    let pack = r#"import tarfile; archive = tarfile.open("/dev/null", "w")
+print(); archive.add("a"); print(archive.members[0].size)"#;
+    let mut packer = started(&cluster, 1, "w", &loaded(pack));
+    packer.assert_blocked();
+    finish(writer);
+    assert_eq!(packer.succeeds(), "\n8\n");
+}
+
+#[test]
 fn tarfile_waits_for_the_final_size_under_any_name_and_in_any_build() {
     let cluster = start();
     let writer = half_written(&cluster, "a");
