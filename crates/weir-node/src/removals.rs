@@ -239,10 +239,12 @@ impl Node {
         Ok(errands.into_iter().flatten().chain(mirror).collect())
     }
 
-    /// Whether the mount has anything but an unfinished file at `path`.
+    /// Whether the mount has anything but a pipe or an unfinished file at `path`.
     pub(crate) async fn has_finished_name(&self, path: &Name) -> bool {
-        self.resolve(path, true).await.is_ok_and(|(_, entry)| {
-            entry.file().is_none() || entry.generations().any(|it| it.state.sum().is_some())
+        self.resolve(path, true).await.is_ok_and(|(_, entry)| match entry.kind {
+            Kind::File(_) => entry.generations().any(|it| it.state.sum().is_some()),
+            Kind::Dir(_) | Kind::Symlink(_) => true,
+            Kind::Pipe => false,
         })
     }
 

@@ -41,6 +41,13 @@ fn what_an_attempt_deleted_before_its_node_died_is_set_aside() {
 }
 
 #[test]
+fn so_is_a_file_whose_name_a_pipe_has_taken() {
+    let cluster = with_store();
+    cluster.task(1, "flag", "rm out/z/b; mkfifo out/z/b").succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "c: 1", "sub/d: 1"]);
+}
+
+#[test]
 fn so_it_is_after_a_crash_of_all_nodes_though_it_had_yet_to_be_saved() {
     let cluster = cluster();
     begin_outage(&cluster);

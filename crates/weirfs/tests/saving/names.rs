@@ -73,6 +73,7 @@ fn a_freed_files_copy_outlasts_a_new_file_under_its_old_name() {
         end_outage(&cluster);
         let all = ["done/a: a", "first/", "in/a: 2", "in/b.1: b", "in/b: 2"];
         assert_eq!(saved(&cluster, "raw"), all[..if is_separate { 5 } else { 4 }]);
+        assert!(is_separate || set_aside(&cluster, "raw/in/b").contains(&": 2".into()));
     }
 }
 
@@ -116,6 +117,7 @@ fn a_freed_files_copy_is_not_withdrawn_for_an_earlier_file_under_its_new_name() 
             saved(&cluster, "raw"),
             ["b: a", "first/", if is_separate { "in/a: a" } else { "in/" }]
         );
+        assert!(is_separate || set_aside(&cluster, "raw/in/a") == [": a"]);
     }
 }
 
@@ -159,6 +161,7 @@ fn freed_files_are_saved_through_any_chain_of_renames() {
             let stays = is_separate || file != "in/e: 2";
             assert_eq!(saved.iter().any(|it| it == file), stays, "{file:?} in {saved:?}");
         }
+        assert!(is_separate || set_aside(&cluster, "raw/in/e").contains(&": 2".into()));
     }
 }
 

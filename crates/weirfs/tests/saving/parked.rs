@@ -190,5 +190,6 @@ fn what_is_cut_short_overwrites_no_whole_copy_and_its_note_follows_it() {
         let mut wanted = vec!["a: b", "b: b", "c.weir-cut-short:", "c: half"];
         wanted.retain(|&it| is_separate || it != "b: b");
         assert_eq!(saved, wanted);
+        assert!(is_separate || set_aside(&cluster, "raw/in/b") == [": b"]);
     }
 }
