@@ -12,11 +12,11 @@ pub(crate) fn size_shown(generation: &Generation, safe_bytes: u64) -> u64 {
     let safe_bytes = safe_size(generation, safe_bytes);
     match generation.state {
         State::Committed(_) | State::Freed(_) => safe_bytes,
-        // The bytes that it starts with are final, and a read of them waits until they are copied.
-        State::Growing if generation.shape.streamed => {
+        // A read of the bytes that it starts with waits until they are copied, or else for the commit.
+        State::Growing => {
             generation.shape.declared_bytes.unwrap_or(safe_bytes.max(generation.start_bytes))
         }
-        _ => generation.shape.declared_bytes.unwrap_or(safe_bytes),
+        State::Failed(_) => generation.shape.declared_bytes.unwrap_or(safe_bytes),
     }
 }
 

@@ -70,6 +70,21 @@ print(least >> 20)"#;
 }
 
 #[test]
+fn nor_does_it_for_a_step_that_polls_an_unstreamed_file() {
+    let rules = "files = [{ path = 'f', writer = 'w', readers = ['r'], poll = true }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "printf 123456 > f").succeeds();
+    let writer = started(&cluster, 0, "w", "printf 7 >> f; echo; read -r");
+    for node in 0..3 {
+        cluster.wait_state(node, "f", "growing");
+        assert_eq!(cluster.task(node, "r", "stat -c %s f").succeeds(), "6\n");
+    }
+    let readers = Vec::from_iter((0..3).map(|node| cluster.task(node, "r", "cat f")));
+    finish(writer);
+    readers.into_iter().for_each(|reader| assert_eq!(reader.succeeds(), "1234567"));
+}
+
+#[test]
 fn a_copy_that_is_cut_is_not_shown_with_its_old_size() {
     let cluster = Cluster::start(WEIR, "");
     cluster.task(0, "w", "printf 123456 > f").succeeds();
