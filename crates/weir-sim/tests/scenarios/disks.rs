@@ -87,7 +87,7 @@ fn a_disk_that_is_known_to_be_old_does_not_trust_a_bookmark_that_may_trail() {
 }
 
 #[test]
-fn a_restored_disk_waits_whenever_the_clusters_folder_is_intact() {
+fn a_restored_disk_waits_once_its_bookmark_has_the_commit() {
     scenario(3, 0, async |night| restore_a_disk_that_has_missed_a_commit(night, false).await);
 }
 
