@@ -155,3 +155,17 @@ fn a_fifo_is_as_good_a_flag_as_an_empty_file() {
         assert_eq!(reader.succeeds(), "1\n");
     }
 }
+
+#[test]
+fn a_task_fails_if_it_has_lost_a_file_with_another_nodes_mount() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    let line = format!("echo 1 > {}; echo; read -r", cluster.path(1, "f.exit").display());
+    let mut task = started(&cluster, 0, "w", &line);
+    cluster.kill(1);
+    cluster.wait_state(0, "f.exit", "failed");
+    task.send_line("");
+    let status = task.wait().status;
+    weir_testkit::known_bug("write-through-another-mount-is-lost-with-status-0", || {
+        assert!(!status.success());
+    });
+}
