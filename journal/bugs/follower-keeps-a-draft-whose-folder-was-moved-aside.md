@@ -16,6 +16,9 @@
 | The paths that it left while growing | Misses a file that was made after the move |
 | Digests of the first 16 paths with readers that it has left since its commit | Chosen. A file that stays has none |
 
-**Limit.** A task that looks the moved folder up by its new name has asked for it, and gets it by either way from then on.
+**Third fix.** Any look at the moved folder's new name, as by `ls -l ..`, replaced the remembered path, and `cat f` gave the draft again. The old path now stays while a process of the task stands in that folder or below it, or has it open.
+The first try compared only inodes, and missed a shell that had merely entered the folder: until a `stat`, the kernel has the lookup's id for its inode.
 
-**Test.** `answers reads::a_follower_fails_if_its_folder_is_moved_aside_for_another_before_the_commit`, `a_reader_that_stands_in_a_folder_which_is_moved_aside_gets_no_draft` and `a_reader_that_stands_in_a_folder_keeps_what_was_committed_there`.
+**Cost.** Such a task gets `EIO` for that file by its new name too, since the calls are the same. It gets the file once it has left the folder.
+
+**Test.** `answers reads::a_follower_fails_if_its_folder_is_moved_aside_for_another_before_the_commit`, `a_reader_that_stands_in_a_folder_which_is_moved_aside_gets_no_draft`, `nor_does_one_that_has_seen_the_folders_new_name`, `one_that_has_left_the_folder_gets_it_by_its_new_name` and `a_reader_that_stands_in_a_folder_keeps_what_was_committed_there`.

@@ -9,6 +9,7 @@ pub mod interpreter;
 pub mod life;
 pub mod lock_marks;
 pub mod mappings;
+pub mod places;
 pub mod python;
 pub mod remnants;
 pub mod reports;

@@ -4,9 +4,10 @@
 //! started, before it took a lock, and before any rename of which it has seen one end.
 
 use std::collections::{HashMap, HashSet};
+use std::iter::successors;
 use std::sync::atomic::AtomicBool;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use weir_core::{DirId, Entry, Kind, Name};
 use weir_node::awaiting::Place;
 
@@ -29,6 +30,8 @@ struct Known {
     crossings: HashMap<DirId, u64>,
     /// The path by which it last came to each. One that it stands in may have been moved since.
     ways: HashMap<DirId, Name>,
+    by_inode: HashMap<u64, DirId>,
+    parents: HashMap<DirId, DirId>,
 }
 
 /// Counts the times that all was forgotten. What began before that counts for nothing.
@@ -56,17 +59,33 @@ impl Views {
         }
     }
 
-    /// Notes a lookup that has found `entry`.
-    pub fn came_by(&self, place: &Place, entry: &Entry) {
-        let ways = &mut self.known.lock().ways;
-        if ways.len() >= DIRECTORIES_REMEMBERED {
-            ways.clear();
+    /// Notes a lookup that has found `entry`. A moved folder keeps its old way while the task `holds` it or
+    /// one below it, since a relative path may still mean the old place.
+    pub fn came_by(&self, place: &Place, entry: &Entry, holds: impl FnOnce() -> Vec<DirId>) {
+        let mut known = self.known.lock();
+        if known.ways.len() >= DIRECTORIES_REMEMBERED {
+            known.ways.clear();
+            known.by_inode.clear();
+            known.parents.clear();
         }
-        let way = ways.entry(place.dir).or_insert_with(|| place.path.split().0.into());
-        if let Kind::Dir(child) = entry.kind {
-            let way = way.join(&place.name);
-            ways.insert(child, way);
+        let way = known.ways.entry(place.dir).or_insert_with(|| place.path.split().0.into());
+        let Kind::Dir(child) = entry.kind else { return };
+        let way = way.join(&place.name);
+        known.by_inode.insert(entry.inode, child);
+        known.parents.insert(child, place.dir);
+        if known.ways.get(&child).is_some_and(|old| *old != way) {
+            let held = MutexGuard::unlocked(&mut known, holds);
+            // What is remembered from before several renames may lead in a circle.
+            let upwards = |dir| successors(dir, |it| known.parents.get(*it)).take(known.ways.len());
+            if held.iter().flat_map(|it| upwards(Some(it))).any(|it| *it == child) {
+                return;
+            }
         }
+        known.ways.insert(child, way);
+    }
+
+    pub fn dir_with(&self, inode: u64) -> Option<DirId> {
+        self.known.lock().by_inode.get(&inode).copied()
     }
 
     pub fn way_to(&self, dir: DirId) -> Option<Name> {

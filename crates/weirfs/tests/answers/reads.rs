@@ -290,6 +290,40 @@ fn a_reader_that_stands_in_a_folder_which_is_moved_aside_gets_no_draft() {
 }
 
 #[test]
+fn nor_does_one_that_has_seen_the_folders_new_name() {
+    let cluster =
+        Cluster::start(WEIR, r#"files = [{ path = "**/f", writer = "w", readers = ["r"] }]"#);
+    let by_handle = python(r#"print(os.read(os.open("in/f", os.O_RDONLY, dir_fd=3), 9))"#);
+    let ways = [("cd a", "cat in/f"), ("cd a/in", "cat f"), ("exec 3< a", &by_handle)];
+    for (top, (enter, read)) in ways.into_iter().enumerate() {
+        let fill = |text| format!("mkdir -p {top}/a/in; echo {text} > {top}/a/in/f");
+        let write =
+            format!("{}; echo; read -r; mv {top}/a {top}/old; {}", fill("draft"), fill("final"));
+        let writer = started(&cluster, 0, "w", &write);
+        let look = format!("(cd /; ls -d $WEIR_MOUNT/{top}/old/in)");
+        let line = format!("cd {top}; {enter}; echo; read -r; {look}; {read}");
+        let mut reader = started(&cluster, 1, "r", &line);
+        finish(writer);
+        reader.send_line("");
+        let read = reader.wait();
+        let is_right = read.stdout.contains("final") || read.stderr.contains("Input/output error");
+        assert!(is_right, "{enter}: {}{}", read.stdout, read.stderr);
+    }
+}
+
+#[test]
+fn one_that_has_left_the_folder_gets_it_by_its_new_name() {
+    let cluster =
+        Cluster::start(WEIR, r#"files = [{ path = "*/f", writer = "w", readers = ["r"] }]"#);
+    let write = "mkdir new; echo 1 > new/f; echo; read -r; mv new a; mkdir new; echo 2 > new/f";
+    let writer = started(&cluster, 0, "w", write);
+    let mut reader = started(&cluster, 1, "r", "cd new; cd ..; echo; read -r; cd new; cat ../a/f");
+    finish(writer);
+    reader.send_line("");
+    assert_eq!(reader.succeeds(), "\n1\n");
+}
+
+#[test]
 fn a_reader_that_stands_in_a_folder_keeps_what_was_committed_there() {
     let cluster =
         Cluster::start(WEIR, r#"files = [{ path = "x/**", writer = "w", readers = ["r"] }]"#);

@@ -13,6 +13,7 @@ use weir_rules::FileRule;
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
 use crate::handles::handle::Reader;
+use crate::ids::inode::Inode;
 use crate::waits::waiters::Awaited;
 
 /// The end of a task is not pushed to other nodes, so they ask, less and less often.
@@ -42,6 +43,20 @@ pub(crate) fn is_unfinished_input(call: &Call, path: &Name, entry: &Entry) -> bo
         && call.is_step(is_input)
         && !is_colleagues()
         && !call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()))
+}
+
+/// Follows a task's lookup, for [`as_reached`].
+pub(crate) fn note_way(call: &Call, place: &Place, entry: &Entry) {
+    let task = &call.process().task;
+    // The kernel has a folder's id for its inode until it has asked for the attributes.
+    let folder = |inode| match call.fs.inodes.get(inode).as_deref() {
+        Ok(Inode::Dir(dir)) => Some(dir.id),
+        _ => task.views.dir_with(inode),
+    };
+    task.views.came_by(place, entry, || {
+        let own = call.fs.callers.all().into_iter().filter(|it| it.task.key == task.key);
+        own.flat_map(|it| weir_process::places::inodes_held(it.pid)).filter_map(folder).collect()
+    });
 }
 
 /// `place`, with the path by which the caller's task came to its folder.

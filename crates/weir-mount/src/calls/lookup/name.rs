@@ -4,7 +4,7 @@ use weir_core::{Name, State};
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, places, short};
+use crate::calls::caller::{guests, inputs, places, short};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::placeholder;
 use crate::calls::stat::attributes::Attributes;
@@ -46,7 +46,7 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
             (place, Some(entry)) => {
                 short::check_found(call, &place, Some(&entry)).await?;
                 if call.is_step(|_| true) {
-                    call.process().task.views.came_by(&place, &entry);
+                    inputs::note_way(call, &place, &entry);
                 }
                 let is_growing = entry.file().is_some_and(|it| it.current.state == State::Growing);
                 if is_growing
