@@ -263,6 +263,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [circle-of-after-rules-aborts-server](circle-of-after-rules-aborts-server.md) | A directory that fired after itself aborted a server |  |
 | [cleaning-repeats-old-discard](cleaning-repeats-old-discard.md) | The cleaning of `/var/tmp` repeated an old discard |  |
 | [closed-handle-refuses-an-update](closed-handle-refuses-an-update.md) | A handle that had been closed got its task's write refused |  |
+| [cluster-does-not-start-on-a-shared-disk](cluster-does-not-start-on-a-shared-disk.md) | A cluster whose folder was on NFS did not start |  |
 | [command-fails-when-its-node-is-lost](command-fails-when-its-node-is-lost.md) | A command failed when the node that it had chosen was lost |  |
 | [copied-folder-brings-an-old-discard](copied-folder-brings-an-old-discard.md) | A copy of the folder brought an old discard, and wiped a later night |  |
 | [copy-misses-a-mapped-change](copy-misses-a-mapped-change.md) | A copy missed what its task had just changed in a mapping |  |
@@ -379,6 +380,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [parked-freed-file-loses-its-copy](parked-freed-file-loses-its-copy.md) | A freed file under an unsaved name lost its only copy |  |
 | [pathlib-glob-of-an-optional-folder-waits-for-the-night](pathlib-glob-of-an-optional-folder-waits-for-the-night.md) | A glob of an optional folder beside the scans waits |  |
 | [paused-node-keeps-another-files-bytes](paused-node-keeps-another-files-bytes.md) | A paused node kept another file's bytes |  |
+| [pipe-keeps-a-removed-files-copy](pipe-keeps-a-removed-files-copy.md) | A store's copy kept a file whose name a pipe had taken |  |
 | [pool-jobs-caught-stopiteration-holds-a-good-file](pool-jobs-caught-stopiteration-holds-a-good-file.md) **(open)** | A file whose job caught its exception waits for the pool's owner |  |
 | [pool-that-ends-well-fails-its-last-files](pool-that-ends-well-fails-its-last-files.md) | A pool that ended well failed its last files |  |
 | [pool-with-a-slow-job-commits-half](pool-with-a-slow-job-commits-half.md) | A pool with a slow job committed half a file |  |
@@ -502,3 +504,4 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [wipe-during-founding-asks-the-operator](wipe-during-founding-asks-the-operator.md) | One wiped disk during the first start asked for `--accept-loss` |  |
 | [withdrawal-takes-a-later-link](withdrawal-takes-a-later-link.md) | A link that was made again was withdrawn from the archive |  |
 | [write-during-a-folders-rename-is-overwritten](write-during-a-folders-rename-is-overwritten.md) | A write that came while a rename copied its file was overwritten by that copy |  |
+| [write-through-another-mount-is-lost-with-status-0](write-through-another-mount-is-lost-with-status-0.md) | `weir run` gives 0 though a file that it wrote through another node's mount has failed |  |
