@@ -504,4 +504,4 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [wipe-during-founding-asks-the-operator](wipe-during-founding-asks-the-operator.md) | One wiped disk during the first start asked for `--accept-loss` |  |
 | [withdrawal-takes-a-later-link](withdrawal-takes-a-later-link.md) | A link that was made again was withdrawn from the archive |  |
 | [write-during-a-folders-rename-is-overwritten](write-during-a-folders-rename-is-overwritten.md) | A write that came while a rename copied its file was overwritten by that copy |  |
-| [write-through-another-mount-is-lost-with-status-0](write-through-another-mount-is-lost-with-status-0.md) | `weir run` gives 0 though a file that it wrote through another node's mount has failed |  |
+| [write-through-another-mount-is-lost-with-status-0](write-through-another-mount-is-lost-with-status-0.md) **(open)** | `weir run` gives 0 though a file that it wrote through another node's mount has failed |  |
