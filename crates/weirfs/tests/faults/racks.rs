@@ -60,7 +60,7 @@ fn six_nodes_become_three_by_going_on_as_soon_as_nothing_is_under_replicated() {
 }
 
 /// Restarts six nodes in these racks.
-fn name_racks(cluster: &Cluster, rack: fn(usize) -> &'static str) {
+fn name_racks(cluster: &Cluster, rack: impl Fn(usize) -> &'static str) {
     cluster.weir(&["down"]).succeeds();
     let path = cluster.folder().join("cluster.toml");
     let text = (0..6).fold(fs::read_to_string(&path).unwrap(), |text, node| {
@@ -125,6 +125,27 @@ fn a_failed_files_synced_bytes_get_a_holder_in_another_rack() {
     wait_for("a holder in another rack", &|nodes| {
         !nodes.contains(&third) && nodes.iter().any(|&node| rack(node) != "a")
     });
+}
+
+#[test]
+fn a_file_that_failed_before_racks_were_named_is_salvaged_without_its_first_holders() {
+    let cluster = Cluster::builder(WEIR, "").nodes(6).start();
+    cluster.task(0, "w", "seq 20000 > f; sync f; false").fails();
+    wait_until_one_more_can_go(&cluster);
+    let first = holders(&cluster).remove(0);
+    assert_eq!(first.len(), 2);
+    let others = Vec::from_iter((0..6).filter(|node| !first.contains(node)));
+    name_racks(&cluster, |node| {
+        others.iter().position(|&it| it == node).map_or("a", |nth| ["b", "c"][nth / 2])
+    });
+    cluster.wait_healthy();
+    weir_testkit::wait_until("a holder in another rack", || {
+        holders(&cluster)[0].iter().any(|node| others.contains(node))
+    });
+    cluster.kill_together(&first);
+    cluster
+        .task(others[0], "r", "$WEIR salvage f $SCRATCH/f; seq 20000 | cmp - $SCRATCH/f")
+        .succeeds();
 }
 
 #[test]

@@ -29,6 +29,21 @@ fn a_listing_fails_if_its_writer_needs_the_room_that_it_would_free() {
 }
 
 #[test]
+fn so_does_a_glob_and_status_says_what_to_add() {
+    let cluster = small(&rules(""), "0").start();
+    let writer = cluster.task(0, "ingest", FILL);
+    wait_until_full(&cluster);
+    // The shell drops the error of a glob, and `cat` then waits for a file called `raw*`.
+    let glob = cluster.task(0, "sum", "cat raw*");
+    cluster.task(1, "sum", "ls").fails_with("Resource deadlock avoided");
+    glob.fails();
+    let status = cluster.weir(&["status"]).stdout;
+    assert!(status.contains("got EDEADLK") && status.contains("poll"), "{status}");
+    (1..=8).for_each(|n| drop(cluster.task(1, "sum", &format!("cksum raw{n}")).succeeds()));
+    writer.succeeds();
+}
+
+#[test]
 fn so_does_one_whose_writer_waits_for_the_stalled_step() {
     let cal = r#"{ path = "cal/*", writer = "sum", readers = ["image"], commit = "close", keep = "until-read" }"#;
     let cluster = small(&rules(cal), "0").start();
