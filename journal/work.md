@@ -89,7 +89,21 @@ Commit a4aa6eeb, four servers with a worker of 8 slots each, on 32 AMD EPYC core
 | From a create to its command's start, 300 files, median | 24, 15, 25 ms | |
 | The same, p99 | 41, 28, 44 ms | 20 ms |
 
-## What is left
+## A reader that has had no byte
 
-A reader that has opened a streamed output gets `EIO` when that attempt fails, even if it has had no byte yet. Its handle, node id and cached pages belong to
-one generation, and nothing moves them to the next.
+A reader that had opened a streamed output got `EIO` when that attempt failed, even if the file was still empty. That is the usual state of `calibrate > out` for most of its life.
+
+| Option | Why not |
+|---|---|
+| Move the handle to the retry's generation | Its node id, cached pages, ring and count of what was read all belong to one generation, and a mistake would splice two attempts |
+| Do not stream an attempt's outputs | It gives up the overlap of steps |
+| Ask the root group at each `open` whether the writer is an attempt | A call for every stream, also in pipelines with no workers |
+| **`open` waits for the first byte, if the roster lists the writer's step as worked** | Chosen. It only adds a wait |
+
+One case [is left](bugs/first-read-of-a-stream-misses-its-retry.md).
+
+## Whole nights
+
+Eight seeded nights of 14 scans ran on seven servers, with ingest, two steps of workers and `at_least`. One attempt in eight failed, and each night had two faults: a node killed, paused for some
+seconds or for good, or its workers killed. The seeds chose the rules, the sizes and whether the library was on. Every image had the right bytes of successful attempts, and was marked if and only if it was short.
+Reading the queue found two bugs that they did not: [a forgotten match](bugs/match-taken-by-a-blocked-attempt-is-forgotten.md) and [workers that never ended](bugs/workers-outlast-a-counted-step-that-gave-up.md).

@@ -27,6 +27,7 @@ pub(crate) enum Change {
     Fenced(crate::TaskId, Option<Arc<str>>),
     /// With none, the task is forgotten.
     Sealed(crate::TaskId, Vec<crate::Sealed>),
+    Worked(Arc<str>, bool),
 }
 
 impl Change {

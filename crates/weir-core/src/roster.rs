@@ -37,6 +37,9 @@ pub struct Roster {
     /// that they had committed. Shards commit these in place of failing them.
     #[serde(default, deserialize_with = "crate::added")]
     pub sealed: BTreeMap<crate::TaskId, Vec<crate::Sealed>>,
+    /// The steps that `weir work` runs.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub(crate) worked: std::collections::BTreeSet<Arc<str>>,
     /// How far a node's view has come.
     #[serde(skip)]
     pub version: u64,
@@ -179,6 +182,11 @@ impl Roster {
         self.steps.get(name).copied().unwrap_or_default()
     }
 
+    /// Whether `attempt` is of a step that `weir work` runs.
+    pub fn is_worked(&self, attempt: crate::Attempt) -> bool {
+        self.worked.iter().any(|step| attempt.is_of(step))
+    }
+
     pub(crate) fn apply(&mut self, change: &Change) {
         match change {
             Change::Member(member) => {
@@ -196,6 +204,8 @@ impl Roster {
             Change::Fenced(task, Some(cause)) => _ = self.fenced.insert(*task, cause.clone()),
             Change::Sealed(task, outputs) if outputs.is_empty() => _ = self.sealed.remove(task),
             Change::Sealed(task, outputs) => _ = self.sealed.insert(*task, outputs.clone()),
+            Change::Worked(name, true) => _ = self.worked.insert(name.clone()),
+            Change::Worked(name, false) => _ = self.worked.remove(name),
             Change::Entry(..) | Change::Entries(_) | Change::Info(_) | Change::Progress(..) => {}
         }
     }
@@ -213,6 +223,7 @@ impl Roster {
         changes
             .extend(self.fenced.iter().map(|(task, it)| Change::Fenced(*task, Some(it.clone()))));
         changes.extend(self.sealed.iter().map(|(task, it)| Change::Sealed(*task, it.clone())));
+        changes.extend(self.worked.iter().map(|name| Change::Worked(name.clone(), true)));
         let successes = self.succeeded_at.iter();
         changes.extend(successes.map(|(name, at)| Change::SucceededAt(name.clone(), Some(*at))));
         changes

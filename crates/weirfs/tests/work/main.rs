@@ -2,6 +2,7 @@
 
 mod faults;
 mod matches;
+mod night;
 mod outputs;
 mod slots;
 

@@ -149,3 +149,22 @@ fn a_match_that_was_given_up_can_be_run_by_hand() {
     exits(calibrator(&cluster, 1, 1, "false"), 0);
     assert_eq!(notes(&cluster, "tries-1-a").len(), 1);
 }
+
+#[test]
+fn a_match_that_its_attempt_took_away_before_it_met_a_failed_input_is_given_up() {
+    let cluster = start("[[files]]\npath = 'gains'\nwriter = 'solve'\nreaders = ['cal']");
+    cluster.task(0, "solve", "echo half > gains; exit 1").fails();
+    ingest(&cluster, 0, "1/a");
+    finish(&cluster, "ingest");
+    let worker = calibrator(&cluster, 1, 1, r#"mv "$1" taken; cat gains taken > cal/$2/$3.vis"#);
+    assert!(exits(worker, 1).contains("gave up raw/1/a.vis: it has gone"));
+}
+
+#[test]
+fn a_step_that_ends_by_its_own_tasks_does_so_when_one_is_given_up() {
+    let cluster = start("steps.own.tasks = 2");
+    cluster.task(0, "prepare", "mkdir in; touch in/a in/b").succeeds();
+    let said = exits(worker(&cluster, 1, ("own", "in/*"), 1, "[ $2 = a ]"), 1);
+    assert!(said.contains("1 task succeeded, 1 given up"), "{said}");
+    assert_eq!(notes(&cluster, "tries-b").len(), 3);
+}

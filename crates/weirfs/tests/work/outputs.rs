@@ -96,3 +96,51 @@ fn thousands_of_outputs_commit_together() {
     exits(worker, 0);
     assert_eq!(cluster.status().files.committed, 1501);
 }
+
+const STREAMED: &str = r#"files = [
+    { path = "raw/*/*.vis", writer = "ingest", readers = ["cal"] },
+    { path = "open", writer = "cal", readers = ["image"], stream = true },
+    { path = "sized", writer = "cal", readers = ["image"], stream = true, commit = { bytes = 4 } },
+]"#;
+
+/// The first attempt writes `first` to two streams and fails. The second writes a half of each and stays.
+fn stream_twice(cluster: &Cluster, first: &str) -> Running {
+    let line = format!(
+        "exec 3> open 4> sized; say() {{ printf \"$1\" >&3; printf \"$1\" >&4; note written; }}
+        if [ $try = 1 ]; then say '{first}'; await fail; exit 1; fi; say 'a\\n'; await go; say 'b\\n'"
+    );
+    let worker = calibrator(cluster, 1, 1, &line);
+    ingest(cluster, 0, "1/a");
+    await_notes(cluster, "written", 1);
+    worker
+}
+
+#[test]
+fn a_reader_of_a_stream_that_fails_while_empty_streams_its_retry() {
+    let cluster = Cluster::start(WEIR, STREAMED);
+    let _worker = stream_twice(&cluster, "");
+    let mut readers = [(2, "open"), (1, "sized")].map(|(node, path)| {
+        let reader = cluster.task(node, "image", &format!("dd if={path} bs=2 status=none"));
+        await_waiter(&cluster, path);
+        reader
+    });
+    release(&cluster, "fail");
+    readers.iter_mut().for_each(|reader| _ = reader.wait_for_output("a"));
+    release(&cluster, "go");
+    assert_eq!(readers.map(Running::succeeds), ["a\nb\n"; 2]);
+}
+
+#[test]
+fn a_reader_whose_first_read_of_a_stream_has_not_returned_gets_its_retry() {
+    let cluster = Cluster::start(WEIR, STREAMED);
+    let _worker = stream_twice(&cluster, "x");
+    let mut reader = cluster.task(2, "image", "exec < open; echo ready; cat");
+    reader.wait_for_output("ready");
+    await_waiter(&cluster, "open");
+    ["fail", "go"].into_iter().for_each(|name| release(&cluster, name));
+    let ended = reader.wait();
+    assert!(!ended.stdout.contains('x'), "{ended}");
+    weir_testkit::known_bug("first-read-of-a-stream-misses-its-retry", || {
+        assert_eq!(ended.stdout, "ready\na\nb\n")
+    });
+}

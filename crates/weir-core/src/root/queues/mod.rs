@@ -150,7 +150,10 @@ impl Root {
                 queue.recall(|_| true);
             }
             queue.dispatch(!is_finished);
-            let before = roster.step(&step);
+            let (before, is_worked) = (roster.step(&step), queue.is_in_use());
+            if roster.worked.contains(&step) != is_worked {
+                self.change(Change::Worked(step.clone(), is_worked), output);
+            }
             self.publish_step(step.clone(), output);
             has_changed |= self.roster.step(&step) != before;
             let has_ended = self.has_verdict(&step);
@@ -171,14 +174,16 @@ impl Root {
         let Some(queue) = self.queues.0.get(step).filter(|it| it.is_in_use()) else {
             return counted;
         };
-        let is_counted_out = queue.sources.is_empty() && counted == StepState::Succeeded;
+        let is_counted_out = queue.sources.is_empty() && counted.has_ended();
         if self.steps.finished(step).is_some() {
             counted
         } else if queue.is_idle()
             && !self.steps.has_running(step)
             && (queue.is_closed || is_counted_out)
         {
-            let is_whole = queue.open.is_empty() && self.failed_source(queue).is_none();
+            let is_whole = queue.open.is_empty()
+                && self.failed_source(queue).is_none()
+                && !(is_counted_out && counted == StepState::Failed);
             if is_whole { StepState::Succeeded } else { StepState::Failed }
         } else if queue.spent > 0 || queue.workers.is_empty() && counted == StepState::Troubled {
             StepState::Troubled
@@ -360,6 +365,9 @@ impl Root {
     fn verdict(&self, queue: &Queue) -> Verdict {
         let causes = queue.open.values().take(CAUSES_TOLD).map(|found| {
             let cause = match &found.stage {
+                Stage::Spent if found.failed_on.is_empty() => {
+                    format!("it has gone since an attempt failed: {}", found.cause)
+                }
                 Stage::Spent => {
                     format!("attempt {} failed: {}", found.failed_on.len(), found.cause)
                 }

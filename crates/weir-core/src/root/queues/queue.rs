@@ -71,6 +71,8 @@ pub(super) struct Match {
     pub stage: Stage,
     /// Where its attempts have failed, in order.
     pub failed_on: Vec<NodeId>,
+    /// Whether one has failed that is not counted there, and may have removed it all the same.
+    pub was_tried: bool,
     pub cause: String,
 }
 
@@ -110,6 +112,11 @@ pub(super) enum Slot {
 }
 
 impl Match {
+    /// With none of its attempts held against it.
+    fn afresh(self) -> Self {
+        Self { failed_on: Vec::new(), was_tried: false, ..self }
+    }
+
     /// Its place in [`Queue::waiting`], if it has one.
     fn place(&self) -> Option<(bool, Age)> {
         let can_run = self.stage == Stage::Waiting && self.seen.condition != Condition::Failed;
@@ -174,13 +181,14 @@ impl Queue {
                 let now = self.tick();
                 let age = (self.scans.get(seen.path.split().0).map_or(now, |scan| scan.0), now);
                 let (stage, failed_on, cause) = (Stage::Waiting, Vec::new(), String::new());
-                self.put(key, Match { seen, round, age, stage, failed_on, cause });
+                let was_tried = false;
+                self.put(key, Match { seen, round, age, stage, failed_on, was_tried, cause });
             }
             return;
         };
         let is_same = found.seen.version == seen.version;
         if is_new && !is_same {
-            found.failed_on.clear();
+            found = found.afresh();
             found.stage =
                 if found.stage == Stage::Claimed { Stage::Claimed } else { Stage::Waiting };
         }
@@ -207,7 +215,7 @@ impl Queue {
     /// A match that has gone is forgotten, unless an attempt of it has failed and may have removed it.
     fn put_back(&mut self, key: Key, mut found: Match) {
         if found.seen.condition == Condition::Gone {
-            if found.failed_on.is_empty() {
+            if found.failed_on.is_empty() && !found.was_tried {
                 return;
             }
             found.stage = Stage::Spent;
@@ -296,9 +304,7 @@ impl Queue {
                 self.is_closed = false;
                 self.begin_round();
             }
-            false => {
-                self.put_back(key, Match { stage: Stage::Waiting, failed_on: Vec::new(), ..found })
-            }
+            false => self.put_back(key, Match { stage: Stage::Waiting, ..found.afresh() }),
         }
     }
 
@@ -308,9 +314,16 @@ impl Queue {
         let Some((claim, mut found)) = self.claims.remove(&key).zip(self.take(key)) else { return };
         found.cause = cause;
         found.stage = match end.failed_input {
-            _ if claim.version != Some(found.seen.version) => Stage::Waiting,
+            _ if claim.version != Some(found.seen.version) => {
+                // It may have waited in `open` for this very version.
+                found.was_tried |= claim.version.is_some();
+                Stage::Waiting
+            }
             _ if found.seen.condition == Condition::Failed => Stage::Waiting,
-            Some(input) => Stage::Blocked(input),
+            Some(input) => {
+                found.was_tried |= input != found.seen.path;
+                Stage::Blocked(input)
+            }
             None => {
                 found.failed_on.extend(claim.task.map(|(task, _)| task.node.node()));
                 if found.failed_on.len() < attempts as usize {
@@ -329,7 +342,7 @@ impl Queue {
         for key in Vec::from_iter(self.open.keys().copied()) {
             if let Some((mut found, claim)) = self.take(key).zip(self.claims.get_mut(&key)) {
                 (claim.version, found.seen.condition) = (None, Condition::Gone);
-                self.put(key, Match { failed_on: Vec::new(), ..found });
+                self.put(key, found.afresh());
             }
         }
         self.done.clear();

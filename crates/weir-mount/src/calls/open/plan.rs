@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_core::{Entry, Generation, Name, State};
+use weir_core::{Author, Entry, Generation, Name, State};
 use weir_node::awaiting::{Place, await_settled};
 use weir_rules::FileRule;
 
@@ -94,6 +94,36 @@ impl Opening<'_> {
 
     pub fn is_listed(&self, rule: Option<&FileRule>) -> bool {
         rule.is_some_and(|rule| self.call.is_step(|step| rule.is_reader(step)))
+    }
+
+    /// A handle stays on its generation, so one on an empty output of `weir work` would miss its retry.
+    /// False if that has failed or gone before its first byte, and a new plan is needed.
+    pub async fn await_first_byte(
+        &mut self,
+        plan: &Plan,
+        place: &Place,
+        rule: Option<&FileRule>,
+    ) -> Result<bool> {
+        let node = &self.call.fs.node;
+        let Plan::Read(growing, Pace::FullCount | Pace::Short) = plan else { return Ok(true) };
+        let Some(Author::Task(attempt)) = growing.author else { return Ok(true) };
+        if growing.state != State::Growing
+            || self.in_create
+            || !node.roster(|roster| roster.is_worked(attempt))
+        {
+            return Ok(true);
+        }
+        let Ok(reading) = node.open(place.dir, growing) else { return Ok(true) };
+        self.fetched = Some(reading.clone());
+        let first = async {
+            let has_come = reading.read_vec(0, 1, false).await.is_ok();
+            if !has_come {
+                await_settled(node, place, growing.id).await;
+            }
+            Ok(has_come)
+        };
+        let limit = rule.and_then(|rule| rule.wait_limit);
+        self.call.wait_within(&place.path, Awaited::Bytes, limit, first).await
     }
 
     pub async fn await_commit(

@@ -165,6 +165,7 @@ impl Opening<'_> {
                 plan => plan.map_err(|why| why.at(&path))?,
             };
             match plan {
+                Some(plan) if !Box::pin(self.await_first_byte(&plan, &found, rule)).await? => {}
                 Some(plan) => {
                     if let Some(opened) = self.carry_out(plan, &found, &named, rule).await? {
                         return Ok(opened);
