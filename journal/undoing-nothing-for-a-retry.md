@@ -49,6 +49,8 @@ These were found by reading, and each has a test in `tasks going_back::clean`.
 - A file that two tasks wrote goes back only if both are of this step and have ended. Otherwise the other's retry would meet the old mixed state.
 - A folder under `files = N` or `"exit"` stays. Other tasks have run `mkdir -p` on it, and are about to write there.
 
+Tests on real processes then found five more: [two that lost data](bugs/clean-retry-deletes-the-last-copy.md), [two short listings](bugs/clean-retry-ends-a-listing-short.md), and [an older version that passed for the retry's](bugs/reader-takes-a-restored-version.md).
+
 ## What went with it
 
 - Under `after` and `closes`, a closed file used to outlive its task, and was failed only when a retry came. It now fails with the task, which also ends its readers' waits.

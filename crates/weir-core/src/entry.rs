@@ -152,6 +152,9 @@ pub struct Generation {
     /// not see it. Only a current one's means anything.
     #[serde(default, deserialize_with = "crate::added")]
     pub is_left_out: bool,
+    /// The clean retry for which it has come back in place of a failed rewrite.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub restored_for: Option<Box<Attempt>>,
 }
 
 /// A change of a committed file's or a folder's modification time, which its task's retry is not shown.
@@ -414,6 +417,7 @@ impl Generation {
             past_paths: Vec::new(),
             incomplete: None,
             is_left_out: false,
+            restored_for: None,
             made_from: Vec::new(),
             has_moved: false,
             touch: None,

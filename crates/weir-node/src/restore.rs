@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use weir_core::{
     Attempt, DirId, File, Kind, LeftoverOp, LeftoverPage, LeftoverQuery, Name, Outcome, Query,
-    Refusal, Request, ShardId, ShardOp, Taken, Topic,
+    Refusal, Request, ShardId, ShardOp, StepState, Taken, Topic,
 };
 use weir_rules::DirCommit;
 
@@ -45,25 +45,28 @@ impl Node {
     pub async fn take_back(&self, all: Vec<Walked>) -> Result<TakenBack, Refusal> {
         let (mut folders, names): (Vec<_>, Vec<_>) =
             all.into_iter().partition(|it| matches!(it.entry.kind, Kind::Dir(_)));
-        let (rewritten, new): (Vec<_>, Vec<_>) = names
-            .into_iter()
-            .partition(|it| it.entry.file().is_some_and(|it| it.previous.is_some()));
+        let (rewritten, new): (Vec<_>, Vec<_>) = names.into_iter().partition(is_rewritten);
         // The operator's command finds the rest by the rewritten files, so those come last.
         let (files, links) = new.into_iter().partition(|it| it.entry.file().is_some());
-        let removed = self.undo_each(links).await? + self.undo_each(files).await?;
+        let removed = self.undo_each(links, None).await? + self.undo_each(files, None).await?;
         folders.sort_by_key(|it| std::cmp::Reverse(it.path.len()));
         for folder in &folders {
             self.remove_if_empty(folder).await?;
         }
-        Ok(TakenBack { removed, restored: self.undo_each(rewritten).await? })
+        Ok(TakenBack { removed, restored: self.undo_each(rewritten, None).await? })
     }
 
-    async fn undo_each(&self, names: Vec<Walked>) -> Result<u64, Refusal> {
+    async fn undo_each(&self, names: Vec<Walked>, retry: Option<Attempt>) -> Result<u64, Refusal> {
         let undo = |Walked { dir, path, entry }| async move {
             let name = path.split().1.into();
-            let undo = match entry.file() {
-                Some(file) => ShardOp::Undo { dir, name, failed: file.current.id },
-                None => ShardOp::Leftover(LeftoverOp::RemoveLink { dir, name, inode: entry.inode }),
+            let undo = match (entry.file().map(|file| file.current.id), retry) {
+                (Some(failed), None) => ShardOp::Undo { dir, name, failed },
+                (Some(failed), Some(retry)) => {
+                    ShardOp::Leftover(LeftoverOp::UndoFor { dir, name, failed, retry })
+                }
+                (None, _) => {
+                    ShardOp::Leftover(LeftoverOp::RemoveLink { dir, name, inode: entry.inode })
+                }
             };
             match self.call(Request::Shard(dir.shard(), undo)).await {
                 Ok(_) => Ok(1),
@@ -114,12 +117,15 @@ impl Node {
                     verdict.max(if is_over { verdicts.of(writer).await? } else { Verdict::Stays });
             }
             match (verdict, found.entry.file()) {
-                (Verdict::Goes, Some(file)) if !self.can_go_back(&found, file).await => {}
                 (Verdict::Goes, _) => going.push(found),
                 (Verdict::Misses(path), Some(_)) => missed = Some(path),
                 _ => {}
             }
         }
+        // These come first: a flag that is back may leave a failed member as all that holds its directory.
+        let (rewritten, new) = going.into_iter().partition(is_rewritten);
+        let restored = self.undo_each(self.harmless(step, rewritten).await, Some(attempt)).await?;
+        let mut going = self.harmless(step, new).await;
         for (child, path, maker) in folders {
             // Many tasks fill a folder that is counted, or that waits for its whole step.
             let is_shared = (self.pipeline().dir_rule(&path))
@@ -132,7 +138,7 @@ impl Node {
                 going.push(Walked { dir, path, entry });
             }
         }
-        let TakenBack { restored, removed } = self.take_back(going).await?;
+        let TakenBack { removed, .. } = self.take_back(going).await?;
         if restored + removed > 0 {
             tracing::info!("for a clean retry in {step}: {restored} restored, {removed} removed");
         }
@@ -144,8 +150,19 @@ impl Node {
         matches!(end, Ok(_) | Err(Refusal::Invalid(_)))
     }
 
+    async fn harmless(&self, step: &str, all: Vec<Walked>) -> Vec<Walked> {
+        let mut harmless = Vec::new();
+        for found in all {
+            match found.entry.file() {
+                Some(file) if !self.can_go_back(step, &found, file).await => {}
+                _ => harmless.push(found),
+            }
+        }
+        harmless
+    }
+
     /// Whether taking a failed file back shows nobody anything but what was there before.
-    async fn can_go_back(&self, found: &Walked, file: &File) -> bool {
+    async fn can_go_back(&self, step: &str, found: &Walked, file: &File) -> bool {
         let (folder, name) = found.path.split();
         // What a rename has brought here has not met this name's rule.
         let former = file.previous.as_ref().and_then(|it| it.former.as_ref());
@@ -154,11 +171,19 @@ impl Node {
         {
             return false;
         }
-        // The failure may be all that keeps its directory from firing without it.
         let pipeline = self.pipeline();
-        let Some(rule) = pipeline.dir_rule(folder).filter(|rule| rule.counts(name)) else {
-            return true;
-        };
+        let rule = pipeline.dir_rule(folder).filter(|rule| rule.counts(name));
+        // Once its step has succeeded, a listing ends and a missing input is not awaited.
+        let of_file = pipeline.file_rule(&found.path).filter(|it| !it.readers.is_empty());
+        let writers = [rule.map(|it| &it.writer), of_file.map(|it| &it.writer)];
+        if file.previous.is_none()
+            && writers.into_iter().flatten().flatten().any(|writer| writer == step)
+            && self.roster(|it| it.step(step)) == StepState::Succeeded
+        {
+            return false;
+        }
+        // The failure may be all that keeps its directory from firing without it.
+        let Some(rule) = rule else { return true };
         let DirCommit::After(paths) = &rule.commit else { return true };
         let paths = Vec::from_iter(paths.iter().map(|it| it.expand(&rule.path, folder)[..].into()));
         self.sync(Topic::Dir(found.dir)).await;
@@ -224,6 +249,10 @@ impl Node {
     fn shard_of(&self, attempt: Attempt) -> ShardId {
         attempt.shard(self.roster(|roster| roster.shards().count()))
     }
+}
+
+fn is_rewritten(found: &Walked) -> bool {
+    found.entry.file().is_some_and(|it| it.previous.is_some())
 }
 
 /// What becomes of that which one attempt has left. For a file of several, the greatest holds.

@@ -7,7 +7,8 @@
 use super::Shard;
 use crate::output::Output;
 use crate::{
-    Answer, DirId, Entry, File, Former, GenId, Generation, Kind, Meta, Name, Refusal, State,
+    Answer, Attempt, DirId, Entry, File, Former, GenId, Generation, Kind, Meta, Name, Refusal,
+    State,
 };
 
 #[derive(Default)]
@@ -79,7 +80,13 @@ impl Shard {
 
     /// Puts the previous generation back in place of a failed one. A renamed file goes back to the
     /// name that it came from, if that is free, and is otherwise kept on.
-    pub(super) fn restore(&mut self, dir: DirId, name: Name, output: &mut Output) -> Answer {
+    pub(super) fn restore(
+        &mut self,
+        dir: DirId,
+        name: Name,
+        retry: Option<Attempt>,
+        output: &mut Output,
+    ) -> Answer {
         let failed = self.entry(dir, &name)?;
         let current = &failed.file().ok_or(Refusal::IsDir)?.current;
         if !matches!(current.state, State::Failed(_)) {
@@ -90,6 +97,9 @@ impl Shard {
         let former = failed.file().and_then(|it| it.previous.as_ref()?.former.clone());
         let mut entry = (failed.rolled_back())
             .ok_or_else(|| Refusal::Invalid("it has no earlier generation".into()))?;
+        if let Kind::File(File { current, .. }) = &mut entry.kind {
+            current.restored_for = retry.map(Box::new);
+        }
         if let Some(former) =
             former.filter(|it| it.was_changed && it.place != Some((dir, name.clone())))
         {
@@ -144,13 +154,14 @@ impl Shard {
         dir: DirId,
         name: Name,
         failed: GenId,
+        retry: Option<Attempt>,
         output: &mut Output,
     ) -> Result<(), Refusal> {
         let entry = self.entry(dir, &name).map_err(|_| Refusal::Changed)?;
         let file = entry.file().filter(|file| file.current.id == failed).ok_or(Refusal::Changed)?;
         check_settled(&file.current)?;
         match (&file.current.state, &file.previous) {
-            (State::Failed(_), Some(_)) => self.restore(dir, name, output).map(drop),
+            (State::Failed(_), Some(_)) => self.restore(dir, name, retry, output).map(drop),
             (State::Failed(_), None) => self.unlink(dir, name, None, output),
             _ => Err(Refusal::Changed),
         }

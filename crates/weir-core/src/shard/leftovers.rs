@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use crate::output::Output;
-use crate::{Attempt, DirId, Entry, Kind, Name, Refusal, ShardId};
+use crate::{Attempt, DirId, Entry, GenId, Kind, Name, Refusal, ShardId};
 
 /// The most names, and the most folders, in one answer.
 const PAGE: usize = 64;
@@ -24,6 +24,8 @@ pub enum LeftoverOp {
     Forget(Attempt),
     /// Removes a symbolic link, unless something else has its name by now.
     RemoveLink { dir: DirId, name: Name, inode: u64 },
+    /// As [`ShardOp::Undo`](crate::ShardOp::Undo). What comes back is [marked](crate::Generation::restored_for).
+    UndoFor { dir: DirId, name: Name, failed: GenId, retry: Attempt },
 }
 
 /// Something that was there before an attempt, and that it has removed, moved or altered.
@@ -146,6 +148,9 @@ impl Shard {
                     return Err(Refusal::Changed);
                 }
                 self.remove(dir, &name, true, output)
+            }
+            LeftoverOp::UndoFor { dir, name, failed, retry } => {
+                self.undo(dir, name, failed, Some(retry), output)?
             }
         }
         Ok(())

@@ -247,8 +247,8 @@ impl Shard {
             ShardOp::SetMeta { dir, name, change } => {
                 return self.set_meta(dir, name, change, output);
             }
-            ShardOp::Restore { dir, name } => return self.restore(dir, name, output),
-            ShardOp::Undo { dir, name, failed } => self.undo(dir, name, failed, output)?,
+            ShardOp::Restore { dir, name } => return self.restore(dir, name, None, output),
+            ShardOp::Undo { dir, name, failed } => self.undo(dir, name, failed, None, output)?,
             ShardOp::MakeDir { dir, path, made_at, maker } => {
                 self.make_dir(dir, DirInfo { made_at, maker, ..Dir::at(path).info })?
             }

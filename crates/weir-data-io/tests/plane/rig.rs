@@ -109,6 +109,7 @@ impl Catalog for View {
                 past_paths: Vec::new(),
                 incomplete: None,
                 is_left_out: false,
+                restored_for: None,
                 made_from: Vec::new(),
                 has_moved: false,
                 touch: None,

@@ -1,11 +1,15 @@
 //! What a task with an id knows of its earlier attempts, and has logged for its later ones.
 
+use std::collections::HashSet;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Attempt, Name, Refusal, Started, Taken};
+use weir_core::{Attempt, Name, Refusal, Started, Symlink, Taken};
 use weir_node::Node;
+use weir_node::awaiting::Place;
+
+use crate::tasks::made::REMEMBERED;
 
 /// Past this many moves, nobody is expected to move them all back.
 const MOST_MOVES: usize = 8;
@@ -24,6 +28,8 @@ pub(crate) struct Earlier {
     taken: tokio::sync::Mutex<Vec<Option<u64>>>,
     /// Whether the log has anything that it or an earlier attempt has taken.
     has_taken: AtomicBool,
+    /// The [places](Symlink::place) where it has written over what was there before it.
+    overwritten: parking_lot::Mutex<HashSet<u64>>,
 }
 
 impl Earlier {
@@ -40,6 +46,17 @@ impl Earlier {
             self.missed.get_or_init(|| missed);
         }
         Ok(())
+    }
+
+    pub fn overwrites(&self, place: &Place) {
+        let places = &mut *self.overwritten.lock();
+        places.extend((places.len() < REMEMBERED).then(|| Symlink::place(place.dir, &place.name)));
+    }
+
+    /// Once its own version has committed there, that may be all that is left of the older one.
+    pub fn may_have_overwritten(&self, place: &Place) -> bool {
+        let places = self.overwritten.lock();
+        places.len() == REMEMBERED || places.contains(&Symlink::place(place.dir, &place.name))
     }
 
     /// Whether [`Self::will_take`] could have anything to log.

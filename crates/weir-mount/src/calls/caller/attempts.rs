@@ -4,14 +4,18 @@ use weir_core::{Entry, Name, QueueOp, State, Version};
 use weir_node::awaiting::{Place, Source, await_rewrite};
 
 use crate::calls::call::Call;
+use crate::calls::caller::restored;
 use crate::error::{Result, Why};
 use crate::waits::waiters::Awaited;
 
-/// Waits while `entry` is a failed file that another step's workers are going to write again. True if
-/// something else has its name now.
+/// Waits while `entry` is a failed file that another step's workers are going to write again, or one that
+/// is [`restored`] for a retry. True if something else has its name now.
 pub(crate) async fn await_retried(call: &Call, place: &Place, entry: &Entry) -> Result<bool> {
     let node = &call.fs.node;
     let Some(current) = entry.file().map(|file| &file.current) else { return Ok(false) };
+    if let Some(retry) = restored::awaited_retry(call, &place.path, current) {
+        return restored::await_outcome(call, place, current, retry).await;
+    }
     let is_colleagues =
         current.failed_attempt().is_some_and(|it| call.is_step(|step| it.is_of(step)));
     if !matches!(current.state, State::Failed(_)) || is_colleagues {

@@ -12,6 +12,16 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
     will_take(call, place, &entry, None).await
 }
 
+/// For a new version of `entry`.
+pub(crate) fn writes_over(call: &Call, place: &Place, entry: &Entry) {
+    let is_older = |it: &Generation| it.state.sum().is_some() && !is_written(call, it);
+    if let Some(earlier) = call.process().task.earlier.get()
+        && entry.generations().any(is_older)
+    {
+        earlier.overwrites(place);
+    }
+}
+
 pub(crate) async fn will_rename(
     call: &Call,
     from: &Place,
@@ -21,9 +31,13 @@ pub(crate) async fn will_rename(
     let Some(moved) = will_vacate(call, from).await?.filter(|_| from != to) else { return Ok(()) };
     will_take(call, from, &moved, Some(moved.inode)).await?;
     let replaced = if no_replace { None } else { will_vacate(call, to).await? };
-    // What the task's own file replaces is kept until that commits.
+    // A file that the task's own file replaces is kept until that commits. A link is not.
     let is_rewrite = moved.file().is_some_and(|file| is_written(call, &file.current));
-    match replaced.filter(|_| !is_rewrite) {
+    match replaced {
+        Some(replaced) if is_rewrite && replaced.file().is_some() => {
+            writes_over(call, to, &replaced);
+            Ok(())
+        }
         Some(replaced) => will_take(call, to, &replaced, None).await,
         None => Ok(()),
     }
@@ -38,7 +52,8 @@ pub(crate) async fn will_alter(
 ) -> Result<()> {
     let is_news = change.mtime_ns.is_some_and(|ns| ns != entry.meta.mtime_ns)
         || change.mode.is_some_and(|mode| mode != entry.meta.mode);
-    match entry.file().is_some_and(|file| file.current.state.sum().is_some()) && is_news {
+    let is_committed = entry.file().is_some_and(|file| file.current.state.sum().is_some());
+    match is_committed && is_news && !is_new(call, place, entry).await? {
         true => will_take(call, place, entry, None).await,
         false => Ok(()),
     }
@@ -48,7 +63,7 @@ async fn will_take(call: &Call, place: &Place, entry: &Entry, inode: Option<u64>
     let Some(earlier) = call.process().task.earlier.get().filter(|it| it.may_take()) else {
         return Ok(());
     };
-    if is_new(call, place, entry).await? {
+    if !earlier.may_have_overwritten(place) && is_new(call, place, entry).await? {
         return Ok(());
     }
     call.admit(&place.path).await?;

@@ -8,7 +8,7 @@ use weir_node::awaiting::Place;
 use weir_tasks::{Start, Terms};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{attempts, guests, name_locks, notes, retry, until};
+use crate::calls::caller::{attempts, guests, name_locks, notes, retry, taking, until};
 use crate::calls::write::copy::{copy, copy_growing, while_locked};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
@@ -154,6 +154,7 @@ pub(crate) async fn start(
     let pass = call.pass(path)?;
     let created = call.logged(path, created).await?;
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
+    taking::writes_over(call, place, &entry);
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
     keep_until_adopted(call, hold.growing(), pass);
     let noted = async {

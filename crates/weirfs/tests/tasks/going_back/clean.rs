@@ -237,3 +237,103 @@ fn a_retry_starts_from_the_growing_file_that_it_had_renamed_its_own_over() {
     resumed(other).succeeds();
     assert_eq!(retry().succeeds(), "other\ngood\n");
 }
+
+#[test]
+fn nothing_is_restored_after_an_attempt_has_replaced_a_link_or_removed_an_older_files_bytes() {
+    let cluster = start("files = [{ path = '*/log', commit = 'close' }]");
+    let ways = [
+        (
+            "echo old > target; ln -s target all",
+            "test ! -e all || cat all > new; echo x >> new; mv new all",
+        ),
+        ("echo old > log", "echo x >> log; $WEIR wait log; cat log >> all; rm log"),
+        (
+            "echo old > log",
+            "test -e log || : > log; sed -i s/$/x/ log; $WEIR wait log; cat log >> all; rm log",
+        ),
+    ];
+    for (nth, (fill, way)) in ways.into_iter().enumerate() {
+        after_stop(&cluster, "w", &format!("p{nth}"), fill, &format!("{way}; stop; stop; cat all"))
+            .fails_with("which weir cannot undo");
+    }
+}
+
+#[test]
+fn a_restore_ends_no_listing_of_a_step_that_has_been_finished() {
+    let cluster = start(
+        r#"files = [{ path = "plain/*", writer = "w", readers = ["r"] }]
+        directories = [{ path = "ruled", writer = "w", readers = ["r"], commit = "exit" }]"#,
+    );
+    named(&cluster, 0, "w", "a", "mkdir plain ruled; echo a | tee {plain,ruled}/a").succeeds();
+    named(&cluster, 0, "w", "b", "echo bad | tee {plain,ruled}/b; exit 1").fails();
+    cluster.weir(&["finish", "w"]).succeeds();
+    let job = format!("{PAUSE}; echo b | tee {{plain,ruled}}/b");
+    let retry = paused(named(&cluster, 1, "w", "b", &job));
+    for dir in ["plain", "ruled"] {
+        cluster.task(2, "r", &format!("cat {dir}/*")).fails_with(EIO);
+    }
+    resumed(retry).succeeds();
+    assert_eq!(cluster.task(2, "r", "cat plain/* ruled/*").succeeds(), "a\nb\na\nb\n");
+}
+
+#[test]
+fn a_flag_that_is_restored_does_not_fire_a_directory_without_its_failed_member() {
+    let cluster = start(
+        r#"files = [{ path = "flag" }]
+        directories = [{ path = "set", writer = "w", readers = ["r"], commit = { after = ["flag"] } }]"#,
+    );
+    cluster.task(0, "prep", "echo > flag").succeeds();
+    let job = "echo > flag; mkdir -p set; echo good > set/f";
+    named(&cluster, 0, "w", "a", &format!("{job}; exit 1")).fails();
+    let retry = paused(named(&cluster, 1, "w", "a", &format!("{PAUSE}; {job}")));
+    assert_eq!(cluster.state(2, "set/f").as_deref(), Some("failed"));
+    resumed(retry).succeeds();
+    assert_eq!(cluster.task(2, "r", "cat set/*").succeeds(), "good\n");
+}
+
+/// Monday's `out` has been restored for a retry, which runs `then` when it is resumed.
+fn with_restored_input(then: &str) -> (Cluster, Running) {
+    let cluster = start(r#"files = [{ path = "out", writer = "w", readers = ["r"] }]"#);
+    named(&cluster, 0, "w", "a", "echo monday > out").succeeds();
+    cluster.weir(&["reset"]).succeeds();
+    named(&cluster, 0, "w", "a", "echo half > out; exit 1").fails();
+    let retry = paused(named(&cluster, 1, "w", "a", &format!("{PAUSE}; {then}")));
+    assert_eq!(cluster.shell(2, "$WEIR wait out; cat out").succeeds(), "monday\n");
+    (cluster, retry)
+}
+
+fn waiting(cluster: &Cluster, mut reader: Running) -> Running {
+    wait_until("the reader to end or to wait", || {
+        !reader.is_running() || cluster.weir(&["why", "out"]).stdout.contains(" has waited ")
+    });
+    reader
+}
+
+#[test]
+fn a_listed_reader_of_a_restored_input_gets_what_the_retry_leaves() {
+    for (then, wanted) in [("echo tuesday > out", "tuesday\n"), ("true", "monday\n")] {
+        let (cluster, retry) = with_restored_input(then);
+        let reader = waiting(&cluster, cluster.task(2, "r", "cat out"));
+        resumed(retry).succeeds();
+        assert_eq!(reader.succeeds(), wanted);
+    }
+}
+
+#[test]
+fn a_restored_input_whose_retry_has_failed_gives_an_error_or_is_awaited() {
+    let (cluster, retry) = with_restored_input("exit 1");
+    resumed(retry).fails();
+    cluster.task(2, "r", "cat out").fails_with(EIO);
+    let reader = cluster.spawn(run(&cluster, 2, "r", &["--wait-for-retries"], "cat out"));
+    let reader = waiting(&cluster, reader);
+    named(&cluster, 0, "w", "a", "echo tuesday > out").succeeds();
+    assert_eq!(reader.succeeds(), "tuesday\n");
+}
+
+#[test]
+fn a_restored_input_is_an_ordinary_file_in_the_next_night() {
+    let (cluster, retry) = with_restored_input("exit 1");
+    resumed(retry).fails();
+    cluster.weir(&["reset"]).succeeds();
+    assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "monday\n");
+}
