@@ -57,6 +57,13 @@ pub fn is_attempt(run: u32) -> bool {
     line.split('\0').nth(2).is_some_and(|word| word.starts_with("--claim="))
 }
 
+/// Whether this `weir run` was given `--task`, before any `--`.
+pub fn has_id(run: u32) -> bool {
+    let line = crate::proc_file(run, "cmdline").unwrap_or_default();
+    let mut flags = line.split('\0').take_while(|word| *word != "--");
+    flags.any(|word| word == "--task" || word.starts_with("--task="))
+}
+
 pub struct Remnants(Mutex<Tags>);
 
 struct Tags {

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use dashmap::DashMap;
 use weir_process::life::Life;
-use weir_process::remnants::{Remnants, is_attempt, step_of_run};
+use weir_process::remnants::{Remnants, has_id, is_attempt, step_of_run};
 
 use crate::processes::process::{Bar, Process};
 use crate::tasks::task::{Guest, TaskState};
@@ -68,6 +68,7 @@ impl Callers {
                 tag,
                 step: step_of_run(run),
                 is_attempt: is_attempt(run),
+                has_id: has_id(run),
             });
         }
         Some(task)

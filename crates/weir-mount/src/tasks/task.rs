@@ -59,6 +59,7 @@ pub(crate) struct Guest {
     /// It gets nothing of its step here but the policy.
     pub step: Option<String>,
     pub is_attempt: bool,
+    pub has_id: bool,
 }
 
 /// What the mount keeps about a task.

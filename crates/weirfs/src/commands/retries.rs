@@ -77,6 +77,8 @@ pub async fn list(dir: &Path, args: Args) -> Result<()> {
     if let left @ 1.. = tasks.iter().filter(|it| !is_repeatable(&it.step, &overview)).count() {
         let left = text::count(left as u64, "task");
         eprintln!("weir: no runnable line is printed for {left} that may not be repeatable");
+        // Otherwise `weir retries | bash -e` would pass for having mended everything.
+        println!("false # The comments above hold {left} that this script has not run.");
     }
     if tasks.is_empty() {
         println!("# No task has to be run again.");

@@ -88,9 +88,11 @@ fn weir_advises_no_second_run_of_a_source_step_unless_it_starts_clean() {
         let listed = cluster.weir(&["retries", "--json", "ingest"]).succeeds();
         assert_eq!(listed.contains("weir run"), is_repeatable, "{listed}");
 
-        let mut bash = cluster.command("bash");
-        bash.args(["-c", "PATH=${WEIR%/*}:$PATH; weir retries | bash -e"]);
-        assert_eq!(cluster.spawn(bash).wait().status.success(), is_repeatable);
+        for steps in ["ingest", ""] {
+            let mut bash = cluster.command("bash");
+            bash.args(["-c", &format!("PATH=${{WEIR%/*}}:$PATH; weir retries {steps} | bash -e")]);
+            assert_eq!(cluster.spawn(bash).wait().status.success(), is_repeatable);
+        }
         let sky = cluster.weir(&["salvage", "7.vis", "-"]).succeeds();
         assert_eq!(sky, if is_repeatable { "at eight" } else { "at two" });
         if !is_repeatable {

@@ -63,3 +63,31 @@ fn a_repeat_outwaits_an_older_attempt_whose_node_is_paused() {
     older.fails();
     assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "new\n");
 }
+
+#[test]
+fn an_older_attempt_changes_nothing_through_another_nodes_mount() {
+    let cluster = Cluster::start(WEIR, RULES);
+    cluster.shell(0, "mkdir d").succeeds();
+    let changes = "echo old > out; echo old >> out; chmod 0 out; mv out moved; rm out; \
+        mkdir folder; ln -s out link";
+    let other = cluster.mount(2).join("d");
+    let line = format!("cd {}; {PAUSE}; set +e; {changes}; exit 0", other.display());
+    let older = paused(named(&cluster, 0, "w", "same", &line));
+    named(&cluster, 1, "w", "same", "echo new > d/out").succeeds();
+    resumed(older).fails_with("was replaced by a later run");
+    assert_eq!(cluster.task(2, "r", "ls d; find d -perm 0; cat d/out").succeeds(), "out\nnew\n");
+}
+
+#[test]
+fn a_clean_retry_outwaits_a_paused_attempt_and_finds_nothing_of_it() {
+    let rules = format!("steps.w.retry = 'clean'\n{RULES}");
+    let cluster = Cluster::builder(WEIR, &rules).nodes(4).start();
+    let line = format!("exec 3> out; {PAUSE}; echo old >&3");
+    let older = paused(named(&cluster, 0, "w", "same", &line));
+    cluster.pause(0);
+    let older = resumed(older);
+    named(&cluster, 1, "w", "same", "test -e out || echo whole > out").succeeds();
+    cluster.resume(0);
+    older.fails();
+    assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "whole\n");
+}

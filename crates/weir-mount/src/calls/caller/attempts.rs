@@ -26,13 +26,18 @@ pub(crate) async fn await_retried(call: &Call, place: &Place, entry: &Entry) -> 
         .await
 }
 
-/// Only an attempt's own node can hold its outputs back until it has succeeded.
+/// Only an attempt's own node can hold its outputs back until it has succeeded, or fence it for a repeat.
 pub(crate) fn check_own_mount(call: &Call, path: &Name) -> Result<()> {
-    let what = "way for a task of `weir work` to write through another node's mount; use {mount}";
-    match call.process().task.is_foreign_attempt() {
-        true => Err(Why::Unsupported(what).at(path)),
-        false => Ok(()),
-    }
+    let what = match call.process().task.guest.get() {
+        Some(guest) if guest.is_attempt => {
+            "way for a task of `weir work` to write through another node's mount; use {mount}"
+        }
+        Some(guest) if guest.has_id => {
+            "way for a run with --task to write through another node's mount; use $WEIR_MOUNT"
+        }
+        _ => return Ok(()),
+    };
+    Err(Why::Unsupported(what).at(path))
 }
 
 /// What an attempt renames to a path that matches is no new match, or its step would never end.

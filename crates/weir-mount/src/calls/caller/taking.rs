@@ -53,6 +53,9 @@ pub(crate) async fn will_alter(
     let is_news = change.mtime_ns.is_some_and(|ns| ns != entry.meta.mtime_ns)
         || change.mode.is_some_and(|mode| mode != entry.meta.mode);
     let is_committed = entry.file().is_some_and(|file| file.current.state.sum().is_some());
+    if is_committed && is_news {
+        super::attempts::check_own_mount(call, &place.path)?;
+    }
     match is_committed && is_news && !is_new(call, place, entry).await? {
         true => will_take(call, place, entry, None).await,
         false => Ok(()),

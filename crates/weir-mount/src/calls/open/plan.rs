@@ -35,9 +35,11 @@ impl Opening<'_> {
         rule: Option<&FileRule>,
     ) -> std::result::Result<Option<Plan>, Why> {
         let (call, access, is_listed) = (self.call, self.access, self.is_listed(rule));
-        // It was the name's when the kernel looked, so a newer one need not be waited for.
+        // It was the name's when the kernel looked, so a newer one need not be waited for. But a retry was to
+        // replace one that was restored.
         if let Some(FileNode { role: Role::Committed(id), .. }) = self.node
             && let Some(seen) = entry.generation(*id).filter(|seen| committed_bytes(seen).is_ok())
+            && seen.restored_for.is_none()
             && !access.may_write()
             && !call.fs.growing_here(entry).is_some_and(|growing| sharing::shares(call, &growing))
         {

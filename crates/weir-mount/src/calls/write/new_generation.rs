@@ -8,7 +8,7 @@ use weir_node::awaiting::Place;
 use weir_tasks::{Start, Terms};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{attempts, guests, name_locks, notes, retry, taking, until};
+use crate::calls::caller::{guests, name_locks, notes, retry, taking, until};
 use crate::calls::write::copy::{copy, copy_growing, while_locked};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
@@ -130,7 +130,6 @@ pub(crate) async fn start(
         None => None,
     };
     call.serving(path).await?;
-    attempts::check_own_mount(call, path)?;
     check_growing(call, path)?;
     let rank = call.process().task.rank.saturating_add(moves_here.into());
     retry::will_write_over(call, place);

@@ -269,8 +269,8 @@ fn a_restore_ends_no_listing_of_a_step_that_has_been_finished() {
     cluster.weir(&["finish", "w"]).succeeds();
     let job = format!("{PAUSE}; echo b | tee {{plain,ruled}}/b");
     let retry = paused(named(&cluster, 1, "w", "b", &job));
-    for dir in ["plain", "ruled"] {
-        cluster.task(2, "r", &format!("cat {dir}/*")).fails_with(EIO);
+    for path in ["plain/b", "ruled/b"] {
+        cluster.task(2, "r", &format!("cat {path}")).fails_with(EIO);
     }
     resumed(retry).succeeds();
     assert_eq!(cluster.task(2, "r", "cat plain/* ruled/*").succeeds(), "a\nb\na\nb\n");
