@@ -112,7 +112,7 @@ pub struct Generation {
     pub brought: Vec<Generation>,
     /// Log formats 5 to 8 have this. Nothing reads it.
     #[serde(default, deserialize_with = "crate::added")]
-    pub lost_inputs: Vec<u64>,
+    pub lost_inputs: Box<[u64]>,
     /// The [`DirInfo::floor`] of its directory when it came to be owed there, or 0.
     #[serde(default, deserialize_with = "crate::added")]
     pub number: u64,
@@ -404,7 +404,7 @@ impl Generation {
             joiners: Vec::new(),
             former: None,
             brought: Vec::new(),
-            lost_inputs: Vec::new(),
+            lost_inputs: Box::default(),
             behind: Vec::new(),
             predates_keep: false,
             signature: None,

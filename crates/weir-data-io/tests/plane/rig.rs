@@ -101,7 +101,7 @@ impl Catalog for View {
                 owed_at: None,
                 former: None,
                 brought: Vec::new(),
-                lost_inputs: Vec::new(),
+                lost_inputs: Box::default(),
                 number: 0,
                 left_in: 0,
                 fingerprint: None,
