@@ -261,6 +261,8 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [checker-misjudges-a-restore](checker-misjudges-a-restore.md) | The simulator's checker took a restore for a view that went back |  |
 | [checkpoint-saved-in-an-except-block-fails](checkpoint-saved-in-an-except-block-fails.md) | A file that was saved in an `except` block failed |  |
 | [circle-of-after-rules-aborts-server](circle-of-after-rules-aborts-server.md) | A directory that fired after itself aborted a server |  |
+| [clean-retry-deletes-the-last-copy](clean-retry-deletes-the-last-copy.md) | A clean retry deleted all that was left of an older file |  |
+| [clean-retry-ends-a-listing-short](clean-retry-ends-a-listing-short.md) | A clean retry let a listing end without its failed member |  |
 | [cleaning-repeats-old-discard](cleaning-repeats-old-discard.md) | The cleaning of `/var/tmp` repeated an old discard |  |
 | [closed-handle-refuses-an-update](closed-handle-refuses-an-update.md) | A handle that had been closed got its task's write refused |  |
 | [cluster-does-not-start-on-a-shared-disk](cluster-does-not-start-on-a-shared-disk.md) | A cluster whose folder was on NFS did not start |  |
@@ -371,6 +373,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [new-file-overwrites-freed-files-copy](new-file-overwrites-freed-files-copy.md) | A new file overwrote the only copy of a freed file that had been renamed |  |
 | [new-target-says-freed-file-is-saved](new-target-says-freed-file-is-saved.md) | A freed file counted as saved in a folder that had never had it |  |
 | [old-disk-trusts-a-trailing-bookmark](old-disk-trusts-a-trailing-bookmark.md) | A disk that was known to be old voted by a bookmark that trailed |  |
+| [older-attempt-writes-through-another-mount](older-attempt-writes-through-another-mount.md) | An older attempt overwrote its repeat's result through another node's mount |  |
 | [older-handle-misses-an-unsynced-page](older-handle-misses-an-unsynced-page.md) | A read-only handle missed what its task had not synced in a mapping |  |
 | [older-handle-misses-its-own-tasks-write](older-handle-misses-its-own-tasks-write.md) | A handle missed its own task's write |  |
 | [outage-drops-an-open-replaced-file](outage-drops-an-open-replaced-file.md) | An outage dropped a replaced file that a task had open |  |
@@ -393,6 +396,8 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [python-3-14s-default-pool-commits-half](python-3-14s-default-pool-commits-half.md) | Python 3.14 committed half a file in two more ways |  |
 | [python-drops-a-gzip-or-a-workers-file-and-half-commits](python-drops-a-gzip-or-a-workers-file-and-half-commits.md) | A wrapper's or a worker's dropped file commits half |  |
 | [python-gets-a-short-record-in-mid-file](python-gets-a-short-record-in-mid-file.md) | Python got a short record in the middle of a file |  |
+| [reader-takes-a-restored-version](reader-takes-a-restored-version.md) | A reader took the version that a clean retry had restored |  |
+| [retries-script-gives-0-for-comments](retries-script-gives-0-for-comments.md) | The script of retries gave 0 though it had run nothing |  |
 | [unfamiliar-python-passes-off-a-part](unfamiliar-python-passes-off-a-part.md) | A Python that weir did not recognise passed a part off as the whole |  |
 | [redirected-output-is-lost-after-status-0](redirected-output-is-lost-after-status-0.md) | `weir run` gave 0 before a redirected output's commit |  |
 | [fifo-fires-a-directory](fifo-fires-a-directory.md) | A FIFO served as a flag, which is no bug |  |
