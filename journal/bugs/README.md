@@ -206,6 +206,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | Bug | What happened | Also seen as |
 |---|---|---|
 | [discard-brings-back-other-rules](discard-brings-back-other-rules.md) | A discard changed the rules |  |
+| [discard-fails-on-a-shared-disk](discard-fails-on-a-shared-disk.md) | `down --discard` gave "Directory not empty" on a shared disk |  |
 | [discard-wipes-other-cluster](discard-wipes-other-cluster.md) | `down --discard` wiped another cluster |  |
 | [file-size-limit-kills-servers](file-size-limit-kills-servers.md) | A result above `ulimit -f` killed its holders |  |
 | [idle-callers-keep-nodes-out](idle-callers-keep-nodes-out.md) | Idle callers kept nodes and commands out |  |

@@ -12,6 +12,7 @@ use crate::log::{Log, Owner};
 
 const CATALOG_DIR: &str = "catalog";
 const SPILL_DIR: &str = "spill";
+const SET_ASIDE_EXTENSION: &str = "weir-discarded";
 
 /// Locked against a second server. Paths go through its descriptor, so the folders above it may be renamed.
 pub(crate) struct DataDir(File);
@@ -21,6 +22,7 @@ impl DataDir {
     pub fn occupy(path: &Path) -> io::Result<Self> {
         for dir in [CATALOG_DIR, SPILL_DIR].map(|name| path.join(name)) {
             DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
+            remove_set_aside(&dir);
             // Files that were stored with another mode are still of use if they keep it.
             let files = fs::read_dir(dir)?.flatten();
             for file in files.filter(|it| it.file_type().is_ok_and(|kind| kind.is_file())) {
@@ -75,10 +77,29 @@ pub fn discard(data_dir: &Path) -> io::Result<()> {
         Ok(dir) => dir,
         Err(cause) => return unless_gone(Err(cause)),
     };
-    let remove = |name| unless_gone(fs::remove_dir_all(data_dir.join(name)));
+    let remove = |name| unless_gone(remove_or_set_aside(&data_dir.join(name)));
     [CATALOG_DIR, SPILL_DIR].into_iter().try_for_each(remove)?;
     // Or a power cut would bring them back.
     dir.sync_all()
+}
+
+/// On NFS and most FUSE file systems, a deleted file keeps a hidden name until just after its last
+/// close, so its folder cannot go yet. It is then renamed, so that nothing in it is ever read again,
+/// and nothing more is written there by a server that is still ending.
+fn remove_or_set_aside(dir: &Path) -> io::Result<()> {
+    use io::ErrorKind::{DirectoryNotEmpty, ResourceBusy};
+    remove_set_aside(dir);
+    match fs::remove_dir_all(dir) {
+        Err(error) if matches!(error.kind(), DirectoryNotEmpty | ResourceBusy) => {
+            fs::rename(dir, dir.with_extension(SET_ASIDE_EXTENSION))
+        }
+        removed => removed,
+    }
+}
+
+/// What is still open stays for the next start or discard.
+fn remove_set_aside(dir: &Path) {
+    let _ = fs::remove_dir_all(dir.with_extension(SET_ASIDE_EXTENSION));
 }
 
 fn lock(data_dir: &Path) -> io::Result<File> {

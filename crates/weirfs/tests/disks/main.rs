@@ -5,6 +5,7 @@ mod hung;
 mod links;
 mod lost;
 mod old;
+mod shared;
 
 use std::fs;
 use std::path::Path;
