@@ -53,6 +53,17 @@ fn a_retry_starts_clean_at_once_after_its_node_was_lost() {
 }
 
 #[test]
+fn a_lost_tasks_retry_unpacks_its_links_again() {
+    let cluster = start("");
+    let fill = "mkdir -p src/sub; echo 1 > src/sub/a; ln -s a src/sub/b; ln -s sub/b src/c; tar cf src.tar -C src .";
+    cluster.task(0, "prep", fill).succeeds();
+    let job = format!("mkdir w; tar xkf src.tar -C w; ln -s c w/d; {PAUSE}; cat w/d");
+    let _lost = paused(named(&cluster, 3, "w", "a", &job));
+    cluster.kill(3);
+    assert!(resumed(paused(named(&cluster, 1, "w", "a", &job))).succeeds().ends_with("1\n"));
+}
+
+#[test]
 fn a_retry_starts_clean_while_its_earlier_attempt_still_runs() {
     let cluster = start("");
     let job = "mkdir d; echo one >> d/log";
