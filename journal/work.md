@@ -106,4 +106,5 @@ One case [is left](bugs/first-read-of-a-stream-misses-its-retry.md).
 
 Eight seeded nights of 14 scans ran on seven servers, with ingest, two steps of workers and `at_least`. One attempt in eight failed, and each night had two faults: a node killed, paused for some
 seconds or for good, or its workers killed. The seeds chose the rules, the sizes and whether the library was on. Every image had the right bytes of successful attempts, and was marked if and only if it was short.
-Reading the queue found two bugs that they did not: [a forgotten match](bugs/match-taken-by-a-blocked-attempt-is-forgotten.md) and [workers that never ended](bugs/workers-outlast-a-counted-step-that-gave-up.md).
+Four more, with ingest faster than calibration and more data than the cluster holds, ended as well.
+Reading the queue found three bugs that they did not: [a forgotten match](bugs/match-taken-by-a-blocked-attempt-is-forgotten.md), [a restored one](bugs/restored-match-hides-a-failed-output.md) and [workers that never ended](bugs/workers-outlast-a-counted-step-that-gave-up.md).

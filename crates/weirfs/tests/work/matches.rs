@@ -157,7 +157,7 @@ fn a_match_that_its_attempt_took_away_before_it_met_a_failed_input_is_given_up()
     ingest(&cluster, 0, "1/a");
     finish(&cluster, "ingest");
     let worker = calibrator(&cluster, 1, 1, r#"mv "$1" taken; cat gains taken > cal/$2/$3.vis"#);
-    assert!(exits(worker, 1).contains("gave up raw/1/a.vis: it has gone"));
+    assert!(exits(worker, 1).contains("gave up raw/1/a.vis"));
 }
 
 #[test]
@@ -167,4 +167,21 @@ fn a_step_that_ends_by_its_own_tasks_does_so_when_one_is_given_up() {
     let said = exits(worker(&cluster, 1, ("own", "in/*"), 1, "[ $2 = a ]"), 1);
     assert!(said.contains("1 task succeeded, 1 given up"), "{said}");
     assert_eq!(notes(&cluster, "tries-b").len(), 3);
+}
+
+#[test]
+fn a_match_that_is_restored_after_an_attempt_on_its_rewrite_is_given_up() {
+    let cluster = start("");
+    let worker = calibrator(&cluster, 1, 1, r#"{ note opened; cat "$1"; } > cal/$2/$3.vis"#);
+    ingest(&cluster, 0, "1/a");
+    cluster.weir(&["wait", "cal/1/a.vis"]).succeeds();
+    let mut rewriter = cluster.task(0, "ingest", "exec > raw/1/a.vis; echo two; read -r; exit 1");
+    await_notes(&cluster, "opened", 2);
+    await_waiter(&cluster, "raw/1/a.vis");
+    rewriter.send_line("");
+    rewriter.fails();
+    wait_until("its failure", || cluster.state(1, "cal/1/a.vis").as_deref() == Some("failed"));
+    cluster.weir(&["salvage", "--restore", "raw/1/a.vis"]).succeeds();
+    finish(&cluster, "ingest");
+    assert!(exits(worker, 1).contains("gave up raw/1/a.vis"));
 }

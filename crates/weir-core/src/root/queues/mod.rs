@@ -366,7 +366,10 @@ impl Root {
         let causes = queue.open.values().take(CAUSES_TOLD).map(|found| {
             let cause = match &found.stage {
                 Stage::Spent if found.failed_on.is_empty() => {
-                    format!("it has gone since an attempt failed: {}", found.cause)
+                    format!(
+                        "it has gone, or been restored, since an attempt failed: {}",
+                        found.cause
+                    )
                 }
                 Stage::Spent => {
                     format!("attempt {} failed: {}", found.failed_on.len(), found.cause)

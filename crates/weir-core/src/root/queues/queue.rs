@@ -71,7 +71,8 @@ pub(super) struct Match {
     pub stage: Stage,
     /// Where its attempts have failed, in order.
     pub failed_on: Vec<NodeId>,
-    /// Whether one has failed that is not counted there, and may have removed it all the same.
+    /// Whether one has failed that is not counted there, and may have removed it, or written over
+    /// the outputs of an earlier version's success.
     pub was_tried: bool,
     pub cause: String,
 }
@@ -168,7 +169,7 @@ impl Queue {
 
     pub fn see(&mut self, seen: Sighting) {
         let (key, round) = (task_key(&self.step, &seen.path), self.round);
-        let is_done = self.done.get(&key) == Some(&seen.version);
+        let (is_done, version) = (self.done.get(&key) == Some(&seen.version), seen.version);
         if seen.condition == Condition::Freed {
             self.own.remove(&seen.version);
             self.done.remove(&key);
@@ -207,7 +208,11 @@ impl Queue {
         }
         match found.stage {
             Stage::Claimed => self.put(key, found),
-            _ if is_done => {}
+            // It has been restored, and has had its one success. An attempt since may have spoilt its outputs.
+            _ if is_done => {
+                found.seen.version = version;
+                self.put_back(key, found)
+            }
             _ => self.put_back(key, found),
         }
     }
@@ -313,6 +318,7 @@ impl Queue {
     pub fn fail(&mut self, key: Key, cause: String, end: AttemptEnd, attempts: u32) {
         let Some((claim, mut found)) = self.claims.remove(&key).zip(self.take(key)) else { return };
         found.cause = cause;
+        found.was_tried |= claim.version.is_some() && self.done.contains_key(&key);
         found.stage = match end.failed_input {
             _ if claim.version != Some(found.seen.version) => {
                 // It may have waited in `open` for this very version.
