@@ -7,6 +7,8 @@ pub mod flocks;
 use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
 use rustix::process::{Resource, getrlimit};
 
@@ -27,6 +29,14 @@ pub fn has_room_for_task(socket: impl AsFd) -> bool {
 
 pub fn are_used_up(error: &std::io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
+}
+
+/// The paths of what a process has open for reading. None of those files is touched.
+pub fn open_for_reading(pid: u32) -> Vec<PathBuf> {
+    let links = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    // A link's own mode shows how its descriptor was opened.
+    let links = links.filter(|link| link.metadata().is_ok_and(|it| it.mode() & libc::S_IRUSR != 0));
+    links.filter_map(|link| std::fs::read_link(link.path()).ok()).collect()
 }
 
 fn leads_to(pid: u32, descriptor: u8, path: &[u8]) -> bool {

@@ -17,7 +17,7 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 use weir_core::{Entry, Kind, Launch, Name, Note, Request, ShardOp};
 use weir_node::{Node, Writer};
-use weir_process::descriptors::{is_standard_error, is_standard_input};
+use weir_process::descriptors::{is_standard_error, is_standard_input, open_for_reading};
 use weir_rules::{DirCommit, DirRule, FileRule, Keep};
 
 use crate::fs::Fs;
@@ -168,9 +168,12 @@ pub(super) async fn date_folders(fs: &Fs, task: &TaskState, printed: Option<&Nam
     }
 }
 
-/// Counts the standard input of `weir run`, which has `pid`, as opened by its task, and what is read of
-/// it towards `"until-read"`.
+/// Gives a task the marks of all that its `weir run`, which has `pid`, has open for reading. Counts its
+/// standard input as opened by it, and what is read of that towards `"until-read"`.
 pub(super) async fn count_input(fs: &Arc<Fs>, task: &Arc<TaskState>, pid: u32) {
+    for path in open_for_reading(pid).iter().filter_map(|path| in_mounts(fs, path)) {
+        Box::pin(fs.growing_files.note_handed(task, path)).await;
+    }
     let (pipeline, Some(step)) = (fs.node.pipeline(), task.step.as_deref()) else { return };
     let counts = |rule: &FileRule| match rule.keep {
         Keep::UntilRead => rule.is_reader(step),
@@ -206,7 +209,10 @@ pub(super) async fn count_input(fs: &Arc<Fs>, task: &Arc<TaskState>, pid: u32) {
 
 /// The path in the mounts of a task's standard output.
 pub(super) fn printed_in_mount(fs: &Fs, launch: &Launch) -> Option<Name> {
-    let path = Path::new(OsStr::from_bytes(&launch.setting.output.as_ref()?.0));
+    in_mounts(fs, Path::new(OsStr::from_bytes(&launch.setting.output.as_ref()?.0)))
+}
+
+fn in_mounts(fs: &Fs, path: &Path) -> Option<Name> {
     let below = fs.node.cluster().nodes.iter().find_map(|it| path.strip_prefix(&it.mount).ok())?;
     Some(below.as_os_str().as_bytes().into())
 }

@@ -108,6 +108,8 @@ pub(super) struct State {
     pub is_left: bool,
     /// Other tasks, which have written through an inherited descriptor.
     pub borrowers: Vec<Arc<TaskState>>,
+    /// What of its mark this node is sure that the log has.
+    pub logged_mark: Option<weir_core::Mark>,
     /// Follows what its rule needs from the rest of the cluster, if anything.
     pub watcher: Option<AbortOnDropHandle<()>>,
 }
@@ -347,6 +349,7 @@ impl State {
             tasks: Vec::new(),
             is_left: false,
             borrowers: Vec::new(),
+            logged_mark: None,
             watcher: None,
         }
     }

@@ -1,12 +1,13 @@
 //! How a mark passes from a task's inputs to its outputs.
 //!
-//! An output's mark is in the log before its commit is sent. One that is open is also marked as soon as its
-//! task is, for the sake of a follower that stops before the end.
+//! An output's mark is in the log before its commit is sent. For the sake of a follower that stops before
+//! the end, it is there before a marked task's bytes are too: an open file is marked with its task, and any
+//! other at the task's next write.
 
 use std::sync::{Arc, Weak};
 
 use futures_util::future::{join_all, try_join_all};
-use weir_core::{GenId, Mark, Name, Outcome, Query, Refusal, Request, ShardOp, State, Topic};
+use weir_core::{Entry, GenId, Mark, Name, Outcome, Query, Refusal, Request, ShardOp, State, Topic};
 use weir_node::Node;
 use weir_node::awaiting::Place;
 
@@ -44,15 +45,32 @@ impl GrowingFiles {
 
     /// Notes that `task` has opened generation `id` of `named` for reading.
     pub async fn note_input(self: &Arc<Self>, task: &Arc<TaskState>, named: &NamedFile, id: GenId) {
-        let entry = named.last_entry();
+        self.note_entry(task, named.place(), &named.last_entry(), id).await;
+    }
+
+    /// The same for what is at `path` now, which `task` was handed a descriptor of.
+    pub async fn note_handed(self: &Arc<Self>, task: &Arc<TaskState>, path: Name) {
+        let Ok((dir, entry)) = self.node.resolve(&path, true).await else { return };
+        let Some(file) = entry.file() else { return };
+        let place = Place { dir, name: path.split().1.into(), path };
+        self.note_entry(task, place, &entry, file.current.id).await;
+    }
+
+    async fn note_entry(
+        self: &Arc<Self>,
+        task: &Arc<TaskState>,
+        place: Place,
+        entry: &Entry,
+        id: GenId,
+    ) {
         let found = entry.record(id);
-        if let Some(mark) = found.and_then(|it| it.mark(&named.path())) {
+        if let Some(mark) = found.and_then(|it| it.mark(&place.path)) {
             Box::pin(self.mark_task(task, &mark)).await;
         }
         if found.is_none_or(|it| it.state == State::Growing)
             && task.identity.gaps.followed.lock().insert(id)
         {
-            tokio::spawn(self.clone().follow(Arc::downgrade(task), named.place(), id));
+            tokio::spawn(self.clone().follow(Arc::downgrade(task), place, id));
         }
     }
 
@@ -118,6 +136,12 @@ impl GrowingFile {
         known_mark(&self.writing_tasks())
     }
 
+    /// The mark that must be logged before `task` writes. Ask once that is among its writers.
+    pub fn unlogged_mark(&self, task: &TaskState) -> Option<Mark> {
+        let mark = task.identity.gaps.mark.lock().clone();
+        mark.filter(|mark| Mark::add(&mut self.state.borrow().logged_mark.clone(), mark))
+    }
+
     /// Comes before its commit.
     pub(super) async fn log_final_mark(&self, node: &Node) -> Result<(), Refusal> {
         self.log_marks_of_tasks(node, &self.writing_tasks()).await
@@ -141,8 +165,10 @@ impl GrowingFile {
 
     pub async fn log_mark(&self, node: &Node, mark: Option<Mark>) -> Result<(), Refusal> {
         let Some(mark) = mark else { return Ok(()) };
-        let op = ShardOp::Incomplete(self.id, mark);
-        Box::pin(node.call(Request::Shard(self.id.shard(), op))).await.map(drop)
+        let op = ShardOp::Incomplete(self.id, mark.clone());
+        Box::pin(node.call(Request::Shard(self.id.shard(), op))).await?;
+        self.state.send_modify(|state| _ = Mark::add(&mut state.logged_mark, &mark));
+        Ok(())
     }
 }
 

@@ -95,6 +95,9 @@ impl Inlet {
         let hold =
             handle.write_handle.get().filter(|it| is_author(&it.growing)).and_then(|writer| {
                 (content.generation() == Some(writer.growing.id)).then_some(())?;
+                writer.growing.add_author(process);
+                // A write through the kernel logs it.
+                writer.growing.unlogged_mark(&process.task).is_none().then_some(())?;
                 writer.sign(process, tid);
                 writer.growing.hold()
             });

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use weir_testkit::{Cluster, Running, wait_until};
+use weir_testkit::{Cluster, Running, known_bug, racing_bug, wait_until};
 
 use crate::WEIR;
 
@@ -40,6 +40,10 @@ fn start(nodes: usize, deadline: &str) -> Cluster {
         commit = "close"
         stream = true
         [[files]]
+        path = "long/*"
+        readers = ["follow"]
+        stream = true
+        [[files]]
         path = "spent/*"
         readers = ["follow"]
         keep = "until-read"
@@ -55,7 +59,7 @@ fn start(nodes: usize, deadline: &str) -> Cluster {
     );
     let cluster = Cluster::builder(WEIR, &rules).nodes(nodes).arg("--timeout=3s").start();
     fs::create_dir(cluster.root().join("results")).unwrap();
-    cluster.shell(0, "mkdir -p cal/1 img raw flow spent").succeeds();
+    cluster.shell(0, "mkdir -p cal/1 img raw flow long spent").succeeds();
     cluster
 }
 
@@ -374,4 +378,81 @@ fn a_wait_that_a_deadline_will_end_is_no_deadlock() {
     let straggler = cluster.task(0, "cal", "exec > cal/1/c; cat img/1");
     assert_eq!(image.succeeds(), "a b d\n");
     straggler.succeeds();
+}
+
+#[test]
+fn a_mark_comes_through_any_descriptor_that_a_task_is_handed() {
+    let cluster = imaged();
+    let run = |line: &str| {
+        let node = cluster.name(1);
+        format!("{WEIR} run --node {node} --step other -- sh -c 'cd $WEIR_MOUNT; {line}'")
+    };
+    cluster.shell(1, &format!("{} 3< img/1", run("cat <&3 > third"))).succeeds();
+    let wrapped = format!("{{ timeout 1h {}; true; }} < img/1", run("cat > wrapped"));
+    cluster.shell(1, &wrapped).succeeds();
+    cluster.shell(2, &format!("{} < img/1", run("cat > afar"))).succeeds();
+    cluster.shell(1, &format!("{} 3< cal/1/a 4>> img/1", run("cat <&3 > whole"))).succeeds();
+    assert_marked(&cluster, &["third", "wrapped", "afar"], "2 of 4");
+    assert_eq!(mark(&cluster, 1, "whole"), None);
+}
+
+#[test]
+fn a_stream_is_marked_before_a_marked_task_adds_to_it() {
+    let cluster = imaged();
+    let run = format!("{WEIR} run --node {} --step other --", cluster.name(0));
+    let copy = "dd if=img/1 bs=1 status=none";
+    let reopened = "echo h > long/1; read -r a < img/1; echo $a >> long/1; read -r";
+    let writers = [
+        cluster.task(0, "other", reopened),
+        cluster.shell(0, &format!("{run} sh -c 'cd $WEIR_MOUNT; {copy}; read -r _' > long/2")),
+    ];
+    for (nth, mut writer) in (1..).zip(writers) {
+        cluster.task(1, "follow", &format!("head -c 4 long/{nth} > part{nth}")).succeeds();
+        assert_marked(&cluster, &[&format!("part{nth}")], "2 of 4");
+        writer.send_line("");
+        writer.succeeds();
+    }
+}
+
+#[test]
+fn a_mark_passes_between_two_mounts_that_one_task_uses() {
+    let cluster = imaged();
+    let (input, output) = (cluster.path(1, "img/1"), cluster.path(1, "to"));
+    cluster.task(0, "other", &format!("cat {} > from", input.display())).succeeds();
+    cluster.task(0, "other", &format!("cat img/1 > {}", output.display())).succeeds();
+    for path in ["from", "to"] {
+        cluster.weir(&["wait", path]).succeeds();
+        let mark = mark(&cluster, 0, path);
+        known_bug("mark-does-not-pass-between-mounts", || assert!(mark.is_some()));
+    }
+}
+
+#[test]
+fn a_mark_passes_through_links_that_another_task_has_staged() {
+    let cluster = imaged();
+    cluster.task(1, "image", "mkdir stage; ln -s $PWD/cal/1/* stage").succeeds();
+    cluster.task(1, "other", "cat stage/* > img/2").succeeds();
+    assert_eq!(saved(&cluster, "img/2").unwrap(), "a\nb\n");
+    let note = saved(&cluster, "img/2.weir-incomplete");
+    known_bug("mark-does-not-pass-through-names", || assert!(note.is_some()));
+}
+
+#[test]
+fn a_mark_is_as_fast_as_the_bytes_in_a_chain_of_streams() {
+    const LINKS: usize = 12;
+    let cluster = imaged();
+    let first = "exec 3> long/0; echo h >&3; read -r; cat img/1 >&3; read -r";
+    let mut first = cluster.task(0, "other", first);
+    let relay = |nth| cluster.task(0, "follow", &format!("dd bs=1 < long/{nth} > long/{}", nth + 1));
+    let relays = Vec::from_iter((0..LINKS).map(relay));
+    let last = format!("exec < long/{LINKS} 3> flow/part; dd bs=1 count=2; dd bs=1 count=4 >&3");
+    let mut last = cluster.task(0, "follow", &last);
+    last.wait_for_output("h");
+    first.send_line("");
+    last.succeeds();
+    first.send_line("");
+    relays.into_iter().chain([first]).for_each(|task| drop(task.succeeds()));
+    assert_marked(&cluster, &[&format!("long/{LINKS}")], "2 of 4");
+    let mark = mark(&cluster, 0, "flow/part");
+    racing_bug("mark-trails-a-chain-of-streams", || assert!(mark.is_some()));
 }

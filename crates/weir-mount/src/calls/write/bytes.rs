@@ -184,6 +184,11 @@ pub(crate) async fn write(
         pages::written_back(&call.fs, &handle.file, growing, offset..offset + len).await;
         return Ok(());
     }
+    growing.add_author(call.process());
+    if let mark @ Some(_) = growing.unlogged_mark(&call.process().task) {
+        // What is refused here is refused at its commit too.
+        drop(Box::pin(call.logged(&path, growing.log_mark(&call.fs.node, mark))).await?);
+    }
     write_handle.sign(call.process(), call.tid);
     // Other tasks' pages will be out of date, but do not count as that until it has been made.
     let (mappable, mut passed_at) = (handle.mappable_peers(growing.id), None);
