@@ -361,6 +361,11 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [lost-rename-leaves-two-names](lost-rename-leaves-two-names.md) | A rename that half of the catalog had lost left two names |  |
 | [lost-task-takes-its-retrys-success](lost-task-takes-its-retrys-success.md) | `weir run` gave 0 for a lost task, whose files had failed |  |
 | [many-failures-slow-every-start](many-failures-slow-every-start.md) | Thousands of failed tasks stalled the catalog |  |
+| [mark-comes-after-appended-bytes](mark-comes-after-appended-bytes.md) | A stream had a marked task's bytes, and no mark |  |
+| [mark-does-not-pass-between-mounts](mark-does-not-pass-between-mounts.md) **(open)** | A mark does not pass between two mounts that one task uses |  |
+| [mark-does-not-pass-through-names](mark-does-not-pass-through-names.md) **(open)** | A mark does not pass through names that one task makes for another |  |
+| [mark-misses-a-handed-descriptor](mark-misses-a-handed-descriptor.md) | An incomplete input marked nothing if it came by a descriptor |  |
+| [mark-trails-a-chain-of-streams](mark-trails-a-chain-of-streams.md) **(open)** | A mark can trail the bytes in a chain of streams |  |
 | [missing-disks-are-erased-on-return](missing-disks-are-erased-on-return.md) | Disks that were missing at a start were erased when they came back |  |
 | [mkdir-lock-reads-an-old-value](mkdir-lock-reads-an-old-value.md) | Under a `mkdir` or `O_EXCL` lock, a task read an old value |  |
 | [exclusive-create-trusts-a-trailing-view](exclusive-create-trusts-a-trailing-view.md) | Under an `O_EXCL` lock, a task still read an old value |  |

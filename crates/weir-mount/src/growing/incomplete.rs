@@ -7,7 +7,9 @@
 use std::sync::{Arc, Weak};
 
 use futures_util::future::{join_all, try_join_all};
-use weir_core::{Entry, GenId, Mark, Name, Outcome, Query, Refusal, Request, ShardOp, State, Topic};
+use weir_core::{
+    Entry, GenId, Mark, Name, Outcome, Query, Refusal, Request, ShardOp, State, Topic,
+};
 use weir_node::Node;
 use weir_node::awaiting::Place;
 

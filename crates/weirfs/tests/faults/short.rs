@@ -443,7 +443,8 @@ fn a_mark_is_as_fast_as_the_bytes_in_a_chain_of_streams() {
     let cluster = imaged();
     let first = "exec 3> long/0; echo h >&3; read -r; cat img/1 >&3; read -r";
     let mut first = cluster.task(0, "other", first);
-    let relay = |nth| cluster.task(0, "follow", &format!("dd bs=1 < long/{nth} > long/{}", nth + 1));
+    let relay =
+        |nth| cluster.task(0, "follow", &format!("dd bs=1 < long/{nth} > long/{}", nth + 1));
     let relays = Vec::from_iter((0..LINKS).map(relay));
     let last = format!("exec < long/{LINKS} 3> flow/part; dd bs=1 count=2; dd bs=1 count=4 >&3");
     let mut last = cluster.task(0, "follow", &last);
