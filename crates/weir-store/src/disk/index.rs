@@ -1,8 +1,8 @@
 //! The index, by which whole copies are found again after a restart.
 //!
 //! A copy's record is added after its bytes are durable. When a copy goes, a record that says so is
-//! made durable before its space is given back. Once most records are out of date, a new index
-//! replaces the old one atomically.
+//! made durable before its space is given back. If the disk refuses that record, the next start knows
+//! the copy by its holes. Once most records are out of date, a new index replaces the old one atomically.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

@@ -227,6 +227,11 @@ impl Segment {
         Ok(())
     }
 
+    pub fn may_have_hole(&self, range: &Range<u64>) -> bool {
+        let first = rustix::fs::seek(&self.file, rustix::fs::SeekFrom::Hole(range.start));
+        !first.is_ok_and(|hole| hole >= range.end)
+    }
+
     pub fn punch(&self, range: Range<u64>) {
         punch(&self.file, range);
     }

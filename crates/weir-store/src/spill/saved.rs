@@ -223,6 +223,11 @@ fn rebuild(
         let slot = slots.entry((number, pages.start)).or_insert_with(|| segment.slot(pages));
         slot.is_indexed.store(true, Relaxed);
         let place = slot.place(skip as u32);
+        // Space is given back even if the index cannot say so, as on a full disk. Some file systems also keep
+        // zeros as holes, so the checksum decides.
+        if segment.may_have_hole(&slot.pages) {
+            place.read(&mut vec![0; len as usize], crc).ok()?;
+        }
         state.extents.put(Extent::on_disk(start, len, crc, place));
     }
     (state.len, state.prefix) = (sum.bytes, state.extents.run_end(0, sum.bytes));

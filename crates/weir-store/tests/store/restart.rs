@@ -131,6 +131,16 @@ async fn a_stale_index_never_yields_other_bytes() {
 }
 
 #[tokio::test]
+async fn a_copy_that_the_index_could_not_strike_is_not_found_again() {
+    let (dir, mut copies) = saved().await;
+    let (index, gone) = (dir.path().join("index"), copies.remove(4).0);
+    let unstruck = fs::read(&index).unwrap();
+    reopen(&dir).unwrap().0.discard(gone);
+    fs::write(&index, unstruck).unwrap();
+    assert_eq!(reopen(&dir).unwrap().1, copies);
+}
+
+#[tokio::test]
 async fn a_damaged_or_empty_index_does_not_keep_a_node_down() {
     let (dir, _) = saved().await;
     patch(&dir.path().join("index"), 0, b"rot");

@@ -88,7 +88,10 @@ pub fn take_over<T>(
     let aside = if !has_place && can_swap_beside(path) && can_exchange().is_ok() {
         path.into()
     } else {
-        private::check(path)?;
+        // A dead server's mount does not say whose it is.
+        if !is_mounted(path)? {
+            private::check(path)?;
+        }
         let aside = (!shares_parent).then(|| put_parent_aside(path)).flatten();
         aside.with_context(|| {
             format!(
