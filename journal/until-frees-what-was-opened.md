@@ -29,3 +29,12 @@ A file that is older than the key has no such record. Release 0.8.0 compared mod
 
 A shard's leader already looks at each kept file whose output is committed. It keeps the list of those that it did not free, and `weir status` shows it.
 Where names are used again, that includes tonight's inputs until tonight's outputs come.
+
+## What the fault tests' checker asks
+
+The checker at first kept the old rule, that an output which was already growing frees no rewritten input. One night broke that: after a crash of all nodes, a task began its output,
+the input was written again, and the task then opened the new version and read all 115,653 bytes of it. weir was right to free it.
+
+For a chain's input the checker now works out, from the times and the bytes, which versions each task's last successful open may have met. A file may go only if the output's task may have met it,
+and must go if it surely has. Going by times alone would pass a task that read the old bytes through a trailing view, and would call a file overdue whose output was made without it.
+The check of `any_version` is that of 0.8.0.

@@ -24,6 +24,15 @@ pub struct Attempt<'a> {
     pub maybe_read_ns: i64,
     /// When `weir run` first exited 0 for a task that had read all of it.
     pub surely_read_ns: i64,
+    /// The tasks whose last open of its name may have met it.
+    pub openers: Vec<Opener<'a>>,
+}
+
+pub struct Opener<'a> {
+    pub task: u64,
+    pub open: &'a Call,
+    /// No other attempt fits that open and what was read through it.
+    pub is_sure: bool,
 }
 
 impl<'a> Attempt<'a> {
@@ -72,6 +81,7 @@ impl<'a> Attempt<'a> {
             doomed_ns,
             maybe_read_ns,
             surely_read_ns,
+            openers: Vec::new(),
         })
     }
 

@@ -1,8 +1,8 @@
 //! What `keep` frees, and what `save_to` saves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::attempt::{Attempt, Attempts};
+use super::attempt::{Attempt, Attempts, Opener};
 use super::history::{Call, Handle, History, NEVER};
 use super::reads::Reading;
 use super::{Promise, Verdict};
@@ -36,27 +36,51 @@ pub fn note_readings(history: &History, attempts: &mut Attempts, readings: &[Rea
     }
 }
 
+/// Notes on each attempt that is kept until an output which tasks opened it last.
+pub fn note_openers<'a>(history: &History, attempts: &mut Attempts<'a>, readings: &[Reading<'a>]) {
+    let mut opened: Vec<_> = (readings.iter())
+        .filter(|it| Rule::of(&it.handle.path) == Rule::Until)
+        .filter(|it| it.handle.calls[0].errno().is_none())
+        .collect();
+    opened.sort_by_key(|it| it.handle.calls[0].ended_ns);
+    let last: BTreeMap<_, _> =
+        opened.into_iter().map(|it| ((it.handle.task, &it.handle.path), it)).collect();
+    for &Reading { handle, ref fitting } in last.into_values() {
+        let open = &handle.calls[0];
+        let current = attempts.current(history, &handle.path, handle, open);
+        let met: BTreeSet<_> =
+            current.iter().map(|it| it.handle.id).filter(|id| fitting.contains(id)).collect();
+        for &id in &met {
+            let opener = Opener { task: handle.task, open, is_sure: met.len() == 1 };
+            attempts.get_mut(id).openers.push(opener);
+        }
+    }
+}
+
+/// The open of `kept` by the task that made `output`.
+fn opener<'k, 'a>(kept: &'k Attempt<'a>, output: &Attempt) -> Option<&'k Opener<'a>> {
+    kept.openers.iter().find(|it| it.task == output.handle.task)
+}
+
 pub fn may_be_freed(history: &History, attempts: &Attempts, attempt: &Attempt, at_ns: i64) -> bool {
     let path = &attempt.handle.path;
     attempt.may_be_committed(history, at_ns)
         && match Rule::of(path) {
             Rule::Once => history.may_precede(attempt.maybe_read_ns, at_ns),
+            Rule::Until if !frees_any_version(path) => attempts.at(&successor(path)).any(|next| {
+                next.may_be_committed(history, at_ns)
+                    && opener(attempt, next)
+                        .is_some_and(|it| history.may_precede(it.open.began_ns, next.met_ns))
+            }),
             Rule::Until => attempts.at(&successor(path)).any(|next| {
                 // One that was committed before this file had its name was not made from it.
                 let settled_ns = next.proved_ns.max(next.task.exited_ns());
                 next.may_be_committed(history, at_ns)
                     && !history.surely_precedes(settled_ns, attempt.create.began_ns)
                     && !is_from_predecessor(history, attempts, attempt, next)
-                    && (frees_any_version(path) || may_have_opened(history, attempt, next))
             }),
             _ => false,
         }
-}
-
-/// Whether the task that made `output` may have opened `kept` itself.
-fn may_have_opened(history: &History, kept: &Attempt, output: &Attempt) -> bool {
-    last_open(history, output, &kept.handle.path)
-        .is_some_and(|open| !history.surely_precedes(open.ended_ns, kept.create.began_ns))
 }
 
 /// The last time that the task which made `output` opened `path`.
@@ -67,8 +91,7 @@ fn last_open<'h>(history: &'h History, output: &Attempt, path: &str) -> Option<&
     opens.max_by_key(|open| open.ended_ns)
 }
 
-/// Whether `output`'s task surely had done opening `kept`'s name, or without an open `output` was growing,
-/// and `kept` surely took the place of a file that could be read.
+/// Whether `output` surely was growing or its task had done opening `kept`'s name, and `kept` surely took the place of a file that could be read.
 fn is_from_predecessor(
     history: &History,
     attempts: &Attempts,
@@ -80,8 +103,8 @@ fn is_from_predecessor(
         history.surely_precedes(old.proved_ns, began_ns)
             && !attempts.may_be_nameless(history, old.handle.id, began_ns - 1)
     };
-    let chosen_ns = last_open(history, output, path).unwrap_or(output.create).ended_ns;
-    history.surely_precedes(chosen_ns, began_ns)
+    let opened_ns = last_open(history, output, path).map_or(NEVER, |open| open.ended_ns);
+    history.surely_precedes(output.create.ended_ns.min(opened_ns), began_ns)
         && !attempts.at(&successor(path)).any(|any| any.may_be_committed(history, ended_ns))
         && attempts.at(path).any(was_there)
 }
@@ -118,6 +141,16 @@ fn check_not_overdue(
     let (handle, &[id]) = (reading.handle, reading.fitting.as_slice()) else { return };
     let due_ns = match Rule::of(&handle.path) {
         Rule::Once => attempts.get(id).surely_read_ns,
+        Rule::Until if !frees_any_version(&handle.path) => {
+            let (kept, awaited) = (attempts.get(id), successor(&handle.path));
+            let is_made_from_it = |next: &&Attempt| {
+                opener(kept, next).is_some_and(|it| {
+                    it.is_sure && history.may_precede(it.open.ended_ns, next.met_ns)
+                })
+            };
+            let first = attempts.at(&awaited).filter(is_made_from_it).map(|it| it.proved_ns).min();
+            first.unwrap_or(NEVER).max(kept.proved_ns)
+        }
         Rule::Until => {
             let (kept, awaited) = (attempts.get(id), successor(&handle.path));
             let named_ns = kept.create.ended_ns;

@@ -60,6 +60,7 @@ pub fn judge(lines: Vec<Line>, limits: Limits) -> anyhow::Result<Verdict> {
     // The readers' ends-of-file prove commits, which the other checks build on.
     let readings = reads::check_data(&history, &mut attempts, &mut verdict);
     keeping::note_readings(&history, &mut attempts, &readings);
+    keeping::note_openers(&history, &mut attempts, &readings);
     keeping::check(&history, &attempts, &readings, &mut verdict);
     reads::check_errors_and_age(&history, &attempts, &readings, &mut verdict);
     looks::check(&history, &attempts, &mut verdict);

@@ -607,6 +607,44 @@ fn a_file_that_is_freed_early_or_never_is_caught() {
 }
 
 #[test]
+fn a_chains_input_must_be_freed_by_the_task_that_opened_it_and_by_no_other() {
+    const RAW: &str = "night/chain-0/raw/5.until";
+    const CAL: &str = "night/chain-0/cal/5.close";
+    // The output grows while its input is written again. Its task opens these versions.
+    let made = |opens_old: bool, opens_new: bool| {
+        let mut story = Story::default();
+        let open = |story: &mut Story, handle, version| {
+            story.note(Event::Handle { task: 3, handle, path: RAW.into() });
+            story.call(handle, Op::Open, Outcome::Done).read(handle, version, 0, 100).close(handle);
+        };
+        story.committed(2, RAW, 100).writer(3, CAL, 9);
+        if opens_old {
+            open(&mut story, 30, 2);
+        }
+        story.committed(1, RAW, 100);
+        if opens_new {
+            open(&mut story, 31, 1);
+        }
+        story
+    };
+    let is_gone = |story: &mut Story| {
+        story.launch(9, Step::Watch, RAW).call(9, Op::Open, Outcome::Errno(ENODATA)).broken()
+    };
+    let is_there =
+        |story: &mut Story| story.pass(6).reader(9, Step::Watch, RAW).read(9, 1, 0, 100).broken();
+    for opens_old in [false, true] {
+        assert_eq!(is_gone(&mut made(opens_old, true)), [FreedByRule], "the output still grows");
+        assert_eq!(is_gone(made(opens_old, true).close(3).end(3, 0)), []);
+        assert_eq!(is_there(made(opens_old, true).close(3).end(3, 0)), [FreedByRule]);
+        assert_eq!(is_gone(made(opens_old, false).close(3).end(3, 0)), [FreedByRule]);
+        assert_eq!(is_there(made(opens_old, false).close(3).end(3, 0)), []);
+    }
+    let by_another = made(false, true).committed(4, CAL, 9).clone();
+    assert_eq!(is_gone(&mut by_another.clone()), [FreedByRule]);
+    assert_eq!(is_there(&mut by_another.clone()), []);
+}
+
+#[test]
 fn a_saved_copy_that_is_partial_stale_or_missing_is_caught() {
     let path = "a/b/c.saved";
     let look = |settled, outcome| {
