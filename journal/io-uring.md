@@ -46,3 +46,19 @@ its `maps` again only when the pages that are not private have changed in number
 
 **What it cannot see.** A ring that is made inside memory that the process already has (`IORING_SETUP_NO_MMAP`) changes no count. The process's descriptors are
 searched for one when a handle first repeats an offset, so such a program gets its error one call later. Nothing in a request says that it came through io_uring.
+
+## A kernel that asks in the right place
+
+`reads_of_any_size_and_depth_end_where_the_file_does` failed by chance with `EINTR` at the start of its second reading. A loop showed 707 such errors in 1,416 early readers, and release 0.8.0 had them too.
+A trace on a build of Linux 7.3 showed why. The file of 1,399,196 bytes now has its other 42,596 asked for at 1,399,196, which is right. If the kernel knows the size, it answers that itself.
+The server then hears of no remainder, and takes the program's next call at an earlier offset for one. Only a handle that goes past the cache meets this, and which one does is a race between the readers.
+
+| Option | Verdict |
+|---|---|
+| Turn the guard off from a release or protocol number | The kernel's change was not found in any source, and the first trace may have been made on 7.3 too. A wrong bound gives wrong bytes |
+| Answer `EAGAIN`, so that a new call is tried again | Reasoned. So is a misplaced remainder |
+| Serve a request that is the same as the short one (kept) | A piece of one buffer ends at a page's end, so a remainder differs in length. That proves nothing for a count of whole pages, and the test still failed at 2 MiB |
+| Turn the guard off once a remainder is seen in its place (kept) | It must follow its thread's short read at once, from `io_uring_enter`, inside an entry that started earlier, with no entry of its own |
+
+A server that has seen no such remainder yet can still give one `EINTR`, as the manual says. That has no marked test, since other kernels pass it.
+Neither change has run on a kernel that misplaces remainders; a unit test works through their lengths.

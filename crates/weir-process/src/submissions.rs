@@ -16,6 +16,7 @@ const RING_NAME: &str = "anon_inode:[io_uring]";
 const ENTRIES_OFFSET: &str = "10000000";
 const ENTRY_BYTES: usize = 64;
 const FIXED_FILE: u8 = 1;
+const BUFFER_SELECT: u8 = 1 << 5;
 
 /// Where the entries of each of a process's rings are. `None` if it has no ring.
 pub type Queues = Option<Arc<[Range<u64>]>>;
@@ -43,6 +44,8 @@ pub struct Entry {
     pub descriptor: Option<u32>,
     /// `None` for the file's own position.
     pub offset: Option<u64>,
+    /// `None` unless it names one ordinary buffer.
+    pub buffer_bytes: Option<usize>,
 }
 
 impl Rings {
@@ -150,8 +153,11 @@ impl Entry {
         };
         let descriptor = u32::from_ne_bytes(*bytes[4..].first_chunk()?);
         let offset = u64::from_ne_bytes(*bytes[8..].first_chunk()?);
+        let len = u32::from_ne_bytes(*bytes[24..].first_chunk()?);
+        let is_plain = matches!(bytes[0], 22 | 23) && bytes[1] & BUFFER_SELECT == 0;
         Some(Self {
             is_read,
+            buffer_bytes: is_plain.then_some(len as usize),
             descriptor: (bytes[1] & FIXED_FILE == 0).then_some(descriptor),
             offset: (offset != u64::MAX).then_some(offset),
         })

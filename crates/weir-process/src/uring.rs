@@ -3,22 +3,30 @@
 //! Since Linux 6.14, FUSE does not move the offset of a direct call that comes through io_uring.
 //!
 //! - After a short count, io_uring asks for the remainder, and so reads the same bytes again. If that
-//!   request gets an error, the program gets the short count.
+//!   request gets an error, the program gets the short count. Some kernels ask at the right offset,
+//!   and may answer that themselves. The next request is then a new call, which must be served.
+//!   No version tells those kernels apart, so this guard stays on until one such request is seen.
 //! - A call with no offset leaves its descriptor's position behind. So, in a process that has a ring,
 //!   each request that starts at that position must be accounted for. It is refused if its entry has
 //!   no offset. If its entry cannot be seen, the next such request on the handle is refused.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 
-use crate::submissions::{self, Rings};
+use crate::submissions::{self, Entry, Rings};
 use crate::syscall;
 
 /// The kernel splits a call into pieces of no less than this.
 const PIECE_BYTES: usize = 252 << 10;
+const LEAST_PAGE_BYTES: usize = 4 << 10;
 const REMAINDERS_REMEMBERED: usize = 64;
+
+/// Whether this kernel has been seen to ask for a remainder at the right offset.
+static PLACES_REMAINDERS: AtomicBool = AtomicBool::new(false);
 
 /// One handle's.
 #[derive(Default)]
@@ -30,6 +38,8 @@ struct State {
     short: VecDeque<(Part, usize)>,
     /// The end of the last read, if it may not have been its call's last piece.
     piece_end: Option<u64>,
+    /// The thread and the end of a short read after which nothing has been asked yet.
+    just_short: Option<(u32, u64)>,
     last_start: Option<u64>,
     has_repeated: bool,
     /// The bytes of a call that may have left the position behind.
@@ -47,14 +57,21 @@ pub struct Part {
 
 #[derive(Clone, Copy)]
 pub enum Suspicion {
-    Remainder,
-    NoOffset,
+    Remainder {
+        /// The short read's count, if this request is the same as that one.
+        repeats: Option<usize>,
+    },
+    NoOffset {
+        /// It goes on from its thread's short read, with no request in between.
+        is_sequel: bool,
+    },
 }
 
 impl Uring {
     /// `rings` are the caller's, if its process is known yet.
     pub fn suspect(&self, part: Part, rings: Option<&Rings>) -> Option<Suspicion> {
         let state = &mut *self.0.lock();
+        let is_sequel = state.just_short.take() == Some((part.tid, part.offset)) && part.is_read;
         let end = |&(short, got): &(Part, usize)| short.offset + got as u64;
         let is_remainder = |it @ &(short, got): &(Part, usize)| {
             let rest = short.len - got;
@@ -64,8 +81,12 @@ impl Uring {
                 && (part.offset == end(it) || fits && part.offset <= short.offset)
         };
         let found = state.short.iter().rposition(is_remainder);
-        if found.and_then(|at| state.short.remove(at)).is_some_and(|it| part.offset != end(&it)) {
-            return Some(Suspicion::Remainder);
+        if let Some(it @ (short, got)) = found.and_then(|at| state.short.remove(at))
+            && part.offset != end(&it)
+            && !PLACES_REMAINDERS.load(Relaxed)
+        {
+            let is_same = (part.offset, part.len) == (short.offset, short.len);
+            return Some(Suspicion::Remainder { repeats: is_same.then_some(got) });
         }
         let is_repeat = state.last_start.replace(part.offset) == Some(part.offset);
         let is_clear = rings.is_some_and(|rings| {
@@ -74,7 +95,7 @@ impl Uring {
             }
             rings.are_none(part.tid)
         });
-        (!is_clear || state.doubted.is_some()).then_some(Suspicion::NoOffset)
+        (!is_clear || state.doubted.is_some()).then_some(Suspicion::NoOffset { is_sequel })
     }
 
     /// Whether its descriptors' position may be wrong.
@@ -93,6 +114,7 @@ impl Uring {
             doubted.end = part.offset + got as u64;
         }
         if got < part.len && (got > 0 || follows_piece) {
+            state.just_short = Some((part.tid, part.offset + got as u64));
             state.short.truncate(REMAINDERS_REMEMBERED);
             state.short.push_front((part, got));
         }
@@ -106,15 +128,25 @@ impl Uring {
         rings: &Rings,
         inodes: [u64; 2],
     ) -> Result<(), Suspicion> {
-        if matches!(suspicion, Suspicion::Remainder) && is_submitting(part.tid, rings).await {
-            return Err(Suspicion::Remainder);
-        }
         let queues = rings.find(part.tid).await;
+        let mut entries = submissions::entries(part.tid, &queues.clone().unwrap_or_default()).await;
+        entries.retain(|entry| entry.is_read == part.is_read);
+        if let Suspicion::Remainder { repeats } = suspicion
+            && !repeats.is_some_and(|got| is_new_call(part, got, &entries))
+            && is_submitting(part.tid, rings).await
+        {
+            return Err(suspicion);
+        }
+        if matches!(suspicion, Suspicion::NoOffset { is_sequel: true })
+            && !PLACES_REMAINDERS.load(Relaxed)
+            && is_within_call(part, &entries)
+            && syscall::Raw::of(part.tid).await.is_some_and(|it| it.number == libc::SYS_io_uring_enter)
+        {
+            PLACES_REMAINDERS.store(true, Relaxed);
+        }
         if queues.is_none() && !self.is_doubted() {
             return Ok(());
         }
-        let mut entries = submissions::entries(part.tid, &queues.clone().unwrap_or_default()).await;
-        entries.retain(|entry| entry.is_read == part.is_read);
         let mut way = Way::Unseen;
         if entries.iter().any(|entry| entry.offset == Some(part.offset)) {
             way = Way::WithOffset;
@@ -139,7 +171,7 @@ impl Uring {
             (!positions.is_empty()).then(|| positions.iter().any(|it| it.1 == part.offset));
         let is_sound = (!lacks_offset || is_at_position == Some(false))
             && (is_harmless || self.0.lock().doubt(part, way, is_at_position));
-        is_sound.then_some(()).ok_or(Suspicion::NoOffset)
+        is_sound.then_some(()).ok_or(Suspicion::NoOffset { is_sequel: false })
     }
 }
 
@@ -190,6 +222,27 @@ impl Way {
     }
 }
 
+/// Whether a request that is the same as one which got only `got` bytes cannot be its remainder.
+///
+/// A piece of a single buffer ends at a page's end or at the buffer's. A remainder starts `got` bytes
+/// further in, so it has the same length only if those are whole pages, or if it ends the buffer.
+fn is_new_call(part: Part, got: usize, reads: &[Entry]) -> bool {
+    !got.is_multiple_of(LEAST_PAGE_BYTES)
+        && reads.iter().any(|it| it.offset == Some(part.offset))
+        && reads.iter().all(|it| it.buffer_bytes.is_some_and(|len| len != got + part.len))
+}
+
+/// Whether no entry can have started at this request, and one that started earlier reaches over it.
+fn is_within_call(part: Part, reads: &[Entry]) -> bool {
+    let reaches_over = |it: &Entry| {
+        it.offset.zip(it.buffer_bytes).is_some_and(|(start, len)| {
+            start < part.offset && part.offset - start + part.len as u64 <= len as u64
+        })
+    };
+    reads.iter().all(|it| it.offset.is_some_and(|start| start != part.offset))
+        && reads.iter().any(reaches_over)
+}
+
 /// A worker does not ask for remainders. Where calls are hidden, having a ring must do.
 async fn is_submitting(tid: u32, rings: &Rings) -> bool {
     match crate::program(tid) {
@@ -198,5 +251,54 @@ async fn is_submitting(tid: u32, rings: &Rings) -> bool {
             Some(call) => call.number == libc::SYS_io_uring_enter,
             None => rings.find(tid).await.is_some(),
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_remainder_of_a_single_buffer_passes_for_a_new_call() {
+        const MOST: usize = 1 << 20;
+        let piece = |address: usize, len: usize| len.min(MOST - address % LEAST_PAGE_BYTES);
+        let is_served = |first: usize, got: usize, next: usize, buffer_bytes| {
+            let part = |len| Part { tid: 1, offset: 0, len, is_read: true };
+            let uring = Uring::default();
+            uring.answering(part(first), got);
+            let entry = Entry { is_read: true, descriptor: Some(3), offset: Some(0), buffer_bytes };
+            match uring.suspect(part(next), None) {
+                Some(Suspicion::Remainder { repeats }) => {
+                    repeats.is_some_and(|got| is_new_call(part(next), got, &[entry]))
+                }
+                _ => true,
+            }
+        };
+        for address in [0, 16, 4095] {
+            for got in [1, 100, 4080, 4090, 4096, 8192, 300_000] {
+                for len in [400_000, MOST, MOST - address + got, 3_000_000, 4 * MOST] {
+                    let (first, rest) = (piece(address, len), piece(address + got, len - got));
+                    assert!(!is_served(first, got, rest, Some(len)), "{address} {got} {len}");
+                }
+            }
+        }
+        assert!(is_served(MOST - 16, 300_000, MOST - 16, Some(4 * MOST)));
+        assert!(!is_served(MOST - 16, 300_000, MOST - 16, None), "it may be vectored");
+    }
+
+    #[test]
+    fn a_programs_own_next_call_does_not_pass_for_a_remainder_in_its_place() {
+        let read = |offset, len| Entry {
+            is_read: true,
+            descriptor: Some(3),
+            offset,
+            buffer_bytes: Some(len),
+        };
+        let rest = Part { tid: 1, offset: 100, len: 3996, is_read: true };
+        assert!(is_within_call(rest, &[read(Some(0), 4096), read(Some(4096), 4096)]));
+        assert!(!is_within_call(rest, &[read(Some(0), 4096), read(Some(100), 3996)]));
+        assert!(!is_within_call(rest, &[read(Some(0), 4096), read(None, 3996)]));
+        assert!(!is_within_call(rest, &[read(Some(0), 4095)]));
+        assert!(!is_within_call(rest, &[]));
     }
 }

@@ -199,7 +199,7 @@ async fn judge(
     // Boxed, or each of thousands of stalled writes would have room for it.
     let judged = Box::pin(handle.uring.judge(suspected, &call.process().rings, inodes)).await;
     judged.map_err(|found| match found {
-        Suspicion::Remainder => Why::Plain(libc::EINTR),
-        Suspicion::NoOffset => Why::Unsupported(NO_POSITION),
+        Suspicion::Remainder { .. } => Why::Plain(libc::EINTR),
+        Suspicion::NoOffset { .. } => Why::Unsupported(NO_POSITION),
     })
 }

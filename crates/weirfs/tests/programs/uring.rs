@@ -26,6 +26,21 @@ fn reads_of_any_size_and_depth_end_where_the_file_does() {
     }
 }
 
+/// The only reader of a small file goes past the kernel's cache.
+#[test]
+fn a_small_file_is_read_twice_with_large_calls() {
+    let cluster = crate::cluster("").start();
+    for size in [100, 300_000] {
+        for (name, shape) in [("a", "1048576 1"), ("b", "4194304 1"), ("c", "3000000 4")] {
+            let path = format!("{name}{size}");
+            let write = format!("head -c {size} /dev/urandom | tee $SCRATCH/{path} > {path}");
+            cluster.task(0, "w", &write).succeeds();
+            let line = format!("uring {path} {shape} | cmp - <(cat $SCRATCH/{path}{{,}})");
+            cluster.task(1, "r", &format!("{PRELUDE} {line}")).succeeds();
+        }
+    }
+}
+
 /// Whether these work depends on the kernel.
 #[test]
 fn calls_at_the_files_position_are_right_or_refused() {
