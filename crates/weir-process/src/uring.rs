@@ -140,7 +140,9 @@ impl Uring {
         if matches!(suspicion, Suspicion::NoOffset { is_sequel: true })
             && !PLACES_REMAINDERS.load(Relaxed)
             && is_within_call(part, &entries)
-            && syscall::Raw::of(part.tid).await.is_some_and(|it| it.number == libc::SYS_io_uring_enter)
+            && syscall::Raw::of(part.tid)
+                .await
+                .is_some_and(|it| it.number == libc::SYS_io_uring_enter)
         {
             PLACES_REMAINDERS.store(true, Relaxed);
         }

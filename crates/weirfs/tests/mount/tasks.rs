@@ -5,6 +5,7 @@ use weir_testkit::Signal;
 use crate::*;
 
 const FAILED: Option<i32> = Some(125);
+const CLEAN: &str = "retry = 'clean'";
 
 /// As [`Cluster::task`], with the preloaded library or without.
 fn task(cluster: &Cluster, node: usize, step: &str, preload: bool, line: &str) -> Running {
@@ -349,42 +350,29 @@ fn named(cluster: &Cluster, id: &str, line: &str) -> Running {
 
 #[test]
 fn a_retry_never_drops_what_another_task_added_to_its_file() {
-    let cluster = start();
+    let cluster = start_with("w", CLEAN);
     cluster.shell(0, "echo 0 | tee left stayed blind").succeeds();
     let line =
         "exec 3>> left 4>> blind; echo b >&4; echo b | tee -a stayed >&3; echo up; read -r; false";
     let mut first = named(&cluster, "b", line);
     first.wait_for_output("up");
-    // It looks at one's size, so its line there cannot be kept without the other's.
+    // Its lines cannot be kept without the other's, whether it has looked at the file or not.
     named(&cluster, "a", "test -s left; echo a >> left; echo a >> blind").succeeds();
     let mut staying = named(&cluster, "c", "echo c >> stayed; echo up; read -r");
     staying.wait_for_output("up");
     first.send_line("");
     first.fails();
     named(&cluster, "b", "echo b >> left").fails_with(EIO);
-    // Without the library, an appender may have asked for its position unseen, so none is blind.
-    let has_library = std::env::var_os("WEIR_NO_PRELOAD").is_none();
-    let finds = |id: &str, line: &str, bytes: &str| {
-        let retry = named(&cluster, id, line);
-        match has_library {
-            true => assert_eq!(retry.wait().stdout, bytes),
-            false => drop(retry.fails_with(EIO)),
-        }
-    };
-    finds("b", "echo b >> blind; cat blind; false", "0\na\nb\n");
+    named(&cluster, "b", "echo b >> blind").fails_with(EIO);
     for name in ["left", "blind"] {
         assert_eq!(cluster.state(1, name).as_deref(), Some("failed"));
     }
     // Nor does the retry of a task that came later, and failed too.
     for (id, line) in [("d", "echo d > F; false"), ("e", "echo e > e; mv e F; false")] {
-        named(&cluster, id, &line.replace('F', "left")).fails();
-        named(&cluster, id, "echo more >> left").fails_with(EIO);
-        named(&cluster, id, &line.replace('F', "blind")).fails();
-        finds(id, "echo more >> blind; cat blind; false", "0\na\nmore\n");
-    }
-    if has_library {
-        named(&cluster, "e", "echo e >> blind").succeeds();
-        assert_eq!(cluster.task(1, "r", "cat blind").succeeds(), "0\na\ne\n");
+        for name in ["left", "blind"] {
+            named(&cluster, id, &line.replace('F', name)).fails();
+            named(&cluster, id, &format!("echo more >> {name}")).fails_with(EIO);
+        }
     }
     named(&cluster, "b", "echo b > stayed").succeeds();
     staying.send_line("");
@@ -393,7 +381,7 @@ fn a_retry_never_drops_what_another_task_added_to_its_file() {
 
 #[test]
 fn a_task_that_succeeds_commits_the_closed_file_that_it_joined_if_it_has_no_rule() {
-    let cluster = start();
+    let cluster = start_with("w", CLEAN);
     let mut first =
         named(&cluster, "b", "echo b >> log; echo up; read -r; echo lost >> log; false");
     first.wait_for_output("up");
@@ -406,7 +394,7 @@ fn a_task_that_succeeds_commits_the_closed_file_that_it_joined_if_it_has_no_rule
 
 #[test]
 fn a_retry_never_drops_what_another_task_wrote_in_a_file_that_it_renamed_over() {
-    let cluster = start();
+    let cluster = start_with("w", CLEAN);
     for book in ["book.exit", "book"] {
         cluster.shell(0, &format!("echo 0 > {book}; touch lock")).succeeds();
         let add = format!("flock lock sh -c 'echo a >> {book}'; echo up; read -r");
@@ -424,9 +412,9 @@ fn a_retry_never_drops_what_another_task_wrote_in_a_file_that_it_renamed_over() 
 
 #[test]
 fn the_retries_of_all_who_wrote_a_failed_file_start_clean_in_any_order() {
-    let cluster = start();
+    let cluster = start_with("w", CLEAN);
     for (path, order) in [("1.exit", ["a", "b"]), ("2.exit", ["b", "a"])] {
-        cluster.task(0, "w", &format!("echo 0 > {path}")).succeeds();
+        named(&cluster, path, &format!("echo 0 > {path}")).succeeds();
         let append = |id: &str, then: &str| {
             named(&cluster, &format!("{id}{path}"), &format!("echo {id} >> {path}; {then}"))
         };

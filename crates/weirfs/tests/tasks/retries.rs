@@ -127,7 +127,7 @@ const SCANS: &str = r#"files = [{ path = "cal/*/**", writer = "w", readers = ["r
 
 #[test]
 fn a_listing_with_no_directory_rule_can_wait_for_a_retry() {
-    let cluster = Cluster::start(WEIR, SCANS);
+    let cluster = Cluster::start(WEIR, &format!("steps.w.tasks = 1\n{SCANS}"));
     let job = "mkdir -p cal/7; echo 1 > cal/7/a; test -e $SCRATCH/mended";
     cluster.task(0, "w", job).fails();
     let mut reader = cluster.spawn(run(&cluster, 1, "r", &["--wait-for-retries"], "cat cal/7/*"));
