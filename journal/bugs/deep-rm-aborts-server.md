@@ -8,4 +8,4 @@ Reproducers: `deep-rm-aborts-server`, `retry-in-deep-folder-kills-server`.
 
 **Fix.** Each keeps a list of its work.
 
-**Test.** `a_deep_tree_is_removed`, `a_retry_sees_and_clears_deep_leftovers`.
+**Test.** `a_deep_tree_is_removed`, `a_clean_retry_starts_without_deep_leftovers`.

@@ -103,7 +103,7 @@ impl Node {
         step: &str,
         attempt: Attempt,
     ) -> Result<Option<Name>, Refusal> {
-        let Leftovers { names, folders, .. } = self.leftovers(step, attempt).await?;
+        let Leftovers { names, mut folders, .. } = self.leftovers(step, attempt).await?;
         let mut verdicts = Verdicts { node: self, known: BTreeMap::new() };
         let (mut going, mut missed) = (Vec::new(), None);
         for found in names {
@@ -126,15 +126,22 @@ impl Node {
         let (rewritten, new) = going.into_iter().partition(is_rewritten);
         let restored = self.undo_each(self.harmless(step, rewritten).await, Some(attempt)).await?;
         let mut going = self.harmless(step, new).await;
+        // Each is found from its parent, or a deep tree would take a round trip for each pair of levels.
+        folders.sort_by_key(|(_, path, _)| path.len());
+        let mut found = BTreeMap::<Name, DirId>::new();
         for (child, path, maker) in folders {
+            let (parent, name) = path.split();
+            let (top, rest) =
+                found.get(&Name::from(parent)).map_or((DirId::ROOT, &path[..]), |&it| (it, name));
             // Many tasks fill a folder that is counted, or that waits for its whole step.
             let is_shared = (self.pipeline().dir_rule(&path))
                 .is_some_and(|rule| !matches!(rule.commit, DirCommit::After(_)));
             if !is_shared
                 && verdicts.of(maker).await? == Verdict::Goes
-                && let Ok((dir, entry)) = self.resolve(&path, true).await
+                && let Ok((dir, entry)) = self.resolve_below(top, rest, true).await
                 && entry.kind == Kind::Dir(child)
             {
+                found.insert(path.clone(), child);
                 going.push(Walked { dir, path, entry });
             }
         }

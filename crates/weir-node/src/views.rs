@@ -110,9 +110,18 @@ impl Node {
     /// Finds a path from the top of the mount, and gives its directory and entry. It follows no
     /// links. With `sync`, it sees everything that was logged before the call.
     pub async fn resolve(&self, path: &[u8], sync: bool) -> Result<(DirId, Entry), Missing> {
+        self.resolve_below(DirId::ROOT, path, sync).await
+    }
+
+    /// The same from `top`. Unless that is the root, `path` must not be empty.
+    pub(crate) async fn resolve_below(
+        &self,
+        top: DirId,
+        path: &[u8],
+        sync: bool,
+    ) -> Result<(DirId, Entry), Missing> {
         let meta = Meta { mode: 0o755, ..Meta::default() };
-        let mut found =
-            (DirId::ROOT, Entry { inode: 1, version: 0, meta, kind: Kind::Dir(DirId::ROOT) });
+        let mut found = (top, Entry { inode: 1, version: 0, meta, kind: Kind::Dir(top) });
         let mut last: &[u8] = b"";
         for name in path.split(|&byte| byte == b'/') {
             if matches!(name, b"" | b".") {

@@ -63,12 +63,18 @@ open('raw').read()";
 }
 
 #[test]
-fn a_retry_sees_and_clears_deep_leftovers() {
-    let cluster = small("", "1GiB").start();
+fn a_clean_retry_starts_without_deep_leftovers() {
+    let cluster = small("steps.work.retry = 'clean'", "1GiB").start();
     let line = "if [ -e $SCRATCH/again ]; then [ ! -e d ]; ls; mkdir e; mv -T e d; ls -R; else
         touch $SCRATCH/again; p=$(printf 'd/%.0s' {1..600}); mkdir -p $p; echo x > ${p}f; exit 1; fi";
-    cluster.task(0, "work", line).fails();
-    let finished = cluster.task(0, "work", line).wait();
+    let attempt = || {
+        let mut command = cluster.weir_command(Some(0));
+        command.args(["run", "--step", "work", "--node", cluster.name(0), "--task", "deep", "--"]);
+        command.args(["bash", "-ec", &format!("cd \"$WEIR_MOUNT\"; {line}")]);
+        cluster.spawn(command)
+    };
+    attempt().fails();
+    let finished = attempt().wait();
     assert_eq!(finished.stdout, ".:\nd\n\n./d:\n", "{finished}");
 }
 
