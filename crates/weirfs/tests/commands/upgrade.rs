@@ -84,6 +84,11 @@ fn a_cluster_stored_in_format_8_comes_back_whole() {
 }
 
 #[test]
+fn a_cluster_stored_in_format_9_comes_back_whole() {
+    comes_back_whole(9);
+}
+
+#[test]
 fn a_folder_from_an_earlier_format_is_no_older_than_its_last_name() {
     let cluster = stored("format-7");
     cluster.restart();
@@ -98,7 +103,9 @@ fn comes_back_whole(format: u32) {
         cluster.wait_healthy();
         let status = cluster.weir(&["status"]).succeeds();
         assert_says(&status, &["202 files committed", "4 failed, 8 freed"]);
-        assert_says(&status, &["a stored rule needs a change", "pipeline.toml:", "add matching"]);
+        for words in ["a stored rule needs a change", "pipeline.toml:", "add matching"] {
+            assert_eq!(status.contains(words), format < 9, "{status}");
+        }
         // It meets errors on purpose, which would fail a task.
         cluster.shell(node, CONTENTS).succeeds();
         cluster.weir(&["down"]).succeeds();
@@ -106,7 +113,7 @@ fn comes_back_whole(format: u32) {
 
     // The rules go on from where they were, and count the freed files.
     cluster.restart();
-    // The directory's rule would now be refused, and a temporary name must not make up its count.
+    // A temporary name must not make up the count, even under a rule that would now be refused.
     let last = "echo last > raw/tmp.vis; echo closed; read -r; mv raw/tmp.vis raw/201.vis";
     let mut last = cluster.task(0, "ingest", last);
     last.wait_for_output("closed");
