@@ -218,3 +218,21 @@ fn a_stored_until_for_a_later_steps_output_is_named_and_frees_no_more() {
     weir_testkit::wait_until("status to name it", || status().contains("1 file kept although"));
     assert_eq!(cluster.shell(1, "cat raw/kept").succeeds(), "raw\n");
 }
+
+#[test]
+fn a_stored_queue_and_a_short_firing_go_on_from_where_they_were() {
+    let cluster = stored("unattended");
+    cluster.restart();
+    cluster.wait_healthy();
+    let image = "cat image; getfattr -n user.weir.incomplete image > /dev/null";
+    assert_eq!(cluster.shell(0, image).succeeds(), "a\nb\n");
+
+    cluster.task(1, "ingest", "echo c > raw/c.vis").succeeds();
+    cluster.weir(&["finish", "ingest"]).succeeds();
+    let work = ["work", "--step", "calibrate", "--each", "raw/*.vis", "--"];
+    let copy = ["cp", "-v", "{}", "{mount}/cal/{1}.vis"];
+    let copied = cluster.weir(&[&work[..], &copy].concat()).succeeds();
+    assert!(copied.lines().count() == 1 && copied.contains("raw/c.vis"), "{copied}");
+    assert_eq!(cluster.task(2, "image", "cat cal/*").succeeds(), "a\nb\n");
+    assert_eq!(cluster.shell(2, "cat cal/c.vis").succeeds(), "c\n");
+}
