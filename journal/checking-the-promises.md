@@ -429,6 +429,22 @@ All are release builds, on one machine that was building and testing too, at a l
 Three testers found 32 bugs in under an hour. Five more tried the fixes and found 25 faults that those had made or left. Most were again in what a retry sees and in what counts as one product, where a fix must guess what a program means.
 Those fixes were mended, or undone in whole or in part. The few that stay with a new fault are among the known issues.
 
+## The eleventh check
+
+The check gained 13 rules and 27 lies for 0.9.0, and two faults. Nine of the new or widened rules were also run on 0.8.0, with the new keys left out, and each was broken there.
+Lies are now planted in a calm minute, since 20 s had left 15 of them without a place. These are release builds, on six cores of a busy machine.
+
+| Commit | Run | Violations |
+|---|---|---|
+| caf52d2e | `promises`, seed 423764. It stopped at its ninth fault, since the cluster did not heal. 56,053 tasks | 46: `dirlock` 43, and `durable` 1 and `live` 2 from [one bug](bugs/hollow-copy-counts-after-a-refusing-disk.md) |
+| caf52d2e | The other 49 faults, with that seed. 126,147 tasks | 90, all `dirlock` |
+| 2e70efaf | The first nine faults after the fix, in another order. 30,609 tasks | 28, all `dirlock` |
+
+All 98 lies found a place in each run, and the first two caught them all. In the third, `hidden_failure` landed on a name for which two tasks had raced, where `clean` says nothing, and only `fresh` caught it.
+
+Two excuses that came with the new behaviour were wider than it, and were narrowed. `clean` had excused `EIO` beside any overlapping task, even a later one, and now asks for one that had joined the file and succeeded.
+An append's `ESTALE` now needs another node's write to have begun before it.
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.
