@@ -61,4 +61,9 @@ The server then hears of no remainder, and takes the program's next call at an e
 | Turn the guard off once a remainder is seen in its place (kept) | It must follow its thread's short read at once, from `io_uring_enter`, inside an entry that started earlier, with no entry of its own |
 
 A server that has seen no such remainder yet can still give one `EINTR`, as the manual says. That has no marked test, since other kernels pass it.
-Neither change has run on a kernel that misplaces remainders; a unit test works through their lengths.
+
+As first built, both changes applied on every kernel, and [one program could turn the guard off where it was needed](bugs/io-uring-guard-turned-off-by-another-program.md).
+They now apply only from Linux 7.3 on, and only an entry that names the same file counts. A remainder must also be the rest of the entry at which the short read began.
+
+**What is still inferred.** An entry can be overwritten before its call is made. On a build of 7.3 or later that misplaces remainders, if there is one, a program could still mislead the server:
+it would have to overwrite a waiting read's entry with one that matches its earlier short read of the same file. A probe of the kernel through the server's own mount would settle it, and was not built.

@@ -5,17 +5,20 @@
 //! - After a short count, io_uring asks for the remainder, and so reads the same bytes again. If that
 //!   request gets an error, the program gets the short count. Some kernels ask at the right offset,
 //!   and may answer that themselves. The next request is then a new call, which must be served.
-//!   No version tells those kernels apart, so this guard stays on until one such request is seen.
+//!   That has been seen only on Linux 7.3, and no version proves it. So this guard is never eased
+//!   before 7.3, and stays on there until one such request is seen.
 //! - A call with no offset leaves its descriptor's position behind. So, in a process that has a ring,
 //!   each request that starts at that position must be accounted for. It is refused if its entry has
 //!   no offset. If its entry cannot be seen, the next such request on the handle is refused.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
+use procfs::KernelVersion;
 
 use crate::submissions::{self, Entry, Rings};
 use crate::syscall;
@@ -25,6 +28,8 @@ const PIECE_BYTES: usize = 252 << 10;
 const LEAST_PAGE_BYTES: usize = 4 << 10;
 const REMAINDERS_REMEMBERED: usize = 64;
 
+static MAY_PLACE_REMAINDERS: LazyLock<bool> =
+    LazyLock::new(|| KernelVersion::current().is_ok_and(|it| it >= KernelVersion::new(7, 3, 0)));
 /// Whether this kernel has been seen to ask for a remainder at the right offset.
 static PLACES_REMAINDERS: AtomicBool = AtomicBool::new(false);
 
@@ -38,8 +43,8 @@ struct State {
     short: VecDeque<(Part, usize)>,
     /// The end of the last read, if it may not have been its call's last piece.
     piece_end: Option<u64>,
-    /// The thread and the end of a short read after which nothing has been asked yet.
-    just_short: Option<(u32, u64)>,
+    /// The thread and the bytes of a short read after which nothing has been asked yet.
+    just_short: Option<(u32, Range<u64>)>,
     last_start: Option<u64>,
     has_repeated: bool,
     /// The bytes of a call that may have left the position behind.
@@ -62,8 +67,8 @@ pub enum Suspicion {
         repeats: Option<usize>,
     },
     NoOffset {
-        /// It goes on from its thread's short read, with no request in between.
-        is_sequel: bool,
+        /// The start of its thread's short read, if it goes on from that with no request in between.
+        follows: Option<u64>,
     },
 }
 
@@ -71,7 +76,9 @@ impl Uring {
     /// `rings` are the caller's, if its process is known yet.
     pub fn suspect(&self, part: Part, rings: Option<&Rings>) -> Option<Suspicion> {
         let state = &mut *self.0.lock();
-        let is_sequel = state.just_short.take() == Some((part.tid, part.offset)) && part.is_read;
+        let follows = (state.just_short.take())
+            .filter(|(tid, got)| part.is_read && (*tid, got.end) == (part.tid, part.offset))
+            .map(|(_, got)| got.start);
         let end = |&(short, got): &(Part, usize)| short.offset + got as u64;
         let is_remainder = |it @ &(short, got): &(Part, usize)| {
             let rest = short.len - got;
@@ -95,7 +102,7 @@ impl Uring {
             }
             rings.are_none(part.tid)
         });
-        (!is_clear || state.doubted.is_some()).then_some(Suspicion::NoOffset { is_sequel })
+        (!is_clear || state.doubted.is_some()).then_some(Suspicion::NoOffset { follows })
     }
 
     /// Whether its descriptors' position may be wrong.
@@ -114,7 +121,7 @@ impl Uring {
             doubted.end = part.offset + got as u64;
         }
         if got < part.len && (got > 0 || follows_piece) {
-            state.just_short = Some((part.tid, part.offset + got as u64));
+            state.just_short = Some((part.tid, part.offset..part.offset + got as u64));
             state.short.truncate(REMAINDERS_REMEMBERED);
             state.short.push_front((part, got));
         }
@@ -131,15 +138,20 @@ impl Uring {
         let queues = rings.find(part.tid).await;
         let mut entries = submissions::entries(part.tid, &queues.clone().unwrap_or_default()).await;
         entries.retain(|entry| entry.is_read == part.is_read);
+        let own = async || {
+            Vec::from_iter(submissions::positions(part.tid, inodes).await.iter().map(|it| it.0))
+        };
         if let Suspicion::Remainder { repeats } = suspicion
-            && !repeats.is_some_and(|got| is_new_call(part, got, &entries))
             && is_submitting(part.tid, rings).await
         {
-            return Err(suspicion);
+            let got = repeats.filter(|_| *MAY_PLACE_REMAINDERS).ok_or(suspicion)?;
+            is_new_call(part, got, &entries, &own().await).then_some(()).ok_or(suspicion)?;
         }
-        if matches!(suspicion, Suspicion::NoOffset { is_sequel: true })
+        if let Suspicion::NoOffset { follows: Some(start) } = suspicion
+            && *MAY_PLACE_REMAINDERS
             && !PLACES_REMAINDERS.load(Relaxed)
-            && is_within_call(part, &entries)
+            && !entries.is_empty()
+            && is_rest_of_call(part, start, &entries, &own().await)
             && syscall::Raw::of(part.tid)
                 .await
                 .is_some_and(|it| it.number == libc::SYS_io_uring_enter)
@@ -173,7 +185,7 @@ impl Uring {
             (!positions.is_empty()).then(|| positions.iter().any(|it| it.1 == part.offset));
         let is_sound = (!lacks_offset || is_at_position == Some(false))
             && (is_harmless || self.0.lock().doubt(part, way, is_at_position));
-        is_sound.then_some(()).ok_or(Suspicion::NoOffset { is_sequel: false })
+        is_sound.then_some(()).ok_or(Suspicion::NoOffset { follows: None })
     }
 }
 
@@ -228,21 +240,23 @@ impl Way {
 ///
 /// A piece of a single buffer ends at a page's end or at the buffer's. A remainder starts `got` bytes
 /// further in, so it has the same length only if those are whole pages, or if it ends the buffer.
-fn is_new_call(part: Part, got: usize, reads: &[Entry]) -> bool {
+fn is_new_call(part: Part, got: usize, reads: &[Entry], own: &[u32]) -> bool {
     !got.is_multiple_of(LEAST_PAGE_BYTES)
-        && reads.iter().any(|it| it.offset == Some(part.offset))
+        && reads.iter().any(|it| starts_at(it, part.offset, own))
         && reads.iter().all(|it| it.buffer_bytes.is_some_and(|len| len != got + part.len))
 }
 
-/// Whether no entry can have started at this request, and one that started earlier reaches over it.
-fn is_within_call(part: Part, reads: &[Entry]) -> bool {
-    let reaches_over = |it: &Entry| {
-        it.offset.zip(it.buffer_bytes).is_some_and(|(start, len)| {
-            start < part.offset && part.offset - start + part.len as u64 <= len as u64
-        })
-    };
+/// Whether no entry can have started at this request, and it asks for the rest of one that began at `start`.
+fn is_rest_of_call(part: Part, start: u64, reads: &[Entry], own: &[u32]) -> bool {
+    let reach = (part.offset - start) as usize + part.len;
+    let fits = |len| reach == len || reach < len && part.len >= PIECE_BYTES;
     reads.iter().all(|it| it.offset.is_some_and(|start| start != part.offset))
-        && reads.iter().any(reaches_over)
+        && reads.iter().any(|it| starts_at(it, start, own) && it.buffer_bytes.is_some_and(fits))
+}
+
+/// `own` are the caller's descriptors of the request's file.
+fn starts_at(read: &Entry, offset: u64, own: &[u32]) -> bool {
+    read.offset == Some(offset) && read.descriptor.is_some_and(|it| own.contains(&it))
 }
 
 /// A worker does not ask for remainders. Where calls are hidden, having a ring must do.
@@ -271,7 +285,7 @@ mod tests {
             let entry = Entry { is_read: true, descriptor: Some(3), offset: Some(0), buffer_bytes };
             match uring.suspect(part(next), None) {
                 Some(Suspicion::Remainder { repeats }) => {
-                    repeats.is_some_and(|got| is_new_call(part(next), got, &[entry]))
+                    repeats.is_some_and(|got| is_new_call(part(next), got, &[entry], &[3]))
                 }
                 _ => true,
             }
@@ -297,10 +311,15 @@ mod tests {
             buffer_bytes: Some(len),
         };
         let rest = Part { tid: 1, offset: 100, len: 3996, is_read: true };
-        assert!(is_within_call(rest, &[read(Some(0), 4096), read(Some(4096), 4096)]));
-        assert!(!is_within_call(rest, &[read(Some(0), 4096), read(Some(100), 3996)]));
-        assert!(!is_within_call(rest, &[read(Some(0), 4096), read(None, 3996)]));
-        assert!(!is_within_call(rest, &[read(Some(0), 4095)]));
-        assert!(!is_within_call(rest, &[]));
+        let passes = |reads: &[Entry]| is_rest_of_call(rest, 0, reads, &[3]);
+        assert!(passes(&[read(Some(0), 4096), read(Some(4096), 4096)]));
+        assert!(!passes(&[read(Some(0), 4096), read(Some(100), 3996)]));
+        assert!(!passes(&[read(Some(0), 4096), read(None, 3996)]));
+        assert!(!passes(&[read(Some(0), 4095)]));
+        assert!(!passes(&[]));
+        // Its own entry has been overwritten by these.
+        assert!(!passes(&[read(Some(0), 8192)]));
+        assert!(!passes(&[read(Some(50), 4046)]));
+        assert!(!passes(&[Entry { descriptor: Some(4), ..read(Some(0), 4096) }]));
     }
 }

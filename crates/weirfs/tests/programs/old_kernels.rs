@@ -136,3 +136,21 @@ fn an_unseen_read_after_a_look_gets_its_full_count_or_an_error() {
     let read = reader.wait();
     assert!(read.stdout == "\n4096\n" || read.stderr.contains("Input/output error"), "{read}");
 }
+
+/// The first program's second call looks like the remainder of a short read, asked for in the right place.
+#[test]
+fn no_program_turns_the_guard_of_io_uring_off_for_the_next() {
+    let cluster = crate::cluster(PIPELINE).start();
+    let follow = |path: &str, program: &str| {
+        let write = format!("exec 3> {path}; echo; read -r; echo hello >&3");
+        let mut writer = cluster.task(0, "w", &write);
+        writer.wait_for_output("\n");
+        let mut reader = cluster.task(1, "r", &format!("{PRELUDE} {program}"));
+        reader.assert_blocked();
+        writer.send_line("");
+        writer.succeeds();
+        reader.succeeds()
+    };
+    follow("a.stream", "uring-late a.stream");
+    assert_eq!(follow("b.stream", "uring b.stream 4096 1 direct"), "hello\nhello\n");
+}

@@ -2,11 +2,13 @@
 VPATH := $(dir $(MAKEFILE_LIST))
 CFLAGS := -O1 -Wall -Werror
 
-all: die uring uring-position read-c read-static read-cpp read-go read-rust Read.class fortran inquire cfitsio inputs/image.fits
+all: die uring uring-late uring-position read-c read-static read-cpp read-go read-rust Read.class fortran inquire cfitsio inputs/image.fits
 
 die: die.c
 	$(CC) $(CFLAGS) -pthread -o $@ $< -luring
 uring: uring.c
+	$(CC) $(CFLAGS) -o $@ $< -luring
+uring-late: uring-late.c
 	$(CC) $(CFLAGS) -o $@ $< -luring
 uring-position: uring-position.c
 	$(CC) $(CFLAGS) -o $@ $< -luring

@@ -1,5 +1,6 @@
-// Usage: uring PATH BYTES DEPTH [nonblock]. Copies a file to standard output through io_uring, with
+// Usage: uring PATH BYTES DEPTH [nonblock|direct]. Copies a file to standard output through io_uring, with
 // DEPTH reads of BYTES in flight, and then does so again on the same descriptor.
+#define _GNU_SOURCE
 #include <err.h>
 #include <fcntl.h>
 #include <liburing.h>
@@ -8,7 +9,7 @@
 
 int main(int count, char **words) {
   long bytes = atol(words[2]), depth = atol(words[3]), got[depth];
-  int fd = open(words[1], O_RDONLY | (count > 4 ? O_NONBLOCK : 0));
+  int fd = open(words[1], O_RDONLY | (count <= 4 ? 0 : words[4][0] == 'd' ? O_DIRECT : O_NONBLOCK));
   char *buffer = malloc(bytes * depth);
   struct io_uring ring;
   if (fd < 0 || !buffer || io_uring_queue_init(depth, &ring, 0)) err(1, "start");
