@@ -263,8 +263,10 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [checker-misjudges-a-restore](checker-misjudges-a-restore.md) | The simulator's checker took a restore for a view that went back |  |
 | [checkpoint-saved-in-an-except-block-fails](checkpoint-saved-in-an-except-block-fails.md) | A file that was saved in an `except` block failed |  |
 | [circle-of-after-rules-aborts-server](circle-of-after-rules-aborts-server.md) | A directory that fired after itself aborted a server |  |
+| [clean-retry-cannot-append-its-output](clean-retry-cannot-append-its-output.md) **(open)** | A clean retry cannot append its standard output to a file that its attempt failed |  |
 | [clean-retry-deletes-the-last-copy](clean-retry-deletes-the-last-copy.md) | A clean retry deleted all that was left of an older file |  |
 | [clean-retry-ends-a-listing-short](clean-retry-ends-a-listing-short.md) | A clean retry let a listing end without its failed member |  |
+| [clean-retry-meets-its-pipe](clean-retry-meets-its-pipe.md) **(open)** | A clean retry finds its earlier attempt's FIFO |  |
 | [cleaning-repeats-old-discard](cleaning-repeats-old-discard.md) | The cleaning of `/var/tmp` repeated an old discard |  |
 | [closed-handle-refuses-an-update](closed-handle-refuses-an-update.md) | A handle that had been closed got its task's write refused |  |
 | [cluster-does-not-start-on-a-shared-disk](cluster-does-not-start-on-a-shared-disk.md) | A cluster whose folder was on NFS did not start |  |
@@ -273,6 +275,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [copy-misses-a-mapped-change](copy-misses-a-mapped-change.md) | A copy missed what its task had just changed in a mapping |  |
 | [crashed-accept-leaves-a-failed-draft](crashed-accept-leaves-a-failed-draft.md) | A node's death in `weir accept` left a failed draft |  |
 | [cut-short-copy-loses-its-note](cut-short-copy-loses-its-note.md) | A cut-short file's note was set aside with last night's version |  |
+| [daemon-overwrites-a-repeat](daemon-overwrites-a-repeat.md) | A daemon of a run that had succeeded overwrote its repeat's result |  |
 | [dangling-link-fires-a-directory](dangling-link-fires-a-directory.md) | A link to nothing met an `after` rule |  |
 | [dead-first-host-blocks-the-next-night](dead-first-host-blocks-the-next-night.md) | A dead founder blocked the next night |  |
 | [deleted-folder-lands-on-deleted-file](deleted-folder-lands-on-deleted-file.md) | A deleted folder took the place of the deleted file that followed it |  |
@@ -364,7 +367,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [many-failures-slow-every-start](many-failures-slow-every-start.md) | Thousands of failed tasks stalled the catalog |  |
 | [mark-comes-after-appended-bytes](mark-comes-after-appended-bytes.md) | A stream had a marked task's bytes, and no mark |  |
 | [mark-does-not-pass-between-mounts](mark-does-not-pass-between-mounts.md) **(open)** | A mark does not pass between two mounts that one task uses |  |
-| [mark-does-not-pass-through-names](mark-does-not-pass-through-names.md) **(open)** | A mark does not pass through names that one task makes for another |  |
+| [mark-does-not-pass-through-names](mark-does-not-pass-through-names.md) | A mark did not pass through names that one task made for another |  |
 | [mark-misses-a-handed-descriptor](mark-misses-a-handed-descriptor.md) | An incomplete input marked nothing if it came by a descriptor |  |
 | [mark-trails-a-chain-of-streams](mark-trails-a-chain-of-streams.md) **(open)** | A mark can trail the bytes in a chain of streams |  |
 | [missing-disks-are-erased-on-return](missing-disks-are-erased-on-return.md) | Disks that were missing at a start were erased when they came back |  |
@@ -405,6 +408,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [python-gets-a-short-record-in-mid-file](python-gets-a-short-record-in-mid-file.md) | Python got a short record in the middle of a file |  |
 | [reader-takes-a-restored-version](reader-takes-a-restored-version.md) | A reader took the version that a clean retry had restored |  |
 | [retries-script-gives-0-for-comments](retries-script-gives-0-for-comments.md) | The script of retries gave 0 though it had run nothing |  |
+| [stat-answers-for-a-restored-version](stat-answers-for-a-restored-version.md) | `stat` and `weir wait` answered for a version that was restored for a retry |  |
 | [unfamiliar-python-passes-off-a-part](unfamiliar-python-passes-off-a-part.md) | A Python that weir did not recognise passed a part off as the whole |  |
 | [redirected-output-is-lost-after-status-0](redirected-output-is-lost-after-status-0.md) | `weir run` gave 0 before a redirected output's commit |  |
 | [fifo-fires-a-directory](fifo-fires-a-directory.md) | A FIFO served as a flag, which is no bug |  |

@@ -68,7 +68,8 @@ pub(crate) enum Why {
     #[error("this node has no room for it, and it cannot wait for any; `weir status` says why")]
     NoRoom,
     #[error(
-        "the caller is left of a task that has failed or has lost its server; run the task again"
+        "the caller is left of a task that has failed or has lost its server; run the task again. \
+         So is all that outlives a run with --task; start daemons outside `weir run`"
     )]
     Remnant,
     #[error("the caller lost its lock on {0} while its node was cut off; run the task again")]

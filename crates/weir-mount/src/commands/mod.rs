@@ -6,5 +6,6 @@ mod fence;
 pub mod mount;
 mod outcome;
 mod redirected;
+mod restored;
 mod retry;
 pub mod run;

@@ -213,7 +213,9 @@ impl Task {
         if let Some(outputs) = &outputs {
             ending.attempt = Some(outputs.ending(report.ok, &ending.cause).await.into());
         }
-        if !report.ok {
+        // A repeat fences only what is running, so a task with an id leaves nothing that could overwrite it.
+        let bars_leftovers = !report.ok || self.state.earlier.get().is_some();
+        if bars_leftovers {
             self.state.gate.shut().await;
         }
         let ended = RootOp::EndTask { task: self.id, succeeded: report.ok, ending };
@@ -236,7 +238,9 @@ impl Task {
             (report.ok, report.cause) = (false, Some(cause));
         }
         if report.ok {
-            self.fs.callers.remnants.succeeded(self.tag);
+            if !bars_leftovers {
+                self.fs.callers.remnants.succeeded(self.tag);
+            }
             let (fs, state, id) = (self.fs.clone(), self.state.clone(), self.id);
             let settled = match is_provisional {
                 true => {

@@ -63,7 +63,7 @@ pub(crate) fn opened<T, R: Refusable>(
 /// A LOOKUP's answer has no room for an inode number apart from the node id. Where they
 /// differ, the kernel may not keep the answer, so programs never see it.
 pub(crate) fn file_attr(call: &Call, attributes: Attributes, node_id: Option<u64>) -> FileAttr {
-    let Attributes { inode, kind, size, meta, links } = attributes;
+    let Attributes { inode, kind, size, meta, links, .. } = attributes;
     FileAttr {
         ino: INodeNo(node_id.unwrap_or(inode)),
         size,
@@ -112,6 +112,7 @@ pub(crate) fn entry(call: &Call, reply: ReplyEntry, found: Result<Found>) {
         let is_committed = found.node_id == found.attributes.inode
             // Only GETATTR counts its other names exactly.
             && found.attributes.links == 1
+            && !found.attributes.is_restored
             && call.fs.inodes.get(found.node_id).is_ok_and(|inode| inode.committed().is_some());
         let life = if is_committed { COMMITTED_LIFE } else { NO_CACHING };
         reply.entry_with_ttls(life, NO_CACHING, &attr, Generation(0));

@@ -89,10 +89,12 @@ impl GrowingFile {
                 None => (tasks.len() == 1).then_some(false),
             }
         };
+        // What a task with an id left open could be written after its repeat has.
+        let may_be_left = || self.commits_on_a_close() && task.earlier.get().is_none();
         let (mut bytes, mut grew_at) = (self.len(), Instant::now());
         while self.is_open()
             && !self.is_deleted()
-            && is_held_up().is_some_and(|is_in_use| !is_in_use || !self.commits_on_a_close())
+            && is_held_up().is_some_and(|is_in_use| !is_in_use || !may_be_left())
         {
             if std::mem::replace(&mut bytes, self.len()) != bytes {
                 grew_at = Instant::now();

@@ -65,6 +65,9 @@ impl GrowingFiles {
         entry: &Entry,
         id: GenId,
     ) {
+        if let Some(mark) = Box::pin(self.mark_of_directory(task, &place)).await {
+            Box::pin(self.mark_task(task, &mark)).await;
+        }
         let found = entry.record(id);
         if let Some(mark) = found.and_then(|it| it.mark(&place.path)) {
             Box::pin(self.mark_task(task, &mark)).await;
@@ -74,6 +77,16 @@ impl GrowingFiles {
         {
             tokio::spawn(self.clone().follow(Arc::downgrade(task), place, id));
         }
+    }
+
+    /// A file of a short directory marks whoever opens it, since another task may have listed it for them.
+    async fn mark_of_directory(&self, task: &TaskState, place: &Place) -> Option<Mark> {
+        let (step, pipeline) = (task.step.as_deref()?, self.node.pipeline());
+        let writer = pipeline.dir_rule(place.path.split().0).and_then(|it| it.writer.as_deref());
+        if writer == Some(step) || pipeline.directories.iter().all(|it| it.short.is_none()) {
+            return None;
+        }
+        self.node.look(place.dir, |view| Some(view.info().short.as_ref()?.mark.clone())).await
     }
 
     /// Takes on a growing input's marks as they come, since the log forgets a file that is deleted.

@@ -26,6 +26,9 @@ impl Server {
         ancestors: &[u32],
     ) -> Result<()> {
         self.wait(path, saved, caller).await?;
+        while self.mount.await_restored(path, caller).await? {
+            self.wait(path, saved, caller).await?;
+        }
         if let Ok((_, Entry { kind: Kind::Symlink(_), .. })) = self.node.resolve(path, true).await
             && let Some(target) = await_commit(&self.node, path).await?
         {

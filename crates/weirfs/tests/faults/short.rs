@@ -257,7 +257,9 @@ fn a_mark_follows_a_file_and_reaches_all_that_is_made_from_it() {
         "mv moving img/moved",
         "echo more >> appended",
         &format!("python3 -c \"{mapped}\""),
-        "cat cal/1/a > unmarked",
+        "cat cal/1/a > member",
+        "echo whole > plain",
+        "cat plain > unmarked",
     ] {
         cluster.task(2, "other", line).succeeds();
     }
@@ -269,6 +271,7 @@ fn a_mark_follows_a_file_and_reaches_all_that_is_made_from_it() {
     let all =
         ["copied", "linked", "img/moved", "appended", "mapped", "accepted", "redirected", "piped"];
     assert_marked(&cluster, &all, "2 of 4");
+    assert_marked(&cluster, &["member"], "2 of 4");
     assert_eq!(mark(&cluster, 0, "unmarked"), None);
     assert!(saved(&cluster, "img/moved.weir-incomplete").is_some());
 }
@@ -391,8 +394,10 @@ fn a_mark_comes_through_any_descriptor_that_a_task_is_handed() {
     let wrapped = format!("{{ timeout 1h {}; true; }} < img/1", run("cat > wrapped"));
     cluster.shell(1, &wrapped).succeeds();
     cluster.shell(2, &format!("{} < img/1", run("cat > afar"))).succeeds();
-    cluster.shell(1, &format!("{} 3< cal/1/a 4>> img/1", run("cat <&3 > whole"))).succeeds();
-    assert_marked(&cluster, &["third", "wrapped", "afar"], "2 of 4");
+    cluster.shell(1, &format!("{} 3< cal/1/a", run("cat <&3 > member"))).succeeds();
+    cluster.task(1, "other", "echo whole > plain").succeeds();
+    cluster.shell(1, &format!("{} 3< plain 4>> img/1", run("cat <&3 > whole"))).succeeds();
+    assert_marked(&cluster, &["third", "wrapped", "afar", "member"], "2 of 4");
     assert_eq!(mark(&cluster, 1, "whole"), None);
 }
 
@@ -433,8 +438,11 @@ fn a_mark_passes_through_links_that_another_task_has_staged() {
     cluster.task(1, "image", "mkdir stage; ln -s $PWD/cal/1/* stage").succeeds();
     cluster.task(1, "other", "cat stage/* > img/2").succeeds();
     assert_eq!(saved(&cluster, "img/2").unwrap(), "a\nb\n");
-    let note = saved(&cluster, "img/2.weir-incomplete");
-    known_bug("mark-does-not-pass-through-names", || assert!(note.is_some()));
+    assert!(saved(&cluster, "img/2.weir-incomplete").is_some());
+    cluster.task(1, "other", "cat < stage/a > img/3").succeeds();
+    cluster.task(1, "image", "mkdir hard; ln cal/1/* hard").succeeds();
+    cluster.task(2, "other", "cat hard/* > img/4").succeeds();
+    assert_marked(&cluster, &["img/2", "img/3", "img/4"], "2 of 4");
 }
 
 #[test]

@@ -91,3 +91,52 @@ fn a_clean_retry_outwaits_a_paused_attempt_and_finds_nothing_of_it() {
     older.fails();
     assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "whole\n");
 }
+
+#[test]
+fn a_daemon_of_an_attempt_that_succeeded_does_not_overwrite_its_repeat() {
+    let cluster = Cluster::start(WEIR, RULES);
+    // The first has used the mount before its task ends, and the second has not.
+    for (nth, before) in ["test -e out", "true"].into_iter().enumerate() {
+        let at = format!("$SCRATCH/{nth}");
+        let daemon = format!(
+            "{before}; : > {at}.up; read -r < {at}.go; echo old > $WEIR_MOUNT/out; : > {at}.done"
+        );
+        let line = format!(
+            "echo old > out; mkfifo {at}.go; setsid bash -c '{daemon}' &> /dev/null &
+            until test -e {at}.up; do sleep 0.01; done"
+        );
+        named(&cluster, 0, "w", "same", &line).succeeds();
+        named(&cluster, 1, "w", "same", "echo new > out").succeeds();
+        cluster.shell(0, &format!("echo > {at}.go")).succeeds();
+        wait_until("the daemon", || cluster.scratch().join(format!("{nth}.done")).exists());
+        assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "new\n");
+    }
+}
+
+#[test]
+fn a_daemons_open_file_does_not_spoil_its_repeats() {
+    let cluster = Cluster::start(WEIR, RULES);
+    cluster.shell(0, "mkdir d; mkfifo $SCRATCH/go").succeeds();
+    let daemon = "exec 3>> d/out; echo old >&3; : > $SCRATCH/up; read -r < $SCRATCH/go
+        echo late >&3; exec 3>&-; : > $SCRATCH/done";
+    let line = format!(
+        "setsid bash -c '{daemon}' &> /dev/null & until test -e $SCRATCH/up; do sleep 0.01; done"
+    );
+    let first = named(&cluster, 0, "w", "same", &line).wait();
+    let repeat = named(&cluster, 0, "w", "same", "echo new > d/out").wait();
+    cluster.shell(0, "echo > $SCRATCH/go").succeeds();
+    wait_until("the daemon", || cluster.scratch().join("done").exists());
+    repeat.succeeds();
+    assert_eq!(cluster.task(2, "r", "cat d/out").succeeds(), "new\n");
+    assert!(!first.status.success() && first.stderr.contains("left d/out open"));
+}
+
+#[test]
+fn the_shell_around_a_task_with_an_id_keeps_its_output() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let run = format!("$WEIR run --step w --node {} --task", cluster.name(0));
+    let line =
+        format!("{{ {run} a -- echo a; {run} b -- echo b; }} &> log; {run} c -- echo c > out");
+    cluster.shell(0, &line).succeeds();
+    assert_eq!(cluster.task(2, "r", "grep -hx . log out").succeeds(), "a\nb\nc\n");
+}

@@ -8,7 +8,7 @@ pub mod name_locks;
 pub mod notes;
 pub mod places;
 pub mod programs;
-mod restored;
+pub mod restored;
 pub mod retry;
 pub mod sharing;
 pub mod short;

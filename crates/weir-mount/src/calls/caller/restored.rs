@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use weir_core::{Attempt, DirView, Generation, Name, Refusal, Topic};
+use weir_node::Node;
 use weir_node::awaiting::{Place, Source, TROUBLE_LIMIT};
 
 use crate::calls::call::Call;
@@ -12,19 +13,29 @@ use crate::waits::waiters::Awaited;
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 
-/// Tonight's retry in another step for which this was restored, if the caller is to wait for it.
-pub(super) fn awaited_retry(call: &Call, path: &Name, current: &Generation) -> Option<Attempt> {
-    let (retry, node) = (*current.restored_for.as_deref()?, &call.fs.node);
-    let pipeline = node.pipeline();
+/// Tonight's retry for which `version` was restored, unless that is of the step of the `caller`.
+pub(crate) fn others_retry(
+    node: &Node,
+    version: &Generation,
+    caller: Option<Attempt>,
+) -> Option<Attempt> {
+    let (retry, pipeline) = (*version.restored_for.as_deref()?, node.pipeline());
+    let writer = pipeline.steps.keys().find(|step| retry.is_of(step))?;
+    let is_tonights = retry.number > node.roster(|roster| roster.night_began(writer));
+    (is_tonights && !caller.is_some_and(|it| it.is_of(writer))).then_some(retry)
+}
+
+/// The retry for which this was restored, if the caller is to wait for it.
+pub(crate) fn awaited_retry(call: &Call, path: &Name, current: &Generation) -> Option<Attempt> {
+    let retry = others_retry(&call.fs.node, current, call.identity().attempt)?;
+    let pipeline = call.fs.node.pipeline();
     let of_dir = pipeline.dir_rule(path.split().0);
     let is_reader = |step: &str| {
         call.identity().waits_for_retries
             || pipeline.file_rule(path).is_some_and(|rule| rule.is_reader(step))
             || of_dir.is_some_and(|rule| rule.is_reader(step))
     };
-    let writer = pipeline.steps.keys().find(|step| retry.is_of(step))?;
-    let is_tonights = retry.number > node.roster(|roster| roster.night_began(writer));
-    (is_tonights && call.is_step(|step| step != writer && is_reader(step))).then_some(retry)
+    call.is_step(is_reader).then_some(retry)
 }
 
 /// Waits until the file is written again, which gives true, or its task has succeeded without that.
@@ -35,6 +46,19 @@ pub(super) async fn await_outcome(
     retry: Attempt,
 ) -> Result<bool> {
     let (node, waits_on) = (&call.fs.node, call.identity().waits_for_retries);
+    let limit = Source::of(node, &place.path).limit.or(waits_on.then_some(TROUBLE_LIMIT));
+    let outcome = outcome(node, place, restored, retry, waits_on);
+    call.wait_within(&place.path, Awaited::Commit, limit, outcome).await
+}
+
+/// With `waits_on`, a failure of `retry` does not end the wait.
+pub(crate) async fn outcome(
+    node: &Node,
+    place: &Place,
+    restored: &Generation,
+    retry: Attempt,
+    waits_on: bool,
+) -> Result<bool> {
     let is_replaced = |view: &DirView| {
         view.get(&place.name).and_then(|it| Some(it.file()?.current.id)) != Some(restored.id)
     };
@@ -46,25 +70,21 @@ pub(super) async fn await_outcome(
             }
         }
     };
-    let outcome = async {
-        let replaced = |view: &DirView, _: &_| is_replaced(view).then_some(());
-        let end = tokio::select! {
-            () = node.wait_for(place.dir, Some(&place.name), replaced) => return Ok(true),
-            end = ended => end,
-        };
-        node.sync(Topic::Dir(place.dir)).await;
-        let why = match end {
-            _ if node.look(place.dir, is_replaced).await => return Ok(true),
-            Ok(()) => return Ok(false),
-            Err(Refusal::Invalid(_)) => Why::Failed(
-                "it is an older version, restored for a retry that has failed too; \
-                 run that task again, or take this version with `weir reset`"
-                    .into(),
-            ),
-            Err(refusal) => refusal.into(),
-        };
-        Err(why.at(&place.path))
+    let replaced = |view: &DirView, _: &_| is_replaced(view).then_some(());
+    let end = tokio::select! {
+        () = node.wait_for(place.dir, Some(&place.name), replaced) => return Ok(true),
+        end = ended => end,
     };
-    let limit = Source::of(node, &place.path).limit.or(waits_on.then_some(TROUBLE_LIMIT));
-    call.wait_within(&place.path, Awaited::Commit, limit, outcome).await
+    node.sync(Topic::Dir(place.dir)).await;
+    let why = match end {
+        _ if node.look(place.dir, is_replaced).await => return Ok(true),
+        Ok(()) => return Ok(false),
+        Err(Refusal::Invalid(_)) => Why::Failed(
+            "it is an older version, restored for a retry that has failed too; \
+                 run that task again, or take this version with `weir reset`"
+                .into(),
+        ),
+        Err(refusal) => refusal.into(),
+    };
+    Err(why.at(&place.path))
 }

@@ -31,6 +31,8 @@ pub(crate) struct Attributes {
     pub size: u64,
     pub meta: Meta,
     pub links: u32,
+    /// It is back for a clean retry, so some callers of `stat` must wait.
+    pub is_restored: bool,
 }
 
 impl Attributes {
@@ -47,11 +49,26 @@ impl Attributes {
             Kind::File(file) => size_shown(&file.current, 0),
         };
         let links = 1 + entry.file().map_or(0, |file| file.current.twins.len() as u32);
-        Self { inode: entry.inode, kind: FileKind::of(entry), size, meta: entry.meta, links }
+        let is_restored = entry.file().is_some_and(|file| file.current.restored_for.is_some());
+        Self {
+            inode: entry.inode,
+            kind: FileKind::of(entry),
+            size,
+            meta: entry.meta,
+            links,
+            is_restored,
+        }
     }
 
     pub fn of_root(fs: &Fs) -> Self {
-        Self { inode: ROOT, kind: FileKind::Dir, size: 4096, meta: *fs.root_meta.lock(), links: 1 }
+        Self {
+            inode: ROOT,
+            kind: FileKind::Dir,
+            size: 4096,
+            meta: *fs.root_meta.lock(),
+            links: 1,
+            is_restored: false,
+        }
     }
 
     pub fn of_placeholder(placeholder: &Placeholder) -> Self {
@@ -63,7 +80,7 @@ impl Attributes {
             _ => (FileKind::File, 0),
         };
         let meta = Meta { mode: 0o755, ..Meta::default() };
-        Self { inode: u64::MAX, kind, size: size as u64, meta, links: 1 }
+        Self { inode: u64::MAX, kind, size: size as u64, meta, links: 1, is_restored: false }
     }
 
     pub fn of_named(named: &NamedFile, entry: &Entry) -> Self {

@@ -9,7 +9,9 @@ use weir_rules::FileRule;
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
 use crate::calls::caller::short::await_member;
-use crate::calls::caller::{attempts, guests, inputs, missing, retry, sharing, whereabouts};
+use crate::calls::caller::{
+    attempts, guests, inputs, missing, restored, retry, sharing, whereabouts,
+};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{folder_times, other_names, so_far};
@@ -53,7 +55,7 @@ pub(crate) async fn getattr(call: &Call, node_id: u64, seeks: bool) -> Result<At
         Inode::File(node) => {
             let mut found = match node.open_file().filter(|_| node.role == Role::Private) {
                 Some(file) => stat_open(call, &file, seeks).await?,
-                None => stat_name(call, node).await?,
+                None => stat_name(call, node, seeks).await?,
             };
             // The kernel wants only the size for a seek or a read.
             if !seeks {
@@ -201,7 +203,7 @@ pub(crate) async fn await_mode(call: &Call, node: &FileNode, wanted: u16) -> Res
 }
 
 /// `stat` on a path, or `fstat` where the size is final.
-async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
+async fn stat_name(call: &Call, node: &FileNode, seeks: bool) -> Result<Attributes> {
     let (named, place) = (&node.named, node.named.place());
     let stale = || Error::plain(libc::ESTALE);
     let id = node.generation().ok_or_else(stale)?;
@@ -262,7 +264,14 @@ async fn stat_name(call: &Call, node: &FileNode) -> Result<Attributes> {
             None => (entry, safe_bytes) = measure(call, named, id).await?,
         }
     }
-    if need == Need::Final && Box::pin(attempts::await_retried(call, &place, &entry)).await? {
+    let is_restored = !seeks
+        && entry
+            .generation(id)
+            .is_some_and(|it| restored::awaited_retry(call, &place.path, it).is_some())
+        && !programs::changes_names(call).await;
+    if (need == Need::Final || is_restored)
+        && Box::pin(attempts::await_retried(call, &place, &entry)).await?
+    {
         return Err(Box::pin(await_final(call, &place.path)).await?);
     }
     let size = match entry.generation(id) {

@@ -1,5 +1,7 @@
 //! Under `retry = "clean"`, a retry gives what a first run does, or an error.
 
+use weir_testkit::known_bug;
+
 use super::{MARKS, PARTS, after_stop, resuming};
 use crate::*;
 
@@ -309,7 +311,7 @@ fn with_restored_input(then: &str) -> (Cluster, Running) {
     cluster.weir(&["reset"]).succeeds();
     named(&cluster, 0, "w", "a", "echo half > out; exit 1").fails();
     let retry = paused(named(&cluster, 1, "w", "a", &format!("{PAUSE}; {then}")));
-    assert_eq!(cluster.shell(2, "$WEIR wait out; cat out").succeeds(), "monday\n");
+    assert_eq!(cluster.shell(2, "cat out").succeeds(), "monday\n");
     (cluster, retry)
 }
 
@@ -347,4 +349,62 @@ fn a_restored_input_is_an_ordinary_file_in_the_next_night() {
     resumed(retry).fails();
     cluster.weir(&["reset"]).succeeds();
     assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "monday\n");
+}
+
+#[test]
+fn stat_and_weir_wait_answer_for_what_the_retry_leaves() {
+    for (then, size) in [("echo tuesday > out", "8\n"), ("true", "7\n")] {
+        for (step, line) in [("r", "stat -c %s out"), ("other", "$WEIR wait out; stat -c %s out")] {
+            let (cluster, retry) = with_restored_input(then);
+            // The kernel has seen the restored version.
+            assert_eq!(cluster.shell(2, "stat -c %s out").succeeds(), "7\n");
+            let reader = waiting(&cluster, cluster.task(2, step, line));
+            resumed(retry).succeeds();
+            assert_eq!(reader.succeeds(), size, "{line}");
+        }
+    }
+}
+
+#[test]
+fn stat_and_weir_wait_give_an_error_once_the_retry_has_failed_too() {
+    let (cluster, retry) = with_restored_input("$WEIR wait out; stat out; exit 7");
+    assert_eq!(resumed(retry).wait().status.code(), Some(7));
+    cluster.task(2, "r", "stat out").fails_with(EIO);
+    cluster.shell(2, "$WEIR wait out").fails_with("restored for a retry");
+    cluster.weir(&["reset"]).succeeds();
+    cluster.weir(&["wait", "out"]).succeeds();
+}
+
+#[test]
+fn weir_wait_gives_an_error_for_a_folder_that_holds_a_version_restored_in_vain() {
+    let cluster = start("");
+    cluster.task(0, "prep", "mkdir -p d/sub; echo monday > d/sub/out").succeeds();
+    named(&cluster, 0, "w", "a", "echo half > d/sub/out; exit 1").fails();
+    named(&cluster, 1, "w", "a", "exit 1").fails();
+    cluster.shell(2, "$WEIR wait d").fails_with("restored for a retry");
+    named(&cluster, 1, "w", "a", "echo tuesday > d/sub/out").succeeds();
+    cluster.weir(&["wait", "d"]).succeeds();
+}
+
+#[test]
+fn a_retry_makes_its_pipe_again() {
+    let cluster = start("");
+    named(&cluster, 0, "w", "a", "mkfifo pipe; exit 1").fails();
+    let retry = named(&cluster, 1, "w", "a", "mkfifo pipe");
+    known_bug("clean-retry-meets-its-pipe", || drop(retry.succeeds()));
+}
+
+#[test]
+fn a_retry_appends_its_standard_output_to_a_new_file() {
+    let cluster = start("files = [{ path = 'out', writer = 'w' }]");
+    let attempt = |line: &str| {
+        let run = format!("$WEIR run --step w --task a --node {}", cluster.name(0));
+        cluster.shell(0, &format!("{run} -- sh -c '{line}' >> out"))
+    };
+    assert_eq!(attempt("echo half; exit 7").wait().status.code(), Some(7));
+    wait_until("it to fail", || cluster.state(0, "out").as_deref() == Some("failed"));
+    known_bug("clean-retry-cannot-append-its-output", || {
+        attempt("echo whole").succeeds();
+        assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "whole\n");
+    });
 }
