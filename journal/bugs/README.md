@@ -373,6 +373,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [missing-disks-are-erased-on-return](missing-disks-are-erased-on-return.md) | Disks that were missing at a start were erased when they came back |  |
 | [mkdir-lock-reads-an-old-value](mkdir-lock-reads-an-old-value.md) | Under a `mkdir` or `O_EXCL` lock, a task read an old value |  |
 | [exclusive-create-trusts-a-trailing-view](exclusive-create-trusts-a-trailing-view.md) | Under an `O_EXCL` lock, a task still read an old value |  |
+| [io-uring-guard-turned-off-by-another-program](io-uring-guard-turned-off-by-another-program.md) | One program turned off the guard of io_uring for all others |  |
 | [mkdir-of-a-bad-address-crashes](mkdir-of-a-bad-address-crashes.md) | `mkdir` of a bad address crashed its program |  |
 | [moved-and-changed-file-counts-no-links](moved-and-changed-file-counts-no-links.md) | A file that another node has moved and changed counts no links |  |
 | [moved-folder-counts-as-fired-under-its-new-rule](moved-folder-counts-as-fired-under-its-new-rule.md) | A renamed folder passed for fired under its new rule |  |
