@@ -33,9 +33,18 @@ pub fn are_used_up(error: &std::io::Error) -> bool {
 
 /// The paths of what a process has open for reading. None of those files is touched.
 pub fn open_for_reading(pid: u32) -> Vec<PathBuf> {
+    open_with(pid, libc::S_IRUSR)
+}
+
+/// The same for writing.
+pub fn open_for_writing(pid: u32) -> Vec<PathBuf> {
+    open_with(pid, libc::S_IWUSR)
+}
+
+fn open_with(pid: u32, access: u32) -> Vec<PathBuf> {
     let links = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
     // A link's own mode shows how its descriptor was opened.
-    let links = links.filter(|link| link.metadata().is_ok_and(|it| it.mode() & libc::S_IRUSR != 0));
+    let links = links.filter(|link| link.metadata().is_ok_and(|it| it.mode() & access != 0));
     links.filter_map(|link| std::fs::read_link(link.path()).ok()).collect()
 }
 

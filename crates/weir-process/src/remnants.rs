@@ -51,12 +51,6 @@ pub fn step_of_run(run: u32) -> Option<String> {
     words.next()?.strip_prefix("--step=").or_else(|| words.next()).map(str::to_owned)
 }
 
-/// Whether `weir work` has started this `weir run`. It puts the claim first.
-pub fn is_attempt(run: u32) -> bool {
-    let line = crate::proc_file(run, "cmdline").unwrap_or_default();
-    line.split('\0').nth(2).is_some_and(|word| word.starts_with("--claim="))
-}
-
 /// Whether this `weir run` was given `--task`, before any `--`.
 pub fn has_id(run: u32) -> bool {
     let line = crate::proc_file(run, "cmdline").unwrap_or_default();

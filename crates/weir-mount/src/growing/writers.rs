@@ -103,8 +103,7 @@ impl Hold {
             state.add_author(process);
             if state.tasks.iter().all(|known| known.key != task.key) {
                 if state.excludes(task) {
-                    let cause =
-                        "a task of `weir work` must write its files alone, through its own mount";
+                    let cause = "a task of `weir work` must write its files alone";
                     state.tell(Event::Failed(cause.into()));
                 } else if task.work.get().is_some() {
                     state.tell(Event::Reserved);
@@ -132,9 +131,7 @@ impl State {
     fn excludes(&self, task: &TaskState) -> bool {
         let is_attempt = task.work.get().is_some();
         let mut others = self.tasks.iter().filter(|other| other.key != task.key);
-        !self.growth.is_deleted()
-            && (task.is_foreign_attempt()
-                || others.any(|other| is_attempt || other.work.get().is_some()))
+        !self.growth.is_deleted() && others.any(|other| is_attempt || other.work.get().is_some())
     }
 
     /// A task that has failed commits nothing more.

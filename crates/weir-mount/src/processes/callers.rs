@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use dashmap::DashMap;
 use weir_process::life::Life;
-use weir_process::remnants::{Remnants, has_id, is_attempt, step_of_run};
+use weir_process::remnants::{Remnants, has_id, step_of_run};
 
 use crate::processes::process::{Bar, Process};
 use crate::tasks::task::{Guest, TaskState};
@@ -62,14 +62,9 @@ impl Callers {
 
     /// The task of a `weir run` that has another node.
     fn guest(self: &Arc<Self>, run: u32) -> Option<Arc<TaskState>> {
-        let (task, tag) = (self.process(run).task.clone(), weir_process::tag::get(run).ok()?);
+        let task = self.process(run).task.clone();
         if task.step.is_none() {
-            task.guest.get_or_init(|| Guest {
-                tag,
-                step: step_of_run(run),
-                is_attempt: is_attempt(run),
-                has_id: has_id(run),
-            });
+            task.guest.get_or_init(|| Guest { run, step: step_of_run(run), has_id: has_id(run) });
         }
         Some(task)
     }

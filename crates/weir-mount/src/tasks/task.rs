@@ -55,10 +55,10 @@ pub(crate) trait Output: Send + Sync {
 
 /// A task of another node of this host, which uses this node's mount too.
 pub(crate) struct Guest {
-    pub tag: u64,
+    /// The process id of its `weir run`.
+    pub run: u32,
     /// It gets nothing of its step here but the policy.
     pub step: Option<String>,
-    pub is_attempt: bool,
     pub has_id: bool,
 }
 
@@ -219,11 +219,6 @@ impl TaskState {
         drop(ledger);
         let cause = format!("its task {cause}");
         growing_files.iter().for_each(|growing| growing.fail(&cause));
-    }
-
-    /// Whether it stands for an attempt of `weir work` that belongs to another node.
-    pub fn is_foreign_attempt(&self) -> bool {
-        self.guest.get().is_some_and(|guest| guest.is_attempt)
     }
 
     pub fn is_over(&self) -> bool {

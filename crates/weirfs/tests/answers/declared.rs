@@ -157,15 +157,24 @@ fn a_fifo_is_as_good_a_flag_as_an_empty_file() {
 }
 
 #[test]
-fn a_task_fails_if_it_has_lost_a_file_with_another_nodes_mount() {
+fn a_task_has_no_file_to_lose_with_another_nodes_mount() {
     let cluster = Cluster::start(WEIR, PIPELINE);
-    let line = format!("echo 1 > {}; echo; read -r", cluster.path(1, "f.exit").display());
+    let line = format!("echo 1 > {}", cluster.path(1, "f.exit").display());
+    cluster.task(0, "w", &line).fails_with("Operation not permitted");
+    cluster.task(1, "w", "test ! -e f.exit").succeeds();
+}
+
+#[test]
+fn a_task_fails_if_a_read_through_another_nodes_mount_has_failed() {
+    let cluster = Cluster::start(WEIR, PIPELINE);
+    cluster.task(0, "w", "echo 1 > in.exit").succeeds();
+    let input = cluster.path(1, "in.exit");
+    let line = format!("echo; read -r; ! cat {} > out.exit", input.display());
     let mut task = started(&cluster, 0, "w", &line);
     cluster.kill(1);
-    cluster.wait_state(0, "f.exit", "failed");
     task.send_line("");
     let status = task.wait().status;
-    weir_testkit::known_bug("write-through-another-mount-is-lost-with-status-0", || {
+    weir_testkit::known_bug("error-on-another-mount-fails-no-output", || {
         assert!(!status.success());
     });
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use weir_testkit::{Cluster, Running, known_bug, racing_bug, wait_until};
+use weir_testkit::{Cluster, Running, racing_bug, wait_until};
 
 use crate::WEIR;
 
@@ -420,16 +420,21 @@ fn a_stream_is_marked_before_a_marked_task_adds_to_it() {
 }
 
 #[test]
-fn a_mark_passes_between_two_mounts_that_one_task_uses() {
+fn a_task_cannot_take_what_is_incomplete_from_one_mount_to_another() {
     let cluster = imaged();
-    let (input, output) = (cluster.path(1, "img/1"), cluster.path(1, "to"));
-    cluster.task(0, "other", &format!("cat {} > from", input.display())).succeeds();
-    cluster.task(0, "other", &format!("cat img/1 > {}", output.display())).succeeds();
-    for path in ["from", "to"] {
-        cluster.weir(&["wait", path]).succeeds();
-        let mark = mark(&cluster, 0, path);
-        known_bug("mark-does-not-pass-between-mounts", || assert!(mark.is_some()));
+    let other = cluster.mount(1).display();
+    let lines = [
+        format!("cat {other}/img/1 > from"),
+        format!("cat img/1 > {other}/to"),
+        format!("ls {other}/cal/1 > names"),
+    ];
+    for line in lines {
+        cluster.task(0, "other", &line).fails_with("Operation not permitted");
     }
+    for path in ["from", "names"] {
+        cluster.wait_state(0, path, "failed");
+    }
+    cluster.task(1, "other", "test ! -e to").succeeds();
 }
 
 #[test]

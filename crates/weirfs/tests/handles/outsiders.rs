@@ -79,43 +79,81 @@ fn a_scripts_output_outlasts_a_task_that_wrote_nothing() {
     }
 }
 
+const EPERM: &str = "Operation not permitted";
+
 #[test]
-fn a_file_written_through_another_mount_ends_with_its_task() {
+fn a_task_changes_nothing_through_another_mount() {
     let cluster = start();
-    let line = |name| {
-        let path = cluster.path(1, name);
-        format!("seq 2 > {path:?}; seq 3 4 >> {path:?}; cat {path:?}")
-    };
-    assert_eq!(cluster.task(0, "w", &line("good.exit")).succeeds(), "1\n2\n3\n4\n");
-    assert_eq!(look(&cluster, "cat good.exit"), "1\n2\n3\n4\n");
-    cluster.task(0, "w", &format!("{}; false", line("bad.exit"))).fails();
-    cluster.task(2, "look", "cat bad.exit").fails_with(EIO);
+    make(&cluster, "mkdir -p d/empty; echo old | tee d/f d/open");
+    let tree = "find d -printf '%p %m\\n' | sort; stat -c %y d/f d/empty; cat d/f";
+    let before = look(&cluster, tree);
+    let mut writer = cluster.shell(1, "exec 3> d/open; echo old >&3; echo ready; read -r");
+    writer.wait_for_output("ready");
+    let changes = [
+        "echo new > new",
+        "echo new > f",
+        "echo new >> f",
+        "/bin/echo new 1<> f",
+        "echo new >> open",
+        "/bin/echo new 1<> open",
+        "truncate -s 1 f",
+        "python3 -c 'import os; os.truncate(\"open\", 1)'",
+        "chmod 600 f",
+        "chmod 600 open",
+        "touch -d 2001-01-01 empty",
+        "mv f moved",
+        "mv empty moved",
+        "ln f twin",
+        "ln -s f link",
+        "mkdir folder",
+        "rm f",
+        "rmdir empty",
+    ];
+    for change in changes {
+        let line = format!("cd {:?}; {change}", cluster.path(1, "d"));
+        cluster.task(0, "w", &line).fails_with(EPERM);
+    }
+    writer.send_line("");
+    writer.succeeds();
+    assert_eq!(look(&cluster, tree), before);
+    assert_eq!(look(&cluster, "cat d/open"), "old\n");
+    assert!(cluster.weir(&["why", "d/f"]).stdout.contains("use $WEIR_MOUNT"));
 }
 
 #[test]
-fn a_task_reads_what_it_has_written_through_another_mount() {
+fn a_task_reads_only_committed_files_through_another_mount() {
     let cluster = start();
-    let other = cluster.path(1, "f.exit");
-    let line = format!(
-        "echo a > {other:?}; echo ready; read -r; cat f.exit; echo b >> f.exit; stat -c '%F %s' f.exit; \
-         cp f.exit copy; cat copy; read -r; false"
-    );
-    let mut task = cluster.task(0, "w", &line);
-    task.wait_for_output("ready");
-    cluster.wait_state(0, "f.exit", "growing");
-    let reader = cluster.task(0, "look", "cat f.exit");
-    task.send_line("");
-    task.wait_for_output("a\nregular file 4\na\nb\n");
-    task.send_line("");
-    task.fails();
-    reader.fails_with(EIO);
+    make(&cluster, "echo whole > whole");
+    cluster.task(0, "w", "echo half > bad; false").fails();
+    let mut writer = cluster.task(2, "w", "echo a > f.exit; echo ready; read -r");
+    writer.wait_for_output("ready");
+    let read = |line| cluster.task(0, "look", &format!("cd {:?}; {line}", cluster.mount(1)));
+    read("cat f.exit").fails_with(EPERM);
+    read("cat bad").fails_with(EPERM);
+    writer.send_line("");
+    writer.succeeds();
+    assert_eq!(read("cat whole f.exit; cat <> whole").succeeds(), "whole\na\nwhole\n");
+}
+
+#[test]
+fn a_task_writes_what_a_shell_has_opened_for_it_in_another_mount() {
+    let cluster = start();
+    let run = format!("$WEIR run --node {} --step w --", cluster.name(0));
+    for shell in ["bash", "dash"] {
+        let script = format!(
+            r#"{run} seq 2 > {shell}; {run} sh -c "echo 3; echo 4 >> /dev/stdout" >> {shell}
+               {run} sh -c "echo 5 > /dev/stdout" > {shell}.again; true"#
+        );
+        cluster.shell(1, &format!("{shell} -ec '{script}'")).succeeds();
+        assert_eq!(look(&cluster, &format!("cat {shell} {shell}.again")), "1\n2\n3\n4\n5\n");
+    }
 }
 
 #[test]
 fn a_step_that_handles_errors_does_so_through_another_mount() {
     let cluster = Cluster::start(env!("CARGO_BIN_EXE_weir"), "steps.h.handles_errors = true");
     cluster.task(0, "w", "echo 1 > bad; false").fails();
-    let line = format!("cd {:?}; cat bad || seq 2 > out", cluster.mount(1));
-    cluster.task(0, "h", &line).succeeds();
+    let run = format!("$WEIR run --node {} --step h --", cluster.name(0));
+    cluster.shell(1, &format!("{run} sh -c 'cat || seq 2' < bad > out; true")).succeeds();
     assert_eq!(look(&cluster, "cat out"), "1\n2\n");
 }

@@ -4,7 +4,7 @@ use weir_core::{Entry, Name, QueueOp, State, Version};
 use weir_node::awaiting::{Place, Source, await_rewrite};
 
 use crate::calls::call::Call;
-use crate::calls::caller::restored;
+use crate::calls::caller::{guests, restored};
 use crate::error::{Result, Why};
 use crate::waits::waiters::Awaited;
 
@@ -26,23 +26,9 @@ pub(crate) async fn await_retried(call: &Call, place: &Place, entry: &Entry) -> 
         .await
 }
 
-/// Only an attempt's own node can hold its outputs back until it has succeeded, or fence it for a repeat.
-pub(crate) fn check_own_mount(call: &Call, path: &Name) -> Result<()> {
-    let what = match call.process().task.guest.get() {
-        Some(guest) if guest.is_attempt => {
-            "way for a task of `weir work` to write through another node's mount; use {mount}"
-        }
-        Some(guest) if guest.has_id => {
-            "way for a run with --task to write through another node's mount; use $WEIR_MOUNT"
-        }
-        _ => return Ok(()),
-    };
-    Err(Why::Unsupported(what).at(path))
-}
-
 /// What an attempt renames to a path that matches is no new match, or its step would never end.
 pub(crate) async fn will_move(call: &Call, entry: &Entry, to: &Name) -> Result<()> {
-    check_own_mount(call, to)?;
+    guests::check_replace(call, to)?;
     let Some(work) = call.process().task.work.get().filter(|it| it.matches(to)) else {
         return Ok(());
     };

@@ -1,73 +1,65 @@
-//! A task that writes through the mount of another node of its host.
+//! A task that uses the mount of another node of its host is a *guest* there.
 //!
-//! It is a *guest* there, and the file grows there until the task ends. So its own node would have it
-//! wait for itself. The two know it by its tag, which the host's node logs with the file. Its own node
-//! then shows it a symbolic link to where the file can be read.
+//! Only its own node can fail it for a lost file, fence it, or mark its outputs. So a guest changes
+//! nothing, and opens only files that are committed and whole. What a program outside `weir run` has
+//! opened for it stays that program's, and the guest may use it.
 
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 
-use weir_core::{Attempt, Entry, Generation, Kind, Request, ShardOp, State, Topic};
-use weir_node::awaiting::Place;
-use weir_process::syscall::{self, Syscall};
-use weir_process::tag;
+use weir_core::Name;
+use weir_process::descriptors::{open_for_reading, open_for_writing};
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
-use crate::growing::file::GrowingFile;
-use crate::waits::waiters::Awaited;
+use crate::tasks::task::Guest;
 
-/// No generation's own inode has this bit.
-const LINK_BIT: u64 = 1 << 63;
-
-/// No real attempt has the number 0.
-fn stand_in(tag: u64) -> Attempt {
-    Attempt { key: tag, ..Attempt::default() }
+pub(crate) fn of(call: &Call) -> Option<&Guest> {
+    let process = call.process();
+    process.task.guest.get().filter(|guest| guest.run != process.pid)
 }
 
-/// Comes after the caller has begun a file.
-pub(crate) async fn sign(call: &Call, growing: &GrowingFile) -> Result<()> {
-    let Some(guest) = call.process().task.guest.get() else { return Ok(()) };
-    let join = Request::Shard(growing.id.shard(), ShardOp::Join(growing.id, stand_in(guest.tag)));
-    call.logged(&growing.named.path(), call.fs.node.call(join)).await.map(drop)
+/// Whether `path` is among `open`, which are a process's files as `/proc` shows them.
+fn is_among(call: &Call, path: &Name, open: Vec<PathBuf>) -> bool {
+    let full = call.fs.node.spec().mount.join(OsStr::from_bytes(path));
+    // The kernel adds this once the name has been given another node id.
+    let is_it = |rest: &[u8]| rest.is_empty() || rest == b" (deleted)";
+    let full = full.as_os_str().as_bytes();
+    open.iter().any(|it| it.as_os_str().as_bytes().strip_prefix(full).is_some_and(is_it))
 }
 
-/// Whether the caller's task writes this as a guest of another node.
-pub(crate) fn is_own(call: &Call, generation: &Generation) -> bool {
-    generation.state == State::Growing
-        && generation.author.is_none()
-        && !generation.joiners.is_empty()
-        && call.process().task.step.is_some()
-        && tag::get(call.tid).is_ok_and(|tag| generation.joiners.contains(&stand_in(tag)))
+fn refuse_change(path: &Name) -> Result<()> {
+    let what = "way for a task to change anything through another node's mount; use $WEIR_MOUNT";
+    Err(Why::Unsupported(what).at(path))
 }
 
-/// The link that the caller is to be shown in place of `entry`, if any.
-pub(crate) async fn link_for(call: &Call, place: &Place, entry: &Entry) -> Result<Option<Entry>> {
-    let (node, Some(file)) = (&call.fs.node, entry.file()) else { return Ok(None) };
-    let may_be_own = file.current.author.is_none() && call.process().task.step.is_some();
-    let home = node.cluster().node(file.current.id.home.node());
-    let Some(home) = home.filter(|home| may_be_own && home.mount != node.spec().mount) else {
-        return Ok(None);
-    };
-    if file.current.joiners.is_empty() {
-        call.wait(&place.path, Awaited::Cluster, node.sync(Topic::Dir(place.dir))).await?;
+/// Comes before any change to what is at `path`.
+pub(crate) fn check_write(call: &Call, path: &Name) -> Result<()> {
+    match of(call) {
+        Some(guest) if !is_among(call, path, open_for_writing(guest.run)) => refuse_change(path),
+        _ => Ok(()),
     }
-    let now = call.entry_at(place).await?;
-    if !now
-        .as_ref()
-        .and_then(Entry::file)
-        .is_some_and(|it| it.current.id == file.current.id && is_own(call, &it.current))
-    {
-        return Ok(None);
+}
+
+/// Comes before a name or a committed file changes. A run with `--task` may have been replaced by a
+/// repeat, so it may not do that even to a file that was opened for it.
+pub(crate) fn check_replace(call: &Call, path: &Name) -> Result<()> {
+    match of(call).is_some_and(|guest| guest.has_id) {
+        true => refuse_change(path),
+        false => check_write(call, path),
     }
-    let follows = match syscall::current(call.tid).await {
-        Syscall::Open { flags, .. } if flags & libc::O_NOFOLLOW != 0 => {
-            let what = "way to open this without following a link: its task writes it through another node's mount";
-            return Err(Why::Unsupported(what).at(&place.path));
-        }
-        Syscall::Open { .. } => true,
-        _ => syscall::follows_links(call.tid).await,
+}
+
+/// Comes before the caller opens something that is unfinished, has failed or is incomplete.
+pub(crate) fn check_partial_read(call: &Call, path: &Name) -> Result<()> {
+    let is_handed = |run| {
+        is_among(call, path, open_for_reading(run)) || is_among(call, path, open_for_writing(run))
     };
-    let target = [home.mount.as_os_str().as_bytes(), &place.path].join(&b'/');
-    let kind = Kind::Symlink(target[..].into());
-    Ok(follows.then(|| Entry { inode: entry.inode | LINK_BIT, kind, ..entry.clone() }))
+    if of(call).is_none_or(|guest| is_handed(guest.run)) {
+        return Ok(());
+    }
+    let what = "way for a task to read what is uncommitted or incomplete through another node's mount; \
+        use $WEIR_MOUNT";
+    Err(Why::Unsupported(what).at(path))
 }

@@ -1,10 +1,10 @@
 //! From a name to its entry, or to a placeholder.
 
-use weir_core::{Name, State};
+use weir_core::Name;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, inputs, places, short};
+use crate::calls::caller::{inputs, places, short};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::placeholder;
 use crate::calls::stat::attributes::Attributes;
@@ -47,13 +47,6 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
                 short::check_found(call, &place, Some(&entry)).await?;
                 if call.is_step(|_| true) {
                     inputs::note_way(call, &place, &entry);
-                }
-                let is_growing = entry.file().is_some_and(|it| it.current.state == State::Growing);
-                if is_growing
-                    && call.fs.growing_here(&entry).is_none()
-                    && let Some(link) = Box::pin(guests::link_for(call, &place, &entry)).await?
-                {
-                    return Ok(found::found(call, place, &link, parent_id));
                 }
                 let own_id = found::id_for_follower(call, &place, &entry).await;
                 return Ok(own_id.unwrap_or_else(|| found::found(call, place, &entry, parent_id)));

@@ -7,8 +7,9 @@ use weir_node::awaiting::Place;
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
-use crate::calls::caller::{attempts, retry, sharing};
+use crate::calls::caller::{attempts, guests, retry, sharing};
 use crate::calls::open::opening::{Opened, Opening};
+use crate::calls::open::plan::Plan;
 use crate::calls::open::{new_file, small};
 use crate::calls::write::current_entry::has_ended_here;
 use crate::calls::{older_handles, pages};
@@ -149,6 +150,9 @@ impl Opening<'_> {
             let wanted =
                 u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;
             call.permit(entry.meta.mode, wanted)?;
+            if self.access.will_write() {
+                guests::check_write(call, &path)?;
+            }
             if !self.access.will_write()
                 && !self.in_create
                 && Box::pin(attempts::await_retried(call, &found, &entry)).await?
@@ -164,6 +168,11 @@ impl Opening<'_> {
                 }
                 plan => plan.map_err(|why| why.at(&path))?,
             };
+            let is_whole = matches!(&plan, Some(Plan::Read(it, _))
+                if it.state.sum().is_some() && it.mark(&path).is_none());
+            if !is_whole {
+                guests::check_partial_read(call, &path)?;
+            }
             match plan {
                 Some(plan) if !Box::pin(self.await_first_byte(&plan, &found, rule)).await? => {}
                 Some(plan) => {

@@ -9,9 +9,7 @@ use weir_rules::FileRule;
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
 use crate::calls::caller::short::await_member;
-use crate::calls::caller::{
-    attempts, guests, inputs, missing, restored, retry, sharing, whereabouts,
-};
+use crate::calls::caller::{attempts, inputs, missing, restored, retry, sharing, whereabouts};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{folder_times, other_names, so_far};
@@ -294,7 +292,6 @@ pub(crate) fn polls(call: &Call, unfinished: &Generation, rule: Option<&FileRule
     // Tasks of one step would otherwise wait for each other, and could not write it again.
     call.process().task.step.is_none()
         || is_writing_step(call, unfinished, rule)
-        || guests::is_own(call, unfinished)
         || is_named_in_poll(call, rule)
 }
 
@@ -330,7 +327,6 @@ async fn may_be_tarfile(call: &Call, unfinished: &Generation, rule: Option<&File
     unfinished.state == State::Growing
         && unfinished.shape.declared_bytes.is_none()
         && !is_named_in_poll(call, rule)
-        && !guests::is_own(call, unfinished)
         && weir_process::python::is_unreadable(call.tid).await
 }
 

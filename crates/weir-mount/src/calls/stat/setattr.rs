@@ -6,7 +6,7 @@ use weir_core::{Meta, MetaChange, Outcome, ShardOp};
 use weir_node::wall_ns;
 
 use crate::calls::call::Call;
-use crate::calls::caller::taking;
+use crate::calls::caller::{guests, taking};
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{folder_times, getattr, other_names, queries};
 use crate::calls::write::bytes;
@@ -34,6 +34,7 @@ pub(crate) async fn setattr(
 ) -> Result<Attributes> {
     let inode = call.fs.inodes.get(node_id)?;
     queries::exists(call, node_id).await?;
+    guests::check_write(call, &inode.named().map(|named| named.path()).unwrap_or_default())?;
     let (uid, gid) = call.fs.owner;
     let is_given_away = changes.uid.unwrap_or(uid) != uid || changes.gid.unwrap_or(gid) != gid;
     // root's `tar x` and `cp -p` would otherwise fail on every file.

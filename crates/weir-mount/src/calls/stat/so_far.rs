@@ -7,7 +7,6 @@ use weir_core::{Generation, State};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
-use crate::calls::caller::guests;
 use crate::error::Result;
 use crate::waits::waiters::Awaited;
 
@@ -28,7 +27,7 @@ pub(crate) async fn written_bytes(
         }
         return Ok(Some(here.writer.progress().written_bytes.max(here.writer.start_bytes())));
     }
-    let is_exact = call.process().task.locks.holds(|_| true) || guests::is_own(call, growing);
+    let is_exact = call.process().task.locks.holds(|_| true);
     let in_view = async {
         loop {
             let seen = node.look(place.dir, |view| {

@@ -7,7 +7,7 @@ use weir_node::awaiting::{Source, await_settled};
 use weir_process::{mappings, site};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{inputs, sharing};
+use crate::calls::caller::{guests, inputs, sharing};
 use crate::calls::older_handles;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
@@ -49,6 +49,7 @@ pub(crate) async fn write_handle<'a>(
 
 async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<&'a WriteHandle> {
     let (file, path) = (&handle.file, handle.file.named.path());
+    guests::check_write(call, &path)?;
     // Not under the lock below, which the file's writer needs to open it again.
     while sharing::is_listed_for(call, &file.named)
         && let Some(entry) = call.entry_of(&file.named).await?

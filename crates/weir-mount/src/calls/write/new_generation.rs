@@ -8,7 +8,7 @@ use weir_node::awaiting::Place;
 use weir_tasks::{Start, Terms};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, name_locks, notes, retry, taking, until};
+use crate::calls::caller::{name_locks, notes, retry, taking, until};
 use crate::calls::write::copy::{copy, copy_growing, while_locked};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
@@ -157,7 +157,6 @@ pub(crate) async fn start(
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
     keep_until_adopted(call, hold.growing(), pass);
     let noted = async {
-        guests::sign(call, hold.growing()).await?;
         let mark = merged([mark, call.identity().gaps.mark.lock().clone()]);
         if mark.is_some() {
             let logged = call.logged(path, hold.growing().log_mark(node, mark)).await?;
