@@ -366,7 +366,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [lost-task-takes-its-retrys-success](lost-task-takes-its-retrys-success.md) | `weir run` gave 0 for a lost task, whose files had failed |  |
 | [many-failures-slow-every-start](many-failures-slow-every-start.md) | Thousands of failed tasks stalled the catalog |  |
 | [mark-comes-after-appended-bytes](mark-comes-after-appended-bytes.md) | A stream had a marked task's bytes, and no mark |  |
-| [mark-does-not-pass-between-mounts](mark-does-not-pass-between-mounts.md) **(open)** | A mark does not pass between two mounts that one task uses |  |
+| [mark-does-not-pass-between-mounts](mark-does-not-pass-between-mounts.md) | A mark did not pass between two mounts that one task used |  |
 | [mark-does-not-pass-through-names](mark-does-not-pass-through-names.md) | A mark did not pass through names that one task made for another |  |
 | [mark-misses-a-handed-descriptor](mark-misses-a-handed-descriptor.md) | An incomplete input marked nothing if it came by a descriptor |  |
 | [mark-trails-a-chain-of-streams](mark-trails-a-chain-of-streams.md) **(open)** | A mark can trail the bytes in a chain of streams |  |
@@ -521,4 +521,5 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [wipe-during-founding-asks-the-operator](wipe-during-founding-asks-the-operator.md) | One wiped disk during the first start asked for `--accept-loss` |  |
 | [withdrawal-takes-a-later-link](withdrawal-takes-a-later-link.md) | A link that was made again was withdrawn from the archive |  |
 | [write-during-a-folders-rename-is-overwritten](write-during-a-folders-rename-is-overwritten.md) | A write that came while a rename copied its file was overwritten by that copy |  |
-| [write-through-another-mount-is-lost-with-status-0](write-through-another-mount-is-lost-with-status-0.md) **(open)** | `weir run` gives 0 though a file that it wrote through another node's mount has failed |  |
+| [write-through-another-mount-is-lost-with-status-0](write-through-another-mount-is-lost-with-status-0.md) | `weir run` gave 0 though a file that it wrote through another node's mount had failed |  |
+| [error-on-another-mount-fails-no-output](error-on-another-mount-fails-no-output.md) **(open)** | An error that a task gets on another node's mount fails none of its outputs |  |

@@ -7,4 +7,6 @@
 **Fix.** Such a process carries its task's tag, which leads to its `weir run`. All below that now count as one task, which ends as `weir run` does.
 It still has no step on that mount: it waits for no missing input there, and `weir run` does not wait for those commits. Refusing it would have broken scripts that name one mount.
 
-**Test.** `handles outsiders::a_file_written_through_another_mount_ends_with_its_task`.
+**Since.** Such a write is now [refused](write-through-another-mount-is-lost-with-status-0.md).
+
+**Test.** `handles outsiders::a_task_changes_nothing_through_another_mount`.
