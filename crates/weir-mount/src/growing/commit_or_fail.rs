@@ -19,7 +19,8 @@ impl GrowingFile {
     pub async fn log(self: Arc<Self>, table: Arc<GrowingFiles>, decided: Ending) {
         // An attempt's outputs wait for each other, so they cannot take turns.
         if decided.is_ok() && self.attempt().is_some() {
-            return self.log_now(&table, decided).await;
+            // Unboxed, it would enlarge each of the thousands of ends that wait for their turns.
+            return Box::pin(self.log_now(&table, decided)).await;
         }
         let task = self.first_task();
         let (turns, pace) = match decided {
