@@ -189,6 +189,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [edits-on-full-disk-hang-reads](edits-on-full-disk-hang-reads.md) | Edits in place used up the memory that is kept for reads |  |
 | [full-cluster-never-drains](full-cluster-never-drains.md) | A task that wrote more than fits waited for ever |  |
 | [open-files-outgrow-memory](open-files-outgrow-memory.md) | The documented number of open files did not fit |  |
+| [waiting-commits-outgrow-the-cap](waiting-commits-outgrow-the-cap.md) | Ten thousand waiting commits took a server past its cap |  |
 | [prefetch-of-growing-file-stops-mount](prefetch-of-growing-file-stops-mount.md) | Read-ahead waited for writers | `page-fault-waits-for-read-ahead` |
 | [removed-folders-leak](removed-folders-leak.md) | Each folder that a task made and removed leaked 850 bytes |  |
 | [repairs-fill-one-node](repairs-fill-one-node.md) | Repair filled one node, whose writers then stalled for good |  |
