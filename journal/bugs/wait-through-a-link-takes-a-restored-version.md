@@ -1,0 +1,9 @@
+# `weir wait` takes a restored version if the path goes through a link to a folder
+
+**How it shows.** A clean retry has had Monday's `d/out` restored, and still runs. `dl` is a symbolic link to `d`. `weir wait d/out` waits for the retry, but `weir wait dl/out` gives 0 at once.
+
+**Cause.** [`await_restored`](stat-answers-for-a-restored-version.md) resolves the path without following links, and takes a path that it cannot resolve as having nothing restored. Only a link in the last place is followed afterwards.
+
+**Open.** Give `weir wait` the real path.
+
+**Test.** None yet.
