@@ -9,4 +9,4 @@ A helper that has opened its file by then is awaited. `cat in > >(gzip > out.gz)
 
 **Open.** The run could wait for its processes, or fail if any is left. Have the task `wait` for its helpers, or use a plain pipe.
 
-**Test.** None yet.
+**Test.** `tasks fencing::a_task_does_not_succeed_without_the_output_of_a_late_helper`, which is expected to fail.

@@ -8,4 +8,4 @@ A task on n2 runs `cat st/* > img`, and exits 0. `img` has no mark, and is saved
 
 **Open.** That mount should refuse a file of a short directory too. Make links relative (`ln -sr`), and use `$WEIR_MOUNT`.
 
-**Test.** None yet.
+**Test.** `faults short::a_member_that_is_read_through_another_nodes_mount_is_refused_or_marks_its_reader`, which is expected to fail.

@@ -7,4 +7,4 @@
 
 **Open.** Redirect into the mount of the task's own node, or inside the task.
 
-**Test.** None yet.
+**Test.** `faults short::an_output_that_is_redirected_into_another_nodes_mount_is_refused_or_marked`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Open.** Give `weir wait` the real path.
 
-**Test.** None yet.
+**Test.** `tasks going_back::clean::weir_wait_through_a_link_to_a_folder_answers_for_what_the_retry_leaves`, which is expected to fail.

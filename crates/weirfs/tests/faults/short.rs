@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use weir_testkit::{Cluster, Running, racing_bug, wait_until};
+use weir_testkit::{Cluster, Running, known_bug, racing_bug, wait_until};
 
 use crate::WEIR;
 
@@ -469,4 +469,23 @@ fn a_mark_is_as_fast_as_the_bytes_in_a_chain_of_streams() {
     assert_marked(&cluster, &[&format!("long/{LINKS}")], "2 of 4");
     let mark = mark(&cluster, 0, "flow/part");
     racing_bug("mark-trails-a-chain-of-streams", || assert!(mark.is_some()));
+}
+
+#[test]
+fn a_member_that_is_read_through_another_nodes_mount_is_refused_or_marks_its_reader() {
+    let cluster = imaged();
+    cluster.task(0, "stage", "ln -s $WEIR_MOUNT/cal/1/a staged").succeeds();
+    let is_read = cluster.task(1, "other", "cat staged > made").wait().status.success();
+    let is_unmarked = is_read && mark(&cluster, 1, "made").is_none();
+    known_bug("mark-misses-a-member-on-another-mount", || assert!(!is_unmarked));
+}
+
+#[test]
+fn an_output_that_is_redirected_into_another_nodes_mount_is_refused_or_marked() {
+    let cluster = imaged();
+    let run = format!("{WEIR} run --node {} --step image --", cluster.name(1));
+    let line = format!("{run} sh -c 'cat $WEIR_MOUNT/cal/1/*' > made");
+    let is_made = cluster.shell(0, &line).wait().status.success();
+    let is_unmarked = is_made && mark(&cluster, 0, "made").is_none();
+    known_bug("mark-misses-an-output-on-another-mount", || assert!(!is_unmarked));
 }

@@ -140,3 +140,15 @@ fn the_shell_around_a_task_with_an_id_keeps_its_output() {
     cluster.shell(0, &line).succeeds();
     assert_eq!(cluster.task(2, "r", "grep -hx . log out").succeeds(), "a\nb\nc\n");
 }
+
+#[test]
+fn a_task_does_not_succeed_without_the_output_of_a_late_helper() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let helper = "read -r < $SCRATCH/go; echo late > $WEIR_MOUNT/d/out; : > $SCRATCH/done";
+    let line = format!("mkdir d; mkfifo $SCRATCH/go; bash -c '{helper}' &> /dev/null &");
+    let has_succeeded = named(&cluster, 0, "w", "one", &line).wait().status.success();
+    cluster.shell(0, "echo > $SCRATCH/go").succeeds();
+    wait_until("the helper", || cluster.scratch().join("done").exists());
+    let is_lost = has_succeeded && cluster.task(1, "r", "cat d/out").wait().stdout != "late\n";
+    weir_testkit::known_bug("late-helper-of-a-task-loses-its-output", || assert!(!is_lost));
+}

@@ -408,3 +408,13 @@ fn a_retry_appends_its_standard_output_to_a_new_file() {
         assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "whole\n");
     });
 }
+
+#[test]
+fn weir_wait_through_a_link_to_a_folder_answers_for_what_the_retry_leaves() {
+    let (cluster, retry) = with_restored_input("echo tuesday > out");
+    cluster.shell(2, "ln -s . here").succeeds();
+    let reader = waiting(&cluster, cluster.task(2, "other", "$WEIR wait here/out; cat out"));
+    resumed(retry).succeeds();
+    let read = reader.succeeds();
+    known_bug("wait-through-a-link-takes-a-restored-version", || assert_eq!(read, "tuesday\n"));
+}
