@@ -445,6 +445,10 @@ All 98 lies found a place in each run, and the first two caught them all. In the
 Two excuses that came with the new behaviour were wider than it, and were narrowed. `clean` had excused `EIO` beside any overlapping task, even a later one, and now asks for one that had joined the file and succeeded.
 An append's `ESTALE` now needs another node's write to have begun before it.
 
+The whole check was then run on 645ed868 with the fresh seed 347316: 58 faults and 145,201 tasks. Its only violations were 102 of `dirlock`, each with a task that lacked the library, and all 98 lies were placed and caught.
+Trials by hand of the last rules found four bugs that it does not look for: [a late helper's output](bugs/late-helper-of-a-task-loses-its-output.md), which the bar on a succeeded task's processes brought in, [`weir wait` through a link](bugs/wait-through-a-link-takes-a-restored-version.md),
+and two marks that miss another node's mount ([a member](bugs/mark-misses-a-member-on-another-mount.md), [an output](bugs/mark-misses-an-output-on-another-mount.md)).
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.
@@ -467,7 +471,3 @@ An append's `ESTALE` now needs another node's write to have begun before it.
   which says much less. A test that panics now prints the verdict on its record so far.
 - **That three seconds are enough for deleted files to leave the disk.** A soak failed with 194 MiB still there,
   which was gone later. Emptying takes up to 4 s under load. The soak now waits for every node's spill to be exactly zero.
-
-The whole check was then run on 645ed868 with the fresh seed 347316: 58 faults and 145,201 tasks. Its only violations were 102 of `dirlock`, each with a task that lacked the library, and all 98 lies were placed and caught.
-Trials by hand of the last rules found four bugs that it does not look for: [a late helper's output](bugs/late-helper-of-a-task-loses-its-output.md), which the bar on a succeeded task's processes brought in, [`weir wait` through a link](bugs/wait-through-a-link-takes-a-restored-version.md),
-and two marks that miss another node's mount ([a member](bugs/mark-misses-a-member-on-another-mount.md), [an output](bugs/mark-misses-an-output-on-another-mount.md)).
