@@ -78,10 +78,10 @@ pub use task::*;
 pub use view::DirView;
 
 /// Nodes talk only to nodes with the same number.
-pub const PROTOCOL_VERSION: u32 = 9;
+pub const PROTOCOL_VERSION: u32 = 10;
 
 /// The format of the records in a [`LogWrite`]. Those of every earlier one can still be read.
-pub const LOG_FORMAT: u32 = 9;
+pub const LOG_FORMAT: u32 = 10;
 
 /// See [`Membership::Join`]. From 1 on, resets reach the roster, a task from before one counts for
 /// nothing, and a repeat is known by the files' signatures too. Edition 2 begins by telling those
