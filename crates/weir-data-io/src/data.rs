@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
-use weir_core::{Fate, GenId, Generation, Incarnation, Name, NodeId, Progress, Shape, Sum};
+use weir_core::{Fate, GenId, Generation, Incarnation, Mark, Name, NodeId, Progress, Shape, Sum};
 use weir_data_logic::{Gather, Host, RepairError, Resting};
 use weir_net::{Conn, Net};
 use weir_store::Store;
@@ -14,6 +14,7 @@ use crate::dispatch::Dispatch;
 use crate::files::{Decider, Files};
 use crate::host::Server;
 use crate::link::{Link, Links};
+use crate::marks::Marks;
 use crate::reading::Reading;
 use crate::tasks::Tasks;
 use crate::timers::Timers;
@@ -110,6 +111,15 @@ impl Data {
     /// Says what became of a generation that was opened while it grew.
     pub fn settle(&self, id: GenId, fate: Fate) {
         self.0.update(id, |file, _| file.settle(fate));
+    }
+
+    /// Has `mark` go ahead of the bytes that are sent of a generation from now on.
+    pub fn mark(&self, id: GenId, mark: &Mark) {
+        self.0.mark(id, mark);
+    }
+
+    pub fn marks(&self) -> &Marks {
+        &self.0.marks
     }
 
     /// Starts a generation whose home is this node. `rank` is its step's place in the pipeline.

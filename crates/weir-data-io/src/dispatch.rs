@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, Weak};
 
-use weir_core::GenId;
+use futures_util::future::BoxFuture;
+use weir_core::{GenId, Mark};
 
 use crate::files::Files;
 use crate::link::{Landing, Link, Users};
@@ -18,6 +19,14 @@ impl Users for Dispatch {
             return files.update(id, |file, cx| file.hear(cx, link, message));
         }
         files.tasks.spawn(answer(files.clone(), link.clone(), message));
+    }
+
+    fn marked(&self, id: GenId, mark: Mark) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            let Some(files) = self.0.upgrade() else { return };
+            files.mark(id, &mark);
+            files.marks.announce(id, mark).await;
+        })
     }
 
     fn landing(&self, link: &Arc<Link>, head: &Bytes) -> Option<Landing> {

@@ -14,6 +14,7 @@
 //! | `repaired`, `spread` | Making a repaired copy, and the best of a failed file, as safe as what was lost |
 //! | `remains`, `holders` | Copies that are not whole, and simple calls to other holders |
 //! | `files` | Each generation's decisions under their lock, and carrying them out |
+//! | `marks` | What incomplete files lack, which goes ahead of their bytes |
 //! | `host`, `catalog` | What those decisions can see of the node |
 //! | `link`, `wire` | The connections that files share |
 //! | `timers`, `tasks` | Time and threads |
@@ -29,6 +30,7 @@ mod files;
 mod holders;
 mod host;
 mod link;
+mod marks;
 mod reading;
 mod remains;
 mod repaired;
@@ -43,6 +45,7 @@ mod writer;
 
 pub use catalog::{Catalog, Source};
 pub use data::{Data, Stats, Troubles};
+pub use marks::Marks;
 pub use reading::{Parked, Reading};
 pub use salvage::Survivor;
 pub use weir_data_logic::{Gather, ReadError, RepairError, WriteError};

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use weir_core::{GenId, Sum};
+use weir_core::{GenId, Mark, Sum};
 use weir_data_logic::message::{self, FRAME_BYTES, MAX_FILE_BYTES, Purpose};
 use weir_store::crc;
 
@@ -49,6 +49,8 @@ pub enum Message {
         token: u64,
         id: GenId,
     },
+    /// Comes before each run of an incomplete generation's frames.
+    Marked(GenId, Mark),
 }
 
 /// What a node says of its copy. Only `Absent` proves that it has none.

@@ -144,6 +144,9 @@ impl File {
                 }
                 (Effect::Send(to, message), _) => to.send(&Message::File(id, message)),
                 (Effect::Frames { purpose, offset, bytes }, Some((_, batch))) => {
+                    if let Some(mark) = files.marks.get(id) {
+                        batch.message(&Message::Marked(id, mark));
+                    }
                     batch.frames(id, purpose, offset, bytes);
                 }
                 (Effect::Frames { .. }, None) => unreachable!("only `transmit` gives frames"),
@@ -167,7 +170,10 @@ impl File {
                         .into_iter()
                         .for_each(|to| _ = to.send(outcome));
                 }
-                (Effect::Forget, _) => files.table.forget(id),
+                (Effect::Forget, _) => {
+                    files.marks.forget(id);
+                    files.table.forget(id);
+                }
             }
         }
         rest

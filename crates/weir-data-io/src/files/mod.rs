@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use weir_core::{GenId, Incarnation, Name, Sum};
+use weir_core::{GenId, Incarnation, Mark, Name, Sum};
 use weir_data_logic::{Host, ReadError, RepairError, Resting, Timer};
 
 pub use self::arrivals::Arrival;
@@ -19,6 +19,7 @@ use self::arrivals::Arrivals;
 pub use self::file::{Context, Decider, File, State, deliver};
 use self::table::Table;
 use crate::host::Server;
+use crate::marks::Marks;
 use crate::tasks::Tasks;
 use crate::timers::{Queue, Timers};
 
@@ -36,6 +37,7 @@ pub struct Files {
     pub arrivals: Arrivals,
     /// For remains that may be the best of their generation, another holder that has as much.
     pub matched_by: Mutex<HashMap<GenId, Option<Incarnation>>>,
+    pub marks: Marks,
     table: Table<File>,
     timers: Timers,
 }
@@ -53,6 +55,7 @@ impl Files {
             unreadable,
             arrivals,
             matched_by,
+            marks: Marks::default(),
             table,
             timers,
         }
@@ -73,6 +76,12 @@ impl Files {
 
     pub fn get(self: &Arc<Self>, id: GenId) -> Option<Arc<File>> {
         self.table.get(id, |resting| self.wake(id, resting))
+    }
+
+    /// Has `mark` go ahead of all that this node sends of a generation from now on.
+    pub fn mark(self: &Arc<Self>, id: GenId, mark: &Mark) {
+        // Under the file's lock, so that the two are forgotten together.
+        self.update(id, |_, _| self.marks.add(id, mark));
     }
 
     /// None if it rests.

@@ -110,6 +110,7 @@ impl Link {
                     self.receiving.store(false, Relaxed);
                     turn_bytes += head.len as usize;
                 }
+                Message::Marked(id, mark) => self.links.users.marked(id, mark).await,
                 message => self.dispatch(message),
             }
             if turn_bytes >= TURN_BYTES {
@@ -122,7 +123,7 @@ impl Link {
     fn dispatch(self: &Arc<Self>, message: Message) {
         match message {
             Message::Ping => self.send(&Message::Pong),
-            Message::Pong | Message::Bytes(_) => {}
+            Message::Pong | Message::Bytes(_) | Message::Marked(..) => {}
             Message::File(..)
             | Message::Salvage { .. }
             | Message::PutOnDisk { .. }

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use futures_util::future::BoxFuture;
 use smallvec::SmallVec;
-use weir_core::GenId;
+use weir_core::{GenId, Mark};
 use weir_store::{Blob, Buffer};
 
 use super::{Batch, Link};
@@ -13,6 +14,8 @@ use crate::wire::{Bytes, Message};
 pub trait Users: Send + Sync {
     /// Any message that is not the link's own business.
     fn hear(&self, link: &Arc<Link>, message: Message);
+    /// Ends when the bytes that come behind this mark may be read.
+    fn marked(&self, id: GenId, mark: Mark) -> BoxFuture<'_, ()>;
     /// None if the frame is not wanted.
     fn landing(&self, link: &Arc<Link>, head: &Bytes) -> Option<Landing>;
     /// Has these look again at their links.

@@ -8,6 +8,8 @@ use weir_core::{GenId, Mark};
 #[derive(Default)]
 pub(crate) struct Gaps {
     pub mark: Mutex<Option<Mark>>,
+    /// As much of that as its open outputs, and their followers on this node, are known to have.
+    pub passed_on: Mutex<Option<Mark>>,
     /// The inputs that were growing when it opened them, and may yet be marked. One leaves only after
     /// its last mark has been added.
     pub followed: Mutex<BTreeSet<GenId>>,

@@ -40,6 +40,8 @@ pub(crate) struct GrowingFiles {
     pub(super) last_rested: parking_lot::Mutex<Option<Arc<Growth>>>,
     /// The safe bytes of files that were failed from outside, until those are logged.
     pub(super) unlogged_sizes: DashMap<GenId, u64>,
+    /// The tasks here that have opened a generation which still grows, here or elsewhere.
+    pub(super) followers: DashMap<GenId, Vec<Weak<TaskState>>>,
     pub(super) commits: Pace,
     pub(super) failures: Pace,
 }

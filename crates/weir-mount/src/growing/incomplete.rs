@@ -3,7 +3,12 @@
 //! An output's mark is in the log before its commit is sent. For the sake of a follower that stops before
 //! the end, it is there before a marked task's bytes are too: an open file is marked with its task, and any
 //! other at the task's next write.
+//!
+//! No task gets bytes that were written after a mark until it has that mark, and its open outputs have it in the log.
+//! On the writer's node, the mark is passed on before the write. Any other gets it ahead of the bytes, which wait.
+//! So it is never overtaken, however long a chain of streams is.
 
+use std::collections::HashSet;
 use std::sync::{Arc, Weak};
 
 use futures_util::future::{join_all, try_join_all};
@@ -14,23 +19,61 @@ use weir_node::Node;
 use weir_node::awaiting::Place;
 
 use crate::files::named::NamedFile;
-use crate::growing::file::{GrowingFile, GrowingFiles, Slot};
+use crate::growing::file::{GrowingFile, GrowingFiles};
 use crate::tasks::task::TaskState;
 
 impl GrowingFiles {
+    pub(super) fn listen_for_marks(self: &Arc<Self>) {
+        let files = Arc::downgrade(self);
+        self.node.marks().listen(Box::new(move |id, mark| {
+            let files = files.upgrade();
+            Box::pin(async move {
+                if let Some(files) = files {
+                    files.mark_tasks(files.followers_of(id), &mark).await;
+                }
+            })
+        }));
+    }
+
+    fn followers_of(&self, id: GenId) -> Vec<Arc<TaskState>> {
+        self.followers.get(&id).iter().flat_map(|it| it.iter().filter_map(Weak::upgrade)).collect()
+    }
+
     /// Marks all that `task` commits from now on.
-    pub async fn mark_task(&self, task: &TaskState, mark: &Mark) {
-        if !Mark::add(&mut task.identity.gaps.mark.lock(), mark) {
-            return;
+    pub async fn mark_task(&self, task: &Arc<TaskState>, mark: &Mark) {
+        self.mark_tasks(vec![task.clone()], mark).await;
+    }
+
+    /// Marks `tasks`, their open outputs, the tasks here that follow those, and so on.
+    async fn mark_tasks(&self, mut tasks: Vec<Arc<TaskState>>, mark: &Mark) {
+        let (mut keys, mut ids) = (HashSet::new(), HashSet::new());
+        let (mut marked_tasks, mut marked_files) = (Vec::new(), Vec::new());
+        loop {
+            tasks.retain(|it| {
+                lacks(&it.identity.gaps.passed_on.lock(), mark) && keys.insert(it.key)
+            });
+            if tasks.is_empty() {
+                break;
+            }
+            tasks.iter().for_each(|task| _ = Mark::add(&mut task.identity.gaps.mark.lock(), mark));
+            marked_tasks.append(&mut tasks);
+            let mut open = self.all_awake();
+            open.retain(|file| {
+                file.is_open()
+                    && file.writing_tasks().iter().any(|task| keys.contains(&task.key))
+                    && ids.insert(file.id)
+            });
+            let sent = join_all(open.iter().map(|file| file.send_mark(&self.node, mark))).await;
+            tasks.extend(open.iter().flat_map(|file| self.followers_of(file.id)));
+            // What is refused here is refused at its commit too.
+            marked_files
+                .extend(open.into_iter().zip(sent).filter(|it| it.1.is_ok()).map(|it| it.0));
         }
-        let awake = self.by_id.iter().filter_map(|slot| match &*slot {
-            Slot::Awake(growing) => Some(growing.clone()),
-            Slot::Resting(_) => None,
-        });
-        let mut open = Vec::from_iter(awake);
-        open.retain(|it| it.is_open() && it.writing_tasks().iter().any(|it| it.key == task.key));
-        // What is refused here is refused at its commit too.
-        join_all(open.iter().map(|it| it.log_mark(&self.node, Some(mark.clone())))).await;
+        // Only now, since whoever finds these goes on without waiting.
+        marked_files.iter().for_each(|file| file.note_logged(mark));
+        for task in marked_tasks {
+            Mark::add(&mut task.identity.gaps.passed_on.lock(), mark);
+        }
     }
 
     /// Marks the file that an ending task's standard output goes to, even if it has printed nothing.
@@ -69,14 +112,31 @@ impl GrowingFiles {
             Box::pin(self.mark_task(task, &mark)).await;
         }
         let found = entry.record(id);
-        if let Some(mark) = found.and_then(|it| it.mark(&place.path)) {
+        if found.is_none_or(|it| it.state == State::Growing) {
+            self.start_following(task, &place, id);
+        }
+        // Only now, since a mark that comes with the bytes goes to those who follow by then.
+        let marks = [found.and_then(|it| it.mark(&place.path)), self.node.marks().get(id)];
+        if let Some(mark) = merged(marks) {
             Box::pin(self.mark_task(task, &mark)).await;
         }
-        if found.is_none_or(|it| it.state == State::Growing)
-            && task.identity.gaps.followed.lock().insert(id)
-        {
-            tokio::spawn(self.clone().follow(Arc::downgrade(task), place, id));
+    }
+
+    fn start_following(self: &Arc<Self>, task: &Arc<TaskState>, place: &Place, id: GenId) {
+        let mut followed = task.identity.gaps.followed.lock();
+        if !followed.insert(id) {
+            return;
         }
+        let (files, task, place) = (self.clone(), Arc::downgrade(task), place.clone());
+        files.followers.entry(id).or_default().push(task.clone());
+        tokio::spawn(async move {
+            files.follow(&task, place, id).await;
+            files.followers.remove_if_mut(&id, |_, tasks| {
+                let at = tasks.iter().position(|it| it.ptr_eq(&task));
+                at.inspect(|&at| drop(tasks.swap_remove(at)));
+                tasks.is_empty()
+            });
+        });
     }
 
     /// A file of a short directory marks whoever opens it, since another task may have listed it for them.
@@ -90,7 +150,7 @@ impl GrowingFiles {
     }
 
     /// Takes on a growing input's marks as they come, since the log forgets a file that is deleted.
-    async fn follow(self: Arc<Self>, task: Weak<TaskState>, mut place: Place, id: GenId) {
+    async fn follow(&self, task: &Weak<TaskState>, mut place: Place, id: GenId) {
         let mut known = None;
         loop {
             let news = self.node.wait_for(place.dir, Some(&place.name), |view, _| {
@@ -154,7 +214,7 @@ impl GrowingFile {
     /// The mark that must be logged before `task` writes. Ask once that is among its writers.
     pub fn unlogged_mark(&self, task: &TaskState) -> Option<Mark> {
         let mark = task.identity.gaps.mark.lock().clone();
-        mark.filter(|mark| Mark::add(&mut self.state.borrow().logged_mark.clone(), mark))
+        mark.filter(|mark| lacks(&self.state.borrow().logged_mark, mark))
     }
 
     /// Comes before its commit.
@@ -180,11 +240,27 @@ impl GrowingFile {
 
     pub async fn log_mark(&self, node: &Node, mark: Option<Mark>) -> Result<(), Refusal> {
         let Some(mark) = mark else { return Ok(()) };
-        let op = ShardOp::Incomplete(self.id, mark.clone());
-        Box::pin(node.call(Request::Shard(self.id.shard(), op))).await?;
-        self.state.send_modify(|state| _ = Mark::add(&mut state.logged_mark, &mark));
-        Ok(())
+        let sent = self.send_mark(node, &mark).await;
+        if let Some(table) = self.table.upgrade() {
+            Box::pin(table.mark_tasks(table.followers_of(self.id), &mark)).await;
+        }
+        sent.map(|()| self.note_logged(&mark))
     }
+
+    /// To the log, and ahead of its bytes.
+    async fn send_mark(&self, node: &Node, mark: &Mark) -> Result<(), Refusal> {
+        node.mark_bytes(self.id, mark);
+        let op = ShardOp::Incomplete(self.id, mark.clone());
+        Box::pin(node.call(Request::Shard(self.id.shard(), op))).await.map(drop)
+    }
+
+    fn note_logged(&self, mark: &Mark) {
+        self.state.send_modify(|state| _ = Mark::add(&mut state.logged_mark, mark));
+    }
+}
+
+fn lacks(known: &Option<Mark>, mark: &Mark) -> bool {
+    Mark::add(&mut known.clone(), mark)
 }
 
 fn known_mark(tasks: &[Arc<TaskState>]) -> Option<Mark> {

@@ -61,10 +61,12 @@ impl GrowingFiles {
             resting: 0.into(),
             last_rested: None.into(),
             unlogged_sizes: DashMap::new(),
+            followers: DashMap::new(),
             commits: Pace::new(most_awake(node)),
             failures: Pace::new(most_awake(node)),
         });
         files.follow_catalog();
+        files.listen_for_marks();
         files
     }
 

@@ -3,8 +3,8 @@
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
 
-use weir_core::{DirId, GenId, Generation, State};
-use weir_data_io::{Gather, ReadError, Reading, Source};
+use weir_core::{DirId, GenId, Generation, Mark, State};
+use weir_data_io::{Gather, Marks, ReadError, Reading, Source};
 
 use crate::shell::Tracking;
 use crate::{Node, wall_ns};
@@ -37,6 +37,16 @@ impl Node {
         self.reader(dir, generation, |source| {
             self.0.data.gather(generation.id, generation.shape, source, gather)
         })
+    }
+
+    /// See [`weir_data_io::Data::mark`].
+    pub fn mark_bytes(&self, generation: GenId, mark: &Mark) {
+        self.0.data.mark(generation, mark);
+    }
+
+    /// The marks that have come, or are to go, with files' bytes.
+    pub fn marks(&self) -> &Marks {
+        self.0.data.marks()
     }
 
     fn reader(

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use weir_testkit::{Cluster, Running, known_bug, racing_bug, wait_until};
+use weir_testkit::{Cluster, Running, known_bug, wait_until};
 
 use crate::WEIR;
 
@@ -452,23 +452,32 @@ fn a_mark_passes_through_links_that_another_task_has_staged() {
 
 #[test]
 fn a_mark_is_as_fast_as_the_bytes_in_a_chain_of_streams() {
+    assert_a_chain_marks_its_end(1);
+}
+
+#[test]
+fn a_mark_is_as_fast_as_the_bytes_in_a_chain_of_streams_between_nodes() {
+    assert_a_chain_marks_its_end(3);
+}
+
+/// Its tasks go round that many `nodes`.
+fn assert_a_chain_marks_its_end(nodes: usize) {
     const LINKS: usize = 12;
     let cluster = imaged();
     let first = "exec 3> long/0; echo h >&3; read -r; cat img/1 >&3; read -r";
     let mut first = cluster.task(0, "other", first);
-    let relay =
-        |nth| cluster.task(0, "follow", &format!("dd bs=1 < long/{nth} > long/{}", nth + 1));
-    let relays = Vec::from_iter((0..LINKS).map(relay));
+    let relay = |nth: usize| {
+        cluster.task(nth % nodes, "follow", &format!("dd bs=1 < long/{} > long/{nth}", nth - 1))
+    };
+    let relays = Vec::from_iter((1..=LINKS).map(relay));
     let last = format!("exec < long/{LINKS} 3> flow/part; dd bs=1 count=2; dd bs=1 count=4 >&3");
-    let mut last = cluster.task(0, "follow", &last);
+    let mut last = cluster.task((LINKS + 1) % nodes, "follow", &last);
     last.wait_for_output("h");
     first.send_line("");
     last.succeeds();
     first.send_line("");
     relays.into_iter().chain([first]).for_each(|task| drop(task.succeeds()));
-    assert_marked(&cluster, &[&format!("long/{LINKS}")], "2 of 4");
-    let mark = mark(&cluster, 0, "flow/part");
-    racing_bug("mark-trails-a-chain-of-streams", || assert!(mark.is_some()));
+    assert_marked(&cluster, &[&format!("long/{LINKS}"), "flow/part"], "2 of 4");
 }
 
 #[test]
