@@ -47,7 +47,7 @@ but a follower that stops early needs the mark before the commit, and so does `w
 | Take the mark at end-of-file | Reads end in the kernel, in the library's rings and in the server, and some never reach the end |
 | **Watch the input's entry, and ask the log at each commit if it is still growing** | Chosen. A shard remembers the marks of files that have just been deleted |
 
-One gap is left here, and is [a known issue](bugs/mark-trails-a-chain-of-streams.md): a task that stops early at the end of a chain of streams can commit while the mark is still passing down.
+That left a gap: a task that stopped early at the end of a chain of streams could commit while the mark was still passing down. So a mark now [goes ahead of the bytes](bugs/mark-trails-a-chain-of-streams.md) too.
 
 A first version marked a redirected output through the tasks that had written to it. A test with an empty output showed that such a task is not among them, so a task now marks its standard output as it ends.
 

@@ -370,7 +370,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [mark-does-not-pass-between-mounts](mark-does-not-pass-between-mounts.md) | A mark did not pass between two mounts that one task used |  |
 | [mark-does-not-pass-through-names](mark-does-not-pass-through-names.md) | A mark did not pass through names that one task made for another |  |
 | [mark-misses-a-handed-descriptor](mark-misses-a-handed-descriptor.md) | An incomplete input marked nothing if it came by a descriptor |  |
-| [mark-trails-a-chain-of-streams](mark-trails-a-chain-of-streams.md) **(open)** | A mark can trail the bytes in a chain of streams |  |
+| [mark-trails-a-chain-of-streams](mark-trails-a-chain-of-streams.md) | A mark could trail the bytes in a chain of streams |  |
 | [missing-disks-are-erased-on-return](missing-disks-are-erased-on-return.md) | Disks that were missing at a start were erased when they came back |  |
 | [mkdir-lock-reads-an-old-value](mkdir-lock-reads-an-old-value.md) | Under a `mkdir` or `O_EXCL` lock, a task read an old value |  |
 | [exclusive-create-trusts-a-trailing-view](exclusive-create-trusts-a-trailing-view.md) | Under an `O_EXCL` lock, a task still read an old value |  |
