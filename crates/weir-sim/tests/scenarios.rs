@@ -4,6 +4,8 @@
 mod disks;
 #[path = "scenarios/short.rs"]
 mod short;
+#[path = "scenarios/until.rs"]
+mod until;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

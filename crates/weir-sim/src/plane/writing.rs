@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use weir_core::{
-    Create, DirId, Failure, Fate, GenId, Incarnation, Input, Meta, Name, Over, PROGRESS_EVERY,
-    Progress, Refusal, Shape, ShardOp, Sum,
+    Create, DirId, Failure, Fate, GenId, Incarnation, Input, MadeFrom, Meta, Name, Over,
+    PROGRESS_EVERY, Progress, Refusal, Shape, ShardOp, Sum,
 };
 use weir_data_logic::{Blob as _, Context, File, WriteError};
 
@@ -159,6 +159,18 @@ impl Server {
 
     /// Seals a file, has a second confirm it, and has the commit logged.
     pub async fn commit(&self, id: GenId) -> Result<(), Refusal> {
+        self.commit_made_from(id, Vec::new()).await
+    }
+
+    /// The same for one that is to free these inputs.
+    pub async fn commit_made_from(
+        &self,
+        id: GenId,
+        made_from: Vec<MadeFrom>,
+    ) -> Result<(), Refusal> {
+        if !made_from.is_empty() {
+            self.alter(id.shard(), ShardOp::MadeFrom(id, made_from)).await?;
+        }
         let sum = self.update(id, |file, cx| {
             let sum = file.blob().filter(|_| file.is_growing())?.seal();
             file.seal(cx, sum).ok().map(|()| sum)
