@@ -28,6 +28,7 @@ pub(crate) enum Change {
     /// With none, the task is forgotten.
     Sealed(crate::TaskId, Vec<crate::Sealed>),
     Worked(Arc<str>, bool),
+    Level(crate::Level),
 }
 
 impl Change {

@@ -46,6 +46,8 @@ pub struct Recovered {
     pub copies: Vec<(GenId, Sum)>,
     /// The last that were stored, which is not on that disk.
     pub bookmarks: Bookmarks,
+    /// The last [`Effect::Level`] that was stored.
+    pub level: crate::Level,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -90,6 +92,8 @@ pub enum Input {
     AcceptLoss,
     /// The operator says that this node is gone for good, with all that only it had.
     GiveUp(NodeId),
+    /// Another node's greeting says that the cluster has reached this level.
+    Level(crate::Level),
 }
 
 #[derive(Clone, Debug)]
@@ -105,6 +109,9 @@ pub enum Effect {
         batch: u64,
         writes: Vec<LogWrite>,
     },
+    /// The cluster has reached this level. Send no more to a node that does not speak it, and store it
+    /// before any later write. If this node does not speak it, store nothing, and stop.
+    Level(crate::Level),
     /// Store these apart from the log, in place of the last. Nothing waits for that.
     Bookmarks(Bookmarks),
     Answer {

@@ -9,6 +9,7 @@
 //! | `root` | The root group's state (members, rules, steps, queues) and its leader's duties |
 //! | `shard` | A shard's state (names, commits, holders) and its leader's duties |
 //! | `encoding` | How messages and stored values become bytes, and how their types may grow |
+//! | `level` | Which version of all that a cluster speaks, while its nodes run two releases |
 //! | `entries`, `packed` | How shards and views keep a directory's entries small |
 //! | `racks` | Which nodes may fail together, and so where copies and voters may go |
 //! | `standby` | Heartbeats and leases while the rest is held up, and noticing a limp |
@@ -27,6 +28,7 @@ mod entry;
 mod group;
 mod ids;
 mod io;
+mod level;
 mod likeness;
 mod lost_majority;
 mod made_from;
@@ -57,6 +59,7 @@ pub(crate) use entries::Entries;
 pub use entry::*;
 pub use ids::*;
 pub use io::*;
+pub use level::{Level, Levels};
 pub use likeness::{Digester, Likeness};
 pub use lost_majority::Obstacle;
 pub use made_from::MadeFrom;
@@ -76,12 +79,6 @@ pub use short::{Mark, Quorum, Shortfall};
 pub use standby::{Standby, StandbyEffect};
 pub use task::*;
 pub use view::DirView;
-
-/// Nodes talk only to nodes with the same number.
-pub const PROTOCOL_VERSION: u32 = 10;
-
-/// The format of the records in a [`LogWrite`]. Those of every earlier one can still be read.
-pub const LOG_FORMAT: u32 = 10;
 
 /// See [`Membership::Join`]. From 1 on, resets reach the roster, a task from before one counts for
 /// nothing, and a repeat is known by the files' signatures too. Edition 2 begins by telling those

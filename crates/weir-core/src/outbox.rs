@@ -18,6 +18,8 @@ pub(crate) struct Outbox {
     pub to_self: VecDeque<Body>,
     /// When the core next has something to do by itself.
     pub wake: Duration,
+    /// The highest level that the cluster is known to have reached. Nothing of a higher one may leave.
+    pub level: crate::Level,
     effects: Vec<Effect>,
     writes: Vec<LogWrite>,
     batch: u64,
@@ -35,6 +37,7 @@ impl Outbox {
             rng: fastrand::Rng::with_seed(seed),
             to_self: VecDeque::new(),
             wake: now.steady,
+            level: crate::Level::NONE,
             effects: Vec::new(),
             writes: Vec::new(),
             batch: 1,
@@ -73,7 +76,7 @@ impl Outbox {
         if to == self.me {
             self.to_self.push_back(body);
         } else {
-            self.effects.push(Effect::Send { to, message: Message(body) });
+            self.effects.push(Effect::Send { to, message: Message::from(body) });
         }
     }
 

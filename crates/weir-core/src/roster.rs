@@ -40,6 +40,9 @@ pub struct Roster {
     /// The steps that `weir work` runs.
     #[serde(default, deserialize_with = "crate::added")]
     pub(crate) worked: std::collections::BTreeSet<Arc<str>>,
+    /// The highest level that all members have spoken at one time.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub level: crate::Level,
     /// How far a node's view has come.
     #[serde(skip)]
     pub version: u64,
@@ -63,6 +66,8 @@ pub struct Host {
     pub pid: u32,
     #[serde(default, deserialize_with = "crate::added")]
     pub rack: Option<String>,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub levels: crate::Levels,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -204,6 +209,7 @@ impl Roster {
             Change::Fenced(task, Some(cause)) => _ = self.fenced.insert(*task, cause.clone()),
             Change::Sealed(task, outputs) if outputs.is_empty() => _ = self.sealed.remove(task),
             Change::Sealed(task, outputs) => _ = self.sealed.insert(*task, outputs.clone()),
+            Change::Level(level) => self.level = *level,
             Change::Worked(name, true) => _ = self.worked.insert(name.clone()),
             Change::Worked(name, false) => _ = self.worked.remove(name),
             Change::Entry(..) | Change::Entries(_) | Change::Info(_) | Change::Progress(..) => {}
@@ -214,6 +220,7 @@ impl Roster {
     pub(crate) fn snapshot(&self) -> Vec<Change> {
         let mut changes =
             vec![Change::Founders(self.founders.clone()), Change::Rules(self.rules.clone())];
+        changes.push(Change::Level(self.level));
         changes.extend(self.members.values().cloned().map(Change::Member));
         changes
             .extend(self.seats.iter().map(|(group, nodes)| Change::Seats(*group, nodes.clone())));

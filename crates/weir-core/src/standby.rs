@@ -255,7 +255,7 @@ impl State {
                 if let Body::Lease { incarnation, sent, verdict } = *body {
                     self.answered(now, incarnation, sent, verdict);
                 }
-                let message = Message(*body);
+                let message = Message::from(*body);
                 self.effects.push(StandbyEffect::Tell(Input::Message { from, message }));
             }
             ToStandby::Renew(heartbeat) => {
@@ -341,7 +341,7 @@ impl State {
         if to == self.me {
             self.handle(now, to, message);
         } else {
-            self.effects.push(StandbyEffect::Send { to, message: Message(Body::Standby(message)) });
+            self.effects.push(StandbyEffect::Send { to, message: Body::Standby(message).into() });
         }
     }
 }

@@ -11,10 +11,10 @@ use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
-use weir_core::{NodeId, PROTOCOL_VERSION};
+use weir_core::{Levels, NodeId};
 
 use crate::greeting::{self, Hello};
-use crate::{Cluster, Conn, Lane, Settings, conn, tls};
+use crate::{Cluster, Conn, Lane, Settings, Speech, conn, tls};
 
 /// Time for one lost SYN. Past that the kernel backs off, and a new call gets through sooner.
 const CONNECT_LIMIT: Duration = Duration::from_millis(1900);
@@ -35,6 +35,7 @@ pub(crate) struct Shared {
     pub ticket: String,
     addresses: RwLock<HashMap<NodeId, String>>,
     own_name: u64,
+    speech: Speech,
     names: RwLock<HashMap<NodeId, String>>,
 }
 
@@ -55,6 +56,11 @@ pub enum DialError {
 impl Net {
     /// `me` is None for a command, which may dial only [`Lane::Admin`].
     pub fn new(cluster: &Cluster, me: Option<NodeId>) -> io::Result<Self> {
+        Self::speaking(cluster, me, Levels::SPOKEN)
+    }
+
+    pub fn speaking(cluster: &Cluster, me: Option<NodeId>, levels: Levels) -> io::Result<Self> {
+        let speech = Speech::new(levels);
         let (connector, acceptor) = tls::endpoints(&cluster.secret).map_err(io::Error::other)?;
         let addresses = cluster.nodes.iter().map(|node| (node.id, node.address.clone())).collect();
         let (settings, addresses) = (cluster.settings.clone(), RwLock::new(addresses));
@@ -63,8 +69,17 @@ impl Net {
         let own = me.and_then(|me| cluster.node(me));
         let (own_name, names) =
             (own.map_or(0, |own| greeting::name_digest(&own.name)), RwLock::default());
-        let shared =
-            Shared { me, settings, acceptor, connector, ticket, addresses, own_name, names };
+        let shared = Shared {
+            me,
+            settings,
+            acceptor,
+            connector,
+            ticket,
+            addresses,
+            own_name,
+            speech,
+            names,
+        };
         Ok(Self(Arc::new(shared)))
     }
 
@@ -74,6 +89,10 @@ impl Net {
 
     pub fn settings(&self) -> &Settings {
         &self.0.settings
+    }
+
+    pub fn speech(&self) -> &Speech {
+        &self.0.speech
     }
 
     pub fn address(&self, node: NodeId) -> Option<String> {
@@ -98,10 +117,6 @@ impl Net {
 
     /// Connects and authenticates, or fails within seven seconds.
     pub async fn dial(&self, node: NodeId, lane: Lane) -> Result<Conn, DialError> {
-        self.dial_as(PROTOCOL_VERSION, node, lane).await
-    }
-
-    async fn dial_as(&self, version: u32, node: NodeId, lane: Lane) -> Result<Conn, DialError> {
         let address = self.address(node).ok_or(DialError::Unknown(node))?;
         let tcp = match within(CONNECT_LIMIT, connect(&address)).await {
             Ok(tcp) => tcp,
@@ -123,7 +138,7 @@ impl Net {
         let greet = async {
             let name = ticket.clone().try_into().map_err(io::Error::other)?;
             let tls = connector.connect(name, conn::buffered(tcp)).await?;
-            let conn = greeting::offer(tls.into(), version, hello).await?;
+            let conn = greeting::offer(tls.into(), self.speech(), hello).await?;
             conn.tune(lane, settings.timeout())?;
             Ok(conn)
         };
@@ -184,9 +199,14 @@ mod tests {
         net.learn(NodeId(0), &listener.address().unwrap().to_string());
         tokio::spawn(listener.serve(|_, _, _| panic!("it was let in")));
 
-        let error = net.dial_as(9999, NodeId(0), Lane::Catalog).await.unwrap_err();
-        let wanted = format!("version 9999 and the server version {PROTOCOL_VERSION}");
-        assert!(matches!(error, DialError::Rejected { .. }), "{error}");
-        assert!(error.to_string().contains(&wanted), "{error}");
+        for level in [9, 9999].map(weir_core::Level) {
+            let levels = Levels { oldest: level, newest: level };
+            let caller = Net::speaking(&cluster, Some(NodeId(1)), levels).unwrap();
+            caller.learn(NodeId(0), &net.address(NodeId(0)).unwrap());
+            let error = caller.dial(NodeId(0), Lane::Catalog).await.unwrap_err();
+            let wanted = format!(" {} and the server {}", level.0, Levels::SPOKEN);
+            assert!(matches!(error, DialError::Rejected { .. }), "{error}");
+            assert!(error.to_string().contains(&wanted), "{error}");
+        }
     }
 }

@@ -1,7 +1,8 @@
-//! What the two ends say first, inside TLS: a version, a [`Hello`], and the answer to both.
+//! What the two ends say first, inside TLS: the caller's [`Terms`] and [`Hello`], and then the
+//! server's verdict and terms.
 //!
-//! The version and the answer keep their form in every release, so that any two can tell each
-//! other why they cannot talk.
+//! All keep their form in every release, so that any two can tell each other why they cannot talk.
+//! Before level 10, a caller sent only the first number of its terms, and a server only the verdict.
 
 use std::io::{self, ErrorKind};
 
@@ -9,10 +10,11 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
-use weir_core::{NodeId, PROTOCOL_VERSION};
+use weir_core::{Level, Levels, NodeId};
 
 use crate::frame::{read_body, undecodable};
-use crate::{Conn, Lane, Settings, encode_frame, read_frame};
+use crate::speech::Terms;
+use crate::{Conn, Lane, Net, Settings, Speech, encode_frame, read_frame};
 
 const LIMIT_BYTES: usize = 1024;
 
@@ -40,15 +42,19 @@ type Verdict = Result<(), String>;
 /// The dialler's side.
 pub(crate) async fn offer(
     mut tls: TlsStream<BufReader<TcpStream>>,
-    version: u32,
+    speech: &Speech,
     hello: Hello,
 ) -> io::Result<Conn> {
-    let mut opening = version.to_le_bytes().to_vec();
+    let Terms { levels: Levels { oldest, newest }, reached } = speech.terms();
+    let mut opening = [newest, oldest, reached].map(|level| level.0.to_le_bytes()).concat();
     encode_frame(&mut opening, &hello)?;
     tls.write_all(&opening).await?;
     tls.flush().await?;
-    let verdict: Verdict =
-        postcard::from_bytes(&read_body(&mut tls, LIMIT_BYTES).await?).map_err(undecodable)?;
+    let body = read_body(&mut tls, LIMIT_BYTES).await?;
+    let (verdict, terms): (Verdict, _) = postcard::take_from_bytes(&body).map_err(undecodable)?;
+    if !terms.is_empty() {
+        speech.hear(hello.to, postcard::from_bytes(terms).map_err(undecodable)?);
+    }
     verdict.map_err(|cause| refusal(cause.escape_debug().to_string()))?;
     let mut conn = unwrap_if(hello.plain, tls);
     if hello.plain {
@@ -62,18 +68,26 @@ pub(crate) async fn offer(
 pub(crate) async fn answer(
     mut tls: TlsStream<BufReader<TcpStream>>,
     me: NodeId,
-    settings: &Settings,
-    name_of: impl FnOnce(NodeId) -> Option<String>,
+    net: &Net,
 ) -> io::Result<(Hello, Conn)> {
-    let hello = match tls.read_u32_le().await? {
-        PROTOCOL_VERSION => judge(read_frame(&mut tls, LIMIT_BYTES).await?, me, settings, name_of),
-        version => Err(format!(
-            "the caller speaks protocol version {version} and the server version \
-             {PROTOCOL_VERSION}; run one release of weir everywhere"
+    let speech = net.speech();
+    let hello = match Level(tls.read_u32_le().await?) {
+        newest if newest >= Level::FIRST => {
+            let levels = Levels { oldest: Level(tls.read_u32_le().await?), newest };
+            let caller = Terms { levels, reached: Level(tls.read_u32_le().await?) };
+            let hello: Hello = read_frame(&mut tls, LIMIT_BYTES).await?;
+            hello.from.into_iter().for_each(|node| speech.hear(node, caller));
+            Terms::check(caller, speech.terms(), hello.from.is_some())
+                .and_then(|()| judge(hello, me, net.settings(), |node| net.name(node)))
+        }
+        Level(version) => Err(format!(
+            "the caller speaks protocol version {version} and the server {}; run one release of \
+             weir everywhere",
+            speech.levels
         )),
     };
     let verdict: Verdict = hello.clone().map(drop);
-    let body = postcard::to_stdvec(&verdict).map_err(io::Error::other)?;
+    let body = postcard::to_stdvec(&(verdict, speech.terms())).map_err(io::Error::other)?;
     tls.write_all(&[&(body.len() as u32).to_le_bytes(), &body[..]].concat()).await?;
     tls.flush().await?;
     let hello = hello.map_err(refusal)?;

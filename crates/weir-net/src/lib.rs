@@ -8,6 +8,7 @@ mod greeting;
 mod listen;
 mod mounts;
 mod secret;
+mod speech;
 mod tls;
 pub mod trust;
 
@@ -16,3 +17,4 @@ pub use conn::{Conn, Lane};
 pub use dial::{DialError, Net};
 pub use frame::{encode_frame, read_frame, write_frame};
 pub use listen::Listener;
+pub use speech::Speech;

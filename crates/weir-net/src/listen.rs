@@ -121,8 +121,7 @@ impl Listener {
 
 async fn greet(net: Net, me: NodeId, tcp: TcpStream) -> io::Result<(Hello, Conn)> {
     let tls = net.0.acceptor.accept(conn::buffered(tcp)).await?;
-    let (hello, conn) =
-        greeting::answer(tls.into(), me, net.settings(), |node| net.name(node)).await?;
+    let (hello, conn) = greeting::answer(tls.into(), me, &net).await?;
     conn.tune(hello.lane, net.settings().timeout())?;
     Ok((hello, conn))
 }

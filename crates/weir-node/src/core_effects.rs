@@ -165,6 +165,7 @@ impl Node {
         match effect {
             Effect::Send { to, message } => self.0.links.send(to, &message),
             Effect::Persist { batch, writes } => self.0.log.push(batch, writes),
+            Effect::Level(level) => self.reach(level),
             Effect::Bookmarks(bookmarks) => self.0.bookmarks.write(bookmarks),
             Effect::Settled { generation, fate } => data.settle(generation, fate),
             Effect::Discard(generation) => data.discard(generation),

@@ -13,6 +13,7 @@ mod errands;
 mod fences;
 mod files;
 mod gather;
+mod level;
 mod linger;
 mod links;
 mod locks;

@@ -69,6 +69,7 @@ impl Node {
     pub async fn start(
         cluster: Cluster,
         id: NodeId,
+        levels: weir_core::Levels,
         admin: impl Fn(Self, Conn) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let unknown = || io::Error::other(format!("{:?} has no node {}", cluster.dir, id.0));
@@ -77,7 +78,7 @@ impl Node {
             io::Error::new(cause.kind(), format!("data_dir {:?}: {cause}", spec.data_dir))
         };
         let data_dir = DataDir::occupy(&spec.data_dir).map_err(in_data_dir)?;
-        let net = Net::new(&cluster, Some(id))?;
+        let net = Net::speaking(&cluster, Some(id), levels)?;
         // The runtime's workers may all be waiting for the core, and the standby must be reached.
         let tasks = Tasks::new();
         let (port, listening) = (tasks.on_one_thread("port")?, net.clone());
@@ -92,8 +93,13 @@ impl Node {
             Store::open(&data_dir.spill(), memory_bytes, spill_bytes).map_err(in_data_dir)?;
         store.cap_process();
         let (bookmarks, marked) = BookmarkFile::open(&cluster.dir, owner)?;
-        let disk = Recovered { logs: records.to_logs(), copies: copies.clone(), bookmarks: marked };
-        let core = Core::new(config(&cluster, &spec, catalog_bytes(&net)), disk, clock::now());
+        let disk = Recovered {
+            logs: records.to_logs(),
+            copies: copies.clone(),
+            bookmarks: marked,
+            level: records.level,
+        };
+        let core = Core::new(config(&cluster, &spec, &net), disk, clock::now());
         let shell = Arc::new(Shell::new(core.map_err(io::Error::other)?));
 
         store.set_ranks(ranks(&shell.known.read().roster.rules.pipeline));
@@ -132,6 +138,7 @@ impl Node {
         catalog.spawn(node.clone().drive());
         node.spawn(node.clone().report_progress());
         node.spawn(node.clone().seek_relief());
+        node.spawn(node.clone().follow_greetings());
         Ok(node)
     }
 
@@ -312,20 +319,26 @@ fn catalog_bytes(net: &Net) -> usize {
     ((memory_bytes / 2).min(memory_bytes.saturating_add(spill_bytes) / 4) + (32 << 20)) as usize
 }
 
-fn config(cluster: &Cluster, spec: &NodeSpec, catalog_bytes: usize) -> Config {
+fn config(cluster: &Cluster, spec: &NodeSpec, net: &Net) -> Config {
     let (name, address) = (spec.name.clone(), spec.address.clone());
     let ids: Vec<NodeId> = cluster.nodes.iter().map(|node| node.id).collect();
     let racks = cluster.nodes.iter().map(|node| (node.id, node.rack.as_deref()));
     let racks = weir_core::Racks::new(racks, |id| !ids.contains(&id));
     Config {
         node: spec.id,
-        host: Host { name, address, pid: std::process::id(), rack: spec.rack.clone() },
+        host: Host {
+            name,
+            address,
+            pid: std::process::id(),
+            rack: spec.rack.clone(),
+            levels: net.speech().levels,
+        },
         nodes: racks.founders_first(&ids),
         rules: cluster.rules.as_str().into(),
         rules_date: cluster.rules_date,
         shards: cluster.settings.shards,
         timeout: cluster.settings.timeout(),
-        catalog_bytes,
+        catalog_bytes: catalog_bytes(net),
         seed: random(),
     }
 }

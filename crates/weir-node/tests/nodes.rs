@@ -125,7 +125,9 @@ async fn committed_files_come_back_after_a_full_stop() {
     let cluster = cluster(top.path(), 3, "");
     let nodes = start(&cluster).await;
     write(&nodes[0], DirId::ROOT, "a", b"kept").await;
-    let second = Node::start(cluster.clone(), cluster.nodes[0].id, |_, _| ()).await;
+    let second =
+        Node::start(cluster.clone(), cluster.nodes[0].id, weir_core::Levels::SPOKEN, |_, _| ())
+            .await;
     assert!(second.err().unwrap().to_string().contains("another server"));
     for node in &nodes {
         node.persist_all().await.unwrap();

@@ -19,8 +19,21 @@ use crate::{
 
 /// What one node's core says to another's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Message(pub(crate) Body);
+pub struct Message(pub(crate) Body, pub(crate) crate::Level);
+
+impl Message {
+    /// The level that its sender knew the cluster to have reached.
+    pub fn level(&self) -> crate::Level {
+        self.1
+    }
+}
+
+/// A poll adds the level as the message leaves. The standby's have none, and so may use none.
+impl From<Body> for Message {
+    fn from(body: Body) -> Self {
+        Self(body, crate::Level::NONE)
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {

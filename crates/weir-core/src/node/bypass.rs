@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::message::{Body, Bypass, Gateway, ToLeader, ToView};
 use crate::outbox::Outbox;
-use crate::{Config, Effect, Message, NodeId, Roster};
+use crate::{Config, Effect, NodeId, Roster};
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 
@@ -73,7 +73,7 @@ impl Bypasses {
             _ => peer.silent_since = Some(peer.silent_since.map_or(now, |since| since.min(now))),
         }
         match peer.via {
-            Some((via, _)) => Effect::Send { to: via, message: Message(onward(to, message.0)) },
+            Some((via, _)) => Effect::Send { to: via, message: onward(to, message.0).into() },
             None => Effect::Send { to, message },
         }
     }

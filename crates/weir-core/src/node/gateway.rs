@@ -72,7 +72,7 @@ impl Gateways {
 
     /// Readdresses a message that is about to leave, if it is to go by a gateway.
     pub fn route(&mut self, effect: Effect, out: &Outbox) -> Effect {
-        let Effect::Send { to, message: Message(body) } = effect else { return effect };
+        let Effect::Send { to, message: Message(body, _) } = effect else { return effect };
         let via = match &body {
             Body::Leader(group @ GroupId::Shard(_), message) => {
                 self.way_up(to, *group, message, out.now)
@@ -86,7 +86,7 @@ impl Gateways {
             Some(via) => (via, Body::Gateway(Gateway::To(to, Box::new(body)))),
             None => (to, body),
         };
-        Effect::Send { to, message: Message(body) }
+        Effect::Send { to, message: body.into() }
     }
 
     fn way_up(

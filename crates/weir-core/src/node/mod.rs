@@ -3,6 +3,7 @@
 mod bypass;
 mod gateway;
 mod keeper;
+mod level;
 mod recovery;
 mod restarts;
 mod room;
@@ -66,12 +67,16 @@ pub struct Core {
     /// Whether this incarnation has done all that comes before serving.
     is_ready: bool,
     was_serving: bool,
+    /// The last [`Effect::Level`].
+    told_level: crate::Level,
 }
 
 impl Core {
     /// Fails if the stored records cannot be read, or must not be given up.
     pub fn new(config: Config, disk: Recovered, now: Now) -> Result<Self, String> {
         let mut out = Outbox::new(config.node, config.seed, now);
+        config.host.levels.check_reach(disk.level)?;
+        out.level = disk.level;
         let has_past = !disk.bookmarks.groups.is_empty();
         let logs = || disk.logs.iter().filter(|(_, records)| !records.is_empty());
         let is_blank = logs().next().is_none() && disk.copies.is_empty();
@@ -112,6 +117,7 @@ impl Core {
             roster_seen: 0,
             is_ready: false,
             was_serving: false,
+            told_level: crate::Level::NONE,
             config,
             out,
         })
@@ -243,8 +249,14 @@ impl Core {
 
     pub fn handle(&mut self, now: Now, input: Input) {
         self.set_time(now);
+        if let Input::Message { message, .. } = &input
+            && !self.reach(message.level())
+        {
+            return;
+        }
         let out = &mut self.out;
         match input {
+            Input::Level(level) => _ = self.reach(level),
             Input::Message { from, message } => {
                 self.gateways.heard(from, &message.0, out.now);
                 if let Some((from, body)) = self.bypasses.receive(from, message.0, out)
@@ -302,10 +314,11 @@ impl Core {
         let mut effects = self.out.take();
         // Hundreds of nodes wait for an entry or a push, and only one for a reply.
         effects.sort_by_key(|effect| {
-            matches!(effect, Effect::Send { message: crate::Message(Body::Reply(_)), .. })
+            matches!(effect, Effect::Send { message: crate::Message(Body::Reply(_), _), .. })
         });
         let effects = effects.into_iter().map(|effect| self.gateways.route(effect, &self.out));
-        effects.map(|effect| self.bypasses.route(effect, self.out.now)).collect()
+        let effects = effects.map(|effect| self.bypasses.route(effect, self.out.now)).collect();
+        self.stamp(effects)
     }
 
     fn handover(&self) -> Handover {

@@ -1,6 +1,7 @@
 //! The root group's state: who is a member, the shard map, the rules and the steps.
 
 mod leases;
+mod level;
 mod marks;
 mod node_death;
 mod queues;
@@ -153,6 +154,7 @@ impl Root {
                 self.set_member(Member { standing: Standing::Removed, ..member }, output);
             }
             RootOp::Membership(Membership::Join { node, nonce, after, host, at_ns, edition }) => {
+                host.levels.check_reach(self.roster.level).map_err(Refusal::Invalid)?;
                 if self.steps.edition < 2 && edition >= 2 {
                     self.catch_up(output);
                 }
@@ -311,6 +313,7 @@ impl Root {
         self.lose_workers(&member, output);
         self.steps.lose(&member, &self.roster.rules.pipeline, output.version);
         self.change(Change::Member(member), output);
+        self.raise_level(output);
         let lost = self.roster.fenced.keys().filter(|&&task| !self.steps.is_running(task));
         for task in Vec::from_iter(lost.copied()) {
             self.change(Change::Fenced(task, None), output);
@@ -389,6 +392,7 @@ impl Root {
                 self.change(Change::Seats(GroupId::Shard(shard), nodes), output);
             }
             self.change(Change::Founders(Arc::new(shards)), output);
+            self.raise_level(output);
         }
         Ok(())
     }

@@ -105,15 +105,18 @@ impl Link {
         }
     }
 
-    /// Sends what is queued until the connection that it is on breaks.
-    async fn transmit(&self, mut outlet: Outlet) {
+    /// Sends what is queued until the connection that it is on breaks, or `is_barred`.
+    async fn transmit(&self, mut outlet: Outlet, is_barred: impl Fn() -> bool) {
         let mut sending = Vec::new();
         loop {
             outlet = self.offered.lock().take().unwrap_or(outlet);
             self.queue.lock().swap(&mut sending);
             if !sending.is_empty() {
                 let Outlet { half, .. } = &mut outlet;
-                if half.write_all(&sending).await.is_err() || half.flush().await.is_err() {
+                if is_barred()
+                    || half.write_all(&sending).await.is_err()
+                    || half.flush().await.is_err()
+                {
                     return;
                 }
                 sending.clear();
@@ -234,7 +237,7 @@ impl Links {
             let is_in_doubt = match self.connect(peer, &link).await {
                 Ok(outlet) => {
                     was_rejected = false;
-                    link.transmit(outlet).await;
+                    link.transmit(outlet, || self.net.speech().has_left_behind(peer)).await;
                     if clock::steady() - dialled > LONGEST_PAUSE {
                         failures = 0;
                     }

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{FallocateFlags, fallocate};
-use weir_core::{GroupId, LogWrite};
+use weir_core::{GroupId, Level, Levels, LogWrite};
 
 use super::format::{self, HEADER_BYTES, Owner, Unreadable};
 use super::records::{Records, group_of, record_bytes};
@@ -30,11 +30,14 @@ const FRAME_BYTES: u64 = 1 << 20;
 pub(super) struct Place {
     pub dir: PathBuf,
     pub owner: Owner,
+    /// What its header is to say. It follows the cluster's level, so that the last release can read it.
+    pub level: Level,
 }
 
 pub(super) struct LogFile {
     file: File,
     salt: u64,
+    level: Level,
     end: u64,
     synced_bytes: u64,
     zeroed_bytes: u64,
@@ -54,10 +57,14 @@ impl Place {
             }
             file => file?,
         };
-        format::read(file, self.owner, synced_bytes, |writes| {
+        let found = format::read(file, self.owner, synced_bytes, |writes| {
             records.apply(writes);
             Ok(())
         })?;
+        // Every file that this release writes has that much, whatever its cluster has reached.
+        if found.level > Levels::SPOKEN.oldest {
+            records.level = found.level;
+        }
         Ok(records)
     }
 
@@ -69,10 +76,11 @@ impl Place {
             log.count(&writes);
             Ok(())
         })?;
-        if !found.is_current {
+        if found.level < Level::FIRST {
             return Err(io::Error::other("it has an earlier format"));
         }
-        (log.salt, log.end) = (found.salt, found.end);
+        (log.salt, log.end, log.level) = (found.salt, found.end, found.level);
+        log.raise(self)?;
         log.zeroed_bytes = log.file.metadata()?.len().max(log.end);
         log.file.write_all_at(&vec![0; (log.zeroed_bytes - log.end) as usize], log.end)?;
         log.sync()?;
@@ -117,7 +125,7 @@ impl Place {
             weir_store::private().create(true).truncate(true).open(self.dir.join(DRAFT_NAME))?;
         let salt = crate::random::random();
         let mut draft = LogFile::new(file, salt);
-        let written = (draft.file.write_all_at(&format::header(self.owner, salt), 0))
+        let written = (draft.write_header(self))
             .and_then(|()| fill(&mut draft))
             .and_then(|()| draft.sync())
             .and_then(|()| draft.vouch());
@@ -142,7 +150,7 @@ impl Place {
     }
 
     pub fn new(dir: &Path, owner: Owner) -> Self {
-        Self { dir: dir.into(), owner }
+        Self { dir: dir.into(), owner, level: Levels::SPOKEN.oldest }
     }
 }
 
@@ -150,7 +158,22 @@ impl LogFile {
     fn new(file: File, salt: u64) -> Self {
         let (end, (live_bytes, live_from)) = (HEADER_BYTES, Default::default());
         let (synced_bytes, zeroed_bytes, writes) = (0, 0, 0);
-        Self { file, salt, end, synced_bytes, zeroed_bytes, live_bytes, writes, live_from }
+        let level = Level::NONE;
+        Self { file, salt, level, end, synced_bytes, zeroed_bytes, live_bytes, writes, live_from }
+    }
+
+    fn write_header(&mut self, place: &Place) -> io::Result<()> {
+        self.level = place.level;
+        self.file.write_all_at(&format::header(place.owner, self.salt, place.level), 0)
+    }
+
+    /// Comes before any record of `place`'s level. The header is within one sector, so it changes whole.
+    pub fn raise(&mut self, place: &Place) -> io::Result<()> {
+        if self.level < place.level {
+            self.write_header(place)?;
+            self.sync()?;
+        }
+        Ok(())
     }
 
     pub fn append(&mut self, writes: &[LogWrite]) -> io::Result<()> {

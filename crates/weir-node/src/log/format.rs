@@ -15,13 +15,12 @@
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
-use weir_core::{LOG_FORMAT, LogWrite, NodeId};
+use weir_core::{Level, Levels, LogWrite, NodeId};
 use weir_store::crc;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"weir-log");
-/// This layout's number above that of the core's records.
-const VERSION: u64 = 1 << 32 | LOG_FORMAT as u64;
-const OLDEST_VERSION: u64 = 1 << 32 | 1;
+const VERSION: u64 = version_of(Levels::SPOKEN.newest);
+const OLDEST_VERSION: u64 = version_of(Level(1));
 pub(super) const HEADER_BYTES: u64 = 7 * 8;
 const FRAME_HEAD_BYTES: u64 = 4 * 8;
 
@@ -48,8 +47,8 @@ pub(super) struct Found {
     pub salt: u64,
     /// Where its last whole frame ends.
     pub end: u64,
-    /// Whether it has the format that this release writes.
-    pub is_current: bool,
+    /// No record in it is of a higher one.
+    pub level: Level,
 }
 
 impl From<Unreadable> for io::Error {
@@ -74,8 +73,14 @@ fn words_of<const N: usize>(bytes: &[u8]) -> [u64; N] {
     std::array::from_fn(|index| words.get(index).copied().map_or(0, u64::from_le_bytes))
 }
 
-pub(super) fn header(owner: Owner, salt: u64) -> Vec<u8> {
-    let mut words = vec![MAGIC, VERSION, checksum(&[MAGIC, VERSION])];
+/// This layout's number above that of the core's records.
+const fn version_of(level: Level) -> u64 {
+    1 << 32 | level.0 as u64
+}
+
+pub(super) fn header(owner: Owner, salt: u64, level: Level) -> Vec<u8> {
+    let version = version_of(level);
+    let mut words = vec![MAGIC, version, checksum(&[MAGIC, version])];
     words.extend([owner.cluster, owner.node.0.into(), salt]);
     words.push(checksum(&words));
     bytes_of(&words)
@@ -131,7 +136,7 @@ pub(super) fn read(
     if offset < end && (synced_bytes.is_some() || was_synced(&mut file, salt, offset)?) {
         return Err(Unreadable::Damaged(offset));
     }
-    Ok(Found { salt, end: offset, is_current: version == VERSION })
+    Ok(Found { salt, end: offset, level: Level(version as u32) })
 }
 
 /// Whether a later frame says that the one at `offset` had been synced.
@@ -153,7 +158,7 @@ fn check_header(bytes: &[u8], owner: Owner) -> Result<[u64; 2], Unreadable> {
     } else if !(OLDEST_VERSION..=VERSION).contains(&version) {
         let (found, known) = (name(version), name(VERSION));
         Err(Unreadable::Foreign(format!(
-            "it has format {found}, and this weir reads up to {known}"
+            "it has format {found}, and this weir reads up to {known}; install the release that wrote it"
         )))
     } else if check != checksum(&words[..6]) {
         Err(Unreadable::Damaged(0))

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
-use weir_core::LogWrite;
+use weir_core::{Level, LogWrite};
 
 pub(crate) use self::bookmarks::BookmarkFile;
 pub use self::bookmarks::discard_bookmarks;
@@ -38,6 +38,7 @@ struct Shared {
 
 #[derive(Default)]
 struct Queue {
+    level: Option<Level>,
     writes: Vec<LogWrite>,
     last_batch: Option<u64>,
     /// Dropped once all that was queued before them has been written.
@@ -105,6 +106,12 @@ impl Log {
         self.0.queued.notify_one();
     }
 
+    /// Keeps a release that does not speak `level` from reading what is pushed after this.
+    pub fn raise(&self, level: Level) {
+        self.0.queue.lock().level = Some(level);
+        self.0.queued.notify_one();
+    }
+
     /// Returns once all that was pushed is on disk, or says why it is not.
     pub async fn flush(&self) -> io::Result<()> {
         self.drain(false).await;
@@ -141,6 +148,7 @@ impl Shared {
         loop {
             let is_troubled = self.report(writer.problem());
             let work = self.take(is_troubled.then_some(retry_at));
+            work.level.into_iter().for_each(|level| writer.raise(level));
             if !work.writes.is_empty() {
                 writer.write(work.writes);
             }
@@ -163,7 +171,9 @@ impl Shared {
     /// Waits for work, or until `deadline`.
     fn take(&self, deadline: Option<Instant>) -> Queue {
         let mut queue = self.queue.lock();
-        let is_idle = |queue: &mut Queue| queue.last_batch.is_none() && queue.flushes.is_empty();
+        let is_idle = |queue: &mut Queue| {
+            queue.last_batch.is_none() && queue.level.is_none() && queue.flushes.is_empty()
+        };
         match deadline {
             Some(deadline) => drop(self.queued.wait_while_until(&mut queue, is_idle, deadline)),
             None => self.queued.wait_while(&mut queue, is_idle),

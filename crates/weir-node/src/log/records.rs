@@ -2,29 +2,33 @@
 
 use std::collections::BTreeMap;
 
-use weir_core::{GroupId, LogWrite};
+use weir_core::{GroupId, Level, LogWrite};
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct Records(BTreeMap<GroupId, Vec<Vec<u8>>>);
+pub(crate) struct Records {
+    logs: BTreeMap<GroupId, Vec<Vec<u8>>>,
+    /// The level to which the file has been raised, if it has been.
+    pub level: Level,
+}
 
 impl Records {
     pub fn apply(&mut self, writes: impl IntoIterator<Item = LogWrite>) {
         for write in writes {
             match write {
-                LogWrite::Append(group, record) => self.0.entry(group).or_default().push(record),
-                LogWrite::Replace(group, record) => drop(self.0.insert(group, vec![record])),
-                LogWrite::Erase(group) => drop(self.0.remove(&group)),
+                LogWrite::Append(group, record) => self.logs.entry(group).or_default().push(record),
+                LogWrite::Replace(group, record) => drop(self.logs.insert(group, vec![record])),
+                LogWrite::Erase(group) => drop(self.logs.remove(&group)),
             }
         }
     }
 
     pub fn to_logs(&self) -> Vec<(GroupId, Vec<Vec<u8>>)> {
-        self.0.clone().into_iter().collect()
+        self.logs.clone().into_iter().collect()
     }
 
     /// For each group, the writes that rebuild it.
     pub fn to_writes(&self) -> impl Iterator<Item = Vec<LogWrite>> {
-        self.0.iter().map(|(&group, records)| {
+        self.logs.iter().map(|(&group, records)| {
             records.iter().map(|record| LogWrite::Append(group, record.clone())).collect()
         })
     }

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use weir_core::LogWrite;
+use weir_core::{Level, LogWrite};
 
 use super::Records;
 use super::file::{LogFile, Place};
@@ -41,7 +41,8 @@ struct Compaction {
 
 impl LogWriter {
     /// Starts a new file, which leaves any torn tail behind.
-    pub fn new(place: Place, records: Records) -> Self {
+    pub fn new(mut place: Place, records: Records) -> Self {
+        place.level = place.level.max(records.level);
         let state = match place.draft(&records).and_then(|draft| install(&place, draft)) {
             Ok(state) => state,
             Err(cause) => State::Failed { synced_bytes: None, unsynced: Vec::new(), cause },
@@ -64,6 +65,15 @@ impl LogWriter {
              disk has room or is mended",
             weir_store::shown(&self.place.dir)
         ))
+    }
+
+    pub fn raise(&mut self, level: Level) {
+        self.place.level = self.place.level.max(level);
+        if let State::Sound(file) = &mut self.state
+            && let Err(cause) = file.raise(&self.place)
+        {
+            self.state = State::failed(file, Vec::new(), cause);
+        }
     }
 
     pub fn write(&mut self, writes: Vec<LogWrite>) {
@@ -125,7 +135,7 @@ impl LogWriter {
     fn compact(&mut self) -> io::Result<()> {
         let State::Sound(file) = &self.state else { return Ok(()) };
         if let Some(compaction) = self.compaction.take_if(|it| it.draft.is_finished()) {
-            self.state = install(&self.place, compaction.finish()?)?;
+            self.state = install(&self.place, compaction.finish(&self.place)?)?;
         } else if self.compaction.is_none()
             && file.is_bloated()
             && Instant::now() >= self.compact_after
@@ -160,9 +170,10 @@ fn install(place: &Place, draft: LogFile) -> io::Result<State> {
 }
 
 impl Compaction {
-    fn finish(self) -> io::Result<LogFile> {
+    fn finish(self, place: &Place) -> io::Result<LogFile> {
         let mut draft =
             self.draft.join().map_err(|_| io::Error::other("compaction panicked"))??;
+        draft.raise(place)?;
         draft.append(&self.since)?;
         draft.sync()?;
         Ok(draft)

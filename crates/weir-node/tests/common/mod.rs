@@ -34,7 +34,9 @@ pub fn cluster(dir: &Path, nodes: u16, rules: &str) -> Cluster {
 /// Returns once every node serves and knows of all the others.
 pub async fn start(cluster: &Cluster) -> Vec<Node> {
     join_all(cluster.nodes.iter().map(async |spec| {
-        let node = Node::start(cluster.clone(), spec.id, |_, _| ()).await.unwrap();
+        let node = Node::start(cluster.clone(), spec.id, weir_core::Levels::SPOKEN, |_, _| ())
+            .await
+            .unwrap();
         node.serving().await;
         let is_whole = |(): &()| node.roster(|all| all.staying().count()) == cluster.nodes.len();
         node.roster_changes().wait_for(is_whole).await.unwrap();

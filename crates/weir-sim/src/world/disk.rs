@@ -9,6 +9,7 @@ use weir_core::{GroupId, LogWrite};
 #[derive(Clone, Default)]
 pub struct Disk {
     pub logs: BTreeMap<GroupId, Vec<Vec<u8>>>,
+    pub level: weir_core::Level,
     unsynced: VecDeque<(u64, Vec<LogWrite>)>,
     busy_until: Duration,
 }

@@ -44,6 +44,8 @@ pub struct Machine {
     /// The longest that a sync takes.
     pub sync_limit: Duration,
     pub rack: Option<String>,
+    /// Those of the release that is installed. It may change only while no server runs.
+    pub levels: weir_core::Levels,
     pub wall_offset_ns: i64,
     steady_offset: Duration,
     drift_ppm: i64,
@@ -96,6 +98,7 @@ impl Machine {
             is_full: false,
             sync_limit: ms(2),
             rack: None,
+            levels: weir_core::Levels::SPOKEN,
             wall_offset_ns: rng.i64(..1 << 60),
             steady_offset: if rng.bool() { ms(rng.u64(..1 << 32)) } else { Duration::ZERO },
             drift_ppm: rng.i64(-DRIFT_PPM..=DRIFT_PPM),
@@ -177,6 +180,7 @@ impl World {
             host: Host {
                 name: format!("n{}", node.0),
                 rack: self.machine(node).rack.clone(),
+                levels: self.machine(node).levels,
                 ..Host::default()
             },
             nodes: self.founders_first(),
@@ -192,6 +196,7 @@ impl World {
             logs: machine.disk.logs.clone().into_iter().collect(),
             copies: machine.copies.iter().filter_map(|(&id, &sum)| Some((id, sum?))).collect(),
             bookmarks: machine.bookmarks.clone(),
+            level: machine.disk.level,
         };
         let core = match Core::new(config, disk, now) {
             Ok(core) => core,

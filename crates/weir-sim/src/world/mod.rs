@@ -2,6 +2,7 @@
 
 mod disk;
 mod duties;
+mod levels;
 mod machine;
 mod network;
 mod program;
@@ -316,6 +317,7 @@ impl World {
                 let at = self.machine_mut(pid.node).disk.write(batch, writes, now + latency);
                 self.schedule(at, Some(pid), Event::Synced);
             }
+            Effect::Level(level) => self.reach_level(pid, level),
             Effect::Bookmarks(bookmarks) => self.machine_mut(pid.node).bookmarks = bookmarks,
             Effect::Answer { request, answer } => {
                 match self.process_mut(pid)?.answers.get_mut(&request) {

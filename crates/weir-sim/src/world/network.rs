@@ -105,6 +105,9 @@ impl World {
             cost = self.cost_of(from.node, to, bytes);
         }
         let Some(receiver) = self.pid(to) else { return self.dial_later(from, to) };
+        if self.is_left_behind(from, receiver, &message) {
+            return;
+        }
         if self.network.cuts.contains(&(from.node, to)) {
             if weather.keeps_cut_messages {
                 self.network.held.push((from, receiver, message));

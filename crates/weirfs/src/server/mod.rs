@@ -145,7 +145,7 @@ async fn serve(
         |other: &&NodeSpec| folder::host_in(&other.address) == folder::host_in(&spec.address);
     let shares_parent =
         cluster.nodes.iter().filter(is_on_this_host).any(|other| is_beside(&other.mount));
-    let node = Node::start(cluster, spec.id, on_command).await?;
+    let node = Node::start(cluster, spec.id, options.levels()?, on_command).await?;
     tokio::spawn(crate::sentence::note_joins(node.clone()));
     let mount_options =
         || weir_mount::Options { allow_other: options.allow_other, ..Default::default() };
@@ -183,7 +183,9 @@ async fn serve(
         spec.name,
         spec.address
     );
+    let mut is_in_step = Ok(());
     tokio::select! {
+        cause = server.node.left_behind() => is_in_step = Err(anyhow::anyhow!(cause)),
         _ = terminate.recv(), if !is_kept => {}
         _ = interrupt.recv(), if !is_kept => {}
         _ = hangup.recv(), if !is_kept => {}
@@ -193,7 +195,7 @@ async fn serve(
     let stopped = server.stop(false).await;
     // Programs may still hold files open. The end of the process is what gives them their errors.
     std::mem::forget(server);
-    stopped
+    stopped.and(is_in_step)
 }
 
 impl Server {

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use weir_core::{Level, Levels};
 
 use super::logs::Format;
 use crate::{private, text};
@@ -36,6 +37,11 @@ pub struct Options {
     /// Let the host's other users into the mount. Only its owner can start tasks
     #[arg(long)]
     pub allow_other: bool,
+    // Off by default, since a cluster that is held gets nothing of a newer level. It keeps a way back
+    // to the last release. Give it while a new release is on trial. See journal/levels.md.
+    /// Speak no higher level of the protocol, so that the last release can still be put back
+    #[arg(long, value_name = "N", env = "WEIR_MAX_LEVEL", value_parser = parse_level)]
+    pub max_level: Option<Level>,
 }
 
 impl Options {
@@ -52,7 +58,12 @@ impl Options {
             log_format: self.log_format.or(remembered.log_format),
             log_bytes: self.log_bytes.or(remembered.log_bytes),
             allow_other: self.allow_other || remembered.allow_other,
+            max_level: self.max_level.or(remembered.max_level),
         })
+    }
+
+    pub fn levels(&self) -> Result<Levels> {
+        self.max_level.map_or(Ok(Levels::SPOKEN), Levels::up_to).map_err(anyhow::Error::msg)
     }
 
     pub fn remember(&self, dir: &Path) -> Result<()> {
@@ -62,6 +73,11 @@ impl Options {
         }
         private::write(&dir.join(FILE_NAME), &toml::to_string(&merged)?)
     }
+}
+
+fn parse_level(text: &str) -> Result<Level> {
+    let level = Level(text.parse()?);
+    Levels::up_to(level).map(|_| level).map_err(anyhow::Error::msg)
 }
 
 fn parse_metrics(text: &str) -> Result<SocketAddr> {

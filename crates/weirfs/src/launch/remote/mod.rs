@@ -206,7 +206,7 @@ pub fn forget(dir: &Path) -> Result<()> {
 }
 
 fn release() -> String {
-    format!("{} (protocol {})", env!("CARGO_PKG_VERSION"), weir_core::PROTOCOL_VERSION)
+    format!("{} ({})", env!("CARGO_PKG_VERSION"), weir_core::Levels::SPOKEN)
 }
 
 impl Order {

@@ -1,0 +1,39 @@
+//! Keeps the core, the connections and the log at one level.
+
+use weir_core::{Input, Level};
+
+use crate::Node;
+
+impl Node {
+    /// Says why, once the cluster is known to be past this node's levels. It can then only stop.
+    pub async fn left_behind(&self) -> String {
+        let speech = self.net().speech();
+        let mut reached = speech.reached();
+        loop {
+            if let Err(cause) = speech.levels.check_reach(*reached.borrow_and_update()) {
+                return cause;
+            }
+            // The sender is in `self`, so this cannot fail.
+            let _ = reached.changed().await;
+        }
+    }
+
+    /// Carries out [`weir_core::Effect::Level`].
+    pub(crate) fn reach(&self, level: Level) {
+        let speech = self.net().speech();
+        speech.reach(level);
+        if level <= speech.levels.newest {
+            tracing::info!("the cluster is at {level}");
+            self.0.log.raise(level);
+        }
+    }
+
+    /// Tells the core what greetings have shown.
+    pub(crate) async fn follow_greetings(self) {
+        let mut reached = self.net().speech().reached();
+        reached.mark_changed();
+        while reached.changed().await.is_ok() {
+            self.0.shell.input_later(Input::Level(*reached.borrow_and_update()));
+        }
+    }
+}
