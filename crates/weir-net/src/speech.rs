@@ -18,6 +18,7 @@ pub(crate) struct Terms {
 pub struct Speech {
     pub levels: Levels,
     reached: watch::Sender<Level>,
+    heard: watch::Sender<Level>,
     /// The newest level of each node, as of its last greeting.
     peers: RwLock<HashMap<NodeId, Level>>,
 }
@@ -44,25 +45,38 @@ impl Terms {
 
 impl Speech {
     pub(crate) fn new(levels: Levels) -> Self {
-        Self { levels, reached: Default::default(), peers: Default::default() }
+        Self {
+            levels,
+            reached: Default::default(),
+            heard: Default::default(),
+            peers: Default::default(),
+        }
     }
 
     pub(crate) fn terms(&self) -> Terms {
-        Terms { levels: self.levels, reached: *self.reached.borrow() }
+        Terms { levels: self.levels, reached: self.levels.newest.min(*self.reached.borrow()) }
     }
 
     /// Takes in a node's greeting, also one that is refused.
     pub(crate) fn hear(&self, peer: NodeId, terms: Terms) {
         self.peers.write().insert(peer, terms.levels.newest);
-        self.reach(terms.reached);
+        self.heard.send_if_modified(|last| {
+            std::mem::replace(last, terms.reached) != terms.reached
+                || terms.reached > self.levels.newest
+        });
     }
 
     /// Turns away whoever does not speak `level`, from now on.
     pub fn reach(&self, level: Level) {
-        self.reached.send_if_modified(|known| std::mem::replace(known, level.max(*known)) < level);
+        self.reached.send_replace(level);
     }
 
-    /// The cluster's level, by [`Self::reach`] and by other nodes' greetings.
+    /// The cluster's level, by the last greeting from another node.
+    pub fn heard(&self) -> watch::Receiver<Level> {
+        self.heard.subscribe()
+    }
+
+    /// The cluster's level, by [`Self::reach`].
     pub fn reached(&self) -> watch::Receiver<Level> {
         self.reached.subscribe()
     }

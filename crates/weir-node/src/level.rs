@@ -30,10 +30,10 @@ impl Node {
 
     /// Tells the core what greetings have shown.
     pub(crate) async fn follow_greetings(self) {
-        let mut reached = self.net().speech().reached();
-        reached.mark_changed();
-        while reached.changed().await.is_ok() {
-            self.0.shell.input_later(Input::Level(*reached.borrow_and_update()));
+        let mut heard = self.net().speech().heard();
+        heard.mark_changed();
+        while heard.changed().await.is_ok() {
+            self.0.shell.input_later(Input::Level(*heard.borrow_and_update()));
         }
     }
 }

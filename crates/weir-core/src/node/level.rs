@@ -12,8 +12,13 @@ impl Core {
 
     /// False if this node does not speak the cluster's level, and so must take nothing in.
     pub(super) fn reach(&mut self, level: Level) -> bool {
+        let newest = self.config.host.levels.newest;
+        // No cluster rises past a member, so whoever says so is mistaken.
+        if level > newest && self.out.now < self.membership.lease_until {
+            return false;
+        }
         self.out.level = self.out.level.max(level);
-        self.out.level <= self.config.host.levels.newest
+        self.out.level <= newest
     }
 
     /// The last step of a poll. What its own seat has applied may be ahead of its view.

@@ -73,7 +73,7 @@ async fn a_crash_is_noticed_though_the_dying_server_takes_one_more_call() {
 #[tokio::test]
 async fn an_answer_goes_back_on_the_callers_connection() {
     let mut rig = rig().await;
-    write_frame(&mut rig.conn, &BTreeMap::from([("Genesis", "Founded")])).await.unwrap();
+    write_frame(&mut rig.conn, &(BTreeMap::from([("Genesis", "Founded")]), 0)).await.unwrap();
     let Some(Input::Message { from: PEER, message }) = rig.inputs.recv().await else { panic!() };
     rig.links.send(PEER, &message);
     read_frame::<Message>(&mut rig.conn, 100).await.unwrap();

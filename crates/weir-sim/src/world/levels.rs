@@ -12,9 +12,6 @@ impl World {
             machine.disk.level = level;
             return;
         }
-        if self.serving_as(pid.node).is_some() {
-            self.ledger.broken("levels", format!("{level} has left the member {pid:?} behind"));
-        }
         self.later(Some(pid), Default::default(), move |world| world.stop(pid.node, Stop::Clean));
     }
 
@@ -22,7 +19,9 @@ impl World {
     pub(super) fn is_left_behind(&mut self, from: Pid, to: Pid, message: &Message) -> bool {
         let (reached, newest) =
             (self.machine(from.node).disk.level, self.machine(to.node).levels.newest);
-        if reached > newest && self.network.is_open(from.node, to.node) {
+        if reached > newest && self.serving_as(to.node).is_some() {
+            self.ledger.broken("levels", format!("{reached} has left the member {to:?} behind"));
+        } else if reached > newest && self.network.is_open(from.node, to.node) {
             self.schedule(self.now, Some(to), Event::Input(Input::Level(reached)));
         } else if reached <= newest && message.level() > newest {
             self.ledger.broken("levels", format!("{to:?} speaks {newest}, and got {message:?}"));

@@ -158,7 +158,10 @@ impl Server {
     }
 
     async fn ready(&self) -> Result<()> {
-        self.node.serving().await;
+        tokio::select! {
+            () = self.node.serving() => {}
+            cause = self.node.left_behind() => anyhow::bail!(cause),
+        }
         self.check_mount().await
     }
 
