@@ -80,3 +80,41 @@ fn crowded_creates_are_as_exact_as_any() {
     cluster.task(0, "w", "mkdir -p d sets/a; touch sets/a/1.dat sets/a/2.dat").succeeds();
     on_two_mounts(&cluster, code);
 }
+
+#[test]
+fn a_create_in_a_crowd_gets_the_answer_that_it_would_alone() {
+    let cluster = start();
+    let code = r#"
+        import ctypes, itertools, resource
+        libc, CREATE = ctypes.CDLL(None), os.O_CREAT | os.O_WRONLY
+        libc.fopen.restype, libc.fclose.argtypes = ctypes.c_void_p, [ctypes.c_void_p]
+        os.mkdir("d"), os.mkdir("d/sub"), os.symlink("target", "d/link"), os.umask(0o027)
+        with open("d/old", "w") as old: old.write("old")
+        numbers = itertools.count()
+        def crowded(call):
+            for _ in range(3):
+                other = threading.Thread(target=lambda: open(f"d/{next(numbers)}", "w").close())
+                other.start(), other.join()
+            return errno_of(call)
+        def without_descriptors():
+            limit = resource.prlimit(0, resource.RLIMIT_NOFILE)
+            resource.prlimit(0, resource.RLIMIT_NOFILE, (0, limit[1]))
+            try: os.open("d/never", CREATE)
+            finally: resource.prlimit(0, resource.RLIMIT_NOFILE, limit)
+        print(*map(crowded, [
+            lambda: os.open("d/plain", CREATE, 0o775),
+            lambda: os.open(os.path.abspath("d/read-only"), os.O_CREAT | os.O_RDWR | os.O_TRUNC, 0o444),
+            lambda: libc.fclose(libc.fopen(b"d/stdio", b"w")),
+            lambda: os.open("d/link", CREATE, 0o600),
+            lambda: os.open("d/old", CREATE),
+            lambda: os.open("d/sub", CREATE),
+            lambda: os.open("d/slash/", CREATE),
+            lambda: os.open("d/none/new", CREATE),
+            lambda: os.open("d/old", CREATE | os.O_EXCL),
+            without_descriptors]))
+        print(errno_of(lambda: os.open("d/never", os.O_WRONLY)), os.path.exists("d/slash"), open("d/old").read())
+        print(*("%o" % os.stat(f"d/{name}").st_mode for name in ["plain", "read-only", "stdio", "target"]))"#;
+    let expected = "None None None None None EISDIR EISDIR ENOENT EEXIST EMFILE\n\
+        ENOENT False old\n100750 100440 100640 100600\n";
+    assert_eq!(cluster.task(0, "w", &python(code)).succeeds(), expected);
+}
