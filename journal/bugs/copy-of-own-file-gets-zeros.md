@@ -9,12 +9,17 @@ Of 200 copies of a file that the same task was writing, 28 to 100 had zeros.
 That leaves a copier that has taken the page, and is held up for a whole write before it reads the size. So the library cuts the count of `sendfile` and `splice` to the size that the kernel has before the call,
 as the kernel itself does for `copy_file_range`.
 
-**Test.** `handles sizes::sendfile_beside_its_tasks_writes_gives_no_zeros`, and for what is left, `…_without_the_library`.
+A `read` through a read-only handle that is older than the task's first write passes through the cache too. Its count cannot be cut, since the library cannot tell it from a streaming handle, whose size means nothing.
+So the library notes the kernel's size and the offset first. If the size has changed by the end of the call, and there are zeros beyond the old one, it reads that part again. That is exact: `filemap_read` takes its pages and then the size,
+and a page that is taken after the size has risen has no padding below it. It costs one `statx` for each read that goes to the kernel, on any descriptor, and an `lseek` on the mount's.
+
+**Test.** `weir-preload padding::`, which plays the kernel's part. `handles sizes::sendfile_beside_its_tasks_writes_gives_no_zeros`, and for what is left, `…_without_the_library`.
 
 A `stat` beside the write [opened a wide window](stat-beside-a-write-uncovers-zeros.md), which is closed.
 
 **Open.** Zeros need all of these: a task reads through the page cache a file that it is making longer; the reader has taken the padded last page; and it loses its core, in the few instructions before it reads the size,
-until that page has been dropped and the size raised. Reads pass through the cache in `sendfile` and `splice` without the library, and through a read-only handle that is older than the task's first write, with it too.
+until that page has been dropped and the size raised. Reads pass through the cache in `sendfile` and `splice` without the library, and through a read-only handle that is older than the task's first write.
+With the library, that leaves `preadv`, asynchronous reads, and reads that race each other for one descriptor's offset.
 
 That window is known from reading the kernel, and has not been seen: a copier at idle priority that shared one core with its writer and server made 2.7 million
 copies beside 13,000 writes, and got no zeros. That kernel ran with `preempt=none`, so only one that preempts itself, or a host that stops a virtual core, is likely to open it.

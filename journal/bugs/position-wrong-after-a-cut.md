@@ -26,4 +26,7 @@ and its append got `EIO` once that file had been removed (`idle-appender-gets-an
 Two more ways were reasoned about, and not built. `EINTR`, once the kernel has been told the size, is retried by Go and Python, but C's stdio gives up, so a shell's racing `>>` would lose lines.
 An answer of 0 bytes is retried by stdio, but is an error to Go, and a silent loss to a program that does not look.
 
+Raising only the idle appender's size, with a stored byte, and leaving its handle where it is, was reasoned about too. `fuse_direct_write_iter` takes the position from the size under a lock that belongs to one node id, so appends under two ids would still race.
+The answer to the handle's next `fstat` would lower the size again. And an `a+` handle can be mapped, so it could read another task's byte, or zeros, past its own end. No cure is left that is exact.
+
 **Cost.** Without the library, appends that race between nodes can get `ESTALE` as well as `EBUSY`. One more system call for each seek on a descriptor with no ring, and a request if it appends to a file in the mount. A cut beside an appender starts `/bin/sh`.

@@ -12,6 +12,7 @@ mod folders;
 mod guarded;
 mod kernel;
 mod originals;
+mod padding;
 mod polls;
 mod sizes;
 mod slots;

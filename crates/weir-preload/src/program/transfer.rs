@@ -11,6 +11,7 @@ use core::sync::atomic::Ordering::{Relaxed, SeqCst};
 use super::claims;
 use super::kernel::{self, Part};
 use super::originals::original::pread;
+use super::padding::Start;
 use super::slots::{self, Stream};
 use crate::ring::Ring;
 use crate::sys;
@@ -66,7 +67,8 @@ impl Transfer {
             });
             match outcome {
                 Some(Outcome::Done(len)) => return len as isize,
-                Some(Outcome::Passed) => return ask_kernel(),
+                // SAFETY: passed on to the caller.
+                Some(Outcome::Passed) => return unsafe { self.pass_on(ask_kernel) },
                 Some(Outcome::Early(end)) => match self.await_writer(end) {
                     ..0 => return -1,
                     0 => break slots::close_ring(self.stream.fd),
@@ -78,12 +80,25 @@ impl Transfer {
         // SAFETY: passed on to the caller.
         let finish = |(offset, len)| unsafe { self.finish_claimed(offset, len) };
         let finished = finished.or_else(|| claimed.map(finish));
-        let result = finished.unwrap_or_else(ask_kernel);
+        // SAFETY: passed on to the caller.
+        let result = finished.unwrap_or_else(|| unsafe { self.pass_on(ask_kernel) });
         if result > 0 {
             let end = self.offset.map(|offset| offset as u64 + result as u64);
             self.stream.count(result as usize, end);
         }
         result
+    }
+
+    unsafe fn pass_on(self, ask_kernel: impl FnOnce() -> isize) -> isize {
+        let device = super::device().filter(|_| !self.stream.writes);
+        let start = device.and_then(|device| Start::of(device, self.stream.fd, self.offset));
+        match (ask_kernel(), start) {
+            // SAFETY: the kernel has just filled in that much.
+            (len @ 1.., Some(start)) => unsafe {
+                start.mend(len as usize, self.pieces(start.sure_bytes()..len as usize))
+            },
+            (result, _) => result,
+        }
     }
 
     /// Reads the byte before `end` through the mount, which leaves the ring open for that. So the whole
