@@ -2,6 +2,8 @@
 
 #[path = "scenarios/disks.rs"]
 mod disks;
+#[path = "scenarios/levels.rs"]
+mod levels;
 #[path = "scenarios/short.rs"]
 mod short;
 #[path = "scenarios/until.rs"]

@@ -245,7 +245,7 @@ async fn check_peers(findings: &mut Findings, client: &Client) {
                 false,
                 &what,
                 &format!("runs weir {}", text::safe(&vitals.version)),
-                "install one release everywhere",
+                "finish the upgrade, and install one release everywhere",
             ),
             Err(error) if Client::is_down(error) => findings.advise(
                 false,

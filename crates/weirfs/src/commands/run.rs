@@ -16,6 +16,7 @@ use weir_net::{Cluster, NodeSpec};
 use weir_process::remnants;
 
 use crate::last_word;
+use crate::task::opening::Opening;
 use crate::task::supervise::{Attendant, Signals, Supervised, supervise};
 use crate::task::{
     Begin, Begun, Ended, Ending, Notice, Passed, Report, SOCKET_NAME, SocketPath, WillRead, launch,
@@ -141,6 +142,9 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     let begun: Result<Begun, String> =
         server.ask(&Begin { step: args.step.clone(), launch, will_read })?;
     let begun = begun.map_err(|refusal| anyhow!(refusal))?;
+    if begun.rings != weir_preload::ring::LEND && !args.no_preload {
+        eprintln!("weir: node {} runs another release, so small calls will be slower", node.name);
+    }
     if begun.is_late {
         let step = text::safe(&args.step);
         eprintln!("weir: step {step} has already succeeded; `weir reset` starts another night");
@@ -308,8 +312,10 @@ impl<'n> Server<'n> {
     }
 
     fn ask<T: DeserializeOwned>(&mut self, message: &impl Serialize) -> Result<T> {
-        self.send(message)?;
-        self.answer(None)
+        self.send(&Opening::new(message))?;
+        self.answer(None).map_err(|error| {
+            anyhow!("{error:#}; `weir status` shows whether it is down, or of an earlier release")
+        })
     }
 
     /// Gives the report, and the signal that asked it to stop meanwhile. The server then fails the task

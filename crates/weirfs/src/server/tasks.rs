@@ -58,7 +58,12 @@ pub(super) async fn serve(server: Arc<Server>, listener: UnixListener) {
 }
 
 async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
-    match receive(&mut socket).await? {
+    let levels = server.node.net().speech().levels;
+    let first = match crate::task::opening::read(&next_line(&mut socket).await?, levels) {
+        Ok(first) => first,
+        Err(refusal) => return send(&mut socket, &Err::<(), _>(refusal)).await,
+    };
+    match first {
         FirstLine::Begin(begin) => {
             server.running_tasks.fetch_add(1, Ordering::SeqCst);
             let ended = attend_run(server, socket, begin).await;
@@ -95,7 +100,12 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
     let run = async {
         let is_late = task.started.step == StepState::Succeeded;
         let attempt = task.started.attempt.number;
-        let begun = Begun { similar_step: similar_step(server, &step), is_late, attempt };
+        let begun = Begun {
+            similar_step: similar_step(server, &step),
+            is_late,
+            attempt,
+            rings: weir_preload::ring::LEND,
+        };
         send(&mut socket, &Ok::<_, String>(begun)).await?;
         let mut long_waits = LongWaits::of(key);
         let Ended { ending, reaped, has_left_input } = loop {
@@ -212,9 +222,13 @@ fn report(report: TaskReport) -> Report {
 }
 
 async fn receive<T: DeserializeOwned>(socket: &mut Socket) -> io::Result<T> {
+    Ok(serde_json::from_slice(&next_line(socket).await?)?)
+}
+
+async fn next_line(socket: &mut Socket) -> io::Result<Vec<u8>> {
     let mut line = Vec::new();
     socket.take(LINE_BYTES).read_until(b'\n', &mut line).await?;
-    Ok(serde_json::from_slice(&line)?)
+    Ok(line)
 }
 
 async fn send(socket: &mut Socket, message: &(impl Serialize + Sync)) -> io::Result<()> {

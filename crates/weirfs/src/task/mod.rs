@@ -2,6 +2,7 @@
 //! socket in the node's `data_dir`. The connection lasts as long as the task.
 
 pub mod launch;
+pub mod opening;
 mod output;
 pub mod preload;
 pub mod setting;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub const SOCKET_NAME: &str = "control.sock";
 
+/// It comes inside an [`opening::Opening`].
 #[derive(Deserialize)]
 #[serde(untagged)]
 pub enum FirstLine {
@@ -48,6 +50,8 @@ pub struct Begun {
     pub is_late: bool,
     /// The task's [`weir_core::Attempt::number`].
     pub attempt: u64,
+    /// The server's [`weir_preload::ring::LEND`], which names the layout of its rings.
+    pub rings: u32,
 }
 
 #[derive(Deserialize)]

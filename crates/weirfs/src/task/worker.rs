@@ -23,6 +23,8 @@ pub enum ToWorker {
     Ping,
     /// The last line, unless the server stops. An error says why it cannot go on.
     Ended(Result<Verdict, String>),
+    /// The refusal of its [`Opening`](super::opening::Opening).
+    Err(String),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 mod circles;
 mod folders;
 mod hosts;
+mod levels;
 mod looking;
 mod lost_nodes;
 mod members;

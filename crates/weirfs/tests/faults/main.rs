@@ -16,6 +16,7 @@ mod remnants;
 mod short;
 mod silence;
 mod strangers;
+mod upgrades;
 
 use std::time::Duration;
 

@@ -22,6 +22,7 @@ use weir_rules::Pattern;
 
 use self::command::Command;
 use super::run;
+use crate::task::opening::Opening;
 use crate::task::supervise::{TERMINATING, is_ignored};
 use crate::task::worker::{Enlist, FromWorker, ToWorker};
 use crate::task::{setting, to_line};
@@ -90,7 +91,7 @@ impl Worker<'_> {
         let heeded = Vec::from_iter(TERMINATING.into_iter().filter(|&it| !is_ignored(it)));
         let signals = heeded.iter().map(|&it| signal(SignalKind::from_raw(it)));
         let mut signals = signals.collect::<std::io::Result<Vec<_>>>()?;
-        let (mut next, mut ended) = (Some(to_line(&self.enlist)?), None);
+        let (mut next, mut ended) = (Some(to_line(&Opening::new(&self.enlist))?), None);
         while ended.is_none() || !self.runs.is_empty() {
             if let Some(line) = next.take() {
                 // A server that has gone shows in what is read.
@@ -126,6 +127,7 @@ impl Worker<'_> {
                             text::safe(&self.enlist.each),
                             text::safe(&self.enlist.step)
                         ),
+                        ToWorker::Err(refusal) => ended = Some(Err(anyhow!(refusal))),
                         ToWorker::Lost => self.signal_all(Signal::KILL),
                         ToWorker::Ping => next = Some(to_line(&FromWorker::Pong)?),
                         ToWorker::Ended(verdict) => {
