@@ -16,6 +16,7 @@ use weir_net::{Cluster, NodeSpec};
 use weir_process::remnants;
 
 use crate::last_word;
+use crate::task::helpers::{Daemons, Helpers};
 use crate::task::opening::Opening;
 use crate::task::supervise::{Attendant, Signals, Supervised, supervise};
 use crate::task::{
@@ -67,6 +68,8 @@ pub struct Args {
     /// in a Slurm job, and otherwise 0]
     #[arg(long, value_name = "TIME", env = "WEIR_STOP_GRACE", value_parser = folder::parse_time)]
     stop_grace: Option<Duration>,
+    #[command(flatten)]
+    daemons: Daemons,
     /// The node to run on, where this host has several [default: the first that runs]
     #[arg(long, value_name = "NAME", env = "WEIR_NODE")]
     node: Option<String>,
@@ -167,7 +170,8 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     preload::arrange(&mut command, &cluster, Some(node).filter(|_| !args.no_preload));
     let in_slurm = std::env::var_os("SLURM_JOB_ID").map(|_| SLURM_GRACE);
     let grace = args.stop_grace.or(in_slurm).unwrap_or_default();
-    let (mut ending, reaped, signals) = match supervise(command, &mut server) {
+    let helpers = Helpers::new(args.daemons);
+    let (mut ending, reaped, signals) = match supervise(command, helpers, &mut server) {
         Ok((Supervised { command: Ending::Exited(0), interrupted_by, reaped }, signals)) => {
             let signal = interrupted_by.or_else(|| signals.await_stop(None, grace));
             (signal.map_or(Ending::Exited(0), Ending::Signalled), reaped, Some(signals))

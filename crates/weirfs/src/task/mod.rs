@@ -1,6 +1,7 @@
 //! What `weir run` and its node's server say to each other, one JSON line at a time, over a Unix
 //! socket in the node's `data_dir`. The connection lasts as long as the task.
 
+pub mod helpers;
 pub mod launch;
 pub mod opening;
 mod output;

@@ -35,9 +35,7 @@ pub fn sharing(path: &Path) -> Sharing {
     let caller = parent(top);
     // A caller that closes the file has started all who share it, so they are looked for second.
     let is_callers = has_it(caller);
-    let children = fs::read_to_string(of(caller, &format!("task/{caller}/children")));
-    let children = children.unwrap_or_default();
-    let mut children = children.split(' ').filter_map(|child| child.parse().ok());
+    let mut children = super::helpers::children(caller).into_iter().flatten();
     let has_peers = children.any(|child| child != top && is_file(of(child, "fd/1")));
     match (is_callers, has_peers) {
         (false, false) => Sharing::Nobody,

@@ -16,6 +16,7 @@ use rustix::process::{
     WaitOptions, getpid, getppid, set_child_subreaper, set_parent_process_death_signal, wait,
 };
 
+use super::helpers::Helpers;
 use super::{Ending, Passed};
 
 /// Signals that ask a program to stop. A task that was passed one has failed.
@@ -72,9 +73,11 @@ pub trait Attendant: AsFd {
     fn hear(&mut self) -> bool;
 }
 
-/// Starts `command` and returns when it has ended. The process must have only one thread.
+/// Starts `command` and returns when it has failed, or when it and its `helpers` have ended. The process
+/// must have only one thread.
 pub fn supervise(
     mut command: Command,
+    helpers: Helpers,
     server: &mut impl Attendant,
 ) -> io::Result<(Supervised, Signals)> {
     set_child_subreaper(Some(getpid()))?;
@@ -98,26 +101,42 @@ pub fn supervise(
     // SAFETY: `prepare` makes three system calls, and neither allocates nor locks.
     let child = unsafe { command.pre_exec(prepare) }.spawn();
     let supervised =
-        child.and_then(|child| relay(&signals, Pid::from_raw(child.id() as i32), server));
+        child.and_then(|child| relay(&signals, Pid::from_raw(child.id() as i32), helpers, server));
     if supervised.is_err() {
         inherited.thread_set_mask()?;
     }
     Ok((supervised?, Signals(signals)))
 }
 
-fn relay(signals: &SignalFd, child: Pid, server: &mut impl Attendant) -> io::Result<Supervised> {
-    let (mut interrupted_by, mut reaped) = (None, VecDeque::new());
-    let mut is_attended = true;
+fn relay(
+    signals: &SignalFd,
+    child: Pid,
+    helpers: Helpers,
+    server: &mut impl Attendant,
+) -> io::Result<Supervised> {
+    let mut family =
+        Family { child, helpers, ending: None, has_children: true, reaped: VecDeque::new() };
+    let (mut interrupted_by, mut is_attended) = (None, true);
     loop {
-        if is_attended {
-            let mut watched = [signals.as_fd(), server.as_fd()]
-                .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
-            rustix::io::retry_on_intr(|| poll(&mut watched, None))?;
-            let [has_signal, has_word] = watched.map(|it| !it.revents().is_empty());
-            is_attended = !has_word || server.hear();
-            if !has_signal {
-                continue;
+        let mut patience = None;
+        if let Some(command) = family.ending {
+            let may_succeed =
+                command == Ending::Exited(0) && interrupted_by.is_none() && is_attended;
+            if may_succeed && family.has_children {
+                patience = family.helpers.remain().and_then(|time| time.try_into().ok());
             }
+            if patience.is_none() {
+                return Ok(Supervised { command, interrupted_by, reaped: family.reaped.into() });
+            }
+        }
+        let mut watched =
+            [signals.as_fd(), server.as_fd()].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        let heeded = 1 + usize::from(is_attended);
+        rustix::io::retry_on_intr(|| poll(&mut watched[..heeded], patience.as_ref()))?;
+        let [has_signal, has_word] = watched.map(|it| !it.revents().is_empty());
+        is_attended &= !has_word || server.hear();
+        if !has_signal {
+            continue;
         }
         let info = match signals.read_signal() {
             Ok(Some(info)) => info,
@@ -126,15 +145,14 @@ fn relay(signals: &SignalFd, child: Pid, server: &mut impl Attendant) -> io::Res
         };
         let signal = info.ssi_signo as i32;
         if signal == libc::SIGCHLD {
-            match reap(child, &mut reaped) {
-                Some(command) => {
-                    return Ok(Supervised { command, interrupted_by, reaped: reaped.into() });
-                }
-                None => continue,
-            }
+            family.reap();
+            continue;
         }
         if TERMINATING.contains(&signal) && !is_ignored(signal) {
             interrupted_by.get_or_insert(signal);
+        }
+        if family.ending.is_some() {
+            continue;
         }
         // A terminal's keys signal the whole foreground group, so the command has those already.
         let from_keys =
@@ -148,20 +166,33 @@ fn relay(signals: &SignalFd, child: Pid, server: &mut impl Attendant) -> io::Res
     }
 }
 
-/// Collects every descendant that has ended, and says how `child` did if it is among them.
-fn reap(child: Pid, reaped: &mut VecDeque<(u32, i32)>) -> Option<Ending> {
-    let mut ending = None;
-    while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
-        reaped.truncate(REAPED_REMEMBERED - 1);
-        reaped.push_front((pid.as_raw_pid().cast_unsigned(), status.as_raw()));
-        if pid.as_raw_pid() == child.as_raw() {
-            ending = status
-                .exit_status()
-                .map(Ending::Exited)
-                .or(status.terminating_signal().map(Ending::Signalled));
-        }
+/// The command, and this process's other children.
+struct Family {
+    child: Pid,
+    helpers: Helpers,
+    /// The command's, once it has been collected.
+    ending: Option<Ending>,
+    has_children: bool,
+    reaped: VecDeque<(u32, i32)>,
+}
+
+impl Family {
+    /// Collects every child that has ended.
+    fn reap(&mut self) {
+        self.has_children = loop {
+            let (pid, status) = match wait(WaitOptions::NOHANG) {
+                Ok(Some((pid, status))) => (pid.as_raw_pid(), status),
+                other => break other.is_ok(),
+            };
+            self.helpers.collected(pid.cast_unsigned());
+            self.reaped.truncate(REAPED_REMEMBERED - 1);
+            self.reaped.push_front((pid.cast_unsigned(), status.as_raw()));
+            if pid == self.child.as_raw() && self.ending.is_none() {
+                let signalled = status.terminating_signal().map(Ending::Signalled);
+                self.ending = status.exit_status().map(Ending::Exited).or(signalled);
+            }
+        };
     }
-    ending
 }
 
 /// Whether whoever started this process, such as `nohup`, wanted `signal` to do nothing.

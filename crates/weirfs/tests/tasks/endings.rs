@@ -50,7 +50,8 @@ fn weir_run_waits_for_a_file_that_its_command_left_open() {
 #[test]
 fn weir_run_fails_if_the_last_close_never_comes() {
     let cluster = Cluster::start(WEIR, RULES);
-    cluster.task(0, "w", "exec 3> a.out; echo one >&3; sleep 100 &").fails_with("left a.out open");
+    let line = "exec 3> a.out; echo one >&3; sleep 100 &";
+    cluster.spawn(run(&cluster, 0, "w", &["--daemon=sleep"], line)).fails_with("left a.out open");
 }
 
 #[test]

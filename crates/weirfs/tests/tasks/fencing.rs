@@ -92,6 +92,10 @@ fn a_clean_retry_outwaits_a_paused_attempt_and_finds_nothing_of_it() {
     assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "whole\n");
 }
 
+fn with_daemon(cluster: &Cluster, line: &str) -> Running {
+    cluster.spawn(run(cluster, 0, "w", &["--task=same", "--daemon=bash"], line))
+}
+
 #[test]
 fn a_daemon_of_an_attempt_that_succeeded_does_not_overwrite_its_repeat() {
     let cluster = Cluster::start(WEIR, RULES);
@@ -105,7 +109,7 @@ fn a_daemon_of_an_attempt_that_succeeded_does_not_overwrite_its_repeat() {
             "echo old > out; mkfifo {at}.go; setsid bash -c '{daemon}' &> /dev/null &
             until test -e {at}.up; do sleep 0.01; done"
         );
-        named(&cluster, 0, "w", "same", &line).succeeds();
+        with_daemon(&cluster, &line).succeeds();
         named(&cluster, 1, "w", "same", "echo new > out").succeeds();
         cluster.shell(0, &format!("echo > {at}.go")).succeeds();
         wait_until("the daemon", || cluster.scratch().join(format!("{nth}.done")).exists());
@@ -122,7 +126,7 @@ fn a_daemons_open_file_does_not_spoil_its_repeats() {
     let line = format!(
         "setsid bash -c '{daemon}' &> /dev/null & until test -e $SCRATCH/up; do sleep 0.01; done"
     );
-    let first = named(&cluster, 0, "w", "same", &line).wait();
+    let first = with_daemon(&cluster, &line).wait();
     let repeat = named(&cluster, 0, "w", "same", "echo new > d/out").wait();
     cluster.shell(0, "echo > $SCRATCH/go").succeeds();
     wait_until("the daemon", || cluster.scratch().join("done").exists());
@@ -139,16 +143,4 @@ fn the_shell_around_a_task_with_an_id_keeps_its_output() {
         format!("{{ {run} a -- echo a; {run} b -- echo b; }} &> log; {run} c -- echo c > out");
     cluster.shell(0, &line).succeeds();
     assert_eq!(cluster.task(2, "r", "grep -hx . log out").succeeds(), "a\nb\nc\n");
-}
-
-#[test]
-fn a_task_does_not_succeed_without_the_output_of_a_late_helper() {
-    let cluster = Cluster::start(WEIR, RULES);
-    let helper = "read -r < $SCRATCH/go; echo late > $WEIR_MOUNT/d/out; : > $SCRATCH/done";
-    let line = format!("mkdir d; mkfifo $SCRATCH/go; bash -c '{helper}' &> /dev/null &");
-    let has_succeeded = named(&cluster, 0, "w", "one", &line).wait().status.success();
-    cluster.shell(0, "echo > $SCRATCH/go").succeeds();
-    wait_until("the helper", || cluster.scratch().join("done").exists());
-    let is_lost = has_succeeded && cluster.task(1, "r", "cat d/out").wait().stdout != "late\n";
-    weir_testkit::known_bug("late-helper-of-a-task-loses-its-output", || assert!(!is_lost));
 }

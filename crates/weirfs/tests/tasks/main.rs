@@ -7,6 +7,7 @@ mod firing;
 mod folder_times;
 mod freeing;
 mod going_back;
+mod helpers;
 mod repeats;
 mod retries;
 mod stale;

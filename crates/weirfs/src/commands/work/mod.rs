@@ -22,6 +22,7 @@ use weir_rules::Pattern;
 
 use self::command::Command;
 use super::run;
+use crate::task::helpers::Daemons;
 use crate::task::opening::Opening;
 use crate::task::supervise::{TERMINATING, is_ignored};
 use crate::task::worker::{Enlist, FromWorker, ToWorker};
@@ -39,6 +40,8 @@ pub struct Args {
     /// How many tasks this worker runs at once
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=4096))]
     slots: u32,
+    #[command(flatten)]
+    daemons: Daemons,
     /// The node to run on, where this host has several [default: the first that runs]
     #[arg(long, value_name = "NAME", env = "WEIR_NODE")]
     node: Option<String>,
@@ -55,6 +58,7 @@ struct Worker<'c> {
     program: PathBuf,
     enlist: Enlist,
     command: Command,
+    daemons: Daemons,
     /// The `weir run` of each claim, until it has been collected.
     pids: BTreeMap<u64, Pid>,
     /// Each gives its claim's number, and whether it exited 0.
@@ -75,7 +79,8 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     let enlist = Enlist { step: args.step, each, slots: args.slots };
     let program = std::env::current_exe()?;
     let (pids, runs) = Default::default();
-    let worker = Worker { cluster: &cluster, node, program, enlist, command, pids, runs };
+    let daemons = args.daemons;
+    let worker = Worker { cluster: &cluster, node, program, enlist, command, daemons, pids, runs };
     // The tasks die with the thread that started them, so there is only this one.
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -152,6 +157,7 @@ impl Worker<'_> {
             flag("--node=", self.node.name.as_bytes()),
             flag("--cluster=", self.cluster.dir.as_os_str().as_bytes()),
         ]);
+        run.args(self.daemons.names.iter().map(|name| flag("--daemon=", name.as_bytes())));
         run.arg("--").args(self.command.fill(&self.node.mount, path)).stdin(Stdio::null());
         let worker = getpid();
         let prepare = move || {
