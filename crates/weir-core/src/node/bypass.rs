@@ -189,6 +189,13 @@ impl Bypasses {
     }
 }
 
+impl crate::Message {
+    /// Whether its sender takes a link for cut, and is not only trying another way.
+    pub fn is_detour(&self) -> bool {
+        matches!(&self.0, Body::Bypass(Bypass::To(_, body)) if !matches!(**body, Body::Bypass(_)))
+    }
+}
+
 /// It comes whether or not its sender hears anything.
 fn is_push(body: &Body) -> bool {
     matches!(body, Body::View(_, ToView::Update { .. } | ToView::Patience(_)))

@@ -24,6 +24,11 @@ impl Core {
         self.rolls.obstacles().chain(of_seats).collect()
     }
 
+    /// The highest term that a leader of the group has claimed to this node.
+    pub fn term(&self, group: GroupId) -> u64 {
+        self.client.routes.term(group)
+    }
+
     /// Whether nothing here shows that there has ever been a catalog.
     pub fn is_blank(&self) -> bool {
         self.founding.is_blank()

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use clap::Parser;
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
-use weir_core::Config;
+use weir_core::{Config, Level, Levels};
 use weir_sim::Violation;
 use weir_sim::measure::death::{self, Aftermath, Mishap};
+use weir_sim::measure::storm::{self, Storm};
 use weir_sim::measure::{ROUND_TRIP, directory, scans, size};
 use weir_sim::{ms, world::Cost};
 
@@ -65,6 +66,18 @@ enum Command {
         #[arg(long, default_value_t = 400_000)]
         files: usize,
     },
+    /// Eight tasks on every node end at once, and eight more start
+    Storm {
+        #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u16).range(3..))]
+        nodes: u16,
+        /// In place of that, so many tasks come each second for ten seconds
+        #[arg(long)]
+        flood: Option<u32>,
+        #[arg(long, default_value_t = Levels::SPOKEN.newest.0, value_parser = clap::value_parser!(u32).range(10..))]
+        level: u32,
+        #[command(flatten)]
+        cost: CostArgs,
+    },
     /// Heap bytes for each file in the catalog
     Footprint {
         #[arg(long, default_value_t = 400_000, value_parser = clap::value_parser!(u32).range(10_000..))]
@@ -110,6 +123,11 @@ fn main() -> Result<(), Violation> {
         Command::Night { nodes, shards, files } => {
             let shards = shards.unwrap_or(Config::default_shards(nodes.into()));
             size::night(0, nodes, shards, files).map(print)
+        }
+        Command::Storm { nodes, flood, level, cost } => {
+            let storm = flood.map_or(Storm::Turnover(8), |rate| Storm::Flood(rate, ms(10_000)));
+            let levels = Levels { newest: Level(level), ..Levels::SPOKEN };
+            storm::measure((0, nodes, cost.into()), levels, storm).map(print)
         }
         Command::Footprint { files } => size::footprint(files as usize, heap_bytes).map(print),
     }

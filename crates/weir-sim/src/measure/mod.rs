@@ -5,6 +5,7 @@ pub mod death;
 pub mod directory;
 pub mod scans;
 pub mod size;
+pub mod storm;
 
 use std::cell::Cell;
 use std::rc::Rc;

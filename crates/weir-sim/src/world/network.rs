@@ -40,6 +40,8 @@ pub struct Network {
     pub weather: Weather,
     pub traffic: FxHashMap<NodeId, Traffic>,
     pub garbler: Garbler,
+    /// How many messages have been sent round a link.
+    pub detours: u64,
     /// Senders and the receivers that they cannot reach.
     cuts: BTreeSet<(NodeId, NodeId)>,
     held: Vec<(Pid, Pid, Message)>,
@@ -63,6 +65,7 @@ impl Network {
             weather,
             traffic: FxHashMap::default(),
             garbler: Garbler::default(),
+            detours: 0,
             cuts: BTreeSet::new(),
             held: Vec::new(),
             links: FxHashMap::default(),
@@ -97,6 +100,7 @@ impl World {
         if usize::from(to.0) >= self.machines.len() {
             return;
         }
+        self.network.detours += u64::from(message.is_detour());
         if weather.encodes {
             let Some((decoded, bytes)) = self.through_bytes(from.node, to, message) else {
                 return self.reset_link(to, from.node);
