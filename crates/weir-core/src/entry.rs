@@ -155,6 +155,29 @@ pub struct Generation {
     /// The clean retry for which it has come back in place of a failed rewrite.
     #[serde(default, deserialize_with = "crate::added")]
     pub restored_for: Option<Box<Attempt>>,
+    /// Its copy in the overflow. A committed one then has no holders.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub stowed: Option<Box<Stowed>>,
+}
+
+/// A generation's file in the overflow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stowed {
+    /// The number of the folder that it is in.
+    pub folder: u32,
+    /// Who wrote it. With the next, which is random, no two files ever have one name.
+    pub by: Incarnation,
+    pub number: u64,
+    pub bytes: u64,
+    /// Of two copies of a failed generation, the one with the greater holds what a later `fsync` covered.
+    pub recency: u64,
+}
+
+impl Stowed {
+    /// The better of two copies has the greater.
+    pub fn worth(&self) -> (u64, u64) {
+        (self.recency, self.bytes)
+    }
 }
 
 /// A change of a committed file's or a folder's modification time, which its task's retry is not shown.
@@ -418,6 +441,7 @@ impl Generation {
             incomplete: None,
             is_left_out: false,
             restored_for: None,
+            stowed: None,
             made_from: Vec::new(),
             has_moved: false,
             touch: None,
@@ -479,9 +503,14 @@ impl Generation {
         matches!(self.author, Some(Author::Remains(_) | Author::CopiedRemains))
     }
 
-    /// Whether it was committed and no live node holds it.
+    /// Whether it was committed and has no copy.
     pub fn is_lost(&self) -> bool {
-        matches!(self.state, State::Committed(_)) && self.holders.is_empty()
+        matches!(self.state, State::Committed(_)) && !self.has_copy()
+    }
+
+    /// Whether a live node or the overflow holds it.
+    pub fn has_copy(&self) -> bool {
+        !self.holders.is_empty() || self.stowed.is_some()
     }
 }
 

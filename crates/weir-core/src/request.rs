@@ -245,6 +245,8 @@ pub enum ShardOp {
     Leftover(crate::LeftoverOp),
     /// Adds to an unfinished generation's [`Generation::incomplete`]. A commit is sent only after this is answered.
     Incomplete(GenId, crate::Mark),
+    /// What has moved to the shared disk.
+    Overflow(crate::OverflowOp),
 }
 
 /// What a lock covers.
@@ -548,6 +550,10 @@ pub enum Query {
     Leftovers(ShardId, crate::LeftoverQuery),
     /// About the queue of a step.
     Queue(crate::QueueQuery),
+    /// Answered with [`Outcome::Overflow`].
+    Overflow(ShardId, crate::OverflowQuery),
+    /// Answered with [`Outcome::Names`]: the next few matches that `weir work` has given up, in order.
+    GivenUp { after: Name },
 }
 
 /// How a request ended.
@@ -623,6 +629,8 @@ pub enum Outcome {
     Place(DirId, Name),
     Leftovers(Box<crate::LeftoverPage>),
     Orders(Box<crate::Orders>),
+    Overflow(crate::OverflowAnswer),
+    Names(Vec<Name>),
 }
 
 /// When a lock was granted, in versions of its shard.
@@ -683,6 +691,11 @@ pub struct ShardStats {
     pub left_out_bytes: u64,
     #[serde(default)]
     pub left_out_paths: Vec<Name>,
+    /// The generations in the overflow, and their size.
+    #[serde(default)]
+    pub stowed: u64,
+    #[serde(default)]
+    pub stowed_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -761,6 +774,7 @@ impl Request {
                 | Query::Audit(shard, _)
                 | Query::Absent(shard, ..)
                 | Query::Arrival(shard, _)
+                | Query::Overflow(shard, _)
                 | Query::Leftovers(shard, _)
                 | Query::Retired(shard, _)
                 | Query::Trails(shard, _)
@@ -775,6 +789,7 @@ impl Request {
                 | Query::Peers(_)
                 | Query::Running(_)
                 | Query::FailedTasks { .. }
+                | Query::GivenUp { .. }
                 | Query::Queue(_)
                 | Query::RootSettled,
             ) => GroupId::Root,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use weir_core::{GenId, Generation, Incarnation, Name, NodeId, Sum};
+use weir_core::{GenId, Generation, Incarnation, Name, NodeId, Stowed, Sum};
 
 /// The node's knowledge of the cluster.
 ///
@@ -47,5 +47,6 @@ pub enum Source {
     /// Reads give what survives of it, and then come back empty.
     Failed {
         holders: Vec<Incarnation>,
+        stowed: Option<Stowed>,
     },
 }

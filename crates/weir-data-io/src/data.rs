@@ -1,13 +1,13 @@
 //! What a node tells its data plane.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use serde::{Deserialize, Serialize};
 use weir_core::{Fate, GenId, Generation, Incarnation, Mark, Name, NodeId, Progress, Shape, Sum};
 use weir_data_logic::{Gather, Host, RepairError, Resting};
 use weir_net::{Conn, Net};
-use weir_store::Store;
+use weir_store::{Blob, Store};
 
 use crate::catalog::{Catalog, Source};
 use crate::dispatch::Dispatch;
@@ -181,6 +181,22 @@ impl Data {
     /// Puts it on the disk of one of them, if a holder has room in its allowance and `spare_bytes` beyond.
     pub async fn put_on_disk(&self, id: GenId, holders: &[Incarnation], spare_bytes: u64) -> bool {
         durable::put_on_disk(&self.0, id, holders, spare_bytes).await
+    }
+
+    /// Whether the overflow is making room here, so that a copy need not fit to be taken.
+    pub fn set_overflowing(&self, is_overflowing: bool) {
+        self.0.host.node.is_overflowing.store(is_overflowing, Relaxed);
+    }
+
+    /// All that takes room here. First come the copies that stay only because they are open, and then
+    /// those that are not whole, the largest first.
+    pub fn kept_blobs(&self) -> Vec<Weak<Blob>> {
+        let store = &self.0.host.store;
+        let mut blobs = Vec::from_iter(store.ids().into_iter().filter_map(|id| store.get(id)));
+        blobs.sort_by_cached_key(|blob| (blob.sum().is_some(), !blob.len()));
+        let pinned = |file: &Decider| file.blob().filter(|_| !file.is_kept()).cloned();
+        let pinned = self.0.awake_files().into_iter().filter_map(|file| file.look(pinned));
+        pinned.chain(blobs).map(|blob| Arc::downgrade(&blob)).collect()
     }
 
     /// The files that are being written here.

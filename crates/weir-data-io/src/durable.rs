@@ -105,6 +105,7 @@ pub async fn is_outlasted(files: &Arc<Files>, of: &Generation, spare_bytes: u64)
     let (id, staying) = (of.id, files.host.members());
     let Some(ours) = answer(files, id, 0, 0).await.remains() else { return true };
     let (needed, is_as_good): (_, &(dyn Fn(&Remains) -> bool + Sync)) = match of.state {
+        State::Committed(_) if of.stowed.is_some() => return true,
         State::Committed(sum) if ours.sum == Some(sum) => (2, &move |it| it.sum == Some(sum)),
         State::Failed(_) if ours.extent_bytes > 0 => (1, &|it| it.worth() >= ours.worth()),
         State::Growing if let Some(file) = files.get(id) => {

@@ -28,7 +28,7 @@ struct Handle {
     file: Arc<File>,
     shape: Shape,
     ahead: Mutex<ReadAhead>,
-    salvage: Option<Salvage>,
+    salvage: Option<Box<Salvage>>,
     gathers: bool,
 }
 
@@ -46,7 +46,9 @@ impl Reading {
         let (fate, salvage) = match source {
             Source::Growing => (None, None),
             Source::Committed { sum, holders } => (Some(Fate::Committed { sum, holders }), None),
-            Source::Failed { holders } => (None, Some(Salvage::new(holders))),
+            Source::Failed { holders, stowed } => {
+                (None, Some(Box::new(Salvage::new(holders, stowed))))
+            }
         };
         let (file, ()) = files.visit(id, |state, _| {
             fate.into_iter().for_each(|fate| state.decider.settle(fate));
@@ -216,6 +218,10 @@ impl Reading {
             return salvage.hole_end(&file.files, file.id, offset).await.unwrap_or(offset);
         }
         let Some(Fate::Committed { sum, holders }) = self.try_fate() else { return offset };
+        let here = self.0.file.look(|file| file.blob().cloned());
+        if let Some(blob) = here.filter(|blob| blob.sum() == Some(sum)) {
+            return blob.hole_end(offset);
+        }
         for holder in holders {
             let answer = ask(&self.0.file.files, holder.node(), self.id(), offset, 0);
             if let Ok(Reply::Has(remains)) = timeout(READY_LIMIT, answer).await
@@ -230,7 +236,7 @@ impl Reading {
     /// The copy that such a generation is read from.
     pub async fn survivor(&self) -> Result<Survivor, ReadError> {
         let Handle { file, salvage, .. } = &*self.0;
-        Ok(salvage.as_ref().ok_or(ReadError::Lost)?.survivor(&file.files, file.id).await)
+        Ok(salvage.as_ref().ok_or(ReadError::Lost)?.survivor(&file.files, file.id).await.clone())
     }
 
     /// None while the file grows.

@@ -32,9 +32,9 @@ pub async fn run(files: Arc<Files>) {
     let rescue = async |(id, sum, holders): (GenId, Sum, Vec<Incarnation>)| {
         match files.host.catalog.locate(id).await {
             Some(found) if found.state == State::Committed(sum) => {
-                files
-                    .awake(id)
-                    .inspect(|file| file.update(|file, _| file.relocate(sum, found.holders)));
+                let Some(file) = files.awake(id) else { return };
+                file.update(|file, _| file.relocate(sum, found.holders.clone()));
+                files.tasks.spawn(async move { file.read_from_overflow(&found).await });
             }
             // After a failure it is still exposed, and is tried again.
             _ => drop(files.fetch_copy(id, sum, holders).await),

@@ -7,13 +7,14 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
-use weir_core::{GenId, Incarnation, NodeId};
+use weir_core::{GenId, Incarnation, NodeId, Stowed};
 use weir_data_logic::Host;
 use weir_data_logic::message::{FRAME_BYTES, MAX_FILE_BYTES};
+use weir_store::Blob;
 
 use crate::ReadError;
 use crate::files::Files;
-use crate::holders::{ask, verify};
+use crate::holders::{ask, copy_out, verify};
 use crate::wire::{Remains, Reply};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -22,23 +23,43 @@ pub struct Salvage {
     holders: Vec<Incarnation>,
     /// Two copies of a file that was rewritten in place must not be mixed.
     chosen: OnceCell<Survivor>,
+    stowed: Option<Stowed>,
+    opened: OnceCell<Arc<Blob>>,
 }
 
 /// The best of what is left of a failed generation.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Survivor {
-    /// None if no node that answered has any of it.
+    /// None if no node that answered has any of it, or more than the overflow.
     pub node: Option<NodeId>,
     pub bytes: u64,
     /// False if a node that did not answer, or could not read its copy, may have synced bytes beyond these.
     pub is_certain: bool,
     /// Whether any node has its part on a disk.
     pub is_on_disk: bool,
+    /// See [`Stowed::recency`].
+    pub recency: u64,
+    /// The nodes that have said that they have nothing better.
+    pub matched: Vec<Incarnation>,
 }
 
 impl Salvage {
-    pub fn new(holders: Vec<Incarnation>) -> Self {
-        Self { holders, chosen: OnceCell::new() }
+    pub fn new(holders: Vec<Incarnation>, stowed: Option<Stowed>) -> Self {
+        Self { holders, chosen: OnceCell::new(), stowed, opened: OnceCell::new() }
+    }
+
+    /// The copy in the overflow, if that is the one to read.
+    async fn in_overflow(
+        &self,
+        files: &Arc<Files>,
+        id: GenId,
+    ) -> Result<Option<&Arc<Blob>>, ReadError> {
+        let (None, Some(copy)) = (self.survivor(files, id).await.node, self.stowed) else {
+            return Ok(None);
+        };
+        let overflow = files.host.store.overflow();
+        let opened = self.opened.get_or_try_init(|| overflow.open(id, copy)).await;
+        opened.map(Some).map_err(|_| ReadError::Damaged)
     }
 
     pub async fn read(
@@ -48,6 +69,9 @@ impl Salvage {
         offset: u64,
         len: usize,
     ) -> Result<Vec<u8>, ReadError> {
+        if let Some(blob) = self.in_overflow(files, id).await? {
+            return copy_out(blob, offset, len).await.map_err(|_| ReadError::Damaged);
+        }
         let mut bytes = Vec::new();
         while bytes.len() < len {
             let at = offset.saturating_add(bytes.len() as u64).min(MAX_FILE_BYTES);
@@ -68,6 +92,9 @@ impl Salvage {
         id: GenId,
         offset: u64,
     ) -> Result<u64, ReadError> {
+        if let Some(blob) = self.in_overflow(files, id).await? {
+            return Ok(blob.hole_end(offset));
+        }
         Ok(self.ask_chosen(files, id, offset.min(MAX_FILE_BYTES), 0).await?.hole_end)
     }
 
@@ -88,14 +115,15 @@ impl Salvage {
 
     /// What the holders say that they have. None of it is read.
     pub async fn surviving_bytes(&self, files: &Arc<Files>, id: GenId) -> Result<u64, ReadError> {
-        let (copies, _) = self.copies(files, id).await;
-        copies.first().map(|(_, remains)| remains.extent_bytes).ok_or(ReadError::Lost)
+        let (copies, ..) = self.copies(files, id).await;
+        let best = copies.first().map(|(_, it)| it.worth()).max(self.stowed.map(|it| it.worth()));
+        best.map(|(_, bytes)| bytes).ok_or(ReadError::Lost)
     }
 
     /// The best copy that can be read. If none can, the best is read as far as it goes.
-    pub async fn survivor(&self, files: &Arc<Files>, id: GenId) -> Survivor {
+    pub async fn survivor(&self, files: &Arc<Files>, id: GenId) -> &Survivor {
         let choose = async {
-            let (copies, is_certain) = self.copies(files, id).await;
+            let (copies, is_certain, mut matched) = self.copies(files, id).await;
             let mut chosen = 0;
             for (nth, (holder, _)) in copies.iter().enumerate().filter(|_| copies.len() > 1) {
                 if verify(files, holder.node(), id).await.remains().is_some() {
@@ -107,18 +135,30 @@ impl Salvage {
             let is_spared = |(holder, remains): &(Incarnation, Remains)| {
                 *holder == id.home && chosen == 1 || remains.worth() == copies[chosen].1.worth()
             };
+            let stowed = self.stowed.map(|it| it.worth());
+            let on_node = copies.get(chosen).filter(|(_, it)| Some(it.worth()) > stowed);
+            let (recency, bytes) = on_node.map(|(_, it)| it.worth()).or(stowed).unwrap_or_default();
+            let no_better = copies.iter().filter(|(_, it)| it.worth() <= (recency, bytes));
+            matched.extend(no_better.map(|(holder, _)| holder));
             Survivor {
-                node: copies.get(chosen).map(|(holder, _)| holder.node()),
-                bytes: copies.get(chosen).map_or(0, |(_, remains)| remains.extent_bytes),
+                node: on_node.map(|(holder, _)| holder.node()),
+                bytes,
+                recency,
+                matched,
                 is_certain: is_certain && copies[..chosen].iter().all(is_spared),
-                is_on_disk: copies.iter().any(|(_, remains)| remains.is_on_disk),
+                is_on_disk: stowed.is_some()
+                    || copies.iter().any(|(_, remains)| remains.is_on_disk),
             }
         };
-        *self.chosen.get_or_init(|| choose).await
+        self.chosen.get_or_init(|| choose).await
     }
 
-    /// The best first, and whether no other node can have a better.
-    async fn copies(&self, files: &Arc<Files>, id: GenId) -> (Vec<(Incarnation, Remains)>, bool) {
+    /// The best first, whether no other node can have a better, and the nodes that have none.
+    async fn copies(
+        &self,
+        files: &Arc<Files>,
+        id: GenId,
+    ) -> (Vec<(Incarnation, Remains)>, bool, Vec<Incarnation>) {
         let deadline = Instant::now() + files.host.net.settings().timeout();
         let probe = async |&holder: &Incarnation| loop {
             match ask(files, holder.node(), id, 0, 0).await {
@@ -133,11 +173,13 @@ impl Salvage {
             *holder == id.home || !matches!(reply, Reply::Silent)
         };
         let are_all_heard = replies.iter().all(is_heard);
+        let without = replies.iter().filter(|(_, reply)| matches!(reply, Reply::Absent));
+        let without = without.map(|(holder, _)| *holder).collect();
         let copies = replies.into_iter().filter_map(|(holder, it)| Some((holder, it.remains()?)));
         let mut copies = Vec::from_iter(copies);
         copies.sort_by_key(|(holder, it)| Reverse((it.worth(), *holder == id.home, *holder)));
         copies.dedup_by_key(|(holder, _)| *holder);
         let has_home = copies.iter().any(|(holder, _)| *holder == id.home);
-        (copies, are_all_heard || has_home)
+        (copies, are_all_heard || has_home, without)
     }
 }

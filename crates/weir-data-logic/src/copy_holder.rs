@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use weir_core::Sum;
@@ -302,7 +303,9 @@ impl<H: Host> Holding<H> {
             }
             _ => {}
         }
-        if room.bytes_for(class) < begin.expected_bytes.max(1) {
+        let needed_bytes =
+            if cx.node.is_overflowing.load(Relaxed) { 0 } else { begin.expected_bytes };
+        if room.bytes_for(class) < needed_bytes.max(1) {
             return ToPusher::Declined { full: true };
         } else if begin.most_used.is_some_and(|most| room.used() > most) {
             return ToPusher::Fuller(room.used());

@@ -19,7 +19,7 @@
 //! | `flow`, `watch` | The ranges owed to one peer, and whether that peer is getting on |
 //! | `host` | What a file can look at, and what it can ask for |
 //! | `node`, `peers`, `turns`, `closed` | What all files on a node share |
-//! | `room`, `eviction` | Who may take memory, and what leaves it first |
+//! | `overflow`, `room`, `eviction` | What leaves the node, who may take memory, and what leaves that first |
 //! | `message`, `error`, `ranges` | Plain values |
 
 mod closed;
@@ -34,6 +34,7 @@ mod flow;
 mod host;
 pub mod message;
 mod node;
+pub mod overflow;
 mod peers;
 mod ranges;
 mod repair;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -35,6 +35,8 @@ pub struct Node {
     pub wrong_copies: AtomicU64,
     /// How many [`Timer::Linger`](crate::Timer::Linger)s are set. The host counts them.
     pub lingering: AtomicU64,
+    /// Whether the overflow makes room here as a copy grows. The host sets it.
+    pub is_overflowing: AtomicBool,
     pub(crate) peers: Mutex<Peers>,
     pub(crate) closed: Closed,
     /// Files that have lately found no room for a second copy.
@@ -59,6 +61,7 @@ impl Node {
             damaged: 0.into(),
             wrong_copies: 0.into(),
             lingering: 0.into(),
+            is_overflowing: false.into(),
             peers: Mutex::default(),
             closed: Closed::default(),
             unplaced: Mutex::default(),

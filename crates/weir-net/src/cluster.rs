@@ -29,6 +29,8 @@ pub struct Cluster {
     pub dir: PathBuf,
     pub settings: Settings,
     pub nodes: Vec<NodeSpec>,
+    /// A folder on a shared disk, for what fits in neither memory nor spill.
+    pub overflow: Option<PathBuf>,
     /// The pipeline file, as TOML, that the cluster is founded with.
     pub rules: String,
     /// When this copy of the folder was given them, in nanoseconds since 1970. 0 for those that it was made with.
@@ -73,6 +75,7 @@ pub struct NodeSpec {
 struct Document {
     format: u32,
     next_id: NodeId,
+    overflow: Option<PathBuf>,
     settings: Settings,
     nodes: Vec<NodeSpec>,
 }
@@ -145,8 +148,16 @@ impl Cluster {
         DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(failed(dir))?;
         let dir = fs::canonicalize(dir).map_err(failed(dir))?;
         let secret = Secret::generate().map_err(failed(&dir))?;
-        let cluster =
-            Self { dir, settings, nodes, rules, rules_date: 0, secret, next_id: NodeId(0) };
+        let cluster = Self {
+            dir,
+            settings,
+            nodes,
+            overflow: None,
+            rules,
+            rules_date: 0,
+            secret,
+            next_id: NodeId(0),
+        };
         cluster.check()?;
         Self::fill(&cluster.dir, || {
             cluster.write(SECRET_FILE, &cluster.secret.to_text(), 0o600)?;
@@ -163,7 +174,7 @@ impl Cluster {
         let named = PathBuf::from_iter(dir.components()).symlink_metadata();
         named.and_then(|found| trust::check_owner(&found)).map_err(failed(dir))?;
         let dir = fs::canonicalize(dir).map_err(failed(dir))?;
-        let Document { settings, mut nodes, next_id, .. } =
+        let Document { settings, mut nodes, next_id, overflow, .. } =
             read(&dir.join(CLUSTER_FILE), parse_document)?;
         let secret = read(&dir.join(SECRET_FILE), |text| {
             Secret::parse(text).ok_or_else(|| "a secret is 64 hexadecimal digits".into())
@@ -176,7 +187,7 @@ impl Cluster {
             node.mount = dir.join(&node.mount).components().collect();
             node.data_dir = dir.join(&node.data_dir).components().collect();
         }
-        let cluster = Self { dir, settings, nodes, rules, rules_date, secret, next_id };
+        let cluster = Self { dir, settings, nodes, overflow, rules, rules_date, secret, next_id };
         cluster.check()?;
         Ok(cluster)
     }
@@ -191,6 +202,7 @@ impl Cluster {
         let document = Document {
             format: FORMAT,
             next_id: self.next_id(),
+            overflow: self.overflow.clone(),
             settings: self.settings.clone(),
             nodes,
         };
@@ -239,6 +251,11 @@ impl Cluster {
         u64::from_le_bytes(std::array::from_fn(|index| bytes[index]))
     }
 
+    /// Its own folder in the overflow, which other clusters may share.
+    pub fn overflow_root(&self) -> Option<PathBuf> {
+        Some(self.overflow.as_ref()?.join(format!("weir-{:016x}", self.fingerprint())))
+    }
+
     fn check(&self) -> Result<(), ClusterError> {
         let (mut ids, mut names, mut addresses) = (HashSet::new(), HashSet::new(), HashSet::new());
         for NodeSpec { id, name, address, rack, .. } in &self.nodes {
@@ -260,6 +277,10 @@ impl Cluster {
                 continue;
             };
             return Err(self.invalid(format!("node {name:?} {fault}")));
+        }
+        let is_inside = |dir: &PathBuf| self.nodes.iter().any(|it| dir.starts_with(&it.mount));
+        if self.overflow.as_ref().is_some_and(|dir| dir.is_relative() || is_inside(dir)) {
+            return Err(self.invalid("the overflow needs a full path outside the mounts".into()));
         }
         if self.settings.shards == 0 || self.settings.timeout_ms == 0 {
             return Err(self.invalid("shards and timeout_ms must be above 0".into()));

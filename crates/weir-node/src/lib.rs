@@ -20,6 +20,7 @@ mod locks;
 mod log;
 mod names;
 mod node;
+mod overflow;
 mod random;
 mod rank;
 mod relief;

@@ -47,6 +47,7 @@ pub(crate) struct Parts {
     pub saves: Saves,
     pub gathering: crate::gather::Room,
     pub replacing: Replacing,
+    pub overflow: crate::overflow::Overflowing,
     pub lock_requests: crate::locks::LockRequests,
     /// The renames of directories that this node is finishing for others.
     pub adopted_moves: parking_lot::Mutex<rustc_hash::FxHashSet<(DirId, Name)>>,
@@ -91,6 +92,10 @@ impl Node {
         let (memory_bytes, spill_bytes) = (net.settings().memory_bytes, net.settings().spill_bytes);
         let (store, copies) =
             Store::open(&data_dir.spill(), memory_bytes, spill_bytes).map_err(in_data_dir)?;
+        if cluster.overflow.is_none() && store.overflow().part_bytes() > 0 {
+            let lacking = "parts of its files are in an overflow; name that folder with --overflow";
+            return Err(in_data_dir(io::Error::other(lacking)));
+        }
         store.cap_process();
         let (bookmarks, marked) = BookmarkFile::open(&cluster.dir, owner)?;
         let disk = Recovered {
@@ -117,7 +122,7 @@ impl Node {
         #[rustfmt::skip]
         let node = Self(Arc::new(Parts {
             shell, links, log, bookmarks, data, store, saves, adopted_moves, created, repairs_from, tasks, net, cluster,
-            spec, data_dir, mending: Default::default(), replacing: Replacing::default(),
+            spec, data_dir, mending: Default::default(), overflow: Default::default(), replacing: Replacing::default(),
             gathering: crate::gather::Room::new(memory_bytes), lock_requests: Default::default(),
         }));
 
@@ -138,6 +143,7 @@ impl Node {
         catalog.spawn(node.clone().drive());
         node.spawn(node.clone().report_progress());
         node.spawn(node.clone().seek_relief());
+        node.start_overflow();
         node.spawn(node.clone().follow_greetings());
         Ok(node)
     }
@@ -188,6 +194,7 @@ impl Node {
             format!("its part of the catalog ({group:?}) has stopped, because {cause}; restart it")
         }));
         problems.extend(self.0.saves.problems());
+        problems.extend(self.overflow_damage());
         problems
     }
 

@@ -71,6 +71,7 @@ impl Node {
     ) -> bool {
         let duties = Duties { olds: vec![(old.id, old.holders.clone())], is_synced: false };
         self.outlast_all(&duties, new, holders).await
+            || self.0.shell.locate(new).await.is_some_and(|it| it.generation.stowed.is_some())
     }
 
     /// Puts `new` on the disk of one of its `holders` if it must be there, or has been synced and fits.

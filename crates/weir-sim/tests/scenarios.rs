@@ -4,6 +4,8 @@
 mod disks;
 #[path = "scenarios/levels.rs"]
 mod levels;
+#[path = "scenarios/overflow.rs"]
+mod overflow;
 #[path = "scenarios/short.rs"]
 mod short;
 #[path = "scenarios/until.rs"]

@@ -11,10 +11,11 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `store`, `defaults` | All the blobs, and the limits that a node gets |
+//! | `overflow` | Files on the shared disk |
 //! | `spill` | The threads that take bytes to disk, and saving and restoring copies |
 //! | `held`, `loan`, `overhead` | Memory outside the arena, which counts against the same cap |
 //! | `blob` | One copy's bytes, and what all blobs share |
-//! | `disk` | The spill folder's segments and index |
+//! | `disk` | The spill folder's segments and index, and calls to the shared disk |
 //! | `memory` | The arena, and who may take from it |
 //! | `crc`, `workers` | Checksums and threads |
 
@@ -25,6 +26,7 @@ mod disk;
 mod held;
 mod loan;
 mod memory;
+mod overflow;
 mod overhead;
 mod spill;
 mod store;
@@ -40,8 +42,10 @@ pub use loan::Loan;
 pub use memory::arena::Slice;
 pub use memory::budget::{Shortage, Stall};
 pub use memory::process::keep_heap_tight;
+pub use overflow::{Draft, Overflow, Stored};
 pub use spill::saved::count_remains;
 pub use store::{Store, Usage};
+pub use weir_data_logic::overflow as overflow_rules;
 pub use weir_data_logic::room::{Class, PIECE_BYTES, Ranks, Room};
 
 /// The most that one write takes, or one read returns.

@@ -139,6 +139,10 @@ impl Store {
         self.0.shared.budget.room()
     }
 
+    pub fn overflow(&self) -> crate::Overflow {
+        crate::Overflow(self.0.shared.clone())
+    }
+
     /// The calls that are waiting, oldest first.
     pub fn stalls(&self) -> Vec<Stall> {
         self.0.shared.budget.stalls()
@@ -226,6 +230,7 @@ impl Drop for Owner {
         let mut index = self.shared.index.lock();
         self.shared.strike_and_reclaim(&mut index);
         self.shared.disk.close();
+        self.shared.overflow.is_closed.store(true, Relaxed);
         self.shared.budget.evictor.ring();
     }
 }

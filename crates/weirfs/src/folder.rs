@@ -41,6 +41,12 @@ pub struct Recipe {
     /// Disk for each node to spill to [default: half of what is free, shared by the host's nodes]
     #[arg(long, value_name = "SIZE", value_parser = weir_rules::parse_size)]
     spill: Option<u64>,
+    // Off by default, since weir cannot know which disk the hosts share. It keeps writers going when
+    // the nodes are full, at that disk's speed. Give it wherever a stall costs data. See
+    // journal/overflow.md.
+    /// A folder on a disk that all hosts share, for what fits in neither memory nor spill
+    #[arg(long, value_name = "DIR", value_parser = crate::overflow::parse)]
+    pub overflow: Option<PathBuf>,
     // Off by default, since whoever is on the network could read and change files. Four pairs move
     // 3.5 to 4.5 GB/s with it, and 2.4 to 3.1 without (docs/performance.md). Turn it on where only
     // trusted hosts reach the fabric and CPU is short. See journal/the-cost-of-a-byte.md.
@@ -162,8 +168,9 @@ impl Recipe {
             nodes.push(node);
         }
         let mut cluster = Cluster::create(dir, settings, nodes, rules.unwrap_or_default())?;
-        if keep_mounts_safe(&mut cluster)? {
-            cluster.save()?;
+        cluster.overflow.clone_from(&self.overflow);
+        if keep_mounts_safe(&mut cluster)? || cluster.overflow.is_some() {
+            cluster.save().inspect_err(|_| drop(Cluster::remove(dir)))?;
         }
         Ok(cluster)
     }

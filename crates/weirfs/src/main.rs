@@ -16,6 +16,7 @@ mod kernel;
 mod last_word;
 mod launch;
 mod mountpoint;
+mod overflow;
 mod paths;
 mod private;
 mod record_files;

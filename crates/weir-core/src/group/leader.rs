@@ -426,6 +426,12 @@ impl Leader {
             (Request::Query(Query::Leftovers(_, query)), State::Shard(shard), _) => {
                 Ok(Outcome::Leftovers(shard.leftovers(query).into()))
             }
+            (Request::Query(Query::Overflow(_, query)), State::Shard(shard), _) => {
+                Ok(Outcome::Overflow(shard.answer_overflow(query)))
+            }
+            (Request::Query(Query::GivenUp { after }), State::Root(root), _) => {
+                Ok(Outcome::Names(root.given_up_paths(after)))
+            }
             (Request::Query(Query::Trails(_, query)), State::Shard(shard), _) => {
                 Ok(shard.trails(query))
             }

@@ -110,7 +110,7 @@ impl Shard {
 pub(super) fn free(generation: &mut Generation, output: &mut Output) {
     if let State::Committed(sum) = generation.state {
         generation.state = State::Freed(sum);
-        generation.read_by = Vec::new();
+        (generation.read_by, generation.stowed) = (Vec::new(), None);
         output.releases.extend(
             std::mem::take(&mut generation.holders)
                 .into_iter()

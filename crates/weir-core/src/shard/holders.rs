@@ -31,6 +31,7 @@ impl Shard {
             _ if generation.holders.contains(&holder) => Verdict::Keep,
             State::Growing => Verdict::Keep,
             State::Freed(_) => Verdict::Discard,
+            State::Committed(_) if generation.stowed.is_some() => Verdict::Discard,
             State::Committed(sum) if held != Some(sum) => Verdict::Discard,
             // Any of them may be the one with the most.
             State::Failed(_) if self.following.edition > 0 => Verdict::Claim,

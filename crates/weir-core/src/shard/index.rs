@@ -42,9 +42,14 @@ pub(super) struct Index {
     pub unfired: BTreeSet<DirId>,
     /// Directories that have `at_least` members, and wait for the rest.
     pub quorate: BTreeSet<DirId>,
-    /// The files that were left out and are not freed, and the bytes of theirs that the log knows of.
+    /// The files that were left out and still take room, and their bytes as far as the log knows.
     pub left_out: BTreeSet<GenId>,
     pub left_out_bytes: u64,
+    /// The failed generations, and the committed ones that were left out, that have holders.
+    pub unusable: BTreeSet<GenId>,
+    /// How many generations are in the overflow, and their size.
+    pub stowed: u64,
+    pub stowed_bytes: u64,
     tally: Tally,
     /// How many files are in `kept_until`.
     pub kept: u64,
@@ -179,7 +184,11 @@ impl Index {
             State::Failed(failure) => Some(failure.safe_bytes),
             State::Freed(_) => None,
         };
-        if let Some(bytes) = kept_bytes.filter(|_| current.is_left_out) {
+        if let Some(bytes) = kept_bytes.filter(|_| current.is_left_out && current.stowed.is_none())
+        {
+            if is_held(current) {
+                mark(&mut self.unusable, current.id, add);
+            }
             mark(&mut self.left_out, current.id, add);
             count(&mut self.left_out_bytes, bytes);
         }
@@ -232,6 +241,14 @@ impl Index {
 
     fn account_generation(&mut self, judged: &Judged<'_>, generation: &Generation, add: bool) {
         self.judge_holders(judged.following, generation, add);
+        if matches!(generation.state, State::Failed(_)) && !generation.holders.is_empty() {
+            mark(&mut self.unusable, generation.id, add);
+        }
+        if let Some(copy) = &generation.stowed {
+            let sign = if add { 1 } else { -1 };
+            self.stowed = self.stowed.wrapping_add_signed(sign);
+            self.stowed_bytes = self.stowed_bytes.wrapping_add_signed(sign * copy.bytes as i64);
+        }
         if is_held(generation) {
             for &holder in &generation.holders {
                 let count = self.copies.entry(holder).or_default();
@@ -306,6 +323,7 @@ impl Index {
         (sets.map(BTreeSet::len).iter().sum::<usize>()
             + self.remains_together.len()
             + self.left_out.len()
+            + self.unusable.len()
             + self.lately_freed.len())
             * MARK_BYTES
             + self.left.heap_bytes()

@@ -20,6 +20,7 @@ mod moves;
 mod names;
 mod node_death;
 mod notes;
+mod overflow;
 mod places;
 mod prompts;
 mod repairs;
@@ -53,6 +54,7 @@ pub(crate) use self::locks::Locks;
 use self::locks::Releases;
 pub(crate) use self::moves::Moves;
 pub use self::moves::finish_move;
+pub use self::overflow::{Finding, OverflowAnswer, OverflowOp, OverflowQuery};
 use self::places::Places;
 pub use self::replacements::Replacement;
 pub use self::thinned::Gone;
@@ -108,6 +110,8 @@ pub(crate) struct Shard {
     /// The marks of those of `departed` that have one.
     #[serde(default, deserialize_with = "crate::added")]
     departed_marks: VecDeque<(GenId, crate::Mark)>,
+    #[serde(default, deserialize_with = "crate::added")]
+    seers: overflow::Seers,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -165,6 +169,7 @@ impl Shard {
             index: Index::default(),
             departed: VecDeque::new(),
             departed_marks: VecDeque::new(),
+            seers: BTreeMap::new(),
             touched: Vec::new(),
             errands: Errands::default(),
             transfers: Transfers::default(),
@@ -295,6 +300,7 @@ impl Shard {
             }
             ShardOp::Saving(op) => return self.apply_saving(sender, op, output),
             ShardOp::Leftover(op) => self.apply_leftover(op, output)?,
+            ShardOp::Overflow(op) => self.apply_overflow(member?, op, output)?,
             ShardOp::Trail(op) => self.apply_trail(op, output),
             ShardOp::EndMove { dir, name, version } => self.end_move((dir, name), version),
             ShardOp::Lock { id, span } => return self.lock(member?, id, span, output.version),
@@ -668,6 +674,8 @@ impl Shard {
             left_out: self.index.left_out.len() as u64,
             left_out_bytes: self.index.left_out_bytes,
             left_out_paths: paths(&self.index.left_out),
+            stowed: self.index.stowed,
+            stowed_bytes: self.index.stowed_bytes,
             filling: (self.dirs.values().map(|dir| &dir.info))
                 .filter(|info| !info.fired && info.tally != Tally::default())
                 .take(NAMED_IN_STATS)

@@ -284,6 +284,9 @@ impl File {
 
     async fn locate(self: Arc<Self>) {
         let answer = timeout(LOCATE_LIMIT, self.files.host.catalog.locate(self.id)).await;
+        if let Ok(Some(found)) = &answer {
+            self.read_from_overflow(found).await;
+        }
         self.update(|file, cx| file.located(cx, answer.ok()));
     }
 

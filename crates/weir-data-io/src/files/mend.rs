@@ -68,9 +68,13 @@ async fn put_on_disk_at(host: &Server, node: NodeId, id: GenId) -> bool {
     timeout(DISK_LIMIT, reply).await.ok().and_then(Reply::remains).is_some_and(|it| it.is_on_disk)
 }
 
-/// None unless the catalog has it as committed.
+/// None unless the catalog has it as committed, and on nodes.
 async fn others(host: &Server, id: GenId, sum: Sum) -> Option<Vec<NodeId>> {
-    let found = host.catalog.locate(id).await.filter(|it| it.state == State::Committed(sum))?;
+    let found = host
+        .catalog
+        .locate(id)
+        .await
+        .filter(|it| it.state == State::Committed(sum) && it.stowed.is_none())?;
     let nodes = found.holders.into_iter().map(Incarnation::node);
     Some(nodes.filter(|&node| Some(node) != host.net.me()).collect())
 }

@@ -3,6 +3,7 @@
 mod arrivals;
 mod file;
 mod mend;
+mod overflow;
 mod table;
 
 use std::collections::HashMap;

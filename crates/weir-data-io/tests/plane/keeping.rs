@@ -22,7 +22,7 @@ async fn a_push_that_resumes_leaves_the_synced_bytes_as_they_are() {
     rig[node].tap.cut();
     until(|| rig[node].data.stats().received_bytes > received_bytes + MIB as u64).await;
     rig.crash(0);
-    let source = Source::Failed { holders: vec![second] };
+    let source = Source::Failed { holders: vec![second], stowed: None };
     verify(&rig[node].data.open(writing.id(), PLAIN, source), 0, &bytes).await.unwrap();
 }
 
@@ -77,7 +77,7 @@ async fn synced_bytes_are_short_of_a_copy_until_the_next_second_has_them() {
     rig[next].tap.freeze(false);
     until(|| rig[0].data.troubles().unsettled_copies == 0).await;
     rig.crash(0);
-    let source = Source::Failed { holders: vec![rig[next].me] };
+    let source = Source::Failed { holders: vec![rig[next].me], stowed: None };
     verify(&rig[next].data.open(writing.id(), PLAIN, source), 0, &bytes).await.unwrap();
 }
 

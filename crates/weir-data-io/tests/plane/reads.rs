@@ -109,7 +109,7 @@ async fn a_failure_reaches_every_reader_and_leaves_something_to_salvage() {
 
     let second = writing.second().unwrap();
     rig.crash(0);
-    let source = Source::Failed { holders: vec![rig[0].me, second] };
+    let source = Source::Failed { holders: vec![rig[0].me, second], stowed: None };
     let salvager = rig.bystander(second.node().0.into());
     verify(&rig[salvager].data.open(writing.id(), STREAMED, source), 0, &bytes).await.unwrap();
 }

@@ -110,6 +110,7 @@ impl Catalog for View {
                 incomplete: None,
                 is_left_out: false,
                 restored_for: None,
+                stowed: None,
                 made_from: Vec::new(),
                 has_moved: false,
                 touch: None,

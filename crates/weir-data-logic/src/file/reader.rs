@@ -1,8 +1,11 @@
 //! What the handles of a file's readers call.
 
-use weir_core::Fate;
+use std::sync::Arc;
+
+use weir_core::{Fate, Sum};
 
 use super::File;
+use crate::copy_holder::{Copy, Role};
 use crate::error::ReadError;
 use crate::fetch::Supply;
 use crate::host::{Answer, Blob, Context, Effect, Host};
@@ -74,6 +77,15 @@ impl<H: Host> File<H> {
             self.parked.push(read);
         }
         answer.ok_or(token)
+    }
+
+    /// Its readers are served from `blob`, which is its file in the overflow, until the last has left.
+    pub fn read_from_overflow(&mut self, cx: &mut Context<H>, blob: Arc<H::Blob>, sum: Sum) {
+        let holding = &mut self.sources.holding;
+        if !holding.is_holder() {
+            holding.discard(cx);
+            holding.0 = Some(Copy { discarded: true, ..Copy::new(blob, Role::Whole(sum)) });
+        }
     }
 
     pub fn cancel(&mut self, token: u64) {

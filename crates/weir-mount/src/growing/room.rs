@@ -79,7 +79,11 @@ pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
         let Some(table) = table.upgrade() else { return };
         let (began, stalled) = (Instant::now(), table.node.stalled_for_room());
         let kept_before = std::mem::replace(&mut kept_bytes, table.node.room().kept_bytes);
-        if stalled.is_empty() || kept_bytes.abs_diff(kept_before) >= NOTABLE_BYTES {
+        // With an overflow no stall is hopeless.
+        if stalled.is_empty()
+            || table.node.has_overflow()
+            || kept_bytes.abs_diff(kept_before) >= NOTABLE_BYTES
+        {
             *refusals.still_since.lock() = (!stalled.is_empty()).then_some(began);
         } else {
             // Small results and logs come and go, and make no room.

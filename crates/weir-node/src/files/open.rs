@@ -71,9 +71,10 @@ impl Node {
     /// Whatever survives of a generation. Its reads end where that does.
     pub fn salvage(&self, generation: &Generation) -> Reading {
         let mut holders = generation.holders.clone();
+        let stowed = generation.stowed.as_deref().copied();
         let source = match generation.state {
             State::Committed(sum) => Source::Committed { sum, holders },
-            State::Growing => Source::Failed { holders: vec![generation.id.home] },
+            State::Growing => Source::Failed { holders: vec![generation.id.home], stowed },
             // Those who have a part of it claim that a moment after its home is lost.
             State::Failed(ref failure)
                 if !holders.contains(&generation.id.home)
@@ -84,9 +85,9 @@ impl Node {
                     let others = live.map(|member| member.incarnation);
                     holders.extend(others.filter(|other| !generation.holders.contains(other)));
                 });
-                Source::Failed { holders }
+                Source::Failed { holders, stowed }
             }
-            State::Failed(_) | State::Freed(_) => Source::Failed { holders },
+            State::Failed(_) | State::Freed(_) => Source::Failed { holders, stowed },
         };
         self.0.data.open(generation.id, generation.shape, source)
     }

@@ -1,7 +1,7 @@
 //! The rule for copies, which is checked whenever one goes.
 //!
 //! A copy goes only when its user or `keep` has removed the file, or when its successor is as safe:
-//! committed, on two nodes, and on disk if this one is.
+//! committed, on two nodes, and on disk if this one is. A synced copy in the overflow is as safe as any.
 
 use weir_core::{GenId, NodeId};
 
@@ -14,6 +14,10 @@ impl Ledger {
 
     pub fn is_on_disk(&self, id: GenId, node: NodeId) -> bool {
         self.generations.get(&id).is_some_and(|record| record.on_disk.contains(&node))
+    }
+
+    pub fn is_in_overflow(&self, id: GenId) -> bool {
+        self.overflow.iter().any(|file| file.0 == id)
     }
 
     pub fn copied(&mut self, id: GenId, node: NodeId) {
@@ -37,6 +41,9 @@ impl Ledger {
         let was_on_disk = self.is_on_disk(id, node);
         self.edit(id, |record| _ = (record.copies.remove(&node), record.on_disk.remove(&node)));
         let Some(record) = self.generations.get(&id).filter(|_| self.is_needed(id)) else { return };
+        if self.is_in_overflow(id) {
+            return;
+        }
         // The catalog cannot know of a copy that has only just been destroyed.
         let unnoticed = record.destroyed_at.iter().filter(|&&at| self.now < at + self.timeout * 3);
         let unnoticed = unnoticed.count();

@@ -44,6 +44,8 @@ pub struct Ledger {
     pub retired: BTreeSet<NodeId>,
     /// The nodes that the operator has asked to remove.
     pub removed: BTreeSet<NodeId>,
+    /// The files that are synced on the shared disk.
+    pub overflow: BTreeSet<(GenId, weir_core::Stowed)>,
     timeout: Duration,
     asks: Vec<Ask>,
     generations: BTreeMap<GenId, Record>,

@@ -222,7 +222,10 @@ impl Night {
         self.demand("recovery", async || {
             self.check_health().await?;
             let world = self.sim.world();
-            let short = world.ledger.needed().find(|(_, copies)| copies.len() < 2);
+            let short = world
+                .ledger
+                .needed()
+                .find(|(id, copies)| copies.len() < 2 && !world.ledger.is_in_overflow(*id));
             match short.filter(|_| !world.ledger.may_lose) {
                 Some((id, copies)) => Err(format!("{id} has copies only on {copies:?}")),
                 None => Ok(()),

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use weir_core::{GenId, Input, Outcome, Query, Refusal, Request};
+use weir_core::{GenId, Generation, Input, Outcome, Query, Refusal, Request};
 use weir_data_logic::message::Purpose;
-use weir_data_logic::{Context, Effect, File, Timer};
+use weir_data_logic::{Context, Effect, File, ReadError, Timer};
 
 use super::host::{Awake, Known, Plane};
 use super::link::{Link, Packet};
@@ -188,10 +188,25 @@ impl World {
         });
     }
 
+    fn read_from_overflow(&mut self, pid: Pid, found: &Generation) {
+        let (Some(sum), Some(copy), Some(plane)) =
+            (found.state.sum(), &found.stowed, self.plane(pid))
+        else {
+            return;
+        };
+        let is_there = self.ledger.overflow.contains(&(found.id, **copy));
+        let blob = plane.store.restore(found.id, self.written[&found.id].clone());
+        self.update(pid, found.id, |file, cx| match is_there {
+            true => file.read_from_overflow(cx, blob, sum),
+            false => file.fail_reads(cx, &ReadError::Damaged),
+        });
+    }
+
     fn locate(&mut self, pid: Pid, id: GenId) {
         let is_over = Rc::new(std::cell::Cell::new(false));
-        let answer = move |world: &mut Self, answer| {
+        let answer = move |world: &mut Self, answer: Option<Option<Generation>>| {
             if !is_over.replace(true) {
+                answer.iter().flatten().for_each(|found| world.read_from_overflow(pid, found));
                 world.update(pid, id, |file, cx| file.located(cx, answer));
             }
         };

@@ -26,20 +26,44 @@ pub struct Extent {
     pub load: Option<Load>,
     /// The spill that is writing it, or 0. A change clears it, which voids that spill.
     pub ticket: u64,
+    /// It has been copied for the overflow, and has not changed since.
+    pub is_leaving: bool,
 }
 
 impl Extent {
     pub fn in_memory(start: u64, span: Span, crc: u32) -> Self {
         let len = span.len() as u32;
-        Self { start, len, crc, memory: Some(span), disk: None, load: None, ticket: 0 }
+        Self {
+            start,
+            len,
+            crc,
+            memory: Some(span),
+            disk: None,
+            load: None,
+            ticket: 0,
+            is_leaving: false,
+        }
     }
 
     pub fn on_disk(start: u64, len: u32, crc: u32, place: Place) -> Self {
-        Self { start, len, crc, memory: None, disk: Some(place), load: None, ticket: 0 }
+        Self {
+            start,
+            len,
+            crc,
+            memory: None,
+            disk: Some(place),
+            load: None,
+            ticket: 0,
+            is_leaving: false,
+        }
     }
 
     pub fn end(&self) -> u64 {
         self.start + u64::from(self.len)
+    }
+
+    pub fn is_in_overflow(&self) -> bool {
+        matches!(self.disk, Some(Place::Overflow(_)))
     }
 
     /// The part of `range` that it holds, counted from its own start.
@@ -50,7 +74,7 @@ impl Extent {
 
     /// Forgets its copy on disk, because its bytes or its bounds are changing.
     pub fn changed(&mut self) {
-        self.ticket = 0;
+        (self.ticket, self.is_leaving) = (0, false);
         if let (Some(_), Some(span)) = (self.disk.take(), &self.memory) {
             span.keep();
         }
@@ -162,6 +186,7 @@ impl Extents {
             extent.memory = span.join(next);
             if extent.memory.is_none() {
                 before.len += extent.len;
+                before.is_leaving = false;
                 before.crc = crc_join(before.crc, extent.crc, extent.len.into());
                 return;
             }

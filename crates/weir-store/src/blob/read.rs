@@ -134,7 +134,7 @@ impl Blob {
         let (Some(place), Some(blob)) = (extent.disk.clone(), self.this.upgrade()) else { return };
         let load = extent.load.insert(Load::default()).clone();
         let (start, crc) = (extent.start, extent.crc);
-        self.shared.loaders.run(urgent, move || {
+        self.shared.loaders_for(extent.is_in_overflow()).run(urgent, move || {
             let loaded = place.read(&mut blank, crc).map(|()| blank.filled());
             // Other extents may be in its block. A rewrite in place relies on no pin coming meanwhile.
             let mut state = blob.state.lock();

@@ -16,6 +16,7 @@ use super::unindexed::Unindexed;
 use super::unread::Unread;
 use crate::disk::Disk;
 use crate::disk::index::Index;
+use crate::disk::remote::SharedDisk;
 use crate::memory::arena::Arena;
 use crate::memory::budget::Budget;
 use crate::workers::Workers;
@@ -27,6 +28,7 @@ pub(crate) struct Shared {
     pub budget: Arc<Budget>,
     pub arena: Arc<Arena>,
     pub disk: Arc<Disk>,
+    pub overflow: Arc<SharedDisk>,
     pub loaders: Arc<Workers>,
     pub spillers: Arc<Workers>,
     pub errands: Errands,
@@ -72,6 +74,7 @@ impl Shared {
         Ok(Self {
             arena: Arc::new(Arena::new(budget.clone())?),
             disk: Disk::new(dir, spill_bytes, budget.clone()),
+            overflow: SharedDisk::new(),
             loaders: Workers::new(LOADERS),
             // One more, so that giving space back never waits behind writes.
             spillers: Workers::new(spillers + 1),
@@ -90,6 +93,11 @@ impl Shared {
             opened_at: Instant::now(),
             budget,
         })
+    }
+
+    /// The threads that read an extent. One that waits for the shared disk holds up no read of spill.
+    pub fn loaders_for(&self, is_in_overflow: bool) -> &Arc<Workers> {
+        if is_in_overflow { &self.overflow.readers } else { &self.loaders }
     }
 
     /// A number that is never 0 and never repeats.

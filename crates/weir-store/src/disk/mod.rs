@@ -5,6 +5,7 @@
 //! is its own bytes or a hole, and a hole fails its checksum.
 
 pub mod index;
+pub mod remote;
 mod vacancies;
 
 use std::fs::{File, OpenOptions};
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl, statvfs};
 use weir_core::GenId;
 
+use self::remote::Remote;
 use self::vacancies::Vacancies;
 use crate::memory::budget::Budget;
 use crate::{Damaged, PAGE_BYTES, PIECE_BYTES, SPILL_FORMAT, crc};
@@ -261,7 +263,7 @@ impl Slot {
     pub fn place(self: &Arc<Self>, skip: u32) -> Place {
         self.records.fetch_add(1, Relaxed);
         self.segment.disk.budget.records.fetch_add(1, Relaxed);
-        Place { slot: self.clone(), skip }
+        Place::Spill { slot: self.clone(), skip }
     }
 }
 
@@ -278,23 +280,37 @@ impl Drop for Slot {
 
 /// Where an extent starts on disk.
 #[derive(Clone)]
-pub struct Place {
-    pub slot: Arc<Slot>,
-    pub skip: u32,
+pub enum Place {
+    Spill {
+        slot: Arc<Slot>,
+        skip: u32,
+    },
+    /// A file on the shared disk, and an address in it.
+    Overflow(Arc<(Arc<Remote>, u64)>),
 }
 
 impl Place {
+    pub fn after(&self, bytes: u32) -> Self {
+        match self {
+            Self::Spill { slot, skip } => Self::Spill { slot: slot.clone(), skip: skip + bytes },
+            Self::Overflow(at) => Self::Overflow(Arc::new((at.0.clone(), at.1 + u64::from(bytes)))),
+        }
+    }
+
     /// Fills `bytes`, which is as long as the extent, and checks them.
     pub fn read(&self, bytes: &mut [u8], expected_crc: u32) -> Result<(), Damaged> {
         static SCRATCH: Scratch = Scratch::new(PIECE_BYTES);
-        let Slot { segment, pages, .. } = &*self.slot;
-        let read = if self.skip == 0 && is_aligned(bytes) {
+        let (Slot { segment, pages, .. }, skip) = match self {
+            Self::Spill { slot, skip } => (&**slot, *skip),
+            Self::Overflow(at) => return at.0.read(bytes, at.1, expected_crc),
+        };
+        let read = if skip == 0 && is_aligned(bytes) {
             segment.file.read_exact_at(bytes, pages.start)
         } else {
             SCRATCH.with(|scratch| {
                 let scratch = &mut scratch[..(pages.end - pages.start) as usize];
                 segment.file.read_exact_at(scratch, pages.start)?;
-                bytes.copy_from_slice(&scratch[self.skip as usize..][..bytes.len()]);
+                bytes.copy_from_slice(&scratch[skip as usize..][..bytes.len()]);
                 Ok(())
             })
         };

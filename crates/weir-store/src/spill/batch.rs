@@ -199,8 +199,7 @@ impl Run {
         }
         if keeps_memory {
             for extent in state.extents.within_mut(self.range.clone()) {
-                let skip = place.skip + (extent.start - self.range.start) as u32;
-                extent.disk = Some(Place { skip, ..place.clone() });
+                extent.disk = Some(place.after((extent.start - self.range.start) as u32));
             }
             // No block crosses a piece.
             let piece = state.extents.piece_mut(self.range.start);
@@ -226,7 +225,8 @@ fn merge_from(extents: &[Extent], mut first: usize) -> usize {
     let end = extents[extents.len() - 1].end();
     let mergeable = |first: usize, below: u64| {
         let fits = |pair: &&[Extent]| {
-            let is_settled = pair[0].disk.is_some() && pair[0].ticket == 0;
+            let is_settled =
+                matches!(pair[0].disk, Some(Place::Spill { .. })) && pair[0].ticket == 0;
             is_settled && pair[0].end() == pair[1].start && u64::from(pair[0].len) < below
         };
         extents[..=first].windows(2).rev().take_while(fits).count()

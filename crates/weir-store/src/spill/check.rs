@@ -1,6 +1,7 @@
 //! Checking what a blob has on disk, without taking memory for it.
 
 use crate::blob::extents::PIECE;
+use crate::disk::Place;
 use crate::{Blob, Damaged};
 
 impl Blob {
@@ -18,8 +19,9 @@ impl Blob {
             .filter_map(|extent| Some((extent.disk.clone()?, extent.len as usize, extent.crc)))
             .collect();
         let (reply, outcome) = tokio::sync::oneshot::channel();
-        self.shared.loaders.run(false, move || {
-            let read = |(place, len, crc): &(crate::disk::Place, usize, u32)| {
+        let is_in_overflow = places.iter().any(|it| matches!(it.0, Place::Overflow(_)));
+        self.shared.loaders_for(is_in_overflow).run(false, move || {
+            let read = |(place, len, crc): &(Place, usize, u32)| {
                 place.read(&mut vec![0; *len], *crc).map(|()| *len as u64)
             };
             drop(reply.send(places.iter().map(read).sum()));

@@ -14,6 +14,7 @@ use weir_core::{GenId, Sum};
 use crate::blob::Shared;
 use crate::blob::extents::{Extent, PIECE};
 use crate::disk::index::{Found, INDEX, Located, Record, encode, read_index};
+use crate::disk::remote::{Kind, is_part};
 use crate::disk::{Disk, MAX_BATCH_BYTES, Place, Segment, Slot, about, has_header, private};
 use crate::spill::batch::Batch;
 use crate::spill::depth::SPILLERS;
@@ -118,7 +119,15 @@ fn describe(blob: &Blob, segments: &mut HashMap<u64, Arc<Segment>>) -> Option<Re
     let sum = state.sum().filter(|_| !state.is_discarded)?;
     let (mut located, mut last_slot) = (Vec::<Located>::new(), None);
     for &Extent { start, len, crc, ref disk, .. } in state.extents.pieces().iter().flatten() {
-        let Place { slot, skip } = disk.as_ref()?;
+        let (slot, skip) = match disk.as_ref()? {
+            Place::Spill { slot, skip } => (slot, skip),
+            Place::Overflow(at) => {
+                let Kind::Part(segment) = at.0.kind else { return None };
+                located.push(Located { start, len, crc, segment, address: at.1 });
+                last_slot = None;
+                continue;
+            }
+        };
         let (segment, address) = (slot.segment.number, slot.pages.start + u64::from(*skip));
         slot.is_indexed.store(true, Relaxed);
         segments.entry(segment).or_insert_with(|| slot.segment.clone());
@@ -217,6 +226,13 @@ fn rebuild(
     let blob = Blob::new(shared, id, Class::Second { rank: 0 });
     let mut state = blob.state.lock();
     for &Located { start, len, crc, segment: number, address } in extents {
+        if is_part(number) {
+            let part = shared.overflow.part(number);
+            part.count_part_bytes(len);
+            let place = Place::Overflow(Arc::new((part, address)));
+            state.extents.put(Extent::on_disk(start, len, crc, place));
+            continue;
+        }
         let skip = address % PAGE_BYTES as u64;
         let pages = address - skip..(address + u64::from(len)).next_multiple_of(PAGE_BYTES as u64);
         let (segment, _) = segments.get(&number).filter(|(_, len)| pages.end <= *len)?;

@@ -1,6 +1,7 @@
 //! The store through its public interface.
 
 mod model;
+mod overflow;
 mod pressure;
 mod restart;
 mod saving;

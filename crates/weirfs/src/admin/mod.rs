@@ -5,6 +5,7 @@
 
 mod client;
 pub mod loss;
+mod overflow;
 mod route;
 mod stalls;
 mod survey;
@@ -98,6 +99,8 @@ pub enum Ask {
     GiveUp(NodeId),
     /// `Option<bool>`: whether the attempt with this number has succeeded, once it has ended.
     HasSucceeded(u64),
+    /// [`Unusable`], within seconds.
+    Unusable,
 }
 
 /// How one server is.
@@ -141,6 +144,9 @@ pub struct Vitals {
     /// disk, or the best of a failed file and not on another node.
     #[serde(default)]
     pub unsettled_copies: u64,
+    /// A sentence on why it cannot use the overflow.
+    #[serde(default)]
+    pub overflow_trouble: Option<String>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -170,6 +176,9 @@ pub struct Usage {
     /// The longest that its heartbeats have been held up. A leader is replaced after a second.
     #[serde(default)]
     pub longest_heartbeat_wait_ms: u64,
+    /// What its own copies have in the overflow.
+    #[serde(default)]
+    pub overflow_part_bytes: u64,
 }
 
 /// A program's call that is blocked.
@@ -269,6 +278,24 @@ pub enum Salvaged {
     Part { cause: String },
     /// The committed file that a rename has brought to this name.
     Renamed,
+}
+
+/// What takes room on nodes though no step will read it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Unusable {
+    /// What survives of failed files.
+    pub remains: Pile,
+    /// The inputs that `weir work` has given up.
+    pub given_up: Pile,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Pile {
+    pub bytes: u64,
+    /// The first few.
+    pub paths: Vec<Name>,
+    /// Whether all of it was measured in time.
+    pub is_complete: bool,
 }
 
 /// Counts of failed files.

@@ -83,6 +83,9 @@ impl Survey {
     }
 
     fn way_out(&self, vitals: &Vitals) -> String {
+        if self.overflow.is_some() {
+            return "They go on as fast as the overflow takes files".into();
+        }
         let frees = |pipeline: &&Pipeline| {
             pipeline.files.iter().any(|rule| rule.keep != Keep::UntilDeleted)
         };

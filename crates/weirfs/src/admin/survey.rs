@@ -22,6 +22,9 @@ const OVERVIEW_GAP: Duration = Duration::from_millis(250);
 pub struct Survey {
     pub nodes: Vec<Seen>,
     pub overview: Option<Overview>,
+    pub overflow: Option<std::path::PathBuf>,
+    /// Empty unless it has been [measured](Self::measure_unusable).
+    pub unusable: super::Unusable,
 }
 
 pub struct Seen {
@@ -100,7 +103,12 @@ impl Survey {
         };
         let nodes =
             specs.into_iter().filter(|spec| !is_removed(&spec.id)).filter_map(seen).collect();
-        Self { nodes, overview }
+        Self {
+            nodes,
+            overview,
+            overflow: client.cluster.overflow.clone(),
+            unusable: Default::default(),
+        }
     }
 
     /// As [`Self::take`], for saying that all is safe. The nodes are then asked once more, since the

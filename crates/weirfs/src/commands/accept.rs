@@ -124,7 +124,7 @@ async fn settled_failures(
                 })
                 .await?;
         }
-        let unclaimed = failed.values().filter(|file| file.current.holders.is_empty()).count();
+        let unclaimed = failed.values().filter(|file| !file.current.has_copy()).count();
         if unclaimed == 0 {
             return Ok(failed);
         }

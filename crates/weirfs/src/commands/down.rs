@@ -112,6 +112,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         .collect();
     if discard {
         weir_node::discard_bookmarks(&client.cluster.dir)?;
+        crate::overflow::discard(&client.cluster);
         let is_wiped = |node: &&Seen| node.vitals.is_ok() && !has_failed(&node.spec);
         for node in elsewhere().filter(|node| !is_wiped(node)) {
             sentence::condemn(&client.cluster.dir, &node.spec)?;

@@ -40,6 +40,9 @@ struct Row {
     /// Whether its directory has fired short without it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     left_out: bool,
+    /// Whether it is in the overflow.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    overflow: bool,
     /// What was missing from its inputs.
     #[serde(skip_serializing_if = "Option::is_none")]
     incomplete: Option<String>,
@@ -85,6 +88,7 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         cause: None,
         cut_short: false,
         left_out: false,
+        overflow: false,
         incomplete: None,
         shard: None,
         failed: None,
@@ -108,7 +112,7 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         State::Freed(sum) => ("freed", sum.bytes, None),
     };
     let nodes = holders.into_iter().map(|holder| overview.name_of(holder.node())).collect();
-    let failed = (cause.is_some() && !generation.holders.is_empty()).then(|| generation.clone());
+    let failed = (cause.is_some() && generation.has_copy()).then(|| generation.clone());
     Row {
         bytes: Some(bytes),
         nodes,
@@ -116,6 +120,7 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         failed,
         cut_short: generation.is_cut_short(),
         left_out: generation.is_left_out,
+        overflow: generation.stowed.is_some(),
         incomplete: generation.incomplete.as_ref().map(ToString::to_string),
         ..plain(state)
     }
@@ -128,6 +133,7 @@ fn cells(row: &Row) -> Vec<String> {
         (row.cut_short, ", cut short"),
         (row.incomplete.is_some(), ", incomplete"),
         (row.left_out, ", left out"),
+        (row.overflow, ", in the overflow"),
     ];
     let mark: String = marks.into_iter().filter_map(|(has, mark)| has.then_some(mark)).collect();
     vec![format!("{}{mark}", row.state), bytes, nodes, row.path.to_string()]

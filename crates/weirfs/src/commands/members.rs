@@ -378,8 +378,17 @@ mod tests {
             let (members, seats, rules) = Default::default();
             let steps = Some(Default::default());
             let overview = Overview { members, seats, rules, steps, is_root_settled: true, shards };
-            copies_left(&Survey { nodes: Vec::new(), overview: Some(overview) }, &node, false)
-                .unwrap()
+            copies_left(
+                &Survey {
+                    nodes: Vec::new(),
+                    overview: Some(overview),
+                    overflow: None,
+                    unusable: Default::default(),
+                },
+                &node,
+                false,
+            )
+            .unwrap()
         };
         assert_eq!(obstacle(3).as_deref(), Some("7 files to be copied to other nodes"));
         assert_eq!(obstacle(4), None);

@@ -20,7 +20,9 @@ pub struct Args {
 }
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
-    let survey = Survey::take_and_confirm(&Client::load(dir)?).await;
+    let client = Client::load(dir)?;
+    let mut survey = Survey::take_and_confirm(&client).await;
+    survey.measure_unusable(&client).await;
     if args.json {
         println!("{:#}", to_json(&survey));
         return Ok(());
@@ -28,6 +30,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     println!("{}", headline(&survey));
     problems(&survey).iter().for_each(|problem| println!("  {problem}"));
     println!("\n{}", node_table(&survey));
+    survey.overflow_line().inspect(|line| println!("{line}"));
     let steps: Vec<_> = survey.overview.iter().flat_map(step_rows).collect();
     if !steps.is_empty() {
         println!("\n{}", text::table(&["STEP", "STATE", "RUNNING", "SUCCEEDED", "FAILED"], steps));
@@ -126,6 +129,8 @@ pub fn problems(survey: &Survey) -> Vec<String> {
     problems.extend(
         of_disks.take(10).map(|(name, problem)| format!("{name}: {}", text::printable(problem))),
     );
+    problems.extend(survey.unusable.problems());
+    problems.extend(survey.overflow_troubles());
     problems.extend(survey.stalls());
     problems
 }
@@ -315,6 +320,7 @@ fn to_json(survey: &Survey) -> Value {
         "problems": problems(survey),
         "nodes": Value::from_iter(survey.nodes.iter().map(node_json)),
         "files": files,
+        "overflow": survey.overflow_json(),
         "racks": overview.map(racks_json),
         "lost_paths": paths(overview.into_iter().flat_map(Overview::lost_paths).collect()),
         "failed_paths": paths(overview.into_iter().flat_map(Overview::failed_paths).collect()),

@@ -43,6 +43,7 @@ pub struct Args {
 
 pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let rules = args.recipe.rules(dir)?;
+    args.recipe.overflow.as_deref().map_or(Ok(()), crate::overflow::check)?;
     let lock = folder::lock(dir)?;
     forget_if_its_job_is_over(dir).await?;
     let mut ports = Ports::default();
@@ -136,6 +137,7 @@ async fn forget_if_its_job_is_over(dir: &Path) -> Result<()> {
             job.id
         );
     } else {
+        Cluster::load(dir).iter().for_each(crate::overflow::discard);
         remote::forget(dir)?;
         record_files::delete_all(dir);
     }
@@ -196,10 +198,12 @@ async fn revise(
     let is_blank = is_local(&cluster) && !has_catalog;
     args.recipe.check_folders(&cluster)?;
     args.recipe.amend(&mut cluster.settings);
+    cluster.overflow = args.recipe.overflow.clone().or(cluster.overflow);
     // Only a new catalog takes its rules from the folder.
     cluster.rules = rules.filter(|_| !has_catalog).unwrap_or(&cluster.rules).clone();
     let (old, new) = (&before.settings, &cluster.settings);
-    let may_run_elsewhere = !is_local(&cluster) && old != new;
+    let has_changed = old != new || before.overflow != cluster.overflow;
+    let may_run_elsewhere = !is_local(&cluster) && has_changed;
     let is_stopped = !(cluster.nodes.iter().any(is_running)
         || may_run_elsewhere && is_any_running(&Client::new(before.clone())?).await);
     if !is_blank && old.shards != new.shards {
@@ -219,9 +223,9 @@ async fn revise(
         is_stopped || (old.encryption, old.timeout_ms) == (new.encryption, new.timeout_ms),
         "all nodes must agree on encryption and the timeout; run `weir down` before changing them"
     );
-    if !is_stopped && old != new {
+    if !is_stopped && has_changed {
         eprintln!(
-            "weir: nodes that are running keep their memory and spill until they are restarted"
+            "weir: nodes that are running keep their memory, spill and overflow until they are restarted"
         );
     }
     let count = args.nodes.unwrap_or(cluster.nodes.len());
@@ -251,9 +255,7 @@ async fn revise(
     while cluster.nodes.len() < count {
         Place::unnamed(ports.next(&addresses(&cluster))?).add_to(&mut cluster)?;
     }
-    if (&cluster.settings, &cluster.nodes, &cluster.rules)
-        != (&before.settings, &before.nodes, &before.rules)
-    {
+    if has_changed || (&cluster.nodes, &cluster.rules) != (&before.nodes, &before.rules) {
         cluster.save()?;
     }
     // Other hosts may have rules that are newer than this copy's were.

@@ -80,6 +80,7 @@ impl Server {
             Ask::Accept { paths, force } => {
                 return reply.send(&self.accept(paths, force).await).await;
             }
+            Ask::Unusable => return reply.send(&self.unusable().await).await,
             Ask::HandOver => return reply.send(&self.node.hand_over().await).await,
             Ask::Restore(path) => return reply.send(&self.restore(&path).await?).await,
             Ask::KeepCopies { pid } => return reply.send(&self.mount.keep_copies_for(pid)).await,
@@ -256,7 +257,7 @@ impl Server {
         let claimed = self.node.wait_for(dir, Some(path.split().1), |view, _| {
             let file = view.get(path.split().1)?.file()?.clone();
             let is_unclaimed =
-                matches!(file.current.state, State::Failed(_)) && file.current.holders.is_empty();
+                matches!(file.current.state, State::Failed(_)) && !file.current.has_copy();
             (!is_unclaimed).then_some(file)
         });
         Ok(tokio::time::timeout(CLAIM_WAIT, claimed).await.unwrap_or(file))
@@ -284,7 +285,7 @@ impl Server {
                 (current.clone(), Salvaged::Part { cause: failure.cause.clone() })
             }
         };
-        ensure!(!generation.holders.is_empty(), "nothing of it survives on a running node");
+        ensure!(generation.has_copy(), "nothing of it survives on a running node");
         let accepted = Salvaged::Part { cause: "`weir accept` found no more of it".into() };
         let is_accepted = generation.is_cut_short() && generation.state.sum().is_some();
         reply.send(if is_accepted { &accepted } else { &salvaged }).await?;

@@ -14,6 +14,7 @@ pub mod record;
 pub mod saved;
 mod tasks;
 mod trees;
+mod unusable;
 mod vitals;
 mod workers;
 
@@ -44,6 +45,9 @@ pub struct Args {
     /// Log to this file, which is rotated, and not to standard error
     #[arg(long, value_name = "FILE")]
     log_file: Option<PathBuf>,
+    /// Where this host has the cluster's overflow [default: the folder that the cluster was given]
+    #[arg(long, value_name = "DIR", value_parser = crate::overflow::parse)]
+    overflow: Option<PathBuf>,
     /// Do not heed signals, which Slurm sends to all of a job at once: the parent will act on them
     #[arg(long, hide = true)]
     kept: bool,
@@ -74,6 +78,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     host::ignore(libc::SIGXFSZ)?;
     let mut cluster = Cluster::load(dir)?;
     cluster.settings.memory_bytes = folder::memory_here(&cluster);
+    cluster.overflow = args.overflow.or(cluster.overflow);
     let spec = this_node(&cluster, args.name.as_deref())?.clone();
     let options = args.options.or_remembered(&cluster.dir)?;
     let _lock = data_dir::lock(&spec.data_dir)?;

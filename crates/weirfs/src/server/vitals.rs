@@ -33,6 +33,7 @@ impl Server {
             kept_memory_bytes: store.kept_memory_bytes,
             memory_limit_bytes: store.memory_cap_bytes,
             spill_bytes: store.spill_bytes,
+            overflow_part_bytes: self.node.overflow_part_bytes(),
             spill_limit_bytes: store.spill_limit_bytes,
             catalog_bytes: catalog.bytes() as u64,
             catalog_limit_bytes: catalog.limit_bytes as u64,
@@ -86,6 +87,7 @@ impl Server {
             exposed_files: troubles.exposed_files,
             unsettled_copies: troubles.unsettled_copies,
             cut_links: self.node.cut_links(),
+            overflow_trouble: self.node.overflow_trouble(),
         }
     }
 

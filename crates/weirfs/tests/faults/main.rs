@@ -9,6 +9,7 @@ mod full_disk;
 mod keeping;
 mod longest_call;
 mod network;
+mod overflow;
 mod peers;
 mod proofs;
 mod racks;

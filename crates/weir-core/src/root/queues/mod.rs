@@ -5,6 +5,7 @@
 //! the roster, and each shard commits them in the entry in which it would have failed them.
 
 mod dispatch;
+mod given_up;
 mod queue;
 
 use std::collections::BTreeMap;

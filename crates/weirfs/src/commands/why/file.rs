@@ -84,11 +84,16 @@ impl Case<'_> {
         let holders = text::some_of(
             generation.holders.iter().map(|holder| self.overview.name_of(holder.node())),
         );
-        self.say(format!("{} is committed: {bytes}, on {holders}", self.path));
+        let place = if generation.stowed.is_some() {
+            "in the overflow".into()
+        } else {
+            format!("on {holders}")
+        };
+        self.say(format!("{} is committed: {bytes}, {place}", self.path));
         if generation.is_cut_short() {
             self.say("it is cut short: its writer failed, and `weir accept` kept what survived");
         }
-        if generation.holders.len() < 2 {
+        if generation.holders.len() == 1 {
             self.say("a second copy has yet to be made");
         }
         if let Some(folder) = self.overview.rules.pipeline.save_to(&self.path).map(text::safe) {
@@ -148,7 +153,7 @@ impl Case<'_> {
             ));
         } else if self.leads.is_empty() {
             self.remedy(format!("{or}go on with what survives: weir accept {word}"));
-            if !file.current.holders.is_empty() {
+            if file.current.has_copy() {
                 self.remedy(format!("or copy that out: weir salvage {word} DEST"));
             }
         }

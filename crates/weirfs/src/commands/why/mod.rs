@@ -286,6 +286,7 @@ impl Case<'_> {
         );
         self.lines.extend(lines);
         self.remedies.extend(advice);
+        self.remedies.extend(survey.overflow_troubles());
         if is_stalled {
             self.remedies.extend(survey.stalls());
         }

@@ -1,0 +1,130 @@
+//! Files that have moved to the shared disk: listing them in place of their holders, finding those
+//! that are to move, and saying which files there may be deleted.
+//!
+//! A file in the overflow is synced before it has its name there, and it never changes. Its holders are
+//! released only by the entry that lists it. It is [`Finding::Unwanted`] only for a reason that
+//! stays true, so a sweeper that is paused for any time deletes nothing that is needed.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+use crate::output::Output;
+use crate::{GenId, Generation, Incarnation, NodeId, Refusal, ShardId, State, Stowed, Sum};
+
+/// The most generations in one answer to [`OverflowQuery::Due`].
+const PAGE: usize = 256;
+
+/// The folder that each node last said it sees at the overflow's path. Only the first shard has any.
+pub(super) type Seers = BTreeMap<NodeId, u32>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OverflowOp {
+    /// The sender finds the folder with this number at the overflow's path.
+    Sees(u32),
+    /// `copy` is synced there, and its bytes have this sum. The holders of a failed generation are
+    /// released only if they are all `matched`: known to have nothing better.
+    Stow { generation: GenId, copy: Stowed, sum: Option<Sum>, matched: Vec<Incarnation> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OverflowQuery {
+    /// The nodes that see the folder with this number.
+    Seers(u32),
+    /// The next few failed or left-out generations that still have holders.
+    Due { after: Option<GenId> },
+    /// What is to become of each of these files.
+    Judge(Vec<(GenId, Stowed)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum OverflowAnswer {
+    Seers(Vec<NodeId>),
+    Due(Vec<Generation>),
+    Findings(Vec<Finding>),
+}
+
+/// What a shard says of a file in the overflow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finding {
+    /// It is listed, or may yet be.
+    Wanted,
+    /// Its generation is gone or freed, or has a copy there that is as good.
+    Unwanted,
+    /// Its writer was lost before it was listed, or a re-formed shard has forgotten it. It may be the
+    /// only copy, so it is to be checked and listed.
+    Orphaned,
+    Elsewhere(ShardId),
+}
+
+impl Shard {
+    pub(super) fn apply_overflow(
+        &mut self,
+        sender: Incarnation,
+        op: OverflowOp,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        let (id, copy, sum, matched) = match op {
+            OverflowOp::Stow { generation, copy, sum, matched } => (generation, copy, sum, matched),
+            OverflowOp::Sees(folder) => {
+                self.seers.insert(sender.node(), folder);
+                return Ok(());
+            }
+        };
+        self.check_here(id)?;
+        if self.elsewhere(id).is_some() {
+            return Err(Refusal::Leaving);
+        }
+        let mut generation = self.generation(id).ok_or(Refusal::NotFound)?;
+        let releases = match generation.state {
+            State::Committed(committed) if sum == Some(committed) => true,
+            State::Failed(_) => generation.holders.iter().all(|holder| matched.contains(holder)),
+            State::Committed(_) | State::Growing | State::Freed(_) => return Err(Refusal::Changed),
+        };
+        if generation.stowed.as_ref().is_none_or(|listed| listed.worth() < copy.worth()) {
+            generation.stowed = Some(Box::new(copy));
+        }
+        if releases {
+            output.release(&generation);
+            generation.holders = Vec::new();
+        }
+        self.edit(id, output, |old| *old = generation);
+        Ok(())
+    }
+
+    pub fn answer_overflow(&self, query: &OverflowQuery) -> OverflowAnswer {
+        match query {
+            OverflowQuery::Seers(folder) => {
+                let seers = self.seers.iter().filter(|(_, seen)| *seen == folder);
+                OverflowAnswer::Seers(seers.map(|(&node, _)| node).collect())
+            }
+            OverflowQuery::Due { after } => {
+                let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+                let ids = self.index.unusable.range((start, Bound::Unbounded)).take(PAGE);
+                OverflowAnswer::Due(ids.filter_map(|&id| self.generation(id)).collect())
+            }
+            OverflowQuery::Judge(files) => OverflowAnswer::Findings(
+                files.iter().map(|(id, copy)| self.judge_stowed(*id, copy)).collect(),
+            ),
+        }
+    }
+
+    fn judge_stowed(&self, id: GenId, copy: &Stowed) -> Finding {
+        let Some(generation) = self.generation(id) else {
+            return match self.transfers.forward(id) {
+                Some(shard) => Finding::Elsewhere(shard),
+                None if self.absent(&[id]).is_empty() => Finding::Wanted,
+                None => Finding::Unwanted,
+            };
+        };
+        match (generation.state, generation.stowed) {
+            (State::Freed(_), _) => Finding::Unwanted,
+            (_, Some(listed)) if *listed == *copy => Finding::Wanted,
+            (_, Some(listed)) if listed.worth() >= copy.worth() => Finding::Unwanted,
+            _ if self.is_retired(copy.by) || self.reformed_ns.is_some() => Finding::Orphaned,
+            _ => Finding::Wanted,
+        }
+    }
+}

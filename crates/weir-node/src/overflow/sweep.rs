@@ -1,0 +1,90 @@
+//! Deleting from the overflow what has been freed, deleted or left half written.
+
+use std::collections::BTreeMap;
+
+use futures_util::{StreamExt, stream};
+use tokio::time::{Instant, sleep};
+use weir_core::{Finding, OverflowAnswer, OverflowQuery, ShardId};
+use weir_store::Stored;
+
+use super::{AT_ONCE, LOOK_EVERY};
+use crate::Node;
+
+const JUDGED_AT_ONCE: usize = 512;
+/// A file that is renamed on and on while it is sought is left to the next sweep.
+const MOST_HOPS: usize = 64;
+
+impl Node {
+    pub(super) async fn sweep_overflow(self) {
+        let overflow = self.0.store.overflow();
+        loop {
+            let (folder, began) = (self.overflow_folder().await, Instant::now());
+            // An error is reported by `overflow_trouble`, and the next sweep tries again.
+            drop(overflow.sweep_parts(folder).await);
+            let mut judged = Vec::new();
+            for shard in self.shards_in_care() {
+                let files = overflow.list(folder, shard).await.unwrap_or_default();
+                judged.extend(self.judge(shard, files).await);
+            }
+            let rest = (began.elapsed() * 20).clamp(LOOK_EVERY, LOOK_EVERY * 20);
+            let settle = |(file, finding)| self.settle_stored(file, finding);
+            stream::iter(judged).for_each_concurrent(AT_ONCE / 2, settle).await;
+            self.name_damaged().await;
+            sleep(rest).await;
+        }
+    }
+
+    /// Those of `files` that something is to be done about.
+    async fn judge(&self, shard: ShardId, files: Vec<Stored>) -> Vec<(Stored, Finding)> {
+        let (mut sought, mut judged) = (BTreeMap::from([(shard, files)]), Vec::new());
+        for _ in 0..MOST_HOPS {
+            for (shard, files) in std::mem::take(&mut sought) {
+                for files in files.chunks(JUDGED_AT_ONCE) {
+                    let query =
+                        OverflowQuery::Judge(files.iter().map(|it| (it.id, it.copy)).collect());
+                    let answer = self.ask_overflow(shard, query).await;
+                    let Some(OverflowAnswer::Findings(findings)) = answer else { continue };
+                    for (&file, finding) in files.iter().zip(findings) {
+                        match finding {
+                            Finding::Wanted => {}
+                            Finding::Elsewhere(shard) => {
+                                sought.entry(shard).or_default().push(file)
+                            }
+                            Finding::Unwanted | Finding::Orphaned => judged.push((file, finding)),
+                        }
+                    }
+                }
+            }
+        }
+        judged
+    }
+
+    /// A draft may always go: if its writer is alive after all, that fails to give it its name.
+    async fn settle_stored(&self, file: Stored, finding: Finding) {
+        let overflow = self.0.store.overflow();
+        if finding == Finding::Unwanted || file.is_draft {
+            drop(overflow.remove(file).await);
+        } else if let Ok(blob) = overflow.open(file.id, file.copy).await
+            && blob.check().await.is_ok()
+            && overflow.sync_name(file).await.is_ok()
+        {
+            self.list_stowed(file.id, file.copy, blob.sum(), Vec::new()).await;
+        }
+    }
+
+    /// Damage is forgotten once its file is gone, or can be read again.
+    async fn name_damaged(&self) {
+        let (overflow, mut paths) = (self.0.store.overflow(), Vec::new());
+        for id in overflow.damaged() {
+            if let Some(found) = self.0.shell.locate(id).await
+                && let Some(copy) = found.generation.stowed
+                && async { overflow.open(id, *copy).await?.check().await }.await.is_err()
+            {
+                paths.push(found.path);
+            } else {
+                overflow.forget_damage(id);
+            }
+        }
+        *self.0.overflow.damaged.lock() = paths;
+    }
+}

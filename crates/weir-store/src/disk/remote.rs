@@ -1,0 +1,222 @@
+//! Calls to the shared disk, which may hang or fail for any time, and reading a file there.
+//!
+//! Every call runs on a thread that nothing else needs, and holds no lock meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use weir_core::{GenId, NodeId};
+
+use crate::workers::Workers;
+use crate::{Damaged, crc};
+
+const THREADS: usize = 8;
+const RETRY: Duration = Duration::from_millis(250);
+/// A call that takes this long is reported as hung.
+const HUNG_AFTER: Duration = Duration::from_secs(5);
+/// What has failed is tried again well within this time, so an older error is over.
+const ERROR_LASTS: Duration = Duration::from_secs(3);
+/// Set in the number of a part, and in that of no segment.
+const PART_BIT: u64 = 1 << 63;
+
+pub struct SharedDisk {
+    /// The cluster's folder there, and who this node is. Unset without `--overflow`.
+    pub root: OnceLock<(PathBuf, NodeId)>,
+    pub readers: Arc<Workers>,
+    pub writers: Arc<Workers>,
+    /// The files that hold parts of this node's blobs, by their numbers.
+    pub parts: Mutex<HashMap<u64, Weak<Remote>>>,
+    pub part_bytes: AtomicU64,
+    /// The generations whose files there were found damaged or missing.
+    pub damaged: Mutex<BTreeSet<GenId>>,
+    pub is_closed: AtomicBool,
+    /// When each call that is under way began.
+    calls: Mutex<BTreeMap<u64, Instant>>,
+    next_call: AtomicU64,
+    error: Mutex<Option<(Instant, String)>>,
+}
+
+/// A file on the shared disk, which never changes.
+pub struct Remote {
+    disk: Arc<SharedDisk>,
+    folder: u32,
+    pub kind: Kind,
+    file: Mutex<Option<Arc<File>>>,
+    /// What it adds to [`SharedDisk::part_bytes`].
+    part_bytes: AtomicU64,
+}
+
+pub enum Kind {
+    /// A generation's own, at this path in the folder. It stays open, so that it outlasts its deletion.
+    Whole(GenId, PathBuf),
+    /// Extents of any of this node's blobs. The index names it by this number, as it does a segment.
+    Part(u64),
+}
+
+pub fn part_number(folder: u32, nth: u32) -> u64 {
+    PART_BIT | u64::from(nth) << 32 | u64::from(folder)
+}
+
+pub fn is_part(number: u64) -> bool {
+    number & PART_BIT != 0
+}
+
+impl SharedDisk {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self {
+            root: OnceLock::new(),
+            readers: Workers::new(THREADS),
+            writers: Workers::new(THREADS),
+            parts: Mutex::default(),
+            part_bytes: 0.into(),
+            damaged: Mutex::default(),
+            is_closed: false.into(),
+            calls: Mutex::default(),
+            next_call: 0.into(),
+            error: Mutex::default(),
+        })
+    }
+
+    pub fn root(&self) -> io::Result<&(PathBuf, NodeId)> {
+        self.root
+            .get()
+            .ok_or_else(|| io::Error::other("this server was started without --overflow"))
+    }
+
+    pub fn folder(&self, number: u32) -> io::Result<PathBuf> {
+        Ok(self.root()?.0.join(format!("{number:08x}")))
+    }
+
+    pub fn parts_folder(&self, folder: u32) -> io::Result<PathBuf> {
+        Ok(self.folder(folder)?.join(format!("node-{}", self.root()?.1.0)))
+    }
+
+    /// The part with this number, whether or not its file is there.
+    pub fn part(self: &Arc<Self>, number: u64) -> Arc<Remote> {
+        let mut parts = self.parts.lock();
+        parts.get(&number).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let part = self.remote(number as u32, Kind::Part(number));
+            parts.insert(number, Arc::downgrade(&part));
+            part
+        })
+    }
+
+    pub fn remote(self: &Arc<Self>, folder: u32, kind: Kind) -> Arc<Remote> {
+        let (file, part_bytes) = Default::default();
+        Arc::new(Remote { disk: self.clone(), folder, kind, file, part_bytes })
+    }
+
+    /// Makes a call in such a way that [`Self::trouble`] knows if it hangs.
+    pub fn watched<T>(&self, call: impl FnOnce() -> T) -> T {
+        let number = self.next_call.fetch_add(1, Relaxed);
+        self.calls.lock().insert(number, Instant::now());
+        let result = call();
+        self.calls.lock().remove(&number);
+        result
+    }
+
+    pub fn note(&self, error: &io::Error) {
+        let last = self.error.lock().replace((Instant::now(), error.to_string()));
+        if last.is_none_or(|(at, _)| at.elapsed() > ERROR_LASTS) {
+            tracing::warn!("cannot use the overflow: {error}");
+        }
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        let longest = self.calls.lock().values().next().map(Instant::elapsed);
+        let hung = longest.filter(|it| *it >= HUNG_AFTER).map(|_| "it does not answer".into());
+        hung.or_else(|| {
+            let error = self.error.lock().clone();
+            error.filter(|(at, _)| at.elapsed() < ERROR_LASTS).map(|(_, error)| error)
+        })
+    }
+}
+
+impl Remote {
+    pub fn path(&self) -> io::Result<PathBuf> {
+        Ok(match &self.kind {
+            Kind::Whole(_, name) => self.disk.folder(self.folder)?.join(name),
+            Kind::Part(number) => self.disk.parts_folder(self.folder)?.join(format!("{number:x}")),
+        })
+    }
+
+    pub fn count_part_bytes(&self, bytes: u32) {
+        self.part_bytes.fetch_add(bytes.into(), Relaxed);
+        self.disk.part_bytes.fetch_add(bytes.into(), Relaxed);
+    }
+
+    /// Fills `bytes` from `address`, and checks them.
+    pub fn read(&self, bytes: &mut [u8], address: u64, expected_crc: u32) -> Result<(), Damaged> {
+        self.with_file(|file| {
+            file.read_exact_at(bytes, address)?;
+            let wrong = || io::Error::new(ErrorKind::InvalidData, "it fails its checksum");
+            (crc(bytes) == expected_crc).then_some(()).ok_or_else(wrong)
+        })
+    }
+
+    /// Repeats `read` for as long as the disk cannot be reached. It fails only if the folder is there
+    /// and the file is missing, short or wrong.
+    pub fn with_file<T>(&self, mut read: impl FnMut(&File) -> io::Result<T>) -> Result<T, Damaged> {
+        let disk = &self.disk;
+        let has_folder = || disk.folder(self.folder).is_ok_and(|it| disk.watched(|| it.is_dir()));
+        // The folder may have come back between a failed read and the look for it.
+        let mut had_folder = false;
+        while !disk.is_closed.load(Relaxed) {
+            let error = match disk.watched(|| read(&*self.open()?)) {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            let stale = self.file.lock().take();
+            disk.watched(|| drop(stale));
+            let is_damage = matches!(
+                error.kind(),
+                ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData
+            ) && has_folder();
+            match (std::mem::replace(&mut had_folder, is_damage), is_damage) {
+                (true, true) => return Err(self.damaged(&error)),
+                (false, true) => {}
+                (_, false) => disk.note(&error),
+            }
+            std::thread::sleep(RETRY);
+        }
+        Err(Damaged("the store has closed".into()))
+    }
+
+    fn open(&self) -> io::Result<Arc<File>> {
+        if let Some(file) = self.file.lock().clone() {
+            return Ok(file);
+        }
+        let file = Arc::new(File::open(self.path()?)?);
+        if let Kind::Whole(..) = self.kind {
+            self.file.lock().get_or_insert_with(|| file.clone());
+        }
+        Ok(file)
+    }
+
+    fn damaged(&self, error: &io::Error) -> Damaged {
+        if let Kind::Whole(id, _) = self.kind {
+            self.disk.damaged.lock().insert(id);
+        }
+        let message = format!("cannot read {:?}: {error}", self.path().unwrap_or_default());
+        tracing::warn!("{message}");
+        Damaged(message.into())
+    }
+}
+
+impl Drop for Remote {
+    fn drop(&mut self) {
+        self.disk.part_bytes.fetch_sub(*self.part_bytes.get_mut(), Relaxed);
+        // Even a close may hang.
+        if let Some(file) = self.file.get_mut().take() {
+            self.disk.readers.run(false, move || drop(file));
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The overflow: a folder on a shared disk, for what fits in neither memory nor spill.
+//!
+//! | Below the cluster's folder there | Holds |
+//! |---|---|
+//! | `number` | The number of the folder in use. A bare mount point, or another disk, has none or another |
+//! | `NUMBER/shard-N/` | Whole generations, which any node reads: see `whole` |
+//! | `NUMBER/node-N/` | Parts of one node's copies: see `parts` |
+
+mod parts;
+mod whole;
+
+use std::fs::{self, DirBuilder, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tokio::sync::oneshot;
+use weir_core::{GenId, NodeId};
+
+pub use self::whole::{Draft, Stored};
+use crate::blob::Shared;
+use crate::disk::remote::SharedDisk;
+
+const NUMBER_FILE: &str = "number";
+
+/// A store's way to the shared disk. Its calls may wait for ever, and can be cancelled.
+#[derive(Clone)]
+pub struct Overflow(pub(crate) Arc<Shared>);
+
+impl Overflow {
+    /// Names the cluster's folder on the shared disk. It touches nothing there.
+    pub fn set_root(&self, root: PathBuf, node: NodeId) {
+        self.0.overflow.root.get_or_init(|| (root, node));
+    }
+
+    /// The number of the folder in use, which is made if the root has none.
+    pub async fn folder(
+        &self,
+        may_make_root: bool,
+        check_owner: fn(&fs::Metadata) -> io::Result<()>,
+    ) -> io::Result<u32> {
+        self.call(move |disk| {
+            let (root, _) = disk.root()?;
+            if may_make_root {
+                DirBuilder::new().recursive(true).mode(0o700).create(root)?;
+                sync_parent(root)?;
+            }
+            root.metadata().map_or(Ok(()), |found| check_owner(&found))?;
+            let number = match fs::read_to_string(root.join(NUMBER_FILE)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => found(disk, root),
+                read => read,
+            };
+            let damaged = |_| io::Error::other(format!("its file `{NUMBER_FILE}` is damaged"));
+            u32::from_str_radix(number?.trim(), 16).map_err(damaged)
+        })
+        .await
+    }
+
+    /// A clause that says why the shared disk cannot be used, if a call has lately failed or is hung.
+    pub fn trouble(&self) -> Option<String> {
+        self.0.overflow.trouble()
+    }
+
+    /// The generations whose files there this node has found damaged or missing.
+    pub fn damaged(&self) -> Vec<GenId> {
+        self.0.overflow.damaged.lock().iter().copied().collect()
+    }
+
+    pub fn forget_damage(&self, id: GenId) {
+        self.0.overflow.damaged.lock().remove(&id);
+    }
+
+    /// The size of this node's parts.
+    pub fn part_bytes(&self) -> u64 {
+        self.0.overflow.part_bytes.load(Relaxed)
+    }
+
+    async fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Arc<SharedDisk>) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let ((reply, result), disk) = (oneshot::channel(), self.0.overflow.clone());
+        self.0.overflow.writers.run(false, move || {
+            drop(reply.send(disk.watched(|| call(&disk)).inspect_err(|error| disk.note(error))));
+        });
+        result.await.map_err(io::Error::other)?
+    }
+}
+
+/// Makes a folder in `root`, and gives the number of whichever node's was first.
+fn found(disk: &SharedDisk, root: &Path) -> io::Result<String> {
+    let number = random();
+    let folder = disk.folder(number)?;
+    make_folder(&folder).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => io::Error::other(
+            "the folder is missing; bring it back, or make it again if it is gone for good",
+        ),
+        _ => error,
+    })?;
+    let publish = || {
+        let mut file = tempfile::NamedTempFile::new_in(root)?;
+        writeln!(file, "{number:08x}")?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(root.join(NUMBER_FILE)).map_err(|it| it.error)
+    };
+    if let Err(error) = publish() {
+        fs::remove_dir(folder)?;
+        if error.kind() != ErrorKind::AlreadyExists {
+            return Err(error);
+        }
+    }
+    File::open(root)?.sync_all()?;
+    fs::read_to_string(root.join(NUMBER_FILE))
+}
+
+/// It makes no folder above, so nothing is ever written below a bare mount point.
+fn make_folder(path: &Path) -> io::Result<()> {
+    match DirBuilder::new().mode(0o700).create(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        made => made.and_then(|()| sync_parent(path)),
+    }
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.parent().unwrap_or(path))?.sync_all()
+}
+
+/// The names in a folder that may not have been made yet.
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries?.map(|it| Ok(it?.file_name().to_string_lossy().into())).collect(),
+    }
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
+fn random() -> u32 {
+    RandomState::new().hash_one(()) as u32
+}

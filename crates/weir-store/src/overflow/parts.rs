@@ -1,0 +1,134 @@
+//! Moving extents of copies that must stay on this node, such as those that still grow.
+//!
+//! A *part* is a file of such extents. It is synced before any of them points to it, and the spill's
+//! index names it as it would a segment. No extent waits for it meanwhile, so a disk that hangs
+//! holds up neither spilling nor saving.
+
+use std::io::{self, Write};
+use std::sync::{Arc, Weak};
+
+use super::{Overflow, make_folder, names_in, random, remove, sync_parent};
+use crate::Blob;
+use crate::blob::extents::Extent;
+use crate::disk::remote::part_number;
+use crate::disk::{Place, private};
+
+const MOST_PART_BYTES: u64 = 64 << 20;
+const MOST_EXTENTS: usize = 8192;
+
+impl Overflow {
+    /// Moves about `bytes` of `blobs`, the first first, or as much as one part takes. Says how much went.
+    pub async fn move_part(
+        &self,
+        folder: u32,
+        blobs: Vec<Weak<Blob>>,
+        bytes: u64,
+    ) -> io::Result<u64> {
+        self.call(move |disk| {
+            let starts =
+                |blob: &Weak<Blob>| blob.upgrade().map(|it| it.movable()).unwrap_or_default();
+            let extents =
+                blobs.iter().flat_map(|it| starts(it).into_iter().map(move |at| (it, at)));
+            let mut extents = extents.take(MOST_EXTENTS).peekable();
+            if extents.peek().is_none() {
+                return Ok(0);
+            }
+            make_folder(&disk.parts_folder(folder)?)?;
+            let part = disk.part(part_number(folder, random()));
+            let mut file = private().create_new(true).open(part.path()?)?;
+            let (mut copied, mut end) = (Vec::new(), 0);
+            while end < bytes.min(MOST_PART_BYTES)
+                && let Some((blob, start)) = extents.next()
+            {
+                if let Some(bytes) = blob.upgrade().and_then(|blob| blob.copy_leaving(start)) {
+                    file.write_all(&bytes)?;
+                    copied.push((blob, start, bytes.len() as u32, end));
+                    end += bytes.len() as u64;
+                }
+            }
+            file.sync_all()?;
+            sync_parent(&part.path()?)?;
+            let mut moved_bytes = 0;
+            for (blob, start, len, address) in copied {
+                let place = Place::Overflow(Arc::new((part.clone(), address)));
+                part.count_part_bytes(len);
+                if blob.upgrade().is_some_and(|blob| blob.leave(start, len, place)) {
+                    moved_bytes += u64::from(len);
+                }
+            }
+            Ok(moved_bytes)
+        })
+        .await
+    }
+
+    /// Deletes this node's parts that no blob needs.
+    pub async fn sweep_parts(&self, folder: u32) -> io::Result<()> {
+        let shared = self.0.clone();
+        self.call(move |disk| {
+            let folder = disk.parts_folder(folder)?;
+            let mut names = names_in(&folder)?;
+            let mut parts = disk.parts.lock();
+            parts.retain(|_, part| part.strong_count() > 0);
+            names.retain(|it| u64::from_str_radix(it, 16).is_ok_and(|it| !parts.contains_key(&it)));
+            drop(parts);
+            if !names.is_empty() {
+                // The index may still name them.
+                shared.strike_and_reclaim(&mut shared.index.lock());
+            }
+            // A store that has closed has dropped the blobs that its index names.
+            names.retain(|_| !shared.disk.is_closed());
+            names.iter().try_for_each(|name| remove(&folder.join(name)))
+        })
+        .await
+    }
+}
+
+impl Blob {
+    /// Whether any of its bytes are in the overflow.
+    pub fn has_overflowed(&self) -> bool {
+        self.state.lock().extents.pieces().iter().flatten().any(Extent::is_in_overflow)
+    }
+
+    /// Counts up as blobs are made.
+    pub fn serial(&self) -> u64 {
+        self.serial
+    }
+
+    /// Where each extent starts that takes room here. The index would still name a saved copy's.
+    fn movable(&self) -> Vec<u64> {
+        let state = self.state.lock();
+        let extents = state.extents.pieces().iter().flatten().filter(|_| !state.is_saved);
+        extents.filter(|it| !it.is_in_overflow()).take(MOST_EXTENTS).map(|it| it.start).collect()
+    }
+
+    /// The bytes of the extent at `start`, which is marked so that a change will be noticed.
+    fn copy_leaving(&self, start: u64) -> Option<Vec<u8>> {
+        let mut state = self.state.lock();
+        let extent = state.extents.within_mut(start..start + 1).find(|it| it.start == start)?;
+        extent.is_leaving = true;
+        if let Some(span) = &extent.memory {
+            return Some(span.to_vec());
+        }
+        let (place, crc) = (extent.disk.clone()?, extent.crc);
+        let mut bytes = vec![0; extent.len as usize];
+        drop(state);
+        place.read(&mut bytes, crc).ok().map(|()| bytes)
+    }
+
+    /// Points that extent to `place`, unless it has changed or is being spilled.
+    fn leave(&self, start: u64, len: u32, place: Place) -> bool {
+        let state = &mut *self.state.lock();
+        let is_same = |it: &&mut Extent| {
+            (it.start, it.len, it.ticket, it.is_leaving) == (start, len, 0, true)
+        };
+        let extent = state.extents.within_mut(start..start + 1).find(is_same);
+        let Some(extent) = extent.filter(|_| !state.is_saved) else { return false };
+        *extent = Extent::on_disk(start, len, extent.crc, place);
+        state.has_spilled = true;
+        state.trim(start);
+        if start + u64::from(len) >= state.len {
+            self.set_padding(state, true);
+        }
+        true
+    }
+}

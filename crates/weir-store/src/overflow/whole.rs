@@ -1,0 +1,210 @@
+//! A generation's own file in the overflow.
+//!
+//! It has the bytes in order, less the holes, then a table with each piece's checksum, and then
+//! [`TAIL_BYTES`] that give the table's length and checksum. It gets its name only once it is synced.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use weir_core::{GenId, Incarnation, ShardId, Stowed, Sum};
+
+use super::{Overflow, make_folder, names_in, remove, sync_parent};
+use crate::blob::extents::{Extent, PIECE};
+use crate::crc::crc_pad;
+use crate::disk::remote::{Kind, SharedDisk};
+use crate::disk::{Place, private};
+use crate::{Blob, Class, Damaged, crc, crc_join};
+
+/// The last byte is the version of the format.
+const MAGIC: &[u8; 8] = b"weirovf1";
+const TAIL_BYTES: usize = 16;
+const DRAFT: &str = ".draft";
+
+/// The name of a file in the overflow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stored {
+    pub id: GenId,
+    pub copy: Stowed,
+    /// It is being written, or was when its writer was lost.
+    pub is_draft: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Table {
+    id: GenId,
+    sum: Sum,
+    /// Each piece's offset in the generation, length and checksum.
+    pieces: Vec<(u64, u32, u32)>,
+}
+
+/// A file that is being written. It is deleted unless it is finished.
+pub struct Draft {
+    overflow: Overflow,
+    name: Stored,
+    file: Option<Arc<File>>,
+    table: Table,
+}
+
+fn shard_folder(shard: ShardId) -> PathBuf {
+    format!("shard-{}", shard.0).into()
+}
+
+impl Stored {
+    fn name(&self) -> PathBuf {
+        let Self { id: GenId { home, serial }, copy, is_draft } = *self;
+        let numbers = [home.0, serial, copy.by.0, copy.number, copy.bytes, copy.recency];
+        let name = numbers.map(|number| format!("{number:x}")).join("-");
+        shard_folder(self.id.shard()).join(name + if is_draft { DRAFT } else { "" })
+    }
+
+    fn parse(folder: u32, name: &str) -> Option<Self> {
+        let numbers = name.strip_suffix(DRAFT).unwrap_or(name).split('-');
+        let numbers: Option<Vec<u64>> =
+            numbers.map(|it| u64::from_str_radix(it, 16).ok()).collect();
+        let [home, serial, by, number, bytes, recency] = numbers?[..] else { return None };
+        Some(Self {
+            id: GenId { home: Incarnation(home), serial },
+            copy: Stowed { folder, by: Incarnation(by), number, bytes, recency },
+            is_draft: name.ends_with(DRAFT),
+        })
+    }
+
+    fn path(&self, disk: &SharedDisk) -> io::Result<PathBuf> {
+        Ok(disk.folder(self.copy.folder)?.join(self.name()))
+    }
+}
+
+impl Overflow {
+    pub async fn draft(&self, id: GenId, copy: Stowed) -> io::Result<Draft> {
+        let name = Stored { id, copy, is_draft: true };
+        let table = Table { id, sum: Sum { bytes: 0, crc: 0 }, pieces: Vec::new() };
+        let create = self.call(move |disk| {
+            make_folder(&disk.folder(copy.folder)?.join(shard_folder(id.shard())))?;
+            private().create_new(true).open(name.path(disk)?)
+        });
+        Ok(Draft { overflow: self.clone(), name, file: Some(create.await?.into()), table })
+    }
+
+    /// A blob that is read from the file, and takes no room. It waits while the disk cannot be reached.
+    pub async fn open(&self, id: GenId, copy: Stowed) -> Result<Arc<Blob>, Damaged> {
+        let kind = Kind::Whole(id, Stored { id, copy, is_draft: false }.name());
+        let (remote, (reply, table)) =
+            (self.0.overflow.remote(copy.folder, kind), oneshot::channel());
+        let opened = remote.clone();
+        self.0.overflow.readers.run(true, move || {
+            if !reply.is_closed() {
+                drop(reply.send(opened.with_file(|file| read_table(file, id, copy.bytes))));
+            }
+        });
+        let table = table.await.unwrap_or_else(|_| Err(Damaged("the store has closed".into())))?;
+
+        let blob = Blob::new(&self.0, id, Class::Second { rank: 0 });
+        let (mut state, mut address) = (blob.state.lock(), 0);
+        for (start, len, crc) in table.pieces {
+            let place = Place::Overflow(Arc::new((remote.clone(), address)));
+            state.extents.put(Extent::on_disk(start, len, crc, place));
+            address += u64::from(len);
+        }
+        (state.len, state.prefix) = (copy.bytes, state.extents.run_end(0, copy.bytes));
+        (state.has_spilled, state.is_discarded) = (true, true);
+        drop(state);
+        blob.seal();
+        Ok(blob)
+    }
+
+    /// The files of the generations that `shard` made.
+    pub async fn list(&self, folder: u32, shard: ShardId) -> io::Result<Vec<Stored>> {
+        self.call(move |disk| {
+            let names = names_in(&disk.folder(folder)?.join(shard_folder(shard)))?;
+            Ok(names.iter().filter_map(|name| Stored::parse(folder, name)).collect())
+        })
+        .await
+    }
+
+    /// Makes sure of the name of a file whose writer may have been lost before it had.
+    pub async fn sync_name(&self, file: Stored) -> io::Result<()> {
+        self.call(move |disk| sync_parent(&file.path(disk)?)).await
+    }
+
+    pub async fn remove(&self, file: Stored) -> io::Result<()> {
+        self.call(move |disk| remove(&file.path(disk)?)).await
+    }
+}
+
+impl Draft {
+    /// Adds bytes that lie within one piece, and after all earlier ones. What is skipped is a hole.
+    pub async fn write(&mut self, offset: u64, bytes: Vec<u8>) -> io::Result<()> {
+        let (len, file) = (bytes.len() as u64, self.file());
+        assert!(offset >= self.table.sum.bytes && len > 0 && offset % PIECE + len <= PIECE);
+        let write = move |_: &_| (&*file).write_all(&bytes).map(|()| crc(&bytes));
+        let crc = self.overflow.call(write).await?;
+        let Table { sum, pieces, .. } = &mut self.table;
+        let padded = crc_pad(sum.crc, offset - sum.bytes);
+        *sum = Sum { bytes: offset + len, crc: crc_join(padded, crc, len) };
+        pieces.push((offset, len as u32, crc));
+        Ok(())
+    }
+
+    /// That of the whole file, if nothing more is written.
+    pub fn sum(&self) -> Sum {
+        let (so_far, bytes) = (self.table.sum, self.name.copy.bytes);
+        Sum { bytes, crc: crc_pad(so_far.crc, bytes - so_far.bytes) }
+    }
+
+    /// Returns once the file and its name are synced.
+    pub async fn finish(mut self) -> io::Result<()> {
+        self.table.sum = self.sum();
+        let table = postcard::to_stdvec(&self.table).map_err(io::Error::other)?;
+        let len = u32::try_from(table.len()).map_err(io::Error::other)?;
+        let end = [&table[..], &len.to_le_bytes(), &crc(&table).to_le_bytes(), MAGIC].concat();
+        let (file, name) = (self.file(), self.name);
+        let finish = move |disk: &Arc<SharedDisk>| {
+            (&*file).write_all(&end)?;
+            file.sync_all()?;
+            let path = Stored { is_draft: false, ..name }.path(disk)?;
+            fs::rename(name.path(disk)?, &path)?;
+            sync_parent(&path)
+        };
+        self.overflow.call(finish).await?;
+        self.name.is_draft = false;
+        Ok(())
+    }
+
+    fn file(&self) -> Arc<File> {
+        self.file.clone().expect("only its drop takes the file")
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let (disk, file, name) = (self.overflow.0.overflow.clone(), self.file.take(), self.name);
+        self.overflow.0.overflow.writers.run(false, move || {
+            drop(file);
+            if name.is_draft {
+                // A sweep finds what this leaves.
+                drop(name.path(&disk).and_then(|path| remove(&path)));
+            }
+        });
+    }
+}
+
+fn read_table(file: &File, id: GenId, bytes: u64) -> io::Result<Table> {
+    let damaged = || io::Error::new(ErrorKind::InvalidData, "its table of checksums is damaged");
+    let tail_at = file.metadata()?.len().checked_sub(TAIL_BYTES as u64).ok_or_else(damaged)?;
+    let mut tail = [0; TAIL_BYTES];
+    file.read_exact_at(&mut tail, tail_at)?;
+    let [len, expected_crc] = [0, 1].map(|nth| u32::from_le_bytes(tail.as_chunks().0[nth]));
+    // A damaged length must not become an allocation.
+    let most_bytes = (bytes / PIECE + 4) * 20;
+    let table_at = tail_at.checked_sub(len.into());
+    let table_at = table_at.filter(|_| tail.ends_with(MAGIC) && u64::from(len) <= most_bytes);
+    let (table_at, mut table) = (table_at.ok_or_else(damaged)?, vec![0; len as usize]);
+    file.read_exact_at(&mut table, table_at)?;
+    let parsed = (crc(&table) == expected_crc).then(|| postcard::from_bytes::<Table>(&table).ok());
+    parsed.flatten().filter(|it| (it.id, it.sum.bytes) == (id, bytes)).ok_or_else(damaged)
+}

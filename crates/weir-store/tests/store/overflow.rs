@@ -1,0 +1,88 @@
+//! Files and parts on the shared disk.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use weir_core::{Incarnation, NodeId, Stowed};
+use weir_store::{Blob, Class, Damaged, PIECE_BYTES, Store, crc};
+
+use crate::id;
+
+async fn open(dir: &Path) -> (Store, u32) {
+    let (store, _) = Store::open(&dir.join("spill"), 16 << 20, 4 << 20).unwrap();
+    store.overflow().set_root(dir.join("shared"), NodeId(0));
+    let folder = store.overflow().folder(true, |_| Ok(())).await.unwrap();
+    (store, folder)
+}
+
+async fn read_all(blob: &Blob) -> Result<Vec<u8>, Damaged> {
+    let mut bytes = Vec::new();
+    while (bytes.len() as u64) < blob.len() {
+        let slices = blob.read(bytes.len() as u64, PIECE_BYTES).await?;
+        slices.iter().for_each(|slice| bytes.extend_from_slice(slice));
+    }
+    Ok(bytes)
+}
+
+fn files_in(dir: &Path, folder: u32, name: &str) -> Vec<PathBuf> {
+    let files = fs::read_dir(dir.join(format!("shared/{folder:08x}/{name}"))).unwrap();
+    files.map(|file| file.unwrap().path()).collect()
+}
+
+#[tokio::test]
+async fn a_file_keeps_its_holes_and_any_changed_byte_is_found() {
+    let dir = tempfile::tempdir().unwrap();
+    let (store, folder) = open(dir.path()).await;
+    let mut wanted = vec![0; 3 * PIECE_BYTES];
+    wanted[PIECE_BYTES..][..3].copy_from_slice(b"sky");
+    let copy =
+        Stowed { folder, by: Incarnation(1), number: 7, bytes: wanted.len() as u64, recency: 0 };
+    let mut draft = store.overflow().draft(id(0), copy).await.unwrap();
+    draft.write(PIECE_BYTES as u64, b"sky".into()).await.unwrap();
+    assert_eq!(draft.sum().crc, crc(&wanted));
+    draft.finish().await.unwrap();
+    let read = async || read_all(&*store.overflow().open(id(0), copy).await?).await;
+    assert!(read().await.unwrap() == wanted);
+    assert_eq!(store.room().kept_bytes, 0);
+
+    let path = files_in(dir.path(), folder, &format!("shard-{}", id(0).shard().0)).remove(0);
+    let sound = fs::read(&path).unwrap();
+    // In the bytes, the table, its length, its checksum and the mark.
+    for at in [1, 5, sound.len() - 14, sound.len() - 10, sound.len() - 1] {
+        let mut damaged = sound.clone();
+        damaged[at] ^= 0x40;
+        fs::write(&path, damaged).unwrap();
+        assert!(read().await.is_err(), "byte {at}");
+    }
+}
+
+#[tokio::test]
+async fn a_blob_that_is_rewritten_while_its_parts_leave_reads_right_and_outlasts_a_restart() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+    let (store, folder) = open(dir.path()).await;
+    let (blob, mut wanted) = (store.create(id(0), Class::Home { rank: 0 }), vec![1; 6 << 20]);
+    blob.write_all(0, &wanted).await.unwrap();
+    let overflow = store.overflow();
+    let leave = || overflow.move_part(folder, vec![Arc::downgrade(&blob)], u64::MAX);
+    for _ in 0..20 {
+        let rewrite = async {
+            for _ in 0..20 {
+                let (at, bytes) = (rng.usize(..5 << 20), vec![rng.u8(..); rng.usize(1..100_000)]);
+                blob.write_all(at as u64, &bytes).await.unwrap();
+                wanted[at..][..bytes.len()].copy_from_slice(&bytes);
+            }
+        };
+        tokio::join!(leave(), rewrite).0.unwrap();
+        assert!(read_all(&blob).await.unwrap() == wanted);
+    }
+    leave().await.unwrap();
+    assert!(blob.has_overflowed());
+    blob.seal();
+    store.persist_all().await.unwrap();
+    drop((store, overflow, blob));
+
+    let (store, _) = open(dir.path()).await;
+    store.overflow().sweep_parts(folder).await.unwrap();
+    assert!(read_all(&store.get(id(0)).unwrap()).await.unwrap() == wanted);
+}

@@ -1,0 +1,338 @@
+//! `--overflow`: what fits in neither memory nor spill, on a shared disk that fails.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use serde_json::Value;
+use weir_testkit::{Builder, Cluster, Running, wait_for, wait_until};
+
+use crate::{EIO, WEIR};
+
+const RULES: &str = r#"
+    [steps.calibrate]
+    attempts = 1
+    [[files]]
+    path = "raw/*"
+    writer = "ingest"
+    readers = ["calibrate"]
+    commit = "close"
+    keep = "until-read"
+    [[files]]
+    path = "long/*"
+    readers = ["calibrate"]
+    commit = { bytes = 100000000 }
+    stream = true
+    [[directories]]
+    path = "scan"
+    writer = "ingest"
+    readers = ["image"]
+    commit = { files = 2, matching = "*" }
+    at_least = 1
+    deadline = "100ms"
+"#;
+/// `sky NAME BYTES` prints what that file is to hold. No two lines of it are the same.
+const SKY: &str = r#"set -eo pipefail; sky() { head -c $2 < <(seq -f "$1 %01000g" 999999); };"#;
+/// With their second copies, these are more than twice what three nodes hold.
+const FILES: usize = 30;
+const BYTES: usize = 3_000_000;
+
+fn small(nodes: usize) -> Builder {
+    Cluster::builder(WEIR, RULES).nodes(nodes).memory("32MiB").spill("8MiB")
+}
+
+fn start(nodes: usize) -> Cluster {
+    small(nodes).arg("--overflow=shared").start()
+}
+
+fn sky(cluster: &Cluster, node: usize, step: &str, line: &str) -> Running {
+    cluster.task(node, step, &format!("{SKY} mkdir -p raw long; {line}"))
+}
+
+fn write(cluster: &Cluster, node: usize, name: &str) -> Running {
+    let each = format!("sky {name}$n {BYTES} > raw/{name}$n");
+    sky(cluster, node, "ingest", &format!("for n in $(seq {FILES}); do {each}; done"))
+}
+
+fn check(cluster: &Cluster, node: usize, step: &str, name: &str) -> Running {
+    let each = format!("sky {name}$n {BYTES} | cmp - raw/{name}$n");
+    sky(cluster, node, step, &format!("for n in $(seq {FILES}); do {each}; done"))
+}
+
+fn json(cluster: &Cluster, command: &str) -> Value {
+    serde_json::from_str(&cluster.weir(&[command, "--json"]).succeeds()).unwrap()
+}
+
+fn problem(cluster: &Cluster, words: &str) -> Option<String> {
+    let status = json(cluster, "status");
+    let mut problems = status["problems"].as_array().unwrap().iter().filter_map(Value::as_str);
+    problems.find(|problem| problem.contains(words)).map(Into::into)
+}
+
+fn moved(cluster: &Cluster) -> Vec<String> {
+    let rows = json(cluster, "ls");
+    let has_moved = |row: &&Value| row["overflow"] == true && row["nodes"][0].is_null();
+    let rows = rows.as_array().unwrap().iter().filter(has_moved);
+    rows.map(|row| row["path"].as_str().unwrap().into()).collect()
+}
+
+fn wait_moved(cluster: &Cluster, path: &str) {
+    wait_until(&format!("{path} is in the overflow"), || moved(cluster).contains(&path.into()));
+}
+
+fn stored(cluster: &Cluster) -> Vec<PathBuf> {
+    let mut files = cluster.sandbox().files_under(&cluster.root().join("shared"));
+    files.retain(|file| !file.ends_with("number"));
+    files
+}
+
+/// A member that its directory has fired without.
+fn write_late(cluster: &Cluster, bytes: usize) {
+    cluster.task(0, "ingest", "mkdir scan && echo > scan/prompt").succeeds();
+    cluster.task(1, "image", "ls scan").succeeds();
+    sky(cluster, 0, "ingest", &format!("sky late {bytes} > scan/late")).succeeds();
+}
+
+/// Has that member move, and returns its file in the overflow.
+fn stow_one(cluster: &Cluster) -> PathBuf {
+    write_late(cluster, BYTES);
+    wait_moved(cluster, "scan/late");
+    wait_for("one file", || <[_; 1]>::try_from(stored(cluster)).ok())[0].clone()
+}
+
+fn check_late(cluster: &Cluster, node: usize) -> Running {
+    sky(cluster, node, "look", &format!("sky late {BYTES} | cmp - scan/late"))
+}
+
+#[test]
+fn more_than_fits_is_read_anywhere_outlasts_a_drain_and_a_stop_and_leaves_when_freed() {
+    let cluster = start(4);
+    for task in [write(&cluster, 0, "a"), write(&cluster, 3, "b")] {
+        task.succeeds();
+    }
+    assert!(json(&cluster, "status")["overflow"]["files"].as_u64().unwrap() > 0);
+    check(&cluster, 1, "look", "a").succeeds();
+    cluster.down();
+    cluster.restart();
+    cluster.weir(&["drain", cluster.name(3)]).succeeds();
+    check(&cluster, 0, "look", "b").succeeds();
+    check(&cluster, 2, "calibrate", "a").succeeds();
+    cluster.shell(1, "rm raw/b*").succeeds();
+    wait_until("the overflow is empty", || stored(&cluster).is_empty());
+}
+
+#[test]
+fn what_has_moved_needs_no_node_s_memory_or_spill() {
+    let cluster = start(3);
+    stow_one(&cluster);
+    cluster.kill_together(&[0, 1, 2]);
+    (0..3).for_each(|node| fs::remove_dir_all(cluster.data_dir(node).join("spill")).unwrap());
+    cluster.restart();
+    wait_until("only the other file is lost", || {
+        json(&cluster, "status")["lost_paths"] == serde_json::json!(["scan/prompt"])
+    });
+    (0..3).for_each(|node| drop(check_late(&cluster, node).succeeds()));
+}
+
+#[test]
+fn one_file_or_one_task_s_may_be_larger_than_a_node() {
+    let cluster = start(3);
+    let follower = sky(&cluster, 1, "calibrate", "sky x 100000000 | cmp - long/x");
+    sky(&cluster, 0, "ingest", "sky x 100000000 > long/x").succeeds();
+    follower.succeeds();
+    // These grow until their task exits, and are rewritten after they have left memory.
+    let mark = "printf 0 | dd of=f$n conv=notrunc status=none";
+    let all = |each: &str| format!("for n in $(seq 9); do {each}; done");
+    sky(&cluster, 2, "w", &format!("{}; {}", all("sky $n 8000000 > f$n"), all(mark))).succeeds();
+    cluster.down();
+    cluster.restart();
+    sky(&cluster, 0, "look", &all("(printf 0; sky $n 8000000 | tail -c +2) | cmp - f$n"))
+        .succeeds();
+    wait_moved(&cluster, "long/x");
+    sky(&cluster, 2, "look", "sky x 100000000 | cmp - long/x").succeeds();
+    cluster.shell(1, "rm f? long/x").succeeds();
+    wait_until("the overflow is empty", || stored(&cluster).is_empty());
+}
+
+#[test]
+fn a_node_that_dies_as_it_copies_loses_nothing_and_leaves_nothing_behind() {
+    let cluster = start(4);
+    for (round, victim) in [0, 1, 2].into_iter().enumerate() {
+        let each = format!("sky {round}-$n {BYTES} > raw/{round}-$n");
+        let writer =
+            sky(&cluster, victim, "ingest", &format!("for ((n = 0; ; n++)); do {each}; done"));
+        cluster.wait_state(3, &format!("raw/{round}-9"), "committed");
+        wait_until("a copy is under way", || {
+            cluster.pause(victim);
+            // The third number is its writer's incarnation, which ends in its node's.
+            let is_its = |file: &PathBuf| {
+                let name = file.file_name().unwrap().to_str().unwrap();
+                name.ends_with(".draft")
+                    && name.split('-').nth(2).unwrap().ends_with(&format!("{victim:04x}"))
+            };
+            let is_copying = stored(&cluster).iter().any(is_its);
+            if is_copying {
+                cluster.kill(victim)
+            } else {
+                cluster.resume(victim)
+            }
+            is_copying
+        });
+        writer.fails();
+        cluster.wait_status("the repairs", |status| status.files.under_replicated == 0);
+        cluster.restart();
+        cluster.wait_healthy();
+    }
+    let rows = json(&cluster, "ls");
+    let rows = rows.as_array().unwrap().iter().filter(|row| row["state"] == "committed");
+    let paths = Vec::from_iter(rows.map(|row| row["path"].as_str().unwrap())).join(" ");
+    let each = format!("sky ${{p#raw/}} {BYTES} | cmp - $p");
+    sky(&cluster, 3, "look", &format!("for p in {paths}; do {each}; done")).succeeds();
+    cluster.weir(&["rm", "-r", "raw"]).succeeds();
+    wait_until("the overflow is empty", || stored(&cluster).is_empty());
+}
+
+#[test]
+fn an_overflow_that_is_away_only_stalls_and_says_so() {
+    let cluster = start(3);
+    stow_one(&cluster);
+    // As when its disk is unmounted, a bare folder is left.
+    let [shared, away] = ["shared", "away"].map(|name| cluster.root().join(name));
+    fs::rename(&shared, &away).unwrap();
+    fs::create_dir(&shared).unwrap();
+    cluster.down();
+    cluster.restart();
+    let (mut writer, mut reader) = (write(&cluster, 0, "a"), check_late(&cluster, 2));
+    let stalled = wait_for("a stalled write", || {
+        let wait = json(&cluster, "status")["waits"][0].clone();
+        let is_stall = wait["for"] == "room" || wait["for"] == "second_copy";
+        is_stall.then(|| wait["path"].as_str().unwrap().to_owned())
+    });
+    wait_for("the problem", || problem(&cluster, "cannot use the overflow"));
+    wait_until("its cause", || {
+        cluster.weir(&["why", &stalled]).succeeds().contains("the folder is missing")
+    });
+    assert!(writer.is_running() && reader.is_running());
+    // This fails if anything has been written to the bare folder.
+    fs::rename(&away, &shared).unwrap();
+    for task in [writer, reader] {
+        task.succeeds();
+    }
+    check(&cluster, 1, "look", "a").succeeds();
+    wait_until("no problem", || problem(&cluster, "cannot use the overflow").is_none());
+}
+
+#[test]
+fn a_read_that_hangs_there_holds_up_nothing_else() {
+    let cluster = start(3);
+    let (file, aside) = (stow_one(&cluster), cluster.scratch().join("aside"));
+    fs::rename(&file, &aside).unwrap();
+    // Nobody ever opens its other end.
+    assert!(cluster.command("mkfifo").arg(&file).status().unwrap().success());
+    let mut reader = check_late(&cluster, 2);
+    wait_for("the problem", || problem(&cluster, "it does not answer"));
+    write(&cluster, 2, "a").succeeds();
+    check(&cluster, 2, "look", "a").succeeds();
+    assert!(reader.is_running());
+    cluster.down();
+    reader.fails();
+    fs::rename(&aside, &file).unwrap();
+    cluster.restart();
+    check_late(&cluster, 2).succeeds();
+}
+
+#[test]
+fn a_damaged_or_missing_file_there_gives_an_error_until_it_is_put_back() {
+    let cluster = start(3);
+    let file = stow_one(&cluster);
+    let sound = fs::read(&file).unwrap();
+    // No node has any of it in memory after this.
+    cluster.down();
+    cluster.restart();
+    let read = |node| cluster.task(node, "look", "cat scan/late > /dev/null").fails_with(EIO);
+    fs::File::options().write(true).open(&file).unwrap().write_all_at(b"!", 2_000_000).unwrap();
+    read(0);
+    wait_for("the problem", || problem(&cluster, "copy of scan/late is damaged"));
+    fs::write(&file, &sound[..BYTES]).unwrap();
+    read(1);
+    fs::remove_file(&file).unwrap();
+    read(2);
+    fs::write(&file, sound).unwrap();
+    check_late(&cluster, 0).succeeds();
+    wait_until("no problem", || problem(&cluster, "is damaged").is_none());
+}
+
+#[test]
+fn what_no_step_will_read_is_a_problem_until_a_stored_cluster_is_given_an_overflow() {
+    let cluster = small(3).start();
+    write_late(&cluster, 3);
+    cluster.task(0, "w", "printf 12345 | dd of=broken conv=fsync; false").fails();
+    sky(&cluster, 0, "ingest", "sky bad 7777 > raw/bad").succeeds();
+    cluster.weir(&["finish", "ingest"]).succeeds();
+    let work = [
+        "work",
+        "--step",
+        "calibrate",
+        "--node",
+        cluster.name(1),
+        "--each",
+        "raw/*",
+        "--",
+        "false",
+    ];
+    cluster.weir(&work).fails();
+    let problems = ["5 bytes of failed files", "7777 bytes of inputs", "left out"];
+    problems.iter().for_each(|words| drop(wait_for(words, || problem(&cluster, words))));
+
+    cluster.down();
+    cluster.weir(&["up", "--overflow", "shared"]).succeeds();
+    cluster.restart();
+    ["scan/late", "broken", "raw/bad"].iter().for_each(|path| wait_moved(&cluster, path));
+    assert_eq!(problems.map(|words| problem(&cluster, words)), [None, None, None]);
+    sky(&cluster, 2, "look", "sky bad 7777 | cmp - raw/bad").succeeds();
+    cluster.task(2, "look", "cat broken").fails_with(EIO);
+    cluster.weir(&["salvage", "broken", "salvaged"]).succeeds();
+    assert_eq!(fs::read(cluster.root().join("salvaged")).unwrap(), b"12345");
+    cluster.weir(&["accept", "broken"]).succeeds();
+    assert_eq!(cluster.task(1, "look", "cat broken scan/late").succeeds(), "12345lat");
+}
+
+#[test]
+fn a_discard_empties_it_and_the_cluster_goes_on_though_the_folder_was_deleted() {
+    let cluster = start(3);
+    write(&cluster, 0, "a").succeeds();
+    cluster.weir(&["down", "--discard"]).succeeds();
+    fs::remove_dir(cluster.root().join("shared")).unwrap();
+    cluster.restart();
+    write(&cluster, 0, "a").succeeds();
+    check(&cluster, 1, "look", "a").succeeds();
+}
+
+#[test]
+fn a_folder_that_only_one_node_sees_is_not_used() {
+    let cluster = small(3).start();
+    cluster.stop(0);
+    cluster.weir(&["up", "--overflow", "shared"]).succeeds();
+    cluster.restart();
+    let mut writer = write(&cluster, 0, "a");
+    wait_for("the problem", || problem(&cluster, "most nodes do not see this folder"));
+    assert!(writer.is_running() && stored(&cluster).is_empty());
+    cluster.stop(1);
+    cluster.restart();
+    writer.succeeds();
+    check(&cluster, 1, "look", "a").succeeds();
+
+    wait_moved(&cluster, "raw/a1");
+    let mut reader = cluster.task(2, "look", "cat raw/a* > /dev/null");
+    wait_for("the problem", || problem(&cluster, "started without --overflow"));
+    assert!(reader.is_running());
+}
+
+#[test]
+fn a_folder_that_cannot_serve_is_refused() {
+    let cluster = small(3).start();
+    let refusal = |dir: &str| cluster.weir(&["up", "--overflow", dir]).fails();
+    assert!(refusal("pipeline.toml").contains("as the overflow"));
+    assert!(refusal(cluster.mount(0).to_str().unwrap()).contains("outside the mounts"));
+    assert!(json(&cluster, "status")["overflow"]["dir"].is_null());
+}
