@@ -82,6 +82,11 @@ impl Bell {
         }
     }
 
+    pub fn has_sleeper(&self) -> bool {
+        // A new ring has 0 here.
+        (1..u64::MAX).contains(&self.wanted.load(SeqCst))
+    }
+
     pub fn ring(&self) {
         self.rung.fetch_add(1, SeqCst);
         if self.wanted.swap(u64::MAX, SeqCst) != u64::MAX {

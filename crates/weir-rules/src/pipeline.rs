@@ -38,6 +38,11 @@ pub struct Step {
     pub retry: Retry,
     /// See [`Pipeline::attempts`].
     pub attempts: Option<u32>,
+    // None by default, since only the user knows how long the work may take. It lets a night go on past
+    // a task that hangs, and gains no speed. Set it for every step under `weir work`, well above its
+    // slowest task. See journal/stuck-work.md.
+    /// A task that runs longer, not counting its waits in weir, is ended and has failed.
+    pub time_limit: Option<Duration>,
 }
 
 /// What a task finds of the files that its earlier attempts have failed.

@@ -65,8 +65,10 @@ pub(crate) fn read(text: &str) -> Result<Draft, Fault> {
 }
 
 fn step(node: &Node) -> Result<Step, Fault> {
-    let table =
-        node.table("a step", &["tasks", "handles_errors", "interrupts", "retry", "attempts"])?;
+    let table = node.table(
+        "a step",
+        &["tasks", "handles_errors", "interrupts", "retry", "attempts", "time_limit"],
+    )?;
     let signals = |node: &Node| node.one_or_many().iter().map(signal).collect();
     Ok(Step {
         tasks: table.read("tasks", Node::count)?,
@@ -74,6 +76,7 @@ fn step(node: &Node) -> Result<Step, Fault> {
         interrupts: table.read("interrupts", signals)?.unwrap_or_default(),
         retry: table.read("retry", retry)?.unwrap_or_default(),
         attempts: table.read("attempts", Node::count)?,
+        time_limit: table.read("time_limit", wait_limit)?,
     })
 }
 

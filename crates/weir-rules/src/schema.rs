@@ -12,6 +12,7 @@ impl Pipeline {
             json!({
                 "tasks": count("The step succeeds when this many tasks have exited 0."),
                 "attempts": count("How often `weir work` tries each match. The default is 3."),
+                "time_limit": time("The longest that a task may run, not counting its waits in weir"),
                 "handles_errors": {
                     "description": "A task that meets a failed input may still succeed.",
                     "type": "boolean",
@@ -151,11 +152,15 @@ fn shared_keys() -> Value {
             "type": "boolean",
             "default": true,
         },
-        "wait_limit": {
-            "description": "The longest that any wait lasts: seconds, or a time such as \"1h 30m\".",
-            "type": ["number", "string"],
-            "exclusiveMinimum": 0,
-        },
+        "wait_limit": time("The longest that any wait lasts"),
+    })
+}
+
+fn time(meaning: &str) -> Value {
+    json!({
+        "description": format!("{meaning}: seconds, or a time such as \"1h 30m\"."),
+        "type": ["number", "string"],
+        "exclusiveMinimum": 0,
     })
 }
 

@@ -37,6 +37,7 @@ fn step_lines(step: &Step) -> Vec<Line> {
         ("interrupts", (!step.interrupts.is_empty()).then(|| list(signals))),
         ("retry", (step.retry == Retry::Clean).then(|| string("clean"))),
         ("attempts", step.attempts.map(|attempts| attempts.to_string())),
+        time("time_limit", step.time_limit),
     ]
 }
 
@@ -65,7 +66,7 @@ fn file_lines(rule: &FileRule) -> Vec<Line> {
         ("keep", keep),
         ("save_to", rule.save_to.as_deref().map(string)),
         ("separate", rule.separate.then(|| "true".into())),
-        wait_limit(rule.wait_limit),
+        time("wait_limit", rule.wait_limit),
     ]);
     lines
 }
@@ -89,7 +90,7 @@ fn dir_lines(rule: &DirRule) -> Vec<Line> {
         let deadline = string(&humantime::format_duration(deadline).to_string());
         lines.extend([("at_least", Some(at_least)), ("deadline", Some(deadline))]);
     }
-    lines.extend([await_folders(rule.await_folders), wait_limit(rule.wait_limit)]);
+    lines.extend([await_folders(rule.await_folders), time("wait_limit", rule.wait_limit)]);
     lines
 }
 
@@ -118,8 +119,8 @@ fn await_folders(awaits: bool) -> Line {
     ("await_folders", (!awaits).then(|| "false".into()))
 }
 
-fn wait_limit(limit: Option<Duration>) -> Line {
-    ("wait_limit", limit.map(|limit| string(&humantime::format_duration(limit).to_string())))
+fn time(key: &'static str, limit: Option<Duration>) -> Line {
+    (key, limit.map(|limit| string(&humantime::format_duration(limit).to_string())))
 }
 
 fn after(paths: &[Template]) -> String {

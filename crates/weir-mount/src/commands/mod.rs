@@ -9,3 +9,4 @@ mod redirected;
 mod restored;
 mod retry;
 pub mod run;
+mod stopping;

@@ -11,6 +11,7 @@ use weir_core::{Launch, Refusal};
 use weir_node::{Gatherer, Node};
 
 use crate::commands::run::Task;
+use crate::commands::stopping;
 use crate::error::Logged;
 use crate::fs::Fs;
 use crate::fuse::pruning::Pruning;
@@ -43,7 +44,9 @@ impl Mount {
     pub fn start(node: Node, at: &Path, mountpoint: &Path, options: Options) -> io::Result<Mount> {
         let fs = Fs::new(node, mountpoint);
         fs.node.observe(fs.polled.clone());
-        let session = session::mount(fs.clone(), at, &options)?;
+        let rings = Arc::default();
+        let session = session::mount(fs.clone(), Arc::clone(&rings), at, &options)?;
+        fs.runtime.spawn(stopping::keep_time(Arc::downgrade(&fs), rings));
         let pruning = Pruning::start(fs.clone(), session.notifier());
         let refusals = Arc::<Refusals>::default();
         fs.runtime.spawn(room::watch(Arc::downgrade(&fs.growing_files), refusals.clone()));

@@ -1,6 +1,7 @@
 //! A `weir run`, from its start to the logging of its end.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, join_all};
@@ -21,6 +22,7 @@ use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
 use crate::tasks::earlier::Earlier;
 use crate::tasks::identity::Identity;
+use crate::tasks::run::Run;
 use crate::tasks::task::{ENDED_AT_ONCE, TaskReport, TaskState};
 use crate::tasks::work::Work;
 
@@ -54,6 +56,7 @@ pub struct Task {
     tag: u64,
     step: Arc<str>,
     state: Arc<TaskState>,
+    run: Arc<Run>,
     fence: Fence,
     /// Where its standard output goes, if that is in a mount.
     printed: Option<Name>,
@@ -93,12 +96,13 @@ impl Task {
             state.work.get_or_init(|| Work::new(id, step.clone(), path, claim.each).into());
         }
         state.gatherer.get_or_init(|| fs.node.gatherer(step.clone()));
+        let run = state.run.get_or_init(|| Run::new(id, step.clone()).into()).clone();
         count_input(&fs, &state, pid).await;
         fs.callers.tasks.insert(pid, state.clone());
         let tag = fs.callers.remnants.tag(pid);
         let fence = Fence::watch(&fs, &state, id);
         let printed = printed_in_mount(&fs, &launch);
-        let task = Self { printed, fs, id, pid, tag, step, state, fence, started };
+        let task = Self { printed, fs, id, pid, tag, step, state, run, fence, started };
         let alone = task.fs.node.await_fenced(&task.started.earlier);
         task.while_member(alone.map(Ok)).await?;
         if let Err(refusal) =
@@ -109,7 +113,13 @@ impl Task {
             Box::pin(task.log_end(TaskEnd::Vanished, true)).await;
             return Err(refusal);
         }
+        task.run.has_programs.store(true, Relaxed);
         Ok(task)
+    }
+
+    /// Returns once it has been fenced and its programs are to be ended. The cause completes "it …".
+    pub async fn stopped(&self) -> Arc<str> {
+        self.run.stopped.wait().await.clone()
     }
 
     /// Tells it from the mount's other tasks.
@@ -126,6 +136,7 @@ impl Task {
         given_up: impl Future,
     ) -> TaskReport {
         let state = self.state.clone();
+        self.run.has_programs.store(false, Relaxed);
         let mut ended = std::pin::pin!(self.log_end(end, has_left_input));
         tokio::select! {
             biased;

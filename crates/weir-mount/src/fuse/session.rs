@@ -10,6 +10,7 @@ use fuser::{BackgroundSession, Config, MountOption, Session, SessionACL};
 use crate::fs::Fs;
 use crate::fuse::dispatch::Edge;
 use crate::fuse::turns::Turns;
+use crate::library::rings::Rings;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -26,7 +27,12 @@ impl Default for Options {
     }
 }
 
-pub(crate) fn mount(fs: Arc<Fs>, path: &Path, options: &Options) -> io::Result<BackgroundSession> {
+pub(crate) fn mount(
+    fs: Arc<Fs>,
+    rings: Arc<Rings>,
+    path: &Path,
+    options: &Options,
+) -> io::Result<BackgroundSession> {
     let mut config = Config::default();
     config.mount_options = vec![
         MountOption::FSName("weir".into()),
@@ -37,7 +43,7 @@ pub(crate) fn mount(fs: Arc<Fs>, path: &Path, options: &Options) -> io::Result<B
     config.n_threads = Some(options.threads.max(1));
     config.clone_fd = true;
     let turns = Arc::new(Turns::new(options.threads.max(1)));
-    let edge = Edge { fs: fs.clone(), turns: turns.clone(), rings: Arc::default() };
+    let edge = Edge { fs: fs.clone(), turns: turns.clone(), rings };
     let session = Session::new(edge, path, &config)?;
     drop(turns.device.set(session.as_fd().try_clone_to_owned()?));
     drop(fs.kernel.set(session.notifier()));

@@ -38,6 +38,16 @@ const LARGE_BYTES: u64 = 16 << 20;
 #[derive(Default)]
 pub(crate) struct Rings(Mutex<HashMap<u64, Lent>>);
 
+impl Rings {
+    /// The keys of the tasks with a call that waits in a ring, for bytes or for room.
+    pub fn waiting_tasks(&self) -> Vec<u64> {
+        let rings = self.0.lock();
+        let waits = |flow: Arc<Flow>| flow.ring().header.program_bell.has_sleeper();
+        let waiting = rings.values().filter(|lent| lent.last_flow().is_some_and(waits));
+        waiting.map(|lent| lent.process.task.key).collect()
+    }
+}
+
 struct Lent {
     process: Arc<Process>,
     memory: Arc<Memory>,

@@ -7,6 +7,7 @@ pub mod identity;
 pub mod links;
 pub mod locks;
 pub mod made;
+pub mod run;
 pub mod stale;
 pub mod task;
 pub mod totals;

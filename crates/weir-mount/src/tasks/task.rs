@@ -76,6 +76,8 @@ pub(crate) struct TaskState {
     /// Set under `weir run --task`.
     pub earlier: OnceLock<Box<Earlier>>,
     pub gate: Gate,
+    /// Set under `weir run`.
+    pub run: OnceLock<Arc<crate::tasks::run::Run>>,
     pub reads: Reads,
     /// The last that it opened of the files that a rule is to free.
     pub last_input: Mutex<Option<Place>>,
@@ -136,6 +138,7 @@ impl TaskState {
             identity,
             earlier: OnceLock::new(),
             gate: Gate::default(),
+            run: OnceLock::new(),
             reads: Reads::default(),
             last_input: Mutex::default(),
             totals,

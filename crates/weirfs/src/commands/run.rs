@@ -274,6 +274,7 @@ struct Server<'n> {
     socket: BufReader<UnixStream>,
     /// What has come of its next line.
     line: Vec<u8>,
+    has_said_stop: bool,
 }
 
 impl AsFd for Server<'_> {
@@ -289,6 +290,10 @@ impl Attendant for Server<'_> {
         _ = rustix::net::send(self, &line, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
     }
 
+    fn has_said_stop(&self) -> bool {
+        self.has_said_stop
+    }
+
     fn hear(&mut self) -> bool {
         let bytes = self.socket.fill_buf().unwrap_or_default().to_vec();
         self.socket.consume(bytes.len());
@@ -302,13 +307,19 @@ impl Attendant for Server<'_> {
 
 impl<'n> Server<'n> {
     fn new(node: &'n NodeSpec, socket: UnixStream) -> Self {
-        Self { name: &node.name, socket: BufReader::new(socket), line: Vec::new() }
+        Self {
+            name: &node.name,
+            socket: BufReader::new(socket),
+            line: Vec::new(),
+            has_said_stop: false,
+        }
     }
 
     /// Takes the line that has come, if it is a whole notice.
     fn show_notice(&mut self) -> bool {
         let line = self.line.strip_suffix(b"\n").unwrap_or_default();
-        let Ok(Notice { notice }) = serde_json::from_slice(line) else { return false };
+        let Ok(Notice { notice, stops }) = serde_json::from_slice(line) else { return false };
+        self.has_said_stop |= stops;
         // The command goes on, though nobody reads this.
         _ = writeln!(std::io::stderr(), "weir: {}", text::printable(&notice));
         self.line.clear();

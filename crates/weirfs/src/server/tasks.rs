@@ -107,13 +107,17 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
             rings: weir_preload::ring::LEND,
         };
         send(&mut socket, &Ok::<_, String>(begun)).await?;
-        let mut long_waits = LongWaits::of(key);
+        let (mut long_waits, mut is_stopped) = (LongWaits::of(key), false);
         let Ended { ending, reaped, has_left_input } = loop {
             while let Some(notice) = tokio::select! {
                 _ = socket.fill_buf() => None,
-                notice = long_waits.next(server, &step) => Some(notice),
+                notice = long_waits.next(server, &step) => Some(Notice { notice, stops: false }),
+                cause = task.stopped(), if !is_stopped => {
+                    Some(Notice { notice: format!("ending the task, since it {cause}"), stops: true })
+                }
             } {
-                send(&mut socket, &Notice { notice }).await?;
+                is_stopped |= notice.stops;
+                send(&mut socket, &notice).await?;
             }
             match receive(&mut socket).await? {
                 LaterLine::Passed(passed) => server.mount.signal_sent(passed.pid, passed.signal),

@@ -4,8 +4,12 @@
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
+
 use crate::text;
 
+/// From the first `SIGTERM` to `SIGKILL`.
+const KILL_AFTER: Duration = Duration::from_secs(5);
 const SAID_AFTER: Duration = Duration::from_secs(3);
 /// Nothing tells a parent that its child has become another program.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -41,13 +45,17 @@ pub struct Helpers {
     inherited: Vec<u32>,
     awaited_since: Option<Instant>,
     is_said: bool,
+    ended_since: Option<Instant>,
+    /// Those that have been sent `SIGTERM`.
+    terminated: Vec<u32>,
 }
 
 impl Helpers {
     /// For a command that has not started yet.
     pub fn new(daemons: Daemons) -> Self {
         let inherited = children(std::process::id()).unwrap_or_default();
-        Self { daemons, inherited, awaited_since: None, is_said: false }
+        let (awaited_since, is_said, ended_since, terminated) = Default::default();
+        Self { daemons, inherited, awaited_since, is_said, ended_since, terminated }
     }
 
     /// Its number may now become a helper's.
@@ -55,13 +63,38 @@ impl Helpers {
         self.inherited.retain(|&other| other != pid);
     }
 
-    /// When to ask again, if any is left. This process adopts orphans, so each helper is a child or
-    /// descends from one.
+    /// This process adopts orphans, so each helper is one of these or descends from one.
+    fn left(&self) -> io::Result<Vec<u32>> {
+        let mut left = children(std::process::id())?;
+        left.retain(|&pid| !self.inherited.contains(&pid) && !self.daemons.include(pid));
+        Ok(left)
+    }
+
+    /// Signals them and the command, and says when to call again, if any is left. A process gets its
+    /// turn when its parent has ended, since only a child's number is sure not to have been reused.
+    pub fn end_with(&mut self, command: Option<u32>) -> Option<Duration> {
+        let left = Vec::from_iter(self.left().into_iter().flatten().chain(command));
+        let is_overdue = self.ended_since.get_or_insert_with(Instant::now).elapsed() >= KILL_AFTER;
+        for &pid in &left {
+            let signal = match self.terminated.contains(&pid) {
+                _ if is_overdue => Signal::KILL,
+                true => continue,
+                false => {
+                    self.terminated.push(pid);
+                    Signal::TERM
+                }
+            };
+            // This fails only for a process that has changed its user.
+            _ = Pid::from_raw(pid.cast_signed()).map(|pid| kill_process(pid, signal));
+        }
+        left.first().map(|_| LOOK_EVERY)
+    }
+
+    /// When to ask again, if any is left.
     pub fn remain(&mut self) -> Option<Duration> {
-        let mut left = children(std::process::id());
-        if let Ok(left) = &mut left {
-            left.retain(|&pid| !self.inherited.contains(&pid) && !self.daemons.include(pid));
-            left.first()?;
+        let left = self.left();
+        if left.as_ref().is_ok_and(Vec::is_empty) {
+            return None;
         }
         let since = self.awaited_since.get_or_insert_with(Instant::now);
         if !self.is_said && since.elapsed() >= SAID_AFTER {

@@ -73,6 +73,9 @@ pub struct Passed {
 #[derive(Serialize, Deserialize)]
 pub struct Notice {
     pub notice: String,
+    /// The task has been fenced, and its processes are to be ended.
+    #[serde(default)]
+    pub stops: bool,
 }
 
 /// The last line from `weir run`. The server answers with a [`Report`].

@@ -69,6 +69,8 @@ impl Signals {
 /// The task's server, while its command runs. Nothing here may block.
 pub trait Attendant: AsFd {
     fn passed(&self, passed: Passed);
+    /// Whether the task's processes are to be ended.
+    fn has_said_stop(&self) -> bool;
     /// It has said something. False once it has hung up.
     fn hear(&mut self) -> bool;
 }
@@ -119,11 +121,15 @@ fn relay(
     let (mut interrupted_by, mut is_attended) = (None, true);
     loop {
         let mut patience = None;
+        if server.has_said_stop() && family.has_children {
+            let command = family.ending.is_none().then_some(child.as_raw().cast_unsigned());
+            patience = family.helpers.end_with(command);
+        }
         if let Some(command) = family.ending {
             let may_succeed =
                 command == Ending::Exited(0) && interrupted_by.is_none() && is_attended;
-            if may_succeed && family.has_children {
-                patience = family.helpers.remain().and_then(|time| time.try_into().ok());
+            if may_succeed && family.has_children && !server.has_said_stop() {
+                patience = family.helpers.remain();
             }
             if patience.is_none() {
                 return Ok(Supervised { command, interrupted_by, reaped: family.reaped.into() });
@@ -131,6 +137,7 @@ fn relay(
         }
         let mut watched =
             [signals.as_fd(), server.as_fd()].map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
+        let patience = patience.and_then(|time| time.try_into().ok());
         let heeded = 1 + usize::from(is_attended);
         rustix::io::retry_on_intr(|| poll(&mut watched[..heeded], patience.as_ref()))?;
         let [has_signal, has_word] = watched.map(|it| !it.revents().is_empty());

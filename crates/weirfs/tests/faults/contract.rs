@@ -445,7 +445,9 @@ fn only_what_is_left_of_a_failed_task_is_refused() {
         let wait = format!(r#"until [ -e "$SCRATCH/{go}" ]; do sleep 0.05; done"#);
         let list = format!(r#"set +e; env -i ls "$WEIR_MOUNT"; echo $? > {result:?}"#);
         let line = format!("cd /; ({wait}; {list}) > /dev/null 2>&1 & exit {status}");
-        cluster.task(0, "ingest", &line).wait();
+        let mut task = cluster.task_command(0, "ingest");
+        task.env("WEIR_DAEMONS", "bash").args(["bash", "-c", &line]);
+        cluster.spawn(task).wait();
         fs::write(cluster.scratch().join(go), "").unwrap();
         let read = || fs::read_to_string(&result).unwrap_or_default();
         wait_until("the child to end", || !read().is_empty());

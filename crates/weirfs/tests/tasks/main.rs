@@ -11,6 +11,7 @@ mod helpers;
 mod repeats;
 mod retries;
 mod stale;
+mod time_limits;
 mod waits;
 
 use std::process::Command;

@@ -5,6 +5,7 @@ mod matches;
 mod night;
 mod outputs;
 mod slots;
+mod stuck;
 
 use std::process::Command;
 

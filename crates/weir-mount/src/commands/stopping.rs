@@ -1,0 +1,70 @@
+//! Ending a task that has not asked for it. The fence comes first, since a program that is signalled
+//! may close half a file and exit 0.
+
+use std::collections::HashSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use weir_core::{Request, RootOp};
+
+use crate::fs::Fs;
+use crate::library::rings::Rings;
+use crate::tasks::run::Run;
+
+/// Tasks are timed by sampling, so that no call pays for it. A sample counts this much however late it
+/// is, so a server that is held up charges nobody.
+const TICK: Duration = Duration::from_millis(50);
+
+/// Fences the task, and then sets [`Run::stopped`]. `cause` completes "it …", and the first one stands.
+pub(super) fn stop(fs: &Fs, run: &Arc<Run>, cause: Arc<str>) {
+    if run.stop_cause.set(cause.clone()).is_err() {
+        return;
+    }
+    let (node, run) = (fs.node.clone(), run.clone());
+    fs.runtime.spawn(async move {
+        let fence = RootOp::Fence { task: run.task, cause: cause.clone() };
+        // Only a retired node is refused, and its tasks have failed.
+        drop(node.call(Request::Root(fence)).await);
+        node.await_fenced(&[run.task]).await;
+        drop(run.stopped.set(cause));
+    });
+}
+
+/// Enforces the steps' `time_limit`, for as long as the mount lasts.
+pub(super) async fn keep_time(fs: Weak<Fs>, rings: Arc<Rings>) {
+    while let Some(fs) = fs.upgrade() {
+        let mut changes = fs.node.roster_changes();
+        changes.mark_unchanged();
+        let has_limits = fs.node.pipeline().steps.values().any(|step| step.time_limit.is_some());
+        if has_limits && fs.node.is_serving() {
+            sample(&fs, &rings);
+        }
+        drop(fs);
+        match has_limits {
+            true => tokio::time::sleep(TICK).await,
+            false => _ = changes.changed().await,
+        }
+    }
+}
+
+fn sample(fs: &Fs, rings: &Rings) {
+    let pipeline = fs.node.pipeline();
+    let limited = Vec::from_iter(fs.callers.tasks.iter().filter_map(|task| {
+        let run = task.run.get().filter(|run| run.has_programs.load(Relaxed))?;
+        Some((task.key, run.clone(), pipeline.steps.get(&*run.step)?.time_limit?))
+    }));
+    if limited.is_empty() {
+        return;
+    }
+    let threads = Vec::from_iter(fs.waiters.waiting.iter().map(|waiter| waiter.tid));
+    let in_calls = threads.into_iter().map(|tid| fs.callers.process(tid).task.key);
+    let waiting: HashSet<u64> = in_calls.chain(rings.waiting_tasks()).collect();
+    for (_, run, limit) in limited.iter().filter(|(key, ..)| !waiting.contains(key)) {
+        let mut counted = run.counted.lock();
+        *counted += TICK;
+        if *counted > *limit {
+            stop(fs, run, format!("ran longer than its step's time_limit of {limit:?}").into());
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Attempts that hang.
+
+use super::*;
+
+const HANG: &str = "exec > cal/$2/$3.vis; echo wrong; note held; sleep 600";
+
+/// Only once the attempts hang, so that no slow start is taken for that.
+fn limit_time(cluster: &Cluster, keys: &str) {
+    let rules = format!("steps.cal = {{ {keys} }}\n{RULES}");
+    std::fs::write(cluster.root().join("new.toml"), rules).unwrap();
+    cluster.weir(&["apply", "new.toml"]).succeeds();
+}
+
+fn hangs_at_first(cluster: &Cluster, node: usize) -> Running {
+    calibrator(cluster, node, 1, &format!("if [ $3$try = a1 ]; then {HANG}; fi; {COPY}"))
+}
+
+#[test]
+fn an_overdue_attempt_is_run_again_though_the_root_groups_leader_dies() {
+    let cluster = Cluster::builder(WEIR, RULES).nodes(5).start();
+    let leader = cluster.status().more["catalog"]["groups"][0]["nodes"][0].clone();
+    let leader = (0..5).find(|&node| leader == cluster.name(node)).unwrap();
+    let node = (leader + 1) % 5;
+    let worker = hangs_at_first(&cluster, node);
+    ingest(&cluster, node, "1/a 1/b");
+    finish(&cluster, "ingest");
+    let image = cluster.task(node, "image", "cat cal/1/*");
+    await_notes(&cluster, "held", 1);
+    limit_time(&cluster, "time_limit = 5");
+    cluster.kill(leader);
+    assert_eq!(image.succeeds(), "1/a\n1/b\n");
+    let said = exits(worker, 0);
+    assert!(said.contains("time_limit of 5s") && said.contains("2 tasks succeeded"), "{said}");
+}
+
+#[test]
+fn a_match_that_always_hangs_is_given_up() {
+    let cluster = start("");
+    let worker = calibrator(&cluster, 0, 1, HANG);
+    ingest(&cluster, 1, "1/a");
+    finish(&cluster, "ingest");
+    await_notes(&cluster, "held", 1);
+    limit_time(&cluster, "time_limit = 0.5, attempts = 2");
+    let said = exits(worker, 1);
+    let cause = said.lines().find(|line| line.contains("gave up raw/1/a.vis")).expect(&said);
+    assert!(cause.contains("time_limit"), "{said}");
+    assert_eq!(said.matches("the task for raw/1/a.vis has failed").count(), 2, "{said}");
+    cluster.wait_state(1, "cal/1/a.vis", "failed");
+}
