@@ -131,7 +131,7 @@ fn set_to_work(night: &Night, node: NodeId, needed: Needed, bug: Option<Bug>) {
 /// Some are renamed between shards, and some deleted.
 async fn live(server: Server, nth: usize, dirs: Vec<DirId>, needed: Needed) {
     server.sim.sleep_up_to(ms(30_000)).await;
-    let (mut dir, name) = (dirs[nth % dirs.len()], weir_core::Name::from(&*nth.to_string()));
+    let (mut dir, mut name) = (dirs[nth % dirs.len()], weir_core::Name::from(&*nth.to_string()));
     let Ok(id) = server.create(dir, name.clone(), Over::Nothing, None).await else { return };
     let written = server.write_at(id, 0..[3, 700_000][nth % 2]).await;
     if written.is_err() || server.commit(id).await.is_err() {
@@ -141,8 +141,10 @@ async fn live(server: Server, nth: usize, dirs: Vec<DirId>, needed: Needed) {
     for _ in 0..nth % 3 {
         server.sim.sleep_up_to(ms(5000)).await;
         let to_dir = any_of(&server, dirs.clone()).unwrap();
-        let (from_dir, from, to) =
-            (std::mem::replace(&mut dir, to_dir), name.clone(), name.clone());
+        // The checker would take a file's return to a name for a view that has gone back.
+        let to = weir_core::Name::from(&*format!("{name}+"));
+        let (from_dir, from) = (dir, name);
+        (dir, name) = (to_dir, to.clone());
         let (no_replace, replaces_dir, shape) = Default::default();
         let rename = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape };
         drop(server.alter(from_dir.shard(), ShardOp::Rename(rename)).await);
@@ -176,7 +178,13 @@ fn run(seed: u64, bug: Option<Bug>) -> Result<usize, Violation> {
         night.start_all().await;
         night.recover().await;
         for nth in 0..6 {
-            dirs.push(night.operator().make_dirs(&format!("plain/{nth}")).await.unwrap());
+            let (server, path) = (night.operator(), weir_core::Name::from(&*format!("plain{nth}")));
+            let dir = server.core(|core, _| core.new_dir(DirId::ROOT, &path)).unwrap();
+            // Two in each shard.
+            let dir = DirId { serial: dir.serial & !0xffff | (nth % 3), ..dir };
+            let make = ShardOp::MakeDir { dir, path, made_at: 0, maker: None };
+            server.alter(dir.shard(), make).await.unwrap();
+            dirs.push(dir);
         }
         sim.spawn(watch_copies(sim.clone(), needed.clone()));
         night.members().into_iter().for_each(|node| set_to_work(&night, node, needed.clone(), bug));
@@ -218,6 +226,6 @@ fn no_file_is_lost_or_unreadable_on_its_way_and_nothing_else_stays() {
 fn planted_bugs_are_caught() {
     for bug in [Bug::ListsBeforeTheSync, Bug::SweepsWhatWasRenamed] {
         let broken = run(0, Some(bug)).unwrap_err();
-        assert!(["kept", "synced", "readable"].contains(&broken.promise), "{broken}");
+        assert!(["copies", "kept", "synced", "readable"].contains(&broken.promise), "{broken}");
     }
 }

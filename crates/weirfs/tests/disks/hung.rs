@@ -114,6 +114,53 @@ mod as_root {
         nodes(3).arg("--shards=1").arg("--timeout=5s").start()
     }
 
+    /// Three small nodes, and a disk for their overflow.
+    fn overflow_disk(cluster: &Cluster) -> Disk<'_> {
+        cluster.down();
+        let disk = Disk::mount(cluster, &cluster.root().join("shared"));
+        cluster.weir(&["up", "--memory=32MiB", "--spill=0", "--overflow=shared"]).succeeds();
+        up(cluster);
+        cluster.shell(0, "head -c 3000000 /dev/urandom > $SCRATCH/chunk").succeeds();
+        disk
+    }
+
+    fn each_chunk(cluster: &Cluster, node: usize, program: &str) -> weir_testkit::Running {
+        let line = format!("for n in $(seq 25); do {program} $SCRATCH/chunk $n || exit; done");
+        cluster.shell(node, &line)
+    }
+
+    #[test]
+    fn an_overflow_that_hangs_only_stalls_and_what_it_has_taken_outlasts_its_power_cut() {
+        let cluster = three();
+        let disk = overflow_disk(&cluster);
+        disk.hang();
+        let mut writer = each_chunk(&cluster, 0, "cp");
+        wait_problem(&cluster, "it does not answer");
+        cluster.wait_healthy();
+        assert!(writer.is_running());
+        disk.thaw();
+        writer.succeeds();
+        disk.die();
+        cluster.down();
+        disk.cut_power();
+        up(&cluster);
+        each_chunk(&cluster, 1, "cmp").succeeds();
+    }
+
+    #[test]
+    fn an_overflow_that_is_full_only_stalls() {
+        let cluster = three();
+        let disk = overflow_disk(&cluster);
+        let mut ballast = fs::File::create(disk.dir.join("ballast")).unwrap();
+        while ballast.write_all(&[1; 1 << 16]).is_ok() {}
+        let mut writer = each_chunk(&cluster, 0, "cp");
+        wait_problem(&cluster, "No space left on device");
+        assert!(writer.is_running());
+        ballast.set_len(0).unwrap();
+        writer.succeeds();
+        each_chunk(&cluster, 1, "cmp").succeeds();
+    }
+
     #[test]
     fn a_leader_whose_disk_dies_is_replaced() {
         let cluster = three();
