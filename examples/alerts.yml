@@ -24,6 +24,21 @@ groups:
         annotations:
           summary: "Writers on {{ $labels.instance }} wait for room. `weir status` says which."
 
+      - alert: WeirNightStuck
+        expr: max(weir_cluster_night_stuck) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "The night cannot go on by itself. `weir status` says why."
+
+      # Set this to a few times the length of a scan.
+      - alert: WeirScanOverdue
+        expr: max(weir_cluster_oldest_unfired_seconds) > 900
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "A scan has not fired after {{ $value | humanizeDuration }}. `weir status` says what it lacks, and `weir tasks` what runs."
+
       - alert: WeirNodeOut
         expr: up{job="weir"} == 0 or weir_serving == 0
         for: 1m

@@ -326,13 +326,25 @@ pub struct DirTimes {
     pub mtime_ns: i64,
     /// Set if that time was given by a task whose work could still fail.
     pub touch: Option<Box<Touch>>,
+    /// Since when it has had a file that its rule counts, or 0. It is only shown.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub filling_since_ns: i64,
 }
 
 impl DirTimes {
     /// Follows a change that was asked for at `at_ns`.
     pub(crate) fn advance(&mut self, at_ns: i64) {
         let ns = at_ns.max(self.ctime_ns.saturating_add(1));
-        *self = Self { ctime_ns: ns, mtime_ns: ns, touch: None };
+        (self.ctime_ns, self.mtime_ns, self.touch) = (ns, ns, None);
+    }
+
+    /// Follows a change after which its rule counts these files.
+    pub(crate) fn count(&mut self, tally: Tally) {
+        if tally == Tally::default() {
+            self.filling_since_ns = 0;
+        } else if self.filling_since_ns == 0 {
+            self.filling_since_ns = self.ctime_ns;
+        }
     }
 }
 

@@ -661,7 +661,7 @@ pub struct ShardStats {
     pub lost_paths: Vec<Name>,
     /// The first few failed files.
     pub failed_paths: Vec<Name>,
-    /// The first few ruled directories that have files and have not fired.
+    /// The oldest few ruled directories that have files and have not fired.
     pub filling: Vec<DirInfo>,
     /// The version of the pipeline file that this shard goes by.
     pub rules_version: u64,
@@ -724,6 +724,9 @@ pub struct StepReport {
     /// How many runs without an id have taken the place of a success with their command line.
     #[serde(default)]
     pub unnamed_repeats: u64,
+    /// How many workers it has, if it has had any this night.
+    #[serde(default)]
+    pub workers: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -34,7 +34,7 @@ use clap::{CommandFactory, Parser};
 
 use commands::{
     accept, check, doctor, down, init, ls, manual, members, report, retries, rm, run, salvage,
-    status, steer, top, up, wait, why, work,
+    status, steer, tasks, top, up, wait, why, work,
 };
 
 /// A distributed in-memory file layer that lets a pipeline's steps run at once
@@ -91,10 +91,14 @@ enum Command {
     Finish(steer::FinishArgs),
     /// Start steps afresh for another night
     Reset(steer::ResetArgs),
+    /// List the running, waiting and failed tasks, with their files and waits
+    Tasks(tasks::Args),
+    /// End running tasks, which fails them
+    Cancel(commands::choice::Choice),
     /// List the failed tasks in the order in which to run them again, as a script for bash
     Retries(retries::Args),
     /// Say that failed tasks will not be run again, so that no wait is cut short for them
-    WriteOff(retries::WriteOffArgs),
+    WriteOff(commands::choice::Choice),
     /// Commit what survives of failed files, marked as cut short
     Accept(accept::Args),
     /// Copy out what survives of a failed file or folder, or restore its last version
@@ -157,6 +161,8 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Expect(args) => client(steer::expect(dir, args)),
         Command::Finish(args) => client(steer::finish(dir, args)),
         Command::Reset(args) => client(steer::reset(dir, args)),
+        Command::Tasks(args) => client(tasks::list(dir, args)),
+        Command::Cancel(args) => client(tasks::cancel(dir, args)),
         Command::Retries(args) => client(retries::list(dir, args)),
         Command::WriteOff(args) => client(retries::write_off(dir, args)),
         Command::Accept(args) => client(accept::run(dir, args)),

@@ -369,6 +369,7 @@ impl Steps {
                     + step.overflow.unsure()
                     + step.failures.tasks.len() as u64,
                 unnamed_repeats: step.names.unnamed_repeats,
+                workers: None,
             };
             (name.clone(), report)
         };

@@ -531,6 +531,7 @@ impl Shard {
         let Some(dir) = self.dirs.get_mut(&id).filter(|dir| dir.info.exists) else { return };
         let info = &mut dir.info;
         info.quorum = None;
+        info.times.count(info.tally);
         if let Some(rule) = self.rules.pipeline.dir_rule(&info.path) {
             let wanted = info.expected_files.or(match rule.commit {
                 DirCommit::Files { count, .. } => Some(count),
@@ -665,6 +666,9 @@ impl Shard {
         let paths = |ids: &std::collections::BTreeSet<GenId>| {
             ids.iter().take(NAMED_IN_STATS).filter_map(|&id| self.path_of(id)).collect()
         };
+        let mut filling = Vec::from_iter(self.dirs.values().map(|dir| &dir.info));
+        filling.retain(|info| !info.fired && info.tally != Tally::default());
+        filling.sort_by_key(|info| info.times.filling_since_ns);
         let mut files = self.index.counts();
         files.unsaved += self.other_debts() as u64;
         ShardStats {
@@ -676,11 +680,7 @@ impl Shard {
             left_out_paths: paths(&self.index.left_out),
             stowed: self.index.stowed,
             stowed_bytes: self.index.stowed_bytes,
-            filling: (self.dirs.values().map(|dir| &dir.info))
-                .filter(|info| !info.fired && info.tally != Tally::default())
-                .take(NAMED_IN_STATS)
-                .cloned()
-                .collect(),
+            filling: filling.into_iter().take(NAMED_IN_STATS).cloned().collect(),
             rules_version: self.rules.version,
             settled,
             reformed_ns: self.reformed_ns,

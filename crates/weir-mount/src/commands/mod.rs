@@ -9,4 +9,5 @@ mod redirected;
 mod restored;
 mod retry;
 pub mod run;
+pub mod running;
 mod stopping;

@@ -96,7 +96,7 @@ impl Task {
             state.work.get_or_init(|| Work::new(id, step.clone(), path, claim.each).into());
         }
         state.gatherer.get_or_init(|| fs.node.gatherer(step.clone()));
-        let run = state.run.get_or_init(|| Run::new(id, step.clone()).into()).clone();
+        let run = state.run.get_or_init(|| Run::new(id, step.clone(), &launch).into()).clone();
         count_input(&fs, &state, pid).await;
         fs.callers.tasks.insert(pid, state.clone());
         let tag = fs.callers.remnants.tag(pid);

@@ -2,15 +2,19 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
-use weir_core::TaskId;
+use weir_core::{Launch, Name, TaskId};
 
 pub(crate) struct Run {
     pub task: TaskId,
     pub step: Arc<str>,
+    /// As in [`Launch`], like the next.
+    pub id: Option<Name>,
+    pub command: Vec<Name>,
+    pub since: Instant,
     /// Whether its programs run. Before and after that, it waits for weir.
     pub has_programs: AtomicBool,
     /// The time that counts towards its step's `time_limit`.
@@ -22,8 +26,9 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    pub fn new(task: TaskId, step: Arc<str>) -> Self {
+    pub fn new(task: TaskId, step: Arc<str>, launch: &Launch) -> Self {
+        let (id, command, since) = (launch.id.clone(), launch.command.clone(), Instant::now());
         let (has_programs, counted, stop_cause, stopped) = Default::default();
-        Self { task, step, has_programs, counted, stop_cause, stopped }
+        Self { task, step, id, command, since, has_programs, counted, stop_cause, stopped }
     }
 }

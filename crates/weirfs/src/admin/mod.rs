@@ -7,8 +7,10 @@ mod client;
 pub mod loss;
 mod overflow;
 mod route;
+pub mod scans;
 mod stalls;
 mod survey;
+pub mod tasks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -99,6 +101,10 @@ pub enum Ask {
     GiveUp(NodeId),
     /// `Option<bool>`: whether the attempt with this number has succeeded, once it has ended.
     HasSucceeded(u64),
+    /// `Vec<LiveTask>`, of this server.
+    Tasks,
+    /// `()`, once this server's attempts with these numbers can change nothing more.
+    Cancel(Vec<u64>),
     /// [`Unusable`], within seconds.
     Unusable,
 }

@@ -2,6 +2,7 @@
 
 pub mod accept;
 pub mod check;
+pub mod choice;
 pub mod doctor;
 pub mod down;
 pub mod init;
@@ -15,6 +16,7 @@ pub mod run;
 pub mod salvage;
 pub mod status;
 pub mod steer;
+pub mod tasks;
 pub mod top;
 pub mod up;
 pub mod wait;

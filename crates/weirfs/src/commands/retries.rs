@@ -1,7 +1,6 @@
 //! `weir retries` and `weir write-off`: the tasks that have failed, and what is to become of them.
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -11,6 +10,7 @@ use weir_core::{FailedTask, Launch, Name, Prospect, RootOp, Standing, State, Std
 use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, Facts, Overview};
+use crate::commands::choice::Choice;
 use crate::commands::steer;
 use crate::task::{launch, setting};
 use crate::{folder, paths, text};
@@ -23,23 +23,6 @@ pub struct Args {
     /// Print a JSON array
     #[arg(long)]
     json: bool,
-}
-
-#[derive(clap::Args)]
-#[group(required = true, multiple = true)]
-pub struct WriteOffArgs {
-    /// The numbers that `weir retries` gives the tasks
-    #[arg(value_name = "NUMBER")]
-    numbers: Vec<u64>,
-    /// Only tasks of this step
-    #[arg(long, value_name = "NAME")]
-    step: Option<String>,
-    /// Only the task that ran with this --task
-    #[arg(long, value_name = "ID")]
-    task: Option<OsString>,
-    /// Only tasks that ran on this node
-    #[arg(long, value_name = "NAME")]
-    node: Option<String>,
 }
 
 pub async fn list(dir: &Path, args: Args) -> Result<()> {
@@ -120,15 +103,12 @@ async fn judge_outputs(
 
 const TOO_LONG: &str = "false # Its command line was too long to keep.";
 
-pub async fn write_off(dir: &Path, args: WriteOffArgs) -> Result<()> {
+pub async fn write_off(dir: &Path, args: Choice) -> Result<()> {
     let client = Client::load(dir)?;
     let overview = client.any_overview().await?;
     let mut tasks = failed_tasks(&client).await?;
     tasks.retain(|task| {
-        (args.numbers.is_empty() || args.numbers.contains(&task.number))
-            && args.step.as_ref().is_none_or(|step| *task.step == **step)
-            && (args.task.as_ref()).is_none_or(|id| task.launch.id == Some(id.as_bytes().into()))
-            && args.node.as_ref().is_none_or(|node| overview.name_of(task.node) == *node)
+        args.has(task.number, &task.step, task.launch.id.as_ref(), &overview.name_of(task.node))
     });
     let is_missing = |number: &&u64| tasks.iter().all(|task| task.number != **number);
     if let Some(number) = args.numbers.iter().find(is_missing) {

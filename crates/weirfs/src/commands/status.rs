@@ -36,6 +36,9 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         println!("\n{}", text::table(&["STEP", "STATE", "RUNNING", "SUCCEEDED", "FAILED"], steps));
     }
     survey.overview.iter().flat_map(short_steps).for_each(|line| println!("{line}"));
+    if let Some(scan) = survey.overview.iter().flat_map(Overview::unfired).next() {
+        println!("\nOldest unfired directory: {scan}");
+    }
     let waits = waits(&survey);
     if !waits.is_empty() {
         println!("\nWaiting (`weir why PATH` explains):");
@@ -118,6 +121,7 @@ pub fn problems(survey: &Survey) -> Vec<String> {
         format!("{cut} cannot reach each other, and talk through other nodes; check the network")
     }));
     problems.extend(survey.overview.iter().flat_map(catalog_problems));
+    problems.extend(survey.overview.iter().flat_map(Overview::holdups));
     problems.extend(survey.overview.iter().flat_map(rack_problems));
     problems.extend((survey.unsettled_copies() > 0).then(|| {
         let files = text::count(survey.unsettled_copies(), "file");
@@ -321,6 +325,7 @@ fn to_json(survey: &Survey) -> Value {
         "nodes": Value::from_iter(survey.nodes.iter().map(node_json)),
         "files": files,
         "overflow": survey.overflow_json(),
+        "oldest_unfired": overview.and_then(|it| Some(it.unfired().first()?.to_json())),
         "racks": overview.map(racks_json),
         "lost_paths": paths(overview.into_iter().flat_map(Overview::lost_paths).collect()),
         "failed_paths": paths(overview.into_iter().flat_map(Overview::failed_paths).collect()),

@@ -11,9 +11,9 @@ use crossterm::{cursor, execute, queue, terminal};
 use futures_util::StreamExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
-use weir_core::{DirInfo, NodeId};
-use weir_rules::DirCommit;
+use weir_core::NodeId;
 
+use crate::admin::scans::Scan;
 use crate::admin::{Client, NodeState, Overview, Seen, Survey};
 use crate::commands::status;
 use crate::{folder, paths, text};
@@ -97,11 +97,9 @@ fn screen(before: &Sample, now: &Sample) -> String {
             &["STEP", "STATE", "RUNNING", "SUCCEEDED", "FAILED", "WRITES", "READS", "BEHIND"],
             step_rows(survey, overview, &rates),
         );
-        let mut filling: Vec<_> = overview.answered().flat_map(|shard| &shard.filling).collect();
-        filling.sort_by_key(|info| &info.path);
         table(
-            &["DIRECTORY", "", "COMMITTED", "GROWING", "FAILED"],
-            filling.iter().take(ROWS).map(|info| directory_row(overview, info)).collect(),
+            &["DIRECTORY", "", "COMMITTED", "GROWING", "FAILED", "MISSING", "AGE"],
+            overview.unfired().iter().take(ROWS).map(directory_row).collect(),
         );
     }
     let mut nodes: Vec<_> = survey.nodes.iter().collect();
@@ -191,11 +189,8 @@ fn step_rows(
     overview.all_steps().into_iter().zip(status::step_rows(overview)).map(row).collect()
 }
 
-fn directory_row(overview: &Overview, info: &DirInfo) -> Vec<String> {
-    let wanted = match overview.rules.pipeline.dir_rule(&info.path).map(|rule| &rule.commit) {
-        Some(DirCommit::Files { count, .. }) => Some(info.expected_files.unwrap_or(*count)),
-        _ => None,
-    };
+fn directory_row(scan: &Scan) -> Vec<String> {
+    let (info, wanted) = (scan.info, scan.wanted());
     let tally = info.tally;
     let committed = wanted
         .map_or(tally.committed.to_string(), |wanted| format!("{} of {wanted}", tally.committed));
@@ -209,6 +204,8 @@ fn directory_row(overview: &Overview, info: &DirInfo) -> Vec<String> {
         committed,
         tally.growing.to_string(),
         tally.failed.to_string(),
+        scan.missing().map_or("-".into(), |missing| missing.to_string()),
+        text::span(scan.age).to_string(),
     ]
 }
 

@@ -88,6 +88,8 @@ impl Server {
                 return reply.send(&self.remove(&path, recursive).await?).await;
             }
             Ask::EndListings(listings, cause) => self.end_listings(&listings, &cause),
+            Ask::Tasks => return reply.send(&self.live_tasks()).await,
+            Ask::Cancel(numbers) => self.cancel(numbers).await,
             Ask::AcceptLoss => self.node.accept_loss(),
             Ask::GiveUp(node) => self.node.give_up(node),
             Ask::Ready => self.ready().await?,

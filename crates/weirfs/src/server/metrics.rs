@@ -9,6 +9,7 @@ use prometheus_client::registry::Registry;
 use weir_core::Standing;
 
 use super::Server;
+use crate::admin::scans::Scan;
 use crate::admin::{Overview, Traffic};
 use crate::text;
 
@@ -205,6 +206,30 @@ impl Families {
             states.map(|(state, count)| (vec![label("step", step), label("state", state)], count))
         });
         self.many(Gauge, "cluster_tasks", "Tasks by step and state", tasks);
+        self.of_night(overview);
+    }
+
+    fn of_night(&mut self, overview: &Overview) {
+        let oldest = overview.unfired().into_iter().next();
+        self.one(
+            Gauge,
+            "cluster_oldest_unfired_seconds",
+            "The age of the oldest directory that has files and has not fired, or 0",
+            oldest.as_ref().map_or(0.0, |scan| scan.age.as_secs_f64()),
+        );
+        let lacks = oldest.map_or(Scan::LACKS.map(|state| (state, 0)), |scan| scan.lacks());
+        self.many(
+            Gauge,
+            "cluster_oldest_unfired_lacking_files",
+            "The files that this directory waits for, by state",
+            lacks.map(|(state, count)| (vec![label("state", state)], count)),
+        );
+        self.one(
+            Gauge,
+            "cluster_night_stuck",
+            "1 while `weir status` says that the night cannot go on",
+            (!overview.holdups().is_empty()).into(),
+        );
     }
 }
 

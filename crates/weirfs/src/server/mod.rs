@@ -4,6 +4,7 @@ mod accept;
 mod answers;
 mod circles;
 mod filling;
+mod live_tasks;
 mod logs;
 mod long_waits;
 mod metrics;

@@ -15,6 +15,7 @@ mod retry_lines;
 mod retrying;
 mod run;
 mod saving;
+mod scans;
 mod servers;
 mod steering;
 mod up_and_down;

@@ -9,16 +9,23 @@ use weir_testkit::Cluster;
 
 use crate::*;
 
-fn scrape(address: &str) -> String {
+const ALERTS: &str = include_str!("../../../../examples/alerts.yml");
+const DASHBOARD: &str = include_str!("../../../../examples/dashboard.json");
+
+pub fn scrape(address: &str) -> String {
     let (mut stream, mut page) = (TcpStream::connect(address).unwrap(), String::new());
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     stream.read_to_string(&mut page).unwrap();
     page
 }
 
+pub fn own_loopback() -> String {
+    format!("127.{}.{}.{}", fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255))
+}
+
 #[test]
-fn metrics_follow_the_work_and_have_all_that_the_example_alerts_use() {
-    let ip = format!("127.{}.{}.{}", fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
+fn metrics_follow_the_work_and_have_all_that_the_alerts_and_the_dashboard_use() {
+    let ip = own_loopback();
     let cluster = Cluster::builder(WEIR, NIGHT).arg(&format!("--metrics={ip}:9744")).start();
     cluster.kill(1);
     cluster.restart();
@@ -30,9 +37,9 @@ fn metrics_follow_the_work_and_have_all_that_the_example_alerts_use() {
         r#"weir_cluster_files{state="committed"} 1"#,
     ];
     assert_says(&page, &samples);
-    let alerts = include_str!("../../../../examples/alerts.yml")
-        .split(|letter: char| !(letter.is_alphanumeric() || letter == '_'));
-    let used: Vec<_> = alerts.filter(|word| word.starts_with("weir_")).collect();
+    let examples = [ALERTS, DASHBOARD].concat();
+    let words = examples.split(|letter: char| !(letter.is_alphanumeric() || letter == '_'));
+    let used: Vec<_> = words.filter(|word| word.starts_with("weir_")).collect();
     assert!(used.len() > 5);
     for name in used {
         assert!(
@@ -40,6 +47,30 @@ fn metrics_follow_the_work_and_have_all_that_the_example_alerts_use() {
             "{name} is not in:\n{page}"
         );
     }
+}
+
+#[test]
+fn promtool_fires_the_alerts_and_parses_the_dashboards_queries() {
+    let dashboard: serde_json::Value = serde_json::from_str(DASHBOARD).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap();
+    let queries = panels.iter().flat_map(|panel| panel["targets"].as_array().unwrap());
+    let rules = Vec::from_iter(queries.enumerate().map(|(nth, query)| {
+        serde_json::json!({ "record": format!("query_{nth}"), "expr": query["expr"] })
+    }));
+    let sandbox = weir_testkit::Sandbox::new(weir_testkit::Sandbox::TEST_LIFETIME);
+    let file = serde_json::json!({ "groups": [{ "name": "dashboard", "rules": rules }] });
+    std::fs::write(sandbox.root().join("queries.yml"), file.to_string()).unwrap();
+    let promtool = |arguments: [&str; 3]| {
+        let mut command = sandbox.command("promtool");
+        command.args(arguments);
+        weir_testkit::Running::spawn(&sandbox, command).succeeds()
+    };
+    assert_says(&promtool(["check", "rules", "queries.yml"]), &[&format!("{} rules", rules.len())]);
+    promtool([
+        "test",
+        "rules",
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/alerts-test.yml"),
+    ]);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Directories fire, inputs are freed and commands report success only on what really happened.
 
+mod cancelling;
 mod circles;
 mod endings;
 mod fencing;

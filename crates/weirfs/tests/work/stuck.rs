@@ -34,6 +34,18 @@ fn an_overdue_attempt_is_run_again_though_the_root_groups_leader_dies() {
 }
 
 #[test]
+fn a_cancelled_attempt_is_run_again() {
+    let cluster = start("");
+    let worker = hangs_at_first(&cluster, 0);
+    ingest(&cluster, 1, "1/a 1/b");
+    finish(&cluster, "ingest");
+    await_notes(&cluster, "held", 1);
+    cluster.weir(&["cancel", "--task=raw/1/a.vis"]).succeeds();
+    assert!(exits(worker, 0).contains("2 tasks succeeded"));
+    assert_eq!(read(&cluster, 2, "cal/1/*"), "1/a\n1/b\n");
+}
+
+#[test]
 fn a_match_that_always_hangs_is_given_up() {
     let cluster = start("");
     let worker = calibrator(&cluster, 0, 1, HANG);

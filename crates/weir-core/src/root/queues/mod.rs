@@ -195,8 +195,10 @@ impl Root {
 
     /// A step that has had only workers has a report too.
     pub(super) fn report_queues(&self, reports: &mut BTreeMap<Arc<str>, StepReport>) {
-        for (step, _) in self.queues.0.iter().filter(|(_, queue)| queue.is_in_use()) {
-            reports.entry(step.clone()).or_default().state = self.step_state(step);
+        for (step, queue) in self.queues.0.iter().filter(|(_, queue)| queue.is_in_use()) {
+            let report = reports.entry(step.clone()).or_default();
+            report.state = self.step_state(step);
+            report.workers = Some(queue.workers.len() as u64);
         }
     }
 

@@ -1,0 +1,73 @@
+//! This node's tasks, as an operator lists and cancels them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use weir_core::Name;
+
+use crate::commands::mount::Mount;
+use crate::commands::stopping::stop;
+use crate::tasks::task::TaskState;
+
+const FILES_NAMED: usize = 16;
+
+/// A `weir run` that has not exited.
+pub struct RunningTask {
+    /// See [`Task::key`](crate::Task::key).
+    pub key: u64,
+    /// [`weir_core::Attempt::number`].
+    pub number: u64,
+    pub step: Arc<str>,
+    /// As in [`weir_core::Launch`], like the next.
+    pub id: Option<Name>,
+    pub command: Vec<Name>,
+    /// That of `weir run`.
+    pub pid: u32,
+    pub age: Duration,
+    /// The time that counts towards its step's `time_limit`.
+    pub counted: Duration,
+    /// False while weir prepares its start or logs its end.
+    pub has_programs: bool,
+    /// Set if it has failed already. Completes "it …".
+    pub failure: Option<Arc<str>>,
+    /// A few of the files that it has yet to commit.
+    pub files: Vec<Name>,
+}
+
+impl Mount {
+    pub fn running_tasks(&self) -> Vec<RunningTask> {
+        let tasks = Vec::from_iter(self.fs.callers.tasks.iter().map(|it| (*it.key(), it.clone())));
+        let describe = |(pid, task): (u32, Arc<TaskState>)| {
+            let run = task.run.get()?;
+            let ids = task.growing_files(FILES_NAMED).into_iter().chain(task.resting_files());
+            let files = ids.take(FILES_NAMED).filter_map(|id| self.fs.growing_files.get(id));
+            let counted = *run.counted.lock();
+            Some(RunningTask {
+                key: task.key,
+                number: task.identity.attempt?.number,
+                step: run.step.clone(),
+                id: run.id.clone(),
+                command: run.command.clone(),
+                pid,
+                age: run.since.elapsed(),
+                counted,
+                has_programs: run.has_programs.load(Relaxed),
+                failure: task.failure(),
+                files: files.map(|growing| growing.named.path()).collect(),
+            })
+        };
+        tasks.into_iter().filter_map(describe).collect()
+    }
+
+    /// Returns once the attempt with this number can change nothing more here. It may have ended by itself.
+    pub async fn cancel(&self, number: u64) {
+        let found = self.fs.callers.tasks.iter().find_map(|task| {
+            task.identity.attempt.filter(|it| it.number == number).and(task.run.get().cloned())
+        });
+        if let Some(run) = found {
+            stop(&self.fs, &run, "was cancelled with `weir cancel`".into());
+            run.stopped.wait().await;
+        }
+    }
+}

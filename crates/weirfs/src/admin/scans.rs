@@ -1,0 +1,142 @@
+//! The directories that have files and have not fired, and what keeps a night from going on.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use weir_core::{DirInfo, StepReport, StepState};
+use weir_rules::{DirCommit, DirRule};
+
+use super::Overview;
+use crate::{paths, text};
+
+pub struct Scan<'o> {
+    pub info: &'o DirInfo,
+    rule: &'o DirRule,
+    /// From its first file, by the clocks of two hosts.
+    pub age: Duration,
+}
+
+impl Overview {
+    /// Each shard's oldest few, oldest first.
+    pub fn unfired(&self) -> Vec<Scan<'_>> {
+        let now_ns = weir_node::wall_ns();
+        let filling = self.answered().flat_map(|shard| &shard.filling);
+        let mut scans = Vec::from_iter(filling.filter_map(|info| {
+            // A stored directory may lack the first of these.
+            let since_ns = [info.times.filling_since_ns, info.times.ctime_ns];
+            let since_ns = since_ns.into_iter().find(|&ns| ns != 0).unwrap_or(now_ns);
+            let age = Duration::from_nanos(now_ns.saturating_sub(since_ns).try_into().unwrap_or(0));
+            Some(Scan { info, rule: self.rules.pipeline.dir_rule(&info.path)?, age })
+        }));
+        scans.sort_by_key(|scan| std::cmp::Reverse(scan.age));
+        scans
+    }
+
+    /// A sentence for each thing that holds the night up, and that weir will not mend by itself.
+    pub fn holdups(&self) -> Vec<String> {
+        let mut holdups = Vec::new();
+        for (step, report) in self.all_steps() {
+            if report.workers == Some(0) && !report.state.has_ended() {
+                holdups.push(format!(
+                    "step {} has no worker left; start `weir work` again, or end it: weir finish {}",
+                    text::safe(step),
+                    text::quoted(step.as_bytes())
+                ));
+            }
+        }
+        let scans = self.unfired();
+        let stuck = Vec::from_iter(scans.iter().filter_map(|it| Some((it, self.holdup_of(it)?))));
+        if let Some(((scan, cause), later)) = stuck.split_first() {
+            let path = text::shell_word(&scan.info.path);
+            let later = text::some_of(later.iter().map(|(scan, _)| &scan.info.path));
+            let later = if later.is_empty() { later } else { format!(" (also held: {later})") };
+            holdups.push(format!("{scan}, and {cause}{later}; see `weir why {path}`"));
+        }
+        holdups.into_iter().map(|holdup| format!("the night cannot go on: {holdup}")).collect()
+    }
+
+    fn holdup_of(&self, scan: &Scan) -> Option<String> {
+        let Scan { info, rule, .. } = scan;
+        if info.has_quorum() {
+            return None;
+        }
+        let writer = rule.writer.as_deref();
+        let steps = self.steps.as_ref()?;
+        let report = writer.and_then(|step| steps.get(step)).cloned().unwrap_or_default();
+        let least = info.quorum.map(|it| it.at_least).or(scan.wanted());
+        let needs_writer = match least {
+            Some(least) => info.tally.committed + info.tally.growing < least,
+            None => rule.commit == DirCommit::Exit && report.state != StepState::Succeeded,
+        };
+        if info.is_broken() && !is_mending(&report) {
+            return Some("no worker will write the failed ones again".into());
+        }
+        let writer = writer.filter(|_| needs_writer)?;
+        if report.state.has_ended() {
+            return Some(format!("step {} has ended", text::safe(writer)));
+        }
+        let rank = |step| weir_node::rank(&self.rules.pipeline, step);
+        let is_cause = |step, report: &StepReport| {
+            report.state == StepState::Troubled && (step == writer || rank(step) < rank(writer))
+        };
+        let (step, _) = steps.iter().find(|(step, report)| is_cause(&***step, report))?;
+        (info.tally.growing == 0).then(|| {
+            format!("step {} has a failed task that no worker will run again", text::safe(&**step))
+        })
+    }
+}
+
+/// Whether workers are retrying all that has failed in this step.
+fn is_mending(report: &StepReport) -> bool {
+    report.workers > Some(0) && report.state == StepState::Open
+}
+
+impl Scan<'_> {
+    /// The states in which a file holds its directory back.
+    pub const LACKS: [&'static str; 3] = ["missing", "growing", "failed"];
+
+    /// How many files it waits for, if it goes by a count.
+    pub fn wanted(&self) -> Option<u64> {
+        self.info.expected_files.or(match self.rule.commit {
+            DirCommit::Files { count, .. } => Some(count),
+            DirCommit::Exit | DirCommit::After(_) => None,
+        })
+    }
+
+    /// How many of those have not been created.
+    pub fn missing(&self) -> Option<u64> {
+        let tally = self.info.tally;
+        Some(self.wanted()?.saturating_sub(tally.committed + tally.growing + tally.failed))
+    }
+
+    pub fn lacks(&self) -> [(&'static str, u64); 3] {
+        let tally = self.info.tally;
+        let counts = [self.missing().unwrap_or(0), tally.growing, tally.failed];
+        std::array::from_fn(|nth| (Self::LACKS[nth], counts[nth]))
+    }
+
+    pub fn to_json(&self) -> Value {
+        let tally = self.info.tally;
+        json!({
+            "path": String::from_utf8_lossy(&self.info.path), "seconds": self.age.as_secs_f64(),
+            "wanted": self.wanted(), "missing": self.missing(), "committed": tally.committed,
+            "growing": tally.growing, "failed": tally.failed,
+        })
+    }
+}
+
+impl fmt::Display for Scan<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (path, age) = (paths::show(&self.info.path), text::span(self.age));
+        let committed = text::count(self.info.tally.committed, "file");
+        write!(f, "{path} has waited {age} with {committed} committed")?;
+        let mut lacks = self.lacks().into_iter().filter(|&(_, count)| count > 0);
+        lacks.try_for_each(|(state, count)| write!(f, ", {count} {state}"))?;
+        match (&self.rule.commit, self.wanted()) {
+            (DirCommit::Exit, None) => f.write_str(", for its writer step's success"),
+            (DirCommit::After(_), None) => f.write_str(", for what its `after` names"),
+            _ => Ok(()),
+        }
+    }
+}
