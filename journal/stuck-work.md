@@ -17,3 +17,16 @@ That is the path by which a repeat fences an earlier attempt, so the log has no 
 | Sample every 50 ms (chosen) | Calls pay nothing, and nothing runs unless a step has a limit. A ring shows its sleeper, so it is sampled too |
 
 Each sample counts 50 ms however late it comes, so a busy or paused server makes the limit longer. A task with one call waiting is not charged, even if another of its processes hangs.
+
+A first test showed that a queue gave a fenced attempt up with an empty cause: it reads a task's end before the root group fills the cause in. The task's node now sends it.
+
+## Listing tasks
+
+The root group knows which tasks run, but not their files or waits, and it is the busiest group. So `weir tasks` asks each server, and `weir cancel` goes to the task's own. A node that cannot be asked is soon lost, which fails its tasks anyway.
+
+## A scan's age
+
+A directory's `ctime` moves with each new name, so a scan that trickles would always look young. Its time of making would age folders that are prepared at dusk, and a clock in the leader would start again at each election.
+So the shard stores the time of the first counted file. No decision goes by it.
+
+"Cannot go on" uses no timer: it is worked out from the steps' states and the directories' counts. How long is too long is the alert's to say.

@@ -60,6 +60,39 @@ fn image_of(scan: usize, chunks: usize) -> String {
     (1..=chunks).flat_map(lines).collect()
 }
 
+/// The receivers go on only as earlier scans fire at their deadlines and are freed.
+#[test]
+fn a_night_larger_than_the_cluster_goes_on_without_a_dead_ingest_node() {
+    let rules = NIGHT.replace(r#""1h""#, r#""200ms""#);
+    let cluster = Cluster::builder(WEIR, &rules).nodes(4).memory("64MiB").spill("0").start();
+    fs::create_dir(cluster.root().join("results")).unwrap();
+    let ingest = |node: usize, line: &str| {
+        let name = cluster.name(node);
+        let run = ["run", "--step=ingest", "--node", name, "--task", name, "--", "bash", "-ec"];
+        cluster.spawn_weir(&[&run[..], &[&format!("cd \"$WEIR_MOUNT\"; {line}")]].concat())
+    };
+    let mut lost = ingest(3, "mkdir -p raw/1; exec 3> raw/1/4.vis; echo open; read -r");
+    lost.wait_for_output("open");
+    cluster.kill(3);
+    let night = [0, 1, 2].map(|node| {
+        let calibrate = r#"mkdir -p cal/$2; tr '\0' x < "$1" > cal/$2/$3.vis"#;
+        let image = r#"mkdir -p img; cat "$1"/*.vis | cksum > img/$2"#;
+        let chunk = format!("{{ echo $s {node}; head -c 2M /dev/zero; }} > raw/$s/{node}.vis");
+        let paced = "((s < 3)) || $WEIR wait img/$((s - 2))";
+        let receive = format!("for s in {{1..20}}; do {paced}; mkdir -p raw/$s; {chunk}; done");
+        let imager = worker(&cluster, node, ("image", "cal/*"), 1, image);
+        (ingest(node, &receive), calibrator(&cluster, node, 2, calibrate), imager)
+    });
+    for (receiver, calibrator, imager) in night {
+        receiver.succeeds();
+        assert!(exits(calibrator, 1).contains("60 tasks succeeded, 1 given up"));
+        assert!(exits(imager, 0).contains("20 tasks succeeded"));
+    }
+    let chunks = r"for n in 0 1 2; do echo $s $n; head -c 2M /dev/zero | tr '\0' x; done";
+    let check = format!("for s in {{1..20}}; do {chunks} | cksum | cmp - img/$s; done");
+    cluster.task(0, "check", &check).succeeds();
+}
+
 #[test]
 fn every_scan_is_imaged_and_those_that_lack_a_lost_receivers_chunk_say_so() {
     let cluster = Cluster::builder(WEIR, NIGHT).nodes(5).arg("--timeout=3s").start();
