@@ -29,7 +29,7 @@ impl Server {
         while self.mount.await_restored(path, caller).await? {
             self.wait(path, saved, caller).await?;
         }
-        if let Ok((_, Entry { kind: Kind::Symlink(_), .. })) = self.node.resolve(path, true).await
+        if self.meets_link(path).await
             && let Some(target) = await_commit(&self.node, path).await?
         {
             let wait = Box::pin(self.wait_filled((&target, saved), caller, ancestors));
@@ -52,6 +52,15 @@ impl Server {
         }
         // Its maker may have added files, and ended, since the first look.
         self.wait(path, saved, caller).await
+    }
+
+    /// Whether any name in `path` is a symbolic link.
+    async fn meets_link(&self, path: &Name) -> bool {
+        let last = match self.node.resolve(path, true).await {
+            Ok((_, entry)) => Some(entry),
+            Err(stop) => self.node.look(stop.dir, |view| view.get(&stop.name)).await,
+        };
+        matches!(last, Some(Entry { kind: Kind::Symlink(_), .. }))
     }
 
     /// Releases the folders at and below `top` from their makers' failures, and counts them.

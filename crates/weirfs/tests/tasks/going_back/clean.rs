@@ -415,6 +415,5 @@ fn weir_wait_through_a_link_to_a_folder_answers_for_what_the_retry_leaves() {
     cluster.shell(2, "ln -s . here").succeeds();
     let reader = waiting(&cluster, cluster.task(2, "other", "$WEIR wait here/out; cat out"));
     resumed(retry).succeeds();
-    let read = reader.succeeds();
-    known_bug("wait-through-a-link-takes-a-restored-version", || assert_eq!(read, "tuesday\n"));
+    assert_eq!(reader.succeeds(), "tuesday\n");
 }
