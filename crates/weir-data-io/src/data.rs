@@ -250,9 +250,21 @@ impl Data {
 
     /// The files whose copies here are damaged, and that no other holder has been shown to have whole.
     pub fn unreadable(&self) -> Vec<Name> {
+        let unreadable = self.0.unreadable.lock();
+        let held = unreadable.iter().filter(|&(&id, bad)| self.still_holds(id, bad));
+        held.filter_map(|(_, bad)| bad.path.clone()).collect()
+    }
+
+    /// How many damaged copies the catalog takes for sound: those that are still here, and those that
+    /// were given up and for which `is_listed` holds.
+    pub fn bad_copies(&self, is_listed: impl Fn(GenId) -> bool) -> u64 {
         let mut unreadable = self.0.unreadable.lock();
-        unreadable.retain(|&id, _| self.0.host.store.get(id).is_some());
-        unreadable.values().cloned().collect()
+        unreadable.retain(|&id, bad| self.still_holds(id, bad) || is_listed(id));
+        unreadable.len() as u64
+    }
+
+    fn still_holds(&self, id: GenId, bad: &crate::files::BadCopy) -> bool {
+        self.0.host.store.get(id).is_some_and(|blob| Arc::as_ptr(&blob) == bad.blob.as_ptr())
     }
 
     /// Closes every connection, and fails the reads that are waiting.

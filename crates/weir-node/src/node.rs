@@ -198,6 +198,11 @@ impl Node {
         problems
     }
 
+    /// How many copies the catalog counts here that this node knows to be damaged.
+    pub fn bad_copies(&self) -> u64 {
+        self.0.data.bad_copies(|id| self.0.shell.with(|state, _| state.core.is_disowning(id)))
+    }
+
     pub fn longest_heartbeat_wait(&self) -> std::time::Duration {
         self.0.shell.standby.longest_wait()
     }

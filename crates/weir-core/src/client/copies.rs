@@ -213,6 +213,10 @@ impl Copies {
         !(self.fetching.is_empty() && self.disowning.is_empty())
     }
 
+    pub fn is_disowning(&self, id: GenId) -> bool {
+        self.disowning.contains(&id)
+    }
+
     pub fn dropped(&mut self, id: GenId, client: &mut Client) {
         if self.held.remove(&id) != Some(None) {
             self.disowning.insert(id);

@@ -242,6 +242,11 @@ impl Core {
         self.copies.awaits_any()
     }
 
+    /// Whether the catalog may still list a copy that this node has dropped.
+    pub fn is_disowning(&self, generation: GenId) -> bool {
+        self.copies.is_disowning(generation)
+    }
+
     /// Stops retrying a query. A change runs to its end.
     pub fn cancel(&mut self, request: RequestId) {
         self.client.cancel(request);

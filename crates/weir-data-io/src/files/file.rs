@@ -240,24 +240,34 @@ impl File {
     /// None if the piece is still damaged, or the copy has been given up.
     async fn mend(self: &Arc<Self>, blob: &Arc<Blob>, start: u64) -> Option<()> {
         let (sum, is_worn_out) = self.lock().decider.may_mend(blob, start)?;
+        self.note_bad(blob, None);
         if is_worn_out && self.give_up(blob, sum).await {
             return None;
         }
         let mended = mend(&self.files.host, blob, sum, start).await;
         if mended.is_none() {
             self.give_up(blob, sum).await;
+        } else {
+            self.files.unreadable.lock().retain(|&id, bad| id != self.id || bad.path.is_some());
         }
         mended
+    }
+
+    fn note_bad(&self, blob: &Arc<Blob>, path: Option<weir_core::Name>) {
+        let (mut all, blob) = (self.files.unreadable.lock(), Arc::downgrade(blob));
+        let known = all.remove(&self.id).filter(|bad| bad.blob.ptr_eq(&blob));
+        all.insert(self.id, super::BadCopy { blob, path: path.or(known.and_then(|it| it.path)) });
     }
 
     /// Says whether it could.
     async fn give_up(self: &Arc<Self>, blob: &Arc<Blob>, sum: Sum) -> bool {
         let _doubt = self.doubt.clone();
+        self.note_bad(blob, None);
         let may_go = is_sound_elsewhere(&self.files.host, blob, sum).await;
         if may_go {
             self.update(|file, cx| file.give_up_damaged(cx, blob));
         } else if let Some(path) = self.files.host.catalog.path_of(self.id).await {
-            self.files.unreadable.lock().insert(self.id, path);
+            self.note_bad(blob, Some(path));
         }
         may_go
     }

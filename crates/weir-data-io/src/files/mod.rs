@@ -34,7 +34,7 @@ pub struct Files {
     /// Rung when the members have changed.
     pub roster_changed: Notify,
     /// The copies that could be neither mended nor given up, until they are next read back whole.
-    pub unreadable: Mutex<HashMap<GenId, Name>>,
+    pub unreadable: Mutex<HashMap<GenId, BadCopy>>,
     pub arrivals: Arrivals,
     /// For remains that may be the best of their generation, another holder that has as much.
     pub matched_by: Mutex<HashMap<GenId, Option<Incarnation>>>,
@@ -167,4 +167,11 @@ impl Files {
             }
         }
     }
+}
+
+/// A copy of which a piece could not be read back.
+pub struct BadCopy {
+    pub blob: std::sync::Weak<weir_store::Blob>,
+    /// Set once it could be neither mended nor given up.
+    pub path: Option<Name>,
 }

@@ -85,7 +85,7 @@ impl Server {
             second_lacks_room: troubles.second_lacks_room,
             repair_lacks_room: troubles.repair_lacks_room,
             exposed_files: troubles.exposed_files,
-            unsettled_copies: troubles.unsettled_copies,
+            unsettled_copies: troubles.unsettled_copies + self.node.bad_copies(),
             cut_links: self.node.cut_links(),
             overflow_trouble: self.node.overflow_trouble(),
         }

@@ -22,6 +22,19 @@ pub fn flip(cluster: &Cluster, node: usize, pages: usize) {
     }
 }
 
+/// Waits until all nodes are members, and all copies are listed. The cluster may never be healthy, since a
+/// repair can meet the damage while the last node joins.
+fn restart_damaged(cluster: &Cluster) {
+    cluster.restart();
+    cluster.wait_status("all copies to be listed", |status| {
+        status.nodes.iter().all(|node| node.state == "up")
+            && status.more["catalog"]["settled"] == true
+            && !["second copy", " lost"]
+                .iter()
+                .any(|it| status.more["problems"].to_string().contains(it))
+    });
+}
+
 #[test]
 fn an_error_that_passes_costs_no_copy() {
     let cluster = cluster(3, "").start();
@@ -29,8 +42,7 @@ fn an_error_that_passes_costs_no_copy() {
     cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
     cluster.weir(&["down"]).succeeds();
     (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
-    cluster.restart();
-    cluster.wait_healthy();
+    restart_damaged(&cluster);
     for node in holders(&cluster, "f") {
         cluster.task(node, "r", "cat f > /dev/null").fails_with("Input/output error");
     }
@@ -47,8 +59,7 @@ fn a_read_that_has_met_damage_meets_it_again_on_the_same_handle() {
     cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
     cluster.weir(&["down"]).succeeds();
     (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
-    cluster.restart();
-    cluster.wait_healthy();
+    restart_damaged(&cluster);
     let code = r#"
 import os
 file = os.open("f", os.O_RDONLY | os.O_DIRECT)
@@ -84,8 +95,7 @@ fn a_reader_soon_stops_asking_holders_that_cannot_read_their_copies() {
     cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
     cluster.weir(&["down"]).succeeds();
     (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
-    cluster.restart();
-    cluster.wait_healthy();
+    restart_damaged(&cluster);
     let held = holders(&cluster, "f");
     let reader = (0..3).find(|node| !held.contains(node)).unwrap();
     cluster.task(reader, "r", "cat f > /dev/null").fails_with("Input/output error");
@@ -100,12 +110,28 @@ fn status_names_a_file_that_holds_up_a_drain_because_no_holder_can_read_it() {
     cluster.task(0, "w", "cp $SCRATCH/data spoilt").succeeds();
     cluster.weir(&["down"]).succeeds();
     (0..4).for_each(|node| flip(&cluster, node, usize::MAX));
-    cluster.restart();
-    cluster.wait_healthy();
+    restart_damaged(&cluster);
     let drain = cluster.spawn_weir(&["drain", cluster.name(0)]);
     let is_named = || cluster.status().more["problems"].to_string().contains("that of spoilt");
     wait_until("the file to be named", is_named);
     cluster.weir(&["rm", "spoilt"]).succeeds();
     drain.succeeds();
     wait_until("the problem to go", || !is_named());
+}
+
+#[test]
+fn status_counts_a_copy_that_its_holder_cannot_read_until_the_file_is_gone() {
+    let cluster = cluster(3, "").start();
+    make_data(&cluster, 10_000);
+    cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
+    restart_damaged(&cluster);
+    let holder = holders(&cluster, "f")[0];
+    cluster.task(holder, "r", "cat f > /dev/null").fails_with("Input/output error");
+    let status = || cluster.weir(&["status"]).succeeds();
+    wait_until("status to count it", || status().contains("being repaired"));
+    assert!(cluster.status().files.under_replicated > 0);
+    cluster.shell(0, "rm f").succeeds();
+    cluster.wait_healthy();
 }

@@ -315,9 +315,13 @@ fn with_restored_input(then: &str) -> (Cluster, Running) {
     (cluster, retry)
 }
 
-fn waiting(cluster: &Cluster, mut reader: Running) -> Running {
+fn waiting(cluster: &Cluster, reader: Running) -> Running {
+    waiting_for(cluster, "out", reader)
+}
+
+fn waiting_for(cluster: &Cluster, path: &str, mut reader: Running) -> Running {
     wait_until("the reader to end or to wait", || {
-        !reader.is_running() || cluster.weir(&["why", "out"]).stdout.contains(" has waited ")
+        !reader.is_running() || cluster.weir(&["why", path]).stdout.contains(" has waited ")
     });
     reader
 }
@@ -413,7 +417,8 @@ fn a_retry_appends_its_standard_output_to_a_new_file() {
 fn weir_wait_through_a_link_to_a_folder_answers_for_what_the_retry_leaves() {
     let (cluster, retry) = with_restored_input("echo tuesday > out");
     cluster.shell(2, "ln -s . here").succeeds();
-    let reader = waiting(&cluster, cluster.task(2, "other", "$WEIR wait here/out; cat out"));
+    let reader =
+        waiting_for(&cluster, "here/out", cluster.task(2, "other", "$WEIR wait here/out; cat out"));
     resumed(retry).succeeds();
     assert_eq!(reader.succeeds(), "tuesday\n");
 }
