@@ -42,6 +42,7 @@ mod tasks;
 mod timers;
 mod wire;
 mod writer;
+mod writing;
 
 pub use catalog::{Catalog, Source};
 pub use data::{Data, Stats, Troubles};

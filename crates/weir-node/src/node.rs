@@ -9,10 +9,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use weir_core::{
-    Answer, Config, Core, DirId, Footprint, Host, Incarnation, Input, Name, NodeId, Recovered,
-    Request, Roster, TaskId, Topic,
+    Config, Core, Footprint, Host, Incarnation, Input, NodeId, Recovered, Roster, TaskId, Topic,
 };
 use weir_data_io::Data;
+use weir_fs::Fs;
 use weir_net::{Cluster, Conn, Lane, Net, NodeSpec};
 use weir_rules::Pipeline;
 use weir_store::{Store, Usage};
@@ -23,7 +23,6 @@ use crate::links::Links;
 use crate::log::{BookmarkFile, Log, Owner};
 use crate::random::random;
 use crate::rank::ranks;
-use crate::replacing::Replacing;
 use crate::save::Saves;
 use crate::shell::Shell;
 use crate::standby::StandbyThread;
@@ -33,35 +32,38 @@ use crate::tasks::Tasks;
 /// repairing it would only put third copies on disk.
 const STOPPING_FOR: Duration = Duration::from_secs(10);
 
-/// A running server. Its methods work from any thread.
+/// A running server. Its methods, and those of its [`Fs`], work from any thread.
 #[derive(Clone)]
-pub struct Node(pub(crate) Arc<Parts>);
+pub struct Node(pub(crate) Fs<Parts>);
 
-pub(crate) struct Parts {
-    pub shell: Arc<Shell>,
-    pub links: Arc<Links>,
-    pub log: Log,
-    pub bookmarks: Arc<BookmarkFile>,
-    pub data: Data,
-    pub store: Store,
-    pub saves: Saves,
-    pub gathering: crate::gather::Room,
-    pub replacing: Replacing,
-    pub overflow: crate::overflow::Overflowing,
-    pub lock_requests: crate::locks::LockRequests,
-    /// The renames of directories that this node is finishing for others.
-    pub adopted_moves: parking_lot::Mutex<rustc_hash::FxHashSet<(DirId, Name)>>,
-    /// The shards whose trails it is mending.
-    pub mending: parking_lot::Mutex<rustc_hash::FxHashSet<weir_core::ShardId>>,
+/// The [`weir_fs::Host`] of a real server.
+pub struct Parts {
+    pub(crate) shell: Arc<Shell>,
+    pub(crate) links: Arc<Links>,
+    pub(crate) log: Log,
+    pub(crate) bookmarks: Arc<BookmarkFile>,
+    pub(crate) data: Data,
+    pub(crate) store: Store,
+    pub(crate) saves: Saves,
+    pub(crate) gathering: crate::gather::Room,
+    pub(crate) overflow: crate::overflow::Overflowing,
     /// A file has started to grow.
-    pub created: Notify,
+    pub(crate) created: Notify,
     /// Repairs do not start before this.
-    pub repairs_from: parking_lot::Mutex<Instant>,
-    tasks: Tasks,
+    pub(crate) repairs_from: parking_lot::Mutex<Instant>,
+    pub(crate) tasks: Tasks,
     net: Net,
-    cluster: Cluster,
-    spec: NodeSpec,
+    pub(crate) cluster: Cluster,
+    pub(crate) spec: NodeSpec,
     data_dir: DataDir,
+}
+
+impl std::ops::Deref for Node {
+    type Target = Fs<Parts>;
+
+    fn deref(&self) -> &Fs<Parts> {
+        &self.0
+    }
 }
 
 impl Node {
@@ -118,12 +120,12 @@ impl Node {
         let log = Log::start(&log_dir, owner, records, persisted)?;
         let data = Data::start(store.clone(), &copies, net.clone(), shell.clone());
         let (saves, created) = (Saves::default(), Notify::new());
-        let (repairs_from, adopted_moves) = (Instant::now().into(), Default::default());
+        let repairs_from = Instant::now().into();
         #[rustfmt::skip]
-        let node = Self(Arc::new(Parts {
-            shell, links, log, bookmarks, data, store, saves, adopted_moves, created, repairs_from, tasks, net, cluster,
-            spec, data_dir, mending: Default::default(), overflow: Default::default(), replacing: Replacing::default(),
-            gathering: crate::gather::Room::new(memory_bytes), lock_requests: Default::default(),
+        let node = Self(Fs::new(Parts {
+            shell, links, log, bookmarks, data, store, saves, created, repairs_from, tasks, net, cluster,
+            spec, data_dir, overflow: Default::default(),
+            gathering: crate::gather::Room::new(memory_bytes),
         }));
 
         let served = node.clone();
@@ -240,12 +242,6 @@ impl Node {
         self.0.shell.retirements.subscribe()
     }
 
-    /// Returns once this node's `incarnation` is over.
-    pub async fn retired(&self, incarnation: Incarnation) {
-        let mut retirements = self.retirements();
-        while self.incarnation() == Some(incarnation) && retirements.changed().await.is_ok() {}
-    }
-
     /// Marked when the roster changes, and when this node starts or stops serving.
     pub fn roster_changes(&self) -> watch::Receiver<()> {
         self.0.shell.roster_changes.subscribe()
@@ -261,18 +257,13 @@ impl Node {
         self.0.shell.known.read().roster.rules.pipeline.clone()
     }
 
-    /// Retries until there is an answer. Dropping the future stops a query, but not a change.
-    pub async fn call(&self, request: Request) -> Answer {
-        self.0.shell.call(request).await
-    }
-
     /// Returns once this node's view has everything that was logged before the call.
     pub async fn sync(&self, topic: Topic) {
         self.0.shell.sync(topic).await;
     }
 
     pub async fn new_task(&self) -> TaskId {
-        self.0.shell.when_serving(Core::new_task).await
+        self.when_serving(Core::new_task).await
     }
 
     pub fn usage(&self) -> Usage {

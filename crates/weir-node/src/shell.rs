@@ -37,8 +37,6 @@ pub(crate) struct Shell {
     pub roster_changes: watch::Sender<()>,
     pub retirements: watch::Sender<u64>,
     pub on_effect: OnceLock<OnEffect>,
-    /// Each request that may add to what `save_to` is owed holds this for reading.
-    pub gate: Arc<tokio::sync::RwLock<()>>,
 }
 
 type OnEffect = Box<dyn Fn(&Effect) + Send + Sync>;
@@ -108,7 +106,6 @@ impl Shell {
             roster_changes: watch::Sender::new(()),
             retirements: watch::Sender::new(0),
             on_effect: OnceLock::new(),
-            gate: Arc::default(),
         }
     }
 
@@ -156,18 +153,6 @@ impl Shell {
         }
     }
 
-    /// Runs `make` on the core once this node is serving.
-    pub async fn when_serving<R>(&self, mut make: impl FnMut(&mut Core) -> Option<R>) -> R {
-        loop {
-            self.serving().await;
-            if let Some(made) = make(&mut self.state.lock().core) {
-                return made;
-            }
-            // The incarnation has just ended, and the driver is about to say so.
-            tokio::task::yield_now().await;
-        }
-    }
-
     /// Submits at once. A change runs to its end whether or not the answer is awaited.
     pub fn submit(&self, request: Request) -> (RequestId, oneshot::Receiver<Answer>) {
         let (asker, answer) = oneshot::channel();
@@ -179,15 +164,6 @@ impl Shell {
     }
 
     pub async fn call(&self, request: Request) -> Answer {
-        let _passing = match crate::errands::may_bring_debt(&request) {
-            true => Some(self.gate.read().await),
-            false => None,
-        };
-        self.call_past_gate(request).await
-    }
-
-    /// For a caller that holds the gate open itself.
-    pub async fn call_past_gate(&self, request: Request) -> Answer {
         let is_query = matches!(request, Request::Query(_));
         let (request, answer) = self.submit(request);
         let mut query = CancelOnDrop(self, is_query.then_some(request));

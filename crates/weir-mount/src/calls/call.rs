@@ -328,7 +328,7 @@ impl Call {
                 _ => wanting(&self.fs.node, path, future).await,
             }
         };
-        let limited = within(path, limit, began.elapsed(), future);
+        let limited = within(&self.fs.node, path, limit, began.elapsed(), future);
         let interrupted = match self.wait(path, awaited, limited).await {
             Ok(Ok(ended)) if let Some(work) = work => {
                 return self

@@ -44,7 +44,7 @@ impl Mount {
                         Source::of(node, &path).limit,
                         outcome(node, &place, current, retry, false),
                     );
-                    within(&path, limit, Duration::ZERO, outcome).await?
+                    within(node, &path, limit, Duration::ZERO, outcome).await?
                 }
                 // Its retry has begun on it since.
                 (None, State::Growing | State::Failed(_)) => {

@@ -29,7 +29,6 @@ use tokio::time::{sleep, timeout};
 pub use self::doubts::Doubt;
 use self::round::Saver;
 use crate::Node;
-use crate::removals::Removers;
 
 /// The shards call each tick while they owe anything. A node that is not called for this long has
 /// nothing to do, or no longer leads.
@@ -41,7 +40,6 @@ const ANSWERS_WITHIN: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(crate) struct Saves {
-    pub removers: Removers,
     calls: watch::Sender<()>,
     /// The folders that are being worked on, each with what is wrong with it.
     targets: Mutex<BTreeMap<String, Option<String>>>,

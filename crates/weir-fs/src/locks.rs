@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 use weir_core::{Grant, Incarnation, LockSpan, Outcome, Refusal, Request, ShardId, ShardOp};
 
-use crate::Node;
+use crate::{Fs, Host};
 
 /// A lock that another node has is asked for again after a rest, which doubles up to the longest.
 const FIRST_REST: Duration = Duration::from_millis(1);
@@ -68,8 +68,8 @@ impl ToShard {
 }
 
 /// No other node has one that clashes, until this is dropped or its incarnation is retired.
-pub struct NodeLock {
-    node: Node,
+pub struct NodeLock<H: Host> {
+    node: Fs<H>,
     span: LockSpan,
     id: u64,
     holder: Option<Incarnation>,
@@ -78,9 +78,9 @@ pub struct NodeLock {
     _counted: Arc<()>,
 }
 
-impl Node {
+impl<H: Host> Fs<H> {
     /// None if another node still has it after `patience`. It is cancel-safe.
-    pub async fn lock(&self, span: LockSpan, patience: Duration) -> Option<NodeLock> {
+    pub async fn lock(&self, span: LockSpan, patience: Duration) -> Option<NodeLock<H>> {
         let (mut rest, mut rested) = (FIRST_REST, Duration::ZERO);
         loop {
             let turns = self.0.lock_requests.to(span.shard()).turns_to_lock.clone();
@@ -92,7 +92,7 @@ impl Node {
                     return Some(lock);
                 }
                 Err(Refusal::Busy { .. }) if rested >= patience => return None,
-                Err(_) => tokio::time::sleep(rest).await,
+                Err(_) => self.sleep(rest).await,
             }
             (rest, rested) = (LONGEST_REST.min(rest * 2), rested + rest);
         }
@@ -102,9 +102,9 @@ impl Node {
         Arc::strong_count(&self.0.lock_requests.held) as u64 - 1
     }
 
-    async fn try_lock(self, span: LockSpan) -> Result<NodeLock, Refusal> {
+    async fn try_lock(self, span: LockSpan) -> Result<NodeLock<H>, Refusal> {
         self.serving().await;
-        let (id, holder) = (crate::random::random(), self.incarnation());
+        let (id, holder) = (self.random(), self.incarnation());
         let answer = self.call(Request::Shard(span.shard(), ShardOp::Lock { id, span })).await?;
         let Outcome::Locked(grant) = answer else {
             return Err(Refusal::Invalid(format!("the catalog gave {answer:?} for a lock")));
@@ -115,7 +115,7 @@ impl Node {
     }
 }
 
-impl NodeLock {
+impl<H: Host> NodeLock<H> {
     pub fn span(&self) -> LockSpan {
         self.span
     }
@@ -134,7 +134,7 @@ impl NodeLock {
     }
 
     /// Returns if this node is retired, after which another may take the lock.
-    pub fn lost(&self) -> impl Future<Output = ()> + use<> {
+    pub fn lost(&self) -> impl Future<Output = ()> + use<H> {
         let (node, holder) = (self.node.clone(), self.holder);
         async move {
             if let Some(holder) = holder {
@@ -144,7 +144,7 @@ impl NodeLock {
     }
 }
 
-impl Drop for NodeLock {
+impl<H: Host> Drop for NodeLock<H> {
     fn drop(&mut self) {
         let (node, shard) = (self.node.clone(), self.span.shard());
         let to_shard = node.0.lock_requests.to(shard);

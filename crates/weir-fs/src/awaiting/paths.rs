@@ -16,7 +16,6 @@ use weir_tasks::expand;
 
 use self::folder::{await_folder, is_whole};
 pub use self::inflows::{are_over, await_inflows};
-use crate::Node;
 use crate::awaiting::links::{MOST_LINKS, Target, await_target, follow};
 use crate::awaiting::new_rules::{changed, sources_changed};
 use crate::awaiting::parts;
@@ -24,27 +23,28 @@ use crate::awaiting::rewrites::{await_member, await_rewrite};
 use crate::awaiting::source::Source;
 use crate::awaiting::unmet::{Result, Unmet, Why};
 use crate::awaiting::walk::{Place, Walk, walk};
+use crate::{Fs, Host};
 
 /// How long a waiter leaves the firing of a directory to its shard's leader.
 const LEADERS_TURN: Duration = Duration::from_millis(500);
 
 /// Waits until the file at `path` is committed, or the directory there has fired. Links are followed,
 /// and it returns where they led, unless that is out of the mount, where it is enough to exist.
-pub async fn await_commit(node: &Node, path: &[u8]) -> Result<Option<Name>> {
+pub async fn await_commit(node: &Fs<impl Host>, path: &[u8]) -> Result<Option<Name>> {
     let mut path = Name::from(path);
     for _ in 0..MOST_LINKS {
         let link = loop {
             let source = Source::of(node, &path);
             tokio::select! {
                 biased;
-                link = within(&path, source.limit, Duration::ZERO, committed(node, &path)) => break link?,
+                link = within(node, &path, source.limit, Duration::ZERO, committed(node, &path)) => break link?,
                 () = sources_changed(node, std::slice::from_ref(&source), || vec![Source::of(node, &path)]) => {}
             }
         };
         let Some((place, link)) = link else { return Ok(Some(path)) };
         let (limit, target) =
             (Source::of(node, &path).limit, await_target(node, &path, &place, &link));
-        let Some(target) = within(&path, limit, Duration::ZERO, target).await? else {
+        let Some(target) = within(node, &path, limit, Duration::ZERO, target).await? else {
             return Ok(None);
         };
         path = target;
@@ -53,7 +53,7 @@ pub async fn await_commit(node: &Node, path: &[u8]) -> Result<Option<Name>> {
 }
 
 /// As [`await_commit`], and a directory with no rule must be whole, but for `caller`'s own end.
-pub async fn await_whole(node: &Node, path: &[u8], caller: Option<Attempt>) -> Result<()> {
+pub async fn await_whole(node: &Fs<impl Host>, path: &[u8], caller: Option<Attempt>) -> Result<()> {
     match await_commit(node, path).await? {
         Some(path) => await_folder(node, &path, caller).await,
         None => Ok(()),
@@ -61,7 +61,10 @@ pub async fn await_whole(node: &Node, path: &[u8], caller: Option<Attempt>) -> R
 }
 
 /// Returns early with a link that it meets.
-async fn committed(node: &Node, path: &Name) -> Result<Option<(Place, weir_core::Symlink)>> {
+async fn committed(
+    node: &Fs<impl Host>,
+    path: &Name,
+) -> Result<Option<(Place, weir_core::Symlink)>> {
     if path.is_empty() {
         return await_ruled(node, DirId::ROOT, path).await.map(|()| None);
     }
@@ -91,7 +94,7 @@ async fn committed(node: &Node, path: &Name) -> Result<Option<(Place, weir_core:
     }
 }
 
-async fn await_ruled(node: &Node, dir: DirId, path: &Name) -> Result<()> {
+async fn await_ruled(node: &Fs<impl Host>, dir: DirId, path: &Name) -> Result<()> {
     match node.pipeline().dir_rule(path) {
         Some(rule) => await_fired(node, dir, path, rule).await,
         None => Ok(()),
@@ -99,7 +102,7 @@ async fn await_ruled(node: &Node, dir: DirId, path: &Name) -> Result<()> {
 }
 
 /// Waits for all that an `after` rule names.
-pub fn await_all<'a>(node: &'a Node, paths: &'a [Name]) -> BoxFuture<'a, Result<()>> {
+pub fn await_all<'a>(node: &'a Fs<impl Host>, paths: &'a [Name]) -> BoxFuture<'a, Result<()>> {
     let each = paths.iter().map(async |path| {
         let blame = |error: Unmet| Why::Prerequisite(path.clone(), error.why.into()).at(path);
         await_whole(node, path, None).await.map_err(blame)
@@ -109,7 +112,7 @@ pub fn await_all<'a>(node: &'a Node, paths: &'a [Name]) -> BoxFuture<'a, Result<
 }
 
 /// Whether all of these are committed or fired right now.
-pub async fn are_committed(node: &Node, paths: &[Name]) -> bool {
+pub async fn are_committed(node: &Fs<impl Host>, paths: &[Name]) -> bool {
     for path in paths {
         if !is_committed(node, path.clone()).await {
             return false;
@@ -118,7 +121,7 @@ pub async fn are_committed(node: &Node, paths: &[Name]) -> bool {
     true
 }
 
-async fn is_committed(node: &Node, mut path: Name) -> bool {
+async fn is_committed(node: &Fs<impl Host>, mut path: Name) -> bool {
     for _ in 0..MOST_LINKS {
         let Ok(Walk::Found(place, entry)) = walk(node, &path, true).await else { return false };
         return match entry.kind {
@@ -144,24 +147,25 @@ async fn is_committed(node: &Node, mut path: Name) -> bool {
 
 /// Gives `future` what is left of a rule's `limit`.
 pub async fn within<T, E: From<Unmet>>(
+    node: &Fs<impl Host>,
     path: &Name,
     limit: Option<Duration>,
     spent: Duration,
     future: impl Future<Output = std::result::Result<T, E>>,
 ) -> std::result::Result<T, E> {
     let Some(limit) = limit else { return future.await };
-    (tokio::time::timeout(limit.saturating_sub(spent), future).await)
-        .unwrap_or_else(|_| Err(Why::WaitLimit(limit).at(path).into()))
+    (node.timeout(limit.saturating_sub(spent), future).await)
+        .unwrap_or_else(|| Err(Why::WaitLimit(limit).at(path).into()))
 }
 
 /// Waits until something exists at `path`, or cannot any more.
-pub async fn await_entry(node: &Node, path: &Name) -> Result<(Place, Entry)> {
+pub async fn await_entry(node: &Fs<impl Host>, path: &Name) -> Result<(Place, Entry)> {
     loop {
         let sources = Source::all(node, path);
         let limit = sources.iter().filter_map(|source| source.limit).max();
         tokio::select! {
             biased;
-            found = within(path, limit, Duration::ZERO, await_entry_from(node, path, &sources)) => return found,
+            found = within(node, path, limit, Duration::ZERO, await_entry_from(node, path, &sources)) => return found,
             () = sources_changed(node, &sources, || Source::all(node, path)) => {}
         }
         if Source::all(node, path).is_empty()
@@ -172,7 +176,11 @@ pub async fn await_entry(node: &Node, path: &Name) -> Result<(Place, Entry)> {
     }
 }
 
-async fn await_entry_from(node: &Node, path: &Name, sources: &[Source]) -> Result<(Place, Entry)> {
+async fn await_entry_from(
+    node: &Fs<impl Host>,
+    path: &Name,
+    sources: &[Source],
+) -> Result<(Place, Entry)> {
     let given_up = async {
         let ends = join_all(sources.iter().map(|source| source.given_up(node, true))).await;
         match ends.into_iter().min_by_key(|why| matches!(why, Why::NeverWritten(_))) {
@@ -205,7 +213,7 @@ async fn await_entry_from(node: &Node, path: &Name, sources: &[Source]) -> Resul
 }
 
 /// A nearly full catalog forgets freed names.
-async fn may_be_forgotten(node: &Node, missing: &Place) -> bool {
+async fn may_be_forgotten(node: &Fs<impl Host>, missing: &Place) -> bool {
     let pipeline = node.pipeline();
     pipeline.file_rule(&missing.path).is_some_and(|rule| rule.keep != Keep::UntilDeleted)
         && node.look(missing.dir, |view| view.info().forgotten.is_some()).await
@@ -213,7 +221,7 @@ async fn may_be_forgotten(node: &Node, missing: &Place) -> bool {
 
 /// Waits for the firing of the directory that holds `path`, at any depth, if it has a name such as
 /// `.git`, which no rule asks for and many programs look for.
-async fn fired_above_hidden(node: &Node, path: &Name) {
+async fn fired_above_hidden(node: &Fs<impl Host>, path: &Name) {
     let pipeline = node.pipeline();
     let parent = |path: &Name| (!path.is_empty()).then(|| Name::from(path.split().0));
     let is_hidden = |path: &Name| path.split().1.starts_with(b".") && pipeline.takes_any_name(path);
@@ -228,7 +236,7 @@ async fn fired_above_hidden(node: &Node, path: &Name) {
 }
 
 /// Waits for the firing of a directory that speaks for all below it.
-async fn fired_above(node: &Node, path: &Name) {
+async fn fired_above(node: &Fs<impl Host>, path: &Name) {
     let fired = async |dir: Name| {
         let id = match dir.is_empty() {
             true => DirId::ROOT,
@@ -251,7 +259,7 @@ async fn fired_above(node: &Node, path: &Name) {
 
 /// Waits for the commit of a file of which `path` would be an optional part, and logs that this is
 /// denied.
-async fn main_file_committed(node: &Node, path: &Name) -> Name {
+async fn main_file_committed(node: &Fs<impl Host>, path: &Name) -> Name {
     let committed = async |main: Name| {
         let Ok((place, _)) = appears(node, &main).await else { return pending().await };
         let committed = |view: &DirView| {
@@ -269,7 +277,7 @@ async fn main_file_committed(node: &Node, path: &Name) -> Name {
     select_all(mains.iter().map(|main| Box::pin(committed(main[..].into())))).await.0
 }
 
-async fn appears(node: &Node, path: &Name) -> Result<(Place, Entry)> {
+async fn appears(node: &Fs<impl Host>, path: &Name) -> Result<(Place, Entry)> {
     loop {
         let missing = match walk(node, path, false).await? {
             Walk::Found(place, entry) => return Ok((place, entry)),
@@ -288,7 +296,7 @@ async fn appears(node: &Node, path: &Name) -> Result<(Place, Entry)> {
             Change::Appeared => {}
             // A directory is removed or renamed in two steps, and the second may never come.
             Change::Moved => {
-                tokio::time::sleep(Duration::from_millis(20)).await;
+                node.sleep(Duration::from_millis(20)).await;
                 walk(node, path, true).await?;
             }
             Change::Forgotten => return Err(Why::Forgotten.at(path)),
@@ -305,7 +313,11 @@ enum Change {
 }
 
 /// Waits until `generation` no longer grows at `place`, and returns what is there then.
-pub async fn await_settled(node: &Node, place: &Place, generation: GenId) -> Option<Entry> {
+pub async fn await_settled(
+    node: &Fs<impl Host>,
+    place: &Place,
+    generation: GenId,
+) -> Option<Entry> {
     let settled = node.wait_for(place.dir, Some(&place.name), |view, _| {
         let entry = view.get(&place.name);
         let found = entry.as_ref().and_then(|entry| entry.generation(generation));
@@ -316,7 +328,12 @@ pub async fn await_settled(node: &Node, place: &Place, generation: GenId) -> Opt
 
 /// Waits until a directory's rule fires, one of its members fails, or it can no longer fire.
 /// It goes by the rule that takes this one's place, and ends if none does.
-pub async fn await_fired(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -> Result<()> {
+pub async fn await_fired(
+    node: &Fs<impl Host>,
+    dir: DirId,
+    path: &Name,
+    rule: &DirRule,
+) -> Result<()> {
     let in_force = || node.pipeline().dir_rule(path).cloned();
     let mut rule = Some(rule.clone());
     while let Some(current) = &rule {
@@ -340,7 +357,7 @@ pub async fn await_fired(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -
     Ok(())
 }
 
-async fn fired_under(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -> Result<()> {
+async fn fired_under(node: &Fs<impl Host>, dir: DirId, path: &Name, rule: &DirRule) -> Result<()> {
     let source = Source { writer: rule.writer.clone(), limit: rule.wait_limit };
     let verdict = |info: &DirInfo| match info {
         _ if !info.exists => Some(Err(Why::Gone.at(path))),
@@ -371,7 +388,7 @@ async fn fired_under(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -> Re
 
 /// Whether a rename has brought `dir` to `path`, and it was seen under its old path and rule. The walk
 /// finishes that rename.
-async fn is_arriving(node: &Node, dir: DirId, path: &Name) -> bool {
+async fn is_arriving(node: &Fs<impl Host>, dir: DirId, path: &Name) -> bool {
     !node.look(dir, |view| view.info().fired && view.info().path == *path).await
         && matches!(
             Box::pin(walk(node, path, true)).await,
@@ -381,24 +398,36 @@ async fn is_arriving(node: &Node, dir: DirId, path: &Name) -> bool {
 
 /// Why the `paths` that `dir` fires after will never all be there, if so. Through links they can lead
 /// to any number of such directories, or back to this one. So each has a task, and a stack, of its own.
-async fn cannot_come(node: &Node, dir: DirId, paths: Vec<Name>) -> Option<Why> {
+async fn cannot_come(node: &Fs<impl Host>, dir: DirId, paths: Vec<Name>) -> Option<Why> {
     tokio::task_local!(static WAITING: Vec<DirId>);
     let mut waiting = WAITING.try_with(Vec::clone).unwrap_or_default();
     if waiting.contains(&dir) {
         return Some(Why::Unfinished("it is to fire after itself".into()));
     }
     waiting.push(dir);
-    let (node, mut task) = (node.clone(), tokio::task::JoinSet::new());
-    task.spawn(WAITING.scope(waiting, async move { await_all(&node, &paths).await }));
-    Some(task.join_next().await?.ok()?.err()?.why)
+    let (own, (_is_waiting, has_left)) = (node.clone(), tokio::sync::oneshot::channel::<()>());
+    let task = WAITING.scope(waiting, async move {
+        tokio::select! {
+            biased;
+            _ = has_left => None,
+            all = await_all(&own, &paths) => all.err(),
+        }
+    });
+    Some(node.detach(task).await??.why)
 }
 
 /// A shard's leader fires for files and ruled directories. Only a node can follow a link, or tell that a
 /// folder with no rule is whole, so then whoever waits has to. It never returns.
-async fn fire_after(node: &Node, dir: DirId, path: &Name, rule: &DirRule, paths: &[Name]) -> Why {
+async fn fire_after(
+    node: &Fs<impl Host>,
+    dir: DirId,
+    path: &Name,
+    rule: &DirRule,
+    paths: &[Name],
+) -> Why {
     let is_due = |view: &DirView| view.info().path == *path && view.info().tally.is_quiet();
     loop {
-        tokio::time::sleep(LEADERS_TURN).await;
+        node.sleep(LEADERS_TURN).await;
         let rules = node.roster(|roster| roster.rules.clone());
         if rules.pipeline.dir_rule(path) == Some(rule)
             && node.look(dir, is_due).await
@@ -413,7 +442,13 @@ async fn fire_after(node: &Node, dir: DirId, path: &Name, rule: &DirRule, paths:
     }
 }
 
-async fn cannot_fire(node: &Node, dir: DirId, path: &Name, rule: &DirRule, source: &Source) -> Why {
+async fn cannot_fire(
+    node: &Fs<impl Host>,
+    dir: DirId,
+    path: &Name,
+    rule: &DirRule,
+    source: &Source,
+) -> Why {
     match &rule.commit {
         DirCommit::Exit => loop {
             let why = source.given_up(node, true).await;
@@ -430,6 +465,7 @@ async fn cannot_fire(node: &Node, dir: DirId, path: &Name, rule: &DirRule, sourc
         DirCommit::After(templates) => {
             let paths = expand(templates, &rule.path, path);
             tokio::select! {
+                biased;
                 why = async {
                     match cannot_come(node, dir, paths.clone()).await {
                         Some(why) => why,

@@ -2,12 +2,12 @@
 
 use weir_core::{GenId, MadeFrom, Name, Refusal, Request, ShardOp};
 
-use crate::Node;
 use crate::awaiting::{Walk, walk};
+use crate::{Fs, Host};
 
 const INPUTS_IN_AN_ENTRY: usize = 4096;
 
-impl Node {
+impl<H: Host> Fs<H> {
     /// The generations that the log has committed under a name.
     pub async fn committed_versions(&self, path: &Name) -> Vec<GenId> {
         let Ok(Walk::Found(_, entry)) = Box::pin(walk(self, path, true)).await else {

@@ -6,12 +6,12 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use weir_core::{Query, Refusal, Request, Roster, TaskId, Topic};
 
-use crate::Node;
+use crate::{Fs, Host};
 
 /// A shard follows a retirement within a round trip, unless it has lost its leader too.
 const ASK_EVERY: Duration = Duration::from_millis(20);
 
-impl Node {
+impl<H: Host> Fs<H> {
     /// Returns once `task` is [fenced](weir_core::RootOp::Fence), with the cause.
     pub async fn fence_of(&self, task: TaskId) -> Arc<str> {
         self.await_roster(|roster| roster.fenced.get(&task).cloned()).await
@@ -32,7 +32,7 @@ impl Node {
         // What a lost node has sent may still arrive, and is taken by a shard that does not know yet.
         join_all(lost.await.into_iter().map(async |ask| {
             while let Err(Refusal::Busy { .. }) = self.call(Request::Query(ask.clone())).await {
-                tokio::time::sleep(ASK_EVERY).await;
+                self.sleep(ASK_EVERY).await;
             }
         }))
         .await;

@@ -2,8 +2,8 @@
 
 use weir_core::{DirId, Entry, Kind, Name, Topic};
 
-use crate::Node;
 use crate::awaiting::unmet::{Result, Why};
+use crate::{Fs, Host};
 
 /// Where an entry is.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,7 +21,7 @@ pub enum Walk {
 }
 
 /// Follows a path that is not empty from the top of the mount.
-pub async fn walk(node: &Node, path: &Name, sync: bool) -> Result<Walk> {
+pub async fn walk(node: &Fs<impl Host>, path: &Name, sync: bool) -> Result<Walk> {
     let (mut dir, mut so_far) = (DirId::ROOT, Name::default());
     for name in path.split_inclusive(|&byte| byte == b'/') {
         let inner = name.strip_suffix(b"/");

@@ -5,13 +5,12 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
 
-use tokio::time::timeout;
 use weir_core::{Name, Symlink};
 
-use crate::Node;
 use crate::awaiting::source::Source;
 use crate::awaiting::unmet::{Result, Why};
 use crate::awaiting::walk::Place;
+use crate::{Fs, Host};
 
 /// As in Linux.
 pub(super) const MOST_LINKS: usize = 40;
@@ -29,23 +28,29 @@ pub(super) enum Target {
 }
 
 /// What `path` comes to, whose start is the `link` at `place`.
-pub(super) async fn follow(node: &Node, path: &Name, place: &Place, link: &Symlink) -> Target {
+pub(super) async fn follow(
+    node: &Fs<impl Host>,
+    path: &Name,
+    place: &Place,
+    link: &Symlink,
+) -> Target {
     let os = |bytes| Path::new(OsStr::from_bytes(bytes));
     let (target, rest) = (os(&link.target), &path[place.path.len()..]);
     let by_text = match target.is_absolute() {
         true => {
-            below_a_mount(node, target).and_then(|it| join(&[], [it.as_os_str().as_bytes(), rest]))
+            node.below_a_mount(target).and_then(|it| join(&[], [it.as_os_str().as_bytes(), rest]))
         }
         false => join(place.path.split().0, [&link.target, rest]),
     };
     if let Some(inside) = by_text {
         return Target::Inside(inside);
     }
-    let mut whole = node.spec().mount.join(os(place.path.split().0)).join(target).into_os_string();
+    let mut whole = os(place.path.split().0).join(target).into_os_string();
     whole.push(os(rest));
     // Other links may lead back into the mount.
-    match tokio::task::spawn_blocking(|| std::fs::canonicalize(whole)).await {
-        Ok(Ok(real)) => below_a_mount(node, &real)
+    match node.real_path(whole.into()).await {
+        Some(real) => node
+            .below_a_mount(&real)
             .map_or(Target::Outside, |it| Target::Inside(it.as_os_str().as_bytes().into())),
         _ => Target::Missing,
     }
@@ -54,7 +59,7 @@ pub(super) async fn follow(node: &Node, path: &Name, place: &Place, link: &Symli
 /// As [`follow`], once the link leads to something or into the mount. `None` if that is outside. It ends
 /// with the step that is to write the link.
 pub(super) async fn await_target(
-    node: &Node,
+    node: &Fs<impl Host>,
     path: &Name,
     place: &Place,
     link: &Symlink,
@@ -66,13 +71,9 @@ pub(super) async fn await_target(
             (Target::Inside(target), _) => return Ok(Some(target)),
             (Target::Outside, _) => return Ok(None),
             (Target::Missing, Some(why)) => return Err(Why::at(why, path)),
-            (Target::Missing, None) => why = timeout(LOOK_EVERY, &mut given_up).await.ok(),
+            (Target::Missing, None) => why = node.timeout(LOOK_EVERY, &mut given_up).await,
         }
     }
-}
-
-fn below_a_mount<'a>(node: &Node, path: &'a Path) -> Option<&'a Path> {
-    node.cluster().nodes.iter().find_map(|node| path.strip_prefix(&node.mount).ok())
 }
 
 /// `None` if that leaves the mount.

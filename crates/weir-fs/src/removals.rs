@@ -3,7 +3,7 @@
 //! That waits for the end of the task or process that removes them. It may write them again, or go on to
 //! remove the whole store, whose copy then stays as it is.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -15,7 +15,7 @@ use weir_core::{
     Action, DirId, ERRANDS_SHARD, Entry, Errand, Incarnation, Kind, Name, Refusal, SavingOp,
 };
 
-use crate::{Node, Walked};
+use crate::{Fs, Host, Walked};
 
 /// With more names than this, a store's whole copy is compared with the mount instead.
 const MOST_NAMES: usize = 1 << 16;
@@ -32,13 +32,13 @@ pub struct Remover {
 
 /// By their keys.
 #[derive(Default)]
-pub(crate) struct Removers(Mutex<HashMap<u64, Arc<Open>>>);
+pub(crate) struct Removers(Mutex<BTreeMap<u64, Arc<Open>>>);
 
 struct Open {
     remover: Remover,
     /// Each removal holds it for reading. It is true once the end has been logged.
     is_closed: Arc<RwLock<bool>>,
-    stores: Mutex<HashMap<(Name, DirId), Thinning>>,
+    stores: Mutex<BTreeMap<(Name, DirId), Thinning>>,
 }
 
 #[derive(Default)]
@@ -58,15 +58,15 @@ struct Gone {
 }
 
 /// One removal or rename that is under way. If it is dropped with no word of what went, anything may have.
-pub struct Removal {
-    node: Node,
+pub struct Removal<H: Host> {
+    node: Fs<H>,
     open: Arc<Open>,
     store: (Name, DirId),
     is_known: bool,
     _under_way: OwnedRwLockReadGuard<bool>,
 }
 
-impl Removal {
+impl<H: Host> Removal<H> {
     /// These names have gone, unless that was refused. Their paths are from the top of the mount.
     pub async fn took(mut self, names: impl IntoIterator<Item = &Walked>) {
         let mut gone = Vec::new();
@@ -91,20 +91,20 @@ impl Removal {
     }
 }
 
-impl Drop for Removal {
+impl<H: Host> Drop for Removal<H> {
     fn drop(&mut self) {
         self.open.stores.lock().entry(self.store.clone()).or_default().is_unsure |= !self.is_known;
     }
 }
 
-impl Node {
+impl<H: Host> Fs<H> {
     /// Comes before `entry` leaves `path`. If that is inside a store, the log knows of it on return.
     pub async fn begin_removal(
         &self,
         path: &Name,
         entry: &Entry,
         remover: impl Fn() -> Remover,
-    ) -> Result<Option<Removal>, Refusal> {
+    ) -> Result<Option<Removal<H>>, Refusal> {
         let pipeline = self.pipeline();
         let Some(top) = pipeline.store_of(path).map(Name::from) else {
             if matches!(entry.kind, Kind::Dir(_)) && pipeline.saves_within(path) {
@@ -123,7 +123,7 @@ impl Node {
             let new = |remover| {
                 Arc::new(Open { remover, is_closed: Arc::default(), stores: Mutex::default() })
             };
-            let all = &self.0.saves.removers.0;
+            let all = &self.0.removers.0;
             let open = all.lock().entry(remover.key).or_insert_with(|| new(remover)).clone();
             let is_closed = open.is_closed.clone().read_owned().await;
             if !*is_closed {
@@ -177,8 +177,8 @@ impl Node {
     pub fn end_removals<F: Fn(&Remover) -> bool>(
         &self,
         is_it: F,
-    ) -> impl Future<Output = ()> + use<F> {
-        let all = Vec::from_iter(self.0.saves.removers.0.lock().values().cloned());
+    ) -> impl Future<Output = ()> + use<F, H> {
+        let all = Vec::from_iter(self.0.removers.0.lock().values().cloned());
         let ends = all.into_iter().filter(|open| is_it(&open.remover)).map(|open| {
             let (node, (tell, told)) = (self.clone(), oneshot::channel());
             self.spawn(async move {
@@ -207,7 +207,7 @@ impl Node {
         if let Err(refusal) = log.await {
             tracing::info!("save_to will be compared with the stores that lost names: {refusal}");
         }
-        self.0.saves.removers.0.lock().remove(&remover);
+        self.0.removers.0.lock().remove(&remover);
     }
 
     /// Leaves out the names that have been used again, and ranks the others before any file that comes later.
@@ -240,7 +240,7 @@ impl Node {
     }
 
     /// Whether the mount has anything but a pipe or an unfinished file at `path`.
-    pub(crate) async fn has_finished_name(&self, path: &Name) -> bool {
+    pub async fn has_finished_name(&self, path: &Name) -> bool {
         self.resolve(path, true).await.is_ok_and(|(_, entry)| match entry.kind {
             Kind::File(_) => entry.generations().any(|it| it.state.sum().is_some()),
             Kind::Dir(_) | Kind::Symlink(_) => true,
@@ -248,7 +248,7 @@ impl Node {
         })
     }
 
-    pub(crate) async fn dir_at(&self, path: &Name, sync: bool) -> Option<DirId> {
+    pub async fn dir_at(&self, path: &Name, sync: bool) -> Option<DirId> {
         match self.resolve(path, sync).await.ok()?.1.kind {
             Kind::Dir(dir) => Some(dir),
             _ => None,

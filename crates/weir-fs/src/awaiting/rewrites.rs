@@ -2,13 +2,13 @@
 
 use weir_core::{Attempt, DirId, DirView, Generation, Name, Query, QueueQuery, Request, State};
 
-use crate::Node;
 use crate::awaiting::source::Source;
 use crate::awaiting::walk::Place;
+use crate::{Fs, Host};
 
 /// Waits until the name of a `failed` generation has a later one, or its match is no longer being
 /// tried. False if it is still there then, as it is at once for any other task's file.
-pub async fn await_rewrite(node: &Node, place: &Place, failed: &Generation) -> bool {
+pub async fn await_rewrite(node: &Fs<impl Host>, place: &Place, failed: &Generation) -> bool {
     let Some(attempt) = failed.failed_attempt() else { return false };
     let current = |view: &DirView| Some(view.get(&place.name)?.file()?.current.clone());
     // A clean retry first takes the name away, or puts back the version before.
@@ -18,6 +18,7 @@ pub async fn await_rewrite(node: &Node, place: &Place, failed: &Generation) -> b
     let is_later = |it: &Generation| it.id != failed.id && Some(it.id) != earlier;
     let source = Source::of(node, &place.path);
     tokio::select! {
+        biased;
         _ = node.wait_for(place.dir, Some(&place.name), |view, _| current(view).filter(is_later)) => return true,
         () = tried(node, attempt) => {}
         _ = source.given_up(node, false) => {}
@@ -26,14 +27,14 @@ pub async fn await_rewrite(node: &Node, place: &Place, failed: &Generation) -> b
     node.look(place.dir, current).await.is_none_or(|it| it.id != failed.id)
 }
 
-async fn tried(node: &Node, attempt: Attempt) {
+async fn tried(node: &Fs<impl Host>, attempt: Attempt) {
     while node.call(Request::Query(Query::Queue(QueueQuery::Tried(attempt)))).await.is_err() {
         node.serving().await;
     }
 }
 
 /// The same for the first failed member of a directory. True if that is worth another look.
-pub(super) async fn await_member(node: &Node, dir: DirId, path: &Name) -> bool {
+pub(super) async fn await_member(node: &Fs<impl Host>, dir: DirId, path: &Name) -> bool {
     let (view, pipeline) = (node.look(dir, DirView::snapshot).await, node.pipeline());
     let members = view
         .entries()

@@ -3,12 +3,11 @@
 use std::future::pending;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep_until};
 use weir_core::{Name, StepState, Topic};
 use weir_rules::DirRule;
 
-use crate::Node;
 use crate::awaiting::unmet::Why;
+use crate::{Fs, Host};
 
 /// How long a wait lasts while its writer step has a lost or failed task, without a `wait_limit`.
 pub const TROUBLE_LIMIT: Duration = Duration::from_secs(600);
@@ -20,7 +19,7 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn of(node: &Node, path: &Name) -> Self {
+    pub fn of(node: &Fs<impl Host>, path: &Name) -> Self {
         let pipeline = node.pipeline();
         let of_dir = |rule: &DirRule| (rule.writer.clone(), rule.wait_limit);
         let (writer, limit) = (pipeline.dir_rule(path).map(of_dir))
@@ -30,7 +29,7 @@ impl Source {
     }
 
     /// For a folder with no rule of its own, those of the rules below it.
-    pub fn all(node: &Node, path: &Name) -> Vec<Self> {
+    pub fn all(node: &Fs<impl Host>, path: &Name) -> Vec<Self> {
         let pipeline = node.pipeline();
         if pipeline.dir_rule(path).is_some() || pipeline.file_rule(path).is_some() {
             return vec![Self::of(node, path)];
@@ -44,32 +43,32 @@ impl Source {
     }
 
     /// Whether a wait for it ends without a person's help.
-    pub fn has_an_end(&self, node: &Node) -> bool {
+    pub fn has_an_end(&self, node: &Fs<impl Host>) -> bool {
         let tasks = |step| node.pipeline().steps.get(step)?.tasks;
         self.limit.is_some() || self.writer.as_ref().and_then(tasks).is_some()
     }
 
     /// The writer step, while [`TROUBLE_LIMIT`] applies.
-    pub fn troubled_step(&self, node: &Node) -> Option<String> {
+    pub fn troubled_step(&self, node: &Fs<impl Host>) -> Option<String> {
         self.writer
             .clone()
             .filter(|_| self.limit.is_none() && self.state(node) == StepState::Troubled)
     }
 
-    pub fn state(&self, node: &Node) -> StepState {
+    pub fn state(&self, node: &Fs<impl Host>) -> StepState {
         self.writer.as_ref().map_or(StepState::Open, |step| node.roster(|all| all.step(step)))
     }
 
     /// Returns once the writer step has failed or been troubled for too long, or, with
     /// `or_succeeded`, has succeeded. The roster has then been brought up to date.
-    pub async fn given_up(&self, node: &Node, or_succeeded: bool) -> Why {
+    pub async fn given_up(&self, node: &Fs<impl Host>, or_succeeded: bool) -> Why {
         let Some(step) = self.writer.clone() else { return pending().await };
         let mut changes = node.roster_changes();
         let mut deadline = None;
         loop {
             let state = self.state(node);
             deadline = (state == StepState::Troubled && self.limit.is_none())
-                .then(|| deadline.unwrap_or_else(|| Instant::now() + TROUBLE_LIMIT));
+                .then(|| deadline.unwrap_or_else(|| node.now() + TROUBLE_LIMIT));
             if state == StepState::Failed || state == StepState::Succeeded && or_succeeded {
                 node.sync(Topic::Roster).await;
                 match self.state(node) {
@@ -79,8 +78,9 @@ impl Source {
                 }
             }
             tokio::select! {
+                biased;
                 Ok(()) = changes.changed() => {}
-                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
+                () = node.sleep(deadline.unwrap_or_default().saturating_sub(node.now())), if deadline.is_some() => {
                     return Why::StepTroubled(step);
                 }
                 else => pending().await,

@@ -1,19 +1,19 @@
 //! Ending a generation that grows here: its second copy and its commit, or its failure.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use weir_core::{
     Answer, Failure, Fate, GenId, Generation, PROGRESS_EVERY, Refusal, Request, ShardOp, Sum,
 };
-use weir_data_io::{Catalog, WriteError};
+use weir_data_logic::WriteError;
 
 use super::Writer;
-use crate::{Node, wall_ns};
+use crate::{Fs, Host, Writing};
 
 /// How often a commit that waits for room on a disk tries again.
 const DISK_RETRY: Duration = Duration::from_secs(1);
 
-impl Writer {
+impl<H: Host> Writer<H> {
     /// For an `fsync`: its commit is to wait until it is on a disk, if one has room for it.
     pub fn hurry_to_disk(&self) {
         self.writing.hurry_to_disk();
@@ -43,7 +43,7 @@ impl Writer {
             if self.node.incarnation() != Some(self.id().home) {
                 return Err(WriteError::Abandoned);
             }
-            match self.second().filter(|&second| self.node.0.shell.is_retired(second)) {
+            match self.second().filter(|&second| self.node.is_retired(second)) {
                 Some(retired) => self.replace_second(retired),
                 None => return Ok(()),
             }
@@ -66,21 +66,21 @@ impl Writer {
     ) -> Result<Sum, Refusal> {
         let generation = self.id();
         let duties = self.node.0.replacing.take(generation);
-        let (began, mut has_warned) = (Instant::now(), false);
+        let (began, mut has_warned) = (self.node.now(), false);
         loop {
             let (sum, second) = match self.seal().await {
                 Ok(sealed) => sealed,
                 Err(cause) => return Err(self.cannot_seal(cause).await),
             };
-            let sealed = Instant::now();
+            let sealed = self.node.now();
             if !self.node.outlast_all(&duties, generation, &[generation.home, second]).await {
                 if !std::mem::replace(&mut has_warned, true) {
                     tracing::warn!(
                         "generation {generation} replaces one that is on disk, and waits for a disk to take it"
                     );
                 }
-                tokio::time::sleep(DISK_RETRY).await;
-                if self.node.0.shell.locate(generation).await.is_none() {
+                self.node.sleep(DISK_RETRY).await;
+                if self.node.locate(generation).await.is_none() {
                     return Err(Refusal::NotFound);
                 }
                 continue;
@@ -89,10 +89,10 @@ impl Writer {
             match self.log(ShardOp::Commit { generation, sum, second, mtime_ns }).await {
                 Ok(_) => {
                     let (second_us, log_us) =
-                        ((sealed - began).as_micros(), sealed.elapsed().as_micros());
+                        ((sealed - began).as_micros(), (self.node.now() - sealed).as_micros());
                     tracing::debug!(shard = generation.shard().0, second_us, log_us, "committed");
                     let holders = vec![generation.home, second];
-                    self.node.0.data.settle(generation, Fate::Committed { sum, holders });
+                    self.node.settle(generation, Fate::Committed { sum, holders });
                     return Ok(sum);
                 }
                 Err(Refusal::SecondRetired) => self.replace_second(second),
@@ -105,11 +105,12 @@ impl Writer {
     pub async fn fail(&self, cause: String) -> Result<(), Refusal> {
         let second = self.second();
         if self.second_lags() {
-            self.node.0.data.spread_remains(self.id());
+            self.node.spread_remains(self.id());
         }
         self.node.0.replacing.take(self.id());
         self.abandon();
-        let failure = Failure { cause, at_ns: wall_ns(), safe_bytes: self.progress().safe_bytes };
+        let failure =
+            Failure { cause, at_ns: self.node.wall_ns(), safe_bytes: self.progress().safe_bytes };
         self.log(ShardOp::Fail { generation: self.id(), failure, second }).await.map(drop)
     }
 
@@ -129,14 +130,14 @@ impl Writer {
     }
 }
 
-impl Node {
+impl<H: Host> Fs<H> {
     /// Has the size logged of a generation that grew here and was failed from outside. Returns once
     /// this node's view shows it, which may be in a later incarnation.
     pub async fn log_reached(&self, generation: GenId, safe_bytes: u64) {
         let reached = ShardOp::Reached { generation, safe_bytes };
         let request = Request::Shard(generation.shard(), reached);
         while self.call(request.clone()).await.is_err() {
-            tokio::time::sleep(PROGRESS_EVERY).await;
+            self.sleep(PROGRESS_EVERY).await;
         }
     }
 }

@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
 use weir_core::{
     Attempt, Author, DirId, Generation, Kind, Name, Query, Refusal, Request, State, Topic,
 };
@@ -13,13 +12,17 @@ use weir_tasks::{Terms, by_folder};
 use super::inflows::{are_over, await_inflows};
 use crate::awaiting::unmet::{Result, Why};
 use crate::awaiting::walk::{Walk, walk};
-use crate::{Node, Walked};
+use crate::{Fs, Host, Walked};
 
 /// The least rest between two looks at a folder that is being written.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Returns at once if no such directory is at `path`. It does not wait for `caller`'s end.
-pub(super) async fn await_folder(node: &Node, path: &Name, caller: Option<Attempt>) -> Result<()> {
+pub(super) async fn await_folder(
+    node: &Fs<impl Host>,
+    path: &Name,
+    caller: Option<Attempt>,
+) -> Result<()> {
     let has_no_rule = |pipeline: &Pipeline| pipeline.dir_rule(path).is_none();
     let inflows =
         |it: &Pipeline| if has_no_rule(it) { inflows(it, path, caller) } else { Vec::new() };
@@ -37,9 +40,13 @@ fn inflows(pipeline: &Pipeline, path: &Name, caller: Option<Attempt>) -> Vec<Inf
     pipeline.inflows_to_tree(path, |step| caller.is_some_and(|it| it.is_of(step)))
 }
 
-async fn look_until_whole(node: &Node, path: &Name, caller: Option<Attempt>) -> Result<()> {
+async fn look_until_whole(
+    node: &Fs<impl Host>,
+    path: &Name,
+    caller: Option<Attempt>,
+) -> Result<()> {
     while node.pipeline().dir_rule(path).is_none() {
-        let began = Instant::now();
+        let began = node.now();
         let dir = match path.is_empty() {
             true => DirId::ROOT,
             false => match walk(node, path, true).await? {
@@ -51,14 +58,14 @@ async fn look_until_whole(node: &Node, path: &Name, caller: Option<Attempt>) -> 
         if is_whole(node, dir, path, caller).await? {
             break;
         }
-        sleep(LOOK_EVERY.max(4 * began.elapsed())).await;
+        node.sleep(LOOK_EVERY.max(4 * (node.now() - began))).await;
     }
     Ok(())
 }
 
 /// False while it is being written, and then an error if a part has failed.
 pub(super) async fn is_whole(
-    node: &Node,
+    node: &Fs<impl Host>,
     dir: DirId,
     path: &Name,
     caller: Option<Attempt>,
@@ -90,7 +97,7 @@ pub(super) async fn is_whole(
 }
 
 async fn are_files_settled(
-    node: &Node,
+    node: &Fs<impl Host>,
     dir: DirId,
     top: &Name,
     caller: Option<Attempt>,

@@ -15,7 +15,7 @@ use weir_core::{
 use weir_rules::DirCommit;
 
 use crate::awaiting::are_committed;
-use crate::{Node, Walked};
+use crate::{Fs, Host, Walked};
 
 const AT_ONCE: usize = 64;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
@@ -39,7 +39,7 @@ pub struct Leftovers {
     folders: Vec<(DirId, Name, Attempt)>,
 }
 
-impl Node {
+impl<H: Host> Fs<H> {
     /// Takes back these failed files and links, and then removes those of the folders that are empty. What has
     /// been written again or deleted meanwhile is left alone.
     pub async fn take_back(&self, all: Vec<Walked>) -> Result<TakenBack, Refusal> {
@@ -236,7 +236,7 @@ impl Node {
             if page.floors == self.roster(|roster| roster.floors()) {
                 return Ok(*page);
             }
-            tokio::time::sleep(BETWEEN_LOOKS).await;
+            self.sleep(BETWEEN_LOOKS).await;
         }
     }
 
@@ -271,13 +271,13 @@ enum Verdict {
     Misses(Name),
 }
 
-struct Verdicts<'a> {
-    node: &'a Node,
+struct Verdicts<'a, H: Host> {
+    node: &'a Fs<H>,
     /// By [`Attempt::number`].
     known: BTreeMap<u64, Verdict>,
 }
 
-impl Verdicts<'_> {
+impl<H: Host> Verdicts<'_, H> {
     async fn of(&mut self, attempt: Attempt) -> Result<Verdict, Refusal> {
         if let Some(known) = self.known.get(&attempt.number) {
             return Ok(known.clone());

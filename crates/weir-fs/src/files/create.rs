@@ -4,22 +4,20 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use weir_core::{
-    Answer, Author, Create, DirId, Entry, GenId, Input, Meta, Name, Over, PROGRESS_EVERY, Refusal,
-    Request, Shape, ShardOp,
+    Answer, Author, Create, DirId, Entry, GenId, Meta, Name, Over, Refusal, Request, Shape, ShardOp,
 };
-use weir_data_io::Catalog;
 
 use super::Writer;
-use crate::Node;
 use crate::names::entry_of;
+use crate::{Fs, Host, Writing};
 
 /// A create that is not answered yet. If its caller leaves, the file must not grow for ever.
-struct Creating {
-    writer: Writer,
+struct Creating<H: Host> {
+    writer: Writer<H>,
     answer: Option<oneshot::Receiver<Answer>>,
 }
 
-impl Node {
+impl<H: Host> Fs<H> {
     /// Starts a generation, and returns once that is logged. `rank` is its step's place in the
     /// pipeline, which decides who gets memory when it is short.
     #[expect(clippy::too_many_arguments, reason = "they are the fields of `Create`")]
@@ -33,7 +31,7 @@ impl Node {
         moved_from: Option<GenId>,
         rank: u8,
         author: Option<Author>,
-    ) -> Result<(Writer, Entry), Refusal> {
+    ) -> Result<(Writer<H>, Entry), Refusal> {
         let mut writer = self.begin(dir, shape, rank).await;
         let (generation, (inode, basis)) = (writer.id(), Default::default());
         let create =
@@ -42,67 +40,52 @@ impl Node {
     }
 
     /// Starts a generation in `dir`'s shard. [`Writer::log_create`] must follow, unless it is discarded.
-    pub async fn begin(&self, dir: DirId, shape: Shape, rank: u8) -> Writer {
-        let generation = self.0.shell.when_serving(|core| core.new_generation(dir)).await;
-        let writing = self.0.data.create(generation, shape, rank);
+    pub async fn begin(&self, dir: DirId, shape: Shape, rank: u8) -> Writer<H> {
+        let generation = self.when_serving(|core| core.new_generation(dir)).await;
+        let writing = self.start_writing(generation, shape, rank);
         Writer { node: self.clone(), writing, start_bytes: None }
     }
 
     /// Starts a generation that is deleted from the first: scratch space for its writer alone.
-    pub async fn create_deleted(&self, dir: DirId, rank: u8) -> Writer {
+    pub async fn create_deleted(&self, dir: DirId, rank: u8) -> Writer<H> {
         let writer = self.begin(dir, Shape::default(), rank).await;
         writer.discard();
         writer
     }
-
-    /// Tells the core how far this node's files have grown, and sleeps while none grows.
-    pub(crate) async fn report_progress(self) {
-        loop {
-            self.0.created.notified().await;
-            let mut is_growing = true;
-            while is_growing {
-                tokio::time::sleep(PROGRESS_EVERY).await;
-                let growing = self.0.data.growing();
-                is_growing = !growing.is_empty();
-                self.0.shell.input(Input::Growing(growing));
-            }
-        }
-    }
 }
 
-impl Writer {
+impl<H: Host> Writer<H> {
     /// Has its create logged. If that is refused, its bytes are discarded.
     pub async fn log_create(&mut self, create: Create) -> Result<Entry, Refusal> {
         self.start_bytes = (create.basis.bytes > 0).then(|| Arc::new(create.basis.bytes.into()));
         let request = Request::Shard(create.dir.shard(), ShardOp::Create(create));
-        let (_, answer) = self.node.0.shell.submit(request);
+        let answer = self.node.submit(request);
         let mut creating = Creating { writer: self.clone(), answer: Some(answer) };
         creating.finish().await.inspect_err(|_| self.discard())
     }
 
     /// Frees its bytes once it is closed. The log must not know of it.
     fn discard(&self) {
-        self.node.0.data.discard(self.id());
+        self.node.discard(self.id());
     }
 }
 
-impl Creating {
+impl<H: Host> Creating<H> {
     async fn finish(&mut self) -> Result<Entry, Refusal> {
         let answer = self.answer.as_mut().ok_or(Refusal::Retired)?.await;
         self.answer = None;
-        let (node, generation) = (&self.writer.node.0, self.writer.id());
+        let (node, generation) = (&self.writer.node, self.writer.id());
         let entry = answer.unwrap_or(Err(Refusal::Retired)).and_then(entry_of);
         if let Ok(entry) = &entry {
-            node.replacing.note(entry);
-            node.shell.holding(generation, None);
-            node.created.notify_one();
+            node.0.replacing.note(entry);
+            node.has_started(generation);
             self.writer.logged();
         }
         entry
     }
 }
 
-impl Drop for Creating {
+impl<H: Host> Drop for Creating<H> {
     fn drop(&mut self) {
         let Some(answer) = self.answer.take() else { return };
         let writer = self.writer.clone();

@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use weir_core::{DirView, Entry, Generation, Incarnation, Name, Request, ShardOp, Topic};
 
-use crate::Node;
 use crate::awaiting::walk::Place;
+use crate::{Fs, Host};
 
 /// No step has a comma in its name.
 fn mark(part: &Name) -> Arc<str> {
     format!(",{}", String::from_utf8_lossy(part.split().1)).into()
 }
 
-pub(super) async fn deny(node: &Node, part: &Name, main: &Generation) {
+pub(super) async fn deny(node: &Fs<impl Host>, part: &Name, main: &Generation) {
     let step = mark(part);
     if !weir_rules::is_journal(part) && !main.read_by.contains(&step) {
         let denial = ShardOp::MarkRead { generations: vec![main.id], step };
@@ -26,7 +26,7 @@ pub(super) async fn deny(node: &Node, part: &Name, main: &Generation) {
 }
 
 /// The main file that a reader was told has no part at `place`, for that part's `home`.
-pub async fn denied_by(node: &Node, place: &Place, home: Incarnation) -> Option<Name> {
+pub async fn denied_by(node: &Fs<impl Host>, place: &Place, home: Incarnation) -> Option<Name> {
     let mains = node.pipeline().main_files(&place.path);
     if mains.is_empty() || weir_rules::is_journal(&place.path) {
         return None;
@@ -41,6 +41,7 @@ pub async fn denied_by(node: &Node, place: &Place, home: Incarnation) -> Option<
         node.look(place.dir, find).await
     };
     tokio::select! {
+        biased;
         found = found => found,
         // The commit is refused anyway.
         () = node.retired(home) => None,

@@ -5,7 +5,7 @@
 //! whoever next uses the directory.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use weir_core::{
     DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, Replacement, Request,
@@ -13,7 +13,7 @@ use weir_core::{
 };
 use weir_rules::DirCommit;
 
-use crate::{Node, NodeLock};
+use crate::{Fs, Host, NodeLock};
 
 /// Held while a directory changes its parent. Two nodes that each moved one below the other's would
 /// cut both off from the top, and no one shard need see that. No file has this inode.
@@ -21,7 +21,7 @@ const MOVING_DIRECTORIES: LockSpan =
     LockSpan { inode: 0, is_flock: true, first: 0, last: 0, is_shared: false };
 const ASK_DISKS_EVERY: Duration = Duration::from_millis(500);
 
-impl Node {
+impl<H: Host> Fs<H> {
     pub async fn mkdir(
         &self,
         parent: DirId,
@@ -32,7 +32,7 @@ impl Node {
         let node = self.clone();
         self.to_the_end(async move {
             let path = node.path_of(parent, &name).await;
-            let child = node.0.shell.when_serving(|core| core.new_dir(parent, &path)).await;
+            let child = node.when_serving(|core| core.new_dir(parent, &path)).await;
             let made_at = node.made_at(&path).await;
             node.alter(child, ShardOp::MakeDir { dir: child, path: path.clone(), made_at, maker })
                 .await?;
@@ -70,7 +70,7 @@ impl Node {
     pub(crate) async fn pin_dirs<const N: usize>(
         &self,
         places: [(DirId, &Name); N],
-    ) -> ([Result<DirId, Refusal>; N], Vec<NodeLock>) {
+    ) -> ([Result<DirId, Refusal>; N], Vec<NodeLock<H>>) {
         let look = async || {
             let mut found = [const { Err(Refusal::NotFound) }; N];
             for (slot, (dir, name)) in found.iter_mut().zip(places) {
@@ -169,7 +169,7 @@ impl Node {
             return self.alter(rename.from_dir, ShardOp::Rename(rename)).await;
         };
         // Were it held up between its steps, so would be other nodes' changes in that directory.
-        let _passing = self.0.shell.gate.read().await;
+        let _passing = self.0.gate.read().await;
         let by = self.incarnation().ok_or(Refusal::Retired)?;
         let (from, to) =
             ((rename.from_dir, rename.from.clone()), (rename.to_dir, rename.to.clone()));
@@ -180,7 +180,7 @@ impl Node {
             Err(refusal) => return Err(refusal),
         }
         let request = Request::Shard(rename.from_dir.shard(), ShardOp::Rename(rename));
-        let answer = self.0.shell.call_past_gate(request).await;
+        let answer = self.ask(request).await;
         // A retired node does not know how it ended.
         if answer != Err(Refusal::Retired) {
             self.alter(dir, ShardOp::EndReplacing { dir, by, is_replaced: answer.is_ok() }).await?;
@@ -189,7 +189,7 @@ impl Node {
     }
 
     /// Readies the rename of a directory, which is to be logged while the locks live.
-    async fn prepare_move(&self, rename: &mut Rename) -> Result<Vec<NodeLock>, Refusal> {
+    async fn prepare_move(&self, rename: &mut Rename) -> Result<Vec<NodeLock<H>>, Refusal> {
         let mut turn = None;
         if ![rename.from_dir, DirId::ROOT].contains(&rename.to_dir) {
             turn = self.lock(MOVING_DIRECTORIES, Duration::MAX).await;
@@ -214,19 +214,19 @@ impl Node {
             entry.generations().find(|it| matches!(it.state, State::Committed(_))).cloned()
         };
         // Holders that are silent have not refused. By then they have answered, or been replaced.
-        let deadline = Instant::now() + 2 * self.cluster().settings.timeout();
+        let deadline = self.now() + 2 * self.node_timeout();
         while !rename.no_replace
             && let Some(old) = committed(rename.to_dir, &rename.to).await
             && let Some(new) = committed(rename.from_dir, &rename.from).await
             && !new.is_lost()
             && !self.outlast(&old, new.id, &new.holders).await
         {
-            if Instant::now() > deadline {
+            if self.now() > deadline {
                 return Err(Refusal::Invalid(
                     "what it replaces is on a disk, and no disk of its own holders takes it".into(),
                 ));
             }
-            tokio::time::sleep(ASK_DISKS_EVERY).await;
+            self.sleep(ASK_DISKS_EVERY).await;
         }
         Ok(())
     }
@@ -256,7 +256,7 @@ impl Node {
     }
 
     /// Finishes another node's rename. After a failure the core asks again.
-    pub(crate) fn adopt_move(&self, dir: DirId, name: Name) {
+    pub fn adopt_move(&self, dir: DirId, name: Name) {
         if self.0.adopted_moves.lock().insert((dir, name.clone())) {
             let node = self.clone();
             self.spawn(async move {
@@ -267,7 +267,7 @@ impl Node {
     }
 
     /// Settles the renames that a re-formed shard has forgotten. After a failure the core asks again.
-    pub(crate) fn mend_trails(&self, shard: ShardId) {
+    pub fn mend_trails(&self, shard: ShardId) {
         if self.0.mending.lock().insert(shard) {
             let node = self.clone();
             self.spawn(async move {
@@ -314,7 +314,7 @@ impl Node {
                 done = work => done,
             }
         };
-        self.runtime().spawn(work).await.unwrap_or(Err(Refusal::Retired))
+        self.detach(work).await.unwrap_or(Err(Refusal::Retired))
     }
 }
 

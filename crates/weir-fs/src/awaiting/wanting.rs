@@ -6,17 +6,16 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tokio::time::sleep;
 use weir_core::{Name, State};
 
-use crate::Node;
 use crate::awaiting::walk::{Walk, walk};
+use crate::{Fs, Host};
 
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
 pub const WANTED_FOR: Duration = Duration::from_millis(250);
 
 /// Runs `wait`, which waits for the commit of `path`.
-pub async fn wanting<T>(node: &Node, path: &Name, wait: impl Future<Output = T>) -> T {
+pub async fn wanting<T>(node: &Fs<impl Host>, path: &Name, wait: impl Future<Output = T>) -> T {
     let has_rule = node.pipeline().file_rule(path).is_some();
     match has_rule {
         true => wait.await,
@@ -25,7 +24,11 @@ pub async fn wanting<T>(node: &Node, path: &Name, wait: impl Future<Output = T>)
 }
 
 /// The same whatever its rule, since a failed task's file may be in the way.
-pub async fn wanting_to_write<T>(node: &Node, path: &Name, wait: impl Future<Output = T>) -> T {
+pub async fn wanting_to_write<T>(
+    node: &Fs<impl Host>,
+    path: &Name,
+    wait: impl Future<Output = T>,
+) -> T {
     tokio::select! {
         biased;
         value = wait => value,
@@ -33,13 +36,13 @@ pub async fn wanting_to_write<T>(node: &Node, path: &Name, wait: impl Future<Out
     }
 }
 
-async fn want(node: &Node, path: &Name) -> Infallible {
+async fn want(node: &Fs<impl Host>, path: &Name) -> Infallible {
     loop {
         if let Ok(Walk::Found(_, entry)) = Box::pin(walk(node, path, false)).await
             && let Some(file) = entry.file().filter(|file| file.current.state == State::Growing)
         {
             node.want(file.current.id);
         }
-        sleep(REPEAT_EVERY).await;
+        node.sleep(REPEAT_EVERY).await;
     }
 }

@@ -1,4 +1,4 @@
-//! What the rest of a server asks of `save_to`. The saver itself is in `save`.
+//! What the rest of a server asks of `save_to`. The saver itself is in `weir-node`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,11 +10,11 @@ use weir_core::{
     finish_move, take_number,
 };
 
-use crate::{Node, Walked};
+use crate::{Fs, Host, Walked};
 
 const ASK_EVERY: Duration = Duration::from_millis(20);
 
-/// Whether it waits while [`Node::hold_changes`] is in force.
+/// Whether it waits while [`Fs::hold_changes`] is in force.
 pub(crate) fn may_bring_debt(request: &Request) -> bool {
     use ShardOp::{Commit, Rename, Restore, Saving, SetMeta, Undo};
     matches!(
@@ -31,7 +31,7 @@ pub(crate) fn may_bring_debt(request: &Request) -> bool {
     )
 }
 
-impl Node {
+impl<H: Host> Fs<H> {
     /// The folder that `path` is saved to.
     pub fn save_to(&self, path: &[u8]) -> Option<String> {
         self.pipeline().save_to(path).map(str::to_owned)
@@ -118,11 +118,11 @@ impl Node {
         // A rename may take a debt to a shard that has answered. The next answer shows that.
         let mut last_clean = None;
         loop {
-            let began = tokio::time::Instant::now();
+            let began = self.now();
             let unsaved = self.unsaved(top).await;
             if unsaved.iter().any(|it| it.is_owed || !it.moves.is_empty()) {
                 last_clean = None;
-                tokio::time::sleep(ASK_EVERY.max(4 * began.elapsed())).await;
+                self.sleep(ASK_EVERY.max(4 * (self.now() - began))).await;
             } else if last_clean.replace(unsaved.clone()).as_ref() == Some(&unsaved) {
                 return unsaved.into_iter().find_map(|it| it.lost).map_or(Ok(()), Err);
             }
@@ -196,14 +196,14 @@ impl Node {
     /// While the result lives, this node adds nothing to what is owed. Its commits and renames wait.
     pub async fn hold_changes(&self) -> impl Send + 'static {
         self.end_removals(|_| true).await;
-        self.0.shell.gate.clone().write_owned().await
+        self.0.gate.clone().write_owned().await
     }
 
-    pub(crate) fn shards(&self) -> Vec<ShardId> {
+    pub fn shards(&self) -> Vec<ShardId> {
         self.roster(|roster| roster.shards().collect())
     }
 
-    pub(crate) async fn tell_saver(&self, shard: ShardId, op: SavingOp) -> Answer {
+    pub async fn tell_saver(&self, shard: ShardId, op: SavingOp) -> Answer {
         self.call(Request::Shard(shard, ShardOp::Saving(op))).await
     }
 

@@ -8,11 +8,11 @@ use weir_core::{Name, Outcome, Query, Request, StepState, Topic};
 use weir_rules::{Inflow, Pipeline};
 
 use super::{appears, are_committed, await_commit, within};
-use crate::Node;
 use crate::awaiting::new_rules::changed;
 use crate::awaiting::source::Source;
 use crate::awaiting::unmet::{Result, Unmet, Why};
 use crate::awaiting::walk::{Walk, walk};
+use crate::{Fs, Host};
 
 /// The rest between two looks at a step that has succeeded, and still runs a later task.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -20,15 +20,16 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// Waits until all that the rules in force bring to `path` is over. This node's view of the folder may
 /// still be behind.
 pub async fn await_inflows(
-    node: &Node,
+    node: &Fs<impl Host>,
     path: &Name,
     of: impl Fn(&Pipeline) -> Vec<Inflow>,
 ) -> Result<()> {
     loop {
         let inflows = of(&node.pipeline());
         refuse_endless(path, &inflows)?;
-        let each =
-            inflows.iter().map(|it| within(path, it.limit, Duration::ZERO, end(node, path, it)));
+        let each = inflows
+            .iter()
+            .map(|it| within(node, path, it.limit, Duration::ZERO, end(node, path, it)));
         tokio::select! {
             biased;
             ended = try_join_all(each) => return ended.map(drop),
@@ -38,7 +39,7 @@ pub async fn await_inflows(
 }
 
 /// Whether [`await_inflows`] would not wait.
-pub async fn are_over(node: &Node, path: &Name, inflows: &[Inflow]) -> Result<bool> {
+pub async fn are_over(node: &Fs<impl Host>, path: &Name, inflows: &[Inflow]) -> Result<bool> {
     refuse_endless(path, inflows)?;
     if !inflows.is_empty() {
         node.sync(Topic::Roster).await;
@@ -69,7 +70,7 @@ fn source(inflow: &Inflow) -> Source {
 
 /// Whether its step has succeeded, and runs no task that has started since. The success says nothing of such
 /// a task, which may be the next night's.
-async fn is_at_rest(node: &Node, inflow: &Inflow) -> bool {
+async fn is_at_rest(node: &Fs<impl Host>, inflow: &Inflow) -> bool {
     let Some(step) = inflow.writer.as_deref() else { return false };
     let running = node.call(Request::Query(Query::Running(step.into()))).await;
     let Ok(Outcome::Numbers(running)) = running else { return false };
@@ -78,17 +79,17 @@ async fn is_at_rest(node: &Node, inflow: &Inflow) -> bool {
     node.roster(|roster| roster.has_succeeded_since(step, &running))
 }
 
-async fn step_ended(node: &Node, inflow: &Inflow) -> Why {
+async fn step_ended(node: &Fs<impl Host>, inflow: &Inflow) -> Why {
     loop {
         let why = source(inflow).given_up(node, true).await;
         if !matches!(why, Why::NeverWritten(_)) || is_at_rest(node, inflow).await {
             return why;
         }
-        tokio::time::sleep(LOOK_EVERY).await;
+        node.sleep(LOOK_EVERY).await;
     }
 }
 
-async fn has_ended_early(node: &Node, inflow: &Inflow) -> bool {
+async fn has_ended_early(node: &Fs<impl Host>, inflow: &Inflow) -> bool {
     for dir in &inflow.directories {
         if Box::pin(are_committed(node, &[dir[..].into()])).await {
             return true;
@@ -98,7 +99,7 @@ async fn has_ended_early(node: &Node, inflow: &Inflow) -> bool {
     !matches!(walk(node, &name[..].into(), true).await, Ok(Walk::Missing(_)))
 }
 
-async fn end(node: &Node, path: &Name, inflow: &Inflow) -> Result<()> {
+async fn end(node: &Fs<impl Host>, path: &Name, inflow: &Inflow) -> Result<()> {
     let has_come = async {
         match &inflow.only_name {
             // Its errors say that the name has been there, or cannot be.
@@ -123,7 +124,7 @@ async fn end(node: &Node, path: &Name, inflow: &Inflow) -> Result<()> {
 }
 
 /// Waits for one of the directories. If one merely cannot fire, the writer step still ends the wait.
-async fn firing(node: &Node, inflow: &Inflow) -> Result<()> {
+async fn firing(node: &Fs<impl Host>, inflow: &Inflow) -> Result<()> {
     let fired = async |dir: &Vec<u8>| match await_commit(node, dir).await {
         Err(Unmet { why, .. }) if inflow.writer.is_some() && !is_failure(&why) => pending().await,
         Err(Unmet { why: Why::NeverWritten(_) | Why::LeftOut, .. }) => Ok(()),

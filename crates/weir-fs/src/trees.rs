@@ -4,7 +4,7 @@ use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use weir_core::{DirId, Entry, Kind, Name, Outcome, Refusal, Request, ShardOp, Topic};
 
-use crate::Node;
+use crate::{Fs, Host};
 
 /// How many directories are read or cleared at a time.
 const AT_ONCE: usize = 16;
@@ -24,7 +24,7 @@ struct Subdir {
     dir: DirId,
 }
 
-impl Node {
+impl<H: Host> Fs<H> {
     /// Shows `visit` the names of each directory from `top` down, a parent before its children. It sees
     /// everything that was logged before the call.
     pub async fn walk(&self, top: DirId, mut visit: impl FnMut(Walked)) {

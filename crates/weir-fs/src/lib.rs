@@ -1,0 +1,28 @@
+//! What file calls decide and wait for, as async code over a [`Host`].
+//!
+//! The server and the simulator run this same code. So it has no I/O, clock, thread or randomness of
+//! its own, and each `select!` in it is `biased`: a seed must replay exactly.
+
+pub mod awaiting;
+mod errands;
+mod fences;
+mod files;
+mod fs;
+mod host;
+mod locks;
+mod names;
+mod removals;
+mod replacing;
+mod restore;
+mod trees;
+mod views;
+
+pub use files::{RestingWriter, Writer};
+pub use fs::Fs;
+pub use host::{Host, Writing};
+pub use locks::NodeLock;
+pub use removals::{Removal, Remover};
+pub use replacing::BEYOND_ALLOWANCE;
+pub use restore::{Leftovers, TakenBack};
+pub use trees::Walked;
+pub use views::Missing;

@@ -1,0 +1,96 @@
+//! A copy goes only when its successor is as safe: on two nodes, and on a disk if it is on one.
+//!
+//! The commit or rename that drops an old generation waits until the new one is on a disk too, or a
+//! power cut in the next minute would lose both.
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use weir_core::{Entry, GenId, Generation, Incarnation, State};
+
+use crate::{Fs, Host};
+
+/// Room on disk that an old copy is about to give back is not to be waited for.
+pub const BEYOND_ALLOWANCE: u64 = u64::MAX;
+
+/// For each generation that grows here, what its commit must not leave less safe.
+#[derive(Default)]
+pub(crate) struct Replacing(Mutex<FxHashMap<GenId, Duties>>);
+
+#[derive(Clone, Default)]
+pub(crate) struct Duties {
+    /// The committed generations that it succeeds, with their holders.
+    olds: Vec<(GenId, Vec<Incarnation>)>,
+    is_synced: bool,
+}
+
+impl Replacing {
+    /// Looks at the entry that a create or a rename has left.
+    pub fn note(&self, entry: &Entry) {
+        if let Some(file) = entry.file().filter(|file| file.current.state == State::Growing) {
+            entry.generations().skip(1).for_each(|old| self.add(file.current.id, old));
+        }
+    }
+
+    pub fn add(&self, new: GenId, old: &Generation) {
+        let mut all = self.0.lock();
+        let olds = &mut all.entry(new).or_default().olds;
+        olds.retain(|(other, _)| *other != old.id);
+        olds.push((old.id, old.holders.clone()));
+    }
+
+    pub fn note_sync(&self, id: GenId) {
+        self.0.lock().entry(id).or_default().is_synced = true;
+    }
+
+    /// Gives `new` the duties of `original`, and says whether that had any.
+    pub fn share(&self, original: GenId, new: GenId) -> bool {
+        let mut all = self.0.lock();
+        all.get(&original).cloned().map(|duties| all.insert(new, duties)).is_some()
+    }
+
+    pub fn take(&self, id: GenId) -> Duties {
+        self.0.lock().remove(&id).unwrap_or_default()
+    }
+}
+
+impl<H: Host> Fs<H> {
+    /// As [`Self::outlast_all`], for a committed generation that a rename is to put in place of `old`.
+    pub(crate) async fn outlast(
+        &self,
+        old: &Generation,
+        new: GenId,
+        holders: &[Incarnation],
+    ) -> bool {
+        let duties = Duties { olds: vec![(old.id, old.holders.clone())], is_synced: false };
+        self.outlast_all(&duties, new, holders).await
+            || self.locate(new).await.is_some_and(|it| it.generation.stowed.is_some())
+    }
+
+    /// Puts `new` on the disk of one of its `holders` if it must be there, or has been synced and fits.
+    /// False if it must, and is not.
+    pub(crate) async fn outlast_all(
+        &self,
+        duties: &Duties,
+        new: GenId,
+        holders: &[Incarnation],
+    ) -> bool {
+        for (old, old_holders) in &duties.olds {
+            if self.may_be_on_disk(*old, old_holders).await {
+                return self.put_on_disk(new, holders, BEYOND_ALLOWANCE).await;
+            }
+        }
+        if duties.is_synced {
+            self.put_on_disk(new, holders, 0).await;
+        }
+        true
+    }
+
+    /// For an `fsync` of a committed generation: puts it on a disk, if one has room for it.
+    pub async fn sync_committed(&self, id: GenId) {
+        if let Some(found) = self.locate(id).await
+            && matches!(found.generation.state, State::Committed(_))
+        {
+            self.put_on_disk(id, &found.generation.holders, 0).await;
+        }
+    }
+}
