@@ -46,6 +46,22 @@ fn the_example_runs_a_night() {
 }
 
 #[test]
+fn the_example_that_loses_a_node_makes_every_image() {
+    let site = Site::new(4).with_slurm();
+    let submit = "sbatch --parsable $REPOSITORY/examples/slurm/unattended.sbatch";
+    let job = site.on(LOGIN, submit).succeeds();
+    wait_until_ready(&site, job.trim());
+    assert_leaves_nothing(&site, job.trim());
+    for scan in 1..=6 {
+        let chunks = if scan < 3 { 4 } else { 3 };
+        let lines = |chunk| (1..=1000).map(move |line| format!("{scan}:{chunk}:{line}\n"));
+        let image = format!("results/images/{scan}.txt");
+        assert!(site.read(&image) == String::from_iter((0..chunks).flat_map(lines)), "{image}");
+        assert_eq!(site.path(&format!("{image}.weir-incomplete")).exists(), chunks < 4, "{image}");
+    }
+}
+
+#[test]
 fn a_cancelled_job_leaves_nothing_even_of_a_dead_server() {
     let site = Site::new(3).with_slurm();
     let job = submit(
