@@ -4,6 +4,12 @@
 
 **Cause.** Only the task's own node can fail it, and that never hears of the error.
 
-**Open.** Refusing every open there would end it, but also every read of a committed file through an absolute symbolic link. Use `$WEIR_MOUNT`.
+**Options.** Passing each error, mark and fence between the two nodes must hold while either is dead, and a dead mount tells nobody. Refusing all use needs one message, from a live mount.
 
-**Test.** `answers declared::a_task_fails_if_a_read_through_another_nodes_mount_has_failed`, which is expected to fail.
+**Fix.** A task opens, lists and changes nothing in another node's mount. That mount tells the task's own, which fails the task, before the `EPERM` returns. `weir run` refuses to start with a descriptor there.
+So no pipeline that works on a healthy cluster depends on another node's mount. The exceptions for committed files and for a shell's descriptors are deleted.
+
+**What is left.** If the other server is dead before the task's first use, the kernel gives the error and no server hears of it. A program that ignores that error still succeeds, though the same task fails whenever that node is up.
+Failing every task of the host would break the promise that another node's loss fails nothing. Hiding the other mounts needs a mount namespace, which an ordinary user may not have.
+
+**Tests.** `handles outsiders::a_task_that_ignores_another_mounts_refusal_commits_nothing_more`. For what is left, `answers declared::a_task_fails_if_a_read_through_another_nodes_mount_has_failed`, which is expected to fail.

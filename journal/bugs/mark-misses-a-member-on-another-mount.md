@@ -6,6 +6,6 @@ A task on n2 runs `cat st/* > img`, and exits 0. `img` has no mark, and is saved
 **Cause.** Two fixes miss each other. [Another node's mount refuses a file that is marked](mark-does-not-pass-between-mounts.md), but a member has no mark of its own:
 [it marks its reader by its directory](mark-does-not-pass-through-names.md). `is_whole` in `calls/open/steps.rs` asks only the file.
 
-**Open.** That mount should refuse a file of a short directory too. Make links relative (`ln -sr`), and use `$WEIR_MOUNT`.
+**Fix.** That mount [refuses the task every file](error-on-another-mount-fails-no-output.md), and has it failed.
 
-**Test.** `faults short::a_member_that_is_read_through_another_nodes_mount_is_refused_or_marks_its_reader`, which is expected to fail.
+**Test.** `faults short::a_member_that_is_read_through_another_nodes_mount_is_refused_or_marks_its_reader`.

@@ -5,6 +5,6 @@
 
 **Cause.** A task may still write [what a shell has opened for it in any mount](write-through-another-mount-is-lost-with-status-0.md). Its marks are on its own node, which [does not tell the other](mark-does-not-pass-between-mounts.md).
 
-**Open.** Redirect into the mount of the task's own node, or inside the task.
+**Fix.** `weir run` [refuses to start](error-on-another-mount-fails-no-output.md) with a descriptor in another node's mount.
 
-**Test.** `faults short::an_output_that_is_redirected_into_another_nodes_mount_is_refused_or_marked`, which is expected to fail.
+**Test.** `faults short::an_output_that_is_redirected_into_another_nodes_mount_is_refused_or_marked`.

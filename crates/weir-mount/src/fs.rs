@@ -121,7 +121,6 @@ pub(crate) fn new_meta(mode: u16) -> Meta {
 
 impl Fs {
     pub fn policy(&self, task: &TaskState) -> Policy {
-        let step = task.step.as_deref().or_else(|| task.guest.get()?.step.as_deref());
-        Policy::of(&self.node.pipeline(), step)
+        Policy::of(&self.node.pipeline(), task.step.as_deref())
     }
 }

@@ -44,18 +44,15 @@ fn is_from_srun(pid: u32) -> bool {
     steps.is_some_and(|(tasks, own)| tasks != own && job(&tasks) == job(&own))
 }
 
-/// From its command line. It only waits for its command, so that can be read at once.
-pub fn step_of_run(run: u32) -> Option<String> {
-    let line = crate::proc_file(run, "cmdline")?;
-    let mut words = line.split('\0').skip_while(|word| !word.starts_with("--step"));
-    words.next()?.strip_prefix("--step=").or_else(|| words.next()).map(str::to_owned)
+fn lowest_tag(mountpoint: &Path) -> u64 {
+    let mount = BuildHasherDefault::<DefaultHasher>::new().hash_one(mountpoint);
+    // Between 2^62 and 2^63, which no real limit is.
+    (mount >> 2 | 1 << 62) >> SERIAL_BITS << SERIAL_BITS
 }
 
-/// Whether this `weir run` was given `--task`, before any `--`.
-pub fn has_id(run: u32) -> bool {
-    let line = crate::proc_file(run, "cmdline").unwrap_or_default();
-    let mut flags = line.split('\0').take_while(|word| *word != "--");
-    flags.any(|word| word == "--task" || word.starts_with("--task="))
+/// Whether the server of `mountpoint` has tagged this process.
+pub fn runs_on(pid: u32, mountpoint: &Path) -> bool {
+    tag::get(pid).is_ok_and(|tag| tag >> SERIAL_BITS == lowest_tag(mountpoint) >> SERIAL_BITS)
 }
 
 pub struct Remnants(Mutex<Tags>);
@@ -69,10 +66,7 @@ struct Tags {
 
 impl Remnants {
     pub fn new(mountpoint: &Path) -> Self {
-        let mount = BuildHasherDefault::<DefaultHasher>::new().hash_one(mountpoint);
-        // Between 2^62 and 2^63, which no real limit is.
-        let mount = (mount >> 2 | 1 << 62) >> SERIAL_BITS << SERIAL_BITS;
-        let first = mount + RandomState::new().hash_one(()) % (1 << (SERIAL_BITS - 1));
+        let first = lowest_tag(mountpoint) + RandomState::new().hash_one(()) % (1 << (SERIAL_BITS - 1));
         Self(Mutex::new(Tags { given: first..first, unfinished: BTreeSet::new() }))
     }
 

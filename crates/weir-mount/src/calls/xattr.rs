@@ -1,6 +1,7 @@
-//! `getxattr`, by which the library also tells of a `mkdir`.
+//! `getxattr`, by which the library also tells of a `mkdir`, and another mount of a guest.
 
 use crate::calls::call::Call;
+use crate::calls::caller::guests;
 use crate::calls::names::{make, postponed};
 use crate::calls::stat::queries;
 use crate::error::Result;
@@ -14,6 +15,8 @@ pub(crate) async fn get(call: &Call, node_id: u64, name: &[u8]) -> Result<Vec<u8
         Box::pin(postponed::announce(call, &inode, path)).await.map(|()| Vec::new())
     } else if name == weir_preload::FINISH_MKDIR.to_bytes() {
         Box::pin(make::finish_mkdir(call)).await.map(|()| Vec::new())
+    } else if let Some(run) = name.strip_prefix(guests::HAS_STRAYED) {
+        guests::note_strayed(call, run).map(|()| Vec::new())
     } else if name == CALLERS_PID.as_bytes() {
         Ok(call.process().pid.to_le_bytes().into())
     } else {

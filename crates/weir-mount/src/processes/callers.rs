@@ -6,10 +6,10 @@ use std::sync::{Arc, OnceLock};
 
 use dashmap::DashMap;
 use weir_process::life::Life;
-use weir_process::remnants::{Remnants, has_id, step_of_run};
+use weir_process::remnants::Remnants;
 
 use crate::processes::process::{Bar, Process};
-use crate::tasks::task::{Guest, TaskState};
+use crate::tasks::task::TaskState;
 use crate::tasks::totals::Totals;
 
 const THREADS_REMEMBERED: usize = 1024;
@@ -64,7 +64,7 @@ impl Callers {
     fn guest(self: &Arc<Self>, run: u32) -> Option<Arc<TaskState>> {
         let task = self.process(run).task.clone();
         if task.step.is_none() {
-            task.guest.get_or_init(|| Guest { run, step: step_of_run(run), has_id: has_id(run) });
+            task.guest.get_or_init(|| run);
         }
         Some(task)
     }

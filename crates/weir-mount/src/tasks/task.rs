@@ -53,21 +53,13 @@ pub(crate) trait Output: Send + Sync {
     fn is_shared(&self) -> bool;
 }
 
-/// A task of another node of this host, which uses this node's mount too.
-pub(crate) struct Guest {
-    /// The process id of its `weir run`.
-    pub run: u32,
-    /// It gets nothing of its step here but the policy.
-    pub step: Option<String>,
-    pub has_id: bool,
-}
-
 /// What the mount keeps about a task.
 pub(crate) struct TaskState {
     pub key: u64,
     /// `None` outside `weir run`.
     pub step: Option<Arc<str>>,
-    pub guest: OnceLock<Guest>,
+    /// The process id of its `weir run`, if it is a task of another node of this host.
+    pub guest: OnceLock<u32>,
     /// Set if it is an attempt of `weir work`.
     pub work: OnceLock<Box<crate::tasks::work::Work>>,
     /// How many steps come before its own.

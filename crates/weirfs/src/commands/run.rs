@@ -133,6 +133,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     refuse_launchers(&cluster, &args.command[0])?;
     let will_read = patterns(&cluster, &args.will_read)?;
     let (node, socket) = connect(&cluster, args.node.as_deref())?;
+    setting::refuse_other_mounts(&cluster, node)?;
     let mut server = Server::new(node, socket);
     let mut launch = launch::describe(&cluster, &args.step, args.task.as_deref(), &args.command);
     if setting::output(&cluster).is_some() {

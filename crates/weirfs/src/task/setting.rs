@@ -9,7 +9,8 @@ use anyhow::{Result, bail, ensure};
 use rustix::fs::SeekFrom;
 use rustix::stdio::stdin;
 use weir_core::{Name, Setting, Stdin, digest};
-use weir_net::Cluster;
+use weir_net::{Cluster, NodeSpec};
+use weir_process::descriptors::{open_for_reading, open_for_writing};
 
 use super::output::{self, Sharing};
 
@@ -67,6 +68,23 @@ pub fn output(cluster: &Cluster) -> Option<PathBuf> {
 /// Whether its standard output or error is.
 pub fn prints_into_mount(cluster: &Cluster) -> bool {
     in_mount(cluster, 1).or_else(|| in_mount(cluster, 2)).is_some()
+}
+
+/// A task's node cannot mark or fail what is open in another one's mount.
+pub fn refuse_other_mounts(cluster: &Cluster, own: &NodeSpec) -> Result<()> {
+    let pid = std::process::id();
+    for path in [open_for_reading(pid), open_for_writing(pid)].concat() {
+        let other = cluster.nodes.iter().find(|node| path.starts_with(&node.mount));
+        if let Some(NodeSpec { name, .. }) = other.filter(|_| !path.starts_with(&own.mount)) {
+            bail!(
+                "{} is open in the mount of node {name}, and the task would run on {}; \
+                 give --node {name}, or redirect inside the task, through $WEIR_MOUNT",
+                crate::text::path(&path),
+                own.name
+            );
+        }
+    }
+    Ok(())
 }
 
 fn in_mount(cluster: &Cluster, descriptor: u8) -> Option<PathBuf> {

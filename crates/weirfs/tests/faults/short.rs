@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use weir_testkit::{Cluster, Running, known_bug, wait_until};
+use weir_testkit::{Cluster, Running, wait_until};
 
 use crate::WEIR;
 
@@ -486,7 +486,7 @@ fn a_member_that_is_read_through_another_nodes_mount_is_refused_or_marks_its_rea
     cluster.task(0, "stage", "ln -s $WEIR_MOUNT/cal/1/a staged").succeeds();
     let is_read = cluster.task(1, "other", "cat staged > made").wait().status.success();
     let is_unmarked = is_read && mark(&cluster, 1, "made").is_none();
-    known_bug("mark-misses-a-member-on-another-mount", || assert!(!is_unmarked));
+    assert!(!is_unmarked);
 }
 
 #[test]
@@ -496,5 +496,5 @@ fn an_output_that_is_redirected_into_another_nodes_mount_is_refused_or_marked() 
     let line = format!("{run} sh -c 'cat $WEIR_MOUNT/cal/1/*' > made");
     let is_made = cluster.shell(0, &line).wait().status.success();
     let is_unmarked = is_made && mark(&cluster, 0, "made").is_none();
-    known_bug("mark-misses-an-output-on-another-mount", || assert!(!is_unmarked));
+    assert!(!is_unmarked);
 }

@@ -121,24 +121,34 @@ fn a_task_changes_nothing_through_another_mount() {
 }
 
 #[test]
-fn a_task_reads_only_committed_files_through_another_mount() {
+fn a_task_that_ignores_another_mounts_refusal_commits_nothing_more() {
     let cluster = start();
     make(&cluster, "echo whole > whole");
     cluster.task(0, "w", "echo half > bad; false").fails();
     let mut writer = cluster.task(2, "w", "echo a > f.exit; echo ready; read -r");
     writer.wait_for_output("ready");
-    let read = |line| cluster.task(0, "look", &format!("cd {:?}; {line}", cluster.mount(1)));
-    read("cat f.exit").fails_with(EPERM);
-    read("cat bad").fails_with(EPERM);
+    for used in ["cat whole", "cat f.exit", "cat bad", "ls", "touch new"] {
+        let other = cluster.mount(1);
+        let line = format!("(cd {other:?}; {used}) || true; echo 1 > out.close || true");
+        let ended = cluster.task(0, "w", &line).wait();
+        assert_eq!(ended.status.code(), Some(125), "{used}");
+        assert!(ended.stderr.contains(EPERM) && ended.stderr.contains("use $WEIR_MOUNT"), "{used}");
+        cluster.shell(2, "cat out.close").fails();
+    }
     writer.send_line("");
     writer.succeeds();
-    assert_eq!(read("cat whole f.exit; cat <> whole").succeeds(), "whole\na\nwhole\n");
 }
 
 #[test]
-fn a_task_writes_what_a_shell_has_opened_for_it_in_another_mount() {
+fn a_task_is_not_started_with_what_a_shell_has_opened_in_another_mount() {
     let cluster = start();
-    let run = format!("$WEIR run --node {} --step w --", cluster.name(0));
+    let run = |node| format!("$WEIR run --node {} --step w --", cluster.name(node));
+    for redirection in ["> f", "2>&1 >> f", "< f", "7< f"] {
+        let ended = cluster.shell(1, &format!("{} touch ran {redirection}", run(0))).wait();
+        let said = ended.stdout + &ended.stderr;
+        assert!(!ended.status.success() && said.contains("give --node"), "{redirection}: {said}");
+    }
+    let run = run(1);
     for shell in ["bash", "dash"] {
         let script = format!(
             r#"{run} seq 2 > {shell}; {run} sh -c "echo 3; echo 4 >> /dev/stdout" >> {shell}
@@ -153,7 +163,6 @@ fn a_task_writes_what_a_shell_has_opened_for_it_in_another_mount() {
 fn a_step_that_handles_errors_does_so_through_another_mount() {
     let cluster = Cluster::start(env!("CARGO_BIN_EXE_weir"), "steps.h.handles_errors = true");
     cluster.task(0, "w", "echo 1 > bad; false").fails();
-    let run = format!("$WEIR run --node {} --step h --", cluster.name(0));
-    cluster.shell(1, &format!("{run} sh -c 'cat || seq 2' < bad > out; true")).succeeds();
+    cluster.task(0, "h", &format!("(cat {:?} || seq 2) > out", cluster.path(1, "bad"))).succeeds();
     assert_eq!(look(&cluster, "cat out"), "1\n2\n");
 }

@@ -68,7 +68,7 @@ fn a_clean_retry_starts_from_scratch_and_frees_its_input() {
 
 #[test]
 fn an_attempt_writes_neither_through_another_mount_nor_with_another_task() {
-    let cluster = start("");
+    let cluster = start("[steps.cal]\nhandles_errors = true");
     let mut other = cluster.task(1, "other", "echo first > log; echo ready; read -r");
     other.wait_for_output("ready");
     let elsewhere = cluster.mount(2).display();

@@ -51,7 +51,7 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
 }
 
 async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
-    super::guests::check_replace(call, &place.path)?;
+    super::guests::refuse(call, &place.path).await?;
     let adds = effect != Effect::Removes;
     let (node, identity) = (&call.fs.node, call.identity());
     if identity.attempt.is_none() {

@@ -7,7 +7,6 @@ use weir_node::awaiting::Why::{LeftOut, NeverWritten, StepFailed, StepTroubled};
 use weir_node::awaiting::{Place, await_fired};
 
 use crate::calls::call::Call;
-use crate::calls::caller::guests;
 use crate::error::{Error, Result, Why};
 use crate::waits::waiters::Awaited;
 
@@ -25,13 +24,12 @@ fn is_own(call: &Call, entry: &Entry) -> bool {
 pub(crate) async fn note(call: &Call, dir: DirId, path: &Name) -> Result<bool> {
     let pipeline = call.fs.node.pipeline();
     let writer = || pipeline.dir_rule(path).and_then(|rule| rule.writer.as_deref());
-    if !call.is_step(|step| writer() != Some(step)) && guests::of(call).is_none() {
+    if !call.is_step(|step| writer() != Some(step)) {
         return Ok(false);
     }
     let Some(short) = call.look(dir, path, |view| view.info().short.clone()).await? else {
         return Ok(false);
     };
-    guests::check_partial_read(call, path)?;
     let marked = call.fs.growing_files.mark_task(&call.process().task, &short.mark);
     call.wait(path, Awaited::Cluster, marked).await.map(|()| true)
 }

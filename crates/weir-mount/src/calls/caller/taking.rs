@@ -54,7 +54,7 @@ pub(crate) async fn will_alter(
         || change.mode.is_some_and(|mode| mode != entry.meta.mode);
     let is_committed = entry.file().is_some_and(|file| file.current.state.sum().is_some());
     if is_committed && is_news {
-        super::guests::check_replace(call, &place.path)?;
+        super::guests::refuse(call, &place.path).await?;
     }
     match is_committed && is_news && !is_new(call, place, entry).await? {
         true => will_take(call, place, entry, None).await,

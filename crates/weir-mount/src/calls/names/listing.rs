@@ -9,7 +9,7 @@ use weir_node::awaiting::{await_fired, walk};
 use weir_rules::DirRule;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{missing, places, retry, short};
+use crate::calls::caller::{guests, missing, places, retry, short};
 use crate::calls::names::{remove, unruled};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -30,6 +30,7 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
     };
     let is_second_walk =
         call.take_second_walk().is_some_and(|second_walk| second_walk.path == path);
+    guests::refuse(call, &path).await?;
     let pipeline = node.pipeline();
     let rule = pipeline.dir_rule(&path).filter(|rule| call.is_step(|step| rule.is_reader(step)));
     let streams = rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));

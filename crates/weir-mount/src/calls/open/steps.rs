@@ -87,6 +87,7 @@ pub(crate) async fn open_node(
     };
     node.inspect(|node| node.expected.lock().retain(|&tid| tid != call.tid));
     let second_walk = call.take_second_walk().filter(|second_walk| second_walk.leads_to(&path));
+    guests::refuse(call, &path).await?;
     let is_second_walk = second_walk.is_some();
     let (path, fetched) = match second_walk {
         Some(second_walk) if *second_walk.path != *SecondWalk::ANYWHERE.as_bytes() => {
@@ -150,9 +151,6 @@ impl Opening<'_> {
             let wanted =
                 u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;
             call.permit(entry.meta.mode, wanted)?;
-            if self.access.will_write() {
-                guests::check_write(call, &path)?;
-            }
             if !self.access.will_write()
                 && !self.in_create
                 && Box::pin(attempts::await_retried(call, &found, &entry)).await?
@@ -168,11 +166,6 @@ impl Opening<'_> {
                 }
                 plan => plan.map_err(|why| why.at(&path))?,
             };
-            let is_whole = matches!(&plan, Some(Plan::Read(it, _))
-                if it.state.sum().is_some() && it.mark(&path).is_none());
-            if !is_whole {
-                guests::check_partial_read(call, &path)?;
-            }
             match plan {
                 Some(plan) if !Box::pin(self.await_first_byte(&plan, &found, rule)).await? => {}
                 Some(plan) => {

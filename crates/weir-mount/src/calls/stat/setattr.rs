@@ -34,7 +34,7 @@ pub(crate) async fn setattr(
 ) -> Result<Attributes> {
     let inode = call.fs.inodes.get(node_id)?;
     queries::exists(call, node_id).await?;
-    guests::check_write(call, &inode.named().map(|named| named.path()).unwrap_or_default())?;
+    guests::refuse(call, &inode.named().map(|named| named.path()).unwrap_or_default()).await?;
     let (uid, gid) = call.fs.owner;
     let is_given_away = changes.uid.unwrap_or(uid) != uid || changes.gid.unwrap_or(gid) != gid;
     // root's `tar x` and `cp -p` would otherwise fail on every file.

@@ -49,7 +49,7 @@ pub(crate) async fn write_handle<'a>(
 
 async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<&'a WriteHandle> {
     let (file, path) = (&handle.file, handle.file.named.path());
-    guests::check_write(call, &path)?;
+    guests::refuse(call, &path).await?;
     // Not under the lock below, which the file's writer needs to open it again.
     while sharing::is_listed_for(call, &file.named)
         && let Some(entry) = call.entry_of(&file.named).await?
