@@ -66,7 +66,8 @@ struct Tags {
 
 impl Remnants {
     pub fn new(mountpoint: &Path) -> Self {
-        let first = lowest_tag(mountpoint) + RandomState::new().hash_one(()) % (1 << (SERIAL_BITS - 1));
+        let first =
+            lowest_tag(mountpoint) + RandomState::new().hash_one(()) % (1 << (SERIAL_BITS - 1));
         Self(Mutex::new(Tags { given: first..first, unfinished: BTreeSet::new() }))
     }
 

@@ -9,7 +9,6 @@ use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::caller::{attempts, guests, retry, sharing};
 use crate::calls::open::opening::{Opened, Opening};
-use crate::calls::open::plan::Plan;
 use crate::calls::open::{new_file, small};
 use crate::calls::write::current_entry::has_ended_here;
 use crate::calls::{older_handles, pages};
