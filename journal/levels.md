@@ -1,0 +1,17 @@
+# Levels: two releases in one cluster
+
+Up to 0.9.0 the greeting demanded equal versions, so every upgrade stopped the whole cluster. Structs are arrays, so an old reader refuses any added field,
+and the first new node to join raised the root group's edition for all. [The manual](../docs/upgrading.md) has the result. The options below were reasoned about, and only the chosen ones were built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What raises the level | The entry of a join, a removal or the founding, after which all members speak the next | An entry of its own, proposed by the leader. It needs a duty and a retry, and the same check when it is applied |
+| Whether a member that is down counts | It does | If not, the level rises the moment that the last old node is stopped, and a held node's crash takes the way back away |
+| How a node learns the level | Every message carries it | From the roster alone. A shard's follower may get an entry of the new level before its roster has the rise, become leader, and send it to a node that has just gone back to the old release |
+| How the log says so | Its header follows the cluster's level, and is rewritten in place and synced before the next write | Always writing the newest format leaves no way back. Rewriting the whole file would hold up every voter at one moment |
+| Who may stop a node | Any greeting or message of a higher level, unless the node has a lease | Without that exception, one garbled number could stop every server |
+| The task socket | The first line carries the caller's levels | A greeting of its own, which is a round trip for each task |
+| The rings | Their `ioctl` already had a number for each layout. `weir run` now says when they differ | |
+| Noticing a changed encoding | A record of the types, taken from the source | Recorded bytes of samples cover only the variants that somebody remembered. Tracing the types through serde does not see into the compressed and packed ones |
+
+The record knows shapes and not meanings. A change to what an entry does, with the same bytes, still depends on its author and on the stored clusters' tests.
