@@ -4,6 +4,7 @@
 //! `T` that the ask names. Closing the connection calls the ask off.
 
 mod client;
+mod levels;
 pub mod loss;
 mod overflow;
 mod route;
@@ -232,6 +233,7 @@ pub struct Overview {
     pub is_root_settled: bool,
     /// `None` for each shard that did not answer.
     pub shards: Vec<Option<ShardStats>>,
+    pub level: weir_core::Level,
 }
 
 /// What stands at a path.

@@ -377,7 +377,15 @@ mod tests {
             let shards = vec![Some(ShardStats { settled: true, copies, ..ShardStats::default() })];
             let (members, seats, rules) = Default::default();
             let steps = Some(Default::default());
-            let overview = Overview { members, seats, rules, steps, is_root_settled: true, shards };
+            let overview = Overview {
+                members,
+                seats,
+                rules,
+                steps,
+                is_root_settled: true,
+                shards,
+                level: Default::default(),
+            };
             copies_left(
                 &Survey {
                     nodes: Vec::new(),

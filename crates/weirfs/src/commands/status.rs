@@ -39,6 +39,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     if let Some(scan) = survey.overview.iter().flat_map(Overview::unfired).next() {
         println!("\nOldest unfired directory: {scan}");
     }
+    survey.overview.iter().flat_map(Overview::level_line).for_each(|line| println!("\n{line}"));
     let waits = waits(&survey);
     if !waits.is_empty() {
         println!("\nWaiting (`weir why PATH` explains):");
@@ -326,6 +327,7 @@ fn to_json(survey: &Survey) -> Value {
         "files": files,
         "overflow": survey.overflow_json(),
         "oldest_unfired": overview.and_then(|it| Some(it.unfired().first()?.to_json())),
+        "level": overview.map(Overview::level_json),
         "racks": overview.map(racks_json),
         "lost_paths": paths(overview.into_iter().flat_map(Overview::lost_paths).collect()),
         "failed_paths": paths(overview.into_iter().flat_map(Overview::failed_paths).collect()),
@@ -362,7 +364,7 @@ fn groups_json(overview: &Overview) -> Vec<Value> {
 fn node_json(node: &Seen) -> Value {
     let mut fields = json!({
         "name": node.spec.name, "state": node.state, "pid": node.pid(), "address": node.spec.address,
-        "rack": node.rack(),
+        "rack": node.rack(), "levels": node.member.as_ref().map(|member| member.host.levels),
         "mount": node.spec.mount.to_string_lossy(), "data_dir": node.spec.data_dir.to_string_lossy(),
     });
     let more = match &node.vitals {

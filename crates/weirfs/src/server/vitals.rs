@@ -151,6 +151,7 @@ impl Server {
             members: roster.members.clone(),
             seats: roster.seats.clone(),
             rules: roster.rules.clone(),
+            level: roster.level,
             steps,
             is_root_settled: matches!(root, Some(Outcome::Settled(true))),
             shards,

@@ -26,10 +26,14 @@ fn a_hold_is_remembered_and_keeps_the_logs_readable_for_the_last_release() {
     cluster.down();
     assert_eq!([0, 1, 2].map(|node| stored_level(&cluster, node)), [OLD; 3]);
     cluster.restart();
+    let held = json!({ "cluster": OLD, "held_by": ["n1", "n2", "n3"] });
+    assert_eq!(cluster.wait_healthy().more["level"], held);
+    assert_says(&cluster.weir(&["status"]).succeeds(), &[&format!("stays at level {OLD}")]);
 
     cluster.down();
     cluster.weir(&["up", &format!("--max-level={NEW}")]).succeeds();
     cluster.restart();
+    assert_eq!(cluster.wait_healthy().more["level"], json!({ "cluster": NEW, "held_by": [] }));
     cluster.task(1, "read", "seq 1000 | cmp - kept").succeeds();
     cluster.down();
     assert_eq!([0, 1, 2].map(|node| stored_level(&cluster, node)), [NEW; 3]);

@@ -16,7 +16,10 @@ fn wave(cluster: &Cluster, nodes: &[usize], step: &str) -> (File, Vec<Running>) 
         let name = cluster.name(node);
         let run = format!("\"$WEIR\" run --step {step} --node {name} --task {name}-{{}}");
         let task = format!("sh -c 'echo >> {step}; flock --shared {step} true'");
-        cluster.shell(node, &format!("cd \"$SCRATCH\"; seq {TASKS_A_NODE} | xargs -P0 -I{{}} {run} -- {task}"))
+        cluster.shell(
+            node,
+            &format!("cd \"$SCRATCH\"; seq {TASKS_A_NODE} | xargs -P0 -I{{}} {run} -- {task}"),
+        )
     };
     (gate, nodes.iter().map(on_node).collect())
 }

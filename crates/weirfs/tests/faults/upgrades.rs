@@ -23,18 +23,21 @@ fn replace(trial: &Trial, node: usize, level: u32) {
 #[test]
 fn a_night_outlasts_an_upgrade_with_a_step_back_and_a_crash_on_either_side_of_the_rise() {
     let trial = full_trial(nodes(4).arg(&format!("--max-level={OLD}")), 71);
+    let level = || trial.cluster.wait_healthy().more["level"]["cluster"].clone();
     replace(&trial, 0, NEW);
     replace(&trial, 1, NEW);
     trial.crash(1);
     start(&trial, 1, OLD);
     replace(&trial, 2, NEW);
     replace(&trial, 3, NEW);
+    assert_eq!(level(), OLD);
 
     // The last old node holds the cluster while it is down too, or it could not come back.
     trial.crash(1);
     trial.wait_repaired();
     start(&trial, 1, OLD);
     replace(&trial, 1, NEW);
+    assert_eq!(level(), NEW);
     trial.crash(0);
     start(&trial, 0, NEW);
     conclude(trial);

@@ -1,0 +1,37 @@
+//! What `weir status` says about an upgrade.
+
+use serde_json::{Value, json};
+use weir_core::{Level, Levels, Standing};
+
+use super::Overview;
+use crate::text;
+
+impl Overview {
+    fn spoken_level(&self) -> Level {
+        self.level.max(Levels::SPOKEN.oldest)
+    }
+
+    /// The members that keep the cluster below a level that this program or another member speaks.
+    fn held_by(&self) -> Vec<&str> {
+        let members = self.members.values().filter(|it| it.standing != Standing::Removed);
+        let levels = members.clone().map(|it| it.host.levels.newest);
+        let newest = levels.fold(Levels::SPOKEN.newest, Level::max);
+        members.filter(|it| it.host.levels.newest < newest).map(|it| &*it.host.name).collect()
+    }
+
+    /// None unless the cluster is held back.
+    pub fn level_line(&self) -> Option<String> {
+        let (level, names) = (self.spoken_level(), self.held_by());
+        (!names.is_empty()).then(|| {
+            format!(
+                "The cluster stays at {level} until these are restarted with a newer release or a \
+                 higher --max-level, or drained: {}",
+                text::some_of(names)
+            )
+        })
+    }
+
+    pub fn level_json(&self) -> Value {
+        json!({ "cluster": self.spoken_level(), "held_by": self.held_by() })
+    }
+}
