@@ -29,6 +29,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Connections between nodes](links.md) |  |
 | [Racks](racks.md) |  |
 | [Sharing out a step's work, and running it again](work.md) |  |
+| [Stuck work](stuck-work.md) |  |
 | [Directories that fire short, and incomplete files](short-firings.md) |  |
 | [One cut link](cut-links.md) |  |
 

@@ -16,7 +16,7 @@ impl Server {
     pub(super) fn live_tasks(&self) -> Vec<LiveTask> {
         let mut all_waits = HashMap::<u64, Vec<Wait>>::new();
         for wait in self.mount.waits() {
-            all_waits.entry(wait.task).or_default().extend(noticeable(wait));
+            all_waits.entry(wait.task).or_default().extend(vitals::noticeable(wait));
         }
         let describe = |task: RunningTask| {
             let mut waits = all_waits.remove(&task.key).unwrap_or_default();
@@ -43,10 +43,4 @@ impl Server {
         tracing::info!("the operator cancels tasks {numbers:?}");
         join_all(numbers.into_iter().map(|number| self.mount.cancel(number))).await;
     }
-}
-
-fn noticeable(wait: weir_mount::Wait) -> Option<Wait> {
-    let wanted = vitals::wanted(&wait)?;
-    let step = wait.step.map(|step| step.to_string());
-    Some(Wait { path: wait.path, step, pid: wait.pid, wanted, lasted: wait.waited })
 }

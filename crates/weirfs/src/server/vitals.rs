@@ -115,13 +115,8 @@ impl Server {
 
     /// Stalled writers first, then the longest waits.
     fn waits(&self, is_wanted: impl Fn(&weir_mount::Wait) -> bool) -> Vec<Wait> {
-        let convert = |wait: weir_mount::Wait| {
-            let wanted = wanted(&wait)?;
-            let step = wait.step.map(|step| step.to_string());
-            Some(Wait { path: wait.path, step, pid: wait.pid, wanted, lasted: wait.waited })
-        };
         let mut waits: Vec<Wait> =
-            self.mount.waits().into_iter().filter(is_wanted).filter_map(convert).collect();
+            self.mount.waits().into_iter().filter(is_wanted).filter_map(noticeable).collect();
         waits.sort_by_key(|wait| (!wait.wanted.is_stall(), Reverse(wait.lasted)));
         waits
     }
@@ -157,6 +152,12 @@ impl Server {
             shards,
         })
     }
+}
+
+pub(super) fn noticeable(wait: weir_mount::Wait) -> Option<Wait> {
+    let wanted = wanted(&wait)?;
+    let step = wait.step.map(|step| step.to_string());
+    Some(Wait { path: wait.path, step, pid: wait.pid, wanted, lasted: wait.waited })
 }
 
 /// What a call waits for, unless that is too brief to mention.

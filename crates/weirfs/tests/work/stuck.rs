@@ -59,3 +59,36 @@ fn a_match_that_always_hangs_is_given_up() {
     assert_eq!(said.matches("the task for raw/1/a.vis has failed").count(), 2, "{said}");
     cluster.wait_state(1, "cal/1/a.vis", "failed");
 }
+
+#[test]
+fn a_step_that_is_finished_and_cancelled_runs_nothing_again() {
+    let cluster = start("");
+    let worker = calibrator(&cluster, 0, 1, HANG);
+    ingest(&cluster, 1, "1/a");
+    await_notes(&cluster, "held", 1);
+    cluster.weir(&["finish", "--failed", "cal"]).succeeds();
+    cluster.weir(&["cancel", "--step=cal"]).succeeds();
+    exits(worker, 1);
+    assert_eq!(notes(&cluster, "tries-1-a").len(), 1);
+}
+
+/// Each first attempt writes a wrong output, and exits 0 when it is signalled.
+#[test]
+fn a_busy_night_of_overdue_and_cancelled_attempts_loses_a_node() {
+    let rules = format!("steps.cal = {{ time_limit = 2, attempts = 20 }}\n{RULES}");
+    let cluster = Cluster::builder(WEIR, &rules).nodes(4).start();
+    let line = format!("if [ $try = 1 ]; then trap 'exit 0' TERM; {HANG} & wait; fi; {COPY}");
+    let [workers @ .., lost] = [0, 1, 2, 3].map(|node| calibrator(&cluster, node, 4, &line));
+    ingest(&cluster, 0, "{10..29}/{a,b}");
+    await_notes(&cluster, "held", 4);
+    // It fails if an attempt succeeds first.
+    cluster.weir(&["cancel", "--step=cal"]);
+    cluster.kill(3);
+    exits(lost, 125);
+    finish(&cluster, "ingest");
+    for worker in workers {
+        assert!(exits(worker, 0).contains("40 tasks succeeded, 0 given up"));
+    }
+    let whole = String::from_iter((10..30).map(|scan| format!("{scan}/a\n{scan}/b\n")));
+    assert_eq!(read(&cluster, 1, "cal/*/*.vis"), whole);
+}
