@@ -84,6 +84,9 @@ fn a_scan_is_stuck_once_nothing_will_write_what_it_lacks() {
     let cluster = Cluster::start(WEIR, RULES);
     write(&cluster, "1", "a b");
     assert_eq!(night(&cluster).1, "");
+    let top = cluster.weir(&["top", "--interval=300ms"]).succeeds();
+    let words = Vec::from_iter(top.split_whitespace()).join(" ");
+    assert_says(&words, &["GROWING FAILED MISSING AGE cal/1", "2 of 3 0 0 1 "]);
     cluster.task(1, "cal", "exit 1").fails();
     assert_says(&night(&cluster).1, &["1 missing, and step cal has a failed task"]);
     cluster.weir(&["finish", "cal"]).succeeds();
