@@ -26,6 +26,7 @@ use crate::{
 };
 
 #[derive(Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Root {
     pub roster: Roster,
     /// The version of the roster's last change.
@@ -37,6 +38,22 @@ pub(crate) struct Root {
     pub marks: marks::Marks,
     #[serde(default, deserialize_with = "crate::added")]
     queues: queues::Queues,
+}
+
+impl Serialize for Root {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, to)
+    }
+}
+
+/// Builds the indexes that a snapshot leaves out.
+impl<'de> Deserialize<'de> for Root {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let mut root = Self::deserialize(from)?;
+        root.steps.derive();
+        root.queues.derive();
+        Ok(root)
+    }
 }
 
 impl Root {

@@ -4,6 +4,7 @@
 //! counted, and any task that starts after its failure is taken for its retry.
 
 mod former;
+mod index;
 mod inherited;
 mod names;
 mod overflow;
@@ -64,6 +65,8 @@ pub(super) struct Steps {
     /// By key, the last lost attempt of each task with an id that has not succeeded since.
     #[serde(default, deserialize_with = "crate::added")]
     lost: BTreeMap<u64, TaskId>,
+    #[serde(skip)]
+    index: index::Index,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -117,7 +120,7 @@ impl Steps {
         if self.running.insert(task, name.clone()).is_some() {
             return false;
         }
-        let step = self.steps.entry(name).or_default();
+        let step = self.steps.entry(name.clone()).or_default();
         step.running += 1;
         step.unreplaced = step.unreplaced.saturating_sub(1);
         step.finished.take_if(|succeeded| !*succeeded);
@@ -127,6 +130,7 @@ impl Steps {
             false => step.take_place(&launch),
         };
         self.pledges.retain(|_, pledge| launch.id.is_none() || pledge.launch.key != launch.key);
+        self.index.add(task, &name, version, launch.key);
         self.launches.insert(task, (version, launch));
         is_retry
     }
@@ -142,7 +146,7 @@ impl Steps {
         };
         launch.id.is_some()
             && !self.steps.get(step).is_some_and(may_have_had)
-            && self.launches.values().all(|(_, running)| running.key != launch.key)
+            && self.running_with(launch.key).next().is_none()
     }
 
     /// A failed task that was started like this one, with the very same command line.
@@ -168,6 +172,7 @@ impl Steps {
             step.count_unlisted(u64::from(!succeeded));
             return Ok(name);
         };
+        self.index.remove(&name, number, launch.key);
         if !succeeded {
             self.lately_failed
                 .drain(..(self.lately_failed.len() + 1).saturating_sub(LATELY_FAILED));
@@ -243,9 +248,7 @@ impl Steps {
 
     fn record(&mut self, failed: FailedTask) {
         let (key, has_id) = (failed.launch.key, failed.launch.id.is_some());
-        let is_repeat =
-            |(number, launch): &(u64, Launch)| launch.key == key && *number > failed.number;
-        if has_id && self.launches.values().any(is_repeat) {
+        if has_id && self.running_with(key).any(|(_, number)| number > failed.number) {
             return;
         }
         let used_bytes: usize = self.steps.values().map(|step| step.failures.heap_bytes).sum();
@@ -301,8 +304,8 @@ impl Steps {
         if launch.id.is_none() || self.edition < BY_NAME {
             return Vec::new();
         }
-        let running = self.launches.iter().filter(|(_, (_, other))| other.key == launch.key);
-        running.map(|(task, _)| task).chain(self.lost.get(&launch.key)).copied().collect()
+        let running = self.running_with(launch.key).map(|(task, _)| task);
+        running.chain(self.lost.get(&launch.key).copied()).collect()
     }
 
     pub fn is_running(&self, task: TaskId) -> bool {
@@ -391,8 +394,8 @@ impl Steps {
 
     /// See [`Query::OwnEnd`](crate::Query::OwnEnd).
     pub fn check_own_end(&self, attempt: u64) -> Result<(), Refusal> {
-        match self.launches.iter().find(|(_, (number, _))| *number == attempt) {
-            Some((task, _)) => Err(Refusal::Busy { home: task.node }),
+        match self.running_as(attempt) {
+            Some(task) => Err(Refusal::Busy { home: task.node }),
             None if self.lately_failed.contains(&attempt)
                 || self.unmended.key_of(attempt).is_some() =>
             {
@@ -405,10 +408,8 @@ impl Steps {
     /// See [`Query::Attempt`](crate::Query::Attempt).
     pub fn check_over(&self, attempt: u64) -> Result<(), crate::Refusal> {
         let key = self.unmended.key_of(attempt);
-        let is_at_it = |(number, launch): &(u64, Launch)| {
-            *number == attempt || *number > attempt && Some(launch.key) == key
-        };
-        if let Some((task, _)) = self.launches.iter().find(|(_, launch)| is_at_it(launch)) {
+        let retry = || Some(self.running_with(key?).find(|&(_, number)| number > attempt)?.0);
+        if let Some(task) = self.running_as(attempt).or_else(retry) {
             return Err(Refusal::Busy { home: task.node });
         }
         let mut failures = self.steps.values().flat_map(|step| &step.failures.tasks);

@@ -2,68 +2,29 @@
 
 use std::collections::BTreeMap;
 
-use super::queue::{Age, Key, Match, Queue, Slot};
+use super::claims::{Key, Slot};
+use super::load::{Load, Loads};
+use super::queue::{Match, Queue};
 use crate::{TaskId, WorkerId};
 
-/// How many attempts a worker may have waiting for directories, for each of its slots.
-const PARKED_PER_SLOT: u32 = 16;
-
-#[derive(Default)]
-struct Load {
-    slots: u32,
-    held: u32,
-    stalled: u32,
-    parked: u32,
-    /// Of those that hold slots.
-    oldest: Option<Age>,
-}
-
-impl Load {
-    fn is_stalled(&self) -> bool {
-        self.held >= self.slots && self.stalled == self.held
-    }
-
-    /// Newer attempts may be waiting for memory that only an older one can free. So when all of a
-    /// worker's are waiting, an older one runs beside them.
-    fn has_slot_for(&self, age: Age) -> bool {
-        self.held < self.slots || self.is_stalled() && Some(age) < self.oldest
-    }
-
-    fn can_park(&self) -> bool {
-        self.parked < self.slots.saturating_mul(PARKED_PER_SLOT)
-    }
-
-    fn add(&mut self, slot: Slot, age: Age, is_stalled: bool) {
-        if slot == Slot::Held {
-            self.held += 1;
-            self.stalled += u32::from(is_stalled);
-            self.oldest = Some(self.oldest.map_or(age, |oldest| oldest.min(age)));
-        } else {
-            self.parked += 1;
-        }
-    }
-}
-
-type Loads = BTreeMap<WorkerId, Load>;
-
 impl Queue {
-    fn loads(&self) -> Loads {
-        let idle =
-            self.workers.iter().map(|(&id, it)| (id, Load { slots: it.slots, ..Load::default() }));
-        let mut loads = Loads::from_iter(idle);
-        for (key, claim) in &self.claims {
-            if let Some(load) = claim.worker.and_then(|worker| loads.get_mut(&worker)) {
-                load.add(claim.slot, self.open[key].age, claim.is_stalled);
+    fn count_loads(&mut self) {
+        for id in std::mem::take(&mut self.claims.changed) {
+            self.loads.remove(&id);
+            let Some(worker) = self.workers.get(&id) else { continue };
+            let load = self.loads.entry(id).or_default();
+            load.slots = worker.slots;
+            for (key, claim) in self.claims.of_worker(id) {
+                load.add(claim.slot, self.open[&key].age, claim.is_stalled);
             }
         }
-        loads
     }
 
     /// Past the limit, it keeps its slot.
     pub fn park(&mut self, task: TaskId) {
-        let loads = self.loads();
-        if let Some(claim) = self.claim_of(task)
-            && claim.worker.and_then(|worker| loads.get(&worker)).is_some_and(Load::can_park)
+        self.count_loads();
+        if let Some(claim) = self.key_of(task).and_then(|key| self.claims.get_mut(&key))
+            && claim.worker.and_then(|worker| self.loads.get(&worker)).is_some_and(Load::can_park)
         {
             claim.slot = Slot::Parked;
         }
@@ -71,9 +32,10 @@ impl Queue {
 
     /// Hands out slots and, if it `may_claim`, matches. The oldest scan comes first.
     pub fn dispatch(&mut self, may_claim: bool) {
-        let mut loads = self.loads();
-        let wanting = self.claims.iter().filter(|(_, claim)| claim.slot == Slot::Wanted);
-        let wanting = BTreeMap::from_iter(wanting.map(|(&key, _)| (self.open[&key].age, key)));
+        self.count_loads();
+        let loads = &mut self.loads;
+        let wanting =
+            BTreeMap::from_iter(self.claims.wanting().map(|key| (self.open[&key].age, key)));
         let [unfired, ready] = [false, true].map(|is_ready| {
             let all = self.waiting.range((is_ready, (0, 0))..=(is_ready, (u64::MAX, 0)));
             all.filter(move |_| may_claim).map(|(&(_, age), &key)| (age, key))
@@ -86,7 +48,7 @@ impl Queue {
                     _ => claim.worker,
                 },
                 None if !loads.values().any(|load| load.has_slot_for(age)) => break,
-                None => match choose(&loads, &self.open[&key], |load| load.has_slot_for(age)) {
+                None => match choose(loads, &self.open[&key], |load| load.has_slot_for(age)) {
                     None => continue,
                     worker => worker,
                 },
@@ -99,7 +61,7 @@ impl Queue {
             if !loads.values().any(Load::can_park) {
                 break;
             }
-            if let Some(worker) = choose(&loads, &self.open[&key], Load::can_park) {
+            if let Some(worker) = choose(loads, &self.open[&key], Load::can_park) {
                 loads.entry(worker).or_default().add(Slot::Parked, age, false);
                 given.push((key, Some(worker), Slot::Parked));
             }

@@ -4,8 +4,10 @@
 //! with its success. It then commits them. If it is lost first, the entry that retires it puts them in
 //! the roster, and each shard commits them in the entry in which it would have failed them.
 
+mod claims;
 mod dispatch;
 mod given_up;
+mod load;
 mod queue;
 
 use std::collections::BTreeMap;
@@ -13,7 +15,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use self::queue::{Queue, Slot, Stage, Worker};
+use self::claims::Slot;
+use self::queue::{Queue, Stage, Worker};
 use super::Root;
 use crate::change::Change;
 use crate::output::Output;
@@ -44,6 +47,11 @@ impl Queues {
         let bytes =
             |it: &Queue| it.open.len() * OPEN_BYTES + (it.done.len() + it.own.len()) * DONE_BYTES;
         self.0.values().map(bytes).sum()
+    }
+
+    /// Comes after a snapshot is read.
+    pub fn derive(&mut self) {
+        self.0.values_mut().for_each(|it| it.claims.changed.extend(it.workers.keys()));
     }
 
     pub fn is_working(&self, step: &str) -> bool {
@@ -114,8 +122,7 @@ impl Root {
                     if !has_claim {
                         queue.claim(key, None, Slot::Held);
                     }
-                    let claim = queue.claims.get_mut(&key);
-                    claim.into_iter().for_each(|it| it.task = Some((task, output.version)));
+                    queue.claims.start(key, task, output.version);
                 }
             }
             Event::Ends(task, result, end) => match (self.queues.of_task(task), result) {
@@ -257,7 +264,8 @@ impl Root {
                 }
             }
             QueueOp::Stalled(worker, attempts) => {
-                for claim in queue.claims.values_mut().filter(|it| it.worker == Some(worker)) {
+                for key in Vec::from_iter(queue.claims.of_worker(worker).map(|(key, _)| key)) {
+                    let Some(claim) = queue.claims.get_mut(&key) else { continue };
                     claim.is_stalled = claim.task.is_some_and(|it| attempts.contains(&it.1));
                 }
             }
@@ -308,6 +316,7 @@ impl Root {
         }
         let news = queue.tick();
         queue.workers.insert(worker, Worker { slots, news });
+        queue.claims.changed.insert(worker);
         Ok(())
     }
 
@@ -348,10 +357,9 @@ impl Root {
     }
 
     fn orders(&self, queue: &Queue, worker: WorkerId) -> Option<Orders> {
-        let idle =
-            queue.claims.iter().filter(|(_, it)| it.worker == Some(worker) && it.task.is_none());
+        let idle = queue.claims.of_worker(worker).filter(|(_, it)| it.task.is_none());
         let mut claims =
-            Vec::from_iter(idle.map(|(key, it)| (it.number, queue.open[key].seen.path.clone())));
+            Vec::from_iter(idle.map(|(key, it)| (it.number, queue.open[&key].seen.path.clone())));
         claims.sort_unstable();
         let orphans = self.roster.sealed.iter().filter(|(task, _)| queue.key_of(**task).is_some());
         let scouting = (queue.scout == Some(worker)).then(|| Scouting {

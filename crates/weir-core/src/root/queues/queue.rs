@@ -13,15 +13,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::claims::{Claimed, Claims, Key, Slot};
+use super::load::{Age, Loads};
 use crate::{
-    AttemptEnd, Condition, InputState, Name, NodeId, Sealed, Sighting, TaskId, Version, WorkerId,
-    task_key,
+    AttemptEnd, Condition, InputState, Name, NodeId, Sighting, TaskId, Version, WorkerId, task_key,
 };
-
-/// [`Attempt::key`](crate::Attempt::key), which stands for the match's path.
-pub(super) type Key = u64;
-/// When its directory's first match came, and when it did itself. Lower is older.
-pub(super) type Age = (u64, u64);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Queue {
@@ -41,7 +37,7 @@ pub(super) struct Queue {
     pub open: BTreeMap<Key, Match>,
     /// Those of them that can be claimed, by whether they are ready.
     pub waiting: BTreeMap<(bool, Age), Key>,
-    pub claims: BTreeMap<Key, Claimed>,
+    pub claims: Claims,
     pub blocked: BTreeMap<Name, (InputState, BTreeSet<Key>)>,
     /// The version of each path that has succeeded, until that is freed.
     pub done: BTreeMap<Key, Version>,
@@ -54,6 +50,9 @@ pub(super) struct Queue {
     pub scans: BTreeMap<Name, (u64, u64)>,
     /// Gives ages, rounds, news and claims their numbers.
     pub clock: u64,
+    /// Each worker's, but for those in [`Claims::changed`].
+    #[serde(skip)]
+    pub loads: Loads,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,31 +84,6 @@ pub(super) enum Stage {
     Blocked(Name),
     /// It has had all its attempts.
     Spent,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Claimed {
-    pub number: u64,
-    /// `None` if somebody has started it with `weir run --task`.
-    pub worker: Option<WorkerId>,
-    /// `None` once a reset has made it another night's.
-    pub version: Option<Version>,
-    /// With the number of its attempt, once that has started.
-    pub task: Option<(TaskId, u64)>,
-    pub slot: Slot,
-    pub is_stalled: bool,
-    /// Its outputs, once it has succeeded.
-    pub sealed: Option<Vec<Sealed>>,
-    /// The version that it opened, if it has succeeded.
-    pub opened: Option<Version>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Slot {
-    Held,
-    /// It waits for a directory.
-    Parked,
-    Wanted,
 }
 
 impl Match {
@@ -258,8 +232,7 @@ impl Queue {
     }
 
     pub fn key_of(&self, task: TaskId) -> Option<Key> {
-        let is_its = |claim: &Claimed| claim.task.is_some_and(|it| it.0 == task);
-        self.claims.iter().find(|(_, claim)| is_its(claim)).map(|(&key, _)| key)
+        self.claims.key_of(task)
     }
 
     pub fn claim_of(&mut self, task: TaskId) -> Option<&mut Claimed> {
@@ -268,8 +241,9 @@ impl Queue {
 
     /// Takes back the claims that have not started, of the workers that `is_meant` picks.
     pub fn recall(&mut self, is_meant: impl Fn(Option<WorkerId>) -> bool) {
-        let idle = self.claims.extract_if(.., |_, it| it.task.is_none() && is_meant(it.worker));
-        for (key, _) in Vec::from_iter(idle) {
+        let idle = self.claims.iter().filter(|(_, it)| it.task.is_none() && is_meant(it.worker));
+        for key in Vec::from_iter(idle.map(|(&key, _)| key)) {
+            self.claims.remove(&key);
             if let Some(found) = self.take(key) {
                 self.put_back(key, Match { stage: Stage::Waiting, ..found });
             }
@@ -278,6 +252,7 @@ impl Queue {
 
     pub fn leave(&mut self, worker: WorkerId) {
         self.workers.remove(&worker);
+        self.claims.changed.insert(worker);
         self.recall(|holder| holder == Some(worker));
     }
 

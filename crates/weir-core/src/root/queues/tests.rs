@@ -1,6 +1,7 @@
 //! Each rule of a queue by itself, on a root group with no log around it.
 
 use super::*;
+use crate::encoding::{load, store};
 use crate::{
     Claim, Condition, Ending, Host, Incarnation, InputState, Membership, Name, NodeId, Sighting,
     Version,
@@ -24,9 +25,17 @@ impl Bench {
         bench
     }
 
+    /// Now and then, a voter that has just read a snapshot must come to the very same state.
     pub fn apply(&mut self, op: RootOp) -> Answer {
         self.version += 1;
-        self.root.apply(op, &mut Output { version: self.version, ..Output::default() })
+        let output = || Output { version: self.version, ..Output::default() };
+        let snapshot = self.version.is_multiple_of(13).then(|| store(&self.root));
+        let answer = self.root.apply(op.clone(), &mut output());
+        if let Some(mut fresh) = snapshot.map(|bytes| load::<Root>(&bytes).unwrap()) {
+            assert_eq!(fresh.apply(op, &mut output()), answer);
+            assert!(store(&fresh) == store(&self.root), "the indexes have gone wrong");
+        }
+        answer
     }
 
     pub fn tell(&mut self, op: QueueOp) -> Answer {

@@ -10,17 +10,12 @@ use crate::{Refusal, TaskId};
 const MOST_OVERLAPS: usize = 1 << 14;
 
 impl Steps {
-    fn running_in<'a>(&'a self, name: &'a str) -> impl Iterator<Item = (TaskId, u64)> + 'a {
-        let tasks = self.running.iter().filter(move |(_, step)| ***step == *name);
-        tasks.filter_map(|(task, _)| Some((*task, self.launches.get(task)?.0)))
-    }
-
     /// See [`Started::beside`](crate::Started::beside).
     pub fn running_beside(&self, task: TaskId) -> Vec<u64> {
         let own = self.launches.get(&task).filter(|(_, launch)| launch.id.is_none());
         let Some((own_number, own)) = own else { return Vec::new() };
-        let others = self.launches.values().filter(|(number, _)| number < own_number);
-        others.filter(|(_, launch)| launch.key == own.key).map(|&(number, _)| number).collect()
+        let numbers = self.running_with(own.key).map(|(_, number)| number);
+        numbers.take_while(|number| number < own_number).collect()
     }
 
     /// Notes that the attempt with this number has succeeded at `version`.

@@ -1,0 +1,118 @@
+//! A queue's claims, and finding some of them without going through them all.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::{Sealed, TaskId, Version, WorkerId};
+
+/// [`Attempt::key`](crate::Attempt::key), which stands for the match's path.
+pub(super) type Key = u64;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Claimed {
+    pub number: u64,
+    /// `None` if somebody has started it with `weir run --task`.
+    pub worker: Option<WorkerId>,
+    /// `None` once a reset has made it another night's.
+    pub version: Option<Version>,
+    /// With the number of its attempt, once that has started.
+    pub task: Option<(TaskId, u64)>,
+    pub slot: Slot,
+    pub is_stalled: bool,
+    /// Its outputs, once it has succeeded.
+    pub sealed: Option<Vec<Sealed>>,
+    /// The version that it opened, if it has succeeded.
+    pub opened: Option<Version>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Slot {
+    Held,
+    /// It waits for a directory.
+    Parked,
+    Wanted,
+}
+
+/// It is stored as the map alone.
+#[derive(Default, Deserialize)]
+#[serde(from = "BTreeMap<Key, Claimed>")]
+pub(super) struct Claims {
+    all: BTreeMap<Key, Claimed>,
+    by_task: BTreeMap<TaskId, Key>,
+    by_worker: BTreeSet<(WorkerId, Key)>,
+    /// All that want a slot, and some that do not.
+    may_want: BTreeSet<Key>,
+    /// The workers whose loads are to be counted again.
+    pub changed: BTreeSet<WorkerId>,
+}
+
+impl Claims {
+    pub fn insert(&mut self, key: Key, claim: Claimed) {
+        self.remove(&key);
+        self.by_task.extend(claim.task.map(|(task, _)| (task, key)));
+        self.by_worker.extend(claim.worker.map(|worker| (worker, key)));
+        self.changed.extend(claim.worker);
+        self.may_want.insert(key);
+        self.all.insert(key, claim);
+    }
+
+    pub fn remove(&mut self, key: &Key) -> Option<Claimed> {
+        let claim = self.all.remove(key)?;
+        claim.task.inspect(|(task, _)| _ = self.by_task.remove(task));
+        claim.worker.inspect(|&worker| _ = self.by_worker.remove(&(worker, *key)));
+        self.changed.extend(claim.worker);
+        Some(claim)
+    }
+
+    pub fn start(&mut self, key: Key, task: TaskId, number: u64) {
+        if let Some(claim) = self.remove(&key) {
+            self.insert(key, Claimed { task: Some((task, number)), ..claim });
+        }
+    }
+
+    /// Its worker and its task must stay as they are.
+    pub fn get_mut(&mut self, key: &Key) -> Option<&mut Claimed> {
+        let claim = self.all.get_mut(key)?;
+        self.changed.extend(claim.worker);
+        self.may_want.insert(*key);
+        Some(claim)
+    }
+
+    pub fn key_of(&self, task: TaskId) -> Option<Key> {
+        self.by_task.get(&task).copied()
+    }
+
+    pub fn of_worker(&self, worker: WorkerId) -> impl Iterator<Item = (Key, &Claimed)> {
+        let keys = self.by_worker.range((worker, Key::MIN)..=(worker, Key::MAX));
+        keys.map(|(_, key)| (*key, &self.all[key]))
+    }
+
+    pub fn wanting(&mut self) -> impl Iterator<Item = Key> {
+        self.may_want.retain(|key| self.all.get(key).is_some_and(|it| it.slot == Slot::Wanted));
+        self.may_want.iter().copied()
+    }
+}
+
+impl Deref for Claims {
+    type Target = BTreeMap<Key, Claimed>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.all
+    }
+}
+
+impl From<BTreeMap<Key, Claimed>> for Claims {
+    fn from(all: BTreeMap<Key, Claimed>) -> Self {
+        let mut claims = Self::default();
+        all.into_iter().for_each(|(key, claim)| claims.insert(key, claim));
+        claims
+    }
+}
+
+impl Serialize for Claims {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.all.serialize(to)
+    }
+}

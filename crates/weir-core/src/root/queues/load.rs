@@ -1,0 +1,50 @@
+//! How busy a worker is.
+
+use std::collections::BTreeMap;
+
+use super::claims::Slot;
+use crate::WorkerId;
+
+/// When its directory's first match came, and when it did itself. Lower is older.
+pub(super) type Age = (u64, u64);
+
+/// How many attempts a worker may have waiting for directories, for each of its slots.
+const PARKED_PER_SLOT: u32 = 16;
+
+#[derive(Default)]
+pub(super) struct Load {
+    pub slots: u32,
+    pub held: u32,
+    stalled: u32,
+    pub parked: u32,
+    /// Of those that hold slots.
+    oldest: Option<Age>,
+}
+
+impl Load {
+    pub fn is_stalled(&self) -> bool {
+        self.held >= self.slots && self.stalled == self.held
+    }
+
+    /// Newer attempts may be waiting for memory that only an older one can free. So when all of a
+    /// worker's are waiting, an older one runs beside them.
+    pub fn has_slot_for(&self, age: Age) -> bool {
+        self.held < self.slots || self.is_stalled() && Some(age) < self.oldest
+    }
+
+    pub fn can_park(&self) -> bool {
+        self.parked < self.slots.saturating_mul(PARKED_PER_SLOT)
+    }
+
+    pub fn add(&mut self, slot: Slot, age: Age, is_stalled: bool) {
+        if slot == Slot::Held {
+            self.held += 1;
+            self.stalled += u32::from(is_stalled);
+            self.oldest = Some(self.oldest.map_or(age, |oldest| oldest.min(age)));
+        } else {
+            self.parked += 1;
+        }
+    }
+}
+
+pub(super) type Loads = BTreeMap<WorkerId, Load>;
