@@ -24,6 +24,7 @@ from promises.record import Json
 class Node:
     def __init__(self, number: int, folder: str) -> None:
         self.name = f"h{number}"
+        self.port = f"port{number}"
         self.address = f"198.18.0.{number + 1}"
         self.data = f"{folder}/data/{self.name}"
         self.old_disk = f"{folder}/old/{self.name}"
@@ -36,7 +37,7 @@ class Node:
         while os.readlink(space) == os.readlink("/proc/self/ns/net"):
             time.sleep(0.01)
         self.inside = ["nsenter", f"--net={space}", "--"]
-        ip(f"link add name port{number} type veth peer name eth0 netns {self.holder.pid}", f"link set port{number} master switch up")
+        ip(f"link add name {self.port} type veth peer name eth0 netns {self.holder.pid}", f"link set {self.port} master switch up")
         ip("link set lo up", "link set eth0 up", f"address add {self.address}/24 dev eth0", inside=self.inside)
 
     def signal(self, number: int) -> None:
@@ -71,6 +72,12 @@ class Node:
             rules += f"table inet cut {{\nchain in {{\ntype filter hook input priority 0\nip saddr {{ {sources} }} {verdict}\n}}\n}}\n"
         subprocess.run([*self.inside, "nft", "-f", "-"], input=rules, text=True, check=True)
 
+    def unplug(self, seconds: float) -> None:
+        """Takes it off the switch for a while, which neither end is told."""
+        ip(f"link set {self.port} nomaster")
+        time.sleep(seconds)
+        ip(f"link set {self.port} master switch")
+
     def limit(self, kind: int, most: int | None) -> None:
         """Lowers one of its server's resource limits, or with None lifts it again."""
         with contextlib.suppress(ProcessLookupError):
@@ -101,7 +108,9 @@ def ip(*lines: str, inside: Sequence[str] = ()) -> None:
 
 
 class Cluster:
-    def __init__(self, weir: str, folder: str, count: int, pipeline: str, memory: str, spill: str) -> None:
+    def __init__(
+        self, weir: str, folder: str, count: int, pipeline: str, memory: str, spill: str, flags: Sequence[str] = ()
+    ) -> None:
         self.weir, self.folder = weir, folder
         os.environ["WEIR_CLUSTER"] = f"{folder}/cluster"
         for part in ("old", "logs"):
@@ -110,7 +119,7 @@ class Cluster:
         self.made = [Node(number, folder) for number in range(count)]
         self.nodes = list(self.made)
         hosts = [f"--host={node.name}={node.address}" for node in self.nodes]
-        self.must("init", *hosts, "--pipeline", pipeline, "--memory", memory, "--spill", spill)
+        self.must("init", *hosts, "--pipeline", pipeline, "--memory", memory, "--spill", spill, *flags)
         self.find_disks()
         for node in self.nodes:
             self.start(node)
