@@ -74,6 +74,9 @@ pub enum ShardOp {
         sum: Sum,
         second: Incarnation,
         mtime_ns: Option<i64>,
+        /// Added to its [`Generation::made_from`].
+        #[serde(default, deserialize_with = "crate::added")]
+        made_from: Vec<crate::MadeFrom>,
     },
     /// Fails a generation of the sender's. What `second` has of it is kept for salvage.
     Fail {

@@ -24,6 +24,7 @@ impl Client {
         answer: &Answer,
     ) -> Option<(RequestId, Asker, Request)> {
         let Pending { asker, request, origin, .. } = pending;
+        tracing::trace!(?asker, ?request, "answered");
         let mut origin = match origin {
             Some(origin) => origin,
             None if !calls_for_more(answer) => return Some((id, asker, request)),

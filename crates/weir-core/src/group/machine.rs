@@ -289,7 +289,13 @@ mod tests {
     }
 
     fn commit(number: u64) -> ShardOp {
-        ShardOp::Commit { generation: generation(number), sum: SUM, second: SECOND, mtime_ns: None }
+        ShardOp::Commit {
+            generation: generation(number),
+            sum: SUM,
+            second: SECOND,
+            mtime_ns: None,
+            made_from: Vec::new(),
+        }
     }
 
     fn ask(machine: &mut Machine, id: u64, op: ShardOp, is_full: bool) -> Answer {

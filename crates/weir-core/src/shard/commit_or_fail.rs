@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::Shard;
 use crate::output::Output;
 use crate::{
-    Attempt, Author, DirId, Entry, Failure, File, GenId, Generation, Incarnation, Kind, Name,
-    Refusal, State, Sum,
+    Attempt, Author, DirId, Entry, Failure, File, GenId, Generation, Incarnation, Kind, MadeFrom,
+    Name, Refusal, State, Sum,
 };
 
 /// To the retries of any more, a failed file stays failed until one of these has written it again.
@@ -19,6 +19,7 @@ impl Shard {
         sum: Sum,
         [home, second]: [Incarnation; 2],
         mtime_ns: Option<i64>,
+        made_from: Vec<MadeFrom>,
         output: &mut Output,
     ) -> Result<(), Refusal> {
         let (dir, name, mut entry) = self.place(id).ok_or(Refusal::NotFound)?;
@@ -35,6 +36,11 @@ impl Shard {
         }
         (committed.state, committed.holders) = (State::Committed(sum), vec![home, second]);
         committed.start_bytes = 0;
+        if !made_from.is_empty() {
+            committed.made_from.extend(made_from);
+            committed.made_from.sort_unstable();
+            committed.made_from.dedup();
+        }
         (committed.lost_inputs, committed.brought, committed.behind, committed.has_moved) =
             Default::default();
         if !matches!(committed.author, Some(Author::Remains(_))) {

@@ -306,8 +306,8 @@ impl Shard {
             ShardOp::Lock { id, span } => return self.lock(member?, id, span, output.version),
             ShardOp::Unlock { inode, id } => self.unlock(inode, id, output.version),
             ShardOp::Expect { dir, files } => self.expect(dir, files)?,
-            ShardOp::Commit { generation, sum, second, mtime_ns } => {
-                self.commit(generation, sum, [member?, second], mtime_ns, output)?;
+            ShardOp::Commit { generation, sum, second, mtime_ns, made_from } => {
+                self.commit(generation, sum, [member?, second], mtime_ns, made_from, output)?;
             }
             ShardOp::Fail { generation, failure, second } => {
                 self.fail(member?, generation, failure, second, output)?

@@ -595,7 +595,13 @@ mod tests {
         };
         let commit = |nth| {
             let (sum, second) = (crate::Sum { bytes: 0, crc: 0 }, Incarnation::new(NodeId(1), 2));
-            ShardOp::Commit { generation: id(nth), sum, second, mtime_ns: None }
+            ShardOp::Commit {
+                generation: id(nth),
+                sum,
+                second,
+                mtime_ns: None,
+                made_from: Vec::new(),
+            }
         };
         let link = || ShardOp::Link { original: id(1), twin: id(9) };
         let shard = &mut Shard::new(ShardId(0));

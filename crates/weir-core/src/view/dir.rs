@@ -90,6 +90,11 @@ impl DirView {
         !self.ahead.is_empty()
     }
 
+    /// The same for one name.
+    pub fn is_ahead_at(&self, name: &[u8]) -> bool {
+        self.ahead.contains_key(name)
+    }
+
     /// When this node last saw a name come or go.
     pub fn changed_ns(&self) -> i64 {
         self.changed_ns

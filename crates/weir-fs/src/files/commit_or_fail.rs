@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use weir_core::{
-    Answer, Failure, Fate, GenId, Generation, PROGRESS_EVERY, Refusal, Request, ShardOp, Sum,
+    Answer, Failure, Fate, GenId, Generation, MadeFrom, PROGRESS_EVERY, Refusal, Request, ShardOp,
+    Sum,
 };
 use weir_data_logic::WriteError;
 
 use super::Writer;
+use super::until::INPUTS_IN_AN_ENTRY;
 use crate::{Fs, Host, Writing};
 
 /// How often a commit that waits for room on a disk tries again.
@@ -55,13 +57,36 @@ impl<H: Host> Writer<H> {
     /// [`Refusal::NotFound`] means that the file was deleted. After [`Refusal::Retired`] only the
     /// catalog knows whether it was committed.
     pub async fn commit(&self, mtime_ns: Option<i64>) -> Result<Sum, Refusal> {
-        self.commit_after(mtime_ns, |_| async {}).await
+        self.commit_made_from(mtime_ns, &[]).await
+    }
+
+    /// The same for one that is to free `inputs`. Unless they are thousands, they share its log entry.
+    pub async fn commit_made_from(
+        &self,
+        mtime_ns: Option<i64>,
+        inputs: &[MadeFrom],
+    ) -> Result<Sum, Refusal> {
+        let (carried, rest) = inputs.split_at(inputs.len().min(INPUTS_IN_AN_ENTRY));
+        Box::pin(self.node.log_inputs(self.id(), rest)).await?;
+        self.seal_and_log(mtime_ns, carried, |_| async {}).await
     }
 
     /// The same, with a wait for `leave` between the two. That is asked again if the second is replaced.
     pub async fn commit_after<F: Future<Output = ()>>(
         &self,
         mtime_ns: Option<i64>,
+        inputs: &[MadeFrom],
+        leave: impl Fn(weir_core::Sealed) -> F,
+    ) -> Result<Sum, Refusal> {
+        // Should this node be lost after `leave`, the shard commits the file with no word of them.
+        Box::pin(self.node.log_inputs(self.id(), inputs)).await?;
+        self.seal_and_log(mtime_ns, &[], leave).await
+    }
+
+    async fn seal_and_log<F: Future<Output = ()>>(
+        &self,
+        mtime_ns: Option<i64>,
+        inputs: &[MadeFrom],
         leave: impl Fn(weir_core::Sealed) -> F,
     ) -> Result<Sum, Refusal> {
         let generation = self.id();
@@ -86,7 +111,8 @@ impl<H: Host> Writer<H> {
                 continue;
             }
             leave(weir_core::Sealed { generation, sum, second, mtime_ns }).await;
-            match self.log(ShardOp::Commit { generation, sum, second, mtime_ns }).await {
+            let made_from = inputs.to_vec();
+            match self.log(ShardOp::Commit { generation, sum, second, mtime_ns, made_from }).await {
                 Ok(_) => {
                     let (second_us, log_us) =
                         ((sealed - began).as_micros(), (self.node.now() - sealed).as_micros());

@@ -5,7 +5,7 @@ use weir_core::{GenId, MadeFrom, Name, Refusal, Request, ShardOp};
 use crate::awaiting::{Walk, walk};
 use crate::{Fs, Host};
 
-const INPUTS_IN_AN_ENTRY: usize = 4096;
+pub(super) const INPUTS_IN_AN_ENTRY: usize = 4096;
 
 impl<H: Host> Fs<H> {
     /// The generations that the log has committed under a name.

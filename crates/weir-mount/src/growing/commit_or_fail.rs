@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{OptionFuture, join_all};
 use tokio::sync::Semaphore;
-use weir_core::{Attempt, Name, Refusal, Request, ShardOp, Topic};
+use weir_core::{Attempt, MadeFrom, Name, Refusal, Request, ShardOp, Topic};
 use weir_node::Node;
 use weir_node::awaiting::denied_by;
 use weir_tasks::{Ending, Event};
@@ -81,26 +81,25 @@ impl GrowingFile {
                 "a reader was told that {main} has no such part; write both in one task"
             )));
         }
+        let mut inputs = Vec::new();
         if !self.is_deleted() {
-            Box::pin(self.log_inputs(node, &place.path)).await?;
+            inputs = self.inputs_at(&place.path);
             Box::pin(self.log_final_mark(node)).await?;
         }
         let (mtime_ns, attempt) = (Some(self.mtime_ns.load(Relaxed)), self.attempt());
         let Some(work) = attempt.as_ref().and_then(|task| task.work.get()) else {
-            return self.writer.commit(mtime_ns).await.map(drop);
+            return self.writer.commit_made_from(mtime_ns, &inputs).await.map(drop);
         };
         tokio::select! {
             biased;
             cause = work.await_failure() => Err(Refusal::Invalid(cause.to_string())),
-            ended = self.writer.commit_after(mtime_ns, |sealed| work.await_success(sealed)) => ended.map(drop),
+            ended = self.writer.commit_after(mtime_ns, &inputs, |sealed| work.await_success(sealed)) => ended.map(drop),
         }
     }
 
-    /// Has its commit at `path` free what its tasks have opened of the files that are kept until then.
-    async fn log_inputs(&self, node: &Node, path: &Name) -> Result<(), Refusal> {
-        let tasks = self.writing_tasks();
-        let inputs = tasks.iter().flat_map(|task| task.identity.sources.inputs_of(path));
-        node.log_inputs(self.id, &Vec::from_iter(inputs)).await
+    /// What its tasks have opened of the files that are kept until a commit at `path`.
+    fn inputs_at(&self, path: &Name) -> Vec<MadeFrom> {
+        self.writing_tasks().iter().flat_map(|task| task.identity.sources.inputs_of(path)).collect()
     }
 
     /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no

@@ -138,7 +138,13 @@ impl Server {
         // A shell that names its own node as the second must be refused.
         if luck == 3 {
             let sum = Sum { bytes: 0, crc: 0 };
-            let op = ShardOp::Commit { generation: id, sum, second: id.home, mtime_ns: None };
+            let op = ShardOp::Commit {
+                generation: id,
+                sum,
+                second: id.home,
+                mtime_ns: None,
+                made_from: Vec::new(),
+            };
             self.alter(id.shard(), op).await.ok();
         }
         self.commit(id).await

@@ -168,9 +168,6 @@ impl Server {
         id: GenId,
         made_from: Vec<MadeFrom>,
     ) -> Result<(), Refusal> {
-        if !made_from.is_empty() {
-            self.alter(id.shard(), ShardOp::MadeFrom(id, made_from)).await?;
-        }
         let sum = self.update(id, |file, cx| {
             let sum = file.blob().filter(|_| file.is_growing())?.seal();
             file.seal(cx, sum).ok().map(|()| sum)
@@ -186,7 +183,13 @@ impl Server {
             if self.sim.with(|world| world.setup.is_checked && world.chance(HELD_UP)) {
                 self.sim.sleep_up_to(ms(4000)).await;
             }
-            let commit = ShardOp::Commit { generation: id, sum, second, mtime_ns: None };
+            let commit = ShardOp::Commit {
+                generation: id,
+                sum,
+                second,
+                mtime_ns: None,
+                made_from: made_from.clone(),
+            };
             match self.alter(id.shard(), commit).await {
                 Err(Refusal::SecondRetired) => {
                     self.update(id, |file, cx| file.replace_second(cx, second))

@@ -11,6 +11,7 @@ mod missing;
 mod names;
 mod races;
 mod readers;
+mod round_trips;
 mod rules;
 mod series;
 mod tasks;

@@ -192,8 +192,12 @@ impl Night {
             }
             Some(shard @ ..2) => {
                 let Sealed { generation, sum, second, mtime_ns } = sealed[shard].clone();
-                self.log(shard, task.node, ShardOp::Commit { generation, sum, second, mtime_ns })
-                    .unwrap();
+                self.log(
+                    shard,
+                    task.node,
+                    ShardOp::Commit { generation, sum, second, mtime_ns, made_from: Vec::new() },
+                )
+                .unwrap();
             }
             Some(_) => return drop(self.bench.tell(QueueOp::Committed(task, None)).unwrap()),
         }

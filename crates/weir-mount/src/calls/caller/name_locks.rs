@@ -13,10 +13,15 @@ use crate::error::Result;
 /// directory. The log's answer has shown only the new name, so its own folder's view may trail too.
 pub(crate) async fn taken(call: &Call, place: &Place) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
-    call.logged(&place.path, node.sync(Topic::Dir(place.dir))).await?;
-    if node.try_look(place.dir, |view| view.info().removed_at == 0) == Some(true) {
+    // The leader pushes the change as it answers, so waiting for that asks nothing of it.
+    let has_lost_names = node.wait_for(place.dir, None, |view, _| {
+        let has_lost_names = view.info().removed_at != 0 || !view.info().exists;
+        (has_lost_names || !view.is_ahead_at(&place.name)).then_some(has_lost_names)
+    });
+    if !call.logged(&place.path, has_lost_names).await? {
         return Ok(());
     }
+    call.logged(&place.path, node.sync(Topic::Dir(place.dir))).await?;
     task.views.forget();
     task.views.needs_sync(place.dir).inspect(|&round| task.views.note_synced(place.dir, round));
     // `mkdir` leaves the lock to its shell.
