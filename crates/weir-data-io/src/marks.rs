@@ -3,7 +3,6 @@
 //! The log has each mark too, but its news may reach a reader's node after the bytes do.
 
 use std::collections::HashMap;
-use std::sync::OnceLock;
 
 use futures_util::future::BoxFuture;
 use parking_lot::RwLock;
@@ -15,7 +14,7 @@ type Listener = Box<dyn Fn(GenId, Mark) -> BoxFuture<'static, ()> + Send + Sync>
 #[derive(Default)]
 pub struct Marks {
     known: RwLock<HashMap<GenId, Option<Mark>>>,
-    listener: OnceLock<Listener>,
+    listener: RwLock<Option<Listener>>,
 }
 
 impl Marks {
@@ -24,9 +23,9 @@ impl Marks {
     }
 
     /// Bytes that come behind a mark, and all else on their link, wait until `listener` has dealt with it.
-    /// It may be told of one mark many times, and be dropped midway.
+    /// It may be told of one mark many times, and be dropped midway. It takes the place of any earlier one.
     pub fn listen(&self, listener: Listener) {
-        assert!(self.listener.set(listener).is_ok(), "a node has one mount");
+        *self.listener.write() = Some(listener);
     }
 
     pub(crate) fn add(&self, id: GenId, mark: &Mark) {
@@ -34,8 +33,9 @@ impl Marks {
     }
 
     pub(crate) async fn announce(&self, id: GenId, mark: Mark) {
-        if let Some(listener) = self.listener.get() {
-            listener(id, mark).await;
+        let told = self.listener.read().as_ref().map(|listener| listener(id, mark));
+        if let Some(told) = told {
+            told.await;
         }
     }
 
