@@ -279,7 +279,7 @@ impl<H: Host> Holding<H> {
         if let Some(sum) = self.kept_sum() {
             return kept(sum.bytes);
         }
-        let class = begin.rank.map_or(Class::Repair, |rank| Class::Second { rank });
+        let class = begin.rank.map_or(Class::Repair, Class::of_second);
         let (streamed, link) = (begin.streamed, Some(link.clone()));
         let (paused_since, awaited_bytes, misses, synced) = Default::default();
         let mut fresh = Receiving {
@@ -349,7 +349,7 @@ impl<H: Host> Holding<H> {
 
     fn raise_rank(&mut self, cx: &mut Context<H>, rank: u8) {
         let Some((receiving, blob)) = self.receiving_mut() else { return };
-        receiving.class = Class::Second { rank };
+        receiving.class = Class::of_second(rank);
         blob.set_class(receiving.class);
         // It waits behind those of its old rank. If there is still no room, it misses a frame again.
         if receiving.paused_since.is_some() {

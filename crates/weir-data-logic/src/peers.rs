@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use weir_core::NodeId;
 
-use crate::room::Used;
+use crate::room::{OVERDUE, Used};
 
 /// A node that has read one of this home's files is likely to read the next.
 const READER_FOR: Duration = Duration::from_secs(10);
@@ -62,9 +62,9 @@ pub struct Slack {
 #[derive(Clone, Copy, Default)]
 pub struct Peer {
     reads_until: Duration,
-    refuses_until: Duration,
-    /// The latest step that it had no room for. It keeps more room for later ones.
-    refused_rank: u8,
+    /// Until when it has no room, and the latest step that it had none for: it keeps more for later
+    /// ones. The second is for overdue copies.
+    refusals: [(Duration, u8); 2],
     used: (Used, Duration),
     slow_until: Duration,
     slow_for: Duration,
@@ -88,13 +88,14 @@ impl Peer {
     }
 
     pub fn refuses(&self, rank: u8, now: Duration) -> bool {
-        rank <= self.refused_rank && now < self.refuses_until
+        let (until, refused_rank) = self.refusals[usize::from(rank >= OVERDUE)];
+        rank <= refused_rank && now < until
     }
 
     /// It had no room for a copy of this rank, which means that it is at least this full.
     pub fn has_refused(&mut self, rank: u8, used: Used, now: Duration) {
         if !self.refuses(rank.saturating_add(1), now) {
-            (self.refuses_until, self.refused_rank) = (now + REFUSING_FOR, rank);
+            self.refusals[usize::from(rank >= OVERDUE)] = (now + REFUSING_FOR, rank);
         }
         self.has_used(used.max(self.used(now)), now);
     }

@@ -2,6 +2,9 @@
 //!
 //! A *share* of the two together limits the bytes that cannot be dropped. It is larger for later
 //! steps of the pipeline, so that the step which frees a file can always write its own.
+//!
+//! Copies that make a file safe may *borrow* half of what lies between the first share and the last.
+//! The shares in between then rise, so each step still has room that the earlier ones cannot take.
 
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub const PIECE_BYTES: usize = 512 << 10;
 /// Later steps than this share its rank.
 pub const MAX_RANK: u8 = 13;
+/// Set in the rank with which a home asks for a [`Class::Overdue`] copy.
+pub(crate) const OVERDUE: u8 = 1 << 7;
 
 /// Why a node holds a blob. A rank is its writer's depth in the pipeline, from 0 for the first step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,10 +22,23 @@ pub enum Class {
     Home { rank: u8 },
     /// It is the second copy, taken while it was written.
     Second { rank: u8 },
+    /// The same, of a file whose commit or `fsync` has long waited for room. It may take what repairs may.
+    Overdue { rank: u8 },
     /// It replaces a copy that was lost.
     Repair,
     /// It is here for a reader, and any part of it may be dropped at any time.
     Cache,
+}
+
+impl Class {
+    /// That of a second copy which its home asks for with this rank.
+    pub(crate) fn of_second(rank: u8) -> Self {
+        if rank & OVERDUE == 0 {
+            Self::Second { rank }
+        } else {
+            Self::Overdue { rank: rank & !OVERDUE }
+        }
+    }
 }
 
 /// How full a node is, in 255ths of its capacity.
@@ -44,7 +62,7 @@ pub struct Room {
     pub spill_bytes: u64,
     /// What cannot be dropped, in the two together.
     pub kept_bytes: u64,
-    /// The part of that which repair has brought.
+    /// The part of that which [was borrowed](Self::borrowed_by) when it came.
     pub repair_bytes: u64,
     pub ranks: Ranks,
 }
@@ -67,7 +85,22 @@ impl Room {
         let (capacity, last) = (self.capacity(), self.ranks.last_writer.min(MAX_RANK));
         let gap = if last > 1 { capacity / 5 * 2 / u64::from(last) } else { capacity / 4 };
         let results = capacity / 16 * u64::from(self.ranks.has_later && rank <= last);
-        capacity - self.repair_reserve() - results - gap * u64::from(last.saturating_sub(rank))
+        let borrowed = self.repair_bytes.saturating_sub(self.margin());
+        let lent = if rank == 0 { 0 } else { (borrowed / u64::from(last.max(1))).min(gap / 2) };
+        capacity
+            - self.repair_reserve()
+            - results
+            - (gap - lent) * u64::from(last.saturating_sub(rank))
+    }
+
+    /// How many of `bytes`, which `class` has just been given, lie beyond its share.
+    pub fn borrowed_by(&self, class: Class, bytes: u64) -> u64 {
+        let rank = match class {
+            Class::Repair => 0,
+            Class::Overdue { rank } => rank,
+            Class::Home { .. } | Class::Second { .. } | Class::Cache => return 0,
+        };
+        self.kept_bytes.saturating_sub(self.share(rank)).min(bytes)
     }
 
     /// How full the node may get by what is written on it at this rank.
@@ -81,9 +114,11 @@ impl Room {
         match class {
             Class::Home { rank } => left(self.writers_share(rank)),
             Class::Second { rank } => left(self.share(rank)),
+            Class::Overdue { rank } => left(self.share(rank)).max(self.bytes_for(Class::Repair)),
             Class::Repair => {
                 let reserve = self.repair_reserve();
-                left(self.share(0) + reserve).max(reserve.min(left(self.capacity())))
+                left(self.share(0).midpoint(self.share(self.ranks.last_writer)) + reserve)
+                    .max(reserve.min(left(self.capacity())))
             }
             Class::Cache => u64::MAX,
         }
@@ -114,7 +149,7 @@ impl Room {
 
     /// From here on, a node is a poor place for a new second copy of this rank.
     pub fn nearly_full(&self, rank: u8) -> Used {
-        self.fraction(self.share(rank) / 16 * 15)
+        self.fraction(self.share(rank & !OVERDUE) / 16 * 15)
     }
 
     fn fraction(&self, bytes: u64) -> Used {

@@ -21,11 +21,13 @@ use crate::closed::Margin;
 use crate::copy_sender::{Check, Outcome, Push};
 use crate::host::{Blob, Context, Effect, Host, Link, RETRY, Timer};
 use crate::message::{Begin, Offer, ToPusher};
-use crate::room::{Class, Used};
+use crate::room::{Class, OVERDUE, Used};
 
 /// A file waits for a reader's node to offer itself for this long, or until it has this much.
 const UNPLACED_FOR: Duration = Duration::from_millis(100);
 const UNPLACED_BYTES: u64 = 16 << 20;
+/// A full cluster that is still draining makes room sooner than this.
+const OVERDUE_AFTER: Duration = Duration::from_secs(5);
 /// While nobody is waiting for them, writes are batched for a tick, or until they come to this.
 const BATCH_BYTES: u64 = 256 << 10;
 /// Sending this much again takes a good part of the time for which a program may be kept waiting.
@@ -228,10 +230,17 @@ impl<H: Host> Second<H> {
 
     /// Gives it a larger share of room, here and on the nodes that are getting it.
     pub fn raise_rank(&mut self, cx: &mut Context<H>, rank: u8) {
-        if rank > self.rank {
-            (self.rank, self.is_raised, self.retry_at) = (rank, true, Duration::ZERO);
-            self.avoided.clear();
+        if rank > self.rank & !OVERDUE {
+            self.is_raised = true;
             self.blob.set_class(Class::Home { rank });
+            self.ask_with(cx, rank | self.rank & OVERDUE);
+        }
+    }
+
+    fn ask_with(&mut self, cx: &mut Context<H>, rank: u8) {
+        if std::mem::replace(&mut self.rank, rank) != rank {
+            self.retry_at = Duration::ZERO;
+            self.avoided.clear();
             self.pushes().for_each(|push| push.raise_rank(cx, rank));
         }
     }
@@ -490,6 +499,9 @@ impl<H: Host> Second<H> {
         }
         if lacks_room && is_sealed && choice::is_any_full(cx, self.rank) {
             cx.node.peers.lock().second_refused_at = Some(cx.now);
+        }
+        if lacks_room && self.waiters > 0 && cx.since(self.waited_since) >= OVERDUE_AFTER {
+            self.ask_with(cx, self.rank | OVERDUE);
         }
         if self.race.is_some() && self.syncs > 0 {
             cx.node.peers.lock().urgent_until = cx.now + Timer::Tick.delay();

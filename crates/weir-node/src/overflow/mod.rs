@@ -29,7 +29,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const AGREE_WITHIN: Duration = Duration::from_secs(5);
 /// How many files one of this module's loops copies or deletes at once.
 const AT_ONCE: usize = 8;
-/// The shard that knows which folder each node sees.
+/// The shard that knows which folder each node sees. Its carer also does what belongs to no shard.
 const SEERS_SHARD: ShardId = ShardId(0);
 
 #[derive(Default)]

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
-use weir_core::{Finding, OverflowAnswer, OverflowQuery, ShardId};
+use weir_core::{Finding, NodeId, OverflowAnswer, OverflowQuery, ShardId, Standing};
 use weir_store::Stored;
 
-use super::{AT_ONCE, LOOK_EVERY};
+use super::{AT_ONCE, LOOK_EVERY, SEERS_SHARD};
 use crate::Node;
 
 const JUDGED_AT_ONCE: usize = 512;
@@ -25,6 +25,9 @@ impl Node {
             for shard in self.shards_in_care() {
                 let files = overflow.list(folder, shard).await.unwrap_or_default();
                 judged.extend(self.judge(shard, files).await);
+                for node in self.removed_nodes().into_iter().filter(|_| shard == SEERS_SHARD) {
+                    drop(overflow.remove_parts_of(folder, node).await);
+                }
             }
             let rest = (began.elapsed() * 20).clamp(LOOK_EVERY, LOOK_EVERY * 20);
             let settle = |(file, finding)| self.settle_stored(file, finding);
@@ -32,6 +35,13 @@ impl Node {
             self.name_damaged().await;
             sleep(rest).await;
         }
+    }
+
+    fn removed_nodes(&self) -> Vec<NodeId> {
+        self.roster(|roster| {
+            let removed = roster.members.iter().filter(|(_, it)| it.standing == Standing::Removed);
+            removed.map(|(&node, _)| node).collect()
+        })
     }
 
     /// Those of `files` that something is to be done about.

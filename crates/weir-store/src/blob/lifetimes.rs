@@ -16,7 +16,7 @@ impl Lifetimes {
             Class::Home { rank } | Class::Second { rank } => {
                 self.0.get(rank.min(MAX_RANK) as usize)
             }
-            Class::Repair | Class::Cache => None,
+            Class::Overdue { .. } | Class::Repair | Class::Cache => None,
         }
     }
 

@@ -163,7 +163,7 @@ impl State {
         let end = offset.saturating_add(len.min(MAX_CALL_BYTES) as u64).min(self.len).max(offset);
         let holes_are_zeros = match self.class {
             Class::Home { .. } => true,
-            Class::Second { .. } | Class::Repair => self.crc.is_some(),
+            Class::Second { .. } | Class::Overdue { .. } | Class::Repair => self.crc.is_some(),
             Class::Cache => false,
         };
         if holes_are_zeros || end <= self.prefix {

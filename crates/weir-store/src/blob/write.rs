@@ -270,8 +270,9 @@ impl Blob {
         let mut roomy = lens.clone();
         roomy[lens.len() - 1] = last_len.max(self.growth_bytes(state, range.start, last_start));
         let blanks = arena.take(&roomy, claim).or_else(|_| arena.take(&lens, claim))?;
-        if state.class == Class::Repair {
+        if matches!(state.class, Class::Repair | Class::Overdue { .. }) {
             let bytes = blanks.iter().map(|blank| blank.len() as u64).sum();
+            let bytes = arena.budget.room().borrowed_by(state.class, bytes);
             state.repair_bytes += bytes;
             arena.budget.repair_bytes.fetch_add(bytes, Relaxed);
         }

@@ -96,7 +96,11 @@ impl SharedDisk {
     }
 
     pub fn parts_folder(&self, folder: u32) -> io::Result<PathBuf> {
-        Ok(self.folder(folder)?.join(format!("node-{}", self.root()?.1.0)))
+        self.parts_folder_of(folder, self.root()?.1)
+    }
+
+    pub fn parts_folder_of(&self, folder: u32, node: NodeId) -> io::Result<PathBuf> {
+        Ok(self.folder(folder)?.join(format!("node-{}", node.0)))
     }
 
     /// The part with this number, whether or not its file is there.
@@ -155,21 +159,28 @@ impl Remote {
 
     /// Fills `bytes` from `address`, and checks them.
     pub fn read(&self, bytes: &mut [u8], address: u64, expected_crc: u32) -> Result<(), Damaged> {
-        self.with_file(|file| {
-            file.read_exact_at(bytes, address)?;
-            let wrong = || io::Error::new(ErrorKind::InvalidData, "it fails its checksum");
-            (crc(bytes) == expected_crc).then_some(()).ok_or_else(wrong)
-        })
+        self.with_file(
+            || true,
+            |file| {
+                file.read_exact_at(bytes, address)?;
+                let wrong = || io::Error::new(ErrorKind::InvalidData, "it fails its checksum");
+                (crc(bytes) == expected_crc).then_some(()).ok_or_else(wrong)
+            },
+        )
     }
 
     /// Repeats `read` for as long as the disk cannot be reached. It fails only if the folder is there
     /// and the file is missing, short or wrong.
-    pub fn with_file<T>(&self, mut read: impl FnMut(&File) -> io::Result<T>) -> Result<T, Damaged> {
+    pub fn with_file<T>(
+        &self,
+        is_wanted: impl Fn() -> bool,
+        mut read: impl FnMut(&File) -> io::Result<T>,
+    ) -> Result<T, Damaged> {
         let disk = &self.disk;
         let has_folder = || disk.folder(self.folder).is_ok_and(|it| disk.watched(|| it.is_dir()));
         // The folder may have come back between a failed read and the look for it.
         let mut had_folder = false;
-        while !disk.is_closed.load(Relaxed) {
+        while is_wanted() && !disk.is_closed.load(Relaxed) {
             let error = match disk.watched(|| read(&*self.open()?)) {
                 Ok(value) => return Ok(value),
                 Err(error) => error,

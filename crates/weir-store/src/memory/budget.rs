@@ -19,7 +19,8 @@ use crate::PIECE_BYTES;
 use crate::memory::free_list::{FreeList, Pool};
 use crate::workers::Bell;
 
-const QUEUES: usize = 3 + 2 * (MAX_RANK as usize + 1);
+/// Queues come in threes: those that have no rank, and then each rank's.
+const QUEUE_SETS: usize = MAX_RANK as usize + 2;
 /// The whole pieces that writers leave free. The largest call needs five.
 pub const RESERVED_PIECES: usize = 8;
 
@@ -68,7 +69,9 @@ impl Claim {
     /// Blocks of one pool are likely to be freed at about the same age.
     pub fn pool(self) -> Pool {
         match self {
-            Self::Write(Class::Home { rank } | Class::Second { rank }) => rank.min(MAX_RANK),
+            Self::Write(
+                Class::Home { rank } | Class::Second { rank } | Class::Overdue { rank },
+            ) => rank.min(MAX_RANK),
             Self::Write(Class::Repair) => MAX_RANK + 1,
             Self::Write(Class::Cache) | Self::Load | Self::ReadAhead | Self::Overhead => {
                 MAX_RANK + 2
@@ -81,8 +84,9 @@ impl Claim {
             Self::Load | Self::ReadAhead | Self::Overhead => 0,
             Self::Write(Class::Cache) => 1,
             Self::Write(Class::Repair) => 2,
-            Self::Write(Class::Home { rank }) => 3 + 2 * rank.min(MAX_RANK) as usize,
-            Self::Write(Class::Second { rank }) => 4 + 2 * rank.min(MAX_RANK) as usize,
+            Self::Write(Class::Home { rank }) => 3 + 3 * rank.min(MAX_RANK) as usize,
+            Self::Write(Class::Second { rank }) => 4 + 3 * rank.min(MAX_RANK) as usize,
+            Self::Write(Class::Overdue { rank }) => 5 + 3 * rank.min(MAX_RANK) as usize,
         }
     }
 }
@@ -103,8 +107,8 @@ pub struct Budget {
     pub last_writer: AtomicU8,
     pub has_later: AtomicBool,
     pub evictor: Bell,
-    queues: [Queue<()>; QUEUES],
-    queued: [AtomicUsize; QUEUES],
+    queues: [[Queue<()>; 3]; QUEUE_SETS],
+    queued: [[AtomicUsize; 3]; QUEUE_SETS],
     /// Where the heads of the writers' queues take turns while the disk sets the pace.
     memory_queue: Queue<()>,
     memory_queued: AtomicUsize,
@@ -188,7 +192,7 @@ impl Budget {
 
     /// Whether a call that has not waited would be passing one that has.
     pub fn has_queue(&self, claim: Claim) -> bool {
-        self.queued[claim.queue()].load(SeqCst) > 0
+        self.queued.as_flattened()[claim.queue()].load(SeqCst) > 0
             || claim.is_kept() && self.memory_queued.load(SeqCst) > 0
     }
 
@@ -201,7 +205,7 @@ impl Budget {
     }
 
     pub fn anyone_waits(&self) -> bool {
-        self.queued.iter().any(|queued| queued.load(SeqCst) > 0)
+        self.queued.as_flattened().iter().any(|queued| queued.load(SeqCst) > 0)
     }
 
     /// Waits behind earlier calls of the same claim, then repeats `attempt` until it succeeds.
@@ -212,8 +216,8 @@ impl Budget {
         mut attempt: impl FnMut() -> Result<T, Shortage>,
     ) -> T {
         let _listed = self.list(generation, claim);
-        let _queued = Counted::new(&self.queued[claim.queue()]);
-        let _turn = self.queues[claim.queue()].lock().await;
+        let _queued = Counted::new(&self.queued.as_flattened()[claim.queue()]);
+        let _turn = self.queues.as_flattened()[claim.queue()].lock().await;
         let mut memory_turn = None;
         loop {
             let mut freed = pin!(self.freed.notified());

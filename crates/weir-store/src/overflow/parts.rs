@@ -7,6 +7,8 @@
 use std::io::{self, Write};
 use std::sync::{Arc, Weak};
 
+use weir_core::NodeId;
+
 use super::{Overflow, make_folder, names_in, random, remove, sync_parent};
 use crate::Blob;
 use crate::blob::extents::Extent;
@@ -57,6 +59,15 @@ impl Overflow {
                 }
             }
             Ok(moved_bytes)
+        })
+        .await
+    }
+
+    /// For a node that will never start again.
+    pub async fn remove_parts_of(&self, folder: u32, node: NodeId) -> io::Result<()> {
+        self.call(move |disk| {
+            let folder = disk.parts_folder_of(folder, node)?;
+            names_in(&folder)?.iter().try_for_each(|name| remove(&folder.join(name)))
         })
         .await
     }

@@ -97,9 +97,9 @@ impl Overflow {
             (self.0.overflow.remote(copy.folder, kind), oneshot::channel());
         let opened = remote.clone();
         self.0.overflow.readers.run(true, move || {
-            if !reply.is_closed() {
-                drop(reply.send(opened.with_file(|file| read_table(file, id, copy.bytes))));
-            }
+            let table =
+                opened.with_file(|| !reply.is_closed(), |file| read_table(file, id, copy.bytes));
+            drop(reply.send(table));
         });
         let table = table.await.unwrap_or_else(|_| Err(Damaged("the store has closed".into())))?;
 

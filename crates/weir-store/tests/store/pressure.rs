@@ -190,6 +190,21 @@ async fn stalled_writers_are_listed_and_resume_in_order() {
 }
 
 #[tokio::test]
+async fn repairs_and_overdue_copies_borrow_room_and_every_later_step_keeps_some() {
+    for borrower in [Class::Repair, Class::Overdue { rank: 0 }] {
+        let (store, _dir) = open(104, 0);
+        store.set_ranks(weir_store::Ranks { last_writer: 4, has_later: false });
+        fill(&store, &store.create(id(9), Class::Second { rank: 0 })).await;
+        let later = (1..=4).map(|rank| (Class::Second { rank }, 3 * MIB));
+        for (serial, (class, least)) in (0..).zip([(borrower, 20 * MIB)].into_iter().chain(later)) {
+            let blob = store.create(id(serial), class);
+            fill(&store, &blob).await;
+            assert!(blob.len() >= least, "{class:?} had room for {} bytes", blob.len());
+        }
+    }
+}
+
+#[tokio::test]
 async fn each_class_leaves_room_for_those_that_drain_it() {
     for spill_mib in [0, 100] {
         let (store, dir) = open(64, spill_mib);

@@ -298,6 +298,43 @@ fn what_no_step_will_read_is_a_problem_until_a_stored_cluster_is_given_an_overfl
 }
 
 #[test]
+fn without_one_a_closed_file_commits_and_repairs_find_room_where_writers_have_none() {
+    let rules = r#"
+        [[files]]
+        path = "raw/*"
+        writer = "ingest"
+        readers = ["calibrate"]
+        commit = "close"
+        [[files]]
+        path = "long/*"
+        writer = "calibrate"
+        readers = ["image"]
+        commit = "close"
+        [[files]]
+        path = "image"
+        writer = "image"
+    "#;
+    // Each holds 100 MiB. Ingest's second copies may fill 57, and calibration's 77.
+    let cluster = Cluster::builder(WEIR, rules).memory("104MiB").spill("0").start();
+    cluster.kill(0);
+    let ballast = "for n in $(seq 60); do head -c 1M /dev/zero > long/$n; done";
+    sky(&cluster, 1, "calibrate", ballast).succeeds();
+    cluster.restart();
+    cluster.wait_healthy();
+    sky(&cluster, 0, "ingest", &format!("sky a {BYTES} > raw/a")).succeeds();
+    cluster.kill(1);
+    wait_until("every file has two copies", || {
+        let names = [0, 2].map(|node| Value::from(cluster.name(node)));
+        let is_on_both =
+            |row: &Value| names.iter().all(|it| row["nodes"].as_array().unwrap().contains(it));
+        let rows = json(&cluster, "ls");
+        rows.as_array().unwrap().iter().all(|row| row["state"] == "directory" || is_on_both(row))
+    });
+    sky(&cluster, 2, "calibrate", &format!("sky a {BYTES} | cmp - raw/a; cp raw/a long/a"))
+        .succeeds();
+}
+
+#[test]
 fn a_discard_empties_it_and_the_cluster_goes_on_though_the_folder_was_deleted() {
     let cluster = start(3);
     write(&cluster, 0, "a").succeeds();
