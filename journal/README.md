@@ -49,6 +49,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Where a night's time goes](the-end-of-a-night.md) |  |
 | [Gathering a scan](gathering-a-scan.md) | Guessing strides: f69eea6. Only a cache, or only second copies: 7fdad2d |
 | [Full memory: what is spilled, who stalls, and what the cap covers](full-memory.md) | Slowing writers early: 1eb1057 |
+| [The overflow, and room for repairs](overflow.md) |  |
 | [Spilling nothing while readers keep up, and what a disk allows](spilling-nothing.md) | Precedence for the first step: 0cd72da |
 | [Readers that fall behind: how spill shares the disk with the log](readers-that-fall-behind.md) | A queue with two depths: e7ab439 |
 | [Where a server's heap goes](heap.md) |  |

@@ -109,8 +109,8 @@ impl Families {
             (
                 Gauge,
                 "disk_problems",
-                "Faults of the spill disk, the catalog's log or save_to",
-                vitals.problems.len() as u64,
+                "Faults of the spill disk, the catalog's log, save_to or the overflow",
+                vitals.problems.len() as u64 + u64::from(vitals.overflow_trouble.is_some()),
             ),
             (Counter, "disk_written_bytes", "Bytes spilled", store.disk_written_bytes),
             (Counter, "disk_read_bytes", "Bytes read back from spill", store.disk_read_bytes),
