@@ -1,6 +1,6 @@
 //! What the mount remembers from one request to the next.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
@@ -21,6 +21,7 @@ use crate::ids::table::Inodes;
 use crate::processes::callers::Callers;
 use crate::processes::lost_holders::LostHolders;
 use crate::shared_memory::board::Polled;
+use crate::shared_memory::shelves::Shelves;
 use crate::tasks::task::TaskState;
 use crate::waits::resumed::Resumed;
 use crate::waits::waiters::Waiters;
@@ -53,6 +54,8 @@ pub(crate) struct Fs {
     pub disconnected: tokio::sync::SetOnce<()>,
 
     pub polled: Arc<Polled>,
+    pub shelves: Arc<Shelves>,
+    pub mountpoint: PathBuf,
     /// The top of the mount has no entry in the catalog.
     pub root_meta: Mutex<Meta>,
     /// Whether this kernel can `mmap` a file whose reads pass its page cache by.
@@ -91,6 +94,8 @@ impl Fs {
             disconnected: Default::default(),
 
             polled: Arc::default(),
+            shelves: Arc::default(),
+            mountpoint: mountpoint.into(),
             root_meta: Mutex::new(new_meta(0o755)),
             maps_direct_files: false.into(),
             owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),

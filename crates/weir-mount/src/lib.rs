@@ -43,5 +43,6 @@ pub use commands::running::RunningTask;
 pub use error::{Error, Logged};
 pub use fuse::session::Options;
 pub use growing::night_record::FileEvent;
+pub use library::shelf::holder::{HOLD_FILES, hold_files};
 pub use tasks::task::TaskReport;
 pub use waits::waiters::{Awaited, Wait};

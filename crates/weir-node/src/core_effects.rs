@@ -78,6 +78,9 @@ impl Node {
                 Effect::DirChanged { dir, wholly } => {
                     let State { core, watchers, observer, .. } = state;
                     observer.iter().filter(|_| wholly).for_each(|it| it.changed(dir, None));
+                    for observer in observer.iter().filter(|it| it.follows(dir)) {
+                        observer.stands(dir, core.directory(now, dir).map(|view| view.info()));
+                    }
                     watchers.dir_changed(core, now, dir, wholly, &mut chores.woken);
                 }
                 Effect::RosterChanged => chores.roster_changed = true,

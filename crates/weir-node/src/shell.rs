@@ -47,7 +47,7 @@ pub(crate) struct State {
     /// The topics with a sync under way, each with those who wait for the one after it.
     pub syncing: FxHashMap<Topic, Option<Round>>,
     pub watchers: Watchers,
-    pub observer: Option<Arc<dyn crate::Observer>>,
+    pub observer: Vec<Arc<dyn crate::Observer>>,
     pub tracked: FxHashMap<GenId, Weak<Tracking>>,
 }
 
@@ -94,7 +94,7 @@ impl Shell {
                 askers: FxHashMap::default(),
                 syncing: FxHashMap::default(),
                 watchers: Watchers::default(),
-                observer: None,
+                observer: Vec::new(),
                 tracked: FxHashMap::default(),
             }),
             poll_due: Notify::new(),

@@ -40,11 +40,16 @@ pub trait Observer: Send + Sync {
     fn behind(&self, is_behind: bool);
     /// A name's entry has changed, or with None, any may have.
     fn changed(&self, dir: DirId, name: Option<&Name>);
+    /// Whether it is to be told how `dir` [stands](Self::stands) after each change.
+    fn follows(&self, _dir: DirId) -> bool {
+        false
+    }
+    fn stands(&self, _dir: DirId, _info: Option<&weir_core::DirInfo>) {}
 }
 
 impl Node {
     pub fn observe(&self, observer: Arc<dyn Observer>) {
-        self.0.shell.state.lock().observer = Some(observer);
+        self.0.shell.state.lock().observer.push(observer);
     }
 
     /// None while the view is being fetched or this node is not serving.

@@ -4,7 +4,8 @@
 //! Files are opened and closed through the mount, the kernel keeps
 //! their offsets, and every wait, error and end-of-file comes from the mount. A server lends a
 //! [`ring`] for a run of reads or writes that it already knows the answers to, and takes it back
-//! as soon as anything else happens to the file. Repeated calls of `stat` go to its [`board`].
+//! as soon as anything else happens to the file. Repeated calls of `stat` go to its [`board`],
+//! and a file that has been opened ahead of time is taken from a [`shelf`].
 //!
 //! `build.rs` compiles this crate again with `--cfg preloaded`, without the standard library, and
 //! the result is [`LIBRARY`].
@@ -19,6 +20,7 @@ mod memory;
 #[cfg_attr(not(preloaded), allow(dead_code))]
 mod program;
 pub mod ring;
+pub mod shelf;
 mod sys;
 
 use core::ffi::CStr;
@@ -57,6 +59,13 @@ pub struct Address {
     /// Tells the memory from whatever that path means in another process namespace.
     pub inode: u64,
     pub bytes: u64,
+}
+
+#[cfg(not(preloaded))]
+impl Address {
+    pub fn to_bytes(self) -> Vec<u8> {
+        [self.pid, self.fd, self.inode, self.bytes].map(u64::to_ne_bytes).concat()
+    }
 }
 
 #[cfg(preloaded)]

@@ -31,8 +31,12 @@ impl Memory {
         Self::new("weir-board", slots * size_of::<Slot>(), SealFlags::FUTURE_WRITE)
     }
 
+    pub(crate) fn base(&self) -> *const u8 {
+        self.map.as_ptr()
+    }
+
     /// Pages are taken as they are first touched.
-    fn new(name: &str, body_bytes: usize, seals: SealFlags) -> io::Result<Self> {
+    pub(crate) fn new(name: &str, body_bytes: usize, seals: SealFlags) -> io::Result<Self> {
         let bytes = (HEADER_BYTES + body_bytes.max(1)) as u64;
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let file = File::from(rustix::fs::memfd_create(name, flags)?);

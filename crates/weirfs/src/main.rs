@@ -124,6 +124,9 @@ enum Command {
     /// Do on this host what `weir up` on another asks
     #[command(hide = true)]
     OnHost,
+    /// Keep a folder's files open for a task, as its server asks
+    #[command(hide = true, name = weir_mount::HOLD_FILES)]
+    HoldFiles { folder: PathBuf },
 }
 
 fn main() -> ExitCode {
@@ -173,6 +176,7 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Drain(args) => client(members::drain(dir, args)),
         Command::Doctor(args) => client(doctor::run(dir, args)),
         Command::Completions(args) => client(async { manual::completions(args, Cli::command()) }),
+        Command::HoldFiles { folder } => Ok(weir_mount::hold_files(&folder)?),
         Command::OnHost => client(launch::remote::agent::run()),
         Command::Man(args) => manual::man(args, Cli::command()),
     }

@@ -47,6 +47,11 @@ impl Call {
         self.process.get_or_init(|| self.fs.callers.process(self.tid))
     }
 
+    /// The same request, as if `process` had made it.
+    pub fn on_behalf_of(&self, process: &Arc<Process>) -> Self {
+        Self { fs: self.fs.clone(), process: process.clone().into(), ..*self }
+    }
+
     /// The caller's step, if `is_listed` holds for it.
     pub fn is_step(&self, is_listed: impl FnOnce(&str) -> bool) -> bool {
         self.process().task.step.as_deref().is_some_and(is_listed)

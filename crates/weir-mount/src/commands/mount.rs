@@ -44,6 +44,7 @@ impl Mount {
     pub fn start(node: Node, at: &Path, mountpoint: &Path, options: Options) -> io::Result<Mount> {
         let fs = Fs::new(node, mountpoint);
         fs.node.observe(fs.polled.clone());
+        fs.node.observe(fs.shelves.clone());
         let rings = Arc::default();
         let session = session::mount(fs.clone(), Arc::clone(&rings), at, &options)?;
         fs.runtime.spawn(stopping::keep_time(Arc::downgrade(&fs), rings));

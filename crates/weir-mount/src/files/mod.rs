@@ -5,6 +5,7 @@ pub mod kept_locks;
 pub mod locks;
 pub mod named;
 pub mod sharers;
+pub mod shelved;
 pub mod sizes;
 pub mod sources;
 pub mod told_sizes;

@@ -20,6 +20,10 @@ impl ToldSizes {
         told.insert((pid, id), bytes);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
+    }
+
     pub fn get(&self, pid: u32, id: GenId) -> Option<u64> {
         self.0.lock().get(&(pid, id)).copied()
     }

@@ -7,6 +7,7 @@ use fuser::{Errno, FileAttr, FileType, FopenFlags, Generation, INodeNo, ReplyEmp
 use crate::calls::call::Call;
 use crate::calls::give_error;
 use crate::calls::lookup::found::Found;
+use crate::calls::open::for_shelf;
 use crate::calls::open::opening::Opened;
 use crate::calls::stat::attributes::{Attributes, block_bytes};
 use crate::error::Result;
@@ -17,6 +18,8 @@ pub(crate) const NO_CACHING: &Duration = &Duration::ZERO;
 /// Except a committed generation's attributes. Each use of its path renews them, so this is only
 /// how long `fstat` may miss a `chmod` on another node.
 const COMMITTED_LIFE: &Duration = &Duration::from_millis(500);
+/// The same for a file on a shelf. The server ends it when the file has come off.
+const SHELF_LIFE: &Duration = &Duration::from_secs(600);
 
 /// A reply that can carry an errno.
 pub(crate) trait Refusable: Send + 'static {
@@ -114,7 +117,11 @@ pub(crate) fn entry(call: &Call, reply: ReplyEntry, found: Result<Found>) {
             && found.attributes.links == 1
             && !found.attributes.is_restored
             && call.fs.inodes.get(found.node_id).is_ok_and(|inode| inode.committed().is_some());
-        let life = if is_committed { COMMITTED_LIFE } else { NO_CACHING };
+        let life = match is_committed {
+            true if for_shelf::supply_of(call).is_some() => SHELF_LIFE,
+            true => COMMITTED_LIFE,
+            false => NO_CACHING,
+        };
         reply.entry_with_ttls(life, NO_CACHING, &attr, Generation(0));
     });
 }

@@ -24,7 +24,7 @@ use crate::calls::caller::stale;
 use crate::calls::lookup::{ahead, links, name};
 use crate::calls::names::{hard_links, listing, make, remove, rename};
 use crate::calls::open::gathered::Offer;
-use crate::calls::open::steps;
+use crate::calls::open::{for_shelf, steps};
 use crate::calls::read::bookkeeping::ReadRequest;
 use crate::calls::read::short;
 use crate::calls::stat::setattr::{self, Changes};
@@ -37,7 +37,7 @@ use crate::files::locks::Lock;
 use crate::fuse::dispatch::{Edge, serve};
 use crate::fuse::negotiation::negotiate;
 use crate::fuse::replies::{self, NO_CACHING, Refusable, file_type, open_flags};
-use crate::library::rings;
+use crate::library::{rings, shelf};
 use crate::waits::waiters::Patience;
 
 fn named(name: &OsStr) -> Name {
@@ -77,6 +77,9 @@ impl Filesystem for Edge {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = named(name);
         serve!(self, request, |call| {
+            if let Some(found) = for_shelf::look_up(&call, parent.0, &name) {
+                return replies::entry(&call, reply, found);
+            }
             let found = directory_locks::catch_up(&call).and_then(|()| name::lookup(&call, parent.0, name));
             let found = found.and_then(|found| ahead::look_ahead(&call, found)).await;
             if let Ok(found) = &found {
@@ -308,7 +311,7 @@ impl Filesystem for Edge {
 
     fn opendir(&self, request: &Request, ino: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
         serve!(self, request, |call| {
-            replies::answer(&call, reply, stale::noted(&call, ino.0, listing::opendir(&call, ino.0).await).await, |reply, handle| {
+            replies::answer(&call, reply, stale::noted(&call, ino.0, shelf::opendir(&call, ino.0).await).await, |reply, handle| {
                 directory_locks::note_open(&call, ino.0, handle, flags.0);
                 reply.opened(FileHandle(handle), FopenFlags::empty());
             });

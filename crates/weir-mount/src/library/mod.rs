@@ -7,3 +7,4 @@
 pub mod inlet;
 pub mod outlet;
 pub mod rings;
+pub mod shelf;

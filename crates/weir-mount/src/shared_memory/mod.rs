@@ -3,4 +3,5 @@
 
 pub mod board;
 pub mod flow;
+pub mod shelves;
 pub mod slot;

@@ -3,10 +3,15 @@
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-#[derive(Default)]
-pub(crate) struct Gate(TaskTracker);
+use crate::files::shelved::Shelf;
+
+pub(crate) struct Gate(TaskTracker, Shelf);
 
 impl Gate {
+    pub fn new(shelf: Shelf) -> Self {
+        Self(TaskTracker::new(), shelf)
+    }
+
     /// To be kept until the change is logged or refused. `None` once the gate is shut.
     pub fn pass(&self) -> Option<TaskTrackerToken> {
         Some(self.0.token()).filter(|_| !self.is_shut())
@@ -19,6 +24,7 @@ impl Gate {
     /// Returns once no change is under way.
     pub async fn shut(&self) {
         self.0.close();
+        self.1.lock().end();
         self.0.wait().await;
     }
 }

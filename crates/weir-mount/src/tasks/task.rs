@@ -121,6 +121,7 @@ impl TaskState {
     ) -> Arc<Self> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
         let (key, (gatherer, ledger)) = (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
+        let shelf = identity.sources.shelf.clone();
         Arc::new(Self {
             key,
             step,
@@ -129,7 +130,7 @@ impl TaskState {
             rank,
             identity,
             earlier: OnceLock::new(),
-            gate: Gate::default(),
+            gate: Gate::new(shelf.clone()),
             run: OnceLock::new(),
             reads: Reads::default(),
             last_input: Mutex::default(),
@@ -142,7 +143,7 @@ impl TaskState {
             turns_to_commit: Semaphore::new(ENDED_AT_ONCE),
             turns_to_fail: Semaphore::new(ENDED_AT_ONCE),
             remembers,
-            views: Views::new(remembers),
+            views: Views::new(remembers, shelf),
             ledger,
         })
     }

@@ -11,6 +11,8 @@ use parking_lot::{Mutex, MutexGuard};
 use weir_core::{DirId, Entry, Kind, Name};
 use weir_node::awaiting::Place;
 
+use crate::files::shelved::Shelf;
+
 const DIRECTORIES_REMEMBERED: usize = 1 << 16;
 
 #[derive(Default)]
@@ -19,6 +21,8 @@ pub(crate) struct Views {
     is_forgetful: bool,
     /// One of its programs takes answers from the board, and so does not always look.
     pub uses_board: AtomicBool,
+    /// What is on it comes from these views, and goes when they are forgotten.
+    pub shelf: Shelf,
     known: Mutex<Known>,
 }
 
@@ -39,8 +43,8 @@ struct Known {
 pub(crate) struct Round(u64);
 
 impl Views {
-    pub fn new(remembers: bool) -> Self {
-        Self { is_forgetful: !remembers, ..Self::default() }
+    pub fn new(remembers: bool, shelf: Shelf) -> Self {
+        Self { is_forgetful: !remembers, shelf, ..Self::default() }
     }
 
     /// If `dir` must be brought up to date, what to give [`Views::note_synced`] afterwards.
@@ -95,6 +99,7 @@ impl Views {
     /// Its next look at any directory is a first one again.
     pub fn forget(&self) {
         self.known.lock().forget();
+        self.shelf.lock().end();
     }
 
     /// Notes a look at `dir`. True if that may have shown one end of a rename, so that the next
@@ -112,6 +117,7 @@ impl Views {
             let own = known.synced.take(&dir);
             known.forget();
             known.synced.extend(own);
+            self.shelf.lock().end();
         }
         is_news
     }

@@ -27,6 +27,11 @@ pub fn set_mount(path: &'static [u8]) {
     MOUNT.store(path.as_ptr().cast_mut().cast(), Relaxed);
 }
 
+pub fn mount() -> Option<&'static CStr> {
+    // SAFETY: see `set_mount`.
+    unsafe { MOUNT.load(Relaxed).as_ref().map(|mount| CStr::from_ptr(mount)) }
+}
+
 /// # Safety
 /// As for the C library's function.
 #[cfg_attr(preloaded, unsafe(no_mangle))]
@@ -74,9 +79,7 @@ fn is_string(path: *const c_char) -> bool {
 fn announce(path: &CStr) -> Result<&'static CStr, c_int> {
     let device = super::device().ok_or(ENODATA)?;
     let is_ours = |path| kernel::identify(AT_FDCWD, path).is_some_and(|it| it.device() == device);
-    // SAFETY: see `set_mount`.
-    let mount = unsafe { MOUNT.load(Relaxed).as_ref().map(|mount| CStr::from_ptr(mount)) };
-    let (mount, path) = (mount.ok_or(ENODATA)?, path.to_bytes());
+    let (mount, path) = (mount().ok_or(ENODATA)?, path.to_bytes());
     let (start, rest) = match path.strip_prefix(mount.to_bytes()) {
         Some([b'/', rest @ ..]) => (mount, rest),
         _ if !path.starts_with(b"/") && is_ours(c"") => (c".", path),

@@ -40,7 +40,8 @@ pub struct Statx {
     pub size: u64,
     _between: [u64; 11],
     device: [u32; 2],
-    _after: [u64; 14],
+    pub mount_id: u64,
+    _after: [u64; 13],
 }
 
 impl Statx {
@@ -222,9 +223,14 @@ pub fn map_shared(address: Address, writable: bool) -> Option<*mut u8> {
     let access = if writable { READ_WRITE } else { READ };
     let base = (identify(fd as c_int, c"").filter(|found| is_it(*found)))
         .and_then(|_| map([0, address.bytes as usize, access, SHARED, fd, 0], DONT_FORK));
-    // SAFETY: the descriptor is this function's own.
-    let _ = unsafe { call(sys::CLOSE, [fd]) };
+    close(fd as c_int);
     base
+}
+
+/// For a descriptor that the program has not been given.
+pub fn close(fd: c_int) {
+    // SAFETY: the call takes no pointer.
+    let _ = unsafe { call(sys::CLOSE, [fd as usize]) };
 }
 
 fn map(arguments: [usize; 6], advice: usize) -> Option<*mut u8> {

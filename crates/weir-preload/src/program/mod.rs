@@ -11,12 +11,14 @@ mod edits;
 mod folders;
 mod guarded;
 mod kernel;
+mod opens;
 mod originals;
 mod padding;
 mod polls;
 mod sizes;
 mod slots;
 mod stdio;
+mod taking;
 mod transfer;
 
 use core::ffi::{CStr, c_int};
@@ -24,6 +26,7 @@ use core::ptr::null_mut;
 use core::sync::atomic::Ordering::Relaxed;
 use core::sync::atomic::{AtomicPtr, AtomicU8, AtomicU64};
 
+use self::folders::mount;
 use crate::{DEVICE_VARIABLE, sys};
 
 /// The mount's device, or 0 while the library is off.

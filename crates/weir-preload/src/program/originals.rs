@@ -120,6 +120,16 @@ originals! {
     ioctl = c"ioctl"(fd: c_int, request: usize, argument: usize) -> c_int;
     flock = c"flock"(fd: c_int, operation: c_int) -> c_int;
     mkdir = c"mkdir"(path: *const c_char, mode: u32) -> c_int;
+    open = c"open"(path: *const c_char, flags: c_int, mode: u32) -> c_int;
+    open64 = c"open64"(path: *const c_char, flags: c_int, mode: u32) -> c_int;
+    openat = c"openat"(fd: c_int, path: *const c_char, flags: c_int, mode: u32) -> c_int;
+    openat64 = c"openat64"(fd: c_int, path: *const c_char, flags: c_int, mode: u32) -> c_int;
+    open_checked = c"__open_2"(path: *const c_char, flags: c_int) -> c_int;
+    open64_checked = c"__open64_2"(path: *const c_char, flags: c_int) -> c_int;
+    fopen = c"fopen"(path: *const c_char, mode: *const c_char) -> isize;
+    fopen64 = c"fopen64"(path: *const c_char, mode: *const c_char) -> isize;
+    fdopen = c"fdopen"(fd: c_int, mode: *const c_char) -> isize;
+    fileno = c"fileno"(stream: isize) -> c_int;
     isatty = c"isatty"(fd: c_int) -> c_int;
     close = c"close"(fd: c_int) -> c_int;
     exit = c"exit"(status: c_int) -> c_int;
@@ -136,10 +146,11 @@ originals! {
 }
 
 /// The calls that a short cut keeps from the next library.
-static SHORTENED: [&Original; 16] = {
+static SHORTENED: [&Original; 24] = {
     macro_rules! of {
         ($($name:ident)*) => { [$(&original::$name::AT),*] };
     }
     of!(read pread pread64 readv read_checked write pwrite pwrite64 writev
-        stat stat64 lstat lstat64 fstatat fstatat64 statx)
+        stat stat64 lstat lstat64 fstatat fstatat64 statx
+        open open64 openat openat64 open_checked open64_checked fopen fopen64)
 };

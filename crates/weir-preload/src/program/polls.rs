@@ -100,6 +100,19 @@ fn below_mount(path: &[u8]) -> Option<&[u8]> {
     (digest(&[mount]) == [first, second]).then_some(rest)
 }
 
+/// The digest of a path within the mount, if it leads there, and whether it is relative.
+pub fn path_digest(dir_fd: c_int, path: &CStr) -> Option<([u64; 2], bool)> {
+    let (path, mut cwd) = (path.to_bytes(), [MaybeUninit::uninit(); MAX_CWD_BYTES]);
+    let (dir, rest) = match path.first()? {
+        b'/' => (None, below_mount(path)?),
+        _ if dir_fd != kernel::AT_FDCWD => return None,
+        _ => (Some(below_mount(kernel::cwd(&mut cwd)?)?), path.strip_prefix(b"./").unwrap_or(path)),
+    };
+    let slash: &[u8] = if dir.is_some_and(|dir| !dir.is_empty()) { b"/" } else { b"" };
+    let inside = digest(&[dir.unwrap_or_default(), slash, rest]);
+    Some((inside, dir.is_some()))
+}
+
 impl Question {
     /// # Safety
     /// The pointers must be valid for the call, which `ask_kernel` makes.
@@ -145,19 +158,9 @@ impl Question {
 
     /// The digests of the whole question and of the path within the mount, if it leads there.
     fn keys(&self, path: &CStr) -> Option<([u64; 2], [u64; 2])> {
-        let (path, mut cwd) = (path.to_bytes(), [MaybeUninit::uninit(); MAX_CWD_BYTES]);
-        let (dir, rest) = match path.first()? {
-            b'/' => (None, below_mount(path)?),
-            _ if self.dir_fd != kernel::AT_FDCWD => return None,
-            _ => (
-                Some(below_mount(kernel::cwd(&mut cwd)?)?),
-                path.strip_prefix(b"./").unwrap_or(path),
-            ),
-        };
-        let slash: &[u8] = if dir.is_some_and(|dir| !dir.is_empty()) { b"/" } else { b"" };
-        let inside = digest(&[dir.unwrap_or_default(), slash, rest]);
+        let (inside, is_relative) = path_digest(self.dir_fd, path)?;
         let [flags, mask] = self.options.map(u64::from);
-        let kind = (self.layout.words as u64) << 1 | u64::from(dir.is_some());
+        let kind = (self.layout.words as u64) << 1 | u64::from(is_relative);
         Some(([inside[0] ^ kind, inside[1] ^ (flags << 32 | mask)], inside))
     }
 }

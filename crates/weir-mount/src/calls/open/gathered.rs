@@ -42,6 +42,8 @@ impl<'a> Offer<'a> {
     pub fn begin(call: &'a Call, handle: u64) -> Option<Self> {
         let gatherer = call.process().task.gatherer.get().filter(|it| it.expects_any())?;
         let listing = call.fs.listings.get(handle).ok().filter(|_| *COPIERS > 0)?;
+        // The kernel would drop the attributes that it has for the files on a shelf.
+        (!call.fs.shelves.is_held(Some(listing.dir))).then_some(())?;
         let mut ahead = listing.ahead.lock();
         let offered = std::mem::take(&mut ahead.offered);
         ahead.known.extend(offered);

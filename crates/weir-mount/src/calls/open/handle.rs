@@ -215,6 +215,19 @@ impl Opening<'_> {
         }
         let counts = rule.is_some_and(|rule| rule.keep == Keep::UntilRead) && self.is_listed(rule);
         let coverage = counts.then(|| call.process().task.reads.open(id, size)).flatten();
+        let coverage = coverage.map_or_else(OnceLock::new, OnceLock::from);
+        Reader { coverage, ..self.unnoted_reader(reading, (shape, size), pace, rule) }
+    }
+
+    /// As [`Self::reader`], but the task is not taken to have opened the file.
+    pub fn unnoted_reader(
+        &self,
+        reading: weir_node::Reader,
+        (shape, size): (Shape, Option<u64>),
+        pace: Pace,
+        rule: Option<&FileRule>,
+    ) -> Reader {
+        let (call, id) = (self.call, reading.id());
         Reader {
             reading,
             shape,
@@ -223,7 +236,7 @@ impl Opening<'_> {
             sizes_asked: 0.into(),
             is_oversized: self.node.is_none_or(|node| node.role == Role::Private),
             misstated: None.into(),
-            coverage: coverage.map_or_else(OnceLock::new, OnceLock::from),
+            coverage: OnceLock::new(),
             broke: OnceLock::new(),
             is_direct: true,
             followed_at: None,

@@ -7,6 +7,7 @@
 //! 5. Give the kernel the bytes of a [`small`] file, unless it was [`gathered`] and has them already.
 
 pub mod find;
+pub mod for_shelf;
 pub mod gathered;
 pub mod handle;
 pub mod new_file;

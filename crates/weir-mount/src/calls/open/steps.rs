@@ -9,7 +9,7 @@ use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::caller::{attempts, guests, retry, sharing};
 use crate::calls::open::opening::{Opened, Opening};
-use crate::calls::open::{new_file, small};
+use crate::calls::open::{for_shelf, new_file, small};
 use crate::calls::write::current_entry::has_ended_here;
 use crate::calls::{older_handles, pages};
 use crate::error::{Error, Result, Why};
@@ -18,6 +18,12 @@ use crate::ids::inode::{Inode, OnStat, Placeholder};
 use crate::processes::second_walk::{SecondWalk, Want};
 
 pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Opened> {
+    if let Some(supply) = for_shelf::supply_of(call) {
+        return Box::pin(for_shelf::open(call, &supply, node_id)).await;
+    }
+    if access.may_write() && call.fs.shelves.is_held(None) {
+        Box::pin(for_shelf::make_way(call, node_id)).await;
+    }
     if access.may_write() && has_walked_in_vain(call, node_id) {
         let task = &call.process().task;
         let suits = |handles: &[Arc<Handle>]| match handles {

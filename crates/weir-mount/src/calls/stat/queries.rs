@@ -46,6 +46,11 @@ pub(crate) async fn getxattr(call: &Call, node_id: u64, name: &[u8]) -> Result<V
             let watch = polling::watch(call, node).await.ok_or(Error::plain(libc::ENODATA))?;
             return Ok(watch.to_bytes().into());
         }
+        Inode::Dir(_) if name == weir_preload::shelf::FIND.to_bytes() => {
+            let process = Some(call.process()).filter(|it| it.bar.is_none());
+            let address = process.and_then(|it| it.task.views.shelf.lock().address());
+            return address.map(|it| it.to_bytes()).ok_or(Error::plain(libc::ENODATA));
+        }
         Inode::File(node) if name == b"user.weir.cut_short" => {
             let id = node.generation().ok_or(Error::plain(libc::ESTALE))?;
             let (entry, _) = getattr::measure(call, &node.named, id).await?;

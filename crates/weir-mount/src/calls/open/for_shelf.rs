@@ -1,0 +1,89 @@
+//! The holder's LOOKUP and OPEN, which make a handle for a task's [shelf](weir_preload::shelf).
+//!
+//! They never wait for a writer, and leave no trace in the task: that comes if the file is taken.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use weir_core::Name;
+
+use crate::calls::access::Access;
+use crate::calls::call::Call;
+use crate::calls::lookup::found::{self, Found};
+use crate::calls::open::opening::{Opened, Opening};
+use crate::calls::open::{handle, small};
+use crate::error::{Error, Result};
+use crate::handles::handle::{Content, Pace, Reader};
+use crate::ids::inode::{Inode, Role};
+use crate::shared_memory::shelves::Supply;
+
+/// The supply that the caller is the holder of.
+pub(crate) fn supply_of(call: &Call) -> Option<Arc<Supply>> {
+    let pid = call.fs.shelves.is_held(None).then(|| call.process().pid).filter(|&pid| pid != 0)?;
+    call.fs.shelves.find(|it| it.holder.load(SeqCst) == pid)
+}
+
+/// `None` unless the caller is a holder, and this is its directory.
+pub(crate) fn look_up(call: &Call, parent: u64, name: &Name) -> Option<Result<Found>> {
+    let supply = supply_of(call)?;
+    let inode = call.fs.inodes.get(parent).ok()?;
+    matches!(&*inode, Inode::Dir(dir) if dir.id == supply.dir).then_some(())?;
+    Some(look_up_ordered(call, &supply, parent, name).ok_or(Error::plain(libc::ENOENT)))
+}
+
+fn look_up_ordered(call: &Call, supply: &Supply, parent: u64, name: &Name) -> Option<Found> {
+    let order = supply.state.lock().orders.get(name).cloned()?;
+    // An entry that is out of date must not reach the mount's record of the file.
+    call.fs.node.try_look(supply.dir, |view| view.get(name))?.filter(|now| *now == order.entry)?;
+    let call = call.on_behalf_of(&supply.lister);
+    let found = found::found(&call, order.file.place.clone(), &order.entry, parent);
+    order.file.node_id.store(found.node_id, SeqCst);
+    Some(found)
+}
+
+pub(crate) async fn open(call: &Call, supply: &Supply, node_id: u64) -> Result<Opened> {
+    let call = call.on_behalf_of(&supply.lister);
+    open_ordered(&call, supply, node_id).await.ok_or(Error::plain(libc::ENOENT))
+}
+
+async fn open_ordered(call: &Call, supply: &Supply, node_id: u64) -> Option<Opened> {
+    let Inode::File(node) = &*call.fs.inodes.get(node_id).ok()? else { return None };
+    let name = node.named.place().name;
+    let order = supply.state.lock().orders.get(&name).cloned()?;
+    let (file, access) = (&order.file, Access(libc::O_RDONLY));
+    (file.node_id.load(SeqCst) == node_id && node.role == Role::Committed(file.version))
+        .then_some(())?;
+    let store =
+        async || small::store(&call.fs, node_id, &order.reading, file.bytes).await.is_some();
+    node.filled.get_or_init(store).await;
+    // What the task has changed in a mapping would have to be written back first.
+    let openers = call.fs.sharing.openers_of(node.named.inode);
+    openers.is_none_or(|it| it.mappable_by(call.process().task.key).is_empty()).then_some(())?;
+    let opening = Opening {
+        call,
+        access,
+        node_id,
+        node: Some(node),
+        is_second_walk: false,
+        in_create: false,
+        fetched: None,
+    };
+    let (pipeline, shape) = (call.fs.node.pipeline(), order.entry.file()?.current.shape);
+    let rule = pipeline.file_rule(&file.place.path);
+    let reader =
+        opening.unnoted_reader(order.reading, (shape, Some(file.bytes)), Pace::FullCount, rule);
+    let content = Content::Reader(Arc::new(Reader { is_direct: false, ..reader }));
+    supply.state.lock().orders.get_mut(&name)?.has_handle = true;
+    let open = node.attach(&call.fs, node_id, &node.named, content);
+    let handle = handle::new_handle(call, open, None, access);
+    Some(Opened { handle, direct: false, keep_cache: true, flushes: false })
+}
+
+/// Before a file is opened for writing. Handles that nobody has asked for must not be in the writer's way.
+pub(crate) async fn make_way(call: &Call, node_id: u64) {
+    if let Ok(Inode::File(node)) = call.fs.inodes.get(node_id).as_deref() {
+        let dir = node.named.dir();
+        let holds = |it: &Supply| it.state.lock().held.values().any(|it| it.0 == node.named.inode);
+        call.fs.shelves.recall(|it| it.dir == dir && holds(it)).await;
+    }
+}

@@ -1,0 +1,257 @@
+//! Which files go on a shelf, and what follows when they come off it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep_until};
+use weir_core::{DirView, Entry, GenId, Name, State};
+use weir_node::awaiting::Place;
+use weir_node::{Gatherer, Loan};
+use weir_preload::board::digest;
+use weir_preload::shelf::Descriptor;
+use weir_rules::{Keep, Pipeline};
+
+use super::holder::Holder;
+use super::{IDLE_LIMIT, pause_after};
+use crate::calls::open::small::SMALL_BYTES;
+use crate::calls::stat::attributes::Attributes;
+use crate::files::shelved::Shelved;
+use crate::fs::Fs;
+use crate::growing::night_record::FileEvent;
+use crate::ids::inode::Inode;
+use crate::shared_memory::shelves::{MOST_FILES, Order, Supply};
+use crate::tasks::task::TaskState;
+
+/// Their answers fit in the socket, so the holder never waits for a server that waits for it.
+const MOST_ORDERS: usize = 32;
+/// A closed file's pages are dropped, which would take cores from a task in its run through the others.
+const CLOSE_AFTER: Duration = Duration::from_millis(400);
+/// A file's handle and records take about 2 KiB, and that is borrowed for this many at a time.
+const FILES_A_LOAN: usize = 256;
+const LOAN_BYTES: usize = 512 << 10;
+
+#[derive(Clone)]
+struct Candidate {
+    name: Name,
+    version: GenId,
+    /// This node has one of its copies, so it is not gathered.
+    is_here: bool,
+}
+
+impl Candidate {
+    fn of(fs: &Fs, dir: &Name, name: Name, entry: &Entry) -> Option<Self> {
+        let version = plain_version(entry, &dir.join(&name))?;
+        let is_here = entry.file()?.current.holders.contains(&fs.node.incarnation()?);
+        Some(Self { name, version, is_here })
+    }
+}
+
+pub(super) struct Stocking<'a> {
+    fs: &'a Fs,
+    supply: &'a Supply,
+    task: &'a TaskState,
+    pipeline: &'a Pipeline,
+    gatherer: &'a Gatherer,
+    holder: &'a Holder,
+    /// Committed, but not on this node or not expected yet.
+    absent: Vec<Candidate>,
+    ready: Vec<Candidate>,
+    /// The tags that are off the shelf, and since when.
+    spent: VecDeque<(Instant, u64)>,
+    loans: Vec<Loan>,
+    busy_at: Instant,
+}
+
+/// The version in `entry`, if opening it would neither wait, nor fail, nor mark the task.
+fn plain_version(entry: &Entry, path: &Name) -> Option<GenId> {
+    let (current, attributes) = (&entry.file()?.current, Attributes::of(entry));
+    let is_plain = matches!(current.state, State::Committed(sum) if sum.bytes <= SMALL_BYTES)
+        && !current.is_lost()
+        && !current.is_left_out
+        && current.restored_for.is_none()
+        && current.mark(path).is_none()
+        && attributes.links == 1
+        && entry.meta.mode & 0o400 != 0;
+    is_plain.then_some(current.id)
+}
+
+impl<'a> Stocking<'a> {
+    pub fn new(
+        fs: &'a Fs,
+        supply: &'a Supply,
+        pipeline: &'a Pipeline,
+        holder: &'a Holder,
+    ) -> Option<Self> {
+        let view = fs.node.try_look(supply.dir, |view| {
+            supply.state.lock().changed = Some(Default::default());
+            view.snapshot()
+        })?;
+        let candidate = |(name, entry)| Candidate::of(fs, &supply.path, name, &entry);
+        let absent = view.entries().take(MOST_FILES).filter_map(candidate).collect();
+        let (task, busy_at) = (&*supply.lister.task, Instant::now());
+        let (gatherer, (ready, spent, loans)) = (task.gatherer.get()?, Default::default());
+        Some(Self {
+            fs,
+            supply,
+            task,
+            pipeline,
+            gatherer,
+            holder,
+            absent,
+            ready,
+            spent,
+            loans,
+            busy_at,
+        })
+    }
+
+    /// Returns when the session is to end.
+    pub async fn run(mut self) -> Option<()> {
+        let (gatherer, mut due) = (self.gatherer, Instant::now());
+        let arrival = async |file: Candidate| {
+            (file.is_here || gatherer.arrived(file.version).await.is_some(), file)
+        };
+        let mut coming = FuturesUnordered::new();
+        while self.supply.is_on() {
+            tokio::select! {
+                answer = self.holder.answer() => self.deliver(answer?)?,
+                Some((arrived, file)) = coming.next() => match arrived {
+                    true => self.ready.push(file),
+                    false => self.absent.push(file),
+                },
+                () = self.supply.stirred.notified() => {
+                    let known = coming.len() + self.ready.len() + self.absent.len();
+                    let changed = self.changed().await?.into_iter();
+                    coming.extend(changed.take(MOST_FILES.saturating_sub(known)).map(&arrival));
+                }
+                () = sleep_until(due) => {
+                    self.tidy().await?;
+                    let expected = self.absent.extract_if(.., |file| file.is_here || gatherer.expects(file.version));
+                    coming.extend(expected.map(&arrival));
+                    due = Instant::now() + pause_after(self.busy_at.elapsed());
+                }
+            }
+            while self.supply.state.lock().orders.len() < MOST_ORDERS
+                && let Some(file) = self.ready.pop()
+            {
+                if let Some(tag) = self.order(&file) {
+                    self.holder.open(tag, &file.name).await?;
+                }
+            }
+        }
+        None
+    }
+
+    async fn changed(&mut self) -> Option<Vec<Candidate>> {
+        let Supply { dir, path, state, .. } = self.supply;
+        let names = std::mem::take(state.lock().changed.as_mut()?);
+        self.busy_at = Instant::now();
+        let get = |view: &DirView| Vec::from_iter(names.iter().map(|name| view.get(name)));
+        let entries = self.fs.node.look(*dir, get).await;
+        let found = names.into_iter().zip(entries);
+        Some(
+            found.filter_map(|(name, entry)| Candidate::of(self.fs, path, name, &entry?)).collect(),
+        )
+    }
+
+    /// Whether the task's handle on `path` would be on the readers' node id, and have no read counted.
+    fn is_plain_input(&self, path: &Name) -> bool {
+        let rule = self.pipeline.file_rule(path).zip(self.task.step.as_deref());
+        rule.is_some_and(|(rule, step)| rule.is_reader(step) && rule.keep != Keep::UntilRead)
+            && self.task.work.get().is_none_or(|work| !work.matches(path))
+            && self.task.told_sizes.is_empty()
+    }
+
+    fn order(&mut self, candidate: &Candidate) -> Option<u64> {
+        let Candidate { name, version, is_here } = candidate;
+        let (node, supply, version) = (&self.fs.node, self.supply, *version);
+        let place = Place { dir: supply.dir, name: name.clone(), path: supply.path.join(name) };
+        // The holder's requests are matched to orders by name.
+        if supply.state.lock().orders.contains_key(name) {
+            self.absent.push(candidate.clone());
+            return None;
+        }
+        let held = supply.state.lock().held.len();
+        (held < MOST_FILES && (*is_here || self.gatherer.expects(version))).then_some(())?;
+        (self.is_plain_input(&place.path) && node.marks().get(version).is_none()).then_some(())?;
+        if held >= self.loans.len() * FILES_A_LOAN {
+            self.loans.push(node.lend(LOAN_BYTES)?);
+        }
+        let until = self.pipeline.kept_until(&place.path).map(|it| it[..].into());
+        let key = digest(&[&place.path]);
+        let note = |view: &DirView| {
+            let entry =
+                view.get(name).filter(|it| plain_version(it, &place.path) == Some(version))?;
+            let bytes = Attributes::of(&entry).size;
+            let file = Arc::new(Shelved { place, version, bytes, until, node_id: 0.into() });
+            let tag = supply.shelf().lock().order(supply.session, key, file.clone())?;
+            Some((tag, file, entry))
+        };
+        let (tag, file, entry) = node.try_look(supply.dir, note)??;
+        self.task.views.came_by(&file.place, &entry, Vec::new);
+        let is_in_place = self.task.views.way_to(supply.dir).as_ref() == Some(&supply.path);
+        let reading = node.open(supply.dir, entry.generation(version)?).ok();
+        let Some(reading) = reading.filter(|it| is_in_place && it.cached_bytes() == file.bytes)
+        else {
+            supply.shelf().lock().withdraw(key);
+            self.absent.extend(is_in_place.then(|| candidate.clone()));
+            return None;
+        };
+        let mut state = supply.state.lock();
+        state.held.insert(tag, (entry.inode, file.clone()));
+        state.orders.insert(name.clone(), Order { file, entry, reading, has_handle: false });
+        Some(tag)
+    }
+
+    fn deliver(&mut self, (tag, fd): (u64, Option<u32>)) -> Option<()> {
+        let file = self.supply.state.lock().held.get(&tag)?.1.clone();
+        let order = self.supply.state.lock().orders.remove(&file.place.name);
+        let fd = fd.filter(|_| order.is_some_and(|it| it.has_handle));
+        let (pid, inode) = (self.holder.pid(), file.node_id.load(SeqCst));
+        let opened = fd.map(|fd| Descriptor { pid, fd, inode });
+        self.supply.shelf().lock().deliver(digest(&[&file.place.path]), tag, opened);
+        self.busy_at = Instant::now();
+        Some(())
+    }
+
+    async fn tidy(&mut self) -> Option<()> {
+        note_taken(self.fs, self.task, self.pipeline);
+        let (now, session) = (Instant::now(), self.supply.session);
+        let spent = Some(self.supply.shelf().lock()).filter(|it| it.is_in(session))?.spent();
+        if !spent.is_empty() {
+            self.busy_at = now;
+        }
+        self.spent.extend(spent.into_iter().map(|tag| (now, tag)));
+        while let Some((_, tag)) = self.spent.pop_front_if(|it| now - it.0 >= CLOSE_AFTER) {
+            let held = self.supply.state.lock().held.remove(&tag);
+            held.inspect(|(_, file)| expire_attributes(self.fs, file));
+            self.holder.close(tag).await?;
+        }
+        (now - self.busy_at < IDLE_LIMIT || self.supply.state.lock().listed.is_none()).then_some(())
+    }
+}
+
+/// What an OPEN does besides, for the files that the task has taken. No answer depends on how soon.
+pub(super) fn note_taken(fs: &Fs, task: &TaskState, pipeline: &Pipeline) {
+    for file in task.identity.sources.newly_taken() {
+        fs.events.tell(FileEvent::Opened { file: file.version, task: task.key });
+        task.gatherer.get().inspect(|it| it.opened(file.place.dir, file.version));
+        task.totals.bytes_read.fetch_add(file.bytes, Relaxed);
+        if pipeline.file_rule(&file.place.path).is_some_and(|it| it.keep != Keep::UntilDeleted) {
+            *task.last_input.lock() = Some(file.place.clone());
+        }
+        if let Ok(Inode::File(node)) = fs.inodes.get(file.node_id.load(SeqCst)).as_deref() {
+            node.opens.fetch_add(1, Relaxed);
+        }
+    }
+}
+
+/// The kernel keeps a file's attributes for as long as the holder has it.
+pub(super) fn expire_attributes(fs: &Fs, file: &Shelved) {
+    let id = fuser::INodeNo(file.node_id.load(SeqCst));
+    drop(fs.kernel.get().map(|kernel| kernel.inval_inode(id, -1, 0)));
+}

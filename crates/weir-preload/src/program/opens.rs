@@ -1,0 +1,84 @@
+//! The C library's functions that open a file. Each has that function's contract.
+
+#![allow(clippy::missing_safety_doc)]
+
+use core::ffi::{CStr, c_char, c_int};
+
+use super::kernel::{self, AT_FDCWD};
+use super::originals::original;
+use super::taking::{self, O_CLOEXEC};
+
+unsafe fn open_file(
+    dir_fd: c_int,
+    path: *const c_char,
+    flags: c_int,
+    ask_kernel: impl Fn(c_int) -> c_int,
+) -> c_int {
+    // SAFETY: passed on to the caller.
+    unsafe { taking::take(dir_fd, path, flags) }.unwrap_or_else(|| {
+        let fd = ask_kernel(flags);
+        taking::count(fd, flags);
+        fd
+    })
+}
+
+macro_rules! opens {
+    ($($name:ident $original:ident ($($fd:ident)?) ($($mode:ident)?);)*) => {$(
+        #[cfg_attr(preloaded, unsafe(no_mangle))]
+        pub unsafe extern "C" fn $name(
+            $($fd: c_int,)? path: *const c_char, flags: c_int, $($mode: u32)?
+        ) -> c_int {
+            let dir_fd = None $(.or(Some($fd)))? .unwrap_or(AT_FDCWD);
+            // SAFETY: passed on to the caller.
+            unsafe {
+                open_file(dir_fd, path, flags, |flags| original::$original($($fd,)? path, flags $(, $mode)?))
+            }
+        }
+    )*};
+}
+
+// The last two are what `_FORTIFY_SOURCE` makes of an `open`.
+opens! {
+    open open () (mode); open64 open64 () (mode); openat openat (fd) (mode); openat64 openat64 (fd) (mode);
+    __open_2 open_checked () (); __open64_2 open64_checked () ();
+}
+
+/// Gives a `FILE *`.
+unsafe fn open_stream(
+    path: *const c_char,
+    mode: *const c_char,
+    theirs: impl FnOnce() -> isize,
+) -> isize {
+    // SAFETY: passed on to the caller. A stream that is not null has just been made.
+    unsafe {
+        let flags = match CStr::from_ptr(mode).to_bytes() {
+            b"r" | b"rb" => 0,
+            b"re" | b"rbe" => O_CLOEXEC,
+            _ => return theirs(),
+        };
+        if let Some(fd) = taking::take(AT_FDCWD, path, flags) {
+            let stream = original::fdopen(fd, mode);
+            if stream == 0 {
+                kernel::close(fd);
+            }
+            return stream;
+        }
+        let stream = theirs();
+        if stream != 0 {
+            taking::count(original::fileno(stream), flags);
+        }
+        stream
+    }
+}
+
+macro_rules! streams {
+    ($($name:ident)*) => {$(
+        #[cfg_attr(preloaded, unsafe(no_mangle))]
+        pub unsafe extern "C" fn $name(path: *const c_char, mode: *const c_char) -> isize {
+            // SAFETY: passed on to the caller.
+            unsafe { open_stream(path, mode, || original::$name(path, mode)) }
+        }
+    )*};
+}
+
+streams!(fopen fopen64);
