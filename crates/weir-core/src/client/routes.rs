@@ -106,7 +106,10 @@ impl Routes {
         let Some(route) = self.routes.get_mut(&group) else { return };
         if route.leader.take_if(|leader| *leader == node).is_some() {
             self.doubt(group, out);
-        } else if let (Some(search), Some(hint)) = (&mut route.search, hint) {
+        } else if let (Some(search), Some(hint)) = (&mut route.search, hint)
+            // A leader that is only slow is asked often enough.
+            && route.leader != Some(hint)
+        {
             search.ask(group, hint, out);
         }
     }

@@ -1,7 +1,8 @@
 //! Sends the catalog's messages round a link that is cut, by way of a third node.
 //!
 //! A node that has been asked something, and says nothing, is pinged: first directly, and then
-//! through others too. If only those pings are answered, it is alive and the link is not. Both ends
+//! through others too. A busy node answers both kinds in turn. If it answers two of the second
+//! kind in a row, it is alive and the link is not. Both ends
 //! then send through the node that carried the answer, until a direct ping is answered again.
 
 use std::collections::BTreeMap;
@@ -35,6 +36,8 @@ struct Peer {
     pinged_at: Duration,
     /// When a direct ping was last answered.
     reached_at: Option<Duration>,
+    /// Whether it has answered through another node since it last spoke directly.
+    has_answered_round: bool,
     /// The node that its messages go through, and since when they have not gone directly.
     via: Option<(NodeId, Duration)>,
 }
@@ -92,6 +95,7 @@ impl Bypasses {
                     tracing::info!("the link to node {} works again", from.0);
                 }
             }
+            peer.has_answered_round &= is_push(&body);
             peer.silent_since.take_if(|_| peer.via.is_none() && !is_push(&body));
         }
         match body {
@@ -124,6 +128,11 @@ impl Bypasses {
         if peer.reached_at.is_none_or(|at| out.since(at) >= SILENT_FOR) {
             let is_proved = matches!(body, Body::Bypass(Bypass::Pong));
             if peer.via.is_none() {
+                if is_proved && !std::mem::replace(&mut peer.has_answered_round, true) {
+                    out.send(sender, Body::Bypass(Bypass::Ping));
+                    out.send(via, ping(sender));
+                    return None;
+                }
                 tracing::warn!("node {} can be reached only through node {}", sender.0, via.0);
             }
             let (way, _) = peer.via.get_or_insert((via, out.now));
