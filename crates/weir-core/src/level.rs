@@ -16,7 +16,7 @@ impl Level {
     pub const NONE: Self = Self(0);
     /// The first that a release speaks beside another.
     pub const FIRST: Self = Self(10);
-    /// A node's requests to one group share a message, as do their replies.
+    /// Requests share a message, as do replies. Only a lost one is sent again, and a task's end is pushed.
     pub const BATCHES: Self = Self(11);
 }
 

@@ -116,6 +116,8 @@ pub enum QueueQuery {
     Slot(Arc<str>, TaskId),
     /// Refused likewise while the match of this attempt is still being tried.
     Tried(Attempt),
+    /// Refused likewise while the task with this [`Attempt::number`] runs, in a queue or not.
+    Ended(u64),
 }
 
 /// What a worker is to do.

@@ -4,6 +4,7 @@
 //! its own, and each `select!` in it is `biased`: a seed must replay exactly.
 
 pub mod awaiting;
+pub mod endings;
 mod errands;
 mod fences;
 mod files;

@@ -41,5 +41,5 @@ pub use rank::rank;
 pub use save::Doubt;
 pub use views::{Changes, Observer};
 pub use weir_data_io::{Parked, ReadError, Reading, WriteError};
-pub use weir_fs::{Leftovers, Missing, Remover, TakenBack, Walked, awaiting};
+pub use weir_fs::{Leftovers, Missing, Remover, TakenBack, Walked, awaiting, endings};
 pub use weir_store::{Held, Loan, Usage};

@@ -23,12 +23,16 @@ use crate::{GenId, GroupId, Incarnation, Query, Request, RequestId, ShardId};
 /// A request that has waited this long is mentioned in the log.
 const LONG_WAIT: Duration = Duration::from_secs(10);
 
-/// A request is sent again after this long without an answer, or half its age if that is more.
+/// The leader is asked about a request after this long without an answer, or half its age if that is more.
 const RESEND_AFTER: Duration = Duration::from_millis(700);
 
 /// In a large cluster, a request waits this long at most for the answer to the last ones that went
 /// to its group, so that those of a node's many writers share a packet.
 const SHARE_FOR: Duration = Duration::from_millis(8);
+
+/// How many of its programs' changes a node has at the root group at once. The rest wait here, where
+/// they hold up no heartbeat.
+const MOST_ROOT_CHANGES: usize = 32;
 
 /// Who is waiting for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +78,8 @@ pub(crate) struct Client {
     unsent: BTreeMap<GroupId, Vec<RequestId>>,
     /// The last request sent to each group, and when.
     last_sent: BTreeMap<GroupId, (RequestId, Duration)>,
+    /// See [`MOST_ROOT_CHANGES`]. Some may have been answered.
+    root_changes: BTreeSet<RequestId>,
     next_id: u64,
     warned_at: Duration,
 }
@@ -86,6 +92,7 @@ impl Client {
             asking: BTreeSet::new(),
             unsent: BTreeMap::new(),
             last_sent: BTreeMap::new(),
+            root_changes: BTreeSet::new(),
             warned_at: Duration::ZERO,
             // So that an answer meant for this node's last process matches nothing.
             next_id: out.rng.u64(..1 << 62),
@@ -150,6 +157,12 @@ impl Client {
         }
     }
 
+    pub fn resend_some(&mut self, group: GroupId, mut ids: Vec<RequestId>) {
+        let Some(pending) = self.pending.get_mut(&group) else { return };
+        ids.retain(|id| pending.get_mut(id).is_some_and(|it| it.sent_at.take().is_some()));
+        self.unsent.entry(group).or_default().extend(ids);
+    }
+
     pub fn link_broke(&mut self, node: crate::NodeId) {
         for group in self.routes.link_broke(node) {
             self.resend(group);
@@ -158,6 +171,8 @@ impl Client {
 
     pub fn tick(&mut self, out: &mut Outbox) {
         for (&group, requests) in &mut self.pending {
+            let leader = self.routes.known(group).filter(|_| out.level >= crate::Level::BATCHES);
+            let mut overdue = Vec::new();
             for (&id, pending) in requests {
                 // By chance, so that two renames that are in each other's way do not meet again.
                 if pending.is_deferred && out.rng.bool() {
@@ -171,9 +186,18 @@ impl Client {
                 }
                 let limit = (age / 2).clamp(RESEND_AFTER, RESEND_AFTER * 4);
                 if pending.sent_at.take_if(|at| out.since(*at) >= limit).is_some() {
-                    self.routes.doubt(group, out);
-                    self.unsent.entry(group).or_default().push(id);
+                    // The leader keeps these waiting on purpose.
+                    if !matches!(pending.request, Request::Query(Query::Queue(_))) {
+                        self.routes.doubt(group, out);
+                    }
+                    pending.sent_at = leader.map(|_| out.now);
+                    overdue.push(id);
                 }
+            }
+            match leader {
+                _ if overdue.is_empty() => {}
+                Some(leader) => out.send(leader, Body::Leader(group, ToLeader::Awaits(overdue))),
+                None => self.unsent.entry(group).or_default().extend(overdue),
             }
         }
     }
@@ -189,9 +213,17 @@ impl Client {
             {
                 return true;
             }
+            self.root_changes.retain(|id| group != GroupId::Root || requests.contains_key(id));
             ids.retain(|&id| match requests.get_mut(&id) {
                 Some(pending) if sender.is_none() && pending.needs_incarnation() => true,
                 Some(pending) => {
+                    if let (Asker::Shell, Request::Root(_)) = (pending.asker, &pending.request) {
+                        if self.root_changes.len() < MOST_ROOT_CHANGES {
+                            self.root_changes.insert(id);
+                        } else if !self.root_changes.contains(&id) {
+                            return true;
+                        }
+                    }
                     pending.sent_at = Some(out.now);
                     self.last_sent.insert(group, (id, out.now));
                     pending.first_sent_at.get_or_insert(out.now);

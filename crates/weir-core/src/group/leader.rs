@@ -136,6 +136,12 @@ impl Leader {
                 }
                 self.admit(from, ask, out)
             }
+            (ToLeader::Awaits(mut ids), ..) => {
+                ids.retain(|&id| !self.in_progress.contains(&(from, id)));
+                if !ids.is_empty() {
+                    out.send(from, Body::Lacks(self.group, ids));
+                }
+            }
             (ToLeader::Full, ..) => self.full_until = out.now + FULL_FOR,
             (ToLeader::NearlyFull, Role::Shard(duties), _) => duties.is_short_of_room = true,
             (ToLeader::Watch { topic, have, avoid }, ..) if topic.group() == self.group => {
@@ -261,7 +267,7 @@ impl Leader {
         self.answer_reads(replica, machine, around);
         self.answer_syncs(machine, around.out);
         if let State::Root(root) = &machine.state {
-            for (node, id, answer) in self.polls.take_due(root, around.out) {
+            for (node, id, answer) in self.polls.take_due(root, machine.clock, around.out) {
                 self.reply(node, Reply { id, answer, version: 0, names: Vec::new() }, around.out);
             }
         }

@@ -8,18 +8,38 @@ use crate::{Answer, NodeId, QueueQuery, RequestId};
 
 /// A question is answered after this long even with no news, since its asker may have gone.
 const LONGEST_POLL: Duration = Duration::from_secs(3);
+/// Whoever waits for a task has other things to look at too.
+const LONGEST_FOR_A_TASK: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Polls(Vec<(NodeId, RequestId, QueueQuery, Duration)>);
+pub(super) struct Polls {
+    waiting: Vec<(NodeId, RequestId, QueueQuery, Duration)>,
+    /// So many of them had no news, at this version of the group and this time.
+    checked: (usize, u64, Duration),
+}
 
 impl Polls {
     pub fn add(&mut self, node: NodeId, id: RequestId, query: QueueQuery, out: &Outbox) {
-        self.0.push((node, id, query, out.now + LONGEST_POLL));
+        let is_for_a_task = matches!(query, QueueQuery::Ended(_));
+        let limit = if is_for_a_task { LONGEST_FOR_A_TASK } else { LONGEST_POLL };
+        self.waiting.push((node, id, query, out.now + limit));
     }
 
-    pub fn take_due(&mut self, root: &Root, out: &Outbox) -> Vec<(NodeId, RequestId, Answer)> {
-        let due =
-            self.0.extract_if(.., |(_, _, query, until)| out.now >= *until || root.has_news(query));
-        due.map(|(node, id, query, _)| (node, id, root.answer_queue(&query))).collect()
+    pub fn take_due(
+        &mut self,
+        root: &Root,
+        version: u64,
+        out: &Outbox,
+    ) -> Vec<(NodeId, RequestId, Answer)> {
+        let (count, last_version, at) = &mut self.checked;
+        if std::mem::replace(last_version, version) != version || out.every(crate::TICK, at) {
+            *count = 0;
+        }
+        let due = self
+            .waiting
+            .extract_if(*count.., |(_, _, query, until)| out.now >= *until || root.has_news(query));
+        let due = due.map(|(node, id, query, _)| (node, id, root.answer_queue(&query))).collect();
+        *count = self.waiting.len();
+        due
     }
 }

@@ -1,5 +1,6 @@
 //! What cores say to each other.
 
+pub(crate) mod batch;
 pub(crate) mod raft;
 mod update;
 
@@ -66,6 +67,10 @@ pub(crate) enum Body {
     Gateway(Gateway),
     /// Between a seat that was found on a disk and the nodes that may hold the others.
     Position(GroupId, Box<Position>),
+    Asks(Box<batch::Asks>),
+    Replies(Vec<Reply>),
+    /// Those of a [`ToLeader::Awaits`] that the leader is not working on.
+    Lacks(GroupId, Vec<RequestId>),
 }
 
 /// Between a node and a shard's leader, by way of that node's gateway.
@@ -165,6 +170,8 @@ pub(crate) enum ToLeader {
     NearlyFull,
     /// The sender would be rid of its copies of these. It says so again while that lasts.
     Offer(Vec<GenId>),
+    /// The sender has long had no answer to these. Sending them again would only add to an overload.
+    Awaits(Vec<RequestId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -144,6 +144,9 @@ impl Gateways {
                 None => self.ways_back.remove(&sender),
             };
         }
+        if matches!(&body, Body::Asks(asks) if asks.group != GroupId::Root) {
+            self.ways_back.remove(&sender);
+        }
         Some((sender, body))
     }
 

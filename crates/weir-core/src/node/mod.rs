@@ -495,6 +495,11 @@ impl Core {
             Body::NotLeader { group, hint } => {
                 self.client.routes.not_leader(group, from, hint, out)
             }
+            Body::Asks(asks) => asks.into_bodies().for_each(|body| self.on_message(from, body)),
+            Body::Replies(all) => {
+                all.into_iter().for_each(|reply| self.on_message(from, Body::Reply(reply.into())))
+            }
+            Body::Lacks(group, ids) => self.client.resend_some(group, ids),
             Body::Reply(reply) => {
                 if let Some(pending) = self.client.answered(reply.id) {
                     self.on_reply(pending, *reply);

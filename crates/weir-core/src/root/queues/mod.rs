@@ -341,6 +341,7 @@ impl Root {
                         || claim.worker.is_none_or(|it| !queue.workers.contains_key(&it))
                 })
             }),
+            QueueQuery::Ended(number) => self.steps.running_as(*number).is_none(),
             QueueQuery::Tried(attempt) => !self.is_trying(*attempt),
         }
     }

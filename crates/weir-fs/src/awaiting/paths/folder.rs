@@ -45,6 +45,7 @@ async fn look_until_whole(
     path: &Name,
     caller: Option<Attempt>,
 ) -> Result<()> {
+    let mut rests = crate::endings::Rests::default();
     while node.pipeline().dir_rule(path).is_none() {
         let began = node.now();
         let dir = match path.is_empty() {
@@ -58,7 +59,9 @@ async fn look_until_whole(
         if is_whole(node, dir, path, caller).await? {
             break;
         }
-        node.sleep(LOOK_EVERY.max(4 * (node.now() - began))).await;
+        let pause = LOOK_EVERY.max(4 * (node.now() - began));
+        let maker = node.look(dir, |view| view.info().last_maker()).await;
+        rests.take(node, maker.filter(|&maker| Some(maker) != caller), pause).await;
     }
     Ok(())
 }

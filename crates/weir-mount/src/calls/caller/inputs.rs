@@ -130,10 +130,10 @@ pub(crate) async fn check_in_place(call: &Call, place: &Place, id: GenId) -> Res
 
 /// Waits until a task has ended. An error if it failed and has not been run again.
 pub(crate) async fn await_end(node: &Node, task: Attempt) -> std::result::Result<(), Refusal> {
-    let mut pause = FIRST_PAUSE;
+    let (mut pause, mut rests) = (FIRST_PAUSE, weir_node::endings::Rests::default());
     loop {
         match node.call(Request::Query(Query::Attempt(task.number))).await {
-            Err(Refusal::Busy { .. }) => tokio::time::sleep(pause).await,
+            Err(Refusal::Busy { .. }) => rests.take(node, Some(task), pause).await,
             answer => return answer.map(drop),
         }
         pause = LONGEST_PAUSE.min(2 * pause);
