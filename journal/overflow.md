@@ -40,6 +40,7 @@ The night above, once each, on a machine that was busy with other work. Two more
 | | Chunks written | Longest write | Files short of a copy after each of the three deaths |
 |---|---|---|---|
 | Before | 173 of 480 | For ever | 1, 7, 23 |
+| With borrowing | 180 | For ever | 3, 0, 0; the last two within 1.9 s. The first was read just as the stalled tasks were killed |
 | With an overflow | 480 | 51 ms | 0, 0, 0; the last two within 1.3 s |
 
 The overflow then held 363 files, with 1.8 GB. No server had more than 89 MiB resident. It was a local disk: NFS and Lustre have not been tried.
