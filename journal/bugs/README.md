@@ -470,6 +470,9 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [retrys-new-folder-has-the-failed-attempts-links](retrys-new-folder-has-the-failed-attempts-links.md) | A retry's new folder has the failed attempt's links |  |
 | [rewritten-name-leaves-saved-product](rewritten-name-leaves-saved-product.md) | A name that was deleted from a product and written again was missing from its copy |  |
 | [rmdir-succeeds-for-a-folder-that-was-renamed](rmdir-succeeds-for-a-folder-that-was-renamed.md) | Two nodes both removed one folder, or one removed what another had renamed |  |
+| [one-node-removes-a-folder-twice](one-node-removes-a-folder-twice.md) | Two callers on one node both removed a folder |  |
+| [rename-moves-a-folder-that-it-has-not-locked](rename-moves-a-folder-that-it-has-not-locked.md) | A rename met a folder that it had not locked |  |
+| [removed-folder-counts-as-whole](removed-folder-counts-as-whole.md) | A folder that had just been removed counted as whole |  |
 | [run-gives-0-while-a-rename-holds-its-file](run-gives-0-while-a-rename-holds-its-file.md) | `weir run` gave 0 while another task's call held its file |  |
 | [salvage-calls-a-cut-short-file-whole](salvage-calls-a-cut-short-file-whole.md) | `weir salvage` called an accepted file whole |  |
 | [saved-copy-is-taken-for-another-with-its-own-crc](saved-copy-is-taken-for-another-with-its-own-crc.md) | One saved copy was taken for another |  |

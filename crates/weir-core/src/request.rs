@@ -343,6 +343,17 @@ pub struct Rename {
     pub replaces_dir: Option<DirId>,
     /// A growing file's shape under its new rule.
     pub shape: Option<Shape>,
+    /// If the old name stands for something else, it is refused with [`Refusal::Changed`].
+    #[serde(default, deserialize_with = "crate::added")]
+    pub source: Option<RenameSource>,
+}
+
+/// What a renamer has prepared for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RenameSource {
+    NoDir,
+    /// It keeps others from moving or removing this one.
+    Pinned(DirId),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use weir_core::{Answer, Core, DirId, Incarnation, Name, Request, ShardId};
 use crate::Host;
 use crate::errands::may_bring_debt;
 use crate::locks::LockRequests;
+use crate::names::PinQueues;
 use crate::removals::Removers;
 use crate::replacing::Replacing;
 
@@ -25,6 +26,7 @@ pub(crate) struct Shared<H> {
     pub replacing: Replacing,
     pub removers: Removers,
     pub lock_requests: LockRequests,
+    pub pin_queues: PinQueues,
     /// The renames of directories that this node is finishing for others.
     pub adopted_moves: Mutex<FxHashSet<(DirId, Name)>>,
     /// The shards whose trails it is mending.
@@ -39,6 +41,7 @@ impl<H: Host> Fs<H> {
             replacing: Replacing::default(),
             removers: Removers::default(),
             lock_requests: LockRequests::default(),
+            pin_queues: PinQueues::default(),
             adopted_moves: Mutex::default(),
             mending: Mutex::default(),
         }))

@@ -4,21 +4,26 @@
 //! rename that a dying node leaves half done is finished by the shard's leader, and anything else by
 //! whoever next uses the directory.
 
+mod pins;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_core::{
-    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, Replacement, Request,
-    ShardId, ShardOp, State, Topic, digest, finish_move,
+    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, RenameSource, Replacement,
+    Request, ShardId, ShardOp, State, Topic, digest, finish_move,
 };
 use weir_rules::DirCommit;
 
-use crate::{Fs, Host, NodeLock};
+use self::pins::Pin;
+pub(crate) use self::pins::PinQueues;
+use crate::{Fs, Host};
 
 /// Held while a directory changes its parent. Two nodes that each moved one below the other's would
 /// cut both off from the top, and no one shard need see that. No file has this inode.
 const MOVING_DIRECTORIES: LockSpan =
     LockSpan { inode: 0, is_flock: true, first: 0, last: 0, is_shared: false };
+const RENAME_REST: Duration = Duration::from_millis(20);
 const ASK_DISKS_EVERY: Duration = Duration::from_millis(500);
 
 impl<H: Host> Fs<H> {
@@ -65,12 +70,12 @@ impl<H: Host> Fs<H> {
         .await
     }
 
-    /// The directories under these names. While the locks live, no other node removes, moves or replaces
+    /// The directories under these names. While the locks live, nobody else removes, moves or replaces
     /// them. One log cannot see to that, since a directory and its name may be in two.
     pub(crate) async fn pin_dirs<const N: usize>(
         &self,
         places: [(DirId, &Name); N],
-    ) -> ([Result<DirId, Refusal>; N], Vec<NodeLock<H>>) {
+    ) -> ([Result<DirId, Refusal>; N], Vec<Pin<H>>) {
         let look = async || {
             let mut found = [const { Err(Refusal::NotFound) }; N];
             for (slot, (dir, name)) in found.iter_mut().zip(places) {
@@ -81,7 +86,7 @@ impl<H: Host> Fs<H> {
         loop {
             let (found, mut pins) = (look().await, Vec::new());
             for dir in BTreeSet::from_iter(found.iter().flatten()) {
-                pins.extend(self.lock(pin_of(*dir), Duration::MAX).await);
+                pins.push(self.pin(pin_of(*dir)).await);
             }
             for dir in BTreeSet::from(places.map(|(dir, _)| dir)) {
                 self.sync(Topic::Dir(dir)).await;
@@ -145,23 +150,41 @@ impl<H: Host> Fs<H> {
         }
     }
 
-    /// Renames anything. `replaces_dir` is filled in here.
-    pub async fn rename(&self, mut rename: Rename) -> Result<Entry, Refusal> {
+    /// Renames anything. `replaces_dir` and `source` are filled in here.
+    pub async fn rename(&self, rename: Rename) -> Result<Entry, Refusal> {
         let node = self.clone();
         self.to_the_end(async move {
-            let is_dir = node.subdir(rename.from_dir, &rename.from).await.is_ok();
-            let turn = if is_dir { node.prepare_move(&mut rename).await? } else { Vec::new() };
-            node.outlast_target(&rename).await?;
             let (dir, name) = (rename.to_dir, rename.to.clone());
-            let entry = entry_of(node.log_rename(rename).await?)?;
-            node.0.replacing.note(&entry);
-            drop(turn);
+            let mut rested = Duration::ZERO;
+            let entry = loop {
+                match node.try_rename(rename.clone()).await {
+                    // By then another's rename has been finished, even if its node was lost.
+                    Err(Refusal::Changed) if rested < 2 * node.node_timeout() => {}
+                    renamed => break renamed?,
+                }
+                node.sleep(RENAME_REST).await;
+                rested += RENAME_REST;
+                node.sync(Topic::Dir(rename.from_dir)).await;
+            };
             if let Kind::Dir(_) = entry.kind {
                 node.set_paths(dir, name).await?;
             }
             Ok(entry)
         })
         .await
+    }
+
+    /// [`Refusal::Changed`] means that another change of directories has come between its steps.
+    async fn try_rename(&self, mut rename: Rename) -> Result<Entry, Refusal> {
+        (rename.replaces_dir, rename.source) = (None, Some(RenameSource::NoDir));
+        let is_dir = self.subdir(rename.from_dir, &rename.from).await.is_ok();
+        let _pins = if is_dir { self.prepare_move(&mut rename).await? } else { Vec::new() };
+        self.outlast_target(&rename).await?;
+        let has_seen_target = rename.replaces_dir.is_some();
+        match self.log_rename(rename).await {
+            Err(Refusal::NotEmpty) if !has_seen_target => Err(Refusal::Changed),
+            answer => entry_of(answer?).inspect(|entry| self.0.replacing.note(entry)),
+        }
     }
 
     async fn log_rename(&self, rename: Rename) -> Result<Outcome, Refusal> {
@@ -189,15 +212,16 @@ impl<H: Host> Fs<H> {
     }
 
     /// Readies the rename of a directory, which is to be logged while the locks live.
-    async fn prepare_move(&self, rename: &mut Rename) -> Result<Vec<NodeLock<H>>, Refusal> {
+    async fn prepare_move(&self, rename: &mut Rename) -> Result<Vec<Pin<H>>, Refusal> {
         let mut turn = None;
         if ![rename.from_dir, DirId::ROOT].contains(&rename.to_dir) {
-            turn = self.lock(MOVING_DIRECTORIES, Duration::MAX).await;
+            turn = Some(self.pin(MOVING_DIRECTORIES).await);
         }
         let ends = [(rename.from_dir, &rename.from), (rename.to_dir, &rename.to)];
         let ([moved, replaced], mut locks) = self.pin_dirs(ends).await;
         // The log says what has become of it.
         let Ok(moved) = moved else { return Ok(locks) };
+        rename.source = Some(RenameSource::Pinned(moved));
         if let Some(turn) = turn {
             self.check_outside(rename.to_dir, moved).await?;
             locks.push(turn);

@@ -106,7 +106,16 @@ async fn directories_are_made_moved_and_removed() {
     let rename = |to_dir, to: &str| {
         let (from, to) = ("a".into(), to.into());
         let (no_replace, replaces_dir, shape) = (false, None, None);
-        node.rename(Rename { from_dir: root, from, to_dir, to, no_replace, replaces_dir, shape })
+        node.rename(Rename {
+            from_dir: root,
+            from,
+            to_dir,
+            to,
+            no_replace,
+            replaces_dir,
+            shape,
+            source: None,
+        })
     };
     rename(inner, "loop").await.unwrap_err();
     rename(root, "empty").await.unwrap();
@@ -164,7 +173,16 @@ async fn a_save_that_fails_is_reported_and_tried_again() {
 
 fn renaming(from_dir: DirId, from: &str, to_dir: DirId, to: &str) -> Rename {
     let (from, to) = (from.into(), to.into());
-    Rename { from_dir, from, to_dir, to, no_replace: false, replaces_dir: None, shape: None }
+    Rename {
+        from_dir,
+        from,
+        to_dir,
+        to,
+        no_replace: false,
+        replaces_dir: None,
+        source: None,
+        shape: None,
+    }
 }
 
 /// Nobody looks at the directory after its renamer has died.

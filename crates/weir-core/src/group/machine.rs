@@ -335,6 +335,7 @@ mod tests {
             to: "b".into(),
             no_replace: false,
             replaces_dir: None,
+            source: None,
             shape: None,
         });
         for (id, op) in (0..).zip([ShardOp::Lock { id: 1, span }, link, rename]) {

@@ -9,7 +9,7 @@ use crate::change::Change;
 use crate::output::Output;
 use crate::{
     Answer, Author, Create, DirId, DirInfo, Entry, File, GenId, Generation, Incarnation, Kind,
-    Meta, MetaChange, Name, Outcome, Over, Refusal, Rename, ShardOp, State, Topic,
+    Meta, MetaChange, Name, Outcome, Over, Refusal, Rename, RenameSource, ShardOp, State, Topic,
 };
 
 /// The longest name that Linux allows.
@@ -301,11 +301,18 @@ impl Shard {
         rename: Rename,
         output: &mut Output,
     ) -> Answer {
-        let Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape } = rename;
+        let Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source } = rename;
         if from_dir.shard() != to_dir.shard() {
             return Err(Refusal::CrossShard);
         }
         let mut entry = self.entry(from_dir, &from)?;
+        let found = match entry.kind {
+            Kind::Dir(dir) => RenameSource::Pinned(dir),
+            _ => RenameSource::NoDir,
+        };
+        if source.is_some_and(|source| source != found) {
+            return Err(Refusal::Changed);
+        }
         if (from_dir, &from) == (to_dir, &to) {
             return if no_replace { Err(Refusal::Exists) } else { Ok(Outcome::Entry(entry)) };
         }
@@ -560,6 +567,7 @@ mod tests {
             to: "moved".into(),
             no_replace: false,
             replaces_dir: None,
+            source: None,
             shape: None,
         });
         (shard, [folder, link(SET), rename])

@@ -349,6 +349,7 @@ mod tests {
             to: "b".into(),
             no_replace: false,
             replaces_dir: None,
+            source: None,
             shape: None,
         };
         let Ok(Outcome::Leaving(transfer)) = apply(&mut source, 3, ShardOp::Rename(rename)) else {

@@ -200,7 +200,8 @@ impl Server {
 
     async fn rename(&self, from_dir: DirId, from: Name, to_dir: DirId, to: Name) -> Answer {
         let (no_replace, replaces_dir, shape) = (false, None, None);
-        let rename = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape };
+        let rename =
+            Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source: None };
         self.alter(to_dir.shard(), ShardOp::Rename(rename)).await
     }
 

@@ -368,7 +368,8 @@ async fn start_with(night: &Night, log: Vec<Vec<u8>>) {
 async fn rename(night: &Night, (from_dir, from): (DirId, &str), (to_dir, to): (DirId, &str)) {
     let (from, to) = (from.into(), to.into());
     let (no_replace, replaces_dir, shape) = (false, None, None);
-    let rename = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape };
+    let rename =
+        Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source: None };
     night.operator().alter(from_dir.shard(), ShardOp::Rename(rename)).await.unwrap();
     night.sim.sleep(ms(500)).await;
 }

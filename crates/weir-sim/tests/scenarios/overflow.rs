@@ -146,7 +146,8 @@ async fn live(server: Server, nth: usize, dirs: Vec<DirId>, needed: Needed) {
         let (from_dir, from) = (dir, name);
         (dir, name) = (to_dir, to.clone());
         let (no_replace, replaces_dir, shape) = Default::default();
-        let rename = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape };
+        let rename =
+            Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source: None };
         drop(server.alter(from_dir.shard(), ShardOp::Rename(rename)).await);
     }
     if nth.is_multiple_of(5) {

@@ -95,6 +95,8 @@ pub(super) async fn is_whole(
             let problem = format!("the task that made it has failed: {cause}; {advice}");
             Err(Why::Unfinished(problem).at(path))
         }
+        // One that has been removed looks empty, and has no maker.
+        None if !node.look(dir, |view| view.info().exists).await => Ok(false),
         None => is_over,
     }
 }

@@ -110,6 +110,7 @@ async fn move_entry(
         to: to.name.clone(),
         no_replace,
         replaces_dir: None,
+        source: None,
         shape: growing.map(|_| terms.shape),
     };
     below.may_have_moved = true;
