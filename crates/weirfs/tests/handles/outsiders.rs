@@ -140,6 +140,32 @@ fn a_task_that_ignores_another_mounts_refusal_commits_nothing_more() {
 }
 
 #[test]
+fn another_mount_tells_a_task_neither_half_a_size_nor_that_a_late_input_is_missing() {
+    let rules = r#"files = [{ path = "raw/*/*", writer = "i", readers = ["w"] }]
+        directories = [{ path = "cal/*", readers = ["w"], commit = { files = 1 } }]"#;
+    let cluster = Cluster::start(env!("CARGO_BIN_EXE_weir"), rules);
+    let line = "mkdir -p raw/1 cal; ln -s $WEIR_MOUNT far; echo a > raw/1/a; echo ready; read -r";
+    let mut writer = cluster.task(1, "i", line);
+    writer.wait_for_output("ready");
+    let looks = [
+        "stat -c %s far/raw/1/a",
+        "test -e far/raw/1/b",
+        "cat far/raw/1/b",
+        "cat far/raw/2/a",
+        "ls far/cal/1",
+    ];
+    for look in looks {
+        let ended = cluster.task(0, "w", &format!("{look} || true")).wait();
+        assert_eq!(ended.status.code(), Some(125), "{look}");
+        assert!(ended.stdout.is_empty() && ended.stderr.contains("use $WEIR_MOUNT"), "{look}");
+    }
+    // So a task may still be started from a folder there.
+    cluster.task(0, "w", "cd far/raw/1; bash -c 'test ! -e ../../no-input'").succeeds();
+    writer.send_line("");
+    writer.succeeds();
+}
+
+#[test]
 fn a_task_is_not_started_with_what_a_shell_has_opened_in_another_mount() {
     let cluster = start();
     let run = |node| format!("$WEIR run --node {} --step w --", cluster.name(node));

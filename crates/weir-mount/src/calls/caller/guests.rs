@@ -1,7 +1,8 @@
 //! A task that uses the mount of another node of its host is a *guest* there.
 //!
 //! Only its own node can fail it for a lost file, fence it, or mark its outputs. So a guest opens,
-//! lists and changes nothing, and its own node is told before it gets the error.
+//! lists and changes nothing, and its own node is told before it gets the error. Only its own node would
+//! have it wait for an input, so it is told nothing of a file either.
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
@@ -15,12 +16,28 @@ use crate::error::{Error, Result, Why};
 /// One server asks another's mount for this attribute, with a `weir run`'s process id after it.
 pub(crate) const HAS_STRAYED: &[u8] = b"user.weir.has_strayed.";
 
-/// Comes before the caller opens, lists or changes what is at `path`.
-pub(crate) async fn refuse(call: &Call, path: &Name) -> Result<()> {
+/// The process id of the caller's `weir run`, if the caller is a guest.
+fn run_of(call: &Call) -> Option<u32> {
     let process = call.process();
-    let Some(run) = process.task.guest.get().copied().filter(|&run| run != process.pid) else {
-        return Ok(());
+    process.task.guest.get().copied().filter(|&run| run != process.pid)
+}
+
+/// Comes before the caller is told that `path` is missing. Its own mount might have had it wait.
+pub(crate) async fn refuse_missing(call: &Call, path: &Name) -> Result<()> {
+    let is_awaited = || {
+        let pipeline = call.fs.node.pipeline();
+        pipeline.file_rule(path).is_some_and(|rule| !rule.readers.is_empty())
+            || pipeline.step_names().iter().any(|it| !pipeline.awaited_below(it, path).is_empty())
     };
+    if run_of(call).is_some() && is_awaited() {
+        refuse(call, path).await?;
+    }
+    Ok(())
+}
+
+/// Comes before the caller opens, lists or changes what is at `path`, or looks at a file there.
+pub(crate) async fn refuse(call: &Call, path: &Name) -> Result<()> {
+    let Some(run) = run_of(call) else { return Ok(()) };
     if let Some(own) = call.fs.node.cluster().nodes.iter().find(|it| runs_on(run, &it.mount)) {
         let (mount, name) = (own.mount.clone(), [HAS_STRAYED, run.to_string().as_bytes()].concat());
         let tell = move || rustix::fs::getxattr(mount, OsStr::from_bytes(&name), &mut [0u8; 0]);

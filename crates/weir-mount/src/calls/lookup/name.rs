@@ -4,7 +4,7 @@ use weir_core::Name;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{inputs, places, short};
+use crate::calls::caller::{guests, inputs, places, short};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::placeholder;
 use crate::calls::stat::attributes::Attributes;
@@ -44,6 +44,9 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         }
         Ok(dir) => match places::place_below(call, &parent, dir, name).await? {
             (place, Some(entry)) => {
+                if entry.file().is_some() {
+                    guests::refuse(call, &place.path).await?;
+                }
                 short::check_found(call, &place, Some(&entry)).await?;
                 if call.is_step(|_| true) {
                     inputs::note_way(call, &place, &entry);
@@ -58,6 +61,7 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         },
         Err(missing) => missing.join(&name),
     };
+    guests::refuse_missing(call, &path).await?;
     let mut is_second_walk = false;
     let task = &call.process().task;
     // A shell whose glob has failed passes the pattern on as a name, which is not worth a wait.
