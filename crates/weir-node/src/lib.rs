@@ -37,7 +37,7 @@ pub use host::{NodeLock, Removal, RestingWriter, Writer};
 pub use linger::Linger;
 pub use log::discard_bookmarks;
 pub use node::Node;
-pub use rank::rank;
+pub use rank::{may_feed, rank};
 pub use save::Doubt;
 pub use views::{Changes, Observer};
 pub use weir_data_io::{Parked, ReadError, Reading, WriteError};

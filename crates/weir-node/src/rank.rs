@@ -28,6 +28,17 @@ fn feeds(pipeline: &Pipeline) -> BTreeSet<(&str, &str)> {
         .collect()
 }
 
+/// Whether the rules let what `step` writes reach `later`, through any number of other steps.
+pub fn may_feed(pipeline: &Pipeline, step: &str, later: &str) -> bool {
+    let (feeds, mut reached, mut next) = (feeds(pipeline), BTreeSet::new(), vec![step, ANYONE]);
+    while let Some(writer) = next.pop() {
+        next.extend(
+            feeds.iter().filter(|it| it.0 == writer && reached.insert(it.1)).map(|it| it.1),
+        );
+    }
+    reached.contains(later) && rank(pipeline, step) < rank(pipeline, later)
+}
+
 /// How many ranks the oldest unfired directory has, below its reader's: one for its files, and one
 /// for each of the steps before, whose files they are made from.
 fn ranks_for_oldest(writer: u8) -> u8 {

@@ -76,9 +76,9 @@ impl Overview {
         if report.state.has_ended() {
             return Some(format!("step {} has ended", text::safe(writer)));
         }
-        let rank = |step| weir_node::rank(&self.rules.pipeline, step);
         let is_cause = |step, report: &StepReport| {
-            report.state == StepState::Troubled && (step == writer || rank(step) < rank(writer))
+            report.state == StepState::Troubled
+                && (step == writer || weir_node::may_feed(&self.rules.pipeline, step, writer))
         };
         let (step, _) = steps.iter().find(|(step, report)| is_cause(&***step, report))?;
         (info.tally.growing == 0).then(|| {
@@ -87,9 +87,10 @@ impl Overview {
     }
 }
 
-/// Whether workers are retrying all that has failed in this step.
+/// Whether all that has failed in this step is being run again, by workers or by a scheduler.
 fn is_mending(report: &StepReport) -> bool {
-    report.workers > Some(0) && report.state == StepState::Open
+    let has_retries = report.running > 0 && report.failed == 0;
+    report.state == StepState::Open && (report.workers > Some(0) || has_retries)
 }
 
 impl Scan<'_> {

@@ -108,3 +108,39 @@ fn a_step_whose_last_worker_has_gone_is_a_problem_until_another_comes() {
     let _next = work();
     wait_until("its end", || night(&cluster).1.is_empty());
 }
+
+#[test]
+fn only_a_step_that_feeds_a_scan_can_hold_it_up() {
+    let feeds = r#"files = [{ path = "sky", writer = "dish", readers = ["ingest", "plot"] },
+        { path = "raw", writer = "ingest", readers = ["cal"] },"#;
+    let cluster = Cluster::start(WEIR, &RULES.replacen("files = [", feeds, 1));
+    write(&cluster, "1", "a");
+    for step in ["plot", "by-hand", "image"] {
+        cluster.task(1, step, "exit 1").fails();
+        assert_eq!(night(&cluster).1, "");
+    }
+    cluster.task(1, "dish", "exit 1").fails();
+    assert_says(&night(&cluster).1, &["step dish has a failed task"]);
+}
+
+#[test]
+fn a_scan_is_not_stuck_while_all_that_has_failed_is_being_run_again() {
+    let cluster = Cluster::start(WEIR, RULES);
+    write(&cluster, "1", "a");
+    let started = |line| {
+        let mut task = cluster.task(1, "cal", line);
+        task.wait_for_output("begun");
+        task
+    };
+    let fail = |mut task: weir_testkit::Running| {
+        task.send_line("");
+        task.fails();
+        assert_says(&night(&cluster).1, &["no worker will write the failed ones"]);
+    };
+    let _other = started("echo begun; read -r");
+    let line = "echo begun; read -r; echo > cal/1/b; exit 1";
+    fail(started(line));
+    let retry = started(line);
+    assert_eq!(night(&cluster).1, "");
+    fail(retry);
+}
