@@ -528,6 +528,8 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [write-through-another-mount-is-lost-with-status-0](write-through-another-mount-is-lost-with-status-0.md) | `weir run` gave 0 though a file that it wrote through another node's mount had failed |  |
 | [error-on-another-mount-fails-no-output](error-on-another-mount-fails-no-output.md) **(open)** | An error that a task gets on another node's mount fails none of its outputs |  |
 | [late-helper-of-a-task-loses-its-output](late-helper-of-a-task-loses-its-output.md) | A helper that opened its output after the command had exited lost it, and the task succeeded |  |
-| [mark-misses-a-member-on-another-mount](mark-misses-a-member-on-another-mount.md) **(open)** | A short directory's file marks nothing if it is opened through another node's mount |  |
-| [mark-misses-an-output-on-another-mount](mark-misses-an-output-on-another-mount.md) **(open)** | An output that a shell has opened in another node's mount gets no mark |  |
-| [wait-through-a-link-takes-a-restored-version](wait-through-a-link-takes-a-restored-version.md) **(open)** | `weir wait` takes a restored version if the path goes through a link to a folder |  |
+| [mark-misses-a-member-on-another-mount](mark-misses-a-member-on-another-mount.md) | A short directory's file marks nothing if it is opened through another node's mount |  |
+| [mark-misses-an-output-on-another-mount](mark-misses-an-output-on-another-mount.md) | An output that a shell has opened in another node's mount gets no mark |  |
+| [wait-through-a-link-takes-a-restored-version](wait-through-a-link-takes-a-restored-version.md) | `weir wait` takes a restored version if the path goes through a link to a folder |  |
+| [another-mount-tells-a-task-that-its-input-is-missing](another-mount-tells-a-task-that-its-input-is-missing.md) | Another node's mount told a task that its input was missing |  |
+| [night-is-called-stuck-while-it-goes-on](night-is-called-stuck-while-it-goes-on.md) | A night was called stuck while it went on |  |
