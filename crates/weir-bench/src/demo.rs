@@ -28,6 +28,7 @@ const NIGHT: Night = Night {
     scheduled: false,
     order: ReadOrder::Sorted,
     gap: 0,
+    ranks: false,
 };
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 

@@ -38,6 +38,7 @@ const CYCLE: Night = Night {
     scheduled: false,
     order: ReadOrder::Sorted,
     gap: 0,
+    ranks: false,
 };
 
 /// `cycle` repeated until it holds `bytes`.

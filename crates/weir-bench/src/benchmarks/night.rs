@@ -35,7 +35,7 @@ pub struct Args {
     /// Have imaging tasks say which scans they will read, which releases before 0.4 cannot
     #[arg(long)]
     will_read: bool,
-    /// Run only some of the three nights
+    /// Run only some of the nights [default: all but real-size]
     #[arg(long, value_name = "NIGHT", value_delimiter = ',')]
     only: Vec<Kind>,
     #[command(flatten)]
@@ -52,6 +52,20 @@ enum Kind {
     Paced,
     /// The same with no pace, chunks twice the size, and the least work
     FlatOut,
+    /// Chunks of 150 MB flat out, on nodes of 256 MiB that spill, imaged by three ranks
+    RealSize,
+}
+
+impl Args {
+    fn cluster(&self) -> ClusterSpec {
+        ClusterSpec {
+            nodes: self.nodes,
+            memory_bytes: self.memory,
+            spill_bytes: self.spill,
+            encrypted: !self.no_encryption,
+            preload: !self.no_preload,
+        }
+    }
 }
 
 pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
@@ -84,6 +98,9 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
         let night = Night { pace: 0, chunk, calibrate_work: 1, image_work: 1, ..args.night };
         tables.push(compare("Flat-out night", &night, args, lab)?.0);
     }
+    if args.only.contains(&Kind::RealSize) {
+        tables.push(real_size(args, lab)?);
+    }
     Ok(tables)
 }
 
@@ -105,13 +122,7 @@ fn least_tail_s(night: &Night, files: &[FileTiming]) -> f64 {
 }
 
 fn compare(name: &str, night: &Night, args: &Args, lab: &Lab) -> Result<(Table, [NightRun; 2])> {
-    let spec = ClusterSpec {
-        nodes: args.nodes,
-        memory_bytes: args.memory,
-        spill_bytes: args.spill,
-        encrypted: !args.no_encryption,
-        preload: !args.no_preload,
-    };
+    let spec = args.cluster();
     let (seed, pipeline) = (fastrand::u64(..), night.pipeline(args.keep_all));
     say(format_args!("{name} on weir"));
     let site = Site::weir(lab, spec, &pipeline)?;
@@ -150,4 +161,37 @@ fn compare(name: &str, night: &Night, args: &Args, lab: &Lab) -> Result<(Table, 
     table.put("bytes sent for each written", "weir", sent_bytes as f64 / (2e9 * gb));
     table.put("resident at the end, MiB", "weir", (resident_bytes >> 20) as f64);
     Ok((table, [weir, staged]))
+}
+
+/// Its ranks wait for each other, which no disk lets them do, so it has no staged run beside it.
+fn real_size(args: &Args, lab: &Lab) -> Result<Table> {
+    let night = Night {
+        scans: 8,
+        chunk: 150_000_000,
+        pace: 0,
+        backlog: 1_200_000_000,
+        calibrate_work: 1,
+        image_work: 1,
+        scheduled: true,
+        ranks: true,
+        ..args.night
+    };
+    say(format_args!("Real-size night on weir"));
+    let spec = ClusterSpec { memory_bytes: 256 << 20, ..args.cluster() };
+    let site = Site::weir(lab, spec, &night.pipeline(false))?;
+    let run = NightRun::of(&site, &night, fastrand::u64(..), Order::Announced)?;
+    let (summary, gb) = (&run.summary, run.summary.raw_bytes as f64 / 1e9);
+    let caption = format!("{gb:.2} GB, {} nodes of 256 MiB, {} cores", spec.nodes, lab.cores);
+    let mut table = Table::new("Real-size night", caption);
+    for (row, figure) in [
+        ("last close to last image, s", summary.last_close_to_last_image_s),
+        ("GB/s", summary.gb_per_s),
+        ("CPU-s/GB", run.cpu_s / gb),
+        ("longest writer stall, ms", summary.longest_writer_stall_ms),
+        ("bytes sent for each written", site.sent_bytes()? as f64 / (2e9 * gb)),
+        ("bytes spilled for each written", site.spilled_bytes()? as f64 / (2e9 * gb)),
+    ] {
+        table.put(row, "weir", figure);
+    }
+    Ok(table)
 }

@@ -46,6 +46,7 @@ impl Args {
             scheduled: true,
             order: ReadOrder::Each,
             gap: 0,
+            ranks: false,
         }
     }
 }

@@ -20,10 +20,22 @@ const POOL_THREADS: usize = 8;
 /// Images this task's share of the scans, each from whatever its directory lists.
 pub fn image(night: &Night, args: &TaskArgs) -> Result<()> {
     let mut task = args.start_one_of("image", night.imagers)?;
-    let imager = Imager { night, root: &args.root, seed: args.seed, noise: Noise::new(args.seed) };
-    for scan in (0..night.scans).filter(|&scan| night.imager_of(args.seed, scan) == args.task) {
+    let imager = Imager {
+        night,
+        root: &args.root,
+        seed: args.seed,
+        noise: Noise::new(args.seed),
+        task: args.task,
+    };
+    for scan in (0..night.scans)
+        .filter(|&scan| night.ranks || night.imager_of(args.seed, scan) == args.task)
+    {
         let timing = imager.image_scan(scan, night.order_of(scan));
-        task.log(timing.with_context(|| format!("cannot image {:?}", imager.folder(scan)))?)?;
+        if let Some(timing) =
+            timing.with_context(|| format!("cannot image {:?}", imager.folder(scan)))?
+        {
+            task.log(timing)?;
+        }
     }
     Ok(())
 }
@@ -31,7 +43,7 @@ pub fn image(night: &Night, args: &TaskArgs) -> Result<()> {
 /// The seconds that imaging takes in each order on one scan, which it first writes under `root`.
 /// On tmpfs that is the least that any file system can cost it.
 pub fn floor(night: &Night, root: &Path, seed: u64) -> Result<Vec<(ReadOrder, f64)>> {
-    let imager = Imager { night, root, seed, noise: Noise::new(seed) };
+    let imager = Imager { night, root, seed, noise: Noise::new(seed), task: 0 };
     let mut buffer = vec![0; night.call];
     for chunk in 0..night.writers {
         let solution = Solution::new(seed, chunk, night.calibrate_work);
@@ -55,6 +67,7 @@ struct Imager<'a> {
     root: &'a Path,
     seed: u64,
     noise: Noise,
+    task: u32,
 }
 
 impl Imager<'_> {
@@ -62,7 +75,8 @@ impl Imager<'_> {
         self.root.join(self.night.scan_path("cal", scan))
     }
 
-    fn image_scan(&self, scan: u32, order: ReadOrder) -> Result<FileTiming> {
+    /// None for a rank that only hands its grid to the first.
+    fn image_scan(&self, scan: u32, order: ReadOrder) -> Result<Option<FileTiming>> {
         let (began_cpu_ns, listing) = (cpu_ns(), fs::read_dir(self.folder(scan))?);
         let mut timing = FileTiming::begin(Role::Image, scan, 0, 0);
         let mut chunks: Vec<_> =
@@ -79,6 +93,7 @@ impl Imager<'_> {
         timing.bytes =
             chunks.iter().map(|(chunk, _)| self.night.chunk_bytes(self.seed, scan, *chunk)).sum();
 
+        chunks.retain(|(chunk, _)| self.night.grids(self.task, *chunk));
         let next = AtomicUsize::new(0);
         let work =
             || self.grid(scan, std::iter::from_fn(|| chunks.get(next.fetch_add(1, Relaxed))));
@@ -89,14 +104,26 @@ impl Imager<'_> {
                 anyhow::Ok(grid.plus(&other.join().map_err(|_| anyhow!("a thread panicked"))??))
             })
         })?;
+        if self.night.ranks && self.task > 0 {
+            return write(&self.root.join(self.night.grid_path(scan, self.task)), &grid.to_fits())
+                .map(|()| None);
+        }
+        let grid =
+            (1..self.night.imagers).filter(|_| self.night.ranks).try_fold(grid, |grid, rank| {
+                let path = self.root.join(self.night.grid_path(scan, rank));
+                let fits = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
+                anyhow::Ok(
+                    grid.plus(
+                        &Grid::from_fits(&fits).with_context(|| format!("{path:?} is short"))?,
+                    ),
+                )
+            })?;
         timing.ended_ns = now_ns();
         let (image, path) = (grid.to_fits(), self.root.join(self.night.image_path(scan)));
         timing.digest = digest(&image);
-        files::create(&path)
-            .and_then(|mut file| file.write_all(&image).and_then(|()| files::close(file)))
-            .with_context(|| format!("cannot write {path:?}"))?;
+        write(&path, &image)?;
         timing.cpu_ns = cpu_ns() - began_cpu_ns;
-        Ok(timing)
+        Ok(Some(timing))
     }
 
     fn grid<'c>(
@@ -133,6 +160,12 @@ impl Imager<'_> {
         }
         contents.check_end()
     }
+}
+
+fn write(path: &Path, bytes: &[u8]) -> Result<()> {
+    files::create(path)
+        .and_then(|mut file| file.write_all(bytes).and_then(|()| files::close(file)))
+        .with_context(|| format!("cannot write {path:?}"))
 }
 
 fn chunk_at(path: PathBuf) -> Result<(u32, PathBuf)> {

@@ -20,6 +20,14 @@ pub use signal::digest;
 pub use steps::{calibrate, ingest};
 pub use summary::{ScanFigures, Summary};
 
+const GRIDS_RULE: &str = r#"
+[[files]]
+path    = "grids/*/*.fits"
+writer  = "image"
+readers = ["image"]
+commit  = "close"
+"#;
+
 /// The shape of a night. All of its tasks must be given the same one.
 #[derive(Clone, Debug, clap::Args, serde::Serialize)]
 #[command(next_help_heading = "The night")]
@@ -67,6 +75,11 @@ pub struct Night {
     /// Seconds from the end of one scan to the start of the next
     #[arg(long, default_value_t = 0, value_name = "SECONDS")]
     pub gap: u32,
+    // Off by default, since the benchmarks compare versions on one imager for each scan. Turn it on
+    // for scans that one node cannot fetch in time. See journal/imaging-on-many-nodes.md.
+    /// Make the imaging tasks ranks: each grids a share of every scan, and the first adds the grids
+    #[arg(long)]
+    pub ranks: bool,
 }
 
 fn parse_chunk(text: &str) -> Result<u64, String> {
@@ -95,6 +108,7 @@ impl Night {
             format!("--gap={}", self.gap),
         ];
         args.extend(self.scheduled.then(|| "--scheduled".into()));
+        args.extend(self.ranks.then(|| "--ranks".into()));
         args
     }
 
@@ -128,6 +142,10 @@ impl Night {
             false => format!("{{ until = \"{product}\" }}"),
         };
         let (keep_raw, keep_cal) = (keep("cal/{1}/{2}.vis"), keep("images/{1}.fits"));
+        let grids = match self.ranks {
+            true => format!("{GRIDS_RULE}keep    = {keep_cal}\n"),
+            false => String::new(),
+        };
         format!(
             r#"[steps.ingest]
 tasks = {writers}
@@ -163,7 +181,7 @@ commit  = {{ files = {writers}, matching = "*.vis" }}
 path    = "images/*.fits"
 writer  = "image"
 commit  = "close"
-"#
+{grids}"#
         )
     }
 }
