@@ -393,11 +393,11 @@ fn a_mark_comes_through_any_descriptor_that_a_task_is_handed() {
     cluster.shell(1, &format!("{} 3< img/1", run("cat <&3 > third"))).succeeds();
     let wrapped = format!("{{ timeout 1h {}; true; }} < img/1", run("cat > wrapped"));
     cluster.shell(1, &wrapped).succeeds();
-    cluster.shell(2, &format!("{} < img/1", run("cat > afar"))).succeeds();
+    cluster.shell(2, &format!("{} < img/1", run("cat > afar"))).fails_with("give --node");
     cluster.shell(1, &format!("{} 3< cal/1/a", run("cat <&3 > member"))).succeeds();
     cluster.task(1, "other", "echo whole > plain").succeeds();
     cluster.shell(1, &format!("{} 3< plain 4>> img/1", run("cat <&3 > whole"))).succeeds();
-    assert_marked(&cluster, &["third", "wrapped", "afar", "member"], "2 of 4");
+    assert_marked(&cluster, &["third", "wrapped", "member"], "2 of 4");
     assert_eq!(mark(&cluster, 1, "whole"), None);
 }
 
