@@ -30,6 +30,8 @@ pub struct Stats {
     pub links: u64,
     /// Second copies that were started again on another node.
     pub seconds_replaced: u64,
+    /// What has been written here, and has yet to leave for a second copy.
+    pub unsent_bytes: u64,
     /// Frames that arrived damaged, and copies found damaged on disk.
     pub damaged: u64,
 }
@@ -224,6 +226,7 @@ impl Data {
             sent_bytes: self.0.host.links.sent_bytes.load(Relaxed),
             received_bytes: self.0.host.links.received_bytes.load(Relaxed),
             links: self.0.host.links.all().len() as u64,
+            unsent_bytes: self.0.host.node.unsent.bytes(),
             seconds_replaced: self.0.host.node.seconds_replaced.load(Relaxed),
             damaged: self.0.host.node.damaged.load(Relaxed)
                 + self.0.host.links.damaged.load(Relaxed),

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
 use weir_data_logic::RestingSecond;
+use weir_data_logic::unsent::{HOLD_STEP, LONGEST_HOLD};
 use weir_store::{Blob, Byte, Class, Full, Held, MAX_CALL_BYTES, Slice, Slices};
 
 use crate::files::{Decider, File, Files};
@@ -120,6 +122,24 @@ impl Writer {
 
     /// Writes all of `bytes` or none. After [`WriteError::Full`], use [`write`](Self::write).
     pub fn try_write(&self, offset: u64, bytes: &[impl Byte]) -> Result<(), WriteError> {
+        if self.is_held_back() { Err(WriteError::Full) } else { self.write_now(offset, bytes) }
+    }
+
+    fn is_held_back(&self) -> bool {
+        let file = &self.0.file;
+        file.files.host.node.unsent.is_over_limit()
+            && file.lock().decider.holds_back(&file.context())
+    }
+
+    async fn keep_pace(&self) {
+        let began = Instant::now();
+        while self.is_held_back() && began.elapsed() < LONGEST_HOLD {
+            // Boxed, or each of thousands of stalled writes would have room for it.
+            Box::pin(sleep(HOLD_STEP)).await;
+        }
+    }
+
+    fn write_now(&self, offset: u64, bytes: &[impl Byte]) -> Result<(), WriteError> {
         if offset != self.0.blob.prefix() && (1..=MAX_CALL_BYTES).contains(&bytes.len()) {
             self.fill_gaps(offset, bytes.len());
         }
@@ -182,7 +202,8 @@ impl Writer {
         }
         for (index, chunk) in bytes.chunks(MAX_CALL_BYTES).enumerate() {
             let offset = offset + (index * MAX_CALL_BYTES) as u64;
-            self.when_room(offset, chunk.len(), || self.try_write(offset, chunk)).await?;
+            self.keep_pace().await;
+            self.when_room(offset, chunk.len(), || self.write_now(offset, chunk)).await?;
         }
         Ok(())
     }
@@ -193,7 +214,7 @@ impl Writer {
             if held.may_stall() {
                 return self.write(offset, bytes).await;
             }
-            return match self.try_write(offset, bytes) {
+            return match self.write_now(offset, bytes) {
                 Err(WriteError::Full) => Err(WriteError::Crowded),
                 result => result,
             };
@@ -201,7 +222,7 @@ impl Writer {
         loop {
             self.admit(offset, held.len())?;
             self.room(offset, held.len()).await?;
-            match held.with(|bytes| self.try_write(offset, bytes)).await {
+            match held.with(|bytes| self.write_now(offset, bytes)).await {
                 Ok(Err(WriteError::Full)) => {}
                 result => return result.unwrap_or(Err(WriteError::Damaged)),
             }

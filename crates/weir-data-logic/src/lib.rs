@@ -42,6 +42,7 @@ pub mod room;
 mod second;
 mod sources;
 mod turns;
+pub mod unsent;
 mod waiting_reads;
 mod watch;
 

@@ -11,6 +11,7 @@ use weir_core::{GenId, NodeId};
 use crate::closed::Closed;
 use crate::peers::Peers;
 use crate::turns::Turns;
+use crate::unsent::Unsent;
 
 /// All fetches together read ahead by at most this fraction of the node's memory.
 const READ_AHEAD_SHARE: u64 = 8;
@@ -37,6 +38,7 @@ pub struct Node {
     pub lingering: AtomicU64,
     /// Whether the overflow makes room here as a copy grows. The host sets it.
     pub is_overflowing: AtomicBool,
+    pub unsent: Unsent,
     pub(crate) peers: Mutex<Peers>,
     pub(crate) closed: Closed,
     /// Files that have lately found no room for a second copy.
@@ -62,6 +64,7 @@ impl Node {
             wrong_copies: 0.into(),
             lingering: 0.into(),
             is_overflowing: false.into(),
+            unsent: Unsent::new(settings.memory_bytes),
             peers: Mutex::default(),
             closed: Closed::default(),
             unplaced: Mutex::default(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use weir_core::{DirId, GenId, Generation, NodeId, Over, Query, Request, Shape, ShardOp};
-use weir_data_logic::{File, Gather, Supply};
+use weir_data_logic::{File, Gather, Host, Supply};
 use weir_sim::ms;
 use weir_sim::night::{self, Night};
 use weir_sim::plane::{Hardware, STREAMED};
@@ -312,7 +312,7 @@ fn what_has_been_gathered_stays_while_there_is_anything_to_spill() {
         stage.sim.world().machine_mut(NodeId(2)).is_full = true;
         let file = stage.put(0, 12 * MIB).await;
         stage.sim.world().machine_mut(NodeId(2)).is_full = false;
-        let gathering = stage.on(2).open(&file, Some(Gather { bytes: u64::MAX, offers: false }));
+        let gathering = stage.on(2).open(&file, Some(Gather::first(u64::MAX)));
         stage.sim.sleep(ms(500)).await;
         stage.put(2, 64 * MIB).await;
         let before = stage.received_mib(2);
@@ -329,7 +329,10 @@ fn a_gatherer_keeps_the_second_copy_only_of_a_file_that_stays_within_its_offer()
         for (mib, is_kept) in [(4, true), (40, false)] {
             let (writer, before) = (stage.on(0), stage.received_mib(2));
             let file = stage.create(&writer, Shape::default()).await;
-            let gathering = stage.on(2).open(&file, Some(Gather { bytes: 4 * MIB, offers: true }));
+            let gathering = stage.on(2).open(
+                &file,
+                Some(Gather { offered_bytes: Some(4 * MIB), ..Gather::first(4 * MIB) }),
+            );
             for offset in (0..mib).map(|mib| mib * MIB) {
                 stage.sim.sleep(ms(50)).await;
                 writer.write_at(file.id, offset..offset + MIB).await.unwrap();
@@ -356,7 +359,7 @@ fn a_read_that_has_half_its_bytes_keeps_them_while_memory_overflows() {
         stage.read(2, &file);
         stage.sim.sleep(ms(100)).await;
         writer.write_at(file.id, 0..MIB / 2).await.unwrap();
-        let gathering = reader.open(&large, Some(Gather { bytes: u64::MAX, offers: false }));
+        let gathering = reader.open(&large, Some(Gather::first(u64::MAX)));
         stage.sim.sleep(ms(3000)).await;
         let before = stage.received_bytes(2);
         writer.write_at(file.id, MIB / 2..MIB).await.unwrap();
@@ -477,4 +480,69 @@ fn a_read_waits_out_an_outage_of_the_whole_network() {
         stage.sim.world().heal_cuts();
         stage.join().await;
     });
+}
+
+#[test]
+fn a_gathered_range_is_all_that_is_sent() {
+    on_stage([ROOMY; 5], async |stage| {
+        let file = stage.put(0, 40 * MIB).await;
+        let node =
+            (1..5).find(|&node| file.holders.iter().all(|it| it.node() != NodeId(node))).unwrap();
+        let range = |mib| Some(Gather { from: mib * MIB, ..Gather::first(4 * MIB) });
+        let later = stage.on(node).open(&file, range(20));
+        stage.sim.sleep(ms(1000)).await;
+        // A frame that is missed is left for the reader to ask for.
+        assert!((2 * MIB..=4 * MIB).contains(&stage.received_bytes(node)));
+        let earlier = stage.on(node).open(&file, range(16));
+        stage.sim.sleep(ms(1000)).await;
+        assert!((6 * MIB..=8 * MIB).contains(&stage.received_bytes(node)));
+        [later, earlier].into_iter().for_each(|handle| handle.close());
+    });
+}
+
+#[test]
+fn a_writer_that_outruns_its_second_is_slowed_evenly_and_leaves_little_unsent() {
+    let mut hardware = [Hardware { memory_bytes: 512 * MIB, spill_bytes: 4 << 30, ..ROOMY }; 5];
+    hardware[0].bytes_per_s = 200 * MIB;
+    on_stage(hardware, async |stage| {
+        let writer = stage.on(0);
+        let plane = stage.sim.with(|world| world.plane(world.pid(NodeId(0))?)).unwrap();
+        let file = stage.create(&writer, STREAMED).await;
+        for offset in (0..800).map(|mib| mib * MIB) {
+            let began = stage.sim.now();
+            writer.write_at(file.id, offset..offset + MIB).await.unwrap();
+            assert!(stage.sim.now() - began < ms(250));
+            stage.sim.sleep(ms(1)).await;
+            let unsent_mib = plane.node().unsent.bytes() / MIB;
+            assert!(unsent_mib <= 70, "{unsent_mib} MiB are unsent");
+        }
+        writer.commit(file.id).await.unwrap();
+        assert_eq!(plane.node().unsent.bytes(), 0);
+        let sent_mib: u64 = (1..5).map(|node| stage.received_mib(node)).sum();
+        assert!(sent_mib < 880, "{sent_mib} MiB were sent");
+    });
+}
+
+#[test]
+fn a_writer_is_not_kept_to_the_pace_of_a_second_that_is_slower_than_its_peers() {
+    on_stage(
+        [Hardware { memory_bytes: 256 * MIB, spill_bytes: 4 << 30, ..ROOMY }; 5],
+        async |stage| {
+            let (writer, began) = (stage.on(0), stage.sim.now());
+            stage.sim.world().machine_mut(NodeId(2)).hardware.bytes_per_s = 30 * MIB;
+            let file = stage.create(&writer, STREAMED).await;
+            let offer = Gather { offered_bytes: Some(u64::MAX), ..Gather::default() };
+            let offer = stage.on(2).open(&file, Some(offer));
+            stage.sim.sleep(ms(50)).await;
+            for offset in (0..800).map(|mib| mib * MIB) {
+                writer.write_at(file.id, offset..offset + MIB).await.unwrap();
+                stage.sim.sleep(ms(1)).await;
+            }
+            writer.sync(file.id).await.unwrap();
+            let took = stage.sim.now() - began;
+            assert!(took < ms(1500), "{took:?}");
+            writer.commit(file.id).await.unwrap();
+            offer.close();
+        },
+    );
 }

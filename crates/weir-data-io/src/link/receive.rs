@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::timeout;
 use weir_data_logic::message::FRAME_BYTES;
-use weir_store::{Blob, Buffer, crc_join};
+use weir_store::{Blob, Buffer, Class, crc_join};
 
 use super::staging::{STAGE_BYTES, Stage};
 use super::window::Window;
@@ -21,6 +21,9 @@ const BUFFER_BYTES: usize = 16 << 10;
 /// How long one frame may hold up the link while the store spills or evicts to make room for it.
 /// That is usually enough, and cheaper than having it sent again.
 const ROOM_PATIENCE: Duration = Duration::from_millis(20);
+/// The same for a second copy that lacks only memory. A busy disk takes this long for a batch, and
+/// meanwhile TCP holds the sender back, where skipping would waste all that is on its way.
+const SPILL_PATIENCE: Duration = Duration::from_millis(200);
 /// After such a wait has been in vain, no frame waits for this long.
 const IMPATIENCE: Duration = Duration::from_millis(200);
 /// Other tasks get this thread after so many bytes.
@@ -156,7 +159,9 @@ impl Link {
             && may_wait
             && incoming.waited_in_vain_at.is_none_or(|at| at.elapsed() > IMPATIENCE)
         {
-            let _ = timeout(ROOM_PATIENCE, blob.room(head.offset, head.len as usize)).await;
+            let is_second = matches!(blob.class(), Class::Second { .. });
+            let patience = if is_second { SPILL_PATIENCE } else { ROOM_PATIENCE };
+            let _ = timeout(patience, blob.room(head.offset, head.len as usize)).await;
             buffers = reserve(&blob, head.range(), part_bytes);
             incoming.waited_in_vain_at = buffers.is_none().then(Instant::now);
         }

@@ -115,7 +115,7 @@ async fn a_gathered_file_arrives_while_it_grows_and_never_shows_old_bytes() {
     for is_rewritten in [false, true] {
         let (rig, mut bytes) = (Rig::new(3).await, noise(MIB));
         rig.book.lock().members.pop();
-        let (writing, all) = (rig.create(0, PLAIN), Gather { bytes: u64::MAX, offers: false });
+        let (writing, all) = (rig.create(0, PLAIN), Gather::first(u64::MAX));
         let gathering = rig[2].data.gather(writing.id(), PLAIN, Source::Growing, all);
         pour(&writing, 0, &bytes).await;
         until(|| gathering.cached_bytes() == MIB as u64).await;

@@ -58,8 +58,8 @@ struct Upstream<H: Host> {
     is_open: bool,
     /// A push is bringing the whole file.
     is_pushed: bool,
-    /// How much it has been asked for on behalf of those who gather.
-    gathered_bytes: u64,
+    /// What it has been asked for on behalf of those who gather.
+    gathered: Range<u64>,
     /// It will say when this many bytes are final.
     notifies_at: Option<u64>,
     watch: Watch,
@@ -152,13 +152,15 @@ impl<H: Host> Fetch<H> {
         }
     }
 
-    /// Asks each upstream for the first `bytes` once. What is then dropped or missed waits for a reader.
-    pub fn gather(&mut self, cx: &mut Context<H>, bytes: u64, is_committed: bool) {
+    /// Asks each upstream for `range` once. What is then dropped or missed waits for a reader.
+    pub fn gather(&mut self, cx: &mut Context<H>, range: Range<u64>, is_committed: bool) {
         if let Some(upstream) = self.upstream.as_mut().filter(|it| it.is_open)
             && (is_committed || !upstream.is_pushed)
         {
-            let from = std::mem::replace(&mut upstream.gathered_bytes, bytes);
-            self.want(cx, from..bytes);
+            let asked = std::mem::replace(&mut upstream.gathered, range.clone());
+            let rest =
+                [range.start..asked.start.min(range.end), asked.end.max(range.start)..range.end];
+            rest.into_iter().filter(|it| !it.is_empty()).for_each(|it| self.want(cx, it));
         }
     }
 
@@ -197,7 +199,7 @@ impl<H: Host> Fetch<H> {
         match message {
             ToFetcher::Opened { pushed, early } => {
                 (upstream.is_open, upstream.is_pushed) = (true, pushed);
-                (upstream.gathered_bytes, upstream.notifies_at) = (0, None);
+                (upstream.gathered, upstream.notifies_at) = (0..0, None);
                 self.cache.drop_early(cx);
                 self.cache.early = early;
                 if pushed {
@@ -212,7 +214,7 @@ impl<H: Host> Fetch<H> {
             ToFetcher::Final { early, .. } if self.cache.early != Some(early) => {}
             ToFetcher::Final { intact: true, .. } => self.cache.early = None,
             ToFetcher::Final { intact: false, .. } => {
-                upstream.gathered_bytes = 0;
+                upstream.gathered = 0..0;
                 self.cache.drop_early(cx);
             }
             ToFetcher::Redirect { relay, ticket } if upstream.route == Route::Any => {
@@ -236,7 +238,8 @@ impl<H: Host> Fetch<H> {
             true => u64::MAX,
             false => self.read_ahead_bytes(cx),
         };
-        let first = self.cache.lacks(0..needs.first.end.min(limit)).pop().unwrap_or_default();
+        let from = if needs.gathers { needs.first.start } else { 0 };
+        let first = self.cache.lacks(from..needs.first.end.min(limit)).pop().unwrap_or_default();
         self.cache.asked.add(first.clone());
         self.last_holder = holder.or(self.last_holder);
         let may_offer = needs.holders.is_none() && needs.offered_bytes.is_some();
@@ -253,14 +256,14 @@ impl<H: Host> Fetch<H> {
         };
         let open = Open { first, route, offer, gathers: needs.gathers };
         cx.send(&link, Message::ToServer(ToServer::Open(open)));
-        let (is_open, is_pushed, gathered_bytes, notifies_at, watch) = Default::default();
+        let (is_open, is_pushed, gathered, notifies_at, watch) = Default::default();
         self.upstream = Some(Upstream {
             link,
             route,
             holder,
             is_open,
             is_pushed,
-            gathered_bytes,
+            gathered,
             notifies_at,
             watch,
         });

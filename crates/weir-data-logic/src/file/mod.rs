@@ -378,10 +378,10 @@ impl<H: Host> File<H> {
             self.refuse_serves(cx, false, |_, _| true);
         }
         let (gathered, is_committed) =
-            (self.sources.to_fetch(cx, 0..self.gather.bytes), self.sources.fate.is_some());
+            (self.sources.to_fetch(cx, self.gather.range()), self.sources.fate.is_some());
         if let Some(fetch) = &mut self.sources.fetch {
             if !gathered.is_empty() {
-                fetch.gather(cx, gathered.end, is_committed);
+                fetch.gather(cx, self.gather.from..gathered.end, is_committed);
             }
             if let Some(bytes) = self.serves.iter().filter_map(|serve| serve.notifies_at).min() {
                 fetch.await_final(cx, bytes);
@@ -406,10 +406,10 @@ impl<H: Host> File<H> {
         self.sources.fetch.as_ref()?;
         let gathers = self.readers == 0 && self.gatherers > 0;
         let is_fresh = self.parked.iter().all(|read| read.request.offset < FIRST_BYTES);
-        let first_bytes =
-            if gathers { self.gather.bytes } else { FIRST_BYTES * u64::from(is_fresh) };
+        let first =
+            if gathers { self.gather.range() } else { 0..FIRST_BYTES * u64::from(is_fresh) };
         let needs = Needs {
-            first: self.sources.to_fetch(cx, 0..first_bytes),
+            first: self.sources.to_fetch(cx, first),
             relays_from: self.relays_from(),
             holders: match &self.sources.fate {
                 Some(Fate::Committed { holders, .. }) => Some(holders),
@@ -420,7 +420,7 @@ impl<H: Host> File<H> {
             has_serves: !self.serves.is_empty(),
             gathers,
             offered_bytes: match self.readers {
-                0 => self.gather.offers.then_some(self.gather.bytes),
+                0 => self.gather.offered_bytes,
                 _ => Some(u64::MAX),
             },
         };

@@ -1,5 +1,6 @@
 //! What the handles of a file's readers call.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use weir_core::{Fate, Sum};
@@ -15,11 +16,31 @@ use crate::waiting_reads::{Parked, ReadAhead, Request};
 /// Having a file sent here before anybody reads it, even while its bytes may still change.
 #[derive(Clone, Copy, Default)]
 pub struct Gather {
-    /// How much, from the start.
+    /// Where to start, and how much to bring from there.
+    pub from: u64,
     pub bytes: u64,
-    /// Whether this node offers to keep the second copy, and fills a cache only if that is refused
-    /// or the file outgrows `bytes`.
-    pub offers: bool,
+    /// This node offers to keep the second copy, if the file stays within this size. It then fills a
+    /// cache only if that is refused or outgrown.
+    pub offered_bytes: Option<u64>,
+}
+
+impl Gather {
+    /// The first `bytes`, as a cache.
+    pub fn first(bytes: u64) -> Self {
+        Self { bytes, ..Self::default() }
+    }
+
+    pub(super) fn range(self) -> Range<u64> {
+        self.from.min(MAX_FILE_BYTES)..self.from.saturating_add(self.bytes).min(MAX_FILE_BYTES)
+    }
+
+    /// Both, and what lies between.
+    fn with(self, other: Self) -> Self {
+        let ranges = [self.range(), other.range()].into_iter().filter(|it| !it.is_empty());
+        let all = ranges.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
+        let offered_bytes = self.offered_bytes.max(other.offered_bytes);
+        Self { from: all.start, bytes: all.end - all.start, offered_bytes }
+    }
 }
 
 impl<H: Host> File<H> {
@@ -33,10 +54,9 @@ impl<H: Host> File<H> {
         self.readers -= 1;
     }
 
-    pub fn start_gathering(&mut self, Gather { bytes, offers }: Gather) {
+    pub fn start_gathering(&mut self, gather: Gather) {
         self.gatherers += 1;
-        self.gather.bytes = self.gather.bytes.max(bytes.min(MAX_FILE_BYTES));
-        self.gather.offers |= offers;
+        self.gather = self.gather.with(gather);
     }
 
     pub fn stop_gathering(&mut self) {
@@ -52,7 +72,11 @@ impl<H: Host> File<H> {
         let is_pushed = self.sources.holding.link().is_some();
         self.gatherers > 0
             && !(is_pushed
-                || self.sources.fetch.iter().any(|it| it.expects(bytes.min(self.gather.bytes))))
+                || self
+                    .sources
+                    .fetch
+                    .iter()
+                    .any(|it| it.expects(bytes.min(self.gather.range().end))))
     }
 
     /// Gives the answer, or else the token of a later [`Effect::Answer`]. It needs tending

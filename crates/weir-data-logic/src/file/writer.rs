@@ -13,6 +13,7 @@ use crate::host::{Blob, Context, Effect, Host, Link};
 use crate::message::{MAX_FILE_BYTES, Offer};
 use crate::room::Class;
 use crate::second::{RestingSecond, Second};
+use crate::unsent::Part;
 
 pub struct Writer<H: Host> {
     pub second: Second<H>,
@@ -22,6 +23,7 @@ pub struct Writer<H: Host> {
     is_unsendable: bool,
     is_sealed: bool,
     is_abandoned: bool,
+    unsent: Option<Part>,
 }
 
 impl<H: Host> Writer<H> {
@@ -43,8 +45,14 @@ impl<H: Host> File<H> {
         self.sources.holding.0 = Some(Copy::new(blob.clone(), role));
         let second = Second::new(blob.clone(), shape, rank);
         let [is_damaged, is_unsendable, is_sealed, is_abandoned] = [false; 4];
-        self.writer =
-            Some(Box::new(Writer { second, is_damaged, is_unsendable, is_sealed, is_abandoned }));
+        self.writer = Some(Box::new(Writer {
+            second,
+            is_damaged,
+            is_unsendable,
+            is_sealed,
+            is_abandoned,
+            unsent: None,
+        }));
         blob
     }
 
@@ -63,8 +71,14 @@ impl<H: Host> File<H> {
         let is_abandoned = !self.sources.holding.has(&blob);
         let [is_damaged, is_unsendable, is_sealed] = [false; 3];
         let second = Second::woken(blob, resting);
-        self.writer =
-            Some(Box::new(Writer { second, is_damaged, is_unsendable, is_sealed, is_abandoned }));
+        self.writer = Some(Box::new(Writer {
+            second,
+            is_damaged,
+            is_unsendable,
+            is_sealed,
+            is_abandoned,
+            unsent: None,
+        }));
     }
 
     fn live_writer(&self) -> Result<&Writer<H>, WriteError> {
@@ -128,11 +142,18 @@ impl<H: Host> File<H> {
         if is_rewrite && shape.streamed { Err(WriteError::Rewrite) } else { Ok(is_rewrite) }
     }
 
+    /// Whether the next write should [wait a little](crate::unsent) for the second copy.
+    pub fn holds_back(&mut self, cx: &Context<H>) -> bool {
+        cx.node.unsent.is_over_limit()
+            && self.writer.as_mut().is_some_and(|writer| writer.second.holds_back(cx))
+    }
+
     /// It needs no tending afterwards.
     pub fn wrote(&mut self, cx: &mut Context<H>, range: Range<u64>, is_rewrite: bool) {
         if self.writer.as_mut().is_some_and(|writer| writer.second.wrote(cx, range, is_rewrite)) {
             self.tend_writer(cx);
         }
+        self.count_unsent(cx);
         self.serves.iter_mut().filter(|_| is_rewrite).for_each(Serve::rewritten);
         self.pass_on(cx);
     }
@@ -252,5 +273,15 @@ impl<H: Host> File<H> {
             }
             None => {}
         }
+        self.count_unsent(cx);
+    }
+
+    fn count_unsent(&mut self, cx: &Context<H>) {
+        let Some(writer) = self.writer.as_deref_mut() else { return };
+        let is_over =
+            writer.is_abandoned || writer.is_unsendable || self.sources.holding.is_deleted();
+        cx.node
+            .unsent
+            .count(&mut writer.unsent, if is_over { 0 } else { writer.second.unsent_bytes() });
     }
 }

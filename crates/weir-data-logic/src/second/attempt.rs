@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir_core::Incarnation;
 
 use crate::copy_sender::{Check, Push};
-use crate::host::{Context, Host, Link, SILENT};
+use crate::host::{Blob, Context, Host, Link, SILENT};
 use crate::message::Begin;
 use crate::watch::{Tick, Watch};
 
@@ -21,6 +21,8 @@ const FAR_STUCK_FOR: Duration = Duration::from_millis(250);
 const BACKLOG_BYTES: u64 = 4 << 20;
 /// With less, a second that no program waits for is left to catch up: a thread may merely have waited for a core.
 const FAR_BYTES: u64 = 32 << 20;
+/// Each missed frame is a range that is owed. Scattered writes make too many to add up at each one.
+const COUNTED_RANGES: usize = 16;
 /// How long repair then yields.
 const BUSY_FOR: Duration = Duration::from_millis(200);
 
@@ -35,6 +37,8 @@ pub struct Attempt<H: Host> {
     pub most_bytes: u64,
     /// What was unsent at the last tick, and for how long that has grown.
     backlog: (u64, Duration),
+    /// It has held the writer back since the last tick, so its backlog would have grown.
+    has_held: bool,
     resumes: u32,
     watch: Watch,
 }
@@ -46,10 +50,20 @@ impl<H: Host> Attempt<H> {
         blob: Arc<H::Blob>,
         begin: Begin,
     ) -> Self {
-        let (confirmed, has_reader, backlog, resumes, watch) = Default::default();
+        let (confirmed, has_reader, backlog, has_held, resumes, watch) = Default::default();
         let node = begin.to;
         let push = Some(Push::start(cx, link, blob, begin));
-        Self { node, push, confirmed, has_reader, most_bytes: u64::MAX, backlog, resumes, watch }
+        Self {
+            node,
+            push,
+            confirmed,
+            has_reader,
+            most_bytes: u64::MAX,
+            backlog,
+            has_held,
+            resumes,
+            watch,
+        }
     }
 
     /// Says why it must be given up, if it must. A broken link is only replaced.
@@ -92,14 +106,29 @@ impl<H: Host> Attempt<H> {
     pub fn tick(&mut self, cx: &Context<H>) {
         let Some(push) = &self.push else { return };
         self.watch.tick(cx.now, push.waits_for_peer().then_some(&*push.flow.link));
-        let unsent_bytes = push.flow.owed.first().map_or(0, |owed| owed.end - owed.start);
+        let unsent_bytes = self.unsent_bytes();
         let has_backlog = unsent_bytes >= BACKLOG_BYTES && push.waits_for_peer();
-        let has_grown = has_backlog && unsent_bytes > self.backlog.0;
+        let has_grown = has_backlog && (unsent_bytes > self.backlog.0 || self.has_held);
+        self.has_held = false;
         let behind_for = self.backlog.1 + self.watch.tick.map_or(Duration::ZERO, |tick| tick.span);
         self.backlog = (unsent_bytes, if has_grown { behind_for } else { Duration::ZERO });
         if has_backlog && push.pause.is_none() && !self.has_stopped() {
             cx.node.peers.lock().busy_until = cx.now + BUSY_FOR;
         }
+    }
+
+    pub fn unsent_bytes(&self) -> u64 {
+        let owed = self.push.iter().flat_map(|push| push.flow.owed.iter().take(COUNTED_RANGES));
+        owed.map(|owed| owed.end - owed.start).sum()
+    }
+
+    /// Whether its writer should wait for it: it is far behind, and is taking bytes.
+    pub fn holds_back(&mut self, cx: &Context<H>) -> bool {
+        let holds = self.unsent_bytes() >= FAR_BYTES + BACKLOG_BYTES
+            && !(self.is_stuck(None, 1, Duration::ZERO)
+                || cx.peer(self.node.node()).is_slow(cx.now));
+        self.has_held |= holds;
+        holds
     }
 
     /// Starts to watch it now, and not at the next tick.
@@ -155,5 +184,16 @@ impl<H: Host> Attempt<H> {
     /// With `retain`, its node keeps what it has.
     pub fn stop(&mut self, cx: &mut Context<H>, retain: bool) {
         self.push.take().into_iter().for_each(|push| push.end(cx, retain));
+    }
+}
+
+impl<H: Host> super::Second<H> {
+    /// What the attempt that has got furthest has yet to send.
+    pub fn unsent_bytes(&self) -> u64 {
+        self.attempts.iter().map(Attempt::unsent_bytes).min().unwrap_or_else(|| self.blob.prefix())
+    }
+
+    pub fn holds_back(&mut self, cx: &Context<H>) -> bool {
+        !self.attempts.is_empty() && self.attempts.iter_mut().all(|it| it.holds_back(cx))
     }
 }

@@ -95,7 +95,10 @@ impl Task {
         if let Some((claim, path)) = launch.claim.clone().zip(launch.id.clone()) {
             state.work.get_or_init(|| Work::new(id, step.clone(), path, claim.each).into());
         }
-        state.gatherer.get_or_init(|| fs.node.gatherer(step.clone()));
+        let gatherer = state.gatherer.get_or_init(|| fs.node.gatherer(step.clone()));
+        if let Some(path) = launch.claim.as_ref().and(launch.id.clone()) {
+            gatherer.is_for(path);
+        }
         let run = state.run.get_or_init(|| Run::new(id, step.clone(), &launch).into()).clone();
         count_input(&fs, &state, pid).await;
         fs.callers.tasks.insert(pid, state.clone());

@@ -13,6 +13,7 @@ mod plan;
 mod room;
 mod watch;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -81,15 +82,37 @@ impl Node {
 }
 
 impl Gatherer {
-    /// The task says that it will read the files that match, or that are in directories that do.
-    pub fn will_read(&self, pattern: Pattern) {
+    /// The range that is all of any file.
+    pub const WHOLE: Range<u64> = 0..u64::MAX;
+
+    /// The task has been started for what is at `path`. If that is a growing file which its step
+    /// reads, this node offers to keep the second copy, though the program may be slow to open it.
+    pub fn is_for(&self, path: Name) {
+        let (node, step) = (self.0.node.clone(), &self.0.step);
+        if node.pipeline().file_rule(&path).is_none_or(|rule| !rule.is_reader(step)) {
+            return;
+        }
+        self.spawn(&self.0.stopped, async move {
+            let Ok((dir, entry)) = node.resolve(&path, true).await else { return };
+            if let Some(file) =
+                entry.file().filter(|it| it.current.state == weir_core::State::Growing)
+            {
+                let offer = Gather { offered_bytes: Some(u64::MAX), ..Gather::default() };
+                let _offer = node.gather(dir, &file.current, offer);
+                std::future::pending::<()>().await;
+            }
+        });
+    }
+
+    /// The task says that it will read `range` of the files that match, or that are in directories that do.
+    pub fn will_read(&self, pattern: Pattern, range: Range<u64>) {
         let mut state = self.0.state.lock();
         state.has_declared = true;
         state.guess.take().inspect(|guess| guess.given_up.cancel());
         state.plan.allow_all();
         drop(state);
         let wanted = Wanted::Matching(pattern.into(), Name::default());
-        self.spawn(&self.0.stopped, Watch::new(self, DirId::ROOT, wanted).run());
+        self.spawn(&self.0.stopped, Watch::new(self, DirId::ROOT, wanted, range).run());
     }
 
     /// The task lists a ruled directory that it is a reader of, whose inode number this is.
@@ -182,7 +205,7 @@ impl Gatherer {
         let opened = state.guess.as_mut().filter(|guess| guess.dir == dir)?.opened.take()?;
         allow(&mut state.plan);
         drop(state);
-        Some(Watch::new(self, dir, Wanted::AllBut(opened)))
+        Some(Watch::new(self, dir, Wanted::AllBut(opened), Self::WHOLE))
     }
 
     fn spawn(&self, until: &CancellationToken, work: impl Future<Output = ()> + Send + 'static) {
@@ -202,12 +225,16 @@ impl Gatherer {
     fn ask(&self, id: GenId, extent: Extent, room: Option<OwnedSemaphorePermit>) -> Option<Reader> {
         let ask = self.0.state.lock().plan.ask(id, extent)?;
         let (node, shape) = (&self.0.node, ask.generation.shape);
-        // As a second copy it crosses the network once, but in vain if it turns out not to fit.
-        // That of a streamed file is left to those who follow it.
+        // As a second copy it crosses the network once. A guess takes it only if it fits in memory,
+        // and leaves that of a streamed file to those who follow it.
         let expected_bytes = shape.declared_bytes.unwrap_or(node.0.gathering.expected_bytes());
-        let offers = !shape.streamed && expected_bytes <= ask.bytes;
-        let reader =
-            node.gather(ask.dir, &ask.generation, Gather { bytes: ask.bytes, offers }).ok()?;
+        let has_declared = self.0.state.lock().has_declared;
+        let offered_bytes = match has_declared {
+            true => (ask.range == Self::WHOLE).then_some(u64::MAX),
+            false => (!shape.streamed && expected_bytes <= ask.bytes).then_some(ask.bytes),
+        };
+        let gather = Gather { from: ask.range.start, bytes: ask.bytes, offered_bytes };
+        let reader = node.gather(ask.dir, &ask.generation, gather).ok()?;
         let unwanted = self.0.state.lock().plan.hold(id, Hold { reader: reader.clone(), room });
         drop(unwanted);
         Some(reader)

@@ -1,6 +1,7 @@
 //! The files that a task has yet to open, and which of them to ask for next. Nothing here does I/O.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::OwnedSemaphorePermit;
@@ -35,6 +36,8 @@ struct File {
     place: Place,
     dir: DirId,
     generation: Generation,
+    /// What the task will read of it. The two counts are from its start.
+    range: Range<u64>,
     asked_bytes: u64,
     wanted_bytes: u64,
     hold: Option<Hold>,
@@ -57,6 +60,7 @@ pub(super) struct Next {
 pub(super) struct Ask {
     pub dir: DirId,
     pub generation: Generation,
+    pub range: Range<u64>,
     pub bytes: u64,
 }
 
@@ -89,19 +93,26 @@ impl Plan {
         Some(&self.files.get(&id)?.hold.as_ref()?.reader)
     }
 
-    pub fn add(&mut self, place: Place, dir: DirId, generation: Generation) {
+    pub fn add(&mut self, place: Place, dir: DirId, generation: Generation, range: Range<u64>) {
         let (id, (asked_bytes, wanted_bytes, hold, watches)) = (generation.id, Default::default());
-        let file = File { place, dir, generation, asked_bytes, wanted_bytes, hold, watches };
-        self.files.entry(id).or_insert(file).watches += 1;
+        let Range { start, end } = range;
+        let file = File { place, dir, generation, range, asked_bytes, wanted_bytes, hold, watches };
+        let file = self.files.entry(id).or_insert(file);
+        file.watches += 1;
+        file.range = file.range.start.min(start)..file.range.end.max(end);
     }
 
-    /// Queues a file that has committed, if need be. Gives its hold, and the bytes that it covers.
+    /// Queues up to `most_bytes` of a file that has committed with `size`, if need be. Gives its
+    /// hold, and the bytes that it covers.
     pub fn committed(
         &mut self,
         generation: Generation,
-        wanted_bytes: u64,
+        size: u64,
+        most_bytes: u64,
     ) -> Option<(&mut Hold, u64)> {
         let file = self.files.get_mut(&generation.id)?;
+        let wanted_bytes =
+            file.range.end.min(size).saturating_sub(file.range.start).min(most_bytes);
         if wanted_bytes > file.asked_bytes {
             self.queue.insert(file.place.clone(), generation.id);
         }
@@ -132,10 +143,15 @@ impl Plan {
             Extent::WhileGrowing(_) if self.is_wary || file.generation.state.sum().is_some() => {
                 return None;
             }
-            Extent::WhileGrowing(bytes) => bytes,
+            Extent::WhileGrowing(bytes) => bytes.min(file.range.end - file.range.start),
         };
         self.asks += 1;
-        Some(Ask { dir: file.dir, generation: file.generation.clone(), bytes: file.asked_bytes })
+        Some(Ask {
+            dir: file.dir,
+            generation: file.generation.clone(),
+            range: file.range.clone(),
+            bytes: file.asked_bytes,
+        })
     }
 
     /// Keeps `hold` until the file is opened. Gives back the one that is not needed.

@@ -1,5 +1,6 @@
 //! Following one directory's view, and keeping a task's plan in step with its files.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ pub(super) struct Watch {
     gatherer: Gatherer,
     dir: DirId,
     wanted: Wanted,
+    /// What is wanted of each file.
+    range: Range<u64>,
     turn: u64,
     seen: FxHashMap<Name, Seen>,
     /// The growing files that have yet to be asked for, and when the last was found.
@@ -51,13 +54,14 @@ struct Seen {
 }
 
 impl Watch {
-    pub fn new(gatherer: &Gatherer, dir: DirId, wanted: Wanted) -> Self {
+    pub fn new(gatherer: &Gatherer, dir: DirId, wanted: Wanted, range: Range<u64>) -> Self {
         let (turn, (seen, unasked, followed)) =
             (gatherer.0.state.lock().plan.next_turn(), Default::default());
         Self {
             gatherer: gatherer.clone(),
             dir,
             wanted,
+            range,
             turn,
             seen,
             unasked,
@@ -112,7 +116,8 @@ impl Watch {
     }
 
     /// Files that grow together share the room. Those that the directory's rule counts are asked for
-    /// at once. How many others there will be is known only when no more come.
+    /// at once. How many others there will be is known only when no more come. A task that has named
+    /// some files shares the room among those alone, and asks before their second copies are placed.
     fn ask_for_growing(&mut self, view: &DirView) {
         if self.unasked.is_empty() {
             return;
@@ -123,12 +128,15 @@ impl Watch {
             DirCommit::Files { count, .. } => Some((rule, info.expected_files.unwrap_or(count))),
             DirCommit::Exit | DirCommit::After(_) => None,
         });
-        let mut files = counted.map_or(0, |(_, count)| count.saturating_sub(info.tally.committed));
-        let has_settled = self.added_at.elapsed() >= SETTLE;
+        let is_slice =
+            matches!(&self.wanted, Wanted::Matching(pattern, path) if !pattern.matches(path));
+        let to_come = counted.map_or(0, |(_, count)| count.saturating_sub(info.tally.committed));
+        let mut files = if is_slice { 0 } else { to_come.max(info.tally.growing) };
+        let has_settled = is_slice || self.added_at.elapsed() >= SETTLE;
         if has_settled {
             files = files.max(self.seen.values().filter(|seen| !seen.is_committed).count() as u64);
         }
-        let (files, cache_bytes) = (files.max(info.tally.growing), node.0.data.cache_room_bytes());
+        let cache_bytes = node.0.data.cache_room_bytes();
         let share_bytes = node.0.gathering.share_bytes(files, cache_bytes);
         let is_due =
             |name: &Name| has_settled || counted.is_some_and(|(rule, _)| rule.counts(name));
@@ -188,7 +196,12 @@ impl Watch {
             self.unasked.push((name.clone(), id));
             self.added_at = Instant::now();
         }
-        self.gatherer.0.state.lock().plan.add((self.turn, name), self.dir, generation.clone());
+        self.gatherer.0.state.lock().plan.add(
+            (self.turn, name),
+            self.dir,
+            generation.clone(),
+            self.range.clone(),
+        );
     }
 
     fn committed(&mut self, generation: Generation, bytes: u64) {
@@ -196,8 +209,8 @@ impl Watch {
         self.gatherer.0.node.0.gathering.expect(self.largest_bytes);
         let (node, mut state) = (&self.gatherer.0.node, self.gatherer.0.state.lock());
         let is_here = node.incarnation().is_some_and(|me| generation.holders.contains(&me));
-        let wanted_bytes = if is_here { 0 } else { bytes.min(node.0.gathering.most_bytes()) };
-        if let Some((hold, bytes)) = state.plan.committed(generation, wanted_bytes) {
+        let most_bytes = if is_here { 0 } else { node.0.gathering.most_bytes() };
+        if let Some((hold, bytes)) = state.plan.committed(generation, bytes, most_bytes) {
             hold.room = node.0.gathering.try_take(bytes);
         }
     }
@@ -210,7 +223,12 @@ impl Watch {
             && let Some(place) = self.gatherer.0.node.0.gathering.try_remember()
         {
             self.followed.insert(name.clone(), child);
-            let watch = Watch::new(&self.gatherer, child, Wanted::Matching(pattern.clone(), path));
+            let watch = Watch::new(
+                &self.gatherer,
+                child,
+                Wanted::Matching(pattern.clone(), path),
+                self.range.clone(),
+            );
             self.gatherer.spawn(&self.gatherer.0.stopped, watch.run().map(|()| drop(place)));
         }
     }

@@ -42,7 +42,9 @@ impl Server {
         } else if is_growing && !self.track(dir, id) {
             return false;
         }
-        let gather = Gather { bytes: self.some_bytes() * 2, offers: self.roll(4) == 0 };
+        let (bytes, kind) = (self.some_bytes() * 2, self.roll(4));
+        let from = if kind == 1 { bytes / 3 } else { 0 };
+        let gather = Gather { from, bytes, offered_bytes: (kind == 0).then_some(bytes) };
         let gathering = (self.roll(3) == 0).then(|| self.open(generation, Some(gather)));
         let mut reading =
             self.open(generation, Some(Gather::default()).filter(|_| gathering.is_some()));

@@ -6,6 +6,7 @@ use weir_core::{
     Create, DirId, Failure, Fate, GenId, Incarnation, Input, MadeFrom, Meta, Name, Over,
     PROGRESS_EVERY, Progress, Refusal, Shape, ShardOp, Sum,
 };
+use weir_data_logic::unsent::{HOLD_STEP, LONGEST_HOLD};
 use weir_data_logic::{Blob as _, Context, File, WriteError};
 
 use super::content::Part;
@@ -95,6 +96,13 @@ impl Server {
     /// It stalls while the node is full.
     pub async fn write_at(&self, id: GenId, range: Range<u64>) -> Result<(), WriteError> {
         let part = Part::written(range.clone(), self.sim.world().rng.u32(1..));
+        let (began, mut is_held_back) = (self.sim.now(), true);
+        while std::mem::take(&mut is_held_back) && self.sim.now() - began < LONGEST_HOLD {
+            self.sim.world().visit(self.pid, id, None, |file, cx| is_held_back = file.holds_back(cx));
+            if is_held_back {
+                self.sim.sleep(HOLD_STEP).await;
+            }
+        }
         loop {
             let admit = |file: &File<Plane>| {
                 Ok((file.admit(range.clone(), range.end)?, file.blob().cloned()))

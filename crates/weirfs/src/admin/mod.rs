@@ -173,6 +173,9 @@ pub struct Usage {
     /// Files' bytes and their framing, to and from other nodes, since the server started.
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// What has been written here, and has yet to leave for a second copy.
+    #[serde(default)]
+    pub unsent_bytes: u64,
     pub tasks: u64,
     /// The files being written on this node.
     pub growing_files: u64,

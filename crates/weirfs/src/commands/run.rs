@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -52,6 +53,9 @@ pub struct Args {
     /// A pattern as in the pipeline file, in quotes. Give the flag again for more
     #[arg(long, value_name = "PATTERN")]
     will_read: Vec<PathBuf>,
+    /// The part of each of those files that it will read, such as 40MB..80MB [default: all]
+    #[arg(long, value_name = "START..END", requires = "will_read", value_parser = parse_range)]
+    will_read_bytes: Option<Range<u64>>,
     // Off by default, since a reader is promised a failed input's error at once. It saves running
     // the reader again; that gain was not measured. Turn it on when failed tasks and their readers
     // are retried together. See journal/bugs/wait-for-retries-gives-up-early.md.
@@ -95,6 +99,17 @@ pub struct WillReadArgs {
     /// Files or directories, as patterns like those of the pipeline file, in quotes
     #[arg(value_name = "PATTERN", required = true)]
     patterns: Vec<PathBuf>,
+    /// The part of each file, such as 40MB..80MB [default: all]
+    #[arg(long, value_name = "START..END", value_parser = parse_range)]
+    bytes: Option<Range<u64>>,
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>> {
+    const FORM: &str = "give START..END, with START below END, such as 40MB..80MB";
+    let (start, end) = text.split_once("..").context(FORM)?;
+    let range = weir_rules::parse_size(start)?..weir_rules::parse_size(end)?;
+    ensure!(!range.is_empty(), FORM);
+    Ok(range)
 }
 
 pub fn will_read(dir: &Path, args: WillReadArgs) -> Result<()> {
@@ -105,7 +120,9 @@ pub fn will_read(dir: &Path, args: WillReadArgs) -> Result<()> {
         .find_map(|node| Some((node, dial(node).ok()?)))
         .context("this task's node is not running")?;
     let mut server = Server::new(node, socket);
-    server.ask::<Result<(), String>>(&WillRead { patterns })?.map_err(|refusal| anyhow!(refusal))
+    server
+        .ask::<Result<(), String>>(&WillRead { patterns, bytes: args.bytes })?
+        .map_err(|refusal| anyhow!(refusal))
 }
 
 /// Each from the top of the mount.
@@ -143,8 +160,12 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     launch.waits_for_retries = args.wait_for_retries;
     let claim = args.claim.zip(args.each.as_deref());
     launch.claim = claim.map(|(number, each)| weir_core::Claim { number, each: each.into() });
-    let begun: Result<Begun, String> =
-        server.ask(&Begin { step: args.step.clone(), launch, will_read })?;
+    let begun: Result<Begun, String> = server.ask(&Begin {
+        step: args.step.clone(),
+        launch,
+        will_read,
+        will_read_bytes: args.will_read_bytes,
+    })?;
     let begun = begun.map_err(|refusal| anyhow!(refusal))?;
     if begun.rings != weir_preload::ring::LEND && !args.no_preload {
         eprintln!("weir: node {} runs another release, so small calls will be slower", node.name);

@@ -2,6 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -75,15 +76,15 @@ async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
             Box::pin(super::workers::attend(server, socket, enlist, admitted)).await;
             Ok(())
         }
-        FirstLine::WillRead(WillRead { patterns }) => {
-            let answer = will_read(server, socket.get_ref(), &patterns);
+        FirstLine::WillRead(WillRead { patterns, bytes }) => {
+            let answer = will_read(server, socket.get_ref(), &patterns, bytes);
             send(&mut socket, &answer).await
         }
     }
 }
 
 async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Result<()> {
-    let Begin { step, launch, will_read: patterns } = first;
+    let Begin { step, launch, will_read: patterns, will_read_bytes: bytes } = first;
     // A task that was given up while the node was not serving must not count as failed later.
     tokio::select! {
         () = server.node.serving() => {}
@@ -94,7 +95,7 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
         Err(refusal) => return send(&mut socket, &Err::<Begun, _>(refusal)).await,
     };
     // `weir run` has checked them.
-    drop(will_read(server, socket.get_ref(), &patterns));
+    drop(will_read(server, socket.get_ref(), &patterns, bytes));
     let key = task.key();
     server.record.begin_task(key, &step);
     let run = async {
@@ -143,12 +144,18 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
     send(&mut socket, &report(ended)).await
 }
 
-fn will_read(server: &Server, socket: &UnixStream, patterns: &[String]) -> Result<(), String> {
+fn will_read(
+    server: &Server,
+    socket: &UnixStream,
+    patterns: &[String],
+    bytes: Option<Range<u64>>,
+) -> Result<(), String> {
     let pid = socket.peer_cred().ok().and_then(|caller| caller.pid()?.try_into().ok());
     let gatherer = pid.and_then(|pid| server.mount.gatherer_of(pid));
     let gatherer = gatherer.ok_or("this process is part of no task on its node")?;
+    let bytes = bytes.filter(|it| !it.is_empty()).unwrap_or(weir_node::Gatherer::WHOLE);
     for text in patterns {
-        gatherer.will_read(Pattern::new(text).map_err(|error| error.to_string())?);
+        gatherer.will_read(Pattern::new(text).map_err(|error| error.to_string())?, bytes.clone());
     }
     Ok(())
 }

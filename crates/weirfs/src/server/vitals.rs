@@ -41,6 +41,7 @@ impl Server {
             disk_read_bytes: store.disk_read_bytes,
             sent_bytes: network.sent_bytes,
             received_bytes: network.received_bytes,
+            unsent_bytes: network.unsent_bytes,
             tasks: self.running_tasks.load(Ordering::SeqCst),
             growing_files: self.node.growing_files() as u64,
             stalled_writers: count(Wanted::is_stall),

@@ -13,6 +13,7 @@ pub mod worker;
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
@@ -33,6 +34,8 @@ pub enum FirstLine {
 #[derive(Serialize, Deserialize)]
 pub struct WillRead {
     pub patterns: Vec<String>,
+    /// The part of each file, if not all.
+    pub bytes: Option<Range<u64>>,
 }
 
 /// The first line from `weir run`. The server answers with a `Result<Begun, String>`.
@@ -41,6 +44,7 @@ pub struct Begin {
     pub step: String,
     pub launch: weir_core::Launch,
     pub will_read: Vec<String>,
+    pub will_read_bytes: Option<Range<u64>>,
 }
 
 #[derive(Serialize, Deserialize)]

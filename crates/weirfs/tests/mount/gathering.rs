@@ -197,3 +197,23 @@ fn files_that_are_replaced_after_they_were_listed_are_read_anew() {
     assert_eq!(reader.succeeds(), format!("{FILES}\n"));
     finish(lister);
 }
+
+#[test]
+fn a_task_is_sent_only_the_bytes_that_it_names_and_can_still_read_the_others() {
+    let cluster = start_six();
+    finish(grow_set(&cluster, "a", "pass"));
+    let before = received_bytes(&cluster, 5);
+    // It keeps the second copies of the others.
+    let lacking = ALL_BYTES.saturating_sub(before);
+    let line = format!("cd $WEIR_MOUNT; read -r; {}", read_set("a", ":", AS_WRITTEN));
+    let run = ["run", "--step", "r", "--node", "n6", "--will-read", "sets/a", "--will-read-bytes"];
+    let mut reader =
+        cluster.spawn_weir(&[&run[..], &["50KB..75KB", "--", "bash", "-ec", &line]].concat());
+    wait_until("that quarter", || received_bytes(&cluster, 5) >= before + lacking / 4);
+    assert!(received_bytes(&cluster, 5) < before + ALL_BYTES * 4 / 10);
+    reader.send_line("");
+    assert_eq!(reader.succeeds(), format!("{FILES}\n"));
+    for bad in ["5", "9..9", "2MB..1MB"] {
+        assert!(cluster.weir(&[&run[..], &[bad, "true"]].concat()).fails().contains("START..END"));
+    }
+}
