@@ -37,6 +37,8 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 
 | Decision | The design that lost, and its commit |
 |---|---|
+| [Second copies while every node spills](pacing-second-copies.md) |  |
+| [Imaging a scan on many nodes](imaging-on-many-nodes.md) |  |
 | [The arena, and checksums that do not depend on how a file was written](arena-and-checksums.md) |  |
 | [How bytes move between nodes](data-plane.md) |  |
 | [The data plane's decisions, apart from its I/O](decisions-without-io.md) | A model in the simulator: f69eea6 |

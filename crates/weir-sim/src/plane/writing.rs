@@ -98,7 +98,9 @@ impl Server {
         let part = Part::written(range.clone(), self.sim.world().rng.u32(1..));
         let (began, mut is_held_back) = (self.sim.now(), true);
         while std::mem::take(&mut is_held_back) && self.sim.now() - began < LONGEST_HOLD {
-            self.sim.world().visit(self.pid, id, None, |file, cx| is_held_back = file.holds_back(cx));
+            self.sim
+                .world()
+                .visit(self.pid, id, None, |file, cx| is_held_back = file.holds_back(cx));
             if is_held_back {
                 self.sim.sleep(HOLD_STEP).await;
             }
