@@ -98,6 +98,9 @@ impl Node {
             let lacking = "parts of its files are in an overflow; name that folder with --overflow";
             return Err(in_data_dir(io::Error::other(lacking)));
         }
+        if let Some(root) = cluster.overflow_root() {
+            store.overflow().set_root(root, id).map_err(in_data_dir)?;
+        }
         store.cap_process();
         let (bookmarks, marked) = BookmarkFile::open(&cluster.dir, owner)?;
         let disk = Recovered {

@@ -46,6 +46,11 @@ impl Core {
         self.bookmarks.last()
     }
 
+    /// Tells this catalog from any that the cluster had before it last started empty. None until known.
+    pub fn lineage(&self) -> Option<u64> {
+        self.bookmarks.founding
+    }
+
     pub(super) fn keep_bookmarks(&mut self) {
         for (&id, group) in &self.groups {
             if let Some(bookmark) = group.bookmark() {

@@ -44,8 +44,9 @@ pub(crate) struct Overflowing {
 
 impl Node {
     pub(crate) fn start_overflow(&self) {
-        let Some(root) = self.cluster().overflow_root() else { return };
-        self.0.store.overflow().set_root(root, self.spec().id);
+        if !self.has_overflow() {
+            return;
+        }
         self.spawn(self.clone().watch_overflow());
         self.spawn(self.clone().make_room());
         self.spawn(self.clone().move_unusable());
@@ -86,9 +87,13 @@ impl Node {
     async fn watch_overflow(self) {
         let (overflow, mut agreed, mut has_seen) = (self.0.store.overflow(), None, false);
         loop {
+            let Some(lineage) = self.0.shell.with(|state, _| state.core.lineage()) else {
+                sleep(LOOK_EVERY / 20).await;
+                continue;
+            };
             // A folder that has gone may be on a disk that is not mounted, so it is not made again.
             let may_make = !has_seen && self.is_nothing_stowed().await;
-            let found = overflow.folder(may_make, weir_net::trust::check_owner).await.ok();
+            let found = overflow.folder(lineage, may_make, weir_net::trust::check_owner).await.ok();
             has_seen |= found.is_some();
             if let Some(folder) = found.filter(|_| found != agreed) {
                 agreed = self.do_most_see(folder).await.then_some(folder);

@@ -27,9 +27,18 @@ const ERROR_LASTS: Duration = Duration::from_secs(3);
 /// Set in the number of a part, and in that of no segment.
 const PART_BIT: u64 = 1 << 63;
 
+/// Who this store is on the shared disk.
+pub struct Tenant {
+    /// The cluster's folder there.
+    pub root: PathBuf,
+    pub node: NodeId,
+    /// A random number that tells this node's own disk from any other that it has had.
+    pub disk: u32,
+}
+
 pub struct SharedDisk {
-    /// The cluster's folder there, and who this node is. Unset without `--overflow`.
-    pub root: OnceLock<(PathBuf, NodeId)>,
+    /// Unset without `--overflow`.
+    pub tenant: OnceLock<Tenant>,
     pub readers: Arc<Workers>,
     pub writers: Arc<Workers>,
     /// The files that hold parts of this node's blobs, by their numbers.
@@ -72,7 +81,7 @@ pub fn is_part(number: u64) -> bool {
 impl SharedDisk {
     pub fn new() -> Arc<Self> {
         Arc::new(Self {
-            root: OnceLock::new(),
+            tenant: OnceLock::new(),
             readers: Workers::new(THREADS),
             writers: Workers::new(THREADS),
             parts: Mutex::default(),
@@ -85,18 +94,23 @@ impl SharedDisk {
         })
     }
 
-    pub fn root(&self) -> io::Result<&(PathBuf, NodeId)> {
-        self.root
+    pub fn tenant(&self) -> io::Result<&Tenant> {
+        self.tenant
             .get()
             .ok_or_else(|| io::Error::other("this server was started without --overflow"))
     }
 
     pub fn folder(&self, number: u32) -> io::Result<PathBuf> {
-        Ok(self.root()?.0.join(format!("{number:08x}")))
+        Ok(self.tenant()?.root.join(format!("{number:08x}")))
     }
 
     pub fn parts_folder(&self, folder: u32) -> io::Result<PathBuf> {
-        self.parts_folder_of(folder, self.root()?.1)
+        self.parts_folder_of(folder, self.tenant()?.node)
+    }
+
+    /// What the names of this store's parts begin with.
+    pub fn part_prefix(&self) -> io::Result<String> {
+        Ok(format!("{:08x}-", self.tenant()?.disk))
     }
 
     pub fn parts_folder_of(&self, folder: u32, node: NodeId) -> io::Result<PathBuf> {
@@ -148,7 +162,10 @@ impl Remote {
     pub fn path(&self) -> io::Result<PathBuf> {
         Ok(match &self.kind {
             Kind::Whole(_, name) => self.disk.folder(self.folder)?.join(name),
-            Kind::Part(number) => self.disk.parts_folder(self.folder)?.join(format!("{number:x}")),
+            Kind::Part(number) => {
+                let name = format!("{}{number:x}", self.disk.part_prefix()?);
+                self.disk.parts_folder(self.folder)?.join(name)
+            }
         })
     }
 

@@ -2,9 +2,12 @@
 //!
 //! | Below the cluster's folder there | Holds |
 //! |---|---|
-//! | `number` | The number of the folder in use. A bare mount point, or another disk, has none or another |
+//! | `LINEAGE.number` | The number of the folder that this catalog uses. A bare mount point, or another disk, has none or another |
 //! | `NUMBER/shard-N/` | Whole generations, which any node reads: see `whole` |
 //! | `NUMBER/node-N/` | Parts of one node's copies: see `parts` |
+//!
+//! A sweep deletes what a catalog or a disk does not know, so it sees only what that same catalog or disk
+//! has put there. An empty one may be standing in for one that will be put back.
 
 mod parts;
 mod whole;
@@ -22,9 +25,10 @@ use weir_core::{GenId, NodeId};
 
 pub use self::whole::{Draft, Stored};
 use crate::blob::Shared;
-use crate::disk::remote::SharedDisk;
+use crate::disk::remote::{SharedDisk, Tenant};
 
-const NUMBER_FILE: &str = "number";
+/// In the spill folder: see [`Tenant::disk`].
+const DISK_FILE: &str = "overflow.number";
 
 /// A store's way to the shared disk. Its calls may wait for ever, and can be cancelled.
 #[derive(Clone)]
@@ -32,29 +36,36 @@ pub struct Overflow(pub(crate) Arc<Shared>);
 
 impl Overflow {
     /// Names the cluster's folder on the shared disk. It touches nothing there.
-    pub fn set_root(&self, root: PathBuf, node: NodeId) {
-        self.0.overflow.root.get_or_init(|| (root, node));
+    pub fn set_root(&self, root: PathBuf, node: NodeId) -> io::Result<()> {
+        let path = self.0.disk.dir.join(DISK_FILE);
+        if !path.try_exists()? {
+            write_number(&path, random())?;
+            sync_parent(&path)?;
+        }
+        let disk = read_number(&path)?;
+        self.0.overflow.tenant.get_or_init(|| Tenant { root, node, disk });
+        Ok(())
     }
 
-    /// The number of the folder in use, which is made if the root has none.
+    /// The number of the folder of the catalog with this `lineage`, which is made if the root has none.
     pub async fn folder(
         &self,
+        lineage: u64,
         may_make_root: bool,
         check_owner: fn(&fs::Metadata) -> io::Result<()>,
     ) -> io::Result<u32> {
         self.call(move |disk| {
-            let (root, _) = disk.root()?;
+            let root = &disk.tenant()?.root;
             if may_make_root {
                 DirBuilder::new().recursive(true).mode(0o700).create(root)?;
                 sync_parent(root)?;
             }
             root.metadata().map_or(Ok(()), |found| check_owner(&found))?;
-            let number = match fs::read_to_string(root.join(NUMBER_FILE)) {
-                Err(error) if error.kind() == ErrorKind::NotFound => found(disk, root),
+            let path = root.join(format!("{lineage:016x}.number"));
+            match read_number(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => found(disk, &path),
                 read => read,
-            };
-            let damaged = |_| io::Error::other(format!("its file `{NUMBER_FILE}` is damaged"));
-            u32::from_str_radix(number?.trim(), 16).map_err(damaged)
+            }
         })
         .await
     }
@@ -90,8 +101,8 @@ impl Overflow {
     }
 }
 
-/// Makes a folder in `root`, and gives the number of whichever node's was first.
-fn found(disk: &SharedDisk, root: &Path) -> io::Result<String> {
+/// Makes a folder in the root, and gives the number of whichever node's was first written to `path`.
+fn found(disk: &SharedDisk, path: &Path) -> io::Result<u32> {
     let number = random();
     let folder = disk.folder(number)?;
     make_folder(&folder).map_err(|error| match error.kind() {
@@ -100,20 +111,27 @@ fn found(disk: &SharedDisk, root: &Path) -> io::Result<String> {
         ),
         _ => error,
     })?;
-    let publish = || {
-        let mut file = tempfile::NamedTempFile::new_in(root)?;
-        writeln!(file, "{number:08x}")?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(root.join(NUMBER_FILE)).map_err(|it| it.error)
-    };
-    if let Err(error) = publish() {
+    if let Err(error) = write_number(path, number) {
         fs::remove_dir(folder)?;
         if error.kind() != ErrorKind::AlreadyExists {
             return Err(error);
         }
     }
-    File::open(root)?.sync_all()?;
-    fs::read_to_string(root.join(NUMBER_FILE))
+    sync_parent(path)?;
+    read_number(path)
+}
+
+/// The file appears whole, and never in place of another.
+fn write_number(path: &Path, number: u32) -> io::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+    writeln!(file, "{number:08x}")?;
+    file.as_file().sync_all()?;
+    file.persist_noclobber(path).map(drop).map_err(|it| it.error)
+}
+
+fn read_number(path: &Path) -> io::Result<u32> {
+    let damaged = |_| io::Error::other(format!("{path:?} is damaged"));
+    u32::from_str_radix(fs::read_to_string(path)?.trim(), 16).map_err(damaged)
 }
 
 /// It makes no folder above, so nothing is ever written below a bare mount point.

@@ -72,15 +72,17 @@ impl Overflow {
         .await
     }
 
-    /// Deletes this node's parts that no blob needs.
+    /// Deletes this store's parts that no blob needs.
     pub async fn sweep_parts(&self, folder: u32) -> io::Result<()> {
         let shared = self.0.clone();
         self.call(move |disk| {
             let folder = disk.parts_folder(folder)?;
             let mut names = names_in(&folder)?;
+            let prefix = disk.part_prefix()?;
+            let number = |name: &str| u64::from_str_radix(name.strip_prefix(&prefix)?, 16).ok();
             let mut parts = disk.parts.lock();
             parts.retain(|_, part| part.strong_count() > 0);
-            names.retain(|it| u64::from_str_radix(it, 16).is_ok_and(|it| !parts.contains_key(&it)));
+            names.retain(|it| number(it).is_some_and(|it| !parts.contains_key(&it)));
             drop(parts);
             if !names.is_empty() {
                 // The index may still name them.

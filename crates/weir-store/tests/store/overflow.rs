@@ -11,8 +11,8 @@ use crate::id;
 
 async fn open(dir: &Path) -> (Store, u32) {
     let (store, _) = Store::open(&dir.join("spill"), 16 << 20, 4 << 20).unwrap();
-    store.overflow().set_root(dir.join("shared"), NodeId(0));
-    let folder = store.overflow().folder(true, |_| Ok(())).await.unwrap();
+    store.overflow().set_root(dir.join("shared"), NodeId(0)).unwrap();
+    let folder = store.overflow().folder(1, true, |_| Ok(())).await.unwrap();
     (store, folder)
 }
 
@@ -84,5 +84,32 @@ async fn a_blob_that_is_rewritten_while_its_parts_leave_reads_right_and_outlasts
 
     let (store, _) = open(dir.path()).await;
     store.overflow().sweep_parts(folder).await.unwrap();
+    assert!(read_all(&store.get(id(0)).unwrap()).await.unwrap() == wanted);
+}
+
+#[tokio::test]
+async fn parts_are_swept_only_by_the_disk_that_wrote_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let (store, folder) = open(dir.path()).await;
+    let (blob, wanted) = (store.create(id(0), Class::Home { rank: 0 }), vec![1; 1 << 20]);
+    blob.write_all(0, &wanted).await.unwrap();
+    store.overflow().move_part(folder, vec![Arc::downgrade(&blob)], u64::MAX).await.unwrap();
+    assert!(blob.has_overflowed());
+    blob.seal();
+    store.persist_all().await.unwrap();
+    // As after a crash, no index names this one's part.
+    let stray = store.create(id(1), Class::Home { rank: 0 });
+    stray.write_all(0, &wanted).await.unwrap();
+    store.overflow().move_part(folder, vec![Arc::downgrade(&stray)], u64::MAX).await.unwrap();
+    drop((store, blob, stray));
+
+    let (empty, _) = Store::open(&dir.path().join("empty"), 16 << 20, 4 << 20).unwrap();
+    empty.overflow().set_root(dir.path().join("shared"), NodeId(0)).unwrap();
+    empty.overflow().sweep_parts(folder).await.unwrap();
+    assert_eq!(files_in(dir.path(), folder, "node-0").len(), 2);
+
+    let (store, _) = open(dir.path()).await;
+    store.overflow().sweep_parts(folder).await.unwrap();
+    assert_eq!(files_in(dir.path(), folder, "node-0").len(), 1);
     assert!(read_all(&store.get(id(0)).unwrap()).await.unwrap() == wanted);
 }

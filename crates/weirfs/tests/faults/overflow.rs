@@ -82,7 +82,7 @@ fn wait_moved(cluster: &Cluster, path: &str) {
 
 fn stored(cluster: &Cluster) -> Vec<PathBuf> {
     let mut files = cluster.sandbox().files_under(&cluster.root().join("shared"));
-    files.retain(|file| !file.ends_with("number"));
+    files.retain(|file| file.extension().is_none_or(|it| it != "number"));
     files
 }
 
@@ -132,6 +132,30 @@ fn what_has_moved_needs_no_node_s_memory_or_spill() {
         json(&cluster, "status")["lost_paths"] == serde_json::json!(["scan/prompt"])
     });
     (0..3).for_each(|node| drop(check_late(&cluster, node).succeeds()));
+}
+
+#[test]
+fn a_start_with_every_disk_missing_deletes_nothing_there() {
+    let cluster = start(3);
+    let file = stow_one(&cluster);
+    let aside = |node: usize| cluster.scratch().join(node.to_string());
+    cluster.down();
+    (0..3).for_each(|node| fs::rename(cluster.data_dir(node), aside(node)).unwrap());
+    cluster.restart();
+    // The empty catalog sweeps every shard: these folders are spread over all of them.
+    let each = "mkdir $n; echo | dd of=$n/broken conv=fsync";
+    cluster.task(0, "w", &format!("for n in $(seq 30); do {each}; done; false")).fails();
+    wait_until("they have moved", || moved(&cluster).len() == 30);
+    cluster.shell(0, "rm */broken").succeeds();
+    wait_until("they are swept", || stored(&cluster).iter().all(|it| *it == file));
+    cluster.down();
+    for node in 0..3 {
+        fs::remove_dir_all(cluster.data_dir(node)).unwrap();
+        fs::rename(aside(node), cluster.data_dir(node)).unwrap();
+    }
+    fs::remove_dir_all(cluster.folder().join("bookmarks")).unwrap();
+    cluster.restart();
+    check_late(&cluster, 1).succeeds();
 }
 
 #[test]
