@@ -23,6 +23,7 @@ pub struct Salvage {
     holders: Vec<Incarnation>,
     /// Two copies of a file that was rewritten in place must not be mixed.
     chosen: OnceCell<Survivor>,
+    /// As the catalog listed it together with `holders`.
     stowed: Option<Stowed>,
     opened: OnceCell<Arc<Blob>>,
 }
@@ -41,6 +42,7 @@ pub struct Survivor {
     pub recency: u64,
     /// The nodes that have said that they have nothing better.
     pub matched: Vec<Incarnation>,
+    stowed: Option<Stowed>,
 }
 
 impl Salvage {
@@ -54,7 +56,8 @@ impl Salvage {
         files: &Arc<Files>,
         id: GenId,
     ) -> Result<Option<&Arc<Blob>>, ReadError> {
-        let (None, Some(copy)) = (self.survivor(files, id).await.node, self.stowed) else {
+        let Survivor { node: None, stowed: Some(copy), .. } = *self.survivor(files, id).await
+        else {
             return Ok(None);
         };
         let overflow = files.host.store.overflow();
@@ -115,8 +118,9 @@ impl Salvage {
 
     /// What the holders say that they have. None of it is read.
     pub async fn surviving_bytes(&self, files: &Arc<Files>, id: GenId) -> Result<u64, ReadError> {
-        let (copies, ..) = self.copies(files, id).await;
-        let best = copies.first().map(|(_, it)| it.worth()).max(self.stowed.map(|it| it.worth()));
+        let (copies, _, without) = self.copies(files, id).await;
+        let stowed = self.stowed_now(files, id, &without).await;
+        let best = copies.first().map(|(_, it)| it.worth()).max(stowed.map(|it| it.worth()));
         best.map(|(_, bytes)| bytes).ok_or(ReadError::Lost)
     }
 
@@ -135,7 +139,8 @@ impl Salvage {
             let is_spared = |(holder, remains): &(Incarnation, Remains)| {
                 *holder == id.home && chosen == 1 || remains.worth() == copies[chosen].1.worth()
             };
-            let stowed = self.stowed.map(|it| it.worth());
+            let listed = self.stowed_now(files, id, &matched).await;
+            let stowed = listed.map(|it| it.worth());
             let on_node = copies.get(chosen).filter(|(_, it)| Some(it.worth()) > stowed);
             let (recency, bytes) = on_node.map(|(_, it)| it.worth()).or(stowed).unwrap_or_default();
             let no_better = copies.iter().filter(|(_, it)| it.worth() <= (recency, bytes));
@@ -145,12 +150,27 @@ impl Salvage {
                 bytes,
                 recency,
                 matched,
+                stowed: listed,
                 is_certain: is_certain && copies[..chosen].iter().all(is_spared),
                 is_on_disk: stowed.is_some()
                     || copies.iter().any(|(_, remains)| remains.is_on_disk),
             }
         };
         self.chosen.get_or_init(|| choose).await
+    }
+
+    /// A holder that is `without` a copy may have released it to the overflow since this was opened.
+    async fn stowed_now(
+        &self,
+        files: &Files,
+        id: GenId,
+        without: &[Incarnation],
+    ) -> Option<Stowed> {
+        if without.is_empty() {
+            return self.stowed;
+        }
+        let found = files.host.catalog.locate(id).await;
+        found.and_then(|it| it.stowed.as_deref().copied()).or(self.stowed)
     }
 
     /// The best first, whether no other node can have a better, and the nodes that have none.

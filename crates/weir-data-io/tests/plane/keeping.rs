@@ -1,5 +1,6 @@
 //! Bytes that must stay readable through broken connections and changes of holders.
 
+use weir_core::Stowed;
 use weir_data_io::Source;
 
 use crate::rig::*;
@@ -93,4 +94,25 @@ async fn a_holder_that_drops_a_file_before_it_hears_of_a_reader_is_not_counted_o
     rig.crash(0);
     rig.retire(0);
     verify(&reading, 0, &bytes).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn remains_that_move_to_the_overflow_after_their_lookup_are_not_taken_for_empty() {
+    let (rig, shared) = (Rig::new(3).await, tempfile::tempdir().unwrap());
+    let (id, overflow) = (rig.create(0, PLAIN).id(), rig[2].store.overflow());
+    overflow.set_root(shared.path().into(), rig[2].me.node()).unwrap();
+    let folder = overflow.folder(1, true, |_| Ok(())).await.unwrap();
+    let copy = Stowed { folder, by: rig[2].me, number: 0, bytes: 3, recency: 1 };
+    let mut draft = overflow.draft(id, copy).await.unwrap();
+    draft.write(0, b"sky".into()).await.unwrap();
+    // The rig's catalog finds only what is in this list.
+    rig.book.lock().committed.insert(id, (draft.sum(), Vec::new()));
+    draft.finish().await.unwrap();
+    rig.book.lock().stowed.insert(id, copy);
+
+    let before_the_move = Source::Failed { holders: vec![rig[2].me], stowed: None };
+    let reading = rig[2].data.open(id, PLAIN, before_the_move);
+    assert_eq!(reading.surviving_bytes().await.unwrap(), 3);
+    assert_eq!(reading.survivor().await.unwrap().bytes, 3);
+    verify(&reading, 0, b"sky").await.unwrap();
 }

@@ -11,7 +11,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
-use weir_core::{Fate, GenId, Generation, Incarnation, NodeId, Racks, Shape, State, Sum};
+use weir_core::{Fate, GenId, Generation, Incarnation, NodeId, Racks, Shape, State, Stowed, Sum};
 use weir_data_io::{Catalog, Data, ReadError, Reading, Source, Writer};
 use weir_net::{Cluster, Net, Settings};
 use weir_store::Store;
@@ -45,6 +45,7 @@ pub struct Book {
     pub has_no_rivals: bool,
     pub retired: HashSet<Incarnation>,
     pub committed: HashMap<GenId, (Sum, Vec<Incarnation>)>,
+    pub stowed: HashMap<GenId, Stowed>,
     pub holdings: HashMap<(GenId, Incarnation), Option<Sum>>,
 }
 
@@ -110,7 +111,7 @@ impl Catalog for View {
                 incomplete: None,
                 is_left_out: false,
                 restored_for: None,
-                stowed: None,
+                stowed: book.stowed.get(&id).copied().map(Box::new),
                 made_from: Vec::new(),
                 has_moved: false,
                 touch: None,

@@ -32,9 +32,19 @@ impl Server {
     /// See [`Ask::Accept`](crate::admin::Ask::Accept).
     pub(super) async fn accept(&self, paths: Vec<Name>, force: bool) -> Vec<Result<u64, String>> {
         let each = |path: Name| async move {
-            self.accept_one(&path, force).await.map_err(|error| format!("{error:#}"))
+            let accepted = match self.accept_one(&path, force).await {
+                // Its holder may have released it in the middle of the copy.
+                Err(_) if self.is_in_overflow(&path).await => self.accept_one(&path, force).await,
+                accepted => accepted,
+            };
+            accepted.map_err(|error| format!("{error:#}"))
         };
         stream::iter(paths).map(each).buffered(FILES_AT_ONCE).collect().await
+    }
+
+    async fn is_in_overflow(&self, path: &Name) -> bool {
+        let Ok((_, entry)) = self.node.resolve(path, true).await else { return false };
+        entry.file().is_some_and(|file| file.current.stowed.is_some())
     }
 
     async fn accept_one(&self, path: &Name, force: bool) -> Result<u64> {

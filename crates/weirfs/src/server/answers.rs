@@ -293,7 +293,16 @@ impl Server {
         reply.send(if is_accepted { &accepted } else { &salvaged }).await?;
         let (reading, mut offset) = (self.node.salvage(&generation), 0);
         loop {
-            let piece = reading.read_vec(offset, PIECE_BYTES, false).await?;
+            let piece = reading.read_vec(offset, PIECE_BYTES, false).await;
+            // Two copies of a failed file may differ, so it is not continued from the other.
+            if piece.is_err()
+                && let Ok(File { current: now, .. }) = self.wreck(path).await
+                && now.id == generation.id
+                && now.stowed != generation.stowed
+            {
+                bail!("it has just moved to the overflow; run this again");
+            }
+            let piece = piece?;
             reply.send(Bytes::new(&piece)).await?;
             if piece.is_empty() {
                 return Ok(());

@@ -322,6 +322,18 @@ fn what_no_step_will_read_is_a_problem_until_a_stored_cluster_is_given_an_overfl
 }
 
 #[test]
+fn failed_files_are_accepted_whole_while_they_move() {
+    let cluster = start(3);
+    let each = "printf 12345 | dd of=broken/$n conv=fsync status=none";
+    cluster
+        .task(0, "w", &format!("mkdir broken; for n in {{100..299}}; do {each}; done; false"))
+        .fails();
+    wait_until("the first moves", || !stored(&cluster).is_empty());
+    cluster.weir(&["accept", "broken"]).succeeds();
+    assert_eq!(cluster.task(1, "look", "cat broken/*").succeeds(), "12345".repeat(200));
+}
+
+#[test]
 fn without_one_a_closed_file_commits_and_repairs_find_room_where_writers_have_none() {
     let rules = r#"
         [[files]]
