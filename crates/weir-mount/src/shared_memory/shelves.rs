@@ -126,7 +126,12 @@ impl Observer for Shelves {
                     changed.extend((changed.len() < MOST_FILES).then(|| name.clone()));
                     supply.stirred.notify_one();
                 }
-                None if supply.dir == dir => supply.end(),
+                // The view's first coming is such a change too, and nothing rests on it yet.
+                None if supply.dir == dir
+                    && (state.changed.is_some() || state.listed.is_some()) =>
+                {
+                    supply.end();
+                }
                 _ if state.way.iter().any(leads) => supply.end(),
                 _ => {}
             }

@@ -12,6 +12,7 @@ mod names;
 mod older;
 mod outsiders;
 mod python;
+mod shelf;
 mod sizes;
 
 use python::Python;

@@ -28,8 +28,6 @@ use crate::fs::Fs;
 use crate::ids::inode::Inode;
 use crate::shared_memory::shelves::{Standing, Supply};
 
-/// It saves every request of an `open`. It is off until its fault tests pass. See `journal/opening-ahead.md`.
-const IS_ON: bool = false;
 /// Fewer would not repay the start of a process.
 const FEWEST_FILES: usize = 32;
 const OPENS_AT_FIRST: u64 = 16;
@@ -57,7 +55,6 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
 
 /// The session for a listed reader's directory. It takes the place of the task's last one.
 fn begin(call: &Call, node_id: u64) -> Option<Arc<Supply>> {
-    IS_ON.then_some(())?;
     let (fs, lister) = (&call.fs, call.process().clone());
     let Inode::Dir(dir) = &*fs.inodes.get(node_id).ok()? else { return None };
     let (dir, path, pipeline) = (dir.id, dir.path(), fs.node.pipeline());
@@ -181,7 +178,7 @@ async fn keep_renewing(fs: &Fs, supply: &Supply, pipeline: &Arc<Pipeline>) -> Op
         let goes_on = supply.is_on()
             && !task.is_over()
             && node.incarnation() == Some(task.identity.task?.node)
-            && Arc::ptr_eq(pipeline, &node.pipeline());
+            && *pipeline == node.pipeline();
         goes_on.then_some(())?;
         if are_fresh && supply.state.lock().listed.is_some() {
             supply.shelf().lock().renew(supply.session, until_ns);
