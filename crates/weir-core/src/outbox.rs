@@ -20,7 +20,7 @@ pub(crate) struct Outbox {
     pub wake: Duration,
     /// The highest level that the cluster is known to have reached. Nothing of a higher one may leave.
     pub level: crate::Level,
-    effects: Vec<Effect>,
+    pub effects: Vec<Effect>,
     writes: Vec<LogWrite>,
     batch: u64,
     /// The batches that are not durable yet, with their sizes, and since when the first has waited.

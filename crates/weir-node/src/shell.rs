@@ -126,7 +126,12 @@ impl Shell {
     pub fn change<R>(&self, work: impl FnOnce(&mut State, Now) -> R) -> R {
         let result = self.with(|state, now| {
             state.observer.iter().for_each(|observer| observer.behind(true));
-            work(state, now)
+            let known = state.core.pending_effects().len();
+            let result = work(state, now);
+            for effect in state.core.pending_effects().iter().skip(known) {
+                state.observer.iter().for_each(|observer| observer.pending(effect));
+            }
+            result
         });
         self.poll_due.notify_one();
         result

@@ -38,6 +38,8 @@ impl Drop for Changes {
 pub trait Observer: Send + Sync {
     /// True before the views may change, and false once it has been told of every change.
     fn behind(&self, is_behind: bool);
+    /// The views may already show this, though it is told of the change only later.
+    fn pending(&self, _effect: &weir_core::Effect) {}
     /// A name's entry has changed, or with None, any may have.
     fn changed(&self, dir: DirId, name: Option<&Name>);
     /// Whether it is to be told how `dir` [stands](Self::stands) after each change.

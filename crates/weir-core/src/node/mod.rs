@@ -326,6 +326,11 @@ impl Core {
         self.stamp(effects)
     }
 
+    /// What the next [`Self::poll`] will give first, as it stands before routing.
+    pub fn pending_effects(&self) -> &[Effect] {
+        &self.out.effects
+    }
+
     fn handover(&self) -> Handover {
         let Membership { incarnation, lease_until: until, heard_at, .. } = self.membership;
         let incarnation = incarnation.filter(|_| self.is_ready);

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
-use weir_core::{DirId, DirInfo, Entry, Mark, Name};
+use weir_core::{DirId, DirInfo, Effect, Entry, Mark, Name};
 use weir_node::{Observer, Reader};
 use weir_preload::board::digest;
 use weir_preload::shelf::Session;
@@ -51,6 +51,12 @@ pub(crate) struct State {
     pub orders: HashMap<Name, Order>,
     /// The inodes and files that it may have open, by their tags.
     pub held: HashMap<u64, (u64, Arc<Shelved>)>,
+}
+
+impl State {
+    fn is_on_way(&self, dir: DirId, name: Option<&Name>) -> bool {
+        self.way.iter().any(|step| step.0 == dir && name.is_none_or(|it| *it == step.1))
+    }
 }
 
 #[derive(Clone)]
@@ -111,14 +117,29 @@ impl Shelves {
 }
 
 impl Observer for Shelves {
+    /// A busy node is nearly always behind, so a shelf goes by what is [pending](Self::pending).
     fn behind(&self, is_behind: bool) {
-        self.0.read().iter().for_each(|supply| supply.shelf().lock().set_behind(is_behind));
+        if !is_behind {
+            self.0.read().iter().for_each(|supply| supply.shelf().lock().set_behind(false));
+        }
+    }
+
+    fn pending(&self, effect: &Effect) {
+        let (dir, name, has_entries) = match effect {
+            Effect::NameChanged { dir, name } => (*dir, Some(name), true),
+            Effect::DirChanged { dir, wholly } => (*dir, None, *wholly),
+            _ => return,
+        };
+        for supply in self.0.read().iter() {
+            if supply.dir == dir || has_entries && supply.state.lock().is_on_way(dir, name) {
+                supply.shelf().lock().set_behind(true);
+            }
+        }
     }
 
     fn changed(&self, dir: DirId, name: Option<&Name>) {
         for supply in self.0.read().iter() {
             let mut state = supply.state.lock();
-            let leads = |step: &(DirId, Name)| step.0 == dir && name.is_none_or(|it| *it == step.1);
             match name {
                 Some(name) if supply.dir == dir => {
                     let Some(changed) = &mut state.changed else { continue };
@@ -132,7 +153,7 @@ impl Observer for Shelves {
                 {
                     supply.end();
                 }
-                _ if state.way.iter().any(leads) => supply.end(),
+                _ if state.is_on_way(dir, name) => supply.end(),
                 _ => {}
             }
         }

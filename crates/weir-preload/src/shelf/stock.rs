@@ -113,6 +113,10 @@ impl<T> Stock<T> {
         Some(tag)
     }
 
+    pub fn has(&self, key: Key) -> bool {
+        self.files.contains_key(&key)
+    }
+
     /// The holder has answered an order. The file is offered, unless it has been withdrawn since.
     pub fn deliver(&mut self, key: Key, tag: u64, opened: Option<Descriptor>) {
         if self.files.get(&key).is_none_or(|file| file.tag != tag) {

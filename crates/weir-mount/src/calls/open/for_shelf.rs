@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use weir_core::Name;
+use weir_preload::board::digest;
 
 use crate::calls::access::Access;
 use crate::calls::call::Call;
@@ -34,7 +35,8 @@ pub(crate) fn look_up(call: &Call, parent: u64, name: &Name) -> Option<Result<Fo
 fn look_up_ordered(call: &Call, supply: &Supply, parent: u64, name: &Name) -> Option<Found> {
     let order = supply.state.lock().orders.get(name).cloned()?;
     // An entry that is out of date must not reach the mount's record of the file.
-    call.fs.node.try_look(supply.dir, |view| view.get(name))?.filter(|now| *now == order.entry)?;
+    let is_ordered = supply.shelf().lock().has(digest(&[&order.file.place.path]));
+    (is_ordered && supply.is_on()).then_some(())?;
     let call = call.on_behalf_of(&supply.lister);
     let found = found::found(&call, order.file.place.clone(), &order.entry, parent);
     order.file.node_id.store(found.node_id, SeqCst);

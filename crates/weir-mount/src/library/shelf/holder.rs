@@ -23,7 +23,8 @@ use crate::shared_memory::shelves::MOST_FILES;
 
 /// The subcommand by which the server's program must run [`hold_files`], with the folder after it.
 pub const HOLD_FILES: &str = "hold-files";
-const THREADS: usize = 4;
+/// On busy cores, an `open` spends most of its time waiting to be woken.
+const THREADS: usize = 16;
 /// Stands for a file that could not be opened.
 const NO_FD: u64 = u64::MAX;
 

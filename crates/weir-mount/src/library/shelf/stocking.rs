@@ -27,7 +27,7 @@ use crate::shared_memory::shelves::{MOST_FILES, Order, Supply};
 use crate::tasks::task::TaskState;
 
 /// Their answers fit in the socket, so the holder never waits for a server that waits for it.
-const MOST_ORDERS: usize = 32;
+const MOST_ORDERS: usize = 128;
 /// A closed file's pages are dropped, which would take cores from a task in its run through the others.
 const CLOSE_AFTER: Duration = Duration::from_millis(400);
 /// A file's handle and records take about 2 KiB, and that is borrowed for this many at a time.
