@@ -17,7 +17,7 @@ import tempfile
 import time
 from collections.abc import Callable
 
-from promises.cluster import Cluster
+from promises.cluster import OLD_LEVEL, Cluster
 from promises.judge.checker import Checker
 from promises.load.attempts import Fence, Namesakes, Retry
 from promises.load.changes import Edit, FolderLock, Glimpse, Refusal, Remains, Scratch, Slices
@@ -26,12 +26,14 @@ from promises.load.handles import OldHandle
 from promises.load.keeping import Archive, Results, Trickle, Vault, inspect_results
 from promises.load.names import Moves, Remade, Shuttle
 from promises.load.nights import Ending, Inputs, Night, Product, Skim
+from promises.load.overflow import Cellar, inspect_overflow
 from promises.load.races import Race, Stream
 from promises.load.round import HANG_SECONDS, Round, World, start
 from promises.load.rules import MEMORY, pipeline
 from promises.load.sharing import Ledger, Registers, Swap
 from promises.load.short import Straggler
 from promises.load.steps import Scan, Steps
+from promises.load.stopping import Astray, Helper, Patient, Stopped
 from promises.load.work import Queue
 from promises.plant import CALM_SECONDS, missed
 from promises.record import load
@@ -78,6 +80,13 @@ SCENARIOS: list[type[Round]] = [
     OldHandle,
     Queue,
     Straggler,
+    Cellar,
+    Cellar,
+    Stopped,
+    Stopped,
+    Patient,
+    Helper,
+    Astray,
 ]
 
 
@@ -89,6 +98,7 @@ def options() -> argparse.Namespace:
     parser.add_argument("--faults", default=",".join(KINDS), help="some of: %(default)s; or none")
     parser.add_argument("--skip", default="", help="kinds of fault to leave out")
     parser.add_argument("--only", default="", help="scenarios to run in place of all, such as Race,Race,Ledger")
+    parser.add_argument("--no-overflow", action="store_true", help="give the cluster no overflow, and leave out the faults that need one")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
     parser.add_argument("--judge", metavar="RECORD", help="run nothing, and judge this record again")
     parser.add_argument("--show", type=int, default=6, help="how many violations of each rule to print")
@@ -102,9 +112,13 @@ def record(args: argparse.Namespace, weir: str, folder: str) -> None:
     subprocess.run(["gcc", "-O2", "-o", actor, f"{HERE}/actor.c"], check=True)
     with open(rules, "w") as file:
         file.write(pipeline(f"{folder}/saved"))
-    cluster = Cluster(weir, folder, args.nodes, rules, memory=str(MEMORY), spill="448MiB")
+    overflow = "" if args.no_overflow else f"{folder}/overflow"
+    if overflow:
+        os.mkdir(overflow)
+    flags = ["--overflow", overflow] * bool(overflow)
+    cluster = Cluster(weir, folder, args.nodes, rules, memory=str(MEMORY), spill="448MiB", flags=flags, held=OLD_LEVEL)
     try:
-        world = World(cluster, actor, folder, args.seed)
+        world = World(cluster, actor, folder, args.seed, overflow)
         world.note("clock", t=time.monotonic(), wall=time.time())
         nemesis = Troubles(world)
         if not nemesis.await_spare():
@@ -119,13 +133,17 @@ def record(args: argparse.Namespace, weir: str, folder: str) -> None:
         if args.faults == "none":
             time.sleep(args.seconds or 0)
         else:
-            nemesis.run(args.seconds, [kind for kind in args.faults.split(",") if kind not in args.skip.split(",")])
+            kinds = [kind for kind in args.faults.split(",") if kind not in args.skip.split(",")]
+            nemesis.run(args.seconds, [kind for kind in kinds if overflow or "overflow" not in kind])
         world.ending = True
         deadline = time.monotonic() + 2 * HANG_SECONDS
         for lane in lanes:
             lane.join(max(0, deadline - time.monotonic()))
         inspect_results(world)
-        world.note("end", t=time.monotonic(), stuck=sum(lane.is_alive() for lane in lanes), status=cluster.status())
+        if overflow:
+            inspect_overflow(world)
+        stuck = sum(lane.is_alive() for lane in lanes)
+        world.note("end", t=time.monotonic(), stuck=stuck, status=cluster.status(), held=cluster.is_held())
     finally:
         cluster.stop()
 
@@ -184,7 +202,7 @@ def main() -> int:
         cwd=os.path.dirname(HERE),
         check=False,
     ).returncode
-    for bulky in ("cluster/data", "old", "saved"):
+    for bulky in ("cluster/data", "old", "saved", "overflow"):
         shutil.rmtree(f"{folder}/{bulky}", ignore_errors=True)
     if not os.path.exists(f"{folder}/record.jsonl"):
         sys.exit(f"FAILED: the cluster did not start; see {folder}")

@@ -310,14 +310,33 @@ static int do_peek(int fd) {
     return n < 0 ? errno : 0;
 }
 
-/* Says whether `weir run` has ended, and then what state the file is in. */
-static int do_outlive(void) {
-    char name[64], status[256] = "", state[32];
+static int runner_has_ended(void) {
+    char name[64], status[256] = "";
     snprintf(name, sizeof name, "/proc/%d/stat", runner);
     int fd = open(name, O_RDONLY);
     int ended = fd < 0 || read(fd, status, sizeof status - 1) < 0 || strstr(status, ") Z ");
+    if (fd >= 0) close(fd);
+    return ended;
+}
+
+/* Says whether `weir run` has ended, or does within `ms`, and then what state the file is in. */
+static int do_outlive(void) {
+    char state[32];
+    int ended;
+    for (double end = now() + number("ms") / 1e3; !(ended = runner_has_ended()) && now() < end;) rest(20000);
     long n = CALL(getxattr(path("path"), "user.weir.state", state, sizeof state));
     say(",\"ended\":%d,\"state\":\"%.*s\"", ended, n < 0 ? 0 : (int)n, state);
+    return 0;
+}
+
+/* Blocks SIGTERM for good, and says whether it has come, or does within `ms`. */
+static int do_linger(void) {
+    sigset_t term;
+    struct timespec most = {number("ms") / 1000, number("ms") % 1000 * 1000000};
+    sigemptyset(&term);
+    sigaddset(&term, SIGTERM);
+    if (sigprocmask(SIG_BLOCK, &term, 0)) return errno;
+    if (number("ms")) say(",\"termed\":%d", sigtimedwait(&term, 0, &most) == SIGTERM);
     return 0;
 }
 
@@ -384,6 +403,7 @@ static int perform(void) {
     if (IS("mark")) return CALL(getxattr(path("path"), "user.weir.incomplete", incoming, 65536)) < 0 ? errno : 0;
     if (IS("peek")) return do_peek(fds[slot]);
     if (IS("outlive")) return do_outlive();
+    if (IS("mask") || IS("linger")) return do_linger();
     if (IS("hoard")) return do_hoard();
     if (IS("survey")) return do_survey();
     if (IS("fallocate")) return CALL(fallocate(fds[slot], 0, number("off"), number("len"))) ? errno : 0;

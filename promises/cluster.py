@@ -16,9 +16,11 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from promises.record import Json
+
+OLD_LEVEL = 10  # The older of the two that docs/upgrading.md says this release speaks.
 
 
 class Node:
@@ -78,6 +80,12 @@ class Node:
         time.sleep(seconds)
         ip(f"link set {self.port} master switch")
 
+    def throttle(self, rate: str | None) -> None:
+        """Caps its link each way, behind a queue of 0.2 s, or with None lifts the cap."""
+        for inside, device in ((self.inside, "eth0"), ([], self.port)):
+            words = f"add dev {device} root tbf rate {rate} burst 128kb latency 200ms" if rate else f"del dev {device} root"
+            subprocess.run([*inside, "tc", "qdisc", *words.split()], check=True)
+
     def limit(self, kind: int, most: int | None) -> None:
         """Lowers one of its server's resource limits, or with None lifts it again."""
         with contextlib.suppress(ProcessLookupError):
@@ -107,9 +115,19 @@ def ip(*lines: str, inside: Sequence[str] = ()) -> None:
     subprocess.run([*inside, "ip", "-batch", "-"], input="\n".join(lines) + "\n", text=True, check=True)
 
 
+@contextlib.contextmanager
+def covered(folder: str, by: str | None = None) -> Iterator[None]:
+    """Makes a folder read-only for a while, or puts another in its place."""
+    subprocess.run(["mount", "--bind", "-o", "rw" if by else "ro", by or folder, folder], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
+
+
 class Cluster:
     def __init__(
-        self, weir: str, folder: str, count: int, pipeline: str, memory: str, spill: str, flags: Sequence[str] = ()
+        self, weir: str, folder: str, count: int, pipeline: str, memory: str, spill: str, flags: Sequence[str] = (), held: int | None = None
     ) -> None:
         self.weir, self.folder = weir, folder
         os.environ["WEIR_CLUSTER"] = f"{folder}/cluster"
@@ -122,7 +140,12 @@ class Cluster:
         self.must("init", *hosts, "--pipeline", pipeline, "--memory", memory, "--spill", spill, *flags)
         self.find_disks()
         for node in self.nodes:
-            self.start(node)
+            self.start(node, held if node is self.nodes[0] else None)
+        self.first_server = self.nodes[0].server
+
+    def is_held(self) -> bool:
+        """Whether the one server that was started at an older level still runs."""
+        return bool(self.first_server and self.first_server.poll() is None)
 
     def find_disks(self) -> None:
         listed = {node["name"]: node for node in self.status()["nodes"]}
@@ -150,12 +173,11 @@ class Cluster:
             raise RuntimeError(f"weir status: {errors}")
         return dict(json.loads(output))
 
-    def start(self, node: Node) -> None:
+    def start(self, node: Node, held: int | None = None) -> None:
         node.gone = None
+        words = ["node", "--name", node.name, *[f"--max-level={held}"] * bool(held)]
         with open(f"{self.folder}/logs/{node.name}.log", "ab") as log:
-            node.server = subprocess.Popen(
-                [*node.inside, self.weir, "node", "--name", node.name], stdin=subprocess.DEVNULL, stdout=log, stderr=log
-            )
+            node.server = subprocess.Popen([*node.inside, self.weir, *words], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         node.pid, node.pidfd = node.server.pid, os.pidfd_open(node.server.pid)
 
     def adopt(self) -> None:

@@ -56,6 +56,8 @@ class Nemesis:
                 t1=now(),
                 healthy=status["healthy"],
                 files=status["files"],
+                level=(status.get("level") or {}).get("cluster"),
+                held=self.cluster.is_held() and "drain" not in self.episode.get("kind", ""),
                 gone=[node.name for node in self.cluster.nodes if node.name in listed and (node.gone or began) < began],
                 memory={node.name: node.peak_memory() for node in self.cluster.nodes},
             )

@@ -3,13 +3,15 @@
 import os
 import resource
 import signal
-import subprocess
+import tempfile
 import time
+from collections.abc import Callable
 
-from promises.cluster import Node
+from promises.cluster import Node, covered
 from promises.faults import Faults
 from promises.load.handles import LostLock
 from promises.load.nights import Consumers, Hoard, Lost
+from promises.load.overflow import Flood
 from promises.load.round import Round
 from promises.nemesis import RETIRING, TOLD_OF_CRASH, TOLD_OF_SILENCE
 from promises.record import now
@@ -75,9 +77,8 @@ class Troubles(Faults):
     def fault_read_only_target(self) -> None:
         """The save_to folder takes no changes for a while, so that they pile up."""
         self.choose()
-        subprocess.run(["mount", "--bind", "-o", "ro", self.world.saved, self.world.saved], check=True)
-        self.sleep(8, 10)
-        subprocess.run(["umount", "--lazy", self.world.saved], check=True)
+        with covered(self.world.saved):
+            self.sleep(8, 10)
 
     def fault_down_in_term(self) -> None:
         """`weir down` meets servers that are saving their files after SIGTERM."""
@@ -176,6 +177,44 @@ class Troubles(Faults):
             self.cluster.start(node)
         self.episode["lifted"] = now()
         case.end(other, ready)
+
+    def fault_overflow_unmounted(self) -> None:
+        """The shared disk leaves a bare mount point, and a server restarts meanwhile. Reads may wait, but get no error."""
+        [node] = self.choose()
+        self.episode.update(stall=None)
+        with covered(self.world.overflow, by=tempfile.mkdtemp(dir=self.world.folder)):
+            self.sleep(2, 4)
+            self.crash(node)
+            self.sleep(4, 6)
+
+    def flood(self, then: Callable[[Node], object], meanwhile: Callable[[Node], object] = lambda other: None) -> None:
+        node, other = self.choose(2)
+        self.episode.update(stall=None)  # Writers go at the shared disk's speed.
+        case = Flood(self.world, f"flood/{now()}")
+        writing = self.world.thread(case.begin, node)
+        meanwhile(other)
+        writing.join()
+        then(node)
+        self.episode.setdefault("lifted", now())
+        if not (crash_of_all := self.episode.get("may_lose", False)):
+            self.await_healthy()
+        case.end(crash_of_all)
+
+    def fault_kill_in_overflow(self) -> None:
+        def crash(other: Node) -> None:
+            self.await_status(lambda status: status["overflow"]["part_bytes"], "moving parts")
+            self.crash(other)
+
+        self.flood(lambda node: None, crash)
+
+    def fault_overflow_then_empty_disk(self) -> None:
+        self.flood(lambda node: self.crash(node, Node.wipe))
+
+    def fault_overflow_then_down_up(self) -> None:
+        self.flood(lambda node: self.fault_down_up())
+
+    def fault_overflow_then_kill_all(self) -> None:
+        self.flood(lambda node: self.fault_kill_all())
 
 
 KINDS = [name.removeprefix("fault_") for name in [*vars(Faults), *vars(Troubles)] if name.startswith("fault_")]

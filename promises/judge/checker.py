@@ -8,13 +8,15 @@ from promises.judge.endings import Endings
 from promises.judge.handles import Handles
 from promises.judge.health import Health
 from promises.judge.history import JUDGED_APART
+from promises.judge.overflow import Overflow
 from promises.judge.reads import Reads
 from promises.judge.short import Short
+from promises.judge.stopping import Stopping
 from promises.judge.verdict import Verdict
 from promises.judge.work import Work
 
 
-class Checker(Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work, Short):
+class Checker(Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work, Short, Overflow, Stopping):
     def judge(self) -> Verdict:
         for task in self.tasks:
             if task["step"] == "saved":
@@ -42,6 +44,8 @@ class Checker(Reads, Endings, Commands, Health, Changes, Declared, Attempts, Han
             self.cases,
             self.command_line,
             self.statuses,
+            self.levels,
+            self.swept,
             self.liveness,
         ):
             judge()

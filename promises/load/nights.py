@@ -14,7 +14,7 @@ CONSUMERS = 24
 
 
 class Ending(Case):
-    """`weir run` is told to stop, some time before its command exits 0 or just then. Or a child has a file open past that exit."""
+    """`weir run` is told to stop, some time before its command exits 0 or just then. Or a helper or daemon has a file open past that exit."""
 
     def story(self) -> Json | None:
         way, path, write = self.rng.choice(["cancelled", "raced", "outlived"]), f"{self.top}/f.exit", self.write()
@@ -23,7 +23,8 @@ class Ending(Case):
             "raced": [op("close"), op("cancel")],
             "outlived": [op("sleep", ms=self.rng.choice([220, 600])), op("outlive", path=path), op("close", soft=1)],
         }
-        self.act("writer", [*[op("detach", ms=200)] * (way == "outlived"), op("open", path=path, flags="wct"), write, *then[way], EXIT])
+        ops = [*[op("detach", ms=200)] * (way == "outlived"), op("open", path=path, flags="wct"), write, *then[way], EXIT]
+        self.act("writer", ops, daemon=way == "outlived" and self.rng.random() < 0.5)
         self.witness("after", path)
         return {"path": path, "way": way, "write": write}
 

@@ -44,9 +44,10 @@ EXIT = op("exit", status=0)
 class World:
     """What scenarios and faults share."""
 
-    def __init__(self, cluster: Cluster, actor: str, folder: str, seed: int) -> None:
+    def __init__(self, cluster: Cluster, actor: str, folder: str, seed: int, overflow: str = "") -> None:
         self.cluster, self.actor, self.folder, self.seed = cluster, actor, folder, seed
         self.saved = f"{folder}/saved"
+        self.overflow = overflow  # Its folder, if the cluster has one.
         self.ids = itertools.count(1)
         self.ending = False
         self.epoch = 0  # Goes up when files may rightly have been lost, which ends each scenario's round.
@@ -147,6 +148,7 @@ class Round:
                 step,
                 *(["--task", name] if name else []),
                 *["--no-preload"] * (not tags["library"]),
+                *["--daemon", os.path.basename(world.actor)] * tags.get("daemon", False),
                 "--",
             ]
         task = {"id": next(world.ids), "step": step, "node": node and node.name, "t0": now(), **tags}

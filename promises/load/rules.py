@@ -7,6 +7,7 @@ SCAN_FILES = 4
 STEP_TASKS = 3
 ATTEMPTS = 3
 AT_LEAST, DEADLINE = 3, 1
+TIME_LIMIT = 3
 MEMORY = 64 * MIB
 LEAST_SHARE = 0.5  # docs/memory.md gives the first step 54% of a node.
 HANDLE_ERRORS = ("audit", "watch", "witness")
@@ -62,6 +63,7 @@ def pipeline(saved: str, step: int | None = None) -> str:
     text += rule("files", "fed/*/*/*.dat", '"exit"', 'writer = "feeder"\nreaders = ["awaiter", "poller"]\npoll = ["poller"]')
     text += rule("files", "case/*/*.in", '"close"', 'readers = ["skimmer"]\nkeep = { until = "case/{1}/{2}.out" }')
     text += rule("files", "case/*/*.out", '"exit"', 'writer = "skimmer"')
+    text += rule("files", "case/*/*.awaited", '"close"', 'readers = ["limited"]')
     text += rule("files", "case/*/new/*.exit", '"exit"')
     text += rule("files", "apart/**", '"exit"', f"{save}\nseparate = true")
     text += rule("files", "queue/*/*.in", '"exit"', 'writer = "source"\nreaders = ["worker"]')
@@ -71,6 +73,7 @@ def pipeline(saved: str, step: int | None = None) -> str:
     text += rule("directories", "short/*", count, f'{beams}\nat_least = {AT_LEAST}\ndeadline = "{DEADLINE}s"')
     text += "".join(f"[steps.{name}]\ntasks = {STEP_TASKS}\n\n" for name in ("nightly", "named"))
     text += f"[steps.worker]\nattempts = {ATTEMPTS}\n\n"
+    text += f'[steps.limited]\ntime_limit = "{TIME_LIMIT}s"\n\n'
     text += '[steps.swap]\nretry = "clean"\n\n'
     text += "".join(f"[steps.{name}]\nhandles_errors = true\n\n" for name in HANDLE_ERRORS)
     if step:

@@ -1,0 +1,121 @@
+"""Lies about the overflow, tasks that are ended, helpers and levels, each with the rule that must catch it."""
+
+from errno import EIO, ENOENT, ENOSPC
+
+from promises.case_lies import find, invent
+from promises.judge.cases import Story
+from promises.judge.history import named
+from promises.record import Json
+
+
+def visit(entries: list[Json], failed: bool) -> Json:
+    def reads(story: Story) -> list[Json]:
+        return [read for file in story.facts["files"] if file["failed"] == failed for read in story.reads(file["path"])]
+
+    return reads(find(entries, "Cellar", reads))[0]
+
+
+def moved_and_lost(entries: list[Json]) -> None:
+    visit(entries, failed=False)["err"] = EIO
+
+
+def remains_cut_by_their_move(entries: list[Json]) -> None:
+    visit(entries, failed=True)["runs"][0][2] -= 16
+
+
+def never_moved(entries: list[Json]) -> None:
+    find(entries, "Cellar", lambda story: (story.facts["new"] or {}).get("moved")).facts["new"]["moved"] = False
+
+
+def flood_refused(entries: list[Json]) -> None:
+    invent(entries, "Flood", {"writes": {}, "safe": []}, writer=(1, [{"op": "write", "err": ENOSPC}]))
+
+
+def part_lost(entries: list[Json]) -> None:
+    facts = {"writes": {"planted": {"id": 1, "len": 16}}, "safe": ["planted"]}
+    invent(entries, "Flood", facts, writer=(0, [{"op": "close"}]), after=(0, [{"op": "get", "path": "planted", "err": EIO}]))
+
+
+def never_swept(entries: list[Json]) -> None:
+    entries.append({"type": "overflow_left", "t": 0, "names": ["planted"]})
+
+
+def termed(entries: list[Json], way: str) -> Story:
+    return find(entries, "Stopped", lambda story: named(story.all("task")[0], "linger").get("termed"), way)
+
+
+def commit(story: Story, name: str) -> None:
+    read = next(read for read in story.reads("after") if read["path"].endswith(name))
+    write = story.facts["writes"][read["path"]]
+    read.update(err=0, runs=[[write["id"], 0, write["len"]]])
+
+
+def close_after_a_cancel(entries: list[Json]) -> None:
+    commit(termed(entries, "cancelled"), "held.close")
+
+
+def folder_after_a_cancel(entries: list[Json]) -> None:
+    story = find(entries, "Stopped", lambda story: any(cancel["rc"] == 0 for cancel in story.all("cancel")))
+    story.reads("since")[0]["names"].append(["planted", 0])
+
+
+def unlisted_task(entries: list[Json]) -> None:
+    termed(entries, "cancelled").facts["listed"].update(t0=1e9, states=[])
+
+
+def exit_after_a_limit(entries: list[Json]) -> None:
+    commit(termed(entries, "overdue"), "closed.exit")
+
+
+def removal_after_a_limit(entries: list[Json]) -> None:
+    termed(entries, "overdue").reads("after")[0]["err"] = ENOENT
+
+
+def limit_ignored(entries: list[Json]) -> None:
+    named(termed(entries, "overdue").all("task")[0], "linger")["termed"] = 0
+
+
+def wait_counted_as_work(entries: list[Json]) -> None:
+    find(entries, "Patient", lambda story: story.all("task")[0]["rc"] == 0).all("task")[0]["rc"] = 125
+
+
+def helper_left_behind(entries: list[Json]) -> None:
+    named(find(entries, "Helper", way="helper").all("writer")[0], "outlive")["ended"] = 1
+
+
+def daemon_that_overwrote(entries: list[Json]) -> None:
+    find(entries, "Helper", way="daemon").reads("after")[0]["runs"][0][0] = 1
+
+
+def success_through_another_mount(entries: list[Json]) -> None:
+    find(entries, "Astray").all("task")[0]["rc"] = 0
+
+
+def fallen_level(entries: list[Json]) -> None:
+    [each for each in entries if each["type"] == "status" and each["healthy"]][-1]["level"] -= 1
+
+
+def rise_past_a_hold(entries: list[Json]) -> None:
+    [each for each in entries if each["type"] == "status" and each["healthy"] and each["held"]][-1]["level"] += 1
+
+
+LIES = {
+    moved_and_lost: "moved",
+    remains_cut_by_their_move: "moved",
+    part_lost: "moved",
+    never_moved: "overflow",
+    flood_refused: "overflow",
+    never_swept: "overflow",
+    close_after_a_cancel: "cancel",
+    folder_after_a_cancel: "cancel",
+    unlisted_task: "cancel",
+    exit_after_a_limit: "overdue",
+    removal_after_a_limit: "overdue",
+    limit_ignored: "overdue",
+    wait_counted_as_work: "overdue",
+    helper_left_behind: "helper",
+    daemon_that_overwrote: "helper",
+    success_through_another_mount: "astray",
+    fallen_level: "level",
+    rise_past_a_hold: "level",
+}
