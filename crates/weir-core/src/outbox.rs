@@ -95,6 +95,15 @@ impl Outbox {
         self.disk_busy_since = self.now;
     }
 
+    /// The batch of the latest write.
+    pub fn last_batch(&self) -> u64 {
+        self.batch - u64::from(self.writes.is_empty())
+    }
+
+    pub fn is_durable(&self, batch: u64) -> bool {
+        batch < self.unsynced.front().map_or(self.batch, |&(first, _)| first)
+    }
+
     /// How long the disk has had writes and finished none.
     pub fn disk_wait(&self) -> Duration {
         if self.unsynced.is_empty() { Duration::ZERO } else { self.since(self.disk_busy_since) }

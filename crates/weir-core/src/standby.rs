@@ -8,6 +8,7 @@
 //! | The core's tick is late | repeats each seat's heartbeat, or its answer. Raft takes those for copies that the network has made |
 //! | Half of the lease is gone | asks the standby of the root's leader to renew it |
 //! | It is asked that | has a majority of the voters' standbys confirm the term, and then answers as the core would |
+//! | A voter asks for an echo | sends it, which shows how quick this process and its link are |
 //!
 //! It does nothing else, so when it wakes late, the whole process is being kept from running. That
 //! is how a node knows that it limps. A leader that limps may be too busy to hand over, so voters that
@@ -106,7 +107,7 @@ struct Confirmation {
 }
 
 impl Message {
-    /// Whether a standby has sent it.
+    /// Whether it travels on the standbys' connections.
     pub fn is_for_standby(&self) -> bool {
         matches!(self.0, Body::Standby(_))
     }
@@ -257,6 +258,10 @@ impl State {
                 }
                 let message = Message::from(*body);
                 self.effects.push(StandbyEffect::Tell(Input::Message { from, message }));
+            }
+            ToStandby::Echo { group, nonce } => {
+                let answer = Box::new(Body::Voter(group, ToVoter::Echoed { nonce }));
+                self.send(from, ToStandby::ForCore(answer), now);
             }
             ToStandby::Renew(heartbeat) => {
                 if let Some((leases, _)) = &self.core.granting

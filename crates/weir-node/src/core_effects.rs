@@ -166,6 +166,9 @@ impl Node {
     fn perform(&self, effect: Effect) {
         let data = &self.0.data;
         match effect {
+            Effect::Send { to, message } if message.is_for_standby() => {
+                self.0.standby_links.send(to, &message)
+            }
             Effect::Send { to, message } => self.0.links.send(to, &message),
             Effect::Persist { batch, writes } => self.0.log.push(batch, writes),
             Effect::Level(level) => self.reach(level),

@@ -40,6 +40,7 @@ pub struct Node(pub(crate) Fs<Parts>);
 pub struct Parts {
     pub(crate) shell: Arc<Shell>,
     pub(crate) links: Arc<Links>,
+    pub(crate) standby_links: Arc<Links>,
     pub(crate) log: Log,
     pub(crate) bookmarks: Arc<BookmarkFile>,
     pub(crate) data: Data,
@@ -126,6 +127,7 @@ impl Node {
         let repairs_from = Instant::now().into();
         #[rustfmt::skip]
         let node = Self(Fs::new(Parts {
+            standby_links: standby.links.clone(),
             shell, links, log, bookmarks, data, store, saves, created, repairs_from, tasks, net, cluster,
             spec, data_dir, overflow: Default::default(),
             gathering: crate::gather::Room::new(memory_bytes),

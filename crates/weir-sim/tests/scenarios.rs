@@ -8,6 +8,8 @@ mod levels;
 mod overflow;
 #[path = "scenarios/short.rs"]
 mod short;
+#[path = "scenarios/slow.rs"]
+mod slow;
 #[path = "scenarios/until.rs"]
 mod until;
 
@@ -481,7 +483,13 @@ fn a_core_that_is_stuck_for_good_is_retired() {
 
 #[test]
 fn a_leader_that_limps_hands_over_and_one_that_pauses_once_does_not() {
-    scenario(5, 1, async |night| {
+    pause_once_then_limp(0, 600);
+    // A longer pause with requests waiting has the leader replaced, as `slow` tests.
+    pause_once_then_limp(1, 110);
+}
+
+fn pause_once_then_limp(workers: usize, once_ms: u64) {
+    scenario(5, workers, async move |night| {
         let group = GroupId::Shard(ShardId(0));
         let leader = seats(night, group)[0];
         let limp = async |period_ms: u64, periods: u64| {
@@ -493,7 +501,7 @@ fn a_leader_that_limps_hands_over_and_one_that_pauses_once_does_not() {
             }
             night.sim.sleep(ms(2000)).await;
         };
-        limp(600, 1).await;
+        limp(once_ms, 1).await;
         assert_eq!(seats(night, group)[0], leader);
         let period_ms = [100, 200, 400][night.sim.world().setup.seed as usize % 3];
         limp(period_ms, 4000 / period_ms).await;

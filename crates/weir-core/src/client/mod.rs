@@ -1,5 +1,6 @@
 //! What every node does as a client of the groups. This file sends requests until they are answered.
 
+mod complaints;
 mod copies;
 mod follow_up;
 mod genesis;
@@ -80,6 +81,7 @@ pub(crate) struct Client {
     last_sent: BTreeMap<GroupId, (RequestId, Duration)>,
     /// See [`MOST_ROOT_CHANGES`]. Some may have been answered.
     root_changes: BTreeSet<RequestId>,
+    complaints: complaints::Complaints,
     next_id: u64,
     warned_at: Duration,
 }
@@ -93,6 +95,7 @@ impl Client {
             unsent: BTreeMap::new(),
             last_sent: BTreeMap::new(),
             root_changes: BTreeSet::new(),
+            complaints: Default::default(),
             warned_at: Duration::ZERO,
             // So that an answer meant for this node's last process matches nothing.
             next_id: out.rng.u64(..1 << 62),
@@ -198,6 +201,15 @@ impl Client {
                 _ if overdue.is_empty() => {}
                 Some(leader) => out.send(leader, Body::Leader(group, ToLeader::Awaits(overdue))),
                 None => self.unsent.entry(group).or_default().extend(overdue),
+            }
+        }
+    }
+
+    pub fn complain_if_due(&mut self, roster: &crate::Roster, out: &mut Outbox) {
+        for (&group, requests) in &self.pending {
+            let since = requests.values().find_map(|pending| pending.first_sent_at);
+            if let (Some(since), Some(leader)) = (since, self.routes.known(group)) {
+                self.complaints.advance((group, leader), since, roster, out);
             }
         }
     }

@@ -330,8 +330,8 @@ impl Replica {
             self.raft.store().snapshot.replace(Some(self.snapshot(state)));
             self.raft.ping();
         }
-        while self.raft.has_ready() {
-            let mut ready = self.raft.ready();
+        while self.past_own_disk(out, |raft| raft.has_ready()) {
+            let mut ready = self.past_own_disk(out, RawNode::ready);
             let mut prompt = ready.take_messages();
             let batch = self.store(&mut ready, state, out)?;
             for read in ready.take_read_states() {
@@ -354,13 +354,36 @@ impl Replica {
                     .map_err(|cause| format!("it cannot read entry {}: {cause}", entry.index))?;
             }
             if let Some(last) = committed.last() {
-                self.raft.advance_apply_to(last.index);
+                self.as_if_stored(last.index, |raft| raft.advance_apply_to(last.index));
             }
         }
         let applied = self.applied();
         self.raft.mut_store().trim(applied);
         self.checkpoint_if_due(state, out);
         Ok(())
+    }
+
+    /// A leader applies what a majority has stored, even if it is not among them, unless too much waits
+    /// in memory for its disk.
+    fn past_own_disk<R>(&mut self, out: &Outbox, call: impl FnOnce(&mut RawNode<Log>) -> R) -> R {
+        let may =
+            self.raft.raft.state == StateRole::Leader && self.is_outrun() && !out.is_disk_behind();
+        self.as_if_stored(if may { self.raft.raft.raft_log.committed } else { 0 }, call)
+    }
+
+    /// The library applies nothing past `persisted`, and these calls use that for nothing else. What this
+    /// seat adds to a quorum is its `matched`, which only a finished write moves.
+    fn as_if_stored<R>(&mut self, index: u64, call: impl FnOnce(&mut RawNode<Log>) -> R) -> R {
+        let stored = self.raft.raft.raft_log.persisted;
+        self.raft.raft.raft_log.persisted = stored.max(index);
+        let result = call(&mut self.raft);
+        self.raft.raft.raft_log.persisted = stored;
+        result
+    }
+
+    /// Whether it has applied an entry that its own disk has not taken.
+    pub fn is_ahead_of_disk(&self) -> bool {
+        self.applied() > self.raft.raft.raft_log.persisted
     }
 
     /// The messages to send now.

@@ -7,6 +7,7 @@ mod polls;
 mod publisher;
 mod restart;
 mod seats;
+mod trial;
 
 use std::time::Duration;
 
@@ -53,6 +54,7 @@ pub(crate) struct Group {
     leader: Option<Leader>,
     dormancy: Option<Dormancy>,
     doubt: Option<Doubt>,
+    trials: trial::Trials,
     /// What it had applied when the machine last did more than upkeep.
     changed: (u64, u64),
     /// When to campaign, unless the term has moved on from this one.
@@ -84,6 +86,7 @@ impl Group {
             leader: None,
             dormancy: None,
             doubt: None,
+            trials: Default::default(),
             changed: (0, 0),
             campaign: None,
             led_at: out.now,
@@ -163,6 +166,11 @@ impl Group {
         self.replica.leader().map(Seat::node).filter(|_| self.stopped.is_none())
     }
 
+    /// The leader that this seat has helped to replace for being slow, and how long ago.
+    pub fn replaced_as_slow(&self, out: &Outbox) -> Option<(NodeId, Duration)> {
+        self.trials.verdict(out).filter(|it| self.leader_hint().is_some_and(|now| now != it.0))
+    }
+
     pub fn on_voter_message(&mut self, from: NodeId, message: ToVoter, around: &mut Around<'_>) {
         let out = &mut *around.out;
         match message {
@@ -187,6 +195,12 @@ impl Group {
                 self.ended = Some("it was removed".into())
             }
             ToVoter::Unseated { .. } => {}
+            ToVoter::KeptWaiting => {
+                if let Some(leader) = self.leader_hint().filter(|_| !around.is_stalled) {
+                    self.trials.begin(self.id, leader, &self.peers(), out);
+                }
+            }
+            ToVoter::Echoed { nonce } => self.trials.echoed(from, nonce),
         }
     }
 
@@ -219,7 +233,8 @@ impl Group {
             true => around.is_stalled || out.is_disk_behind(),
             false => around.is_stalled && self.replica.leader() != Some(self.seat()),
         };
-        if is_refused && !message.is_heartbeat() {
+        let is_shunned = message.is_from_leader() && self.trials.shuns(message.from.node(), out);
+        if is_shunned || is_refused && !message.is_heartbeat() {
             return;
         }
         if !self.replica.step(message) {
@@ -319,6 +334,14 @@ impl Group {
         if self.stopped.is_some() {
             return;
         }
+        if let Some(slow) = self.trials.advance(self.id, self.leader_hint(), around.out) {
+            tracing::info!(
+                group = ?self.id,
+                "node {} answers far more slowly than its followers, so this one stops following it",
+                slow.0
+            );
+            self.replace_leader(slow, around.out);
+        }
         if !around.is_stalled {
             self.campaign_if_due(around.out);
         }
@@ -398,7 +421,13 @@ impl Group {
             // After a hand-over no link breaks, and their views would notice only from the silence.
             if let (Some(term), GroupId::Shard(_)) = (term, self.id) {
                 let (me, group) = (around.out.me, self.id);
-                for node in self.peers().into_iter().filter(|&node| node != me) {
+                let (roster, mut told) = (around.views.roster(), self.peers());
+                if !roster.is_large() {
+                    told.extend(roster.staying().map(Incarnation::node));
+                    told.sort();
+                    told.dedup();
+                }
+                for node in told.into_iter().filter(|&node| node != me) {
                     around.out.send(node, Body::Leads { group, term });
                 }
             }

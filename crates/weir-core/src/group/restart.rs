@@ -76,6 +76,10 @@ impl Group {
         (takes_part && lineage != 0).then_some(bookmark)
     }
 
+    pub fn is_ahead_of_disk(&self) -> bool {
+        self.replica.is_ahead_of_disk()
+    }
+
     /// The nodes that have not answered, if it would vote for no log that it knows of.
     pub fn lacks_a_commit(&self, out: &Outbox) -> Option<Vec<NodeId>> {
         let doubt = self.doubt.as_ref().filter(|_| out.since(self.stirred_at) >= QUIET_FOR)?;

@@ -98,6 +98,11 @@ pub(crate) enum ToStandby {
         seat: Seat,
         nonce: u64,
     },
+    /// From a voter's core, which compares this node with others.
+    Echo {
+        group: GroupId,
+        nonce: u64,
+    },
 }
 
 /// Finding a link that is cut, and going round it.
@@ -148,6 +153,10 @@ pub(crate) enum ToVoter {
     },
     /// It has. If its log has moved on from `last`, it has been given the seat again since.
     Unseated { seat: Seat, last: (u64, u64) },
+    /// From any node: the leader is long in answering it.
+    KeptWaiting,
+    /// From a standby, for a [`ToStandby::Echo`].
+    Echoed { nonce: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -23,12 +23,14 @@ pub(crate) struct Keeper {
     pub founding: Option<u64>,
     has_changed: bool,
     next_at: Duration,
+    /// Those to be written next, once this batch of the log is durable.
+    waiting: Option<(u64, Bookmarks)>,
 }
 
 impl Keeper {
     pub fn new(bookmarks: Bookmarks, was_blank: bool) -> Self {
         let (followed, founding, has_changed, next_at) = Default::default();
-        Self { bookmarks, followed, was_blank, founding, has_changed, next_at }
+        Self { bookmarks, followed, was_blank, founding, has_changed, next_at, waiting: None }
     }
 
     /// Whether the cluster has started empty since a disk of this founding was last seen.
@@ -72,11 +74,17 @@ impl Keeper {
         self.has_changed |= self.bookmarks.groups.remove(&group).is_some();
     }
 
-    pub fn advance(&mut self, config: &Config, out: &mut Outbox) {
-        if self.has_changed && out.is_due(self.next_at) {
+    /// If a seat `is_ahead` of its disk, they wait for that. After a crash, a bookmark that was ahead of
+    /// the log would have the disk taken for an old copy.
+    pub fn advance(&mut self, is_ahead: bool, config: &Config, out: &mut Outbox) {
+        if self.has_changed && self.waiting.is_none() && out.is_due(self.next_at) {
             self.has_changed = false;
             self.next_at = out.now + TICK * config.nodes.len().div_ceil(NODES_A_TICK) as u32;
-            out.emit(Effect::Bookmarks(self.bookmarks.clone()));
+            let batch = if is_ahead { out.last_batch() } else { 0 };
+            self.waiting = Some((batch, self.bookmarks.clone()));
+        }
+        if let Some((_, bookmarks)) = self.waiting.take_if(|(batch, _)| out.is_durable(*batch)) {
+            out.emit(Effect::Bookmarks(bookmarks));
         }
     }
 

@@ -165,6 +165,11 @@ impl Core {
         Some(self.out.disk_wait()).filter(|&wait| wait >= limit)
     }
 
+    /// The leaders that it has helped to replace for being slow in the last hour, and how long ago.
+    pub fn replaced_as_slow(&self) -> Vec<(NodeId, Duration)> {
+        self.groups.values().filter_map(|group| group.replaced_as_slow(&self.out)).collect()
+    }
+
     /// The groups in which its seat has stopped, and why.
     pub fn stopped_seats(&self) -> impl Iterator<Item = (GroupId, &str)> {
         self.groups.iter().filter_map(|(&id, group)| Some((id, group.stopped.as_deref()?)))
@@ -322,7 +327,12 @@ impl Core {
             matches!(effect, Effect::Send { message: crate::Message(Body::Reply(_), _), .. })
         });
         let effects = effects.into_iter().map(|effect| self.gateways.route(effect, &self.out));
-        let effects = effects.map(|effect| self.bypasses.route(effect, self.out.now)).collect();
+        let effects = effects
+            .map(|effect| match &effect {
+                Effect::Send { message, .. } if message.is_for_standby() => effect,
+                _ => self.bypasses.route(effect, self.out.now),
+            })
+            .collect();
         self.stamp(effects)
     }
 
@@ -406,6 +416,7 @@ impl Core {
             self.views.roster().is_large(),
             &mut self.out,
         );
+        self.client.complain_if_due(self.views.roster(), &mut self.out);
         let peers = |id| self.groups.get(&id).map(Group::peers).unwrap_or_default();
         self.client.routes.advance(&self.config, self.views.roster(), peers, &mut self.out);
 

@@ -60,7 +60,8 @@ impl Core {
                 }
             }
         }
-        self.bookmarks.advance(&self.config, &mut self.out);
+        let is_ahead = self.groups.values().any(|group| group.is_ahead_of_disk());
+        self.bookmarks.advance(is_ahead, &self.config, &mut self.out);
     }
 
     pub(super) fn ask_for_positions(&mut self) {

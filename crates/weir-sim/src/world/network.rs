@@ -40,6 +40,8 @@ pub struct Network {
     pub weather: Weather,
     pub traffic: FxHashMap<NodeId, Traffic>,
     pub garbler: Garbler,
+    /// What a node's slow link adds to each message that it sends or receives.
+    pub lags: std::collections::BTreeMap<NodeId, Duration>,
     /// How many messages have been sent round a link.
     pub detours: u64,
     /// Senders and the receivers that they cannot reach.
@@ -65,6 +67,7 @@ impl Network {
             weather,
             traffic: FxHashMap::default(),
             garbler: Garbler::default(),
+            lags: Default::default(),
             detours: 0,
             cuts: BTreeSet::new(),
             held: Vec::new(),
@@ -163,6 +166,7 @@ impl World {
     fn carry(&mut self, sender: Pid, to: Pid, message: Message, cost: Duration) {
         let (weather, from) = (self.network.weather, sender.node);
         let mut at = self.occupy(sender, cost) + self.latency();
+        at += [from, to.node].iter().filter_map(|it| self.network.lags.get(it)).sum::<Duration>();
         let link = self.network.links.entry((from, to.node)).or_default();
         let is_new = !std::mem::replace(&mut link.has_carried, true);
         at = at.max(link.busy_until);

@@ -1,0 +1,47 @@
+//! Tells a shard's voters that its leader keeps a request waiting, which has them try that leader. So a
+//! cluster that is idle or quick pays nothing for the trials.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::message::{Body, ToLeader, ToVoter};
+use crate::outbox::Outbox;
+use crate::{GroupId, NodeId, Roster};
+
+/// How long a request waits before the first complaint, and between two.
+const PATIENCE: Duration = Duration::from_millis(50);
+
+/// About how many nodes complain at a time if all are kept waiting.
+const COMPLAINERS: usize = 24;
+
+#[derive(Default)]
+pub(super) struct Complaints {
+    made_at: BTreeMap<GroupId, Duration>,
+}
+
+impl Complaints {
+    /// `since` is when the oldest request that is out was first sent to `leader`'s group.
+    pub fn advance(
+        &mut self,
+        (group, leader): (GroupId, NodeId),
+        since: Duration,
+        roster: &Roster,
+        out: &mut Outbox,
+    ) {
+        let (GroupId::Shard(_), Some(voters)) = (group, roster.seats.get(&group)) else { return };
+        let made_at = self.made_at.entry(group).or_default();
+        if !out.is_due(since.max(*made_at) + PATIENCE) {
+            return;
+        }
+        *made_at = out.now;
+        out.is_due(out.now + PATIENCE);
+        if let Some(&announced) = voters.first().filter(|&&it| it != leader) {
+            out.send(announced, Body::Leader(group, ToLeader::WhoLeads));
+        }
+        if out.rng.usize(..=roster.members.len()) < COMPLAINERS {
+            for &voter in voters.iter().filter(|&&it| it != leader) {
+                out.send(voter, Body::Voter(group, ToVoter::KeptWaiting));
+            }
+        }
+    }
+}
