@@ -210,6 +210,16 @@ impl Node {
         self.0.data.bad_copies(|id| self.0.shell.with(|state, _| state.core.is_disowning(id)))
     }
 
+    /// The median time of the last syncs of the catalog's log.
+    pub fn log_sync_time(&self) -> Option<std::time::Duration> {
+        self.0.log.sync_time()
+    }
+
+    /// The leaders that it has helped to replace for being slow, and how long ago.
+    pub fn replaced_as_slow(&self) -> Vec<(NodeId, std::time::Duration)> {
+        self.0.shell.state.lock().core.replaced_as_slow()
+    }
+
     pub fn longest_heartbeat_wait(&self) -> std::time::Duration {
         self.0.shell.standby.longest_wait()
     }

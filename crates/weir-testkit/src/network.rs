@@ -90,6 +90,20 @@ impl Network<'_> {
         }
     }
 
+    /// Holds a node's link to a rate such as `1mbit` each way, with 300 ms of buffer. `None` ends that.
+    #[track_caller]
+    pub fn limit_rate(&self, node: usize, rate: Option<&str>) {
+        for (side, device) in [(Some(node), "eth0".to_owned()), (None, format!("port{node}"))] {
+            let command = match rate {
+                Some(rate) => {
+                    format!("add dev {device} root tbf rate {rate} burst 16k latency 300ms")
+                }
+                None => format!("del dev {device} root"),
+            };
+            self.run(side, &format!("tc qdisc {command}"));
+        }
+    }
+
     /// Has a firewall on `to` answer with a reset whatever `from` sends it.
     #[track_caller]
     pub fn reject_packets(&self, from: usize, to: usize) {

@@ -8,6 +8,7 @@ mod records;
 mod tests;
 mod writer;
 
+use std::collections::VecDeque;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -27,6 +28,9 @@ use self::writer::LogWriter;
 
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
+/// How many of the last syncs a disk is judged by.
+const TIMED_SYNCS: usize = 9;
+
 pub(crate) struct Log(Arc<Shared>);
 
 #[derive(Default)]
@@ -34,6 +38,7 @@ struct Shared {
     queue: Mutex<Queue>,
     queued: Condvar,
     problem: Mutex<Option<String>>,
+    sync_times: Mutex<VecDeque<Duration>>,
 }
 
 #[derive(Default)]
@@ -126,6 +131,12 @@ impl Log {
         self.0.problem.lock().clone()
     }
 
+    pub fn sync_time(&self) -> Option<Duration> {
+        let mut times = Vec::from(self.0.sync_times.lock().clone());
+        times.sort();
+        (times.len() == TIMED_SYNCS).then(|| times[TIMED_SYNCS / 2])
+    }
+
     async fn drain(&self, then_stop: bool) {
         let (flush, flushed) = oneshot::channel();
         {
@@ -150,7 +161,11 @@ impl Shared {
             let work = self.take(is_troubled.then_some(retry_at));
             work.level.into_iter().for_each(|level| writer.raise(level));
             if !work.writes.is_empty() {
+                let began = Instant::now();
                 writer.write(work.writes);
+                let mut times = self.sync_times.lock();
+                times.truncate(TIMED_SYNCS - 1);
+                times.push_front(began.elapsed());
             }
             if is_troubled && (Instant::now() >= retry_at || !work.flushes.is_empty()) {
                 writer.retry();

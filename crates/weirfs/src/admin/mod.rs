@@ -9,6 +9,7 @@ pub mod loss;
 mod overflow;
 mod route;
 pub mod scans;
+mod slow;
 mod stalls;
 mod survey;
 pub mod tasks;
@@ -154,6 +155,12 @@ pub struct Vitals {
     /// A sentence on why it cannot use the overflow.
     #[serde(default)]
     pub overflow_trouble: Option<String>,
+    /// The median time of its last syncs of the catalog's log.
+    #[serde(default)]
+    pub log_sync: Option<std::time::Duration>,
+    /// The leaders that it has helped to replace for being slow, and how long ago.
+    #[serde(default)]
+    pub replaced_as_slow: Vec<(NodeId, std::time::Duration)>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -29,6 +29,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     }
     println!("{}", headline(&survey));
     problems(&survey).iter().for_each(|problem| println!("  {problem}"));
+    survey.slow_nodes().iter().for_each(|it| println!("  {} is slow: {}", it.node, it.detail));
     println!("\n{}", node_table(&survey));
     survey.overflow_line().inspect(|line| println!("{line}"));
     let steps: Vec<_> = survey.overview.iter().flat_map(step_rows).collect();
@@ -323,6 +324,7 @@ fn to_json(survey: &Survey) -> Value {
     json!({
         "healthy": survey.is_healthy(),
         "problems": problems(survey),
+        "slow": survey.slow_nodes(),
         "nodes": Value::from_iter(survey.nodes.iter().map(node_json)),
         "files": files,
         "overflow": survey.overflow_json(),

@@ -87,6 +87,8 @@ impl Server {
             repair_lacks_room: troubles.repair_lacks_room,
             exposed_files: troubles.exposed_files,
             unsettled_copies: troubles.unsettled_copies + self.node.bad_copies(),
+            log_sync: self.node.log_sync_time(),
+            replaced_as_slow: self.node.replaced_as_slow(),
             cut_links: self.node.cut_links(),
             overflow_trouble: self.node.overflow_trouble(),
         }

@@ -16,6 +16,7 @@ mod racks;
 mod remnants;
 mod short;
 mod silence;
+mod slow_leaders;
 mod storms;
 mod strangers;
 mod upgrades;
