@@ -505,7 +505,8 @@ fn pause_once_then_limp(workers: usize, once_ms: u64) {
         assert_eq!(seats(night, group)[0], leader);
         let period_ms = [100, 200, 400][night.sim.world().setup.seed as usize % 3];
         limp(period_ms, 4000 / period_ms).await;
-        assert_ne!(seats(night, group)[0], leader);
+        let seed = night.sim.world().setup.seed;
+        assert_ne!(seats(night, group)[0], leader, "seed {seed}, {workers} workers");
     });
 }
 

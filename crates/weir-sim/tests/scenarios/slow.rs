@@ -61,6 +61,7 @@ fn a_leader_that_dies_ahead_of_its_disk_is_not_taken_for_an_old_copy() {
         let until = night.sim.now() + ms(1500);
         night.sim.world().machine_mut(voters[0]).disk.hang_until(until);
         assert!(longest_call(night, voters[1], ms(600)).await < ms(100));
+        night.sim.world().ledger.may_lose = true;
         stop(night, &voters, Stop::PowerCut);
         voters[..2].iter().for_each(|&node| night.start(node));
         night.sim.sleep(ms(40_000)).await;
