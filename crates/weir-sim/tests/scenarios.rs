@@ -504,7 +504,8 @@ fn pause_once_then_limp(workers: usize, once_ms: u64) {
         limp(once_ms, 1).await;
         assert_eq!(seats(night, group)[0], leader);
         let period_ms = [100, 200, 400][night.sim.world().setup.seed as usize % 3];
-        limp(period_ms, 4000 / period_ms).await;
+        // The first pause counts towards the limp, so the two last as long together in each case.
+        limp(period_ms, (4600 - once_ms) / period_ms).await;
         let seed = night.sim.world().setup.seed;
         assert_ne!(seats(night, group)[0], leader, "seed {seed}, {workers} workers");
     });

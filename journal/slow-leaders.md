@@ -1,0 +1,28 @@
+# Leaders that are slow, and not silent
+
+A shard's leader whose syncs took 100 ms stalled healthy writers for 15 s, and one behind a link of 1 Mbit/s for 72 s, with status healthy. Only silence or a late thread replaced a leader.
+
+## A slow disk
+
+Raft commits what any majority has stored, and raft-rs 0.7.0 counts the leader only once its own write is done. But it hands out entries to apply only up to `min(committed, persisted)`
+(`raft_log.rs`: `next_entries_since`, `has_next_entries_since` and `applied_to`), and with two entries in flight, everything queued behind the one disk.
+
+A leader now shows the library a higher `persisted` for the length of those calls. Its vote in the quorum is `matched`, which they do not touch. Two things follow:
+
+- Its bookmark could get ahead of its log, and after a crash the disk would be taken for an old copy. So bookmarks wait for the log.
+- Writes pile up in memory. Past 8 MiB it waits for its disk as before, and a disk that finishes nothing still ends its lead.
+
+**It does not hand over for a slow disk.** The quorum is then the same whoever leads, so a move would cost an election and gain nothing, and cannot bounce.
+
+## A slow link, a pause or starvation
+
+| Option | |
+|---|---|
+| The leader compares its commit latency with its peers' | Not built. A paused leader judges nothing, and commit latency rises with load, so the busiest shard's leader always looks worst. That is how an overload would bounce |
+| Shorter heartbeats and election timeouts | Not built. They cost every idle node, and a busy host would hold elections |
+| Followers time echoes from the leader's standby and each other's, when a request has waited 50 ms (kept) | Nothing is sent on a quick cluster. The standby answers whatever the core has to do, so work is never taken for slowness |
+
+A follower stops following once a majority has answered ten rounds, of 10 ms at least, before the leader has answered one. It takes a majority of such verdicts to elect another.
+A load could still fill the link or the processors of whoever leads, so a successor is not tried for 30 s, which doubles with each verdict, up to half an hour.
+
+The root group's leader is not tried, since no create waits for it, and a new one must account for every lease.
