@@ -1,8 +1,9 @@
 //! Random nights, and the simulator's own honesty.
 
 use rayon::prelude::*;
+use weir_core::{GroupId, ShardId};
 use weir_sim::night::{self, Fault, Night};
-use weir_sim::world::Sim;
+use weir_sim::world::{Setup, Sim, Stop, Weather};
 
 #[test]
 fn five_hundred_nights_keep_every_promise() {
@@ -57,5 +58,18 @@ fn a_root_that_most_founders_have_no_log_of_goes_on_whole_once_the_operator_lets
 #[test]
 #[should_panic = "no recovery"]
 fn a_shard_recovers_by_itself_from_a_power_cut_just_after_its_founding() {
-    night::run(41_001_237).unwrap_or_else(|broken| panic!("{broken}"));
+    let setup = Setup { nodes: 5, shards: 1, weather: Weather::default(), ..night::plan(0).0 };
+    let ended = Sim::run(setup, async |sim| {
+        let (night, shard) = (Night::new(sim.clone(), 0), GroupId::Shard(ShardId(0)));
+        night.start_all().await;
+        night.recover().await;
+        night.members().into_iter().for_each(|node| sim.world().stop(node, Stop::PowerCut));
+        // No name has been made yet, and most voters had synced none of the shard's log.
+        for &node in &night.members()[2..] {
+            sim.world().machine_mut(node).disk.logs.remove(&shard);
+        }
+        night.start_all().await;
+        night.finish().await
+    });
+    ended.unwrap_or_else(|broken| panic!("{broken}"));
 }

@@ -8,7 +8,8 @@ use crate::message::{Body, ToLeader, ToVoter};
 use crate::outbox::Outbox;
 use crate::{GroupId, NodeId, Roster};
 
-/// How long a request waits before the first complaint, and between two.
+/// How long a request waits before the first complaint. Each later one comes after as long again as it
+/// had waited, so that an overload does not feed itself.
 const PATIENCE: Duration = Duration::from_millis(50);
 
 /// About how many nodes complain at a time if all are kept waiting.
@@ -30,7 +31,7 @@ impl Complaints {
     ) {
         let (GroupId::Shard(_), Some(voters)) = (group, roster.seats.get(&group)) else { return };
         let made_at = self.made_at.entry(group).or_default();
-        if !out.is_due(since.max(*made_at) + PATIENCE) {
+        if !out.is_due(since.max(*made_at) + PATIENCE.max(made_at.saturating_sub(since))) {
             return;
         }
         *made_at = out.now;

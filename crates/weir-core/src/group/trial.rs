@@ -33,6 +33,7 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(3600);
 pub(super) struct Trials {
     current: Option<Trial>,
     last: Option<Verdict>,
+    next_at: Duration,
 }
 
 struct Trial {
@@ -62,9 +63,15 @@ impl Trials {
             let rest = if last.leader == leader { SAME_REST } else { SUCCESSOR_REST };
             out.since(last.at) < rest * (1 << last.doublings)
         });
-        if self.current.is_some() || rests || leader == out.me || !voters.contains(&out.me) {
+        if self.current.is_some()
+            || rests
+            || out.now < self.next_at
+            || leader == out.me
+            || !voters.contains(&out.me)
+        {
             return;
         }
+        self.next_at = out.now + LEAST_ROUND * ROUNDS;
         let nonce = out.rng.u64(..1 << 62);
         out.send(leader, Body::Standby(ToStandby::Echo { group, nonce }));
         self.current = Some(Trial {
