@@ -26,3 +26,12 @@ A follower stops following once a majority has answered ten rounds, of 10 ms at 
 A load could still fill the link or the processors of whoever leads, so a successor is not tried for 30 s, which doubles with each verdict, up to half an hour.
 
 The root group's leader is not tried, since no create waits for it, and a new one must account for every lease.
+
+## What is shown
+
+In the simulator, with seven nodes and 24 seeds, a healthy node's longest request stays under 100 ms when the leader's syncs take up to 500 ms. It stays under 300 ms when the leader is
+paused, or its link adds 150 ms each way. The second figure cannot reach 0.1 s this way: the complaint takes 50 ms and the trial 110. Neither has been timed on real servers.
+
+Complaints first came every 50 ms for as long as a request waited, which adds load to an overload. They now come at doubling gaps.
+
+A marked test, of [an early power cut](bugs/early-power-cut-leaves-a-shard-waiting.md), rested on one seed's night, which these messages changed. It now stages the missing logs itself.
