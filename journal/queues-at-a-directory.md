@@ -43,3 +43,12 @@ also explain why the node in the first failure was slow in everything, just afte
 
 **What is left** is the kernel's: one call at a time in a directory, and one rename between directories at a time in the whole mount, each with a few wake-ups, and a rename with its
 log entries. At that load a queue drains at 15 to 100 calls a second, so hundreds of tasks on one node can still wait for over 5 s.
+
+## A scan's burst, at 0.10.0
+
+In the night of 1,600 chunks on five servers, each catalog thread spent about 0.37 s a scan, tasks' ends included, and they averaged 44% busy in the worst half second. Under a third of their samples were
+under the mutex, and a tenth applied entries. Most of the rest were in the runtime, the sockets and the scheduler. With 400 chunks on eight cores, they ran for 7.1 to 7.4 s and waited 12 to 14 s
+for a core, and the log's threads 1.7 to 1.8 and 8.5 to 13. So the burst seems to wait for processors at each wake-up, more than for one thread.
+
+A time slice of 0.1 ms for both threads, by `sched_setattr`, gained nothing: the firing came 0.28 to 0.39 s after the last close in one run, against 0.13 to 0.36 in two without it.
+Lookups from snapshots, and submitting without the mutex, have not been tried.
