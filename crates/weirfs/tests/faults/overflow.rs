@@ -82,7 +82,7 @@ fn wait_moved(cluster: &Cluster, path: &str) {
 
 fn stored(cluster: &Cluster) -> Vec<PathBuf> {
     let mut files = cluster.sandbox().files_under(&cluster.root().join("shared"));
-    files.retain(|file| file.extension().is_none_or(|it| it != "number"));
+    files.retain(|file| !file.to_str().unwrap().ends_with("number"));
     files
 }
 
