@@ -36,4 +36,7 @@ Why Python gains less was not traced. A static program only finds its pages fill
 - It used the board's flag, which says that the core has an input whose effects are untold. The next scan's creates kept that set in nine samples of ten, and each `open` then went to the mount. Only a pending change to the directory, or to a name on its way, sets it now.
 - At the firing, only 600 to 700 files were on the shelf. They commit within a second, while all cores are busy, and four threads opened about 1,000 a second. There are now sixteen.
 
+After both changes, the imager of a sampled scan took 1,558 of its 1,600 files from the shelf. That scan still took about 1.5 s. **So the goal is missed on the night.**
+For half a second it took only 250 files a second with over 800 waiting, while the next scan's creates filled the cores. It was not traced whether it waited for a core, or for the few files that were not on the shelf.
+
 A view's first arrival counts as a change to every name, and ended the session of a program that had not called `stat` on the directory. The gatherer leaves out files that its node holds, so it could not be the only source of names.
