@@ -84,6 +84,7 @@ pub(crate) async fn announce(call: &Call, start: u64, mode_and_path: &[u8]) -> R
     drop(call.take_second_walk());
     let no = || Error::plain(libc::ENODATA);
     let (mode, path) = mode_and_path.split_at_checked(3).ok_or_else(no)?;
+    call.fs.growing_files.give_way_to_commits().await;
     let mode = str::from_utf8(mode).ok().and_then(|it| u16::from_str_radix(it, 8).ok());
     let (mode, target) = (mode.ok_or_else(no)?, announced::find(call, start, path).await?);
     let is_new =

@@ -15,7 +15,7 @@ pub(crate) async fn get(call: &Call, node_id: u64, name: &[u8]) -> Result<Vec<u8
     if let Some(path) = name.strip_prefix(weir_preload::WILL_MKDIR) {
         directory_locks::catch_up(call).await?;
         Box::pin(postponed::announce(call, node_id, path)).await.map(|()| Vec::new())
-    } else if let Some(mode_and_path) = name.strip_prefix(b"user.weir.create:") {
+    } else if let Some(mode_and_path) = name.strip_prefix(weir_preload::WILL_CREATE) {
         Box::pin(create::announce(call, node_id, mode_and_path)).await.map(|()| Vec::new())
     } else if name == weir_preload::FINISH_MKDIR.to_bytes() {
         Box::pin(make::finish_mkdir(call)).await.map(|()| Vec::new())

@@ -38,6 +38,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(2);
 pub(crate) async fn announce(call: &Call, start: u64, path: &[u8]) -> Result<()> {
     let mkdirs = &call.process().mkdirs;
     mkdirs.lock().remove(&call.tid);
+    call.fs.growing_files.give_way_to_commits().await;
     let (mut target, mut turn) = (announced::find(call, start, path).await?, None);
     if target.entry.is_none() {
         let rivals = call.fs.callers.rivals.get_or(key(target.dir, &target.name), Arc::default);
