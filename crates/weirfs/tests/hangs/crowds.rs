@@ -123,7 +123,9 @@ os.access('top/out', 0)";
 
 #[test]
 fn a_crowd_of_creates_in_the_working_directory_waits_outside_the_kernels_lock() {
-    held_up("os.chdir('top/out')", "open(f'{n}', 'w').close()", "top/out/", |waiting| {
+    // No import may take the task's first look there.
+    let prepare = "__import__('sys').path.remove(''), os.chdir('top/out')";
+    held_up(prepare, "open(f'{n}', 'w').close()", "top/out/", |waiting| {
         wait_until("all to reach the server", || waiting() == 8);
     });
 }
