@@ -35,9 +35,12 @@ pub struct Args {
     /// Have imaging tasks say which scans they will read, which releases before 0.4 cannot
     #[arg(long)]
     will_read: bool,
-    /// Run only some of the nights [default: all but real-size]
+    /// Run only some of the nights [default: all but real-size and spread]
     #[arg(long, value_name = "NIGHT", value_delimiter = ',')]
     only: Vec<Kind>,
+    /// Servers in the spread night, which have 128MiB each
+    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(4..=1000))]
+    spread_nodes: u32,
     #[command(flatten)]
     real: scans::Args,
     #[command(flatten)]
@@ -54,7 +57,12 @@ enum Kind {
     FlatOut,
     /// Chunks of 150 MB flat out, on nodes of 256 MiB that spill, imaged by three ranks
     RealSize,
+    /// Real scans on many servers with eight tasks each, as at the observatory
+    Spread,
 }
+
+const TASKS_A_SERVER: u32 = 8;
+const SPREAD_MEMORY_BYTES: u64 = 128 << 20;
 
 impl Args {
     fn cluster(&self) -> ClusterSpec {
@@ -71,15 +79,19 @@ impl Args {
 pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
     let mut tables = Vec::new();
     let is_wanted = |kind| args.only.is_empty() || args.only.contains(&kind);
+    let spec = args.cluster();
     if is_wanted(Kind::Scans) {
-        let night = args.real.night();
-        let (mut table, [weir, _]) = compare("Night of real scans", &night, args, lab)?;
-        let orders = scans::by_order(&night, &weir, lab)?;
-        table.note(format!("{} tasks write each scan", night.writers));
-        tables.extend([table, orders]);
+        tables.extend(scan_tables("Night of real scans", &args.real.night(), spec, args, lab)?);
+    }
+    if args.only.contains(&Kind::Spread) {
+        let tasks = args.spread_nodes / 2 * TASKS_A_SERVER;
+        let night = Night { writers: tasks, calibrators: tasks, ..args.real.night() };
+        let spec =
+            ClusterSpec { nodes: args.spread_nodes, memory_bytes: SPREAD_MEMORY_BYTES, ..spec };
+        tables.extend(scan_tables("Spread night", &night, spec, args, lab)?);
     }
     if is_wanted(Kind::Paced) {
-        let (mut table, [weir, staged]) = compare("Paced night", &args.night, args, lab)?;
+        let (mut table, [weir, staged]) = compare("Paced night", &args.night, spec, args, lab)?;
         let tail_s = weir.summary.last_close_to_last_image_s;
         table.put(
             "times sooner than staged",
@@ -96,7 +108,7 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
     if is_wanted(Kind::FlatOut) {
         let chunk = args.night.chunk * 2;
         let night = Night { pace: 0, chunk, calibrate_work: 1, image_work: 1, ..args.night };
-        tables.push(compare("Flat-out night", &night, args, lab)?.0);
+        tables.push(compare("Flat-out night", &night, spec, args, lab)?.0);
     }
     if args.only.contains(&Kind::RealSize) {
         tables.push(real_size(args, lab)?);
@@ -121,8 +133,25 @@ fn least_tail_s(night: &Night, files: &[FileTiming]) -> f64 {
     (free_at_ns.into_iter().max().unwrap_or(0) - last_close_ns) as f64 / 1e9
 }
 
-fn compare(name: &str, night: &Night, args: &Args, lab: &Lab) -> Result<(Table, [NightRun; 2])> {
-    let spec = args.cluster();
+fn scan_tables(
+    name: &str,
+    night: &Night,
+    spec: ClusterSpec,
+    args: &Args,
+    lab: &Lab,
+) -> Result<[Table; 2]> {
+    let (mut table, [weir, _]) = compare(name, night, spec, args, lab)?;
+    table.note(format!("{} tasks write each scan", night.writers));
+    Ok([table, scans::by_order(night, &weir, lab)?])
+}
+
+fn compare(
+    name: &str,
+    night: &Night,
+    spec: ClusterSpec,
+    args: &Args,
+    lab: &Lab,
+) -> Result<(Table, [NightRun; 2])> {
     let (seed, pipeline) = (fastrand::u64(..), night.pipeline(args.keep_all));
     say(format_args!("{name} on weir"));
     let site = Site::weir(lab, spec, &pipeline)?;
