@@ -4,8 +4,8 @@
 //!
 //! | Module | Its calls |
 //! |---|---|
-//! | [`xattr`] | `getxattr` |
 //! | [`create`], [`lock`] | `open` of a new name; `flock` and `fcntl` |
+//! | [`xattr`] | `getxattr` |
 //! | [`open`] | `open` |
 //! | [`names`] | `mkdir`, `rename`, `unlink`, `link`, listings |
 //! | [`lookup`] | From a name to a node id |

@@ -76,11 +76,6 @@ impl GrowingFiles {
         awake.or_else(|| self.wake(id))
     }
 
-    /// Lets a burst of commits go first.
-    pub async fn give_way_to_commits(&self) {
-        self.commits.give_way().await;
-    }
-
     pub fn contains(&self, id: GenId) -> bool {
         self.by_id.contains_key(&id)
     }

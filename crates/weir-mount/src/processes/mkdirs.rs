@@ -16,7 +16,6 @@ pub(crate) struct Mkdir {
     pub name: Name,
     /// Shared by all who are making a folder in `dir`: since when there have been any.
     pub company: Arc<Member<std::time::Instant>>,
-    pub turn: Option<Turn>,
     pub stage: Stage,
 }
 
@@ -33,11 +32,6 @@ pub(crate) enum Stage {
         _unshown: Unshown,
     },
 }
-
-/// Shared by all who have announced one name.
-pub(crate) type Rivals = Arc<tokio::sync::Mutex<()>>;
-/// The others wait while it lives.
-pub(crate) type Turn = Arc<(tokio::sync::OwnedMutexGuard<()>, Arc<Member<Rivals>>)>;
 
 /// Shared by the calls that may yet show the kernel a new folder of one name.
 pub(crate) type Unshown = Arc<Member<()>>;

@@ -11,13 +11,12 @@ use super::taking::{self, O_CLOEXEC};
 unsafe fn open_file(
     dir_fd: c_int,
     path: *const c_char,
-    (flags, mode): (c_int, Option<u32>),
+    flags: c_int,
     ask_kernel: impl Fn(c_int) -> c_int,
 ) -> c_int {
     // SAFETY: passed on to the caller.
     unsafe { taking::take(dir_fd, path, flags) }.unwrap_or_else(|| {
-        // SAFETY: likewise.
-        let fd = unsafe { super::creates::open((dir_fd, path), (flags, mode), ask_kernel) };
+        let fd = ask_kernel(flags);
         taking::count(fd, flags);
         fd
     })
@@ -32,7 +31,7 @@ macro_rules! opens {
             let dir_fd = None $(.or(Some($fd)))? .unwrap_or(AT_FDCWD);
             // SAFETY: passed on to the caller.
             unsafe {
-                open_file(dir_fd, path, (flags, None $(.or(Some($mode)))?), |flags| original::$original($($fd,)? path, flags $(, $mode)?))
+                open_file(dir_fd, path, flags, |flags| original::$original($($fd,)? path, flags $(, $mode)?))
             }
         }
     )*};

@@ -62,7 +62,6 @@ struct Server {
     device: mountpoint::Device,
     record: Arc<Record>,
     circles: circles::Circles,
-    latest_waits: long_waits::Latest,
     running_tasks: AtomicU64,
     /// Set once the mount is going, so that no task starts without one.
     is_leaving: AtomicBool,
@@ -168,7 +167,6 @@ async fn serve(
         device,
         record,
         circles: Default::default(),
-        latest_waits: Default::default(),
         running_tasks: 0.into(),
         is_leaving: false.into(),
         is_stopping: false.into(),

@@ -122,15 +122,6 @@ os.access('top/out', 0)";
 }
 
 #[test]
-fn a_crowd_of_creates_in_the_working_directory_waits_outside_the_kernels_lock() {
-    // No import may take the task's first look there.
-    let prepare = "__import__('sys').path.remove(''), os.chdir('top/out')";
-    held_up(prepare, "open(f'{n}', 'w').close()", "top/out/", |waiting| {
-        wait_until("all to reach the server", || waiting() == 8);
-    });
-}
-
-#[test]
 fn a_crowd_of_renames_waits_for_the_log_together() {
     let prepare = "for n in range(8): os.symlink('anything', f'old{n}')";
     held_up(prepare, "os.rename(f'old{n}', f'new{n}')", "new", |waiting| {
