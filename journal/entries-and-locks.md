@@ -25,10 +25,10 @@ Two costs stay:
 
 | Change | Commit |
 |---|---|
-| One announced `mkdir` of a name goes on at a time. The others get `EEXIST` from their announcement, after a check that nothing is mounted on the way | @1, @2 |
+| One announced `mkdir` of a name goes on at a time. The others get `EEXIST` from their announcement, after a check that nothing is mounted on the way | 1b5e135c, a3c0c348 |
 | In a crowd, the library announces a create and opens without `O_CREAT`. The server reads the umask, and leaves a thread that may have confined itself to the kernel. `fopen` is not covered | The same |
-| An announcement gives way for up to 250 ms while its node has more than 16 commits under way | @2 |
-| Tasks share one look at a node's waits | @3 |
+| An announcement gives way for up to 250 ms while its node has more than 16 commits under way | a3c0c348 |
+| Tasks share one look at a node's waits | ba6467ca |
 
 No optimised build of them was timed. These are unoptimised builds, with 300 chunks, on eight cores of a host with a load above 250. The builds also differed in other commits.
 Each range covers a night's four scans, in seconds:
