@@ -15,3 +15,11 @@ and the first new node to join raised the root group's edition for all. [The man
 | Noticing a changed encoding | A record of the types, taken from the source | Recorded bytes of samples cover only the variants that somebody remembered. Tracing the types through serde does not see into the compressed and packed ones |
 
 The record knows shapes and not meanings. A change to what an entry does, with the same bytes, still depends on its author and on the stored clusters' tests.
+
+## Two builds
+
+The old build lacked all code of level 11 and spoke only level 10. Four nodes went from it to the new one under tasks from both builds' `weir run`, and one was killed halfway and put back on the old.
+The level rose with the last node. All 645 files whose tasks had exited 0 were right, and four tasks failed with their nodes. Afterwards the old `weir run` still worked, and the old
+`weir status` and `weir up` said why they did not, with the node's disk and without it.
+
+The fault test of an upgrade timed out in all six runs that ended while four unoptimised copies of it shared a machine at a load of about 600. Shards then missed the 1.5 s that `weir status` gives them.

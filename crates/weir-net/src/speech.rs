@@ -33,7 +33,7 @@ impl Terms {
             Some(shared) if shared >= reached && is_alike => return Ok(()),
             Some(shared) if shared < reached => format!(
                 "the cluster has risen to {reached}, so install a release that speaks it, or raise \
-                 the node's --max-level"
+                 --max-level"
             ),
             _ => {
                 "upgrade one release at a time, and let the cluster's level rise in between".into()
