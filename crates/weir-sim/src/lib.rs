@@ -5,14 +5,18 @@
 //! |---|---|
 //! | `world` | Machines, clocks, disks, the network, and the programs that run on them |
 //! | `plane` | The data plane's own decisions, on simulated memory and links |
+//! | `host` | What `weir-fs` needs of a server, so that programs make the real file calls |
 //! | `night` | One seed's workload and faults, then healing |
 //! | `check` | The promises, judged at every step and at the end |
+//! | `model` | Programs of file calls with retries and faults, checked against a reference |
 //! | `fuzz` | Nights in which messages and log records are garbled |
 //! | `measure` | Scenarios that give figures: deaths, a polled directory, a large cluster |
 
 mod check;
 pub mod fuzz;
+pub mod host;
 pub mod measure;
+pub mod model;
 pub mod night;
 pub mod plane;
 pub mod world;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
+use weir_sim::model;
 use weir_sim::night::{self, Report};
 
 /// Runs weir's protocol in a seeded simulation. RAYON_NUM_THREADS limits the threads
@@ -13,6 +14,13 @@ use weir_sim::night::{self, Report};
 enum Command {
     /// Run many nights in parallel, and print each seed that breaks a promise
     Nights {
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        #[arg(long, default_value_t = 1000)]
+        count: u64,
+    },
+    /// Check programs of file calls against the reference model, and print each seed that differs
+    Model {
         #[arg(long, default_value_t = 0)]
         first: u64,
         #[arg(long, default_value_t = 1000)]
@@ -28,6 +36,9 @@ enum Command {
     /// Run one night and print what happens in it
     Replay {
         seed: u64,
+        /// The seed is one of `model`
+        #[arg(long)]
+        model: bool,
         /// info shows faults, debug adds requests and effects, and trace adds every message
         #[arg(long, default_value = "info")]
         log: tracing::Level,
@@ -36,34 +47,40 @@ enum Command {
 
 fn main() -> ExitCode {
     let is_sound = match Command::parse() {
-        Command::Nights { first, count } => nights(first..first.saturating_add(count)),
+        Command::Nights { first, count } => nights(first..first.saturating_add(count), false),
+        Command::Model { first, count } => nights(first..first.saturating_add(count), true),
         Command::Garble { first, count } => {
             let panics = |&seed: &u64| catch_unwind(|| weir_sim::fuzz::at_random(seed)).is_err();
             let seeds = (first..first.saturating_add(count)).into_par_iter();
             seeds.filter(panics).inspect(|seed| println!("seed {seed}: [panic]")).count() == 0
         }
-        Command::Replay { seed, log } => {
+        Command::Replay { seed, model, log } => {
             tracing_subscriber::fmt().without_time().with_target(false).with_max_level(log).init();
-            println!("{:?}", night::plan(seed));
-            run(seed).inspect(|report| println!("{report:?}")).is_some()
+            match model {
+                true => println!("{:?}", model::plan(seed)),
+                false => println!("{:?}", night::plan(seed)),
+            }
+            run(seed, model).inspect(|report| println!("{report:?}")).is_some()
         }
     };
     ExitCode::from(u8::from(!is_sound))
 }
 
-fn run(seed: u64) -> Option<Report> {
-    let cause = match catch_unwind(|| night::run(seed)) {
+fn run(seed: u64, is_model: bool) -> Option<Report> {
+    let cause = match catch_unwind(|| if is_model { model::run(seed) } else { night::run(seed) }) {
         Ok(Ok(report)) => return Some(report),
         Ok(Err(violation)) => violation.to_string(),
         Err(_) => "[panic]".into(),
     };
-    println!("seed {seed} ({:?}): {cause}", night::plan(seed).1);
+    let climate = if is_model { night::Climate::Single } else { night::plan(seed).1 };
+    println!("seed {seed} ({climate:?}): {cause}");
     None
 }
 
-fn nights(seeds: std::ops::Range<u64>) -> bool {
+fn nights(seeds: std::ops::Range<u64>, is_model: bool) -> bool {
     let started = Instant::now();
-    let reports: Vec<Option<Report>> = seeds.into_par_iter().map(run).collect();
+    let reports: Vec<Option<Report>> =
+        seeds.into_par_iter().map(|seed| run(seed, is_model)).collect();
     let passed = || reports.iter().flatten();
     println!(
         "{} of {} nights kept every promise: {} events, {} commits and {:.1} virtual hours in {:.0?}",

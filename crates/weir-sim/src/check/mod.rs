@@ -55,6 +55,8 @@ pub struct Ledger {
     /// The tickets of tasks that ended with success, and whether the step was finished by hand.
     successes: Vec<Ticket>,
     is_finished: bool,
+    /// Whether any roster has shown the step's success.
+    has_succeeded: bool,
 }
 
 #[derive(Default)]
@@ -101,6 +103,8 @@ struct History {
 struct Dir {
     path: Name,
     has_maker: bool,
+    /// It was asked for after a success had been seen, which therefore need not fire it.
+    is_late: bool,
     lowest_expected: Option<u64>,
     fired: Option<Ticket>,
     /// What had been answered by then came before its firing.
@@ -175,6 +179,7 @@ impl Ledger {
             ShardOp::MakeDir { dir, path, maker, .. } => {
                 let record = self.dirs.entry(*dir).or_default();
                 (record.path, record.has_maker) = (path.clone(), maker.is_some());
+                record.is_late = self.has_succeeded;
             }
             ShardOp::DropDir { dir } => self.dirs.entry(*dir).or_default().drops.push(ticket),
             ShardOp::Expect { dir, files } => {

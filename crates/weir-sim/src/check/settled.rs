@@ -45,8 +45,8 @@ impl World {
             return Err(format!("{id} is not saved"));
         }
         let (mut listed, mut named) = (BTreeSet::new(), BTreeSet::new());
-        for listing in tree.values() {
-            self.check_rules(pids[0], listing, tree)?;
+        for (dir, listing) in tree {
+            self.check_rules(pids[0], *dir, listing, tree)?;
             self.check_paths(listing, tree)?;
             for generation in listing.entries.values().flat_map(Entry::generations) {
                 let is_once = named.insert(generation.id) || self.ledger.may_forget;
@@ -140,7 +140,7 @@ impl World {
     }
 
     /// Whatever a rule calls for has been done.
-    fn check_rules(&self, pid: Pid, listing: &Listing, tree: &Tree) -> Unsettled {
+    fn check_rules(&self, pid: Pid, dir: DirId, listing: &Listing, tree: &Tree) -> Unsettled {
         let (info, path) = (&listing.info, &listing.info.path);
         let has_come = |other_area, name: &[u8]| {
             let entry = resolve(tree, &sibling(path, other_area).join(name));
@@ -167,7 +167,11 @@ impl World {
             b"raw" => committed >= info.expected_files.unwrap_or(RAW_FILES),
             b"mid" => has_come("raw", b"0.vis"),
             // One that the step has not made may be another night's, whatever is in it.
-            b"end" => step == Some(StepState::Succeeded) && info.maker.is_some(),
+            b"end" => {
+                step == Some(StepState::Succeeded)
+                    && info.maker.is_some()
+                    && !self.ledger.dirs[&dir].is_late
+            }
             _ => false,
         };
         require(info.tally.committed == committed, || format!("{path} is miscounted"))?;

@@ -145,6 +145,8 @@ impl World {
 
     /// No node may serve as an incarnation that any roster shows as retired.
     pub fn check_roster(&mut self, pid: Pid) {
+        let step = self.process(pid).map(|own| own.core.roster().step("ingest"));
+        self.ledger.has_succeeded |= step == Some(weir_core::StepState::Succeeded);
         let Some(process) = self.process(pid) else { return };
         let floors: BTreeMap<NodeId, Incarnation> =
             (process.core.roster().members.iter()).map(|(&node, it)| (node, it.floor())).collect();

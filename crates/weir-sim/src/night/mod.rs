@@ -12,7 +12,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use weir_core::{Answer, GroupId, Input, NodeId, Obstacle, Outcome, Query, Request, Roster};
 
-pub use self::faults::Fault;
+pub use self::faults::{Fault, SINGLE};
 use crate::check::PIPELINE;
 use crate::world::{Cost, Pid, Server, Setup, Sim, Weather, World};
 use crate::{Violation, ms};
@@ -125,7 +125,7 @@ impl Night {
         }
     }
 
-    fn some_member(&self) -> NodeId {
+    pub(crate) fn some_member(&self) -> NodeId {
         let members = self.members();
         members[self.sim.world().rng.usize(..members.len())]
     }

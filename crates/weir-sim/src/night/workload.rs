@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use weir_core::{
-    Answer, Attempt, DirId, Entry, GenId, Kind, Launch, Meta, MetaChange, Name, Over, Query,
-    Refusal, Rename, Request, RootOp, Shape, ShardOp, Sum, Topic, digest, finish_move,
+    Attempt, DirId, Entry, GenId, Kind, Launch, Meta, MetaChange, Name, Over, Query, Refusal,
+    Rename, Request, RootOp, Shape, ShardOp, Sum, Topic, digest,
 };
 use weir_tasks::{Event, Growth, Phase, Seen, Start, Terms};
 
@@ -88,18 +88,14 @@ impl Server {
     }
 
     async fn make_dir(&self, dir: DirId, name: Name, path: Name) -> Result<DirId, Refusal> {
-        let child = self.core(|core, _| core.new_dir(dir, &path)).ok_or(Refusal::Retired)?;
         // The step that fills `end` makes every other one of its directories itself.
         let is_steps = path.starts_with(b"end/") && path.last().is_some_and(|digit| digit % 2 == 0);
         let maker =
             is_steps.then(|| Attempt { key: 0, number: 1, step: digest(0, [&b"ingest"[..]]) });
-        self.alter(child.shard(), ShardOp::MakeDir { dir: child, path, made_at: 0, maker }).await?;
-        let link = ShardOp::LinkDir { dir, name, meta: Meta::default(), child };
-        let linked = self.alter(dir.shard(), link).await;
-        if linked.as_ref().is_err_and(|refusal| *refusal != Refusal::Retired) {
-            self.alter(child.shard(), ShardOp::DropDir { dir: child }).await?;
+        match self.fs().mkdir(dir, name, Meta::default(), maker).await?.kind {
+            Kind::Dir(child) => Ok(child),
+            _ => Err(Refusal::NotDir),
         }
-        linked.map(|_| child)
     }
 
     async fn write_somewhere(&self) -> Tried {
@@ -189,20 +185,22 @@ impl Server {
         for _ in 0..3 {
             let (to_dir, to) = (top().await?, self.own_name());
             self.rename(parent, name, to_dir, to.clone()).await?;
-            // Its shard's leader finishes it too, and may do so after the next move.
-            if self.roll(2) == 0 {
-                finish_move(to_dir, to.clone(), |request| self.call(request)).await?;
-            }
             (parent, name) = (to_dir, to);
         }
         Ok(())
     }
 
-    async fn rename(&self, from_dir: DirId, from: Name, to_dir: DirId, to: Name) -> Answer {
+    async fn rename(
+        &self,
+        from_dir: DirId,
+        from: Name,
+        to_dir: DirId,
+        to: Name,
+    ) -> Result<Entry, Refusal> {
         let (no_replace, replaces_dir, shape) = (false, None, None);
         let rename =
             Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source: None };
-        self.alter(to_dir.shard(), ShardOp::Rename(rename)).await
+        self.fs().rename(rename).await
     }
 
     async fn read_somewhere(&self) -> Tried {
@@ -276,7 +274,6 @@ impl Server {
         self.sim.sleep_up_to(ms(500)).await;
         let (old_name, name) = (name, self.own_name());
         self.rename(top, old_name, top, name.clone()).await.ok();
-        finish_move(top, name.clone(), |request| self.call(request)).await.ok();
         let renamed = self.rename(dir, first.clone(), top, last.clone()).await;
         self.write(id).await?;
         renamed?;
@@ -293,13 +290,7 @@ impl Server {
             .await?;
         self.alter(dir.shard(), ShardOp::Unlink { dir, name: link }).await?;
         self.alter(top.shard(), ShardOp::Unlink { dir: top, name: last }).await?;
-        self.alter(dir.shard(), ShardOp::DropDir { dir }).await?;
-        self.alter(top.shard(), ShardOp::UnlinkDir { dir: top, name, child: dir }).await.map(drop)
-    }
-
-    pub async fn adopt_move(&self, dir: DirId, name: Name) {
-        finish_move(dir, name.clone(), |request| self.call(request)).await.ok();
-        self.sim.world().process_mut(self.pid).map(|own| own.adopted_moves.remove(&(dir, name)));
+        self.fs().rmdir(top, name).await
     }
 
     async fn run_task(&self) -> Tried {

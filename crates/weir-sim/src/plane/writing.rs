@@ -3,16 +3,18 @@
 use std::ops::Range;
 
 use weir_core::{
-    Create, DirId, Failure, Fate, GenId, Incarnation, Input, MadeFrom, Meta, Name, Over,
-    PROGRESS_EVERY, Progress, Refusal, Shape, ShardOp, Sum,
+    DirId, GenId, Incarnation, Input, MadeFrom, Meta, Name, Over, PROGRESS_EVERY, Progress,
+    Refusal, Shape, Sum,
 };
 use weir_data_logic::unsent::{HOLD_STEP, LONGEST_HOLD};
 use weir_data_logic::{Blob as _, Context, File, WriteError};
+use weir_fs::Writing as _;
 
 use super::content::Part;
 use super::host::Plane;
+use crate::host::Writer;
 use crate::ms;
-use crate::world::{Server, World};
+use crate::world::{Pid, Server, World};
 
 pub const STREAMED: Shape = Shape { streamed: true, declared_bytes: None };
 
@@ -20,7 +22,7 @@ pub const STREAMED: Shape = Shape { streamed: true, declared_bytes: None };
 const HELD_UP: f64 = 0.12;
 
 impl Server {
-    fn update<R>(
+    pub(crate) fn update<R>(
         &self,
         id: GenId,
         change: impl FnOnce(&mut File<Plane>, &mut Context<Plane>) -> R,
@@ -50,37 +52,21 @@ impl Server {
         over: Over,
         moved_from: Option<GenId>,
     ) -> Result<GenId, Refusal> {
-        self.serving().await;
-        let generation = self.core(|core, _| core.new_generation(dir)).ok_or(Refusal::Retired)?;
-        self.update(generation, |file, cx| file.create(cx, shape, 0));
-        let meta = Meta::default();
-        let create = Create {
-            dir,
-            name,
-            generation,
-            shape,
-            meta,
-            over,
-            moved_from,
-            author: None,
-            inode: None,
-            basis: Default::default(),
-        };
-        if let Err(refusal) = self.alter(dir.shard(), ShardOp::Create(create)).await {
-            self.update(generation, |file, cx| file.discard(cx));
-            self.stop_writing(generation);
-            return Err(refusal);
-        }
-        self.update(generation, |file, _| file.logged());
-        self.sim.with(|world| {
-            world.machine(self.pid.node).copies.get(&generation)?;
-            world.input(self.pid, Input::Holding { generation, sum: None });
-            world.machine(self.pid.node).copies.get(&generation)?;
-            world.process_mut(self.pid)?.growing.insert(generation, Progress::default());
-            world.wake_waiters(self.pid);
-            Some(())
-        });
-        Ok(generation)
+        let (writer, _) =
+            self.fs().create(dir, name, shape, Meta::default(), over, moved_from, 0, None).await?;
+        Ok(self.keep(writer))
+    }
+
+    /// Keeps a new file's writer for [`Self::commit`] or [`Self::fail`].
+    pub(crate) fn keep(&self, writer: Writer) -> GenId {
+        let id = writer.id();
+        self.sim.world().writers().insert(id, writer);
+        id
+    }
+
+    /// It is kept after the commit too, so that a failure can come late.
+    fn writer(&self, id: GenId) -> Result<Writer, Refusal> {
+        self.sim.world().writers().get(&id).cloned().ok_or(Refusal::Retired)
     }
 
     /// Makes a file longer by a hole, and reports that as written. It is for measuring the catalog,
@@ -178,54 +164,28 @@ impl Server {
         id: GenId,
         made_from: Vec<MadeFrom>,
     ) -> Result<(), Refusal> {
-        let sum = self.update(id, |file, cx| {
-            let sum = file.blob().filter(|_| file.is_growing())?.seal();
-            file.seal(cx, sum).ok().map(|()| sum)
-        });
-        let result = loop {
-            if self.core(|core, _| core.incarnation()) != Some(id.home) {
-                break Err(Refusal::Retired);
-            }
-            let Some(sum) = sum else { break Err(Refusal::NotFound) };
-            let Ok(second) = self.confirm(id, Some(sum)).await else {
-                break Err(Refusal::NotFound);
-            };
-            if self.sim.with(|world| world.setup.is_checked && world.chance(HELD_UP)) {
-                self.sim.sleep_up_to(ms(4000)).await;
-            }
-            let commit = ShardOp::Commit {
-                generation: id,
-                sum,
-                second,
-                mtime_ns: None,
-                made_from: made_from.clone(),
-            };
-            match self.alter(id.shard(), commit).await {
-                Err(Refusal::SecondRetired) => {
-                    self.update(id, |file, cx| file.replace_second(cx, second))
-                }
-                Err(refusal) => break Err(refusal),
-                Ok(_) => {
-                    let holders = vec![id.home, second];
-                    self.update(id, |file, _| file.settle(Fate::Committed { sum, holders }));
-                    break Ok(());
-                }
-            }
-        };
+        let result = self.writer(id)?.commit_made_from(None, &made_from).await;
         self.stop_writing(id);
-        result
+        result.map(drop)
+    }
+
+    pub(crate) async fn seal(&self, id: GenId) -> Result<(Sum, Incarnation), WriteError> {
+        let sum = self.update(id, |file, cx| {
+            let sum = file.blob().filter(|_| file.is_growing()).ok_or(WriteError::Deleted)?.seal();
+            file.seal(cx, sum).map(|()| sum)
+        })?;
+        let second = self.confirm(id, Some(sum)).await?;
+        if self.sim.with(|world| world.setup.is_checked && world.chance(HELD_UP)) {
+            self.sim.sleep_up_to(ms(4000)).await;
+        }
+        Ok((sum, second))
     }
 
     pub async fn fail(&self, id: GenId) -> Result<(), Refusal> {
-        let (second, progress) =
-            self.look_at(id, |file| (file.second(), file.progress())).unwrap_or_default();
-        self.stop_writing(id);
-        let safe_bytes = progress.unwrap_or_default().safe_bytes;
-        let failure = Failure { cause: "its writer was killed".into(), at_ns: 0, safe_bytes };
-        self.alter(id.shard(), ShardOp::Fail { generation: id, failure, second }).await.map(drop)
+        self.writer(id)?.fail("its writer was killed".into()).await
     }
 
-    fn stop_writing(&self, id: GenId) {
+    pub(crate) fn stop_writing(&self, id: GenId) {
         self.sim.world().process_mut(self.pid).and_then(|own| own.growing.remove(&id));
         self.update(id, |file, cx| file.stop_writing(cx));
         self.sim.with(|world| world.setup.is_checked.then(|| world.wake_waiters(self.pid)));
@@ -244,6 +204,15 @@ impl Server {
 }
 
 impl World {
+    pub(crate) fn start_growing(&mut self, pid: Pid, generation: GenId) -> Option<()> {
+        self.machine(pid.node).copies.get(&generation)?;
+        self.input(pid, Input::Holding { generation, sum: None });
+        self.machine(pid.node).copies.get(&generation)?;
+        self.process_mut(pid)?.growing.insert(generation, Progress::default());
+        self.wake_waiters(pid);
+        Some(())
+    }
+
     fn has_grown(&mut self, server: &Server, id: GenId, progress: Progress) -> Option<()> {
         self.ledger.wrote(id, progress.written_bytes);
         *self.process_mut(server.pid)?.growing.get_mut(&id)? = progress;

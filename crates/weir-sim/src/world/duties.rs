@@ -12,12 +12,6 @@ impl Server {
         self.call(Request::Shard(shard, op)).await
     }
 
-    /// Its runs overlap, as those of successive leaders may.
-    pub async fn mend(&self, shard: ShardId) {
-        let shards = self.core(|core, _| Vec::from_iter(core.roster().shards()));
-        shard.mend_trails(shards, |request| self.call(request)).await.ok();
-    }
-
     /// One round of the saver. A file is saved if one of its holders has it.
     pub async fn save(&self) {
         let (shards, rules) = self.core(|core, _| {

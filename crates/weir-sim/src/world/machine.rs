@@ -7,8 +7,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use weir_core::{
-    Answer, Bookmarks, Config, Core, DirId, Fate, GenId, Host, Incarnation, Name, NodeId, Now,
-    Progress, Racks, Recovered, RequestId, Sum,
+    Answer, Bookmarks, Config, Core, Fate, GenId, Host, Incarnation, NodeId, Now, Progress, Racks,
+    Recovered, RequestId, Sum,
 };
 
 use super::program::ProgramId;
@@ -59,7 +59,6 @@ pub struct Process {
     pub answers: FxHashMap<RequestId, Option<Answer>>,
     pub fates: BTreeMap<GenId, Option<Fate>>,
     pub growing: BTreeMap<GenId, Progress>,
-    pub adopted_moves: BTreeSet<(DirId, Name)>,
     pub sights: Sights,
     /// The nodes that it has a connection with.
     pub(super) peers: BTreeSet<NodeId>,
@@ -214,7 +213,6 @@ impl World {
             answers: FxHashMap::default(),
             fates: BTreeMap::new(),
             growing: BTreeMap::new(),
-            adopted_moves: BTreeSet::new(),
             sights: Sights::default(),
             peers: BTreeSet::new(),
             backlog: None,

@@ -333,9 +333,11 @@ impl World {
                     self.check_roster(pid);
                 }
                 self.roster_changed(pid);
+                self.programs.note_roster(pid, false);
             }
             Effect::Retired => {
                 self.retired(pid);
+                self.programs.note_roster(pid, true);
                 self.ledger.retired.insert(pid.node);
             }
             Effect::Settled { generation, fate } => {
@@ -365,12 +367,10 @@ impl World {
             }
             Effect::Save => self.spawn(pid, async move |server| server.save().await),
             Effect::MendTrails(shard) => {
-                self.spawn(pid, async move |server| server.mend(shard).await)
+                self.spawn(pid, async move |server| server.fs().mend_trails(shard))
             }
             Effect::FinishMove { dir, name } => {
-                if self.process_mut(pid)?.adopted_moves.insert((dir, name.clone())) {
-                    self.spawn(pid, async move |server| server.adopt_move(dir, name).await);
-                }
+                self.spawn(pid, async move |server| server.fs().adopt_move(dir, name))
             }
         }
         Some(())

@@ -1,29 +1,58 @@
 //! Programs are plain `async` code. They run one at a time, in the order of the event queue.
 
 use std::cell::{RefCell, RefMut};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
+use std::sync::{Arc, mpsc};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::{Answer, Core, DirId, DirView, Fate, GenId, Incarnation, Now, Request};
 
 use super::{Event, Pid, Setup, World};
 use crate::Violation;
+use crate::host::{Fs, Host, Writer};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct ProgramId(u64);
 
 type Code = Pin<Box<dyn Future<Output = ()>>>;
 
-#[derive(Default)]
 pub(super) struct Programs {
-    /// Each with the process that it dies with. The running one's code is taken out.
-    all: BTreeMap<ProgramId, (Option<Pid>, Option<Code>)>,
+    all: BTreeMap<ProgramId, Program>,
     running: (ProgramId, Option<Pid>),
     started: u64,
+    /// Those that a lock or a channel has woken.
+    woken: (mpsc::Sender<ProgramId>, mpsc::Receiver<ProgramId>),
+    /// They are dropped once the world is not borrowed, since their destructors may use it.
+    killed: Vec<Program>,
+    file_systems: FxHashMap<Pid, Fs>,
+    writers: FxHashMap<GenId, Writer>,
+}
+
+struct Program {
+    /// The process that it dies with.
+    owner: Option<Pid>,
+    /// It is taken out while it runs.
+    code: Option<Code>,
+    waker: Waker,
+    /// Those of its futures that wait for the world, inside a set that polls only what is woken.
+    inner_wakers: Vec<Waker>,
+    /// How many of its coming turns are due to `waker`. Those leave the inner wakers alone, or a set that
+    /// yields after polling all its futures would never rest.
+    alarms: u32,
+}
+
+struct Alarm(ProgramId, mpsc::Sender<ProgramId>);
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        // The world may have ended.
+        self.1.send(self.0).ok();
+    }
 }
 
 /// A handle on the world, for the code that directs a run.
@@ -37,9 +66,36 @@ pub struct Server {
     pub pid: Pid,
 }
 
+impl Default for Programs {
+    fn default() -> Self {
+        let (all, running, started, killed, file_systems, writers) = Default::default();
+        Self { all, running, started, woken: mpsc::channel(), killed, file_systems, writers }
+    }
+}
+
 impl Programs {
     pub fn kill(&mut self, pid: Pid) {
-        self.all.retain(|_, (owner, _)| *owner != Some(pid));
+        self.killed
+            .extend(self.all.extract_if(.., |_, it| it.owner == Some(pid)).map(|(_, it)| it));
+        self.file_systems.remove(&pid);
+        self.writers.retain(|id, _| id.home.node() != pid.node);
+    }
+
+    pub fn note_roster(&self, pid: Pid, is_retired: bool) {
+        self.file_systems.get(&pid).into_iter().for_each(|fs| fs.note_roster(is_retired));
+    }
+
+    fn is_empty(&self) -> bool {
+        self.all.is_empty() && self.killed.is_empty()
+    }
+
+    /// Has `waker` woken whenever the running program is.
+    fn enlist(&mut self, waker: &Waker) {
+        if let Some(program) =
+            self.all.get_mut(&self.running.0).filter(|it| it.waker.data() != waker.data())
+        {
+            program.inner_wakers.push(waker.clone());
+        }
     }
 }
 
@@ -52,19 +108,52 @@ impl World {
     fn launch(&mut self, pid: Option<Pid>, code: Code) {
         self.programs.started += 1;
         let id = ProgramId(self.programs.started);
-        self.programs.all.insert(id, (pid, Some(code)));
+        let waker = Arc::new(Alarm(id, self.programs.woken.0.clone())).into();
+        let program =
+            Program { owner: pid, code: Some(code), waker, inner_wakers: Vec::new(), alarms: 0 };
+        if pid.is_some_and(|pid| self.process(pid).is_none()) {
+            return self.programs.killed.push(program);
+        }
+        self.programs.all.insert(id, program);
         self.schedule(self.now, pid, Event::Wake(id));
     }
 
     pub fn wake_waiters(&mut self, pid: Pid) {
         let waiters = self.process_mut(pid).map(|process| std::mem::take(&mut process.waiters));
-        for waiter in waiters.into_iter().flatten() {
+        let mut seen = FxHashSet::default();
+        for waiter in waiters.into_iter().flatten().filter(|&it| seen.insert(it)) {
             self.schedule(self.now, Some(pid), Event::Wake(waiter));
         }
     }
 
     pub fn programs_on(&self, pid: Pid) -> usize {
-        self.programs.all.values().filter(|(owner, _)| *owner == Some(pid)).count()
+        self.programs.all.values().filter(|it| it.owner == Some(pid)).count()
+    }
+
+    fn schedule_woken(&mut self, except: Option<ProgramId>) {
+        // They are sorted, since tokio's `watch` wakes its receivers in a random order.
+        for id in BTreeSet::from_iter(self.programs.woken.1.try_iter()) {
+            if let Some(program) = self.programs.all.get_mut(&id).filter(|_| Some(id) != except) {
+                program.alarms += 1;
+                let owner = program.owner;
+                self.schedule(self.now, owner, Event::Wake(id));
+            }
+        }
+    }
+
+    /// The files that are being written. Programs name them by their ids.
+    pub(crate) fn writers(&mut self) -> &mut FxHashMap<GenId, Writer> {
+        &mut self.programs.writers
+    }
+
+    /// None while it is being fetched or the node is not serving.
+    pub(crate) fn view(&mut self, pid: Pid, dir: DirId) -> Option<&DirView> {
+        self.serving_as(pid.node)?;
+        if self.setup.is_checked {
+            self.inspect(pid, dir);
+        }
+        let now = self.clock(pid.node);
+        self.process_mut(pid)?.core.directory(now, dir)
     }
 }
 
@@ -79,7 +168,9 @@ impl Sim {
         let (handle, slot) = (sim.clone(), result.clone());
         sim.spawn(async move { drop(slot.replace(Some(director(handle).await))) });
         let ended = loop {
+            drop(sim.with(|world| std::mem::take(&mut world.programs.killed)));
             let mut world = sim.world();
+            world.schedule_woken(None);
             if let Some(violation) = world.ledger.violation.take() {
                 break Err(violation);
             } else if let Some(result) = result.take() {
@@ -89,24 +180,29 @@ impl Sim {
                 sim.resume(program);
             }
         };
-        // Programs hold the world that holds them.
-        sim.world().programs.all.clear();
+        // Programs hold the world that holds them, and their destructors may start more.
+        while !sim.with(|world| std::mem::take(&mut world.programs)).is_empty() {}
         ended
     }
 
     fn resume(&self, id: ProgramId) -> Option<()> {
-        let mut code = {
-            let programs = &mut self.world().programs;
-            let (pid, code) = programs.all.get_mut(&id)?;
-            programs.running = (id, *pid);
-            code.take()?
-        };
-        let is_done = code.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready();
+        let (mut code, waker) = self.with(|world| {
+            let program = world.programs.all.get_mut(&id)?;
+            world.programs.running = (id, program.owner);
+            let taken = (program.code.take()?, program.waker.clone());
+            match program.alarms {
+                0 => program.inner_wakers.drain(..).for_each(Waker::wake),
+                _ => program.alarms -= 1,
+            }
+            world.schedule_woken(Some(id));
+            Some(taken)
+        })?;
+        let is_done = code.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
         let all = &mut self.world().programs.all;
         if is_done {
             all.remove(&id);
         } else {
-            all.get_mut(&id)?.1 = Some(code);
+            all.get_mut(&id)?.code = Some(code);
         }
         Some(())
     }
@@ -139,7 +235,14 @@ impl Sim {
             world.schedule(world.now + span, pid, Event::Wake(id));
             world.now + span
         });
-        poll_fn(|_| if self.now() >= at { Poll::Ready(()) } else { Poll::Pending }).await;
+        poll_fn(|cx| {
+            if self.now() >= at {
+                return Poll::Ready(());
+            }
+            self.world().programs.enlist(cx.waker());
+            Poll::Pending
+        })
+        .await;
     }
 
     pub async fn sleep_up_to(&self, limit: Duration) {
@@ -156,13 +259,24 @@ impl Server {
         work(&mut world.process_mut(self.pid).expect("programs end with their server").core, now)
     }
 
+    pub(crate) fn read_core<T>(&self, read: impl FnOnce(&Core) -> T) -> T {
+        read(&self.sim.0.borrow().process(self.pid).expect("programs end with their server").core)
+    }
+
+    /// This server's file calls.
+    pub fn fs(&self) -> Fs {
+        let new = || Fs::new(Host::new(self.clone()));
+        self.sim.world().programs.file_systems.entry(self.pid).or_insert_with(new).clone()
+    }
+
     /// Tries `attempt` now, and again whenever the core has told its shell anything.
     pub async fn until<T>(&self, mut attempt: impl FnMut(&mut World) -> Option<T>) -> T {
-        poll_fn(|_| {
+        poll_fn(|cx| {
             let mut world = self.sim.world();
             attempt(&mut world).map_or_else(
                 || {
                     let (id, _) = world.programs.running;
+                    world.programs.enlist(cx.waker());
                     world.process_mut(self.pid).into_iter().for_each(|own| own.waiters.push(id));
                     Poll::Pending
                 },
@@ -177,36 +291,36 @@ impl Server {
     }
 
     pub async fn call(&self, request: Request) -> Answer {
+        self.submit(request).await
+    }
+
+    /// Submits at once.
+    pub(crate) fn submit(&self, request: Request) -> impl Future<Output = Answer> + use<> {
         tracing::debug!(t = ?self.sim.now(), node = self.pid.node.0, "asks {request:?}");
         let ticket = self.sim.with(|world| {
             world.setup.is_checked.then(|| (world.ledger.asked(&request), request.clone()))
         });
         let id = self.core(|core, now| core.submit(now, request));
         self.sim.with(|world| world.process_mut(self.pid).map(|own| own.answers.insert(id, None)));
-        let answer = self.until(|world| {
-            let answers = &mut world.process_mut(self.pid)?.answers;
-            answers.get(&id)?.as_ref()?;
-            answers.remove(&id)?
-        });
-        let answer = answer.await;
-        if let Some((ticket, request)) = ticket {
-            self.sim.world().check_answer(self.pid, ticket, &request, &answer);
+        let own = self.clone();
+        async move {
+            let answer = own.until(|world| {
+                let answers = &mut world.process_mut(own.pid)?.answers;
+                answers.get(&id)?.as_ref()?;
+                answers.remove(&id)?
+            });
+            let answer = answer.await;
+            if let Some((ticket, request)) = ticket {
+                own.sim.world().check_answer(own.pid, ticket, &request, &answer);
+            }
+            answer
         }
-        answer
     }
 
     /// Waits until this node serves and `find` finds something in its view of `dir`.
     pub async fn wait_for<T>(&self, dir: DirId, mut find: impl FnMut(&DirView) -> Option<T>) -> T {
         self.core(|core, now| core.pin(now, dir));
-        let found = self.until(|world| {
-            world.serving_as(self.pid.node)?;
-            if world.setup.is_checked {
-                world.inspect(self.pid, dir);
-            }
-            let now = world.clock(self.pid.node);
-            find(world.process_mut(self.pid)?.core.directory(now, dir)?)
-        });
-        let found = found.await;
+        let found = self.until(|world| find(world.view(self.pid, dir)?)).await;
         self.core(|core, _| core.unpin(dir));
         found
     }

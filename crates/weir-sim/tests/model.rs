@@ -1,0 +1,51 @@
+//! Programs of real file calls, against the reference model.
+
+use rayon::prelude::*;
+use weir_core::{DirId, Rename};
+use weir_sim::night::Night;
+use weir_sim::world::{Setup, Sim};
+use weir_sim::{model, ms};
+
+#[test]
+fn three_hundred_runs_of_file_calls_match_the_reference() {
+    let run = |seed| model::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    let commits: usize = (0..300).into_par_iter().map(|seed| run(seed).commits).sum();
+    assert!(commits > 3000, "only {commits} files were committed");
+}
+
+#[test]
+fn a_seed_replays_its_file_calls() {
+    (0..20).into_par_iter().for_each(|seed| assert_eq!(model::run(seed), model::run(seed)));
+}
+
+/// journal/bugs/folder-made-during-a-rename-keeps-the-old-path.md
+#[test]
+#[should_panic = "is judged as old/inner"]
+fn a_folder_that_is_made_while_its_parent_is_renamed_gets_the_new_path() {
+    let setup =
+        Setup { nodes: 8, timeout: ms(10_000), weather: Default::default(), ..model::plan(0) };
+    let ended = Sim::run(setup, async |sim| {
+        let night = Night::new(sim.clone(), 0);
+        night.start_all().await;
+        night.recover().await;
+        let (renamer, maker) = (night.operator(), sim.server(sim.with(|it| it.pids()[7])));
+        let parent = maker.make_dirs("old").await.unwrap();
+        maker.look(parent, |_| ()).await;
+        let rename = async {
+            sim.sleep(std::time::Duration::from_micros(1)).await;
+            sim.world().pause(maker.pid.node);
+            let (from_dir, from, to_dir, to) =
+                (DirId::ROOT, "old".into(), DirId::ROOT, "new".into());
+            let (no_replace, replaces_dir, shape, source) = Default::default();
+            let rename =
+                Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source };
+            renamer.fs().rename(rename).await.unwrap();
+            sim.world().resume(maker.pid.node);
+        };
+        let (inner, ()) = tokio::join!(maker.make_dirs("old/inner"), rename);
+        sim.sleep(ms(30_000)).await;
+        let path = renamer.look(inner.unwrap(), |view| view.info().path.clone()).await;
+        assert!(*path == *b"new/inner", "it is judged as {path}");
+    });
+    ended.unwrap();
+}
