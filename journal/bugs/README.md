@@ -472,6 +472,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [rmdir-succeeds-for-a-folder-that-was-renamed](rmdir-succeeds-for-a-folder-that-was-renamed.md) | Two nodes both removed one folder, or one removed what another had renamed |  |
 | [one-node-removes-a-folder-twice](one-node-removes-a-folder-twice.md) | Two callers on one node both removed a folder |  |
 | [rename-moves-a-folder-that-it-has-not-locked](rename-moves-a-folder-that-it-has-not-locked.md) | A rename met a folder that it had not locked |  |
+| [folder-made-during-a-rename-keeps-the-old-path](folder-made-during-a-rename-keeps-the-old-path.md) | A folder that was made during its parent's rename kept the old path |  |
 | [removed-folder-counts-as-whole](removed-folder-counts-as-whole.md) | A folder that had just been removed counted as whole |  |
 | [run-gives-0-while-a-rename-holds-its-file](run-gives-0-while-a-rename-holds-its-file.md) | `weir run` gave 0 while another task's call held its file |  |
 | [salvage-calls-a-cut-short-file-whole](salvage-calls-a-cut-short-file-whole.md) | `weir salvage` called an accepted file whole |  |

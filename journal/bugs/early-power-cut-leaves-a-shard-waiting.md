@@ -4,6 +4,9 @@
 
 **Cause.** By its log, most of that shard's voters had synced none of it, which cannot be told from [disks that were emptied](storm-leaves-the-root-waiting.md).
 
+A later look at that night showed more. Another shard had been re-formed first and was in use. A node was then asking the unused shard about a copy, and a roll call counts such a question as a sign of use.
+Scenarios with no programs running never waited.
+
 **Open.** No fix was tried. The wait gives no wrong answer, and `weir status` says what to do.
 
-**Test.** `weir-sim nights::a_shard_recovers_by_itself_from_a_power_cut_just_after_its_founding`, which is expected to fail.
+**Test.** `weir-sim nights::a_shard_recovers_by_itself_from_a_power_cut_just_after_its_founding`, which is expected to fail. It cuts the power as the first shard starts its log, over many seeds, since that night no longer replays.

@@ -41,16 +41,31 @@ impl<H: Host> Fs<H> {
             let made_at = node.made_at(&path).await;
             node.alter(child, ShardOp::MakeDir { dir: child, path: path.clone(), made_at, maker })
                 .await?;
-            let link = ShardOp::LinkDir { dir: parent, name, meta, child };
-            let link = node.with_number(link, child, path, maker).await?;
+            let link = ShardOp::LinkDir { dir: parent, name: name.clone(), meta, child };
+            let link = node.with_number(link, child, path.clone(), maker).await?;
             let linked = node.alter(parent, link).await;
             if linked.as_ref().is_err_and(|refusal| *refusal != Refusal::Retired) {
                 // No name leads to it, so the loser of a race need not wait for its removal.
-                node.clone().spawn(async move { drop(node.drop_dir(child).await) });
+                let own = node.clone();
+                node.spawn(async move { drop(own.drop_dir(child).await) });
             }
-            entry_of(linked?)
+            let entry = entry_of(linked?)?;
+            node.spawn(node.clone().follow_parent(parent, name, path));
+            Ok(entry)
         })
         .await
+    }
+
+    /// Mends a directory that was made as `path`, if a rename above it has been finished without it. The
+    /// parent's view shows that once it has caught up with the new name, so the log is not asked.
+    async fn follow_parent(self, parent: DirId, name: Name, path: Name) {
+        let logged = self.wait_for(parent, None, |view, _| {
+            (!view.is_ahead_at(&name)).then(|| view.info().path.join(&name))
+        });
+        if logged.await != path {
+            // Only a retired node is refused, and the next lookup then mends it.
+            drop(Box::pin(self.mend_dir(parent, &name)).await);
+        }
     }
 
     /// [`weir_core::DirInfo::made_at`], for a directory that is about to be made.

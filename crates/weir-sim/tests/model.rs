@@ -20,7 +20,6 @@ fn a_seed_replays_its_file_calls() {
 
 /// journal/bugs/folder-made-during-a-rename-keeps-the-old-path.md
 #[test]
-#[should_panic = "is judged as old/inner"]
 fn a_folder_that_is_made_while_its_parent_is_renamed_gets_the_new_path() {
     let setup =
         Setup { nodes: 8, timeout: ms(10_000), weather: Default::default(), ..model::plan(0) };

@@ -23,7 +23,7 @@ pub async fn look(fs: &Fs, round: &Round, dir: DirId, slot: Slot) -> Option<Entr
     let began = fs.now();
     refresh(fs, dir, slot).await;
     let entry = fs.look(dir, |view| view.get(slot.1.as_bytes())).await;
-    let call = Call::Found(slot, entry.as_ref().map(item_of));
+    let call = Call::Found(slot, entry.as_ref().map(|it| item_of(round, it)));
     round.records.borrow_mut().push(Record {
         call,
         by: None,
@@ -39,18 +39,19 @@ async fn refresh(fs: &Fs, dir: DirId, (_, name): Slot) {
     fs.mend_dir(dir, &name.into()).await.ok();
 }
 
-fn item_of(entry: &Entry) -> Item {
+fn item_of(round: &Round, entry: &Entry) -> Item {
     let tag = entry.meta.atime_ns;
     let Kind::File(file) = &entry.kind else {
         return if let Kind::Dir(_) = entry.kind { Item::Dir(tag) } else { Item::Link(tag) };
     };
+    let tag_of = |id| round.generations.borrow().get(&id).copied().unwrap_or(tag);
     let phase = match file.current.state {
         State::Growing => Phase::Growing(file.current.id.home),
         State::Failed(_) => Phase::Failed,
         State::Committed(_) | State::Freed(_) => Phase::Committed,
     };
-    let kept = entry.generations().skip(1).filter_map(|it| Some(it.former.as_ref()?.meta.atime_ns));
-    Item::File(tag, phase, kept.collect())
+    let kept = entry.generations().skip(1).map(|it| tag_of(it.id));
+    Item::File(tag_of(file.current.id), phase, kept.collect())
 }
 
 impl Task {
@@ -178,6 +179,7 @@ impl Task {
             self.fs.create(dir, slot.1.into(), Shape::default(), meta, over, None, 0, author);
         let Ok((writer, _)) = self.record(call, &[(dir, slot)], create).await else { return };
         let id = self.server.keep(writer);
+        self.round.generations.borrow_mut().insert(id, tag);
         self.server.write_at(id, 0..100).await.ok();
         self.rest().await;
         if self.roll(3) == 0 {
@@ -193,7 +195,7 @@ impl Task {
     async fn restore(&self) {
         let (dir, slot) = self.some_slot(&NAMES[2..]);
         let Some(entry) = look(&self.fs, &self.round, dir, slot).await else { return };
-        if let Item::File(tag, Phase::Failed, _) = item_of(&entry) {
+        if let Item::File(tag, Phase::Failed, _) = item_of(&self.round, &entry) {
             self.rest().await;
             let restore = self.fs.take_back(vec![Walked { dir, path: slot.1.into(), entry }]);
             self.record(Call::Restore(slot, tag), &[], restore).await.ok();

@@ -9,7 +9,8 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use tokio::sync::Mutex;
 use weir_core::{
-    Attempt, DirId, Incarnation, Launch, Meta, Name, Outcome, Refusal, Request, RootOp, TaskId,
+    Attempt, DirId, GenId, Incarnation, Launch, Meta, Name, Outcome, Refusal, Request, RootOp,
+    TaskId,
 };
 use weir_fs::Host as _;
 
@@ -26,13 +27,15 @@ pub struct Round {
     last_tag: Cell<Tag>,
     /// Every directory that was made, as if some program still stood in it.
     pub dirs: RefCell<Vec<(Tag, DirId)>>,
+    /// Those whose creates were answered, which are all that can have committed.
+    pub generations: RefCell<BTreeMap<GenId, Tag>>,
     pub records: RefCell<Vec<Record>>,
     /// When each attempt was told that its earlier ones change nothing more.
     pub admitted: RefCell<Vec<(Attempt, Duration)>>,
     /// Who has the round's lock, and whether it is shared.
     pub holders: RefCell<Vec<(Tag, Incarnation, bool)>>,
     /// Held by a node's task while it writes or renames. A growing file that its own node renames
-    /// another over goes on behind that, which the reference does not know.
+    /// another over goes on behind that, which the reference knows only in part.
     pub turns: RefCell<BTreeMap<Incarnation, Arc<Mutex<()>>>>,
     /// The job's files whose commits have begun.
     pub finished: RefCell<Vec<&'static str>>,

@@ -46,11 +46,19 @@ pub enum Call {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Tree(BTreeMap<Tag, BTreeMap<&'static str, Item>>);
+pub struct Tree {
+    dirs: BTreeMap<Tag, BTreeMap<&'static str, Item>>,
+    /// Growing files that a rename has put an unfinished one over. Each is either gone or, if its commit
+    /// succeeds, the version that is kept there.
+    behind: BTreeMap<Tag, Slot>,
+}
 
 impl Tree {
     pub fn of_empty_dirs(dirs: impl IntoIterator<Item = Tag>) -> Self {
-        Self(dirs.into_iter().map(|dir| (dir, BTreeMap::new())).collect())
+        Self {
+            dirs: dirs.into_iter().map(|dir| (dir, BTreeMap::new())).collect(),
+            behind: BTreeMap::new(),
+        }
     }
 
     /// The tree after `call`, if `answer` is a right one. Where several refusals apply, any is.
@@ -58,7 +66,7 @@ impl Tree {
         let refusals = self.refusals(call);
         match answer {
             Ok(()) if refusals.is_empty() => self.clone().apply(call),
-            Ok(()) => None,
+            Ok(()) => self.clone().end_behind(call),
             Err(Refusal::AlreadyFailed(_)) => {
                 let (Call::Commit(tag) | Call::Fail(tag)) = call else { return None };
                 (self.phase_of(*tag) == Some(Phase::Failed)).then(|| self.clone())
@@ -74,7 +82,7 @@ impl Tree {
             Call::Make((dir, _), _)
             | Call::Rewrite((dir, _), ..)
             | Call::Rename { to: (dir, _), .. }
-                if !self.0.contains_key(&dir) =>
+                if !self.dirs.contains_key(&dir) =>
             {
                 vec![Refusal::NotFound]
             }
@@ -91,7 +99,7 @@ impl Tree {
                 item => when(item.is_none(), Refusal::NotFound),
             },
             Call::Rmdir(slot) => match self.get(slot) {
-                Some(Item::Dir(dir)) => when(!self.0[dir].is_empty(), Refusal::NotEmpty),
+                Some(Item::Dir(dir)) => when(!self.dirs[dir].is_empty(), Refusal::NotEmpty),
                 Some(_) => vec![Refusal::NotDir],
                 None => vec![Refusal::NotFound],
             },
@@ -100,7 +108,7 @@ impl Tree {
                 let mut all = match (source, target) {
                     (None, _) => vec![Refusal::NotFound],
                     (Some(Item::Dir(_)), Some(Item::Dir(dir))) => {
-                        when(!self.0[dir].is_empty(), Refusal::NotEmpty)
+                        when(!self.dirs[dir].is_empty(), Refusal::NotEmpty)
                     }
                     (Some(Item::Dir(_)), Some(_)) => vec![Refusal::NotDir],
                     (_, Some(Item::Dir(_))) => vec![Refusal::IsDir],
@@ -119,7 +127,7 @@ impl Tree {
             Call::Found(slot, ref item) => (self.get(slot) == item.as_ref()).then_some(())?,
             Call::Make(slot, ref item) => {
                 if let Item::Dir(dir) = item {
-                    self.0.insert(*dir, BTreeMap::new());
+                    self.dirs.insert(*dir, BTreeMap::new());
                 }
                 self.replace(slot, Some(item.clone()));
             }
@@ -139,13 +147,16 @@ impl Tree {
             }
             Call::Unlink(slot) | Call::Rmdir(slot) => self.replace(slot, None),
             Call::Rename { from, to, .. } => {
-                let mut item = self.0.get_mut(&from.0)?.remove(from.1)?;
+                let mut item = self.dirs.get_mut(&from.0)?.remove(from.1)?;
                 if let Item::File(_, Phase::Growing(_) | Phase::Failed, kept) = &mut item {
                     // What it brings takes the place of what an earlier rename has brought.
                     let mut both = self.kept(to);
                     both.truncate(if kept.is_empty() { usize::MAX } else { 1 });
                     both.append(kept);
                     *kept = both;
+                    if let Some(&Item::File(tag, Phase::Growing(_), _)) = self.get(to) {
+                        self.behind.insert(tag, to);
+                    }
                 }
                 self.replace(to, Some(item));
             }
@@ -153,22 +164,36 @@ impl Tree {
         Some(self)
     }
 
+    fn end_behind(mut self, call: &Call) -> Option<Self> {
+        let (Call::Commit(tag) | Call::Fail(tag)) = *call else { return None };
+        let (dir, name) = self.behind.remove(&tag)?;
+        let Item::File(_, Phase::Growing(_) | Phase::Failed, kept) =
+            self.dirs.get_mut(&dir)?.get_mut(name)?
+        else {
+            return None;
+        };
+        if let Call::Commit(_) = call {
+            kept.splice(..kept.len().min(1), [tag]);
+        }
+        Some(self)
+    }
+
     fn get(&self, (dir, name): Slot) -> Option<&Item> {
-        self.0.get(&dir)?.get(name)
+        self.dirs.get(&dir)?.get(name)
     }
 
     fn replace(&mut self, (dir, name): Slot, item: Option<Item>) {
-        let names = self.0.entry(dir).or_default();
+        let names = self.dirs.entry(dir).or_default();
         let old = names.remove(name);
         names.extend(item.map(|item| (name, item)));
         if let Some(Item::Dir(dir)) = old {
-            self.0.remove(&dir);
+            self.dirs.remove(&dir);
         }
     }
 
     fn slot_of(&self, tag: Tag) -> Option<Slot> {
         let mut slots =
-            self.0.iter().flat_map(|(&dir, names)| names.keys().map(move |&name| (dir, name)));
+            self.dirs.iter().flat_map(|(&dir, names)| names.keys().map(move |&name| (dir, name)));
         slots.find(|&slot| matches!(self.get(slot), Some(Item::File(it, ..)) if *it == tag))
     }
 
@@ -187,7 +212,7 @@ impl Tree {
     }
 
     fn holds(&self, top: &Item, dir: Tag) -> bool {
-        matches!(top, Item::Dir(top) if *top == dir || self.0[top].values().any(|it| self.holds(it, dir)))
+        matches!(top, Item::Dir(top) if *top == dir || self.dirs[top].values().any(|it| self.holds(it, dir)))
     }
 }
 
