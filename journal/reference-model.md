@@ -35,7 +35,7 @@ That run also showed that such a version is kept with the times of the file in f
 ## Ten old bugs, put back
 
 They were chosen before the model was written, among those with a fix in code that the simulator links. So its author knew them, and they are no sample of all bugs, most of which were the mount's.
-Each is one edit in `crates/weir-sim/plant-bugs`, and was tried once, with 500 runs. With no bug planted, none of those failed.
+Each is one edit in `crates/weir-sim/plant-bugs`, and was tried once, with 500 runs, before the two changes above. With no bug planted, none of those failed.
 
 | Bug | What was put back | Runs that failed |
 |---|---|---|

@@ -4,9 +4,8 @@
 
 **Cause.** By its log, most of that shard's voters had synced none of it, which cannot be told from [disks that were emptied](storm-leaves-the-root-waiting.md).
 
-A later look at that night showed more. Another shard had been re-formed first and was in use. A node was then asking the unused shard about a copy, and a roll call counts such a question as a sign of use.
-Scenarios with no programs running never waited.
+In that night, no node that reported had any log of the waiting shard. Another shard had been re-formed first and was in use, and one node had an audit pending at the unused one. A roll call counts that as a sign of use.
 
 **Open.** No fix was tried. The wait gives no wrong answer, and `weir status` says what to do.
 
-**Test.** `weir-sim nights::a_shard_recovers_by_itself_from_a_power_cut_just_after_its_founding`, which is expected to fail. It cuts the power as the first shard starts its log, over many seeds, since that night no longer replays.
+**Test.** `weir-sim nights::a_shard_recovers_by_itself_from_a_power_cut_just_after_its_founding`, which is expected to fail.
