@@ -89,6 +89,11 @@ fn a_cluster_stored_in_format_9_comes_back_whole() {
 }
 
 #[test]
+fn a_cluster_stored_in_format_11_comes_back_whole() {
+    comes_back_whole(11);
+}
+
+#[test]
 fn a_folder_from_an_earlier_format_is_no_older_than_its_last_name() {
     let cluster = stored("format-7");
     cluster.restart();
@@ -235,4 +240,20 @@ fn a_stored_queue_and_a_short_firing_go_on_from_where_they_were() {
     assert!(copied.lines().count() == 1 && copied.contains("raw/c.vis"), "{copied}");
     assert_eq!(cluster.task(2, "image", "cat cal/*").succeeds(), "a\nb\n");
     assert_eq!(cluster.shell(2, "cat cal/c.vis").succeeds(), "c\n");
+}
+
+#[test]
+fn a_stored_overflow_is_read_from_its_new_place() {
+    let cluster = stored("overflow");
+    let shared = cluster.folder().join("shared");
+    cluster.weir(&["up", "--overflow", shared.to_str().unwrap()]).succeeds();
+    cluster.restart();
+    cluster.wait_healthy();
+    assert_says(&cluster.weir(&["ls"]).succeeds(), &["in the overflow"]);
+    let contents = r#"
+        seq 1000 | cmp - scan/late
+        "$WEIR" salvage failed "$SCRATCH/salvaged"
+        test "$(cat "$SCRATCH/salvaged")" = half
+    "#;
+    cluster.shell(1, contents).succeeds();
 }
