@@ -192,6 +192,12 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// Gives a call that reads every mount from the folder, to which `weir add` may have added. It blocks.
+    pub fn current_mounts(&self) -> impl FnOnce() -> Result<Vec<PathBuf>, ClusterError> + use<> {
+        let dir = self.dir.clone();
+        move || Ok(Self::load(&dir)?.nodes.into_iter().map(|node| node.mount).collect())
+    }
+
     /// Writes the settings, nodes and rules back to the folder, each file atomically.
     pub fn save(&self) -> Result<(), ClusterError> {
         self.check()?;

@@ -15,6 +15,8 @@ use crate::node::Parts;
 use crate::views::Changes;
 use crate::watchers::Interest;
 
+const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
+
 pub type NodeLock = weir_fs::NodeLock<Parts>;
 pub type Removal = weir_fs::Removal<Parts>;
 pub type RestingWriter = weir_fs::RestingWriter<Parts>;
@@ -159,7 +161,17 @@ impl weir_fs::Host for Parts {
     }
 
     fn real_path(&self, path: PathBuf) -> impl Future<Output = Option<PathBuf>> + Send {
-        let whole = self.spec.mount.join(path);
-        tokio::task::spawn_blocking(|| std::fs::canonicalize(whole)).map(|real| real.ok()?.ok())
+        let (own, current_mounts) = (self.spec.mount.clone(), self.cluster.current_mounts());
+        let resolve = move || {
+            let real = own.join(path).canonicalize().ok()?;
+            if real.starts_with(&own) || rustix::fs::statfs(&real).ok()?.f_type != FUSE_MAGIC {
+                return Some(real);
+            }
+            // `below_a_mount` knows no node that was added since the start, so it is given this one's path.
+            let mounts = current_mounts().ok()?;
+            let inside = mounts.iter().find_map(|it| Some(own.join(real.strip_prefix(it).ok()?)));
+            inside.or(Some(real))
+        };
+        tokio::task::spawn_blocking(resolve).map(|real| real.ok()?)
     }
 }

@@ -139,6 +139,50 @@ fn a_task_that_ignores_another_mounts_refusal_commits_nothing_more() {
     writer.succeeds();
 }
 
+/// Starts a task on the node that `weir add` has made.
+fn on_n4(cluster: &Cluster, line: &str) -> weir_testkit::Running {
+    let line = format!("cd $WEIR_MOUNT; {line}");
+    cluster.spawn_weir(&["run", "--step", "w", "--node", "n4", "--", "bash", "-c", &line])
+}
+
+#[test]
+fn an_older_nodes_refusal_fails_a_task_of_an_added_node() {
+    let cluster = start();
+    cluster.weir(&["add"]).succeeds();
+    make(&cluster, "echo whole > whole");
+    let line = format!("cat {:?}/whole; echo 1 > out.close; true", cluster.mount(0));
+    let ended = on_n4(&cluster, &line).wait();
+    assert_eq!(ended.status.code(), Some(125));
+    assert!(ended.stderr.contains(EPERM) && ended.stderr.contains("use $WEIR_MOUNT"));
+    cluster.shell(2, "cat out.close").fails();
+}
+
+#[test]
+fn an_older_node_refuses_only_once_it_can_read_which_nodes_there_are() {
+    let cluster = start();
+    cluster.weir(&["add"]).succeeds();
+    let mut task =
+        on_n4(&cluster, &format!("echo ready; read -r; ls {:?}; true", cluster.mount(0)));
+    task.wait_for_output("ready");
+    let (list, aside) = (cluster.folder().join("cluster.toml"), cluster.folder().join("aside"));
+    std::fs::rename(&list, &aside).unwrap();
+    task.send_line("");
+    weir_testkit::wait_until("it waits", || cluster.logs().contains("waits to be refused"));
+    std::fs::rename(aside, list).unwrap();
+    assert_eq!(task.wait().status.code(), Some(125));
+}
+
+#[test]
+fn an_older_node_follows_a_link_into_an_added_nodes_mount() {
+    let cluster = start();
+    cluster.weir(&["add"]).succeeds();
+    let links = "ln -s $WEIR_MOUNT/good to-good && ln -s $WEIR_MOUNT/bad to-bad";
+    on_n4(&cluster, &format!("echo whole > good && {links}")).succeeds();
+    on_n4(&cluster, "echo half > bad; false").fails();
+    cluster.shell(0, "$WEIR wait to-good").succeeds();
+    cluster.shell(0, "$WEIR wait to-bad").fails();
+}
+
 #[test]
 fn another_mount_tells_a_task_neither_half_a_size_nor_that_a_late_input_is_missing() {
     let rules = r#"files = [{ path = "raw/*/*", writer = "i", readers = ["w"] }]
