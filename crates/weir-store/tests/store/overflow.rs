@@ -113,3 +113,26 @@ async fn parts_are_swept_only_by_the_disk_that_wrote_them() {
     assert_eq!(files_in(dir.path(), folder, "node-0").len(), 1);
     assert!(read_all(&store.get(id(0)).unwrap()).await.unwrap() == wanted);
 }
+
+#[tokio::test]
+async fn a_disk_from_a_backup_leaves_the_parts_of_the_newer_one() {
+    let dir = tempfile::tempdir().unwrap();
+    drop(open(dir.path()).await);
+    let mut copy = std::process::Command::new("cp");
+    copy.args(["-a", "spill", "backup"]).current_dir(&dir);
+    assert!(copy.status().unwrap().success());
+    let (store, folder) = open(dir.path()).await;
+    let (blob, wanted) = (store.create(id(0), Class::Home { rank: 0 }), vec![1; 1 << 20]);
+    blob.write_all(0, &wanted).await.unwrap();
+    store.overflow().move_part(folder, vec![Arc::downgrade(&blob)], u64::MAX).await.unwrap();
+    blob.seal();
+    store.persist_all().await.unwrap();
+    drop((store, blob));
+    let parts = || files_in(dir.path(), folder, "node-0").len();
+    assert_eq!(parts(), 1);
+
+    let (backup, _) = Store::open(&dir.path().join("backup"), 16 << 20, 4 << 20).unwrap();
+    backup.overflow().set_root(dir.path().join("shared"), NodeId(0)).unwrap();
+    backup.overflow().sweep_parts(folder).await.unwrap();
+    weir_testkit::known_bug("a-backup-sweeps-its-newer-disks-parts", || assert_eq!(parts(), 1));
+}
