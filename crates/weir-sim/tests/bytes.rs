@@ -29,10 +29,27 @@ fn on_stage<const NODES: usize>(
     hardware: [Hardware; NODES],
     script: impl AsyncFn(&Stage) + Copy + Sync + 'static,
 ) {
+    run_stage(true, hardware, script);
+}
+
+/// A checked run also misses some frames, and holds up some commits for seconds. So `script` runs
+/// unchecked too, where it can count bytes and time commits.
+fn checked_and_not<const NODES: usize>(
+    hardware: [Hardware; NODES],
+    script: impl AsyncFn(&Stage) + Copy + Sync + 'static,
+) {
+    [true, false].into_iter().for_each(|is_checked| run_stage(is_checked, hardware, script));
+}
+
+fn run_stage<const NODES: usize>(
+    is_checked: bool,
+    hardware: [Hardware; NODES],
+    script: impl AsyncFn(&Stage) + Copy + Sync + 'static,
+) {
     (0..12).into_par_iter().for_each(|seed| {
         let weather = Weather { latency: Duration::from_micros(100), ..Weather::default() };
-        let setup =
-            Setup { nodes: NODES as u16, weather, timeout: ms(10_000), ..night::plan(seed).0 };
+        let (nodes, timeout) = (NODES as u16, ms(10_000));
+        let setup = Setup { nodes, weather, timeout, is_checked, ..night::plan(seed).0 };
         let ended = Sim::run(setup, async move |sim| {
             sim.world().machines.iter_mut().zip(hardware).for_each(|(it, own)| it.hardware = own);
             let night = Night::new(sim.clone(), 0);
@@ -40,13 +57,19 @@ fn on_stage<const NODES: usize>(
             night.recover().await;
             let dir = night.operator().make_dirs("any/stage").await.unwrap();
             script(&Stage { night: night.clone(), sim, dir, running: Rc::default() }).await;
-            night.finish().await
+            if is_checked {
+                night.finish().await;
+            }
         });
         ended.unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
 }
 
 impl Stage {
+    fn is_checked(&self) -> bool {
+        self.sim.with(|world| world.setup.is_checked)
+    }
+
     fn on(&self, node: u16) -> Server {
         self.sim.server(self.sim.with(|world| world.pid(NodeId(node))).unwrap())
     }
@@ -484,7 +507,7 @@ fn a_read_waits_out_an_outage_of_the_whole_network() {
 
 #[test]
 fn a_gathered_range_is_all_that_is_sent() {
-    on_stage([ROOMY; 5], async |stage| {
+    checked_and_not([ROOMY; 5], async |stage| {
         let file = stage.put(0, 40 * MIB).await;
         let node =
             (1..5).find(|&node| file.holders.iter().all(|it| it.node() != NodeId(node))).unwrap();
@@ -492,10 +515,11 @@ fn a_gathered_range_is_all_that_is_sent() {
         let later = stage.on(node).open(&file, range(20));
         stage.sim.sleep(ms(1000)).await;
         // A frame that is missed is left for the reader to ask for.
-        assert!((2 * MIB..=4 * MIB).contains(&stage.received_bytes(node)));
+        let missed = if stage.is_checked() { 2 * MIB } else { 0 };
+        assert!((4 * MIB - missed..=4 * MIB).contains(&stage.received_bytes(node)));
         let earlier = stage.on(node).open(&file, range(16));
         stage.sim.sleep(ms(1000)).await;
-        assert!((6 * MIB..=8 * MIB).contains(&stage.received_bytes(node)));
+        assert!((8 * MIB - missed..=8 * MIB).contains(&stage.received_bytes(node)));
         [later, earlier].into_iter().for_each(|handle| handle.close());
     });
 }
@@ -525,7 +549,7 @@ fn a_writer_that_outruns_its_second_is_slowed_evenly_and_leaves_little_unsent() 
 
 #[test]
 fn a_writer_is_not_kept_to_the_pace_of_a_second_that_is_slower_than_its_peers() {
-    on_stage(
+    checked_and_not(
         [Hardware { memory_bytes: 256 * MIB, spill_bytes: 4 << 30, ..ROOMY }; 5],
         async |stage| {
             let (writer, began) = (stage.on(0), stage.sim.now());
@@ -538,10 +562,14 @@ fn a_writer_is_not_kept_to_the_pace_of_a_second_that_is_slower_than_its_peers() 
                 writer.write_at(file.id, offset..offset + MIB).await.unwrap();
                 stage.sim.sleep(ms(1)).await;
             }
-            writer.sync(file.id).await.unwrap();
-            let took = stage.sim.now() - began;
-            assert!(took < ms(1500), "{took:?}");
+            let mut synced_at = None;
+            if stage.is_checked() {
+                writer.sync(file.id).await.unwrap();
+                synced_at = Some(stage.sim.now());
+            }
             writer.commit(file.id).await.unwrap();
+            let took = synced_at.unwrap_or(stage.sim.now()) - began;
+            assert!(took < ms(1500), "{took:?}");
             offer.close();
         },
     );

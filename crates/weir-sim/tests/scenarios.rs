@@ -483,12 +483,13 @@ fn a_core_that_is_stuck_for_good_is_retired() {
 
 #[test]
 fn a_leader_that_limps_hands_over_and_one_that_pauses_once_does_not() {
-    pause_once_then_limp(0, 600);
+    pause_once_then_limp(0, 600, false);
+    pause_once_then_limp(0, 600, true);
     // A longer pause with requests waiting has the leader replaced, as `slow` tests.
-    pause_once_then_limp(1, 110);
+    pause_once_then_limp(1, 110, false);
 }
 
-fn pause_once_then_limp(workers: usize, once_ms: u64) {
+fn pause_once_then_limp(workers: usize, once_ms: u64, works_from_then: bool) {
     scenario(5, workers, async move |night| {
         let group = GroupId::Shard(ShardId(0));
         let leader = seats(night, group)[0];
@@ -503,6 +504,10 @@ fn pause_once_then_limp(workers: usize, once_ms: u64) {
         };
         limp(once_ms, 1).await;
         assert_eq!(seats(night, group)[0], leader);
+        for node in night.members().into_iter().filter(|_| works_from_then) {
+            let pid = night.sim.with(|world| world.pid(node)).unwrap();
+            night.sim.world().spawn(pid, async |server| server.work().await);
+        }
         let period_ms = [100, 200, 400][night.sim.world().setup.seed as usize % 3];
         // The first pause counts towards the limp, so the two last as long together in each case.
         limp(period_ms, (4600 - once_ms) / period_ms).await;

@@ -22,16 +22,16 @@ pub fn flip(cluster: &Cluster, node: usize, pages: usize) {
     }
 }
 
-/// Waits until all nodes are members, and all copies are listed. The cluster may never be healthy, since a
-/// repair can meet the damage while the last node joins.
+/// Waits until nothing but the damage is wrong. The cluster may never be healthy, since a repair can meet
+/// the damage while the last node joins.
 fn restart_damaged(cluster: &Cluster) {
     cluster.restart();
     cluster.wait_status("all copies to be listed", |status| {
+        let problems = status.more["problems"].as_array().unwrap().iter();
+        let is_damage = |it: String| it.contains("being repaired") || it.contains("of its copies");
         status.nodes.iter().all(|node| node.state == "up")
             && status.more["catalog"]["settled"] == true
-            && !["second copy", " lost"]
-                .iter()
-                .any(|it| status.more["problems"].to_string().contains(it))
+            && problems.map(ToString::to_string).all(is_damage)
     });
 }
 
