@@ -342,6 +342,29 @@ fn so_it_does_to_a_folder() {
     });
 }
 
+/// journal/bugs/renamed-file-vanishes-after-an-accepted-loss.md
+#[test]
+#[should_panic = "it has no name"]
+fn a_file_keeps_a_name_though_the_shard_that_it_went_to_has_forgotten_it() {
+    let setup = Setup { is_checked: true, ..weir_sim::measure::setup(0, 3, "") };
+    let ended = Sim::run(setup, async move |sim| {
+        let night = Night::new(sim.clone(), 0);
+        night.start_all().await;
+        night.recover().await;
+        let from_dir = dir_in(&night, ShardId(1)).await;
+        let file = night.operator().create(from_dir, "a".into(), Over::Nothing, None).await;
+        night.operator().commit(file.unwrap()).await.unwrap();
+        sim.sleep(ms(500)).await;
+        let old = back_up(&night, NodeId(0)).logs.remove(&SHARD).unwrap();
+        rename(&night, (from_dir, "a"), (DirId::ROOT, "b")).await;
+        go_back_to(&night, old).await;
+        sim.sleep(ms(30_000)).await;
+        let has = async |dir, name| night.operator().look(dir, |it| it.get(name).is_some()).await;
+        [has(from_dir, b"a").await, has(DirId::ROOT, b"b").await]
+    });
+    assert!(ended.unwrap().contains(&true), "it has no name");
+}
+
 async fn dir_in(night: &Night, shard: ShardId) -> DirId {
     let mut dir = DirId::ROOT;
     while dir.shard() != shard {
