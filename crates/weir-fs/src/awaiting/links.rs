@@ -5,11 +5,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Duration;
 
-use weir_core::{Name, Symlink};
+use weir_core::{Entry, Kind, Name, Symlink};
 
 use crate::awaiting::source::Source;
 use crate::awaiting::unmet::{Result, Why};
-use crate::awaiting::walk::Place;
+use crate::awaiting::walk::{Place, Walk, walk};
 use crate::{Fs, Host};
 
 /// As in Linux.
@@ -54,6 +54,27 @@ pub(super) async fn follow(
             .map_or(Target::Outside, |it| Target::Inside(it.as_os_str().as_bytes().into())),
         _ => Target::Missing,
     }
+}
+
+/// Follows the links that are on the way to `path`'s last name by now. `None` if there is none, or if they
+/// lead out of the mount or in a circle.
+pub async fn past_links(node: &Fs<impl Host>, path: &Name) -> Option<Name> {
+    let mut reached = None;
+    for _ in 0..MOST_LINKS {
+        let path = reached.as_ref().unwrap_or(path);
+        let folder = Name::from(path.split().0);
+        if folder.is_empty() {
+            return reached;
+        }
+        let Ok(Walk::Found(place, Entry { kind: Kind::Symlink(link), .. })) =
+            walk(node, &folder, true).await
+        else {
+            return reached;
+        };
+        let Target::Inside(target) = follow(node, path, &place, &link).await else { return None };
+        reached = Some(target);
+    }
+    None
 }
 
 /// As [`follow`], once the link leads to something or into the mount. `None` if that is outside. It ends

@@ -11,6 +11,7 @@ mod unmet;
 mod walk;
 mod wanting;
 
+pub use links::past_links;
 pub use parts::denied_by;
 pub use paths::{
     are_committed, are_over, await_all, await_commit, await_entry, await_fired, await_inflows,

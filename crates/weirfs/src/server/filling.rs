@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 use weir_core::{Attempt, DirId, Entry, Kind, Name, Note, Query, Refusal, Request, ShardOp, Topic};
 use weir_net::{Lane, write_frame};
 
-use weir_node::awaiting::await_commit;
+use weir_node::awaiting::{await_commit, past_links};
 
 use super::Server;
 use crate::admin::{Ask, next_frame};
@@ -25,6 +25,10 @@ impl Server {
         caller: Option<Attempt>,
         ancestors: &[u32],
     ) -> Result<()> {
+        // Rules and copies go by the real path.
+        if saved && let Some(target) = past_links(&self.node, path).await {
+            return self.wait_for_target((&target, saved), caller, ancestors).await;
+        }
         self.wait(path, saved, caller).await?;
         while self.mount.await_restored(path, caller).await? {
             self.wait(path, saved, caller).await?;
@@ -32,8 +36,7 @@ impl Server {
         if self.meets_link(path).await
             && let Some(target) = await_commit(&self.node, path).await?
         {
-            let wait = Box::pin(self.wait_filled((&target, saved), caller, ancestors));
-            return wait.await.with_context(|| format!("it leads to {}", paths::show(&target)));
+            return self.wait_for_target((&target, saved), caller, ancestors).await;
         }
         if path.is_empty() || self.node.pipeline().dir_rule(path).is_some() {
             return Ok(());
@@ -52,6 +55,16 @@ impl Server {
         }
         // Its maker may have added files, and ended, since the first look.
         self.wait(path, saved, caller).await
+    }
+
+    async fn wait_for_target(
+        &self,
+        (target, saved): (&Name, bool),
+        caller: Option<Attempt>,
+        ancestors: &[u32],
+    ) -> Result<()> {
+        let wait = Box::pin(self.wait_filled((target, saved), caller, ancestors));
+        wait.await.with_context(|| format!("it leads to {}", paths::show(target)))
     }
 
     /// Whether any name in `path` is a symbolic link.

@@ -120,3 +120,21 @@ fn a_wait_for_a_link_lasts_until_what_it_leads_to_is_saved() {
     cluster.weir(&["wait", "--saved", "out/latest"]).succeeds();
     assert!(archive(&cluster).join("out/1/a").exists());
 }
+
+#[test]
+fn a_wait_through_a_link_to_a_folder_goes_by_the_real_path() {
+    let rules = "[[files]]\npath = 'out/*/*'\nsave_to = 'results'";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    let wait = |path| cluster.spawn_weir(&["wait", "--saved", path]);
+    begin_outage(&cluster);
+    let line = "mkdir out/1 tmp; echo sky | tee out/1/a tmp/a
+        ln -s out/1 night; ln -s night latest; ln -s tmp unsaved; ln -s circle circle";
+    cluster.task(0, "image", line).succeeds();
+    let mut waiting = wait("latest/a");
+    waiting.assert_blocked();
+    end_outage(&cluster);
+    waiting.succeeds();
+    assert_eq!(contents(&archive(&cluster)), ["out/1/a: sky"]);
+    wait("unsaved/a").fails_with("no rule gives it a save_to folder");
+    wait("circle/a").fails();
+}
