@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use weir_core::Level;
 use weir_net::{Cluster, NodeSpec};
 
 use crate::log::{Log, Owner};
@@ -58,6 +59,12 @@ impl DataDir {
 pub fn check_data_dir(cluster: &Cluster, node: &NodeSpec) -> io::Result<()> {
     let owner = Owner { cluster: cluster.fingerprint(), node: node.id };
     Log::check_owner(&node.data_dir.join(CATALOG_DIR), owner)
+}
+
+/// The level that the cluster has reached by `node`'s log, if that is on this host.
+pub fn stored_level(cluster: &Cluster, node: &NodeSpec) -> Option<Level> {
+    let owner = Owner { cluster: cluster.fingerprint(), node: node.id };
+    Log::level(&node.data_dir.join(CATALOG_DIR), owner)
 }
 
 /// How many parts of unfinished files a stopped server has saved in `data_dir`.

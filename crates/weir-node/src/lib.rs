@@ -30,7 +30,7 @@ mod views;
 mod watchers;
 
 pub use clock::wall_ns;
-pub use data_dir::{check_data_dir, count_remains, discard};
+pub use data_dir::{check_data_dir, count_remains, discard, stored_level};
 pub use files::{Reader, Short};
 pub use gather::Gatherer;
 pub use host::{NodeLock, Removal, RestingWriter, Writer};

@@ -62,6 +62,11 @@ impl Log {
         }
     }
 
+    /// The level to which the log in `dir` has been raised, if its header can be read.
+    pub fn level(dir: &Path, owner: Owner) -> Option<Level> {
+        Place::new(dir, owner).read(Some(format::HEADER_BYTES)).ok().map(|records| records.level)
+    }
+
     /// Reads the log in `dir`. A damaged one is set aside and counts as none. Another's is an error.
     pub fn recover(dir: &Path, owner: Owner) -> io::Result<Records> {
         Self::check_owner(dir, owner)?;

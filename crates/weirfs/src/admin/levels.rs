@@ -1,10 +1,21 @@
-//! What `weir status` says about an upgrade.
+//! What `weir status` says about an upgrade, and whether one can still be held back.
 
+use anyhow::Result;
 use serde_json::{Value, json};
 use weir_core::{Level, Levels, Standing};
 
-use super::Overview;
+use super::{Client, Overview, Survey};
 use crate::text;
+
+impl Client {
+    /// Refuses `levels` if a server, or a log on this host, says that the cluster has risen above them.
+    pub async fn check_hold(&self, levels: Levels) -> Result<()> {
+        let stored = |node| weir_node::stored_level(&self.cluster, node);
+        let spoken = Survey::take(self).await.overview.map(|it| it.level);
+        let mut reached = self.cluster.nodes.iter().filter_map(stored).chain(spoken);
+        reached.try_for_each(|level| levels.check_reach(level)).map_err(anyhow::Error::msg)
+    }
+}
 
 impl Overview {
     fn spoken_level(&self) -> Level {

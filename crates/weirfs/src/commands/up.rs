@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use futures_util::future::OptionFuture;
 use futures_util::future::join_all;
+use weir_core::Levels;
 use weir_net::{Cluster, NodeSpec};
 
 use crate::admin::{Ask, Client, Survey, Vitals, loss};
@@ -48,6 +49,11 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     forget_if_its_job_is_over(dir).await?;
     let mut ports = Ports::default();
     let is_new = !Cluster::exists(dir) && args.only.is_empty();
+    let levels = args.server.levels()?;
+    if !is_new && levels != Levels::SPOKEN {
+        // Once it is remembered, a hold that is too late keeps every server from starting.
+        Client::load(dir)?.check_hold(levels).await?;
+    }
     let cluster = prepare(dir, &args, is_new, rules.as_ref(), &mut ports).await?;
     args.server.remember(&cluster.dir)?;
     let (client, launcher) = (Client::new(cluster)?, Launcher::load(dir)?);

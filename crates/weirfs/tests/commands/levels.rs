@@ -55,6 +55,30 @@ fn a_node_that_comes_back_below_the_level_stops_and_says_why_with_its_disk_or_wi
 }
 
 #[test]
+fn a_hold_that_comes_after_the_rise_is_refused_and_not_remembered() {
+    let cluster = Cluster::start(WEIR, "");
+    let hold = || {
+        let said = cluster.weir(&["up", &format!("--max-level={OLD}")]).fails();
+        assert_says(&said, &[&format!("risen to level {NEW}")]);
+    };
+    cluster.down();
+    hold();
+    cluster.restart();
+
+    // As on a host that has none of the disks, only the servers can tell.
+    cluster.wait_healthy();
+    let folder = weir_net::Cluster::load(&cluster.folder()).unwrap();
+    let mut diskless = folder.clone();
+    diskless.nodes.iter_mut().for_each(|node| _ = node.data_dir.set_extension("absent"));
+    diskless.save().unwrap();
+    hold();
+    folder.save().unwrap();
+    cluster.down();
+    cluster.restart();
+    assert_eq!(cluster.wait_healthy().more["level"], json!({ "cluster": NEW, "held_by": [] }));
+}
+
+#[test]
 fn a_command_is_served_until_the_cluster_has_left_its_level_behind() {
     let cluster = Cluster::builder(WEIR, "").arg(&format!("--max-level={OLD}")).start();
     let call = || {
