@@ -21,6 +21,10 @@ use crate::handles::handle::{Content, Handle, OpenFile, Openers};
 use crate::ids::inode::{FileNode, Inode, Role};
 use crate::tasks::task::TaskState;
 
+/// How long a write waits for a shelf's holder to end. That may wait for the directory's lock in the kernel,
+/// behind a removal that waits for this write.
+const HOLDER_PATIENCE: Duration = Duration::from_secs(10);
+
 /// How long a change waits for another node id, where that may in turn be waiting for the change.
 pub(crate) const MUTUAL_PATIENCE: Duration = Duration::from_secs(1);
 /// The same, where it is known to be waiting for some node id.
@@ -319,6 +323,17 @@ pub(crate) fn is_private(call: &Call, file: &OpenFile) -> bool {
         Ok(Inode::File(node)) if node.role == Role::Private)
 }
 
+/// Before a file is written. Handles that nobody has asked for must not be in the writer's way.
+pub(crate) async fn recall_shelves(call: &Call, node_id: u64) {
+    if let Ok(Inode::File(node)) = call.fs.inodes.get(node_id).as_deref() {
+        let (dir, inode) = (node.named.dir(), node.named.inode);
+        call.fs
+            .shelves
+            .recall(|it| it.dir == dir && it.state.lock().held.values().any(|it| it.0 == inode))
+            .await;
+    }
+}
+
 /// Takes a committed generation's node id away from other readers, so that its pages and size can
 /// follow the file. That is possible only if its handles are one task's, and that `suits`.
 pub(crate) async fn make_private(
@@ -326,6 +341,7 @@ pub(crate) async fn make_private(
     node_id: u64,
     suits: impl Fn(&[Arc<Handle>]) -> bool,
 ) -> bool {
+    drop(Box::pin(tokio::time::timeout(HOLDER_PATIENCE, recall_shelves(call, node_id))).await);
     // A reader that has just closed the file may not have been heard of yet.
     weir_process::takers::caught_up().await;
     call.fs.inodes.replace_if_idle(node_id, |inode| {

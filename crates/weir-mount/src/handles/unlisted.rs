@@ -1,4 +1,6 @@
 //! The open directories that may be locked unseen: all but those that `opendir` has opened and listed.
+//!
+//! Such a lock is found at its holder's next lookup, so a task that has one open takes nothing from its shelf.
 
 use std::sync::Arc;
 
@@ -29,6 +31,7 @@ pub(crate) struct Found {
 
 impl Unlisted {
     pub fn add(&self, dir: OpenDir) {
+        dir.opener.task.views.shelf.lock().pause();
         self.0.write().push(dir.into());
     }
 
@@ -41,6 +44,7 @@ impl Unlisted {
     }
 
     pub fn remove(&self, number: u64) {
-        self.0.write().retain(|dir| dir.number != number);
+        let removed = self.0.write().extract_if(.., |dir| dir.number == number).next();
+        removed.inspect(|dir| dir.opener.task.views.shelf.lock().resume());
     }
 }

@@ -35,6 +35,8 @@ pub struct Descriptor {
 pub struct Stock<T> {
     memory: Option<Memory>,
     session: Option<Session>,
+    until_ns: u64,
+    pauses: usize,
     serial: u64,
     files: BTreeMap<Key, File<T>>,
     claims_seen: u64,
@@ -51,8 +53,8 @@ struct File<T> {
 
 impl<T> Default for Stock<T> {
     fn default() -> Self {
-        let (memory, session, files, taken, spent) = Default::default();
-        Self { memory, session, serial: 0, files, claims_seen: 0, taken, spent }
+        let (memory, session, until_ns, pauses, files, taken, spent) = Default::default();
+        Self { memory, session, until_ns, pauses, serial: 0, files, claims_seen: 0, taken, spent }
     }
 }
 
@@ -87,18 +89,35 @@ impl<T> Stock<T> {
 
     /// No claim succeeds after this, until another session has been renewed.
     pub fn end(&mut self) {
-        self.session = None;
-        self.shelf().inspect(|shelf| shelf.valid_until_ns.store(0, SeqCst));
+        (self.session, self.until_ns) = (None, 0);
+        self.publish_lease();
         self.withdraw_if(|_| true);
         // Their holder goes with the session.
         self.spent = Vec::new();
     }
 
     /// `until_ns` must have been worked out before the views were found to be fresh.
-    pub fn renew(&self, session: Session, until_ns: u64) {
-        if let Some(shelf) = self.shelf().filter(|_| self.is_in(session)) {
-            shelf.valid_until_ns.store(until_ns, SeqCst);
+    pub fn renew(&mut self, session: Session, until_ns: u64) {
+        if self.is_in(session) {
+            self.until_ns = until_ns;
+            self.publish_lease();
         }
+    }
+
+    /// No claim that begins after this succeeds, in any session, until each pause has had its [`Self::resume`].
+    pub fn pause(&mut self) {
+        self.pauses += 1;
+        self.publish_lease();
+    }
+
+    pub fn resume(&mut self) {
+        self.pauses -= 1;
+        self.publish_lease();
+    }
+
+    fn publish_lease(&self) {
+        let until_ns = if self.pauses == 0 { self.until_ns } else { 0 };
+        self.shelf().inspect(|shelf| shelf.valid_until_ns.store(until_ns, SeqCst));
     }
 
     pub fn set_behind(&self, is_behind: bool) {

@@ -218,6 +218,35 @@ fn a_lock_on_a_taken_file_holds_between_nodes_and_ends_with_its_close() {
 }
 
 #[test]
+fn a_directory_lock_that_the_library_has_not_seen_still_guards_the_files() {
+    let (cluster, mut task) = stocked();
+    let mut writer = Python::start(&cluster, 2, "make");
+    writer.run("folder = os.open('cal/s', O_RDONLY); flock(folder, LOCK_EX)");
+    task.run("folder = os.open('cal/s', O_RDONLY)");
+    assert_eq!(task.ask(&format!("libc.syscall({}, folder, LOCK_EX)", libc::SYS_flock)), "0");
+    task.send("get('cal/s/0')");
+    task.assert_blocked();
+    writer.run("put('cal/s/0', b'new'); os.close(folder)");
+    writer.exit().succeeds();
+    assert_eq!(task.answer(), "new");
+    task.exit().succeeds();
+}
+
+#[test]
+fn a_writers_older_handle_follows_a_file_that_is_on_another_tasks_shelf() {
+    for (change, bytes) in [("os.truncate('cal/s/0', 2)", "ch"), ("os.write(out, b'T')", "Thunk 0")]
+    {
+        let cluster = start();
+        make(&cluster, &fill("cal/s"));
+        let mut writer = Python::start(&cluster, 1, "image");
+        writer.run("old = os.open('cal/s/0', O_RDONLY); out = os.open('cal/s/0', os.O_WRONLY)");
+        let _task = imager(&cluster, "cal/s");
+        assert_eq!(writer.run(&format!("_ = {change}")).ask("os.pread(old, 99, 0)"), bytes);
+        writer.exit().succeeds();
+    }
+}
+
+#[test]
 fn a_task_that_has_been_fenced_opens_nothing_more() {
     let (cluster, mut task) = stocked();
     task.run("import signal; signal.signal(signal.SIGTERM, signal.SIG_IGN)");

@@ -80,12 +80,3 @@ async fn open_ordered(call: &Call, supply: &Supply, node_id: u64) -> Option<Open
     let handle = handle::new_handle(call, open, None, access);
     Some(Opened { handle, direct: false, keep_cache: true, flushes: false })
 }
-
-/// Before a file is opened for writing. Handles that nobody has asked for must not be in the writer's way.
-pub(crate) async fn make_way(call: &Call, node_id: u64) {
-    if let Ok(Inode::File(node)) = call.fs.inodes.get(node_id).as_deref() {
-        let dir = node.named.dir();
-        let holds = |it: &Supply| it.state.lock().held.values().any(|it| it.0 == node.named.inode);
-        call.fs.shelves.recall(|it| it.dir == dir && holds(it)).await;
-    }
-}

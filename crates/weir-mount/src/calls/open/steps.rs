@@ -22,7 +22,7 @@ pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Op
         return Box::pin(for_shelf::open(call, &supply, node_id)).await;
     }
     if access.may_write() && call.fs.shelves.is_held(None) {
-        Box::pin(for_shelf::make_way(call, node_id)).await;
+        Box::pin(pages::recall_shelves(call, node_id)).await;
     }
     if access.may_write() && has_walked_in_vain(call, node_id) {
         let task = &call.process().task;
