@@ -34,6 +34,7 @@ from promises.load.sharing import Ledger, Registers, Swap
 from promises.load.short import Straggler
 from promises.load.steps import Scan, Steps
 from promises.load.stopping import Astray, Helper, Patient, Stopped
+from promises.load.wide import Wide
 from promises.load.work import Queue
 from promises.plant import CALM_SECONDS, missed
 from promises.record import load
@@ -87,6 +88,7 @@ SCENARIOS: list[type[Round]] = [
     Patient,
     Helper,
     Astray,
+    Wide,
 ]
 
 

@@ -1,4 +1,4 @@
-"""Lies about the overflow, tasks that are ended, helpers and levels, each with the rule that must catch it."""
+"""Lies about the overflow, tasks that are ended, helpers, opening ahead and levels, each with the rule that must catch it."""
 
 from errno import EIO, ENOENT, ENOSPC
 
@@ -91,6 +91,12 @@ def success_through_another_mount(entries: list[Json]) -> None:
     find(entries, "Astray").all("task")[0]["rc"] = 0
 
 
+def stale_file_opened_ahead(entries: list[Json]) -> None:
+    story = find(entries, "Wide", lambda story: story.all("reader")[0]["rc"] == 0)
+    read = story.all("reader")[0]["ops"][-2]
+    read["runs"][0][0], read["t0"] = story.facts["writes"][read["path"]]["id"], 1e9
+
+
 def fallen_level(entries: list[Json]) -> None:
     [each for each in entries if each["type"] == "status" and each["healthy"]][-1]["level"] -= 1
 
@@ -116,6 +122,7 @@ LIES = {
     helper_left_behind: "helper",
     daemon_that_overwrote: "helper",
     success_through_another_mount: "astray",
+    stale_file_opened_ahead: "opened",
     fallen_level: "level",
     rise_past_a_hold: "level",
 }

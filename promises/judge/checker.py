@@ -13,10 +13,11 @@ from promises.judge.reads import Reads
 from promises.judge.short import Short
 from promises.judge.stopping import Stopping
 from promises.judge.verdict import Verdict
+from promises.judge.wide import Wide
 from promises.judge.work import Work
 
 
-class Checker(Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work, Short, Overflow, Stopping):
+class Checker(Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work, Short, Overflow, Stopping, Wide):
     def judge(self) -> Verdict:
         for task in self.tasks:
             if task["step"] == "saved":

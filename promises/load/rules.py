@@ -4,6 +4,7 @@ KIB, MIB = 1 << 10, 1 << 20
 FIXED_BYTES = 2 * MIB
 CASE_BYTES = 64 * KIB
 SCAN_FILES = 4
+WIDE_FILES = 40
 STEP_TASKS = 3
 ATTEMPTS = 3
 AT_LEAST, DEADLINE = 3, 1
@@ -71,6 +72,7 @@ def pipeline(saved: str, step: int | None = None) -> str:
     beams = 'writer = "beam"\nreaders = ["imager"]'
     text += rule("files", "short/*/*.vis", '"exit"', beams) + rule("files", "made/*/*", '"exit"', save)
     text += rule("directories", "short/*", count, f'{beams}\nat_least = {AT_LEAST}\ndeadline = "{DEADLINE}s"')
+    text += rule("files", "wide/*/*.vis", '"exit"', beams) + rule("directories", "wide/*", f'{{ files = {WIDE_FILES}, matching = "*.vis" }}', beams)
     text += "".join(f"[steps.{name}]\ntasks = {STEP_TASKS}\n\n" for name in ("nightly", "named"))
     text += f"[steps.worker]\nattempts = {ATTEMPTS}\n\n"
     text += f'[steps.limited]\ntime_limit = "{TIME_LIMIT}s"\n\n'
