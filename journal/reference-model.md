@@ -32,6 +32,8 @@ Of 2,000 fresh runs after that, two failed. One was [a fourth bug](bugs/folder-m
 The other was a commit behind a renamed file after all. The reference now lets such a commit succeed or find its file gone, and demands that a success is kept.
 That run also showed that such a version is kept with the times of the file in front of it. What a restore then shows was not tried.
 
+Other changes then altered what each seed does, and two of the suite's 300 runs failed. Both were bugs: [a refused rename left an old path](bugs/refused-rename-leaves-a-folder-its-old-path.md), and [a half-removed folder kept its parent](bugs/half-removed-folder-keeps-its-parent.md).
+
 ## Ten old bugs, put back
 
 They were chosen before the model was written, among those with a fix in code that the simulator links. So its author knew them, and they are no sample of all bugs, most of which were the mount's.

@@ -473,6 +473,8 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [one-node-removes-a-folder-twice](one-node-removes-a-folder-twice.md) | Two callers on one node both removed a folder |  |
 | [rename-moves-a-folder-that-it-has-not-locked](rename-moves-a-folder-that-it-has-not-locked.md) | A rename met a folder that it had not locked |  |
 | [folder-made-during-a-rename-keeps-the-old-path](folder-made-during-a-rename-keeps-the-old-path.md) | A folder that was made during its parent's rename kept the old path |  |
+| [refused-rename-leaves-a-folder-its-old-path](refused-rename-leaves-a-folder-its-old-path.md) | A refused rename left a folder with its old path |  |
+| [half-removed-folder-keeps-its-parent](half-removed-folder-keeps-its-parent.md) | A half-removed folder kept its parent from going |  |
 | [removed-folder-counts-as-whole](removed-folder-counts-as-whole.md) | A folder that had just been removed counted as whole |  |
 | [run-gives-0-while-a-rename-holds-its-file](run-gives-0-while-a-rename-holds-its-file.md) | `weir run` gave 0 while another task's call held its file |  |
 | [salvage-calls-a-cut-short-file-whole](salvage-calls-a-cut-short-file-whole.md) | `weir salvage` called an accepted file whole |  |

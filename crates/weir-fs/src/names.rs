@@ -212,7 +212,7 @@ impl<H: Host> Fs<H> {
         let (from, to) =
             ((rename.from_dir, rename.from.clone()), (rename.to_dir, rename.to.clone()));
         let replacement = Replacement { dir, pin: pin_of(dir).inode, by, from, to };
-        match self.alter(dir, ShardOp::BeginReplacing(replacement.into())).await {
+        match self.alter_empty(dir, ShardOp::BeginReplacing(replacement.into())).await {
             // One that is gone already is the first half of an `rmdir` whose node died.
             Ok(_) | Err(Refusal::NotFound) => {}
             Err(refusal) => return Err(refusal),
@@ -318,10 +318,29 @@ impl<H: Host> Fs<H> {
 
     /// A directory that is gone already is the first half of an `rmdir` whose node died.
     async fn drop_dir(&self, dir: DirId) -> Result<(), Refusal> {
-        match self.alter(dir, ShardOp::DropDir { dir }).await {
+        match self.alter_empty(dir, ShardOp::DropDir { dir }).await {
             Ok(_) | Err(Refusal::NotFound) => Ok(()),
             Err(refusal) => Err(refusal),
         }
+    }
+
+    /// For a change that needs `dir` to be empty. A name that is only half an `rmdir` does not count.
+    async fn alter_empty(&self, dir: DirId, op: ShardOp) -> Result<Outcome, Refusal> {
+        let answer = self.alter(dir, op.clone()).await;
+        if answer != Err(Refusal::NotEmpty) {
+            return answer;
+        }
+        self.sync(Topic::Dir(dir)).await;
+        while let Some((name, entry)) = self.look(dir, |view| view.entries().next()).await {
+            let Kind::Dir(child) = entry.kind else { return answer };
+            self.sync(Topic::Dir(child)).await;
+            if self.look(child, |view| view.info().exists).await {
+                return answer;
+            }
+            self.unlink_dir(dir, name, child).await?;
+            self.sync(Topic::Dir(dir)).await;
+        }
+        self.alter(dir, op).await
     }
 
     async fn subdir(&self, parent: DirId, name: &[u8]) -> Result<DirId, Refusal> {

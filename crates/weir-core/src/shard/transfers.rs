@@ -280,6 +280,14 @@ impl Shard {
         let open = self.transfers.leaving.extract_if(.., |_, open| open.id == id).next();
         let Some(((dir, name), Transfer { to, entry, op, .. })) = open else { return };
         if !has_arrived {
+            // Walks have passed a frozen directory over, so it needs one of its own, which must be later than
+            // those. Renames from before log format 10 name no source, and left no such mark.
+            if matches!(op, ShardOp::Rename(Rename { source: Some(_), .. }))
+                && let Ok(thawed @ Entry { kind: Kind::Dir(_), .. }) = self.entry(dir, &name)
+            {
+                self.put(dir, &name, Some(thawed), output);
+                self.moves.open.insert((dir, name), output.version);
+            }
             return self.catch_up(&entry, output);
         }
         self.put(dir, &name, None, output);
