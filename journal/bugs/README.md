@@ -536,3 +536,5 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [wait-through-a-link-takes-a-restored-version](wait-through-a-link-takes-a-restored-version.md) | `weir wait` takes a restored version if the path goes through a link to a folder |  |
 | [another-mount-tells-a-task-that-its-input-is-missing](another-mount-tells-a-task-that-its-input-is-missing.md) | Another node's mount told a task that its input was missing |  |
 | [night-is-called-stuck-while-it-goes-on](night-is-called-stuck-while-it-goes-on.md) | A night was called stuck while it went on |  |
+| [file-opened-ahead-passes-a-directorys-lock](file-opened-ahead-passes-a-directorys-lock.md) | A file that was opened ahead was read in spite of a directory's lock |  |
+| [file-opened-ahead-fails-its-writer](file-opened-ahead-fails-its-writer.md) | A file that was opened ahead for one task failed another that wrote it |  |
