@@ -34,6 +34,9 @@ That run also showed that such a version is kept with the times of the file in f
 
 Other changes then altered what each seed does, and two of the suite's 300 runs failed. Both were bugs: [a refused rename left an old path](bugs/refused-rename-leaves-a-folder-its-old-path.md), and [a half-removed folder kept its parent](bugs/half-removed-folder-keeps-its-parent.md).
 
+Of 5,000 fresh runs after those fixes, two failed. In one, a restore gave its node's retirement as another kind of error, which is mended.
+In the other the checker was wrong: it took a paused task's commit, rightly refused after its fence, for a change.
+
 ## Ten old bugs, put back
 
 They were chosen before the model was written, among those with a fix in code that the simulator links. So its author knew them, and they are no sample of all bugs, most of which were the mount's.

@@ -204,7 +204,10 @@ impl Director {
         let (mut records, mut failures) = (self.round.records.borrow().clone(), Vec::new());
         for record in &mut records {
             let fenced_at = record.by.and_then(|it| self.fenced_at(it)).unwrap_or(Duration::MAX);
-            record.ended = record.ended.min(fenced_at);
+            // A refusal changes nothing, so it may come later. It must still be the right one.
+            if !matches!(record.answer, Some(Err(_))) {
+                record.ended = record.ended.min(fenced_at);
+            }
             if let Call::Rewrite(_, tag, home)
             | Call::Make(_, Item::File(tag, Phase::Growing(home), _)) = record.call
                 && self.night.sim.world().serving_as(home.node()) != Some(home)
