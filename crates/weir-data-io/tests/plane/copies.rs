@@ -52,6 +52,18 @@ async fn scribble(writing: &Writer, model: &mut Vec<u8>, span_bytes: usize) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn any_write_pattern_reaches_the_second_through_broken_links() {
     let rig = Rig::with(&[(32, 1024); 3], false).await;
+    // A rival could rightly overtake a second that spills or reconnects, so only one node may be it.
+    rig.book.lock().members.pop();
+    scribble_through_broken_links(&rig).await;
+    assert_eq!(rig[0].data.stats().seconds_replaced, 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn any_write_pattern_reaches_whichever_second_wins_a_race() {
+    scribble_through_broken_links(&Rig::with(&[(32, 1024); 3], false).await).await;
+}
+
+async fn scribble_through_broken_links(rig: &Rig) {
     for round in 0..12 {
         let (writing, mut model) = (rig.create(0, PLAIN), Vec::new());
         for step in 0..300 {
@@ -66,7 +78,6 @@ async fn any_write_pattern_reaches_the_second_through_broken_links() {
         }
         rig.nodes.iter().for_each(|node| node.data.discard(writing.id()));
     }
-    assert_eq!(rig[0].data.stats().seconds_replaced, 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
