@@ -32,6 +32,8 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Stuck work](stuck-work.md) |  |
 | [Directories that fire short, and incomplete files](short-firings.md) |  |
 | [One cut link](cut-links.md) |  |
+| [One entry for a commit, and creates outside the kernel's lock](entries-and-locks.md) |  |
+| [Leaders that are slow, and not silent](slow-leaders.md) |  |
 
 ## Bytes
 
@@ -66,6 +68,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [The floor of FUSE](the-floor-of-fuse.md) |  |
 | [Straight into the node's memory, or through rings](straight-into-memory.md) | Straight into memory: cd29d64 |
 | [A library that does no harm](good-neighbour.md) |  |
+| [A holder that starts last is replaced](a-holder-that-starts-last.md) |  |
 
 ## The mount
 
@@ -91,6 +94,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [io_uring and the kernel's offset](io-uring.md) | Answering POLL: e49c5cb |
 | [What an open listing holds](open-listings.md) |  |
 | [Ordinary users on a distribution's kernel](old-kernels.md) |  |
+| [Opening a file before it is asked for](opening-ahead.md) |  |
 
 ## Rules and commands
 
@@ -112,6 +116,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Commands and launching](commands-and-launching.md) |  |
 | [Launching over ssh and in Slurm](launching-on-many-hosts.md) |  |
 | [The night's report](the-night-report.md) |  |
+| [A storm of tasks](task-storms.md) |  |
 
 ## Evidence
 

@@ -538,3 +538,15 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [night-is-called-stuck-while-it-goes-on](night-is-called-stuck-while-it-goes-on.md) | A night was called stuck while it went on |  |
 | [file-opened-ahead-passes-a-directorys-lock](file-opened-ahead-passes-a-directorys-lock.md) | A file that was opened ahead was read in spite of a directory's lock |  |
 | [file-opened-ahead-fails-its-writer](file-opened-ahead-fails-its-writer.md) | A file that was opened ahead for one task failed another that wrote it |  |
+| [a-backup-sweeps-its-newer-disks-parts](a-backup-sweeps-its-newer-disks-parts.md) **(open)** | A disk from a backup deletes the parts that its newer disk has in the overflow |  |
+| [a-start-on-empty-disks-empties-the-overflow](a-start-on-empty-disks-empties-the-overflow.md) | A start on empty disks empties the overflow |  |
+| [accept-races-with-a-move-to-the-overflow](accept-races-with-a-move-to-the-overflow.md) | `weir accept` races with a failed file's move to the overflow |  |
+| [first-read-of-a-stream-misses-its-retry](first-read-of-a-stream-misses-its-retry.md) **(open)** | A streaming reader gets `EIO` although `weir work` writes the file again |  |
+| [match-taken-by-a-blocked-attempt-is-forgotten](match-taken-by-a-blocked-attempt-is-forgotten.md) | A step succeeded although a match was never done |  |
+| [older-node-knows-no-added-mount](older-node-knows-no-added-mount.md) | An older node did not know the mount of an added one |  |
+| [refused-hold-is-remembered](refused-hold-is-remembered.md) | A hold that came after the rise was remembered, so no server started |  |
+| [renamed-file-vanishes-after-an-accepted-loss](renamed-file-vanishes-after-an-accepted-loss.md) **(open)** | After an accepted loss, an old file that was renamed has neither name |  |
+| [restored-match-hides-a-failed-output](restored-match-hides-a-failed-output.md) | A step succeeded with a failed output, after its input was restored |  |
+| [status-counts-an-unreadable-copy](status-counts-an-unreadable-copy.md) | Status counted a copy that its holder could not read |  |
+| [wait-saved-through-a-link-finds-no-rule](wait-saved-through-a-link-finds-no-rule.md) | `weir wait --saved` through a link to a folder found no rule |  |
+| [workers-outlast-a-counted-step-that-gave-up](workers-outlast-a-counted-step-that-gave-up.md) | Workers waited for ever once a match was given up |  |
