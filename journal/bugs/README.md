@@ -424,6 +424,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [redone-work-leaves-an-empty-folder-unsaved](redone-work-leaves-an-empty-folder-unsaved.md) | An empty folder stays unsaved when another command redoes a failed task's work |  |
 | [s3-url-is-saved-to-a-local-folder](s3-url-is-saved-to-a-local-folder.md) | A URL in `save_to` was taken for a local folder |  |
 | [refused-folder-rename-fails-its-committed-files](refused-folder-rename-fails-its-committed-files.md) | A folder's rename that was refused failed the files in it |  |
+| [reader-of-a-failed-file-sees-an-uncommitted-append](reader-of-a-failed-file-sees-an-uncommitted-append.md) | A reader of a failed file saw another task's uncommitted append |  |
 | [removed-file-keeps-its-link-count-under-a-lock](removed-file-keeps-its-link-count-under-a-lock.md) | A removed file kept its count of links under a lock |  |
 | [rename-in-a-deleted-store-mixes-two-saved-versions](rename-in-a-deleted-store-mixes-two-saved-versions.md) | A file that was renamed and back, and then deleted, was never saved |  |
 | [rename-into-a-rule-makes-an-old-file-look-new](rename-into-a-rule-makes-an-old-file-look-new.md) | A rename into a rule made an old file look new |  |

@@ -95,3 +95,21 @@ fn a_copy_within_the_kernel_does_not_find_a_failed_file_empty() {
     });
     assert_eq!(answers, ["EIO"; 2]);
 }
+
+#[test]
+fn a_reader_of_a_failed_file_is_not_taken_along_by_another_tasks_lock() {
+    let cluster = start();
+    fail_an_update(&cluster);
+    let [mut reader, mut writer] = ["add"; 2].map(|step| Python::start(&cluster, 0, step));
+    reader.run("early = os.open('f', O_RDONLY)");
+    writer.run("fd = os.open('f', O_RDWR)");
+    reader.run("late = os.open('f', O_RDONLY); creating = os.open('f', O_RDONLY | O_CREAT)");
+    cluster.weir(&["salvage", "--restore", "f"]).succeeds();
+    writer.run("lockf(fd, LOCK_EX); os.read(fd, 99); os.write(fd, b' and not yet')");
+    let answers = ["early", "late", "creating"].map(|fd| reader.ask(&format!("os.read({fd}, 99)")));
+    assert_eq!(answers, ["EIO"; 3]);
+    writer.exit().succeeds();
+    reader.run("lockf(late, LOCK_SH)");
+    let answers = ["send(late)", "os.read(late, 99)"].map(|read| reader.ask(read));
+    assert_eq!(answers, ["committed and not yet"; 2]);
+}

@@ -31,7 +31,9 @@ impl Opening<'_> {
             Plan::Join(growing) if self.needs_true_size(growing) => (None, Want::Follow),
             Plan::Join(growing) => (Some(growing.id), writes),
             Plan::Empty => (None, Want::Rewrite),
-            Plan::Unreadable(_) => (None, Want::Write),
+            Plan::Unreadable(_) if self.access.may_write() => (None, Want::Write),
+            // On the writers' id, another task's lock would take it along to their next generation.
+            Plan::Unreadable(_) => (None, Want::Follow),
             Plan::Read(found, _) if found.state == State::Growing => (Some(found.id), Want::Follow),
             Plan::Read(found, _) if self.access.may_write() => (Some(found.id), writes),
             Plan::Read(found, _)
