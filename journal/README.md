@@ -128,7 +128,9 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [What broke on 500 machines](five-hundred-machines.md) |  |
 | [Benchmarks that do not flatter weir](benchmark-design.md) |  |
 | [What the fixes of 0.5.0 to 0.8.0 cost](what-the-fixes-cost.md) |  |
+| [Measured on release 0.4.0](timing-0.4.0.md) |  |
 | [What 0.9.0 costs beside 0.8.0](timing-0.9.0.md) |  |
+| [What 0.10.0 gains and costs beside 0.8.0](timing-0.10.0.md) |  |
 | [0.4.0 against 0.3.0](against-the-last-release.md) |  |
 | [The road from `baseline`](from-the-baseline.md) |  |
 | [Reading the finished code against its promises](review.md) |  |

@@ -1,0 +1,82 @@
+# What 0.10.0 gains and costs beside 0.8.0
+
+**A real scan's image comes about two fifths sooner,** or a third sooner for a pool of threads. Chunks of 150 MB move a fifth faster at the median, though the ranges almost touch.
+**The median wait from a close to end-of-file in real scans rose from 82 to 146 ms.** The longest create and plain pairs also have worse medians, with ranges that overlap. Small files and encrypted pairs are level. No run failed or hung.
+
+Each pair of commits ran in turn, three times each, as release builds, on a fresh virtual machine with 32 AMD EPYC cores of family 25. Commits after 03957e2b were not timed, among them a fix to opening ahead (8ac28aff).
+Figures are in the order of the runs, and bold marks a median that is worse than the whole range beside it. The gains include whatever 0.9.0 gained.
+
+## The release
+
+The commands are the four of [0.9.0's first series](timing-0.9.0.md#the-first-series).
+
+| | 7173be9 (0.8.0) | 03957e2b |
+|---|---|---|
+| Waiting for the host, s | 1.2, 4.1, 9.1 | 0.3, 0.4, 17 |
+| Real scans, last close to the image, s: listed | 1.90, 2.04, 2.14 | 1.07, 1.12, 1.28 |
+| Sorted | 2.14, 2.01, 2.53 | 1.13, 1.18, 1.33 |
+| Shuffled | 2.17, 2.24, 2.10 | 1.26, 1.32, 1.35 |
+| Pool | 1.18, 0.94, 1.07 | 0.68, 0.70, 0.74 |
+| Last close to the firing, s: listed | 0.35, 0.43, 0.48 | 0.34, 0.35, 0.24 |
+| Sorted | 0.60, 0.58, 0.86 | 0.40, 0.37, 0.32 |
+| Shuffled | 0.57, 0.74, 0.58 | 0.33, 0.40, 0.41 |
+| Pool | 0.97, 0.60, 0.86 | 0.49, 0.51, 0.57 |
+| Last close to the last end-of-file, s: listed | 0.07, 0.12, 0.16 | **0.18, 0.27, 0.17** |
+| Sorted | 0.07, 0.12, 0.22 | 0.18, 0.20, 0.18 |
+| Shuffled | 0.09, 0.12, 0.13 | **0.16, 0.24, 0.18** |
+| Pool | 0.31, 0.32, 0.26 | 0.23, 0.26, 0.32 |
+| Firing to image, times tmpfs: listed | 20.0, 21.3, 21.7 | 7.9, 7.4, 11.5 |
+| Sorted | 21.9, 20.7, 24.0 | 8.8, 7.7, 12.0 |
+| Shuffled | 22.5, 21.5, 22.0 | 9.9, 8.7, 11.2 |
+| Pool | 15.7, 25.4, 16.7 | 12.0, 13.1, 11.5 |
+| Imaging on tmpfs, ms: listed | 78, 76, 76 | **93, 104, 91** |
+| Pool | 13.8, 13.7, 12.8 | **16.0, 14.9, 15.3** |
+| Longest create, s | 1.59, 1.35, 1.38 | **2.26, 2.34, 1.18** |
+| Close to end-of-file, ms: p50 | 68, 82, 114 | **158, 146, 137** |
+| p99 | 316, 301, 320 | 281, 304, 354 |
+| CPU-s/GB | 306, 276, 278 | 277, 278, 257 |
+| The same, times staged | 12.3, 10.0, 12.7 | 11.8, 10.4, 11.6 |
+| Bytes sent for each written | 1.010, 1.009, 1.009 | **1.013, 1.014, 1.013** |
+| Chunks of 150 MB, GB/s | 0.69, 1.25, 1.38 | 1.49, 1.52, 1.39 |
+| CPU-s/GB | 11.3, 5.95, 5.48 | 5.15, 4.91, 5.38 |
+| The same, times staged | 11.3, 4.9, 5.3 | 5.6, 5.4, 5.4 |
+| Last close to last image, s | 4.06, 2.09, 1.48 | 2.07, 1.75, 1.82 |
+| Longest writer stall, s | 2.84, 2.65, 2.51 | 1.22, 2.60, 2.01 |
+| Bytes sent for each written | 1.39, 1.40, 1.30 | 1.34, 1.36, 1.34 |
+| Small files a second | 1,584, 1,420, 1,302 | 1,296, 1,433, 1,307 |
+| Through the mount | 1,129, 1,339, 1,420 | 1,334, 1,416, 1,295 |
+| Four pairs, encrypted, GB/s: 4 KiB | 2.83, 2.62, 2.43 | 2.83, 2.63, 2.16 |
+| 64 KiB | 3.34, 1.99, 2.35 | 2.74, 2.71, 2.68 |
+| 1 MiB | 2.89, 2.14, 2.33 | 2.72, 2.87, 2.41 |
+| Four pairs, plain, GB/s: 4 KiB | 3.78, 3.73, 3.74 | **3.38, 4.06, 3.25** |
+| 64 KiB | 5.15, 4.21, 4.52 | 4.85, 4.89, 4.00 |
+| 1 MiB | 4.46, 4.02, 4.22 | **4.06, 3.84, 3.82** |
+
+The ratio to tmpfs flatters this release, because imaging on tmpfs itself took about a quarter longer. That began after b8ff7953, and its cause is not known. In seconds, one thread's firing to image took 1.4 to 1.7 before, and now takes 0.73 to 1.04.
+0.8.0's first night of large chunks was the first to touch that much of the machine's memory. The plain pairs' loss of a tenth was not traced.
+
+## Tracing the slower end-of-file
+
+Real scans ran alone on a second machine, on the commit that batches requests and replies, and on its parent.
+
+| | def63dbb | b8ff7953 |
+|---|---|---|
+| Waiting for the host, s | 0.7, 2.0, 0.4 | 1.4, 0.7, 0.7 |
+| Close to end-of-file, ms: p50 | 138, 112, 103 | **152, 136, 152** |
+| p99 | 275, 289, 320 | 324, 306, 294 |
+| Longest create, s | 2.37, 1.48, 1.52 | **2.49, 2.32, 2.40** |
+| Last close to the image, s: listed | 1.49, 1.59, 1.50 | 1.52, 1.52, 1.64 |
+| Sorted | 1.83, 1.80, 1.54 | 1.61, 1.47, 1.67 |
+| Shuffled | 1.86, 1.77, 1.74 | 1.75, 1.75, 1.74 |
+| Pool | 0.72, 0.82, 0.73 | 0.84, 0.76, 0.82 |
+| Firing to image, times tmpfs: listed | 17.0, 17.3, 17.4 | **17.4, 18.4, 18.3** |
+| Sorted | 21.2, 17.7, 19.8 | 17.0, 17.9, 20.9 |
+| Shuffled | 22.2, 20.6, 22.7 | 21.5, 21.3, 20.6 |
+| Pool | 22.4, 22.1, 21.9 | 16.2, 24.0, 16.8 |
+| Imaging on tmpfs, listed, ms | 77, 82, 76 | 76, 74, 76 |
+| CPU-s/GB | 302, 234, 220 | 281, 273, 276 |
+
+Batching probably costs 40 of the 64 ms, and the slower create, which here is always in the first scan. The ranges just overlap, so three runs do not prove it. On these five nodes it shows no gain.
+The rest of the loss seems to come before it, and may be 0.9.0's, whose p50 was not recorded.
+
+The gain from the firing to the image comes after b8ff7953. Opening ahead (7d7a1f2c) is the likely cause, but it was not timed by itself here.
