@@ -48,6 +48,9 @@ The commands are the four of [0.9.0's first series](timing-0.9.0.md#the-first-se
 | Four pairs, encrypted, GB/s: 4 KiB | 2.83, 2.62, 2.43 | 2.83, 2.63, 2.16 |
 | 64 KiB | 3.34, 1.99, 2.35 | 2.74, 2.71, 2.68 |
 | 1 MiB | 2.89, 2.14, 2.33 | 2.72, 2.87, 2.41 |
+| Encrypted, CPU-s/GB: 4 KiB | 2.24, 2.67, 2.59 | 2.48, 2.37, 2.73 |
+| 64 KiB | 2.01, 2.57, 2.36 | 2.32, 2.30, 2.57 |
+| 1 MiB | 2.21, 2.49, 2.45 | 2.33, 2.48, 2.77 |
 | Four pairs, plain, GB/s: 4 KiB | 3.78, 3.73, 3.74 | **3.38, 4.06, 3.25** |
 | 64 KiB | 5.15, 4.21, 4.52 | 4.85, 4.89, 4.00 |
 | 1 MiB | 4.46, 4.02, 4.22 | **4.06, 3.84, 3.82** |
