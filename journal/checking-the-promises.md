@@ -449,6 +449,27 @@ The whole check was then run on 645ed868 with the fresh seed 347316: 58 faults a
 Trials by hand of the last rules found four bugs that it does not look for: [a late helper's output](bugs/late-helper-of-a-task-loses-its-output.md), which the bar on a succeeded task's processes brought in, [`weir wait` through a link](bugs/wait-through-a-link-takes-a-restored-version.md),
 and two marks that miss another node's mount ([a member](bugs/mark-misses-a-member-on-another-mount.md), [an output](bugs/mark-misses-an-output-on-another-mount.md)).
 
+## The twelfth check
+
+For 0.10.0 the list gained promises 85 to 102, and the check eight rules, 19 lies and seven faults. Its cluster now has an overflow, and starts with one server held at the older level.
+Late members and failed files move there on a cluster that is not full, so they can lie there through every fault. `fill` makes the overflow read-only, and so still stalls writers.
+The slow link is a cap of 20 Mbit/s, since the kernel had no `netem` to add delay.
+
+The whole check ran on f390da20 with the fresh seed 485526, at load averages of 80 to 390: 65 faults and 187,868 tasks. 337 late or failed files were seen to move. All 117 lies were placed and caught.
+
+| Rule | Count | What it was |
+|---|---|---|
+| `astray` | 32 | [An older node did not fail a task of an added one](bugs/older-node-knows-no-added-mount.md). Fixed since |
+| `eof` | 1 | [A reader of a failed file got an uncommitted append](bugs/reader-of-a-failed-file-sees-an-uncommitted-append.md), with no fault, as in 0.9.0. Fixed since |
+| `cancel` | 3 | [A task was cancelled as it exited, and its outputs committed](bugs/cancel-fails-a-task-whose-outputs-commit.md). Open |
+| `memory` | 1 | [A server had 178 MiB of its 160](bugs/server-short-of-descriptors-passes-its-memory.md). Open |
+| `fsync` | 1 | With two links cut, `weir salvage` waited 11 s and gave 1, as the file had just moved. The manual lists that limit |
+| `queue` | 5 | One match had four attempts of its three, and the last succeeded. Its input had failed and been rewritten while the first waited, so the new generation probably began the count again |
+| `moved` | 1 | A file was synced and failed a second before a crash of all, which may take its bytes. It was then listed as moved, and `weir salvage --partial` gave 0 and an empty file. The rule blames the overflow for an earlier loss |
+| `crowd`, `dirlock` | 310, 134 | The known bugs. The longest call of a crowd took 11.9 s |
+
+No rule was loosened for these. The check has not been repeated on the two fixes, nor run without an overflow.
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.

@@ -37,6 +37,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 |---|---|---|
 | [disk-from-before-discard-takes-over](disk-from-before-discard-takes-over.md) | A disk from before a discard replaced the next night |  |
 | [drain-cannot-end-lost-majority](drain-cannot-end-lost-majority.md) | A dead node could not be drained from a catalog that waited for it |  |
+| [server-short-of-descriptors-passes-its-memory](server-short-of-descriptors-passes-its-memory.md) **(open)** | A server that was short of descriptors passed its memory limit |  |
 | [full-disk-erases-saved-catalog](full-disk-erases-saved-catalog.md) | A failed write erased the catalog's log | `short-of-descriptors-erases-catalog` |
 | [hosts-disagree-on-timeout](hosts-disagree-on-timeout.md) | Nodes with different timeouts formed one cluster |  |
 | [hung-disk-hangs-down](hung-disk-hangs-down.md) | `weir down` waited in silence for a hung disk |  |
