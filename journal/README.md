@@ -30,6 +30,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Racks](racks.md) |  |
 | [Sharing out a step's work, and running it again](work.md) |  |
 | [Stuck work](stuck-work.md) |  |
+| [A night on 50 servers with no operator](unattended-night.md) |  |
 | [Directories that fire short, and incomplete files](short-firings.md) |  |
 | [One cut link](cut-links.md) |  |
 | [One entry for a commit, and creates outside the kernel's lock](entries-and-locks.md) |  |
