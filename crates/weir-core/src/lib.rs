@@ -71,10 +71,10 @@ pub use racks::Racks;
 pub use request::*;
 pub use roster::*;
 pub use shard::{
-    Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, Finding, Gone, LeftoverOp,
-    LeftoverPage, LeftoverQuery, NewFolder, OverflowAnswer, OverflowOp, OverflowQuery, OwedFile,
-    Rank, Replacement, SavingOp, SavingQuery, Seen, Site, Taken, Transfer, Unsaved, finish_move,
-    take_number,
+    Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, Finding, FolderReview, Gone,
+    LeftoverOp, LeftoverPage, LeftoverQuery, NewFolder, OverflowAnswer, OverflowOp, OverflowQuery,
+    OwedFile, Rank, Replacement, SavingOp, SavingQuery, Site, Taken, Transfer, Unsaved,
+    finish_move, take_number,
 };
 pub use short::{Mark, Quorum, Shortfall};
 pub use standby::{Standby, StandbyEffect};

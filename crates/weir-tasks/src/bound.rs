@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use serde::{Deserialize, Serialize};
 use weir_core::{GenId, Name};
 
-use crate::listers::Progress;
+use crate::listers::TaskWaits;
 
 /// What one node says of its tasks that have waited for a while.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,7 +16,7 @@ pub struct Standstill {
     pub is_bound: bool,
     pub tasks: Vec<Binding>,
     /// Of all its running tasks.
-    pub progress: Vec<Progress>,
+    pub progress: Vec<TaskWaits>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use weir_core::NodeId;
 
 /// What keeps a running task from going on, if anything does.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Progress {
+pub struct TaskWaits {
     pub step: String,
     /// For how long its node has stood still, if one of its writes waits for room.
     pub stalled_for: Duration,
@@ -29,13 +29,13 @@ pub struct StepWait {
 
 /// The tasks that cannot go on before a stalled write does.
 pub struct Stuck<'a> {
-    stuck: Vec<&'a Progress>,
-    free: Vec<&'a Progress>,
+    stuck: Vec<&'a TaskWaits>,
+    free: Vec<&'a TaskWaits>,
 }
 
 impl<'a> Stuck<'a> {
     /// Only stalls that have lasted for `least` count.
-    pub fn among(tasks: impl Iterator<Item = &'a Progress>, least: Duration) -> Self {
+    pub fn among(tasks: impl Iterator<Item = &'a TaskWaits>, least: Duration) -> Self {
         let (stuck, free) = tasks.partition(|task| task.stalled_for >= least);
         let mut all = Self { stuck, free };
         loop {
@@ -78,17 +78,17 @@ mod tests {
 
     const LONG: Duration = Duration::from_secs(10);
 
-    fn task(step: &str, stalled_for: Duration) -> Progress {
-        Progress { step: step.into(), stalled_for, ..Progress::default() }
+    fn task(step: &str, stalled_for: Duration) -> TaskWaits {
+        TaskWaits { step: step.into(), stalled_for, ..TaskWaits::default() }
     }
 
-    fn waiting(step: &str, writer: &str, needs_all: bool, lists: bool) -> Progress {
+    fn waiting(step: &str, writer: &str, needs_all: bool, lists: bool) -> TaskWaits {
         let listing = lists.then_some((NodeId(1), 7));
         let waits = vec![StepWait { step: writer.into(), needs_all, listing }];
-        Progress { waits, ..task(step, Duration::ZERO) }
+        TaskWaits { waits, ..task(step, Duration::ZERO) }
     }
 
-    fn listers(tasks: &[Progress]) -> Vec<&str> {
+    fn listers(tasks: &[TaskWaits]) -> Vec<&str> {
         Stuck::among(tasks.iter(), LONG).listings().into_iter().map(|(step, _)| step).collect()
     }
 

@@ -83,7 +83,7 @@ pub enum Event {
 
 /// What is so at the time of an event.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Seen {
+pub struct FileFacts {
     pub bytes: u64,
     pub has_hole: bool,
     /// Another task waits for its commit.
@@ -130,7 +130,7 @@ impl Growth {
         }
     }
 
-    pub fn handle(&mut self, event: Event, seen: Seen) {
+    pub fn handle(&mut self, event: Event, seen: FileFacts) {
         match event {
             Event::Held => self.holds += 1,
             Event::LetGo => self.holds -= 1,
@@ -184,7 +184,7 @@ impl Growth {
     }
 
     /// `None` while it is to go on growing.
-    fn verdict(&self, seen: Seen) -> Option<Result<(), String>> {
+    fn verdict(&self, seen: FileFacts) -> Option<Result<(), String>> {
         let (is_closed, closes) = (self.handles == 0, self.closes);
         let is_over = is_closed && self.tasks_running == 0;
         let is_in_doubt = self.doubts > 0 && !self.is_deleted;

@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use proptest::sample::select;
 use weir_rules::{FileCommit, Pipeline};
-use weir_tasks::{Event, Growth, Pending, Phase, Policy, Seen, SignalSets, Start, Terms};
+use weir_tasks::{Event, FileFacts, Growth, Pending, Phase, Policy, SignalSets, Start, Terms};
 
 const PIPELINE: &str = r#"
     steps.careful = { handles_errors = true, interrupts = ["ALRM"] }
@@ -52,9 +52,9 @@ fn event() -> impl Strategy<Value = Event> {
     ]
 }
 
-fn seen() -> impl Strategy<Value = Seen> {
+fn seen() -> impl Strategy<Value = FileFacts> {
     (0..4u64, prop::bool::weighted(0.1), prop::bool::weighted(0.2))
-        .prop_map(|(bytes, has_hole, is_wanted)| Seen { bytes, has_hole, is_wanted })
+        .prop_map(|(bytes, has_hole, is_wanted)| FileFacts { bytes, has_hole, is_wanted })
 }
 
 /// What has happened, by counting.
@@ -75,7 +75,7 @@ impl Life {
     fn new(path: &str) -> Self {
         let mut growth = Growth::new(terms(path), Start::Empty);
         for event in [Event::TaskJoined { is_in_run: true }, Event::Opened, Event::LetGo] {
-            growth.handle(event, Seen::default());
+            growth.handle(event, FileFacts::default());
         }
         let (holds, closes, doubts, has_crashed, has_failed, was_ready) = Default::default();
         Self {
@@ -92,7 +92,7 @@ impl Life {
     }
 
     /// Leaves out an event that cannot happen now, such as a release with nothing open.
-    fn live(&mut self, event: Event, seen: Seen) -> Option<()> {
+    fn live(&mut self, event: Event, seen: FileFacts) -> Option<()> {
         match &event {
             Event::Held => self.holds += 1,
             Event::LetGo => self.holds = self.holds.checked_sub(1)?,
@@ -116,7 +116,7 @@ impl Life {
         Some(())
     }
 
-    fn may_commit(&self, seen: Seen) -> bool {
+    fn may_commit(&self, seen: FileFacts) -> bool {
         let (terms, is_closed) = (self.growth.terms(), self.open == 0);
         let exited_well = is_closed && self.running == 0 && !self.has_crashed;
         let is_met = match terms.commit {

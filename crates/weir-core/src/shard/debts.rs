@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
-use super::errands::{Action, Departure, Errand, ErrandId, Seen, file_subject};
+use super::errands::{Action, Departure, Errand, ErrandId, FolderReview, file_subject};
 use super::index::{Owing, target_key};
 use super::thinned::{Gone, Thinned};
 use crate::output::Output;
@@ -56,7 +56,7 @@ pub enum SavingOp {
     /// It counts only as the next review. Names are given by their digests.
     Review {
         id: ErrandId,
-        seen: Seen,
+        seen: FolderReview,
         listed: Vec<u64>,
         joined: Vec<u64>,
     },

@@ -124,12 +124,12 @@ pub struct NewFolder {
     pub is_sure: bool,
     /// New rules send it to a folder that may have this very version.
     pub is_resent: bool,
-    pub seen: Seen,
+    pub seen: FolderReview,
 }
 
 /// What the saver has learned of a new folder. All but the first two are of logs before edition 5.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Seen {
+pub struct FolderReview {
     /// Counts its reviews. The first has found something saved there, before any of its own names was.
     pub reviews: u32,
     /// Names the place where an earlier version is set aside.
@@ -322,7 +322,7 @@ impl Shard {
         else {
             return;
         };
-        let seen = Seen { is_moving: true, ..Seen::default() };
+        let seen = FolderReview { is_moving: true, ..FolderReview::default() };
         let folder = NewFolder { maker, seen, ..NewFolder::default() };
         self.add_errand(Errand::new(path, number, Action::NewFolder(folder)), version);
         if is_empty {
@@ -347,7 +347,7 @@ impl Shard {
                 earlier.remove(id);
                 errand.save_to = save_to.unwrap_or_default().to_owned();
                 if let Action::NewFolder(folder) = &mut errand.action {
-                    folder.seen = Seen { is_moving: true, ..Seen::default() };
+                    folder.seen = FolderReview { is_moving: true, ..FolderReview::default() };
                 }
             }
             save_to.is_some()

@@ -45,7 +45,7 @@ pub use self::debts::{
 };
 pub(crate) use self::duties::Duties;
 use self::errands::Errands;
-pub use self::errands::{Action, Departure, Errand, ErrandId, NewFolder, Seen};
+pub use self::errands::{Action, Departure, Errand, ErrandId, FolderReview, NewFolder};
 pub(crate) use self::format_1::UnpackedShard;
 use self::index::{Index, Judged};
 use self::leftovers::Takers;

@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use weir_core::{DirId, GenId, Meta, Name, Refusal};
 use weir_node::{Node, RestingWriter, Writer, wall_ns};
 use weir_rules::FileCommit;
-use weir_tasks::{Event, Growth, Phase, Seen, Start, Terms};
+use weir_tasks::{Event, FileFacts, Growth, Phase, Start, Terms};
 
 use crate::eager::Eager;
 use crate::error::{Error, Result, Why};
@@ -93,7 +93,7 @@ pub(crate) struct GrowingFile {
 
 pub(super) struct State {
     pub growth: Growth,
-    pub seen: Seen,
+    pub seen: FileFacts,
     pub wanted_until: Option<Instant>,
     pub flushed_handles: u32,
     pub flushed_at: Instant,
@@ -176,7 +176,7 @@ impl GrowingFile {
         let (mut result, mut decided) = (R::default(), None);
         self.state.send_modify(|state| {
             let is_wanted = state.wanted_until.is_some_and(|until| Instant::now() < until);
-            state.seen = Seen { bytes: self.len(), has_hole: self.has_hole(), is_wanted };
+            state.seen = FileFacts { bytes: self.len(), has_hole: self.has_hole(), is_wanted };
             result = change(state);
             if let Phase::Decided(ending) = state.growth.phase()
                 && !self.is_decided.swap(true, Relaxed)
@@ -340,7 +340,7 @@ impl State {
     pub fn new(growth: Growth) -> Self {
         Self {
             growth,
-            seen: Seen::default(),
+            seen: FileFacts::default(),
             wanted_until: None,
             flushed_handles: 0,
             flushed_at: Instant::now(),

@@ -95,7 +95,7 @@ pub(crate) struct OpenFile {
     pub named: Arc<NamedFile>,
     pub node_id: u64,
     pub content: RwLock<Content>,
-    pub seen: Seen,
+    pub seen: CacheState,
     pub kernel_end: KernelEnd,
     pub appends: Requests,
     pub openers: Arc<Member<Openers>>,
@@ -266,7 +266,7 @@ impl Handle {
 
 /// What the handles on one node id have seen of their file.
 #[derive(Default)]
-pub(crate) struct Seen {
+pub(crate) struct CacheState {
     pub is_tracking: AtomicBool,
     pub has_read: AtomicBool,
     /// Its task has changed the file, or a lock has found it changed, and it cannot show that.

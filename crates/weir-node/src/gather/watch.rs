@@ -38,7 +38,7 @@ pub(super) struct Watch {
     /// What is wanted of each file.
     range: Range<u64>,
     turn: u64,
-    seen: FxHashMap<Name, Seen>,
+    seen: FxHashMap<Name, GatheredFile>,
     /// The growing files that have yet to be asked for, and when the last was found.
     unasked: Vec<(Name, GenId)>,
     added_at: Instant,
@@ -47,7 +47,7 @@ pub(super) struct Watch {
     followed: FxHashMap<Name, DirId>,
 }
 
-struct Seen {
+struct GatheredFile {
     id: GenId,
     is_committed: bool,
     _place: OwnedSemaphorePermit,
@@ -191,7 +191,7 @@ impl Watch {
     fn add(&mut self, name: Name, generation: &Generation) {
         let (node, id) = (&self.gatherer.0.node, generation.id);
         let Some(place) = node.0.gathering.try_remember() else { return };
-        self.seen.insert(name.clone(), Seen { id, is_committed: false, _place: place });
+        self.seen.insert(name.clone(), GatheredFile { id, is_committed: false, _place: place });
         if generation.state == State::Growing && self.unasked.len() < self.seen.len() {
             self.unasked.push((name.clone(), id));
             self.added_at = Instant::now();

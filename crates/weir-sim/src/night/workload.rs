@@ -6,7 +6,7 @@ use weir_core::{
     Attempt, DirId, Entry, GenId, Kind, Launch, Meta, MetaChange, Name, Over, Query, Refusal,
     Rename, Request, RootOp, Shape, ShardOp, Sum, Topic, digest,
 };
-use weir_tasks::{Event, Growth, Phase, Seen, Start, Terms};
+use weir_tasks::{Event, FileFacts, Growth, Phase, Start, Terms};
 
 use crate::check::PIPELINE;
 use crate::ms;
@@ -32,7 +32,7 @@ fn commits(luck: u32) -> bool {
         _ => [Event::Released, Event::TaskEnded(None)],
     };
     let start = [Event::TaskJoined { is_in_run: true }, Event::Opened, Event::LetGo];
-    start.into_iter().chain(ending).for_each(|event| growth.handle(event, Seen::default()));
+    start.into_iter().chain(ending).for_each(|event| growth.handle(event, FileFacts::default()));
     *growth.phase() == Phase::Decided(Ok(()))
 }
 

@@ -25,7 +25,7 @@ use weir_core::{
 };
 
 pub use client::{Client, NoQuorum, Refused, in_doubt, next_frame};
-pub use survey::{NodeState, Seen, Survey};
+pub use survey::{NodeState, Survey, SurveyedNode};
 
 /// The most that a frame may hold: room for a large pipeline file.
 pub const FRAME_BYTES: usize = 16 << 20;

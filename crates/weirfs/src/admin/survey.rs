@@ -20,14 +20,14 @@ const OVERVIEWS: usize = 3;
 const OVERVIEW_GAP: Duration = Duration::from_millis(250);
 
 pub struct Survey {
-    pub nodes: Vec<Seen>,
+    pub nodes: Vec<SurveyedNode>,
     pub overview: Option<Overview>,
     pub overflow: Option<std::path::PathBuf>,
     /// Empty unless it has been [measured](Self::measure_unusable).
     pub unusable: super::Unusable,
 }
 
-pub struct Seen {
+pub struct SurveyedNode {
     /// Its folders are empty paths if it was added after this copy of the cluster's folder was made.
     pub spec: NodeSpec,
     pub state: NodeState,
@@ -99,7 +99,7 @@ impl Survey {
         }
         let seen = |spec: NodeSpec| {
             let (vitals, member) = (answers.remove(&spec.id)?, members.get(&spec.id).cloned());
-            Some(Seen { state: state(&vitals, member.as_ref()), spec, vitals, member })
+            Some(SurveyedNode { state: state(&vitals, member.as_ref()), spec, vitals, member })
         };
         let nodes =
             specs.into_iter().filter(|spec| !is_removed(&spec.id)).filter_map(seen).collect();
@@ -205,7 +205,7 @@ impl Overview {
     }
 }
 
-impl Seen {
+impl SurveyedNode {
     /// Why its server turned the call away: it has another release, or another secret.
     pub fn rejection(&self) -> Option<&DialError> {
         let error = self.vitals.as_ref().err()?.downcast_ref();

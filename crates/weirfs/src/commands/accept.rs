@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, stream};
 use weir_core::{File, Name, NodeId, State};
 
-use crate::admin::{Ask, Client, DRAFT, Facts, Listed, NodeState, Seen, Survey};
+use crate::admin::{Ask, Client, DRAFT, Facts, Listed, NodeState, Survey, SurveyedNode};
 use crate::{paths, text};
 
 /// How long a lost node's second copies may go without any of them being claimed.
@@ -144,7 +144,7 @@ async fn check_away(client: &Client, failed: &BTreeMap<Name, File>) -> Result<()
     if homes.is_empty() {
         return Ok(());
     }
-    let is_away = |node: &&Seen| {
+    let is_away = |node: &&SurveyedNode| {
         !matches!(node.state, NodeState::Up | NodeState::Draining)
             && homes.iter().any(|&home| home != node.spec.id)
     };

@@ -14,7 +14,7 @@ use weir_net::{Cluster, NodeSpec};
 
 use self::outcome::{Account, Stopping};
 use self::unsaved::Results;
-use crate::admin::{Ask, Client, NodeState, Refused, Seen, Survey};
+use crate::admin::{Ask, Client, NodeState, Refused, Survey, SurveyedNode};
 use crate::commands::steer;
 use crate::launch::local::{self, Found, Process};
 use crate::launch::remote::Launcher;
@@ -113,7 +113,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     if discard {
         weir_node::discard_bookmarks(&client.cluster.dir)?;
         crate::overflow::discard(&client.cluster);
-        let is_wiped = |node: &&Seen| node.vitals.is_ok() && !has_failed(&node.spec);
+        let is_wiped = |node: &&SurveyedNode| node.vitals.is_ok() && !has_failed(&node.spec);
         for node in elsewhere().filter(|node| !is_wiped(node)) {
             sentence::condemn(&client.cluster.dir, &node.spec)?;
         }
@@ -124,7 +124,8 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
             text::some_of(stopped)
         );
     }
-    let is_left = |node: &&Seen| node.state == NodeState::Unreachable || has_failed(&node.spec);
+    let is_left =
+        |node: &&SurveyedNode| node.state == NodeState::Unreachable || has_failed(&node.spec);
     let left: Vec<_> = elsewhere().filter(is_left).map(|node| &node.spec.name).collect();
     ensure!(
         left.is_empty(),
@@ -175,7 +176,8 @@ async fn clear_dead<'s>(
 ) -> Result<Vec<(&'s NodeSpec, Found)>> {
     let Some(launcher) = Launcher::load(&cluster.dir)? else { return Ok(Vec::new()) };
     // A silent server may hold files that nobody else has.
-    let is_dead = |node: &&Seen| node.state == NodeState::Down || discard && node.vitals.is_err();
+    let is_dead =
+        |node: &&SurveyedNode| node.state == NodeState::Down || discard && node.vitals.is_err();
     let dead = survey.nodes.iter().filter(is_dead).map(|node| &node.spec);
     let dead: Vec<_> = dead.filter(|node| !here.contains(node)).collect();
     Ok(launcher.clear(cluster, &dead, discard).await)

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use weir_core::{Name, RootOp};
 use weir_net::{Cluster, NodeSpec};
 
-use crate::admin::{Ask, Client, NodeState, Overview, Seen, Survey};
+use crate::admin::{Ask, Client, NodeState, Overview, Survey, SurveyedNode};
 use crate::commands::up;
 use crate::folder::{self, LEAST_NODES, Place};
 use crate::launch::local::{self, Process};
@@ -116,7 +116,7 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
     if !force {
         wait_while(&client, node, |survey, seen| Ok(work_left(survey, seen))).await?;
     }
-    let obstacle = |survey: &Survey, seen: &Seen| {
+    let obstacle = |survey: &Survey, seen: &SurveyedNode| {
         Ok(work_left(survey, seen).filter(|_| !force).or(copies_left(survey, seen, force)?))
     };
     // No `weir up` may start it again until it is out of the folder. One may have, just before.
@@ -214,12 +214,12 @@ async fn hand_over(client: &Client, node: &NodeSpec, force: bool) -> Result<()> 
     }
 }
 
-fn is_member(node: &Seen) -> bool {
+fn is_member(node: &SurveyedNode) -> bool {
     node.member.as_ref().is_some_and(|member| member.is_live())
 }
 
 /// For a node that is no member, and so is not listed for what it has of failed files.
-fn check_remains(survey: &Survey, node: &Seen) -> Result<()> {
+fn check_remains(survey: &Survey, node: &SurveyedNode) -> Result<()> {
     let (name, is_here) = (&node.spec.name, host::owns(&node.spec.address));
     let has_no_failure = |it: &Overview| it.is_complete() && it.files().failed == 0;
     // On another host, the disk of one that does not answer is left as it is.
@@ -265,7 +265,7 @@ async fn remove(client: &Client, node: &NodeSpec) -> Result<()> {
 async fn wait_while(
     client: &Client,
     node: &NodeSpec,
-    obstacle: impl Fn(&Survey, &Seen) -> Result<Option<String>>,
+    obstacle: impl Fn(&Survey, &SurveyedNode) -> Result<Option<String>>,
 ) -> Result<()> {
     let (mut said, mut said_at) = (String::new(), Instant::now());
     loop {
@@ -290,7 +290,7 @@ async fn wait_while(
     }
 }
 
-fn work_left(survey: &Survey, node: &Seen) -> Option<String> {
+fn work_left(survey: &Survey, node: &SurveyedNode) -> Option<String> {
     // A silent node's tasks go on when it answers again, unless it has been retired.
     if node.state == NodeState::Unreachable && (is_member(node) || survey.overview.is_none()) {
         return Some("it to answer, or to be retired (--force fails its tasks)".into());
@@ -302,7 +302,7 @@ fn work_left(survey: &Survey, node: &Seen) -> Option<String> {
         .then(|| format!("its {tasks} and {files} to end (--force fails them)"))
 }
 
-fn copies_left(survey: &Survey, node: &Seen, force: bool) -> Result<Option<String>> {
+fn copies_left(survey: &Survey, node: &SurveyedNode, force: bool) -> Result<Option<String>> {
     let Some(overview) = survey.overview.as_ref().filter(|overview| overview.is_settled()) else {
         return Ok(Some("the catalog to settle".into()));
     };
@@ -371,7 +371,7 @@ mod tests {
         let (name, address, mount, data_dir, rack) = Default::default();
         let spec = NodeSpec { id: NodeId(3), name, address, mount, data_dir, rack };
         let vitals = Err(anyhow::anyhow!("not asked"));
-        let node = Seen { spec, state: NodeState::Draining, vitals, member: None };
+        let node = SurveyedNode { spec, state: NodeState::Draining, vitals, member: None };
         let obstacle = |listed_for: u16| {
             let copies = [(Incarnation::new(NodeId(listed_for), 1), 7)].into();
             let shards = vec![Some(ShardStats { settled: true, copies, ..ShardStats::default() })];

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use weir_core::{GroupId, NodeId, Standing, StepReport};
 
-use crate::admin::{Client, NodeState, Overview, Seen, Survey, Wait};
+use crate::admin::{Client, NodeState, Overview, Survey, SurveyedNode, Wait};
 use crate::text;
 
 /// How many waits are shown as text.
@@ -116,7 +116,8 @@ pub fn problems(survey: &Survey) -> Vec<String> {
             .collect();
         problems.extend((!names.is_empty()).then(|| format!("{}: {advice}", text::some_of(names))));
     }
-    let rejection = |node: &Seen| Some(format!("{}: {}", node.spec.name, node.rejection()?));
+    let rejection =
+        |node: &SurveyedNode| Some(format!("{}: {}", node.spec.name, node.rejection()?));
     problems.extend(survey.nodes.iter().filter_map(rejection).take(3));
     let cut = text::some_of(survey.cut_links().iter().map(|pair| pair.join(" and ")));
     problems.extend((!cut.is_empty()).then(|| {
@@ -245,7 +246,7 @@ fn node_table(survey: &Survey) -> String {
     let has_racks = survey.nodes.iter().any(|node| node.rack().is_some());
     let mut heads = vec!["NODE", "STATE", "PID", "MEMORY", "SPILL", "TASKS", "MOUNT"];
     heads.splice(1..1, has_racks.then_some("RACK"));
-    let row = |node: &Seen| {
+    let row = |node: &SurveyedNode| {
         let mut row = node_row(node);
         row.splice(1..1, has_racks.then(|| text::safe(node.rack().unwrap_or("-")).to_string()));
         row
@@ -253,7 +254,7 @@ fn node_table(survey: &Survey) -> String {
     text::table(&heads, survey.nodes.iter().map(row))
 }
 
-fn node_row(node: &Seen) -> Vec<String> {
+fn node_row(node: &SurveyedNode) -> Vec<String> {
     let mut state = node.state.word();
     if let Some(member) = node.member.as_ref().filter(|member| member.standing == Standing::Retired)
     {
@@ -363,7 +364,7 @@ fn groups_json(overview: &Overview) -> Vec<Value> {
     overview.seats.iter().map(group).collect()
 }
 
-fn node_json(node: &Seen) -> Value {
+fn node_json(node: &SurveyedNode) -> Value {
     let mut fields = json!({
         "name": node.spec.name, "state": node.state, "pid": node.pid(), "address": node.spec.address,
         "rack": node.rack(), "levels": node.member.as_ref().map(|member| member.host.levels),

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use weir_core::NodeId;
 
 use crate::admin::scans::Scan;
-use crate::admin::{Client, NodeState, Overview, Seen, Survey};
+use crate::admin::{Client, NodeState, Overview, Survey, SurveyedNode};
 use crate::commands::status;
 use crate::{folder, paths, text};
 
@@ -106,7 +106,7 @@ fn screen(before: &Sample, now: &Sample) -> String {
     if nodes.len() > ROWS {
         // Those in trouble, then the fullest.
         let load =
-            |node: &Seen| {
+            |node: &SurveyedNode| {
                 node.vitals.as_ref().map(|vitals| vitals.usage).ok().map(|usage| {
                     (usage.stalled_writers, usage.spill_bytes, usage.kept_memory_bytes)
                 })
@@ -209,7 +209,7 @@ fn directory_row(scan: &Scan) -> Vec<String> {
     ]
 }
 
-fn node_row(node: &Seen, rates: &[(NodeId, &str, Moved)]) -> Vec<String> {
+fn node_row(node: &SurveyedNode, rates: &[(NodeId, &str, Moved)]) -> Vec<String> {
     let mut cells = vec![node.spec.name.clone(), node.state.word()];
     if let Ok(vitals) = &node.vitals {
         let usage = vitals.usage;

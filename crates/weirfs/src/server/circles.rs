@@ -43,7 +43,7 @@ pub(super) struct Circles {
 }
 
 /// The waits of each circle.
-type Seen = HashSet<Vec<(NodeId, u64)>>;
+type Suspects = HashSet<Vec<(NodeId, u64)>>;
 
 impl Circles {
     fn tell(&self, circle: &str, who: &str) {
@@ -63,7 +63,7 @@ impl Circles {
 pub(super) async fn watch(server: Arc<Server>) {
     tokio::spawn(room::watch(server.clone()));
     tokio::spawn(answer_curiosity(server.clone()));
-    let (mut seen, mut searched) = (Seen::new(), Instant::now());
+    let (mut seen, mut searched) = (Suspects::new(), Instant::now());
     loop {
         sleep(LOOK_EVERY).await;
         let Some(waited) = server.mount.suspect_wait() else {
@@ -91,11 +91,11 @@ async fn answer_curiosity(server: Arc<Server>) {
 
 impl Server {
     /// Breaks the circles that were `seen` the last time too, and returns the new ones.
-    async fn search(&self, seen: &Seen) -> Option<Seen> {
+    async fn search(&self, seen: &Suspects) -> Option<Suspects> {
         let mut blocked = self.blocked_everywhere().await;
         let steps = timeout(ANSWER_LIMIT, self.node.call(Request::Query(Query::Steps))).await;
         let Outcome::Steps(steps) = steps.ok()?.ok()? else { return None };
-        let (pipeline, mut new) = (self.node.pipeline(), Seen::new());
+        let (pipeline, mut new) = (self.node.pipeline(), Suspects::new());
         let is_mine = |circle: &&Circle| circle[0].0.id.0 == self.node.spec().id;
         let sure = circles(&blocked, &pipeline, &steps);
         for circle in sure.iter().filter(is_mine) {

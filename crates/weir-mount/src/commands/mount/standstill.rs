@@ -7,7 +7,7 @@ use std::time::Duration;
 use weir_core::{GenId, NodeId};
 use weir_node::awaiting::Source;
 use weir_rules::{Inflow, Keep};
-use weir_tasks::{Binding, Progress, Standstill, StepWait, Stuck, bound};
+use weir_tasks::{Binding, Standstill, StepWait, Stuck, TaskWaits, bound};
 
 use super::Mount;
 use crate::growing::room::HOPE_FOR;
@@ -80,10 +80,13 @@ impl Mount {
         tasks.into_values().map(describe).collect()
     }
 
-    pub fn progress(&self) -> Vec<Progress> {
+    pub fn progress(&self) -> Vec<TaskWaits> {
         let (fs, _runtime) = (&self.fs, self.fs.runtime.enter());
         let new = |task: &TaskState| {
-            Some((task.key, Progress { step: task.step.as_deref()?.into(), ..Progress::default() }))
+            Some((
+                task.key,
+                TaskWaits { step: task.step.as_deref()?.into(), ..TaskWaits::default() },
+            ))
         };
         let mut tasks =
             BTreeMap::from_iter(fs.callers.tasks.iter().filter_map(|it| new(it.value())));
@@ -99,7 +102,7 @@ impl Mount {
             Vec::from_iter(waits.map(|it| (*it.key(), it.tid, it.awaited, it.path.clone())));
         for (request, tid, awaited, path) in waits {
             let task = fs.callers.process(tid).task.clone();
-            let Some(Progress { step, waits, .. }) = tasks.get_mut(&task.key) else { continue };
+            let Some(TaskWaits { step, waits, .. }) = tasks.get_mut(&task.key) else { continue };
             let is_ruled = pipeline.dir_rule(&path).is_some_and(|rule| rule.is_reader(step));
             let of_inflow = |inflow: Inflow| StepWait {
                 needs_all: inflow.needs_whole_step(),

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_core::{Outcome, SavingOp, SavingQuery, Seen, Topic};
+use weir_core::{FolderReview, Outcome, SavingOp, SavingQuery, Topic};
 
 use super::{Change, Round};
 use crate::save::order::{Debt, Key, Order};
@@ -121,7 +121,7 @@ impl Round<'_> {
             return Some(Box::new(move |target| mirror.apply(target).map(|()| None)));
         }
         Some(Box::new(move |target| {
-            let seen = Seen { reviews: 1, at_ns: wall_ns(), ..Seen::default() };
+            let seen = FolderReview { reviews: 1, at_ns: wall_ns(), ..FolderReview::default() };
             let review = SavingOp::Review { id, seen, listed: Vec::new(), joined: Vec::new() };
             Ok((!target.names_below(&top)?.is_empty()).then_some(review))
         }))

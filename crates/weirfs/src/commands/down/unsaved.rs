@@ -9,7 +9,7 @@ use weir_core::{Member, Name, NodeId};
 use weir_net::{Cluster, Conn, NodeSpec};
 use weir_rules::Pipeline;
 
-use crate::admin::{Ask, Client, NodeState, Overview, Seen, Survey, Vitals, next_frame};
+use crate::admin::{Ask, Client, NodeState, Overview, Survey, SurveyedNode, Vitals, next_frame};
 use crate::folder::{FREED_UNSAVED, MAY_LACK_RESULTS};
 use crate::launch::remote::{Launcher, Means};
 use crate::{folder, text};
@@ -38,7 +38,7 @@ impl Results {
     pub async fn settle(client: &Client, asks_discard: bool) -> Result<(Survey, Self)> {
         let holds = hold_changes(client).await;
         let survey = finish_save_to(client).await;
-        let may_commit = |node: &Seen| {
+        let may_commit = |node: &SurveyedNode| {
             let is_member = node.member.as_ref().is_some_and(Member::is_live);
             is_member
                 && node.state != NodeState::Down
@@ -148,7 +148,7 @@ async fn hold_changes(client: &Client) -> Vec<(NodeId, Conn)> {
         let unheld = Vec::from_iter(unheld.filter(|&node| holds.iter().all(|it| it.0 != node)));
         let held = join_all(unheld.into_iter().map(|it| timeout(client.catalog_limit(), hold(it))));
         holds.extend(held.await.into_iter().flatten().flatten());
-        let is_silent = |node: &Seen| {
+        let is_silent = |node: &SurveyedNode| {
             node.state == NodeState::Unreachable
                 && node.member.as_ref().is_some_and(Member::is_live)
         };

@@ -13,7 +13,7 @@ use serde_bytes::ByteBuf;
 use tokio::time::timeout;
 use weir_core::State;
 
-use crate::admin::{Ask, Client, Facts, Seen, Survey, next_frame};
+use crate::admin::{Ask, Client, Facts, Survey, SurveyedNode, next_frame};
 use crate::{folder, record_files, text};
 use night::{Gathered, Mishap};
 
@@ -67,7 +67,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
 }
 
 /// From its server if that answers, and else from this host's disks.
-async fn fetch(client: &Client, node: &Seen) -> Result<Vec<u8>> {
+async fn fetch(client: &Client, node: &SurveyedNode) -> Result<Vec<u8>> {
     if node.vitals.is_err() {
         let paths =
             [true, false].map(|has_log| record_files::path(&client.cluster, &node.spec, has_log));
