@@ -47,7 +47,7 @@ pub(crate) struct Fs {
     /// By a hash of their place.
     pub unshown_folders: WeakMap<()>,
     pub kernel: OnceLock<fuser::Notifier>,
-    /// The node ids whose pages are to be dropped, and the bytes behind them.
+    /// The FUSE inodes whose pages are to be dropped, and the bytes behind them.
     pub read_once: Mutex<(Vec<u64>, u64)>,
     pub events: Arc<Events>,
     /// Set once the kernel has ended the session.
@@ -107,15 +107,15 @@ impl Fs {
         self.growing_files.get(entry.file()?.current.id)
     }
 
-    /// Has the kernel forget what it has cached under a node id.
-    pub async fn drop_pages(self: &Arc<Self>, node_id: u64) {
+    /// Has the kernel forget what it has cached under a FUSE inode.
+    pub async fn drop_pages(self: &Arc<Self>, fuse_ino: u64) {
         let fs = self.clone();
-        drop(tokio::task::spawn_blocking(move || fs.drop_pages_here(node_id)).await);
+        drop(tokio::task::spawn_blocking(move || fs.drop_pages_here(fuse_ino)).await);
     }
 
     /// It waits for any page that is being read, so no thread that takes requests may call it.
-    pub fn drop_pages_here(&self, node_id: u64) {
-        drop(self.kernel.get().map(|kernel| kernel.inval_inode(fuser::INodeNo(node_id), 0, 0)));
+    pub fn drop_pages_here(&self, fuse_ino: u64) {
+        drop(self.kernel.get().map(|kernel| kernel.inval_inode(fuser::INodeNo(fuse_ino), 0, 0)));
     }
 }
 

@@ -9,7 +9,7 @@
 //! | `library` | Serving the preloaded library |
 //! | `calls` | What each file call does, for whom, and when it waits |
 //! | `fs` | Holds all that follows, from one request to the next |
-//! | `ids` | The kernel's node ids |
+//! | `ids` | The kernel's FUSE inodes |
 //! | `handles` | Open files and directories |
 //! | `growing` | Files that grow here, until they commit or fail |
 //! | `shared_memory` | The library's rings and board |

@@ -24,7 +24,7 @@ impl Access {
         self.0 & libc::O_TRUNC != 0
     }
 
-    /// The node id to ask for, if nothing is known of the file. One that truncates is never shared:
+    /// The FUSE inode to ask for, if nothing is known of the file. One that truncates is never shared:
     /// were the name to change again, it could not fall back on what others have open.
     pub fn want(self) -> Want {
         match (self.truncates(), self.will_write()) {

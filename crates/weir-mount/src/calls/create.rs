@@ -63,9 +63,9 @@ pub(crate) async fn create(
     let (growing, named) = (hold.growing().clone(), hold.growing().named.clone());
     let attributes = Attributes { size: 0, ..Attributes::of(&named.last_entry()) };
     let make = || Inode::file(named.clone(), Role::Private, None);
-    let node_id = call.fs.inodes.look_up(Some(Key::Writers(growing.id)), make);
-    let opened = open_created(call, node_id, &hold, access)?;
-    Ok((Found { node_id, attributes }, opened))
+    let fuse_ino = call.fs.inodes.look_up(Some(Key::Writers(growing.id)), make);
+    let opened = open_created(call, fuse_ino, &hold, access)?;
+    Ok((Found { fuse_ino, attributes }, opened))
 }
 
 /// Whether this CREATE is better left to an OPEN.
@@ -84,9 +84,9 @@ pub(crate) async fn open_instead(
 ) -> Result<(Found, Opened)> {
     let stat = OnStat::Creating { dir: place.dir, mode };
     let make = || Inode::Placeholder(Placeholder { path: place.path, is_dir: false, stat });
-    let node_id = call.fs.inodes.look_up(None, make);
-    let opened = Box::pin(steps::open_node(call, node_id, access, true)).await;
-    let opened = opened.inspect_err(|_| call.fs.inodes.forget(node_id, 1))?;
+    let fuse_ino = call.fs.inodes.look_up(None, make);
+    let opened = Box::pin(steps::open_node(call, fuse_ino, access, true)).await;
+    let opened = opened.inspect_err(|_| call.fs.inodes.forget(fuse_ino, 1))?;
     let file = &call.fs.handles.get(opened.handle)?.file;
     let mut attributes = Attributes::of(&file.named.last_entry());
     attributes.size = match file.content() {
@@ -95,7 +95,7 @@ pub(crate) async fn open_instead(
         Content::Unreadable(Why::Failed(_)) => 1,
         Content::Unreadable(_) => 0,
     };
-    Ok((Found { node_id, attributes }, opened))
+    Ok((Found { fuse_ino, attributes }, opened))
 }
 
 /// Of a regular file.

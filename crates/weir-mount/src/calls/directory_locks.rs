@@ -24,7 +24,7 @@ use crate::waits::waiters::{Awaited, Patience};
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// For the library. The kernel has granted the lock, but only among those who have the same
-/// node id, and a streamed listing has its own.
+/// FUSE inode, and a streamed listing has its own.
 pub(crate) async fn lock_directory(call: &Call, number: u64, operation: i32) -> Result<()> {
     let (listing, process) = (call.fs.listings.get(number)?, call.process());
     call.fs.sharing.unlisted.remove(number);
@@ -77,10 +77,10 @@ async fn renew_holder(
     call.admit(path).await
 }
 
-/// A directory has been opened under a node id, and may be about to be locked.
-pub(crate) fn note_open(call: &Call, node_id: u64, number: u64, flags: i32) {
+/// A directory has been opened under a FUSE inode, and may be about to be locked.
+pub(crate) fn note_open(call: &Call, fuse_ino: u64, number: u64, flags: i32) {
     if let Ok(listing) = call.fs.listings.get(number) {
-        let flocks = Flocks::on([node_id, listing.dots[0].inode]);
+        let flocks = Flocks::on([fuse_ino, listing.dots[0].inode]);
         let (opener, found) = (call.process().clone(), Found { flocks, claim: None }.into());
         let is_for_listing = flags & libc::O_NONBLOCK != 0;
         call.fs.sharing.unlisted.add(OpenDir { number, opener, is_for_listing, found });

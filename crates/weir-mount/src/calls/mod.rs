@@ -8,7 +8,7 @@
 //! | [`xattr`] | `getxattr` |
 //! | [`open`] | `open` |
 //! | [`names`] | `mkdir`, `rename`, `unlink`, `link`, listings |
-//! | [`lookup`] | From a name to a node id |
+//! | [`lookup`] | From a name to a FUSE inode |
 //! | [`stat`] | `stat`, `chmod`, extended attributes |
 //! | [`write`] | `write`, `truncate`, `fsync`, `close` |
 //! | [`read`] | `read` |

@@ -1,6 +1,6 @@
 //! A task's read-only handles on a file that it changes. Each gives the new bytes, or else `ESTALE`.
 //!
-//! The kernel says nothing when a mapped page changes. So a page is cached under the node id that can
+//! The kernel says nothing when a mapped page changes. So a page is cached under the FUSE inode that can
 //! change it or under the reader's, never both, and whichever asks for it takes it from the other.
 
 use std::ops::Range;
@@ -38,13 +38,13 @@ pub(crate) async fn bring_along(call: &Call, writer: &Handle, growing: &Arc<Grow
     }
 }
 
-/// The handles that could miss a change to a page for which `mapper` has asked. Whoever can map its node id
+/// The handles that could miss a change to a page for which `mapper` has asked. Whoever can map its FUSE inode
 /// may change that page without asking again.
 pub(crate) fn beside_mapping(mapper: &Handle) -> Vec<Arc<Handle>> {
     let mut readers = Vec::new();
     if mapper.may_write {
         readers.extend(mapper.file.mappable_handles().iter().flat_map(|it| it.own_readers()));
-        readers.retain(|it| it.file.node_id != mapper.file.node_id);
+        readers.retain(|it| it.file.fuse_ino != mapper.file.fuse_ino);
     }
     readers
 }
@@ -52,7 +52,7 @@ pub(crate) fn beside_mapping(mapper: &Handle) -> Vec<Arc<Handle>> {
 /// Before `mapper` is given the pages `at` some bytes.
 pub(crate) async fn will_map(call: &Call, mapper: &Handle, at: Range<u64>) {
     let _waiting = mapper.file.seen.handovers.wait();
-    let inodes = [mapper.file.node_id, mapper.file.named.inode];
+    let inodes = [mapper.file.fuse_ino, mapper.file.named.inode];
     for reader in beside_mapping(mapper) {
         let (file, task) = (&reader.file, reader.opener.task.key);
         let only_reads = |it: &Arc<Handle>| it.opener.task.key == task && !it.may_write;
@@ -86,7 +86,7 @@ pub(crate) async fn will_cache(
     Ok(())
 }
 
-/// Whether its node id is, or could be made, one that no reader of the old generation has. If not,
+/// Whether its FUSE inode is, or could be made, one that no reader of the old generation has. If not,
 /// it is left behind.
 async fn may_follow(call: &Call, reader: &Arc<Handle>) -> bool {
     let file = &reader.file;
@@ -105,7 +105,7 @@ async fn may_follow(call: &Call, reader: &Arc<Handle>) -> bool {
 
 async fn leave_behind(call: &Call, reader: &Arc<Handle>) {
     if pages::is_private(call, &reader.file) {
-        call.fs.inodes.unkey(reader.file.node_id);
+        call.fs.inodes.unkey(reader.file.fuse_ino);
     }
     reader.leave_behind();
     pages::take_from(&call.fs, &reader.file, pages::ALL).await;

@@ -1,4 +1,4 @@
-//! Keeping the kernel's pages and sizes in step with a file, under each of its node ids.
+//! Keeping the kernel's pages and sizes in step with a file, under each of its FUSE inodes.
 //!
 //! To drop a changed page, the kernel first writes it back and waits for that. So no caller may hold
 //! what a write needs, such as the file's `starting` lock.
@@ -25,24 +25,24 @@ use crate::tasks::task::TaskState;
 /// behind a removal that waits for this write.
 const HOLDER_PATIENCE: Duration = Duration::from_secs(10);
 
-/// How long a change waits for another node id, where that may in turn be waiting for the change.
+/// How long a change waits for another FUSE inode, where that may in turn be waiting for the change.
 pub(crate) const MUTUAL_PATIENCE: Duration = Duration::from_secs(1);
-/// The same, where it is known to be waiting for some node id.
+/// The same, where it is known to be waiting for some FUSE inode.
 const BRIEF_PATIENCE: Duration = Duration::from_millis(20);
 /// The same for a `stat` of it, which has a process to start first.
 const REFRESH_PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) const ALL: Range<u64> = 0..i64::MAX as u64;
 
 /// Before a write through `by`, at an offset or else at the end. What its task has changed in a mapping
-/// under another node id came first.
+/// under another FUSE inode came first.
 pub(crate) async fn will_write(fs: &Arc<Fs>, by: &Handle, offset: Option<u64>, len: u64) {
     let is_first = by.write_handle.get().is_none();
     for file in by.file.openers.mapped_by(by.opener.task.key) {
-        // An append takes its own node id's pages to a generation that they may not have seen.
-        if file.node_id != by.file.node_id || is_first && offset.is_none() {
+        // An append takes its own FUSE inode's pages to a generation that they may not have seen.
+        if file.fuse_ino != by.file.fuse_ino || is_first && offset.is_none() {
             let at = offset.map_or(by.size()..ALL.end, |at| at..at.saturating_add(len));
             let at = if is_first || file.seen.is_misled.load(SeqCst) { ALL } else { at };
-            in_kernel(fs, file.node_id, move |kernel, id| forget(kernel, id, at)).await;
+            in_kernel(fs, file.fuse_ino, move |kernel, id| forget(kernel, id, at)).await;
         }
     }
 }
@@ -51,7 +51,7 @@ pub(crate) async fn will_write(fs: &Arc<Fs>, by: &Handle, offset: Option<u64>, l
 pub(crate) async fn will_read(fs: &Arc<Fs>, mappings: Vec<Arc<OpenFile>>, offset: u64, len: u64) {
     for file in mappings {
         let at = offset..offset.saturating_add(len);
-        in_kernel(fs, file.node_id, move |kernel, id| forget(kernel, id, at)).await;
+        in_kernel(fs, file.fuse_ino, move |kernel, id| forget(kernel, id, at)).await;
     }
 }
 
@@ -70,9 +70,9 @@ pub(crate) async fn written(
     tell_peers(fs, &by.file, growing, at, None).await;
 }
 
-/// Before an answer that gives the kernel the size of a node id.
-pub(crate) async fn will_tell_size(fs: &Arc<Fs>, node_id: u64, size: u64) {
-    let file = match fs.inodes.get(node_id).as_deref() {
+/// Before an answer that gives the kernel the size of a FUSE inode.
+pub(crate) async fn will_tell_size(fs: &Arc<Fs>, fuse_ino: u64, size: u64) {
+    let file = match fs.inodes.get(fuse_ino).as_deref() {
         Ok(Inode::File(node)) => node.open_file(),
         _ => None,
     };
@@ -85,7 +85,7 @@ pub(crate) async fn will_tell_size(fs: &Arc<Fs>, node_id: u64, size: u64) {
 async fn drop_padding(fs: &Arc<Fs>, file: &OpenFile, size: u64) {
     let Content::Growing(growing) = file.content() else { return };
     for at in growing.extensions.below(size).into_iter().filter(|_| file.has_pages()) {
-        in_kernel(fs, file.node_id, move |kernel, id| forget(kernel, id, at)).await;
+        in_kernel(fs, file.fuse_ino, move |kernel, id| forget(kernel, id, at)).await;
     }
 }
 
@@ -110,7 +110,7 @@ pub(crate) async fn will_use(
     inode: u64,
     own: Option<Arc<OpenFile>>,
 ) {
-    let id = own.as_ref().map(|file| file.node_id);
+    let id = own.as_ref().map(|file| file.fuse_ino);
     let Some(openers) = fs.sharing.openers_of(inode) else { return };
     let (fs, mapped, is_locked) =
         (fs.clone(), openers.mapped_by(task.key), task.locks.holds(|_| true));
@@ -118,33 +118,33 @@ pub(crate) async fn will_use(
         return;
     }
     let dropped = async move {
-        for file in mapped.iter().filter(|file| Some(file.node_id) != id) {
-            fs.drop_pages(file.node_id).await;
+        for file in mapped.iter().filter(|file| Some(file.fuse_ino) != id) {
+            fs.drop_pages(file.fuse_ino).await;
         }
         if is_locked {
             collect(&fs, &openers, id).await;
         }
     };
-    // A truncation holds up its own node id's pages, and the other's may be doing the same.
+    // A truncation holds up its own FUSE inode's pages, and the other's may be doing the same.
     match own.is_some_and(|file| file.has_pages()) {
         true => drop(tokio::time::timeout(MUTUAL_PATIENCE, tokio::spawn(dropped)).await),
         false => dropped.await,
     }
 }
 
-/// After an `open` that has emptied the file, which the kernel knows of under the handle's own node id.
+/// After an `open` that has emptied the file, which the kernel knows of under the handle's own FUSE inode.
 async fn emptied(fs: &Arc<Fs>, by: &Handle, growing: &Arc<GrowingFile>) {
     tell_peers_briefly(fs, &by.file, growing, ALL, Some(by.opener.task.key)).await;
     lower_sizes(by.file.peers(growing.id), None).await;
 }
 
-/// After a file may have been cut, for node ids that know nothing of that. The kernel puts an append's
+/// After a file may have been cut, for FUSE inodes that know nothing of that. The kernel puts an append's
 /// position after the size that it holds, and takes a lower one only as the answer to a program's call.
 pub(crate) async fn lower_sizes(files: Vec<Arc<OpenFile>>, caller: Option<u32>) {
     let mut stale = BTreeSet::new();
     for handle in files.iter().flat_map(|file| file.handles()) {
         if handle.may_write && handle.appends.load(SeqCst) {
-            let (inodes, size) = ([handle.file.node_id, handle.file.named.inode], handle.size());
+            let (inodes, size) = ([handle.file.fuse_ino, handle.file.named.inode], handle.size());
             let opener = Some(handle.opener.pid).filter(|_| handle.opener.life.is_running());
             stale.extend(opener.or(caller).map(|pid| (pid, inodes, size)));
         }
@@ -175,11 +175,11 @@ pub(crate) async fn opened(fs: &Arc<Fs>, handle: &Handle, has_emptied: bool) {
     tell_peers_briefly(fs, file, &growing, 0..0, None).await;
 }
 
-/// Before a lock's holder uses node id `id`: what the last one has left in a mapping is part of the file.
+/// Before a lock's holder uses FUSE inode `id`: what the last one has left in a mapping is part of the file.
 pub(crate) async fn collect(fs: &Arc<Fs>, openers: &Openers, id: Option<u64>) {
-    for other in openers.handed_on().iter().filter(|other| Some(other.node_id) != id) {
+    for other in openers.handed_on().iter().filter(|other| Some(other.fuse_ino) != id) {
         let unlocks = other.seen.unlocks.load(SeqCst);
-        fs.drop_pages(other.node_id).await;
+        fs.drop_pages(other.fuse_ino).await;
         let _ = other.seen.unlocks.compare_exchange(unlocks, 0, SeqCst, SeqCst);
     }
 }
@@ -191,7 +191,7 @@ pub(crate) async fn locked(fs: &Arc<Fs>, file: &OpenFile, is_exclusive: bool) {
     if is_exclusive && at == ALL { file.renew_pages(told).await } else { told.await }
 }
 
-/// For a change that holds up its own node id's pages.
+/// For a change that holds up its own FUSE inode's pages.
 async fn tell_peers_briefly(
     fs: &Arc<Fs>,
     file: &Arc<OpenFile>,
@@ -207,9 +207,9 @@ async fn tell_peers_briefly(
     }
 }
 
-/// Has the kernel drop a node id's pages, for a call that holds up another's.
+/// Has the kernel drop a FUSE inode's pages, for a call that holds up another's.
 pub(crate) async fn take_from(fs: &Arc<Fs>, file: &Arc<OpenFile>, at: Range<u64>) {
-    let (fs, id) = (fs.clone(), file.node_id);
+    let (fs, id) = (fs.clone(), file.fuse_ino);
     let dropped = async move { in_kernel(&fs, id, move |kernel, id| forget(kernel, id, at)).await };
     unless_waiting(std::slice::from_ref(file), dropped).await;
 }
@@ -240,7 +240,7 @@ pub(crate) async fn tell_peers(
     join_all(file.peers(growing.id).into_iter().map(tell_one)).await;
 }
 
-/// Has the kernel drop a node id's pages `at` some bytes, and learn how far the file reaches.
+/// Has the kernel drop a FUSE inode's pages `at` some bytes, and learn how far the file reaches.
 async fn tell(fs: &Arc<Fs>, file: &OpenFile, at: Range<u64>, may_have_grown: bool) {
     let is_misled = file.take_misled();
     let at = Some(if is_misled { ALL } else { at }).filter(|at| !at.is_empty() && file.has_pages());
@@ -251,7 +251,7 @@ async fn tell(fs: &Arc<Fs>, file: &OpenFile, at: Range<u64>, may_have_grown: boo
     if let Some((offset, _)) = last {
         drop_padding(fs, file, offset + 1).await;
     }
-    let told = in_kernel(fs, file.node_id, move |kernel, id| {
+    let told = in_kernel(fs, file.fuse_ino, move |kernel, id| {
         at.into_iter().for_each(|at| forget(kernel, id, at));
         // The only way to give the kernel a size is to store a byte there.
         if let Some((offset, byte)) = last {
@@ -310,22 +310,22 @@ pub(crate) async fn enlist_readers(call: &Call, task: &TaskState, named: &Arc<Na
 
 /// As [`make_private`], for a file that is about to change.
 pub(crate) async fn take_id(call: &Call, file: &OpenFile) -> bool {
-    let is_taken = make_private(call, file.node_id, |_| true).await;
+    let is_taken = make_private(call, file.fuse_ino, |_| true).await;
     if is_taken {
         // Its cached reads are to ask for the attributes from now on.
-        in_kernel(&call.fs, file.node_id, |kernel, id| drop(kernel.inval_inode(id, -1, 0))).await;
+        in_kernel(&call.fs, file.fuse_ino, |kernel, id| drop(kernel.inval_inode(id, -1, 0))).await;
     }
     is_taken
 }
 
 pub(crate) fn is_private(call: &Call, file: &OpenFile) -> bool {
-    matches!(call.fs.inodes.get(file.node_id).as_deref(),
+    matches!(call.fs.inodes.get(file.fuse_ino).as_deref(),
         Ok(Inode::File(node)) if node.role == Role::Private)
 }
 
 /// Before a file is written. Handles that nobody has asked for must not be in the writer's way.
-pub(crate) async fn recall_shelves(call: &Call, node_id: u64) {
-    if let Ok(Inode::File(node)) = call.fs.inodes.get(node_id).as_deref() {
+pub(crate) async fn recall_shelves(call: &Call, fuse_ino: u64) {
+    if let Ok(Inode::File(node)) = call.fs.inodes.get(fuse_ino).as_deref() {
         let (dir, inode) = (node.named.dir(), node.named.inode);
         call.fs
             .shelves
@@ -334,20 +334,20 @@ pub(crate) async fn recall_shelves(call: &Call, node_id: u64) {
     }
 }
 
-/// Takes a committed generation's node id away from other readers, so that its pages and size can
+/// Takes a committed generation's FUSE inode away from other readers, so that its pages and size can
 /// follow the file. That is possible only if its handles are one task's, and that `suits`.
 pub(crate) async fn make_private(
     call: &Call,
-    node_id: u64,
+    fuse_ino: u64,
     suits: impl Fn(&[Arc<Handle>]) -> bool,
 ) -> bool {
-    drop(Box::pin(tokio::time::timeout(HOLDER_PATIENCE, recall_shelves(call, node_id))).await);
+    drop(Box::pin(tokio::time::timeout(HOLDER_PATIENCE, recall_shelves(call, fuse_ino))).await);
     // A reader that has just closed the file may not have been heard of yet.
     weir_process::takers::caught_up().await;
-    call.fs.inodes.replace_if_idle(node_id, |inode| {
+    call.fs.inodes.replace_if_idle(fuse_ino, |inode| {
         let Inode::File(shared) = inode else { return None };
         let named = inode.committed().filter(|_| shared.expected.lock().is_empty())?;
-        let handles = call.fs.handles.matching(|it| it.file.node_id == node_id);
+        let handles = call.fs.handles.matching(|it| it.file.fuse_ino == fuse_ino);
         let handle = handles.first()?;
         let is_akin = |it: &Arc<Handle>| it.opener.task.key == handle.opener.task.key;
         let may_follow = |it: &Arc<Handle>| is_akin(it) && !it.file.is_left_behind();

@@ -78,7 +78,7 @@ pub(crate) async fn renew(
     let is_listed = sharing::is_listed_for(call, &file.named);
     // The kernel keeps a committed generation's attributes, such as its count of links. This waits for no page.
     if let Some(kernel) = call.fs.kernel.get().filter(|_| !pages::is_private(call, file)) {
-        drop(kernel.inval_inode(fuser::INodeNo(file.node_id), -1, 0));
+        drop(kernel.inval_inode(fuser::INodeNo(file.fuse_ino), -1, 0));
     }
     if is_listed && !(is_locked && handle.may_write) {
         return Ok(Renewal::Current);
@@ -88,7 +88,7 @@ pub(crate) async fn renew(
         call.wait(
             &path,
             Awaited::Room,
-            pages::collect(&call.fs, &file.openers, Some(file.node_id)),
+            pages::collect(&call.fs, &file.openers, Some(file.fuse_ino)),
         )
         .await?;
     }
@@ -130,7 +130,7 @@ async fn follow_rename(call: &Call, named: &NamedFile) -> Result<()> {
     Ok(())
 }
 
-/// A shared node id's pages and size are those of one generation. A handle that is out of date on
+/// A shared FUSE inode's pages and size are those of one generation. A handle that is out of date on
 /// one takes the id for itself if it can, and is otherwise of no more use.
 async fn leaves_shared_id(call: &Call, handle: &Arc<Handle>, is_locked: bool) -> Result<bool> {
     let (file, named) = (&handle.file, &handle.file.named);
@@ -142,12 +142,12 @@ async fn leaves_shared_id(call: &Call, handle: &Arc<Handle>, is_locked: bool) ->
         };
         // A reader whose locks have nothing to do with this file must not be given two generations.
         if sharing::guards(&handle.opener.task, named, current)
-            && pages::make_private(call, file.node_id, |_| true).await
+            && pages::make_private(call, file.fuse_ino, |_| true).await
         {
             return Ok(true);
         }
         handle.leave_behind();
-        call.fs.drop_pages(file.node_id).await;
+        call.fs.drop_pages(file.fuse_ino).await;
     }
     // Another reader could fill the pages again.
     if is_locked { Err(Why::Outdated.at(&named.path())) } else { Ok(false) }
@@ -187,7 +187,7 @@ async fn move_on(
                 let mut opening = Opening {
                     call,
                     access: Access(libc::O_RDWR),
-                    node_id: file.node_id,
+                    fuse_ino: file.fuse_ino,
                     node: None,
                     is_second_walk: true,
                     in_create: false,
@@ -204,7 +204,7 @@ async fn move_on(
         let key = Key::Writers(current.id);
         let is_mappable = !is_listed && !file.mappable_handles().is_empty();
         if !is_current && is_mappable && call.fs.inodes.id_of(&key).is_none() {
-            call.fs.inodes.rekey(file.node_id, key);
+            call.fs.inodes.rekey(file.fuse_ino, key);
         }
         return Ok(if is_current { Renewal::Current } else { Renewal::Moved });
     }

@@ -9,8 +9,8 @@ use crate::error::Result;
 /// Gives the caller's id as the server knows it, which differs in a container.
 pub const CALLERS_PID: &str = "user.weir.callers_pid";
 
-pub(crate) async fn get(call: &Call, node_id: u64, name: &[u8]) -> Result<Vec<u8>> {
-    let inode = call.fs.inodes.get(node_id)?;
+pub(crate) async fn get(call: &Call, fuse_ino: u64, name: &[u8]) -> Result<Vec<u8>> {
+    let inode = call.fs.inodes.get(fuse_ino)?;
     if let Some(path) = name.strip_prefix(weir_preload::WILL_MKDIR) {
         Box::pin(postponed::announce(call, &inode, path)).await.map(|()| Vec::new())
     } else if name == weir_preload::FINISH_MKDIR.to_bytes() {
@@ -20,6 +20,6 @@ pub(crate) async fn get(call: &Call, node_id: u64, name: &[u8]) -> Result<Vec<u8
     } else if name == CALLERS_PID.as_bytes() {
         Ok(call.process().pid.to_le_bytes().into())
     } else {
-        queries::getxattr(call, node_id, name).await
+        queries::getxattr(call, fuse_ino, name).await
     }
 }

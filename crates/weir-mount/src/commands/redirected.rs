@@ -203,7 +203,7 @@ pub(super) async fn count_input(fs: &Arc<Fs>, task: &Arc<TaskState>, pid: u32) {
     {
         coverage.share(task.key);
         // No read of what the kernel has cached would come here.
-        fs.drop_pages(handle.file.node_id).await;
+        fs.drop_pages(handle.file.fuse_ino).await;
     }
 }
 

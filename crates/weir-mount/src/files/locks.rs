@@ -1,6 +1,6 @@
 //! `flock` and `fcntl` locks among the processes of one node.
 //!
-//! The kernel would keep them for each node id, and one file has several.
+//! The kernel would keep them for each FUSE inode, and one file has several.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

@@ -19,7 +19,7 @@ const LOCKED_FILES_REMEMBERED: usize = 1024;
 const SQLITE_LOCKS: std::ops::Range<u64> = 1 << 30..(1 << 30) + 512;
 const CASACORE_LOCK_FILE: &[u8] = b"table.lock";
 
-/// One file, directory or symbolic link, through all its renames, generations and node ids.
+/// One file, directory or symbolic link, through all its renames, generations and FUSE inodes.
 pub(crate) type NamedFile = Member<Named>;
 
 pub(crate) struct Named {

@@ -19,14 +19,14 @@ pub(crate) struct Sharers {
     pub has_had_exclusive_lock: AtomicBool,
     /// It has been locked as SQLite locks a database, or casacore a table.
     pub is_database: AtomicBool,
-    /// The node id of the last handle that was opened only to append.
+    /// The FUSE inode of the last handle that was opened only to append.
     pub appenders_id: AtomicU64,
-    /// Locked while a node id's own share of them is read or counted, so that the two agree.
+    /// Locked while a FUSE inode's own share of them is read or counted, so that the two agree.
     pub changes: Mutex<u64>,
     pub tenant: Mutex<Option<Tenant>>,
 }
 
-/// The last task to be given a committed generation's usual node id.
+/// The last task to be given a committed generation's usual FUSE inode.
 pub(crate) struct Tenant {
     pub generation: GenId,
     pub task: u64,

@@ -18,5 +18,5 @@ pub(crate) struct Shelved {
     /// The path whose commit frees it.
     pub until: Option<Name>,
     /// 0 until the holder has looked it up.
-    pub node_id: AtomicU64,
+    pub fuse_ino: AtomicU64,
 }

@@ -1,4 +1,4 @@
-//! Asking the kernel to forget the node ids that nobody uses.
+//! Asking the kernel to forget the FUSE inodes that nobody uses.
 //!
 //! By itself it does so only when the host is short of memory, and until then the server keeps
 //! about 700 bytes for every name that a program has ever touched.

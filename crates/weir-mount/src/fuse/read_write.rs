@@ -195,7 +195,7 @@ async fn judge(
     suspected: Option<(Part, Suspicion)>,
 ) -> Result<(), Why> {
     let Some(suspected) = suspected else { return Ok(()) };
-    let inodes = [handle.file.node_id, handle.file.named.inode];
+    let inodes = [handle.file.fuse_ino, handle.file.named.inode];
     // Boxed, or each of thousands of stalled writes would have room for it.
     let judged = Box::pin(handle.uring.judge(suspected, &call.process().rings, inodes)).await;
     judged.map_err(|found| match found {

@@ -63,12 +63,12 @@ pub(crate) fn opened<T, R: Refusable>(
     }
 }
 
-/// A LOOKUP's answer has no room for an inode number apart from the node id. Where they
+/// A LOOKUP's answer has no room for an inode number apart from the FUSE inode. Where they
 /// differ, the kernel may not keep the answer, so programs never see it.
-pub(crate) fn file_attr(call: &Call, attributes: Attributes, node_id: Option<u64>) -> FileAttr {
+pub(crate) fn file_attr(call: &Call, attributes: Attributes, fuse_ino: Option<u64>) -> FileAttr {
     let Attributes { inode, kind, size, meta, links, .. } = attributes;
     FileAttr {
-        ino: INodeNo(node_id.unwrap_or(inode)),
+        ino: INodeNo(fuse_ino.unwrap_or(inode)),
         size,
         // Any fewer, and `cp` goes looking for holes.
         blocks: size.div_ceil(512),
@@ -111,12 +111,12 @@ fn system_time(ns: i64) -> SystemTime {
 
 pub(crate) fn entry(call: &Call, reply: ReplyEntry, found: Result<Found>) {
     answer(call, reply, found, |reply, found| {
-        let attr = file_attr(call, found.attributes, Some(found.node_id));
-        let is_committed = found.node_id == found.attributes.inode
+        let attr = file_attr(call, found.attributes, Some(found.fuse_ino));
+        let is_committed = found.fuse_ino == found.attributes.inode
             // Only GETATTR counts its other names exactly.
             && found.attributes.links == 1
             && !found.attributes.is_restored
-            && call.fs.inodes.get(found.node_id).is_ok_and(|inode| inode.committed().is_some());
+            && call.fs.inodes.get(found.fuse_ino).is_ok_and(|inode| inode.committed().is_some());
         let life = match is_committed {
             true if for_shelf::supply_of(call).is_some() => SHELF_LIFE,
             true => COMMITTED_LIFE,

@@ -83,7 +83,7 @@ impl Filesystem for Edge {
             let found = directory_locks::catch_up(&call).and_then(|()| name::lookup(&call, parent.0, name));
             let found = found.and_then(|found| ahead::look_ahead(&call, found)).await;
             if let Ok(found) = &found {
-                pages::will_tell_size(&call.fs, found.node_id, found.attributes.size).await;
+                pages::will_tell_size(&call.fs, found.fuse_ino, found.attributes.size).await;
             }
             replies::entry(&call, reply, stale::noted(&call, parent.0, found).await);
         });
@@ -138,7 +138,7 @@ impl Filesystem for Edge {
         let changes = Changes { size: set.size, uid: set.uid, gid: set.gid, meta, drops_set_ids };
         serve!(self, request, |call| {
             let changed = stale::noted(&call, ino.0, setattr::setattr(&call, ino.0, fh.map(|fh| fh.0), changes).await).await;
-            // A truncation holds up its own node id's pages.
+            // A truncation holds up its own FUSE inode's pages.
             if let (Ok(changed), None) = (&changed, set.size) {
                 pages::will_tell_size(&call.fs, ino.0, changed.size).await;
             }
@@ -239,7 +239,7 @@ impl Filesystem for Edge {
         serve!(self, request, |call| {
             let created = create::create(&call, parent.0, name, mode.bits(), Access(flags.0)).await;
             replies::opened(&call, reply, created, |reply, (found, opened)| {
-                let attr = replies::file_attr(&call, found.attributes, Some(found.node_id));
+                let attr = replies::file_attr(&call, found.attributes, Some(found.fuse_ino));
                 let (handle, flags) = (FileHandle(opened.handle), open_flags(&opened));
                 reply.created(NO_CACHING, &attr, Generation(0), handle, flags);
             });

@@ -1,7 +1,7 @@
 //! Keeping an append in one piece.
 //!
-//! The kernel cuts a long write, or one of many buffers, into several requests. It holds only its own node
-//! id's lock across them, and does not say which is the last. So an append under another id waits until
+//! The kernel cuts a long write, or one of many buffers, into several requests. It holds only its own FUSE
+//! inode's lock across them, and does not say which is the last. So an append under another id waits until
 //! the thread that made the latest has left its call.
 
 use std::sync::{Arc, Weak};
@@ -22,7 +22,7 @@ const BLIND_PATIENCE: Duration = Duration::from_secs(1);
 /// Far more processor time than the kernel takes between two pieces, in clock ticks.
 const AMPLE_TICKS: u64 = 3;
 
-/// Has one more holder for each of a node id's appends, from its arrival until it has been answered.
+/// Has one more holder for each of a FUSE inode's appends, from its arrival until it has been answered.
 pub(crate) type Requests = Arc<()>;
 
 /// One file's.
@@ -42,7 +42,7 @@ pub(crate) struct AppendTurns {
 /// The call that a piece belongs to.
 #[derive(Clone)]
 pub(crate) struct Append {
-    pub node_id: u64,
+    pub fuse_ino: u64,
     pub inode: u64,
     pub tid: u32,
     /// How many writes its thread had made before it, which tells that thread's calls apart.
@@ -53,7 +53,7 @@ pub(crate) struct Append {
 impl Append {
     /// `None` if it cannot be told.
     fn is(&self, other: &Self) -> Option<bool> {
-        match (self.node_id, self.tid) == (other.node_id, other.tid) {
+        match (self.fuse_ino, self.tid) == (other.fuse_ino, other.tid) {
             true => Some(self.writes_before? == other.writes_before?),
             false => Some(false),
         }
@@ -65,11 +65,11 @@ impl Append {
 }
 
 impl AppendTurns {
-    /// The turn, if no other node id's call can be under way.
+    /// The turn, if no other FUSE inode's call can be under way.
     pub fn try_take(&self, append: Append) -> Option<MutexGuard<'_, ()>> {
         let (_queue, end) = (self.queue.try_lock().ok()?, self.end.try_lock().ok()?);
         let mut latest = self.latest.lock();
-        let is_alone = latest.as_ref().is_none_or(|it| it.node_id == append.node_id);
+        let is_alone = latest.as_ref().is_none_or(|it| it.fuse_ino == append.fuse_ino);
         (is_alone && self.overtaken.lock().is_none()).then_some(())?;
         *latest = Some(append.into());
         Some(end)
@@ -83,11 +83,11 @@ impl AppendTurns {
     /// Waits for a piece's turn. `None` if another's bytes have come between it and the piece before.
     pub async fn take(&self, append: Append) -> Option<MutexGuard<'_, ()>> {
         let end = self.end.lock().await;
-        let overtaken = self.overtaken.lock().take_if(|it| it.node_id == append.node_id);
+        let overtaken = self.overtaken.lock().take_if(|it| it.fuse_ino == append.fuse_ino);
         if overtaken.is_some_and(|it| it.is(&append) == Some(true)) {
             return None;
         }
-        let is_own = |it: &mut Arc<Append>| it.node_id == append.node_id || it.tid == append.tid;
+        let is_own = |it: &mut Arc<Append>| it.fuse_ino == append.fuse_ino || it.tid == append.tid;
         let own = self.latest.lock().take_if(is_own);
         if own.is_some_and(|it| it.is(&append) != Some(false)) {
             *self.latest.lock() = Some(append.into());
@@ -97,7 +97,7 @@ impl AppendTurns {
         self.is_over.notify_one();
         let _queue = self.queue.lock().await;
         loop {
-            let awaited = self.latest.lock().clone().filter(|it| it.node_id != append.node_id);
+            let awaited = self.latest.lock().clone().filter(|it| it.fuse_ino != append.fuse_ino);
             let unfinished = match &awaited {
                 Some(awaited) => self.await_end(awaited).await,
                 None => None,
@@ -129,7 +129,7 @@ impl AppendTurns {
                     since = Instant::now();
                     false
                 }
-                false => match appends::activity(tid, [append.node_id, append.inode]).await {
+                false => match appends::activity(tid, [append.fuse_ino, append.inode]).await {
                     Activity::Elsewhere => break,
                     Activity::Appending => false,
                     // It may be waiting for a page of its buffer, and the count will show its end.

@@ -14,11 +14,11 @@ use crate::shared_memory::flow::MAX_OFFSET;
 
 impl GrowingFile {
     /// The ring must be attached first. The kernel then ignores answers that are on their way.
-    pub fn overstate_size(&self, kernel: &Notifier, node_id: u64) -> Option<()> {
+    pub fn overstate_size(&self, kernel: &Notifier, fuse_ino: u64) -> Option<()> {
         // It does so only if the size grows, and it may still have the last false one.
         static FALSE_SIZE: AtomicU64 = AtomicU64::new(2 * MAX_OFFSET);
         self.ring_slot.has_misled.store(true, SeqCst);
-        kernel.store(INodeNo(node_id), FALSE_SIZE.fetch_add(1, SeqCst), &[0]).ok()
+        kernel.store(INodeNo(fuse_ino), FALSE_SIZE.fetch_add(1, SeqCst), &[0]).ok()
     }
 
     /// Its size, for an answer that the kernel will keep. No ring can go on after that.

@@ -1,7 +1,7 @@
 //! Telling an append from a write with `RWF_NOAPPEND`, where the caller's system call is hidden.
 //!
 //! Both come with the handle's `O_APPEND`. The kernel puts an append at the size that it last knew,
-//! which is not the end if the file has since been changed by another node id, or through a ring.
+//! which is not the end if the file has since been changed by another FUSE inode, or through a ring.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -11,7 +11,7 @@ use crate::shared_memory::flow::MAX_OFFSET;
 
 pub(crate) const UNSEEN: &str = "RWF_NOAPPEND from a program that the server may not inspect";
 
-/// The least size that the kernel can have for one node id.
+/// The least size that the kernel can have for one FUSE inode.
 pub(crate) struct KernelEnd(AtomicU64);
 
 impl KernelEnd {

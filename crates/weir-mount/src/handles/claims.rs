@@ -11,7 +11,7 @@ use crate::shared_memory::flow::Flow;
 pub(crate) const LEFT_A_GAP: &str = "a thread was ended in the middle of a write, which has left \
      a gap; let its threads finish before it exits, or use --no-preload";
 
-/// Each call is told how many `changes` there have been through the handle's node id.
+/// Each call is told how many `changes` there have been through the handle's FUSE inode.
 #[derive(Default)]
 pub(crate) struct Claims(Mutex<Vec<Claim>>);
 

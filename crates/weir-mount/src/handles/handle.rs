@@ -86,14 +86,14 @@ pub(crate) struct Openers {
     /// The handles that only read.
     pub(super) readers: Mutex<Vec<Weak<Handle>>>,
     pub(super) left_behind: Mutex<Vec<Weak<Handle>>>,
-    /// Held from finding a node id's pages up to date until their write-back has outdated the others'.
+    /// Held from finding a FUSE inode's pages up to date until their write-back has outdated the others'.
     pub writing_back: tokio::sync::Mutex<()>,
 }
 
-/// What the handles on one private node id see. A first write moves them all to the new generation.
+/// What the handles on one private FUSE inode see. A first write moves them all to the new generation.
 pub(crate) struct OpenFile {
     pub named: Arc<NamedFile>,
-    pub node_id: u64,
+    pub fuse_ino: u64,
     pub content: RwLock<Content>,
     pub seen: CacheState,
     pub kernel_end: KernelEnd,
@@ -170,7 +170,7 @@ impl OpenFile {
     pub fn new(
         sharing: &Sharing,
         named: Arc<NamedFile>,
-        node_id: u64,
+        fuse_ino: u64,
         content: Content,
     ) -> Arc<Self> {
         let known_size = match &content {
@@ -181,7 +181,7 @@ impl OpenFile {
             openers: sharing.by_inode.get_or(named.inode, Openers::default),
             handles: Mutex::default(),
             named,
-            node_id,
+            fuse_ino,
             kernel_end: KernelEnd::new(known_size.unwrap_or(0)),
             appends: Requests::default(),
             content: content.into(),
@@ -264,7 +264,7 @@ impl Handle {
     }
 }
 
-/// What the handles on one node id have seen of their file.
+/// What the handles on one FUSE inode have seen of their file.
 #[derive(Default)]
 pub(crate) struct CacheState {
     pub is_tracking: AtomicBool,

@@ -8,10 +8,10 @@ use parking_lot::Mutex;
 /// In a row, with no progress in between. That many take about a second.
 const MOST_RETURNS: u32 = 1024;
 
-/// One node id's part in that.
+/// One FUSE inode's part in that.
 #[derive(Default)]
 pub(crate) struct Handovers {
-    /// Has a weak holder for each of its requests for pages that waits for another node id.
+    /// Has a weak holder for each of its requests for pages that waits for another FUSE inode.
     waiting: Arc<()>,
     run: Mutex<Run>,
 }

@@ -32,7 +32,7 @@ impl Drop for Flock {
     }
 }
 
-/// The node ids of the files that go into the kernel's page cache before they are opened.
+/// The FUSE inodes of the files that go into the kernel's page cache before they are opened.
 #[derive(Default)]
 pub(crate) struct Ahead {
     /// In the last answer.

@@ -1,4 +1,4 @@
-//! Who has written through a shared mapping. The kernel writes a node id's pages back through any of
+//! Who has written through a shared mapping. The kernel writes a FUSE inode's pages back through any of
 //! its handles, and in nobody's name.
 
 use std::collections::BTreeSet;

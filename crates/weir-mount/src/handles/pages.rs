@@ -1,4 +1,4 @@
-//! What the kernel has of an open file. It keeps pages and a size for each node id apart, and hears
+//! What the kernel has of an open file. It keeps pages and a size for each FUSE inode apart, and hears
 //! nothing of what is written through another.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -55,7 +55,7 @@ impl OpenFile {
         }
     }
 
-    /// Counts a change that no other node id here has made, or has to know of.
+    /// Counts a change that no other FUSE inode here has made, or has to know of.
     pub fn outdate_pages(&self) {
         self.seen.own_changes.fetch_sub(1, Relaxed);
     }
@@ -84,11 +84,11 @@ impl OpenFile {
         generation: GenId,
     ) -> impl Iterator<Item = Arc<Self>> {
         followers.iter().filter_map(Weak::upgrade).filter(move |it| {
-            it.node_id != self.node_id && it.content.read().generation() == Some(generation)
+            it.fuse_ino != self.fuse_ino && it.content.read().generation() == Some(generation)
         })
     }
 
-    /// What is open of a growing generation under other node ids.
+    /// What is open of a growing generation under other FUSE inodes.
     pub fn peers(&self, generation: GenId) -> Vec<Arc<Self>> {
         self.peers_among(&self.openers.followers.read(), generation).collect()
     }
@@ -102,10 +102,10 @@ impl OpenFile {
         is_alone.then_some(followers)
     }
 
-    /// Old pages are on their way into a node id. A handle that has been left behind on it could
+    /// Old pages are on their way into a FUSE inode. A handle that has been left behind on it could
     /// read them without asking, so its task has failed.
     pub fn note_refill(&self) {
-        let is_here = |it: &Arc<Handle>| it.file.node_id == self.node_id;
+        let is_here = |it: &Arc<Handle>| it.file.fuse_ino == self.fuse_ino;
         for handle in still_open(&self.openers.left_behind).into_iter().filter(is_here) {
             let path = self.named.path();
             handle.opener.task.fail(&format!(
@@ -122,8 +122,8 @@ impl Openers {
         let open =
             open.iter().filter_map(|(file, task)| file.upgrade().filter(|it| suits(it, *task)));
         let mut open = Vec::from_iter(open);
-        open.sort_unstable_by_key(|it| it.node_id);
-        open.dedup_by_key(|it| it.node_id);
+        open.sort_unstable_by_key(|it| it.fuse_ino);
+        open.dedup_by_key(|it| it.fuse_ino);
         open
     }
 
@@ -155,7 +155,7 @@ impl Openers {
 }
 
 impl Handle {
-    /// Where its task may have changed pages that it is to show, and that are not its node id's.
+    /// Where its task may have changed pages that it is to show, and that are not its FUSE inode's.
     pub fn mappings_ahead(&self) -> Vec<Arc<OpenFile>> {
         let (openers, task) = (&self.file.openers, self.opener.task.key);
         let is_this = |it: &(Weak<OpenFile>, u64)| it.0.as_ptr() == Arc::as_ptr(&self.file);
@@ -164,11 +164,11 @@ impl Handle {
             return Vec::new();
         }
         let mut mapped = openers.mapped_by(task);
-        mapped.retain(|file| file.node_id != self.file.node_id);
+        mapped.retain(|file| file.fuse_ino != self.file.fuse_ino);
         mapped
     }
 
-    /// The other node ids under which its task can change a growing generation's pages.
+    /// The other FUSE inodes under which its task can change a growing generation's pages.
     pub fn mappable_peers(&self, generation: GenId) -> Vec<Arc<OpenFile>> {
         let is_own = |handle: &Arc<Self>| handle.opener.task.key == self.opener.task.key;
         let mut peers = self.file.peers(generation);
@@ -176,16 +176,16 @@ impl Handle {
         peers
     }
 
-    /// Whether its file is open for appending under another node id.
+    /// Whether its file is open for appending under another FUSE inode.
     pub fn has_rival_appender(&self) -> bool {
         let is_rival = |file: &OpenFile, _| {
-            file.node_id != self.file.node_id
+            file.fuse_ino != self.file.fuse_ino
                 && file.handles().iter().any(|it| it.may_write && it.appends.load(Relaxed))
         };
         !self.file.openers.files(is_rival).is_empty()
     }
 
-    /// It has asked for its node id's first page. A ring would not see that changed.
+    /// It has asked for its FUSE inode's first page. A ring would not see that changed.
     pub fn close_siblings_rings(&self) {
         let is_same = |it: &&Arc<Self>| Arc::ptr_eq(&it.file.named, &self.file.named);
         self.task_handles().iter().filter(is_same).for_each(|it| it.close_ring());

@@ -1,4 +1,4 @@
-//! Bytes that are being written past a node id's page cache. A page that was read just before they
+//! Bytes that are being written past a FUSE inode's page cache. A page that was read just before they
 //! arrived must not be written back over them.
 
 use std::ops::Range;

@@ -153,7 +153,7 @@ impl Handle {
         self.note_passing_change(growing, &[]);
     }
 
-    /// The node ids that it has `passed` will write nothing back over it, and so stay up to date.
+    /// The FUSE inodes that it has `passed` will write nothing back over it, and so stay up to date.
     pub fn note_passing_change(&self, growing: &GrowingFile, passed: &[Arc<OpenFile>]) {
         let mut changes = self.file.named.sharers.changes.lock();
         for file in passed.iter().chain([&self.file]) {

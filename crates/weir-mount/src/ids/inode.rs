@@ -1,4 +1,4 @@
-//! What a node id stands for.
+//! What a FUSE inode stands for.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
@@ -80,7 +80,7 @@ pub(crate) enum OnStat {
     },
 }
 
-/// What makes two LOOKUPs share a node id.
+/// What makes two LOOKUPs share a FUSE inode.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Key {
     /// What is not a file, by its inode number.
@@ -100,7 +100,7 @@ pub(crate) enum Key {
     Appenders(GenId),
     /// One task's read-only handles on this generation, which its locks may move to another.
     LockedReaders(GenId, u64),
-    /// What is seen below this node id. The kernel lets a directory have one parent. Shown the same id
+    /// What is seen below this FUSE inode. The kernel lets a directory have one parent. Shown the same id
     /// below another, it moves it there, or gives the program `ESTALE` if it cannot at once.
     Below(u64, Box<Key>),
     Placeholder(Placeholder),

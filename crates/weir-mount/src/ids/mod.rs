@@ -1,6 +1,6 @@
-//! The kernel's node ids.
+//! The kernel's FUSE inodes.
 //!
-//! The kernel keeps one size, one page cache and one lock for each node id, whoever the caller is.
+//! The kernel keeps one size, one page cache and one lock for each FUSE inode, whoever the caller is.
 //! So a name has a different id for each generation, and more for callers that must not share.
 //!
 //! | State of a file's id | Who has it | Its size in the kernel | Becomes |

@@ -1,4 +1,4 @@
-//! The node ids that the kernel holds, and how often it has looked each up.
+//! The FUSE inodes that the kernel holds, and how often it has looked each up.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

@@ -137,7 +137,7 @@ impl Inlet {
             leave.end = growing.declared_bytes().min(MAX_OFFSET).saturating_sub(1);
             leave.may_seek =
                 !growing.writer.shape().streamed && growing.declared_bytes() == u64::MAX;
-            let overstate = |kernel| growing.overstate_size(kernel, handle.file.node_id);
+            let overstate = |kernel| growing.overstate_size(kernel, handle.file.fuse_ino);
             is_sound &= fs.kernel.get().and_then(overstate).is_some();
         }
         inlet.flow.ring().header.log.open(leave);

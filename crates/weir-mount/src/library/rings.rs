@@ -193,7 +193,7 @@ fn serve(fs: &Fs, all: &Rings, memory: &Memory, loan: Loan) {
 /// Notes that a handle has a ring. A large file is read faster so than from the page cache, and
 /// without a second copy in memory, so its next opens count as its first again.
 pub(crate) fn keep_direct(fs: &Fs, handle: &Handle) {
-    if let Ok(Inode::File(node)) = fs.inodes.get(handle.file.node_id).as_deref()
+    if let Ok(Inode::File(node)) = fs.inodes.get(handle.file.fuse_ino).as_deref()
         && node.final_size.is_some_and(|size| size >= LARGE_BYTES)
     {
         node.opens.store(0, Relaxed);

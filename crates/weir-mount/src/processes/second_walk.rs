@@ -1,4 +1,4 @@
-//! Having the kernel walk a path again, to get another node id.
+//! Having the kernel walk a path again, to get another FUSE inode.
 //!
 //! An OPEN that answers `ESTALE` makes the kernel look the path up once more, and only once. The OPEN
 //! leaves a note for its thread, which that second LOOKUP follows. That costs five more requests, so a
@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use weir_core::Name;
 use weir_node::Reader;
 
-/// Which node id a thread's second LOOKUP of `path` is to get.
+/// Which FUSE inode a thread's second LOOKUP of `path` is to get.
 #[derive(Clone)]
 pub(crate) struct SecondWalk {
     pub path: Name,
@@ -55,7 +55,7 @@ pub(crate) enum Want {
 #[derive(Default)]
 pub(crate) struct Following {
     is_habit: AtomicBool,
-    /// The last node id that it was given ahead of its OPEN.
+    /// The last FUSE inode that it was given ahead of its OPEN.
     reserved: AtomicU64,
 }
 
@@ -72,11 +72,11 @@ impl Following {
         self.is_habit.load(Relaxed)
     }
 
-    pub fn reserve(&self, node_id: u64) {
-        self.reserved.store(node_id, Relaxed);
+    pub fn reserve(&self, fuse_ino: u64) {
+        self.reserved.store(fuse_ino, Relaxed);
     }
 
-    pub fn has_reserved(&self, node_id: u64) -> bool {
-        self.reserved.load(Relaxed) == node_id
+    pub fn has_reserved(&self, fuse_ino: u64) -> bool {
+        self.reserved.load(Relaxed) == fuse_ino
     }
 }

@@ -95,7 +95,7 @@ fn an_append_stays_whole_although_its_rival_opens_the_file_between_two_pieces() 
     source.run("f = open('in', 'wb', 0); f.write(b'a')");
     a.run("fd = os.open('records', O_RDWR | O_APPEND)");
     a.run("f = open('in'); late = memoryview(mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ))[:1]");
-    // Newcomers get the node id of whoever has written first.
+    // Newcomers get the FUSE inode of whoever has written first.
     first.run("fd = os.open('records', O_RDWR); os.write(fd, b'-')");
     a.send("os.writev(fd, [b'a'] * 512 + [late])");
     weir_testkit::wait_until("its first pieces", || first.ask("os.fstat(fd).st_size") == "513");

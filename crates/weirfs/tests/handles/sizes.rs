@@ -172,7 +172,7 @@ int main(int count, char **names) {
     weir_testkit::racing_bug("copy-of-own-file-gets-zeros", || assert_eq!(spoilt, 0));
 }
 
-/// The kernel places both at one offset, and each of the two node ids counts only its own.
+/// The kernel places both at one offset, and each of the two FUSE inodes counts only its own.
 #[test]
 fn sendfile_reaches_the_end_of_two_appends_that_have_raced() {
     let cluster = start();

@@ -1,4 +1,4 @@
-//! From a node id and a name to a place in a directory.
+//! From a FUSE inode and a name to a place in a directory.
 
 use weir_core::{DirId, DirView, Entry, Kind, Name, Refusal};
 use weir_node::awaiting::{Place, Walk, walk};
@@ -115,6 +115,6 @@ async fn make_real(call: &Call, path: &Name) -> Result<DirId> {
     }
 }
 
-pub(crate) fn inode_number(call: &Call, node_id: u64) -> u64 {
-    call.fs.inodes.get(node_id).ok().and_then(|inode| Some(inode.named()?.inode)).unwrap_or(ROOT)
+pub(crate) fn inode_number(call: &Call, fuse_ino: u64) -> u64 {
+    call.fs.inodes.get(fuse_ino).ok().and_then(|inode| Some(inode.named()?.inode)).unwrap_or(ROOT)
 }

@@ -39,7 +39,7 @@ pub(crate) fn note_handle(call: &Call, handle: &Arc<Handle>) {
         return;
     }
     if !handle.may_read && handle.file.is_for_appenders() {
-        handle.file.named.sharers.appenders_id.store(handle.file.node_id, Relaxed);
+        handle.file.named.sharers.appenders_id.store(handle.file.fuse_ino, Relaxed);
     }
     match locks.holds(|_| true) && !is_listed_for(call, &handle.file.named) {
         true => handle.track(),
@@ -55,7 +55,7 @@ pub(crate) fn sees_size(call: &Call, growing: &GrowingFile) -> bool {
     shares(call, growing) || is_database && !is_listed_for(call, &growing.named)
 }
 
-/// Whether a read-only handle should have a node id of its own, so that a lock can move it.
+/// Whether a read-only handle should have a FUSE inode of its own, so that a lock can move it.
 pub(crate) fn reads_under_lock(call: &Call, named: &NamedFile) -> bool {
     (named.sharers.is_kept_under_lock() || holds_lock_beside(call, named))
         && !is_listed_for(call, named)
@@ -65,7 +65,7 @@ fn holds_lock_beside(call: &Call, named: &NamedFile) -> bool {
     call.process().task.locks.holds(|claim| claim.is_record_in(named.dir()))
 }
 
-/// The node id for a caller whose `open` would otherwise have to walk the path again for one.
+/// The FUSE inode for a caller whose `open` would otherwise have to walk the path again for one.
 pub(crate) fn readers_key(call: &Call, named: &NamedFile, generation: GenId) -> Option<Key> {
     (holds_lock_beside(call, named) && !is_listed_for(call, named)).then_some(())?;
     let key = Key::LockedReaders(generation, call.process().task.key);
@@ -75,7 +75,7 @@ pub(crate) fn readers_key(call: &Call, named: &NamedFile, generation: GenId) -> 
     (!has_moved).then_some(key)
 }
 
-/// The node id for a reader of a committed generation. A lock can move a handle only if no other task
+/// The FUSE inode for a reader of a committed generation. A lock can move a handle only if no other task
 /// has its id, so tasks that have a file open at once get one each. Its listed readers never move.
 pub(crate) fn committed_key(call: &Call, named: &NamedFile, generation: GenId, bytes: u64) -> Key {
     let task = call.process().task.key;
@@ -88,7 +88,7 @@ pub(crate) fn committed_key(call: &Call, named: &NamedFile, generation: GenId, b
     let (mut tenant, now) = (named.sharers.tenant.lock(), Instant::now());
     let is_in_the_way = |tenant: &Tenant| {
         let is_on =
-            |id| call.fs.sharing.handles_of(tenant.task).iter().any(|it| it.file.node_id == id);
+            |id| call.fs.sharing.handles_of(tenant.task).iter().any(|it| it.file.fuse_ino == id);
         (tenant.generation, tenant.task != task) == (generation, true)
             && (tenant.opens_by > Some(now) || call.fs.inodes.id_of(&shared).is_some_and(is_on))
     };
@@ -119,7 +119,7 @@ pub(crate) fn updates_under_lock(call: &Call, named: &NamedFile) -> bool {
     named.sharers.is_kept_under_lock() || call.process().task.locks.holds(|_| true)
 }
 
-/// The node id for a handle that may write to a committed generation. Those who are likely to
+/// The FUSE inode for a handle that may write to a committed generation. Those who are likely to
 /// write it together get the same, and so the same mapped pages.
 pub(crate) fn writers_key(call: &Call, named: &NamedFile, generation: GenId) -> Key {
     let task = &call.process().task;
@@ -141,9 +141,9 @@ fn mappable(call: &Call, named: &NamedFile, generation: GenId) -> Option<Arc<Ope
     open.into_iter().max_by_key(|file| file.has_pages())
 }
 
-/// The node id under which the caller's task can map a generation already. Two would each have pages.
+/// The FUSE inode under which the caller's task can map a generation already. Two would each have pages.
 pub(crate) fn mappers_id(call: &Call, named: &NamedFile, generation: GenId) -> Option<u64> {
-    mappable(call, named, generation).map(|file| file.node_id)
+    mappable(call, named, generation).map(|file| file.fuse_ino)
 }
 
 /// Whether a handle that only reads must pass the page cache by, so that it can show a mapping.
@@ -155,10 +155,10 @@ pub(crate) fn reads_beside_mapping(call: &Call, named: &NamedFile, generation: G
 pub(crate) fn own_mappers_id(call: &Call, named: &NamedFile, generation: GenId) -> Option<u64> {
     let is_own = |handle: &Arc<Handle>| handle.opener.task.key == call.process().task.key;
     let file = mappable(call, named, generation)?;
-    file.handles().iter().all(is_own).then_some(file.node_id)
+    file.handles().iter().all(is_own).then_some(file.fuse_ino)
 }
 
-/// The node id for a handle that only reads, if it is to have the pages of the caller's mapping.
+/// The FUSE inode for a handle that only reads, if it is to have the pages of the caller's mapping.
 pub(crate) fn own_mapping_id(call: &Call, named: &NamedFile, generation: GenId) -> Option<u64> {
     (has_to_itself(call, named) && mappable(call, named, generation)?.has_pages()).then_some(())?;
     own_mappers_id(call, named, generation)
@@ -169,7 +169,7 @@ pub(crate) fn has_to_itself(call: &Call, named: &NamedFile) -> bool {
     call.process().task.locks.holds(|claim| claim.is_exclusive) && !is_listed_for(call, named)
 }
 
-/// The node id of the caller's read-only handles, for one that may map the file. Their cached reads
+/// The FUSE inode of the caller's read-only handles, for one that may map the file. Their cached reads
 /// send no request, and so show a changed page only if it is theirs too.
 pub(crate) fn own_readers_id(call: &Call, named: &NamedFile, generation: GenId) -> Option<u64> {
     let writers = Key::Writers(generation);
@@ -178,12 +178,12 @@ pub(crate) fn own_readers_id(call: &Call, named: &NamedFile, generation: GenId) 
     (has_to_itself(call, named) && !is_taken).then_some(())?;
     let open = call.fs.sharing.openers_of(named.inode)?.read_by(call.process().task.key);
     let is_current = |file: &&Arc<OpenFile>| file.content().generation() == Some(generation);
-    let node_id = open.iter().find(is_current)?.node_id;
-    call.fs.inodes.rekey(node_id, writers);
-    Some(node_id)
+    let fuse_ino = open.iter().find(is_current)?.fuse_ino;
+    call.fs.inodes.rekey(fuse_ino, writers);
+    Some(fuse_ino)
 }
 
-/// The node id of those who have a file open only to append. The kernel cuts a large write into
+/// The FUSE inode of those who have a file open only to append. The kernel cuts a large write into
 /// pieces, and keeps them together only against writers with the same id.
 pub(crate) fn appenders_id(call: &Call, named: &NamedFile) -> Option<u64> {
     let id = named.sharers.appenders_id.load(Relaxed);

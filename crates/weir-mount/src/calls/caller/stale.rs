@@ -8,18 +8,18 @@ use crate::error::{Result, Why};
 use crate::ids::inode::Inode;
 use crate::tasks::stale::StaleAnswers;
 
-/// Passes on the answer to a request about `node_id`.
-pub(crate) async fn noted<T>(call: &Call, node_id: u64, answer: Result<T>) -> Result<T> {
+/// Passes on the answer to a request about `fuse_ino`.
+pub(crate) async fn noted<T>(call: &Call, fuse_ino: u64, answer: Result<T>) -> Result<T> {
     if answer.as_ref().is_err_and(|error| error.errno() == libc::ESTALE) {
-        Box::pin(note(call, node_id)).await;
+        Box::pin(note(call, fuse_ino)).await;
     }
     answer
 }
 
-async fn note(call: &Call, node_id: u64) {
+async fn note(call: &Call, fuse_ino: u64) {
     let task = &call.process().task;
     if task.step.is_some() && !call.fs.policy(task).handles_errors {
-        let path = call.fs.inodes.get(node_id).ok().and_then(|inode| match &*inode {
+        let path = call.fs.inodes.get(fuse_ino).ok().and_then(|inode| match &*inode {
             Inode::Placeholder(placeholder) => Some(placeholder.path.clone()),
             inode => inode.named().map(|named| named.path()),
         });

@@ -14,12 +14,12 @@ use crate::ids::inode::{Dir, Inode};
 
 /// Comes before a LOOKUP is answered.
 pub(crate) async fn look_ahead(call: &Call, found: Found) -> Result<Found> {
-    if let Ok(Inode::Dir(dir)) = call.fs.inodes.get(found.node_id).as_deref()
+    if let Ok(Inode::Dir(dir)) = call.fs.inodes.get(found.fuse_ino).as_deref()
         && call.process().task.views.needs_sync(dir.id).is_some()
         && dir.newcomers.join(call.tid)
     {
         let looked = Box::pin(look_if_creating(call, dir)).await;
-        looked.inspect_err(|_| call.fs.inodes.forget(found.node_id, 1))?;
+        looked.inspect_err(|_| call.fs.inodes.forget(found.fuse_ino, 1))?;
     }
     Ok(found)
 }

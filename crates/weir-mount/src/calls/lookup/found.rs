@@ -1,4 +1,4 @@
-//! The node id for an entry.
+//! The FUSE inode for an entry.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,11 +18,11 @@ use crate::ids::inode::{Dir, FileNode, Inode, Key, Role};
 use crate::processes::second_walk::Want;
 
 pub(crate) struct Found {
-    pub node_id: u64,
+    pub fuse_ino: u64,
     pub attributes: Attributes,
 }
 
-/// Counts a lookup of an entry in the directory with node id `parent`.
+/// Counts a lookup of an entry in the directory with FUSE inode `parent`.
 pub(crate) fn found(call: &Call, place: Place, entry: &Entry, parent: u64) -> Found {
     let want = {
         let mut second_walks = call.process().second_walks.lock();
@@ -43,7 +43,7 @@ pub(crate) fn found(call: &Call, place: Place, entry: &Entry, parent: u64) -> Fo
     };
     let named = call.fs.inodes.named(place, entry);
     let mut attributes = Attributes::of(entry);
-    let node_id = match &entry.kind {
+    let fuse_ino = match &entry.kind {
         &Kind::Dir(id) => {
             let private = want == Some(Want::List);
             let (parent_inode, key) =
@@ -63,7 +63,7 @@ pub(crate) fn found(call: &Call, place: Place, entry: &Entry, parent: u64) -> Fo
         }
         Kind::File(file) => file_id(call, named, &file.current, want, &mut attributes.size),
     };
-    Found { node_id, attributes }
+    Found { fuse_ino, attributes }
 }
 
 /// Also sets the size that the kernel will go by until it asks again.
@@ -97,9 +97,9 @@ fn file_id(
         None if is_joined => sharing::mappers_id(call, &named, id),
         _ => None,
     };
-    if let Some(node_id) = in_use.filter(|&node_id| call.fs.inodes.look_up_again(node_id)) {
+    if let Some(fuse_ino) = in_use.filter(|&fuse_ino| call.fs.inodes.look_up_again(fuse_ino)) {
         *size = growing.map_or(*size, |growing| growing.size_for_kernel());
-        return node_id;
+        return fuse_ino;
     }
     let (role, key) = match (growing, &current.state, want) {
         (Some(growing), ..) if is_joined => {
@@ -140,13 +140,13 @@ fn file_id(
     };
     let final_size = current.state.sum().map(|sum| sum.bytes).or(current.shape.declared_bytes);
     let final_size = final_size.filter(|_| role != Role::Private);
-    let node_id = call.fs.inodes.look_up(key, || Inode::file(named, role, final_size));
+    let fuse_ino = call.fs.inodes.look_up(key, || Inode::file(named, role, final_size));
     if want == Some(Want::Read)
-        && let Ok(Inode::File(node)) = call.fs.inodes.get(node_id).as_deref()
+        && let Ok(Inode::File(node)) = call.fs.inodes.get(fuse_ino).as_deref()
     {
         node.expected.lock().push(call.tid);
     }
-    node_id
+    fuse_ino
 }
 
 /// A new private id, if the caller is about to follow this file.
@@ -169,8 +169,8 @@ pub(crate) async fn id_for_follower(call: &Call, place: &Place, entry: &Entry) -
         return None;
     }
     let named = call.fs.inodes.named(place.clone(), entry);
-    let node_id = call.fs.inodes.look_up(None, || Inode::file(named, Role::Private, None));
-    process.following.reserve(node_id);
+    let fuse_ino = call.fs.inodes.look_up(None, || Inode::file(named, Role::Private, None));
+    process.following.reserve(fuse_ino);
     let attributes = Attributes { size: UNKNOWN_SIZE, ..Attributes::of(entry) };
-    Some(Found { node_id, attributes })
+    Some(Found { fuse_ino, attributes })
 }

@@ -12,8 +12,8 @@ use crate::files::named::NamedFile;
 use crate::ids::inode::Inode;
 use crate::waits::waiters::Awaited;
 
-pub(crate) async fn readlink(call: &Call, node_id: u64) -> Result<Name> {
-    match &*call.fs.inodes.get(node_id)? {
+pub(crate) async fn readlink(call: &Call, fuse_ino: u64) -> Result<Name> {
+    match &*call.fs.inodes.get(fuse_ino)? {
         Inode::Placeholder(placeholder) => {
             match missing::await_name(call, &placeholder.path).await? {
                 true => look_again(call, &placeholder.path).await,

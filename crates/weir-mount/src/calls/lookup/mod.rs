@@ -1,4 +1,4 @@
-//! LOOKUP: which node id a caller gets for a name. It never waits for a writer.
+//! LOOKUP: which FUSE inode a caller gets for a name. It never waits for a writer.
 
 pub mod ahead;
 pub mod found;

@@ -126,9 +126,9 @@ fn show(call: &Call, parent_id: u64, placeholder: Placeholder, is_second_walk: b
         !is_own_id && !matches!(placeholder.stat, OnStat::Creating { .. } | OnStat::Link);
     let key = Key::Below(parent_id, Key::Placeholder(placeholder.clone()).into());
     let key = is_shared.then_some(key);
-    let node_id = call.fs.inodes.look_up(key, || Inode::Placeholder(placeholder));
+    let fuse_ino = call.fs.inodes.look_up(key, || Inode::Placeholder(placeholder));
     if is_own_id {
-        following.reserve(node_id);
+        following.reserve(fuse_ino);
     }
-    Found { node_id, attributes }
+    Found { fuse_ino, attributes }
 }

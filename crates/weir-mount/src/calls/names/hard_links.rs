@@ -26,8 +26,8 @@ const COPY_PIECE_BYTES: usize = 1 << 20;
 /// The most other names that a file can have.
 const MAX_TWINS: usize = 63;
 
-pub(crate) async fn link(call: &Call, node_id: u64, parent: u64, name: Name) -> Result<Found> {
-    let source = call.fs.inodes.get(node_id)?.named().cloned();
+pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) -> Result<Found> {
+    let source = call.fs.inodes.get(fuse_ino)?.named().cloned();
     let source = source.ok_or_else(|| Error::plain(libc::ENOENT))?;
     let from = source.place();
     // A write before the two are noted as twins would change only one.

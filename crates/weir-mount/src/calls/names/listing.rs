@@ -21,8 +21,8 @@ use crate::listings::stream::Stream;
 use crate::processes::second_walk::{SecondWalk, Want};
 use crate::waits::waiters::Awaited;
 
-pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
-    let (node, inode) = (&call.fs.node, call.fs.inodes.get(node_id)?);
+pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
+    let (node, inode) = (&call.fs.node, call.fs.inodes.get(fuse_ino)?);
     let (dir, path) = match &*inode {
         Inode::Dir(dir) => (Some(dir), path_of(call, dir).await?),
         Inode::Placeholder(placeholder) => (None, placeholder.path.clone()),

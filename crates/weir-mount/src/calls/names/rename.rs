@@ -70,7 +70,7 @@ pub(crate) async fn rename(
         saving::moved(call, &from, &to, &entry, removal).await?;
     }
     if let Kind::Dir(_) = entry.kind {
-        // The kernel moves its node id too.
+        // The kernel moves its FUSE inode too.
         let moved = call.fs.inodes.id_of(&Key::of_dir(parents.0, &entry));
         moved.inspect(|&id| call.fs.inodes.rekey(id, Key::of_dir(parents.1, &entry)));
         new_rule::follow_directory(call, &from.path, &to.path);

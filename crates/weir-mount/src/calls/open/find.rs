@@ -83,7 +83,7 @@ impl Opening<'_> {
         match (syscall::current(call.tid).await, self.place_of(path).await?) {
             (Syscall::Open { flags, .. }, Some(place)) if flags & libc::O_CREAT != 0 => {
                 let mode = node.named.last_entry().meta.mode;
-                new_file::create_on(call, self.node_id, &place, mode, self.access).await
+                new_file::create_on(call, self.fuse_ino, &place, mode, self.access).await
             }
             _ => Err(missing),
         }

@@ -39,24 +39,24 @@ fn look_up_ordered(call: &Call, supply: &Supply, parent: u64, name: &Name) -> Op
     (is_ordered && supply.is_on()).then_some(())?;
     let call = call.on_behalf_of(&supply.lister);
     let found = found::found(&call, order.file.place.clone(), &order.entry, parent);
-    order.file.node_id.store(found.node_id, SeqCst);
+    order.file.fuse_ino.store(found.fuse_ino, SeqCst);
     Some(found)
 }
 
-pub(crate) async fn open(call: &Call, supply: &Supply, node_id: u64) -> Result<Opened> {
+pub(crate) async fn open(call: &Call, supply: &Supply, fuse_ino: u64) -> Result<Opened> {
     let call = call.on_behalf_of(&supply.lister);
-    open_ordered(&call, supply, node_id).await.ok_or(Error::plain(libc::ENOENT))
+    open_ordered(&call, supply, fuse_ino).await.ok_or(Error::plain(libc::ENOENT))
 }
 
-async fn open_ordered(call: &Call, supply: &Supply, node_id: u64) -> Option<Opened> {
-    let Inode::File(node) = &*call.fs.inodes.get(node_id).ok()? else { return None };
+async fn open_ordered(call: &Call, supply: &Supply, fuse_ino: u64) -> Option<Opened> {
+    let Inode::File(node) = &*call.fs.inodes.get(fuse_ino).ok()? else { return None };
     let name = node.named.place().name;
     let order = supply.state.lock().orders.get(&name).cloned()?;
     let (file, access) = (&order.file, Access(libc::O_RDONLY));
-    (file.node_id.load(SeqCst) == node_id && node.role == Role::Committed(file.version))
+    (file.fuse_ino.load(SeqCst) == fuse_ino && node.role == Role::Committed(file.version))
         .then_some(())?;
     let store =
-        async || small::store(&call.fs, node_id, &order.reading, file.bytes).await.is_some();
+        async || small::store(&call.fs, fuse_ino, &order.reading, file.bytes).await.is_some();
     node.filled.get_or_init(store).await;
     // What the task has changed in a mapping would have to be written back first.
     let openers = call.fs.sharing.openers_of(node.named.inode);
@@ -64,7 +64,7 @@ async fn open_ordered(call: &Call, supply: &Supply, node_id: u64) -> Option<Open
     let opening = Opening {
         call,
         access,
-        node_id,
+        fuse_ino,
         node: Some(node),
         is_second_walk: false,
         in_create: false,
@@ -76,7 +76,7 @@ async fn open_ordered(call: &Call, supply: &Supply, node_id: u64) -> Option<Open
         opening.unnoted_reader(order.reading, (shape, Some(file.bytes)), Pace::FullCount, rule);
     let content = Content::Reader(Arc::new(Reader { is_direct: false, ..reader }));
     supply.state.lock().orders.get_mut(&name)?.has_handle = true;
-    let open = node.attach(&call.fs, node_id, &node.named, content);
+    let open = node.attach(&call.fs, fuse_ino, &node.named, content);
     let handle = handle::new_handle(call, open, None, access);
     Some(Opened { handle, direct: false, keep_cache: true, flushes: false })
 }

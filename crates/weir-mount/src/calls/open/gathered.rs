@@ -1,7 +1,7 @@
 //! Putting a listing's small files into the kernel's page cache before their reader opens them.
 //!
 //! That copy is half of an OPEN's time, and other cores can make it. It is done for the files that were
-//! gathered for the task. The kernel takes pages only for node ids that it knows, so the listing gives
+//! gathered for the task. The kernel takes pages only for FUSE inodes that it knows, so the listing gives
 //! it those. It may not remember the names: each use of one still comes here.
 
 use std::sync::{Arc, LazyLock};
@@ -20,7 +20,7 @@ use crate::handles::listing::Listing;
 use crate::ids::inode::{Inode, Key, Role};
 use crate::listings::item::Item;
 
-/// The kernel is asked to forget any more node ids than this before they would be used.
+/// The kernel is asked to forget any more FUSE inodes than this before they would be used.
 const MOST_FILES: usize = 4000;
 /// A file that has not come by then is left to its OPEN.
 const COPY_LIMIT: Duration = Duration::from_millis(100);
@@ -56,23 +56,23 @@ impl<'a> Offer<'a> {
         Some(Self { call, listing, gatherer })
     }
 
-    /// If `item` is such a file, gives it to `add` with its node id counted. That says if it was full.
+    /// If `item` is such a file, gives it to `add` with its FUSE inode counted. That says if it was full.
     pub fn add(&self, item: &Item, add: impl FnOnce(Attributes) -> bool) -> Option<bool> {
         let inodes = &self.call.fs.inodes;
         let (place, entry) = self.small_file(&item.name)?;
         let (current, attributes) = (&entry.file()?.current, Attributes::of(&entry));
         let (named, role) = (inodes.named(place, &entry), Role::Committed(current.id));
         let make = || Inode::file(named, role, Some(attributes.size));
-        let node_id = inodes.look_up(Some(Key::Committed(current.id)), make);
-        // The listing has one field for the node id and the inode number.
-        let is_full = (node_id == item.inode).then(|| add(attributes));
+        let fuse_ino = inodes.look_up(Some(Key::Committed(current.id)), make);
+        // The listing has one field for the FUSE inode and the inode number.
+        let is_full = (fuse_ino == item.inode).then(|| add(attributes));
         match is_full {
             Some(false) => {
                 let mut ahead = self.listing.ahead.lock();
-                ahead.offered.push(node_id);
+                ahead.offered.push(fuse_ino);
                 ahead.files += 1;
             }
-            _ => inodes.forget(node_id, 1),
+            _ => inodes.forget(fuse_ino, 1),
         }
         is_full
     }
@@ -95,20 +95,20 @@ impl<'a> Offer<'a> {
 fn copy_all(fs: &Fs, listing: &Listing, gatherer: &Gatherer) {
     loop {
         let mut ahead = listing.ahead.lock();
-        let Some(node_id) = ahead.known.pop() else { return ahead.copiers -= 1 };
+        let Some(fuse_ino) = ahead.known.pop() else { return ahead.copiers -= 1 };
         drop(ahead);
-        let copied = async { tokio::time::timeout(COPY_LIMIT, copy(fs, node_id, gatherer)).await };
+        let copied = async { tokio::time::timeout(COPY_LIMIT, copy(fs, fuse_ino, gatherer)).await };
         drop(fs.runtime.block_on(copied));
     }
 }
 
-async fn copy(fs: &Fs, node_id: u64, gatherer: &Gatherer) -> Option<()> {
+async fn copy(fs: &Fs, fuse_ino: u64, gatherer: &Gatherer) -> Option<()> {
     // Were the kernel to forget the id, the file's next generation could have it by the store.
-    let pinned = fs.inodes.pin(node_id)?;
+    let pinned = fs.inodes.pin(fuse_ino)?;
     let Inode::File(node) = &*pinned.inode else { return None };
     let (id, size, entry) = (node.generation()?, node.small_size()?, node.named.last_entry());
     gatherer.arrived(id).await?;
     let reading = fs.node.open(node.named.dir(), entry.generation(id)?).ok()?;
-    let store = async || small::store(fs, node_id, &reading, size).await.map(|()| true).ok_or(());
+    let store = async || small::store(fs, fuse_ino, &reading, size).await.map(|()| true).ok_or(());
     node.filled.get_or_try_init(store).await.ok().map(drop)
 }

@@ -44,7 +44,7 @@ impl Opening<'_> {
         if follows {
             following.learn();
         }
-        let has_own_id = self.is_second_walk || follows && following.has_reserved(self.node_id);
+        let has_own_id = self.is_second_walk || follows && following.has_reserved(self.fuse_ino);
         let node = match (self.other_id_for(&plan, named), self.node) {
             (None, Some(node)) => node,
             _ if has_own_id && self.is_unused() => self.node.unwrap_or(&unbound),
@@ -103,11 +103,11 @@ impl Opening<'_> {
                 let growing = hold.growing();
                 attached = Some(node.attach(
                     &call.fs,
-                    self.node_id,
+                    self.fuse_ino,
                     &growing.named,
                     Content::Growing(growing.clone()),
                 ));
-                call.fs.inodes.rekey(self.node_id, Key::Writers(growing.id));
+                call.fs.inodes.rekey(self.fuse_ino, Key::Writers(growing.id));
                 (Content::Growing(hold.growing().clone()), Some(hold))
             }
             Plan::Unreadable(why) => (Content::Unreadable(why), None),
@@ -125,7 +125,7 @@ impl Opening<'_> {
             }
         };
         let named = hold.as_ref().map_or(named, |hold| &hold.growing().named);
-        let file = attached.unwrap_or_else(|| node.attach(&call.fs, self.node_id, named, content));
+        let file = attached.unwrap_or_else(|| node.attach(&call.fs, self.fuse_ino, named, content));
         if !Arc::ptr_eq(&file.named, named) && hold.is_some() {
             return Err(self.again(&place.path, self.access.want()));
         }
@@ -290,7 +290,7 @@ impl Opening<'_> {
         let direct = direct || reader.guards.told_bytes.is_some();
         let reader = Reader { is_direct: direct, ..reader };
         let file =
-            node.attach(&self.call.fs, self.node_id, named, Content::Reader(Arc::new(reader)));
+            node.attach(&self.call.fs, self.fuse_ino, named, Content::Reader(Arc::new(reader)));
         // Such a handle has no ring, and a failed read has failed its task.
         let task = &self.call.process().task;
         let flushes = direct || task.step.is_none() || self.call.fs.policy(task).handles_errors;

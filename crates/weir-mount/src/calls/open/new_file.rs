@@ -17,49 +17,49 @@ use crate::waits::waiters::Awaited;
 
 pub(crate) fn open_created(
     call: &Call,
-    node_id: u64,
+    fuse_ino: u64,
     hold: &Hold,
     access: Access,
 ) -> Result<Opened> {
     let growing = hold.growing().clone();
-    let Inode::File(node) = &*call.fs.inodes.get(node_id)? else {
+    let Inode::File(node) = &*call.fs.inodes.get(fuse_ino)? else {
         return Err(Error::plain(libc::ESTALE));
     };
     if !access.may_write() {
         growing.release(&hold.write_handle(call.process()));
     }
-    let file = node.attach(&call.fs, node_id, &hold.growing().named, Content::Growing(growing));
+    let file = node.attach(&call.fs, fuse_ino, &hold.growing().named, Content::Growing(growing));
     let handle = handle::new_handle(call, file, Some(hold).filter(|_| access.may_write()), access);
     Ok(Opened { handle, direct: true, keep_cache: false, flushes: true })
 }
 
-/// Makes the file, and turns the placeholder's node id into its. `None` if another caller has
+/// Makes the file, and turns the placeholder's FUSE inode into its. `None` if another caller has
 /// made it first: the id then stands for that file, and is to be opened as any other.
 pub(crate) async fn create_in_open(
     call: &Call,
-    node_id: u64,
+    fuse_ino: u64,
     place: Place,
     mode: u16,
     access: Access,
 ) -> Result<Option<Opened>> {
     let inodes = &call.fs.inodes;
     loop {
-        if let Some(opened) = create_on(call, node_id, &place, mode, access).await? {
+        if let Some(opened) = create_on(call, fuse_ino, &place, mode, access).await? {
             return Ok(Some(opened));
         }
         let Some(entry) = call.entry_at(&place).await? else { continue };
         entry.file().ok_or_else(|| Error::plain(libc::EISDIR))?;
         let path = place.path.clone();
-        inodes.replace(node_id, Inode::file(inodes.named(place, &entry), Role::Private, None));
+        inodes.replace(fuse_ino, Inode::file(inodes.named(place, &entry), Role::Private, None));
         drop(call.second_walk(SecondWalk { path, want: Want::Write, fetched: None }));
         return Ok(None);
     }
 }
 
-/// Makes a file, and gives it a node id that nobody uses. `None` if the name is taken.
+/// Makes a file, and gives it a FUSE inode that nobody uses. `None` if the name is taken.
 pub(crate) async fn create_on(
     call: &Call,
-    node_id: u64,
+    fuse_ino: u64,
     place: &Place,
     mode: u16,
     access: Access,
@@ -72,8 +72,8 @@ pub(crate) async fn create_on(
         started => started?,
     };
     let (inodes, growing) = (&call.fs.inodes, hold.growing());
-    inodes.replace(node_id, Inode::file(growing.named.clone(), Role::Private, None));
-    let opened = open_created(call, node_id, &hold, access)?;
-    inodes.rekey(node_id, Key::Writers(growing.id));
+    inodes.replace(fuse_ino, Inode::file(growing.named.clone(), Role::Private, None));
+    let opened = open_created(call, fuse_ino, &hold, access)?;
+    inodes.rekey(fuse_ino, Key::Writers(growing.id));
     Ok(Some(opened))
 }

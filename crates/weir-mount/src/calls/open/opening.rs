@@ -13,7 +13,7 @@ pub(crate) struct Opened {
     pub handle: u64,
     /// Every read and write comes here, past the kernel's page cache.
     pub direct: bool,
-    /// What the kernel has cached under this node id is still right.
+    /// What the kernel has cached under this FUSE inode is still right.
     pub keep_cache: bool,
     /// Each `close` comes here, and not only the last.
     pub flushes: bool,
@@ -22,7 +22,7 @@ pub(crate) struct Opened {
 pub(crate) struct Opening<'a> {
     pub call: &'a Call,
     pub access: Access,
-    pub node_id: u64,
+    pub fuse_ino: u64,
     /// `None` for a placeholder.
     pub node: Option<&'a FileNode>,
     /// The kernel has already looked the path up again, and will not do so twice.
@@ -33,7 +33,7 @@ pub(crate) struct Opening<'a> {
 }
 
 impl FileNode {
-    /// What a new handle on node id `id` is to see. The handles on a private id all see the same.
+    /// What a new handle on FUSE inode `id` is to see. The handles on a private id all see the same.
     pub fn attach(
         &self,
         fs: &Fs,

@@ -25,14 +25,14 @@ impl FileNode {
 /// What fails here is left to the reads.
 ///
 /// The kernel makes a store wait for any page that is being read, even through a mapping of a handle
-/// that passes its cache by. So only a node id's first open stores, and the others wait for that.
-pub(crate) async fn fill_cache(call: &Call, node_id: u64, opened: &Opened) -> Option<()> {
-    let Inode::File(node) = &*call.fs.inodes.get(node_id).ok()? else { return None };
+/// that passes its cache by. So only a FUSE inode's first open stores, and the others wait for that.
+pub(crate) async fn fill_cache(call: &Call, fuse_ino: u64, opened: &Opened) -> Option<()> {
+    let Inode::File(node) = &*call.fs.inodes.get(fuse_ino).ok()? else { return None };
     let size = node.small_size()?;
     let handle = call.fs.handles.get(opened.handle).ok()?;
     let reader = handle.file.reader().filter(|_| opened.keep_cache && !opened.direct);
     let filled = node.filled.get_or_init(async || match &reader {
-        Some(reader) => store(&call.fs, node_id, &reader.reading, size).await.is_some(),
+        Some(reader) => store(&call.fs, fuse_ino, &reader.reading, size).await.is_some(),
         None => false,
     });
     let is_filled = *call.wait(&node.named.path(), Awaited::Cluster, filled).await.ok()?;
@@ -43,10 +43,10 @@ pub(crate) async fn fill_cache(call: &Call, node_id: u64, opened: &Opened) -> Op
 }
 
 /// Only while [`FileNode::filled`] is being set.
-pub(crate) async fn store(fs: &Fs, node_id: u64, reading: &Reader, size: u64) -> Option<()> {
+pub(crate) async fn store(fs: &Fs, fuse_ino: u64, reading: &Reader, size: u64) -> Option<()> {
     let slices = reading.read_slices(0, size as usize).await.ok()?;
     let kernel = fs.kernel.get()?;
-    let id = fuser::INodeNo(node_id);
+    let id = fuser::INodeNo(fuse_ino);
     match &slices[..] {
         [whole] => kernel.store(id, 0, whole),
         parts => kernel.store(id, 0, &Vec::from_iter(parts.iter().map(|it| &**it)).concat()),

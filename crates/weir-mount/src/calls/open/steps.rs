@@ -17,62 +17,62 @@ use crate::handles::handle::{Content, Handle};
 use crate::ids::inode::{Inode, OnStat, Placeholder};
 use crate::processes::second_walk::{SecondWalk, Want};
 
-pub(crate) async fn open(call: &Call, node_id: u64, access: Access) -> Result<Opened> {
+pub(crate) async fn open(call: &Call, fuse_ino: u64, access: Access) -> Result<Opened> {
     if let Some(supply) = for_shelf::supply_of(call) {
-        return Box::pin(for_shelf::open(call, &supply, node_id)).await;
+        return Box::pin(for_shelf::open(call, &supply, fuse_ino)).await;
     }
     if access.may_write() && call.fs.shelves.is_held(None) {
-        Box::pin(pages::recall_shelves(call, node_id)).await;
+        Box::pin(pages::recall_shelves(call, fuse_ino)).await;
     }
-    if access.may_write() && has_walked_in_vain(call, node_id) {
+    if access.may_write() && has_walked_in_vain(call, fuse_ino) {
         let task = &call.process().task;
         let suits = |handles: &[Arc<Handle>]| match handles {
             [only] => only.opener.task.step == task.step,
             several => several.iter().all(|handle| handle.opener.task.key == task.key),
         };
-        pages::make_private(call, node_id, suits).await;
+        pages::make_private(call, fuse_ino, suits).await;
     }
     if access.may_write()
-        && let Some(named) = call.fs.inodes.get(node_id).map(|inode| inode.named().cloned())?
+        && let Some(named) = call.fs.inodes.get(fuse_ino).map(|inode| inode.named().cloned())?
         && sharing::has_to_itself(call, &named)
     {
         pages::enlist_readers(call, &call.process().task, &named).await;
     }
-    // One that can map the file is given the node id of its task's mappings.
-    if let Inode::File(node) = &*call.fs.inodes.get(node_id)?
+    // One that can map the file is given the FUSE inode of its task's mappings.
+    if let Inode::File(node) = &*call.fs.inodes.get(fuse_ino)?
         && (access.will_write() || !access.may_write() || call.process().task.locks.holds(|_| true))
     {
-        // A commit may yet send a reader to another node id, with a generation that is chosen here.
+        // A commit may yet send a reader to another FUSE inode, with a generation that is chosen here.
         let own = node.open_file().filter(|_| access.may_write());
         pages::will_use(&call.fs, &call.process().task, node.named.inode, own).await;
     }
-    let mut opened = open_node(call, node_id, access, false).await?;
+    let mut opened = open_node(call, fuse_ino, access, false).await?;
     if let Ok(handle) = call.fs.handles.get(opened.handle) {
         // The handles that had read any pages may have been closed meanwhile.
         opened.keep_cache &= handle.file.has_pages() || !pages::is_private(call, &handle.file);
         Box::pin(older_handles::opened(call, &handle)).await;
         pages::opened(&call.fs, &handle, access.truncates()).await;
     }
-    small::fill_cache(call, node_id, &opened).await;
+    small::fill_cache(call, fuse_ino, &opened).await;
     Ok(opened)
 }
 
-/// Whether the kernel is back with a readers' node id. It looks nothing up for a path in `/dev/fd`.
-fn has_walked_in_vain(call: &Call, node_id: u64) -> bool {
+/// Whether the kernel is back with a readers' FUSE inode. It looks nothing up for a path in `/dev/fd`.
+fn has_walked_in_vain(call: &Call, fuse_ino: u64) -> bool {
     let wants_own = |(tid, second_walk): &(u32, SecondWalk)| {
         *tid == call.tid && matches!(second_walk.want, Want::Write | Want::Append | Want::Rewrite)
     };
     call.process().second_walks.lock().iter().any(wants_own)
-        && call.fs.inodes.get(node_id).is_ok_and(|inode| inode.committed().is_some())
+        && call.fs.inodes.get(fuse_ino).is_ok_and(|inode| inode.committed().is_some())
 }
 
 pub(crate) async fn open_node(
     call: &Call,
-    node_id: u64,
+    fuse_ino: u64,
     access: Access,
     in_create: bool,
 ) -> Result<Opened> {
-    if let Inode::Placeholder(Placeholder { path, stat, .. }) = &*call.fs.inodes.get(node_id)?
+    if let Inode::Placeholder(Placeholder { path, stat, .. }) = &*call.fs.inodes.get(fuse_ino)?
         && let &OnStat::Creating { dir, mode } = stat
     {
         drop(call.take_second_walk());
@@ -80,11 +80,11 @@ pub(crate) async fn open_node(
             return Err(Error::plain(libc::ENOENT));
         }
         let place = Place { dir, name: path.split().1.into(), path: path.clone() };
-        if let Some(opened) = new_file::create_in_open(call, node_id, place, mode, access).await? {
+        if let Some(opened) = new_file::create_in_open(call, fuse_ino, place, mode, access).await? {
             return Ok(opened);
         }
     }
-    let inode = call.fs.inodes.get(node_id)?;
+    let inode = call.fs.inodes.get(fuse_ino)?;
     let (node, path) = match &*inode {
         Inode::File(node) => (Some(node), node.named.path()),
         Inode::Placeholder(placeholder) => (None, placeholder.path.clone()),
@@ -100,7 +100,7 @@ pub(crate) async fn open_node(
         }
         _ => (path, None),
     };
-    let opening = Opening { call, access, node_id, node, is_second_walk, in_create, fetched };
+    let opening = Opening { call, access, fuse_ino, node, is_second_walk, in_create, fetched };
     let opened = opening.run(path).await?;
     if let Ok(handle) = call.fs.handles.get(opened.handle) {
         match handle.file.content() {

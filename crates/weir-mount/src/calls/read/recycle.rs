@@ -17,13 +17,13 @@ const PAGE_BYTES: u64 = 4096;
 /// For a handle that has been released without writing.
 pub(crate) fn recycle_pages(fs: &Arc<Fs>, handle: &Handle) {
     let is_cached = handle.file.reader().is_some_and(|reader| !reader.is_direct);
-    let node_id = handle.file.node_id;
-    let Some(bytes) = size_if_opened_once(fs, node_id) else { return };
+    let fuse_ino = handle.file.fuse_ino;
+    let Some(bytes) = size_if_opened_once(fs, fuse_ino) else { return };
     if !is_cached || handle.opener.task.step.is_none() {
         return;
     }
     let mut batch = fs.read_once.lock();
-    batch.0.push(node_id);
+    batch.0.push(fuse_ino);
     batch.1 += bytes + PAGE_BYTES;
     if batch.1 >= BATCH_BYTES {
         let (runtime, fs, (ids, _)) = (&fs.runtime, fs.clone(), std::mem::take(&mut *batch));
@@ -34,8 +34,8 @@ pub(crate) fn recycle_pages(fs: &Arc<Fs>, handle: &Handle) {
     }
 }
 
-fn size_if_opened_once(fs: &Fs, node_id: u64) -> Option<u64> {
-    let inode = fs.inodes.get(node_id).ok()?;
+fn size_if_opened_once(fs: &Fs, fuse_ino: u64) -> Option<u64> {
+    let inode = fs.inodes.get(fuse_ino).ok()?;
     let Inode::File(node) = &*inode else { return None };
     node.final_size.filter(|_| node.opens.load(Relaxed) == 1)
 }

@@ -38,8 +38,8 @@ enum Need {
 }
 
 /// `seeks` says that the kernel asks on behalf of a handle, as for `SEEK_END`.
-pub(crate) async fn getattr(call: &Call, node_id: u64, seeks: bool) -> Result<Attributes> {
-    match &*call.fs.inodes.get(node_id)? {
+pub(crate) async fn getattr(call: &Call, fuse_ino: u64, seeks: bool) -> Result<Attributes> {
+    match &*call.fs.inodes.get(fuse_ino)? {
         Inode::Dir(dir) => stat_dir(call, dir).await,
         Inode::Special(named) => stat_named(call, named).await,
         Inode::Placeholder(placeholder) => match placeholder.stat {
@@ -90,7 +90,7 @@ async fn stat_dir(call: &Call, dir: &Dir) -> Result<Attributes> {
     Ok(attributes)
 }
 
-/// `fstat` on a private node id.
+/// `fstat` on a private FUSE inode.
 async fn stat_open(call: &Call, file: &OpenFile, seeks: bool) -> Result<Attributes> {
     let size = match file.content() {
         Content::Growing(growing) => {
@@ -213,7 +213,7 @@ async fn stat_name(call: &Call, node: &FileNode, seeks: bool) -> Result<Attribut
         match node.role {
             Role::Private => return Ok(stat_named(call, named).await?.of_growing(growing)),
             _ if is_journal => {}
-            // Readers go by this node id's size.
+            // Readers go by this FUSE inode's size.
             _ => return Err(stale()),
         }
     }

@@ -11,9 +11,9 @@ use crate::handles::handle::Content;
 use crate::ids::inode::{FileNode, Inode, OnStat, Placeholder};
 use crate::waits::waiters::Awaited;
 
-pub(crate) async fn access(call: &Call, node_id: u64, wanted: u16) -> Result<()> {
-    match call.fs.inodes.get(node_id)?.as_ref() {
-        Inode::Placeholder(_) => exists(call, node_id).await,
+pub(crate) async fn access(call: &Call, fuse_ino: u64, wanted: u16) -> Result<()> {
+    match call.fs.inodes.get(fuse_ino)?.as_ref() {
+        Inode::Placeholder(_) => exists(call, fuse_ino).await,
         Inode::File(node) => {
             getattr::await_mode(call, node, wanted).await?;
             call.permit(node.named.last_entry().meta.mode, wanted)
@@ -23,23 +23,23 @@ pub(crate) async fn access(call: &Call, node_id: u64, wanted: u16) -> Result<()>
 }
 
 /// Waits for a name that is yet to come, for a call that needs nothing else of it.
-pub(crate) async fn exists(call: &Call, node_id: u64) -> Result<()> {
-    match &*call.fs.inodes.get(node_id)? {
+pub(crate) async fn exists(call: &Call, fuse_ino: u64) -> Result<()> {
+    match &*call.fs.inodes.get(fuse_ino)? {
         Inode::Placeholder(Placeholder { path, stat: OnStat::Waits | OnStat::Link, .. }) => {
             Box::pin(missing::await_name(call, path)).await?;
             Err(Error::plain(libc::ESTALE))
         }
-        Inode::Placeholder(_) => getattr::getattr(call, node_id, false).await.map(drop),
+        Inode::Placeholder(_) => getattr::getattr(call, fuse_ino, false).await.map(drop),
         _ => Ok(()),
     }
 }
 
 /// weir's own attributes. Asking never waits for a commit.
-pub(crate) async fn getxattr(call: &Call, node_id: u64, name: &[u8]) -> Result<Vec<u8>> {
-    let inode = call.fs.inodes.get(node_id)?;
+pub(crate) async fn getxattr(call: &Call, fuse_ino: u64, name: &[u8]) -> Result<Vec<u8>> {
+    let inode = call.fs.inodes.get(fuse_ino)?;
     let (state, safe_bytes) = match &*inode {
         Inode::Placeholder(_) => {
-            exists(call, node_id).await?;
+            exists(call, fuse_ino).await?;
             return Err(Error::plain(libc::ENODATA));
         }
         Inode::File(node) if name == weir_preload::board::WATCH.to_bytes() => {

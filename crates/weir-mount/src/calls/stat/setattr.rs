@@ -28,12 +28,12 @@ pub(crate) struct Changes {
 
 pub(crate) async fn setattr(
     call: &Call,
-    node_id: u64,
+    fuse_ino: u64,
     handle: Option<u64>,
     changes: Changes,
 ) -> Result<Attributes> {
-    let inode = call.fs.inodes.get(node_id)?;
-    queries::exists(call, node_id).await?;
+    let inode = call.fs.inodes.get(fuse_ino)?;
+    queries::exists(call, fuse_ino).await?;
     guests::refuse(call, &inode.named().map(|named| named.path()).unwrap_or_default()).await?;
     let (uid, gid) = call.fs.owner;
     let is_given_away = changes.uid.unwrap_or(uid) != uid || changes.gid.unwrap_or(gid) != gid;
@@ -50,7 +50,7 @@ pub(crate) async fn setattr(
     let mut meta = changes.meta;
     let mut resized = None;
     if let Some(size) = changes.size {
-        resized = Some(bytes::truncate(call, node_id, handle, size).await?);
+        resized = Some(bytes::truncate(call, fuse_ino, handle, size).await?);
         meta.mtime_ns = None;
     }
     if meta.mode.is_some() || meta.atime_ns.is_some() || meta.mtime_ns.is_some() {
@@ -72,7 +72,7 @@ pub(crate) async fn setattr(
             let attributes = getattr::stat_named(call, &node.named).await?;
             Ok(Attributes { size: node.size_without_waiting(call), ..attributes })
         }
-        _ => getattr::getattr(call, node_id, false).await,
+        _ => getattr::getattr(call, fuse_ino, false).await,
     }
 }
 

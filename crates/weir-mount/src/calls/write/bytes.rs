@@ -106,7 +106,7 @@ impl Handle {
     fn append(&self, tid: u32, writes_before: Option<u64>) -> Append {
         let requests = Arc::downgrade(&self.file.appends);
         Append {
-            node_id: self.file.node_id,
+            fuse_ino: self.file.fuse_ino,
             inode: self.file.named.inode,
             tid,
             writes_before,
@@ -262,20 +262,20 @@ async fn write_back(
 /// Returns the new size.
 pub(crate) async fn truncate(
     call: &Call,
-    node_id: u64,
+    fuse_ino: u64,
     handle: Option<u64>,
     size: u64,
 ) -> Result<u64> {
     if let Some(handle) = handle {
         return resize(call, &*call.fs.handles.get(handle)?, size).await.map(|()| size);
     }
-    let Inode::File(node) = &*call.fs.inodes.get(node_id)? else {
+    let Inode::File(node) = &*call.fs.inodes.get(fuse_ino)? else {
         return Err(Error::plain(libc::ENOENT));
     };
     let path = node.named.path();
     let is_second_walk =
         call.take_second_walk().is_some_and(|second_walk| second_walk.path == path);
-    // The kernel is about to cut this node id's pages and size, which readers may be using.
+    // The kernel is about to cut this FUSE inode's pages and size, which readers may be using.
     let open = node.open_file();
     let is_readers = open.as_ref().is_some_and(|file| match file.content() {
         Content::Reader(_) => true,
@@ -289,7 +289,7 @@ pub(crate) async fn truncate(
     // Whatever is open through the id must go with it to a new generation.
     let file = open.unwrap_or_else(|| {
         let nothing = Content::Unreadable(Why::Gone);
-        OpenFile::new(&call.fs.sharing, node.named.clone(), node_id, nothing)
+        OpenFile::new(&call.fs.sharing, node.named.clone(), fuse_ino, nothing)
     });
     let handle = Handle::new(&call.fs.sharing, file, call.process().clone(), true);
     let resized = resize(call, &handle, size).await;

@@ -187,7 +187,7 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
                 if let (State::Freed(sum), Edit::Write { .. }) = (&of.state, edit) {
                     hold.growing().freed_bytes.store(sum.bytes, Relaxed);
                 }
-                call.fs.inodes.rekey(handle.file.node_id, Key::Writers(hold.growing().id));
+                call.fs.inodes.rekey(handle.file.fuse_ino, Key::Writers(hold.growing().id));
                 return Ok(hold);
             }
         }

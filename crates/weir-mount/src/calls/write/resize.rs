@@ -1,4 +1,4 @@
-//! A change of size, beside its own task's mappings under other node ids.
+//! A change of size, beside its own task's mappings under other FUSE inodes.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ impl Resize {
         Self { passed, cut }
     }
 
-    /// Tells the kernel under the other node ids. It knows under the handle's own.
+    /// Tells the kernel under the other FUSE inodes. It knows under the handle's own.
     pub async fn end(self, fs: &Arc<Fs>, by: &Handle, growing: &Arc<GrowingFile>) {
         let peers = by.file.peers(growing.id);
         if !peers.is_empty() {
@@ -33,7 +33,7 @@ impl Resize {
                 tokio::spawn(
                     async move { pages::tell_peers(&fs, &file, &growing, ALL, None).await },
                 );
-            // The call holds up its own node id's pages, and so cannot wait. But once it has returned,
+            // The call holds up its own FUSE inode's pages, and so cannot wait. But once it has returned,
             // what is written back may be newer than it, and must be refused and not skipped.
             if tokio::time::timeout(MUTUAL_PATIENCE, &mut told).await.is_err()
                 && !self.cut.is_empty()

@@ -42,10 +42,10 @@ const SESSION_BYTES: usize = 1 << 20;
 static HOLDERS: Semaphore = Semaphore::const_new(4);
 
 /// OPENDIR. Files are opened while it waits, and can be taken once it has returned.
-pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
-    begin(call, node_id);
-    let handle = listing::opendir(call, node_id).await?;
-    if let Some(supply) = begin(call, node_id)
+pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
+    begin(call, fuse_ino);
+    let handle = listing::opendir(call, fuse_ino).await?;
+    if let Some(supply) = begin(call, fuse_ino)
         && Box::pin(listed(call, &supply)).await.is_none()
     {
         supply.end();
@@ -54,9 +54,9 @@ pub(crate) async fn opendir(call: &Call, node_id: u64) -> Result<u64> {
 }
 
 /// The session for a listed reader's directory. It takes the place of the task's last one.
-fn begin(call: &Call, node_id: u64) -> Option<Arc<Supply>> {
+fn begin(call: &Call, fuse_ino: u64) -> Option<Arc<Supply>> {
     let (fs, lister) = (&call.fs, call.process().clone());
-    let Inode::Dir(dir) = &*fs.inodes.get(node_id).ok()? else { return None };
+    let Inode::Dir(dir) = &*fs.inodes.get(fuse_ino).ok()? else { return None };
     let (dir, path, pipeline) = (dir.id, dir.path(), fs.node.pipeline());
     pipeline.dir_rule(&path).filter(|rule| call.is_step(|step| rule.is_reader(step)))?;
     // Each `close` of such a task must come here, and the holder's would count as one.

@@ -158,7 +158,7 @@ impl<'a> Stocking<'a> {
         )
     }
 
-    /// Whether the task's handle on `path` would be on the readers' node id, and have no read counted.
+    /// Whether the task's handle on `path` would be on the readers' FUSE inode, and have no read counted.
     fn is_plain_input(&self, path: &Name) -> bool {
         let rule = self.pipeline.file_rule(path).zip(self.task.step.as_deref());
         rule.is_some_and(|(rule, step)| rule.is_reader(step) && rule.keep != Keep::UntilRead)
@@ -187,7 +187,7 @@ impl<'a> Stocking<'a> {
             let entry =
                 view.get(name).filter(|it| plain_version(it, &place.path) == Some(version))?;
             let bytes = Attributes::of(&entry).size;
-            let file = Arc::new(Shelved { place, version, bytes, until, node_id: 0.into() });
+            let file = Arc::new(Shelved { place, version, bytes, until, fuse_ino: 0.into() });
             let tag = supply.shelf().lock().order(supply.session, key, file.clone())?;
             Some((tag, file, entry))
         };
@@ -211,7 +211,7 @@ impl<'a> Stocking<'a> {
         let file = self.supply.state.lock().held.get(&tag)?.1.clone();
         let order = self.supply.state.lock().orders.remove(&file.place.name);
         let fd = fd.filter(|_| order.is_some_and(|it| it.has_handle));
-        let (pid, inode) = (self.holder.pid(), file.node_id.load(SeqCst));
+        let (pid, inode) = (self.holder.pid(), file.fuse_ino.load(SeqCst));
         let opened = fd.map(|fd| Descriptor { pid, fd, inode });
         self.supply.shelf().lock().deliver(digest(&[&file.place.path]), tag, opened);
         self.busy_at = Instant::now();
@@ -244,7 +244,7 @@ pub(super) fn note_taken(fs: &Fs, task: &TaskState, pipeline: &Pipeline) {
         if pipeline.file_rule(&file.place.path).is_some_and(|it| it.keep != Keep::UntilDeleted) {
             *task.last_input.lock() = Some(file.place.clone());
         }
-        if let Ok(Inode::File(node)) = fs.inodes.get(file.node_id.load(SeqCst)).as_deref() {
+        if let Ok(Inode::File(node)) = fs.inodes.get(file.fuse_ino.load(SeqCst)).as_deref() {
             node.opens.fetch_add(1, Relaxed);
         }
     }
@@ -252,6 +252,6 @@ pub(super) fn note_taken(fs: &Fs, task: &TaskState, pipeline: &Pipeline) {
 
 /// The kernel keeps a file's attributes for as long as the holder has it.
 pub(super) fn expire_attributes(fs: &Fs, file: &Shelved) {
-    let id = fuser::INodeNo(file.node_id.load(SeqCst));
+    let id = fuser::INodeNo(file.fuse_ino.load(SeqCst));
     drop(fs.kernel.get().map(|kernel| kernel.inval_inode(id, -1, 0)));
 }

@@ -312,7 +312,7 @@ m[me] = 65 + me; meet("wrote"); m.flush(); m.close()"#;
 #[test]
 fn a_read_only_handle_never_gives_old_bytes_under_a_lock() {
     let cluster = start();
-    // The first is opened before this node has seen a lock on the file, so it has the readers' node id.
+    // The first is opened before this node has seen a lock on the file, so it has the readers' FUSE inode.
     for text in ["second", "third"] {
         cluster.task(1, "make", "test -e a || printf first > a").succeeds();
         let code = r#"fd = os.open("a", os.O_RDONLY); os.pread(fd, 2, 0); print(); input()

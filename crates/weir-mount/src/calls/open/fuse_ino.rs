@@ -1,4 +1,4 @@
-//! Step 3: which node id the handle lives on.
+//! Step 3: which FUSE inode the handle lives on.
 //!
 //! The kernel looks a path up again only once, and the name may change after that too. So the second
 //! OPEN must succeed on whatever id it is given. An id that nobody uses can stand for the file that
@@ -22,7 +22,7 @@ use crate::ids::inode::Role;
 use crate::processes::second_walk::{SecondWalk, Want};
 
 impl Opening<'_> {
-    /// Whether a handle on this plan can live on the node id that the kernel has, or which it needs.
+    /// Whether a handle on this plan can live on the FUSE inode that the kernel has, or which it needs.
     pub fn other_id_for(&self, plan: &Plan, named: &Arc<NamedFile>) -> Option<Want> {
         let only_appends = self.access.appends() && !self.access.reads();
         let writes = if only_appends { Want::Append } else { Want::Write };
@@ -63,9 +63,9 @@ impl Opening<'_> {
             (Role::Growing(_), _) => false,
             _ if want == Want::Append
                 && let Some(id) = sharing::appenders_id(self.call, named)
-                && (id == self.node_id || !self.is_second_walk) =>
+                && (id == self.fuse_ino || !self.is_second_walk) =>
             {
-                id == self.node_id
+                id == self.fuse_ino
             }
             (_, Plan::Join(_)) if want == Want::Follow && !self.is_second_walk => false,
             (Role::Private, _) if node.is_for_readers && !self.is_second_walk => {
@@ -107,12 +107,12 @@ impl Opening<'_> {
         self.call.second_walk(SecondWalk { path: path.clone(), want, fetched: self.fetched.take() })
     }
 
-    /// Whether the node id can be given to another file. A second LOOKUP's placeholder is not shared.
+    /// Whether the FUSE inode can be given to another file. A second LOOKUP's placeholder is not shared.
     pub fn is_unused(&self) -> bool {
         self.node.is_none_or(|node| node.role == Role::Private && node.open_file().is_none())
     }
 
-    /// One more handle on what is open through the node id.
+    /// One more handle on what is open through the FUSE inode.
     pub fn reopen(&self) -> Option<Opened> {
         let node =
             self.node.filter(|node| node.role == Role::Private || !self.access.may_write())?;
