@@ -1,4 +1,4 @@
-//! Circles through room: files that fill a node, and cannot go before a write that they stall.
+//! Deadlocks through room: files that fill a node, and cannot go before a write that they stall.
 //!
 //! A task's files under `"exit"` commit, and those that it has read are freed, only when it ends.
 

@@ -3,12 +3,12 @@
 //! - [`Terms`] is what a path's rule asks of its writer.
 //! - [`Growth`] follows one file from its create until it commits or fails.
 //! - [`Policy`] says which errors fail a task, and which signals may end its waits.
-//! - [`circles`] finds tasks that wait for each other, and [`bound`] the files that such waits keep.
+//! - [`deadlocks`] finds tasks that wait for each other, and [`bound`] the files that such waits keep.
 //! - [`Stuck`] finds the listings that wait for a writer which has no room.
 //! - [`by_folder`] sums up a failed task's files for people.
 
 mod bound;
-mod circles;
+mod deadlocks;
 mod failure_messages;
 mod listers;
 mod policy;
@@ -17,7 +17,7 @@ mod terms;
 mod when_to_commit;
 
 pub use bound::{Binding, Standstill, bound};
-pub use circles::{Blocked, Circle, Lack, Need, Output, circles};
+pub use deadlocks::{Blocked, Deadlock, Lack, Need, Output, deadlocks};
 pub use failure_messages::{Failed, by_folder};
 pub use listers::{StepWait, Stuck, TaskWaits};
 pub use policy::Policy;

@@ -1,4 +1,4 @@
-//! Circles through room and a listing: a reader waits for all that a step will write, and that step
+//! Deadlocks through room and a listing: a reader waits for all that a step will write, and that step
 //! for the room which the reader would free.
 
 use std::collections::HashSet;

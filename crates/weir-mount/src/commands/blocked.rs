@@ -1,4 +1,4 @@
-//! This node's part in finding circles of waits: which of its tasks are blocked, and on what.
+//! This node's part in finding deadlocks of waits: which of its tasks are blocked, and on what.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -100,8 +100,8 @@ impl Mount {
     }
 
     /// Gives a wait `EDEADLK`. False if it has ended meanwhile.
-    pub fn break_circle(&self, request: u64, circle: &str) -> bool {
-        self.fs.waiters.end(request, Why::Deadlock(circle.into()))
+    pub fn break_deadlock(&self, request: u64, deadlock: &str) -> bool {
+        self.fs.waiters.end(request, Why::Deadlock(deadlock.into()))
     }
 
     /// Runs a command's wait for process `pid`, shown and counted among its task's waits. `wait` is told
@@ -118,7 +118,7 @@ impl Mount {
     }
 }
 
-/// Whether `path` is a directory whose deadline is running, or is in one. A wait for it is in no circle.
+/// Whether `path` is a directory whose deadline is running, or is in one. A wait for it is in no deadlock.
 async fn has_deadline(node: &Node, path: &Name) -> bool {
     for dir in [path.clone(), path.split().0.into()] {
         if node.pipeline().dir_rule(&dir).is_some_and(|rule| rule.short.is_some())

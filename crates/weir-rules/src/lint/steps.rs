@@ -22,13 +22,13 @@ struct Graph<'w, 'd>(BTreeMap<&'d str, Vec<&'w Wait<'d>>>);
 pub(super) fn examine(draft: &Draft, findings: &mut Findings) {
     let waits = waits(draft);
     let certain = Graph::new(waits.iter().filter(|wait| wait.for_the_end));
-    for circle in certain.circles() {
-        findings.error(circle[0].span, format!("these steps would wait on each other for ever, each for the next to exit: {}; commit on something other than \"exit\"", describe(&circle)));
+    for cycle in certain.cycles() {
+        findings.error(cycle[0].span, format!("these steps would wait on each other for ever, each for the next to exit: {}; commit on something other than \"exit\"", describe(&cycle)));
     }
     // Tasks of one step often feed each other, so a step's wait for itself is not remarked on.
     let graph = Graph::new(waits.iter().filter(|wait| wait.reader != wait.writer));
-    for circle in graph.circles() {
-        findings.warn(circle[0].span, format!("these steps wait on each other, and will hang unless one commits before it reads: {}", describe(&circle)));
+    for cycle in graph.cycles() {
+        findings.warn(cycle[0].span, format!("these steps wait on each other, and will hang unless one commits before it reads: {}", describe(&cycle)));
     }
     misspelt_names(draft, &graph, findings);
     for (rule, span) in draft.pipeline.directories.iter().zip(&draft.dir_spans) {
@@ -64,8 +64,8 @@ fn waits(draft: &Draft) -> Vec<Wait<'_>> {
     waits
 }
 
-fn describe(circle: &[&Wait]) -> String {
-    let each = circle.iter().map(|Wait { reader, writer, path, .. }| {
+fn describe(cycle: &[&Wait]) -> String {
+    let each = cycle.iter().map(|Wait { reader, writer, path, .. }| {
         format!("{reader:?} waits for \"{path}\" from {writer:?}")
     });
     each.collect::<Vec<_>>().join(", and ")
@@ -98,20 +98,20 @@ impl<'w, 'd> Graph<'w, 'd> {
         Some(chain)
     }
 
-    /// Circles that share no step. One broad pattern can otherwise make dozens.
-    fn circles(&self) -> Vec<Vec<&'w Wait<'d>>> {
+    /// Cycles that share no step. One broad pattern can otherwise make dozens.
+    fn cycles(&self) -> Vec<Vec<&'w Wait<'d>>> {
         let mut named = BTreeSet::new();
-        let mut circles = Vec::new();
+        let mut cycles = Vec::new();
         for &step in self.0.keys() {
             if !named.contains(step)
-                && let Some(circle) = self.chain(step, step)
-                && circle.iter().all(|wait| !named.contains(wait.reader))
+                && let Some(cycle) = self.chain(step, step)
+                && cycle.iter().all(|wait| !named.contains(wait.reader))
             {
-                named.extend(circle.iter().map(|wait| wait.reader));
-                circles.push(circle);
+                named.extend(cycle.iter().map(|wait| wait.reader));
+                cycles.push(cycle);
             }
         }
-        circles
+        cycles
     }
 }
 

@@ -2,7 +2,7 @@
 
 mod accept;
 mod answers;
-mod circles;
+mod deadlocks;
 mod filling;
 mod live_tasks;
 mod logs;
@@ -61,7 +61,7 @@ struct Server {
     mount: Mount,
     device: mountpoint::Device,
     record: Arc<Record>,
-    circles: circles::Circles,
+    deadlocks: deadlocks::Deadlocks,
     running_tasks: AtomicU64,
     /// Set once the mount is going, so that no task starts without one.
     is_leaving: AtomicBool,
@@ -166,7 +166,7 @@ async fn serve(
         mount,
         device,
         record,
-        circles: Default::default(),
+        deadlocks: Default::default(),
         running_tasks: 0.into(),
         is_leaving: false.into(),
         is_stopping: false.into(),
@@ -175,7 +175,7 @@ async fn serve(
     });
     let _ = started.set(server.clone());
     tokio::spawn(tasks::serve(server.clone(), control));
-    tokio::spawn(circles::watch(server.clone()));
+    tokio::spawn(deadlocks::watch(server.clone()));
     tokio::spawn(own_folder::keep_rules(server.node.clone()));
     tokio::spawn(saved::leave_mark(server.node.clone()));
     let sampled = server.clone();

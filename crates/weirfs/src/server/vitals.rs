@@ -75,7 +75,7 @@ impl Server {
                 .into_iter()
                 .chain(self.node.problems())
                 .chain(self.mount.problem())
-                .chain(self.circles.problems())
+                .chain(self.deadlocks.problems())
                 .collect(),
             cannot_save: self.node.cannot_save(),
             is_blank: self.node.is_blank(),

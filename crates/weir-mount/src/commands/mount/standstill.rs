@@ -1,4 +1,4 @@
-//! This node's part in finding circles through room.
+//! This node's part in finding deadlocks through room.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;

@@ -18,7 +18,7 @@ pub struct Blocked {
     pub step: Option<Arc<str>>,
     /// Whether none of its processes can go on until one of `waits` ends.
     pub is_idle: bool,
-    /// Whether it waits against the pipeline's flow. Every circle has such a task.
+    /// Whether it waits against the pipeline's flow. Every deadlock has such a task.
     pub is_suspect: bool,
     pub waits: Vec<Need>,
     /// Its growing files that cannot commit without it.
@@ -58,14 +58,14 @@ pub struct Output {
 }
 
 /// Each task with its wait for the next, from the one that is to get the error.
-pub type Circle<'a> = Vec<(&'a Blocked, &'a Need)>;
+pub type Deadlock<'a> = Vec<(&'a Blocked, &'a Need)>;
 
-/// `blocked` must be in the order of its ids, so that every node finds the same circles.
-pub fn circles<'a>(
+/// `blocked` must be in the order of its ids, so that every node finds the same deadlocks.
+pub fn deadlocks<'a>(
     blocked: &'a [Blocked],
     pipeline: &Pipeline,
     steps: &BTreeMap<Arc<str>, StepReport>,
-) -> Vec<Circle<'a>> {
+) -> Vec<Deadlock<'a>> {
     let graph = Graph::new(blocked, pipeline, steps);
     let mut holds = vec![Hold::Frozen; blocked.len()];
     let edges = loop {
@@ -95,12 +95,12 @@ pub fn circles<'a>(
             trail.push((&blocked[at], need));
             at = next;
         }
-        let mut circle: Circle =
+        let mut deadlock: Deadlock =
             trail.into_iter().skip_while(|(task, _)| task.id != blocked[at].id).collect();
-        let order = |&place: &usize| (circle[place].0.is_suspect, circle[place].0.id);
-        if let Some(victim) = (0..circle.len()).max_by_key(order) {
-            circle.rotate_left(victim);
-            found.push(circle);
+        let order = |&place: &usize| (deadlock[place].0.is_suspect, deadlock[place].0.id);
+        if let Some(victim) = (0..deadlock.len()).max_by_key(order) {
+            deadlock.rotate_left(victim);
+            found.push(deadlock);
         }
     }
     found
@@ -249,8 +249,11 @@ mod tests {
         let rules = "steps.s.tasks = 3\nfiles = [{ path = '*', writer = 's' }]";
         let pipeline = Pipeline::parse("p.toml", rules).unwrap();
         let report = StepReport { state: StepState::Open, running, ..StepReport::default() };
-        let circles = circles(blocked, &pipeline, &BTreeMap::from([("s".into(), report)]));
-        circles.iter().map(|circle| circle.iter().map(|(task, _)| task.id.1).collect()).collect()
+        let deadlocks = deadlocks(blocked, &pipeline, &BTreeMap::from([("s".into(), report)]));
+        deadlocks
+            .iter()
+            .map(|deadlock| deadlock.iter().map(|(task, _)| task.id.1).collect())
+            .collect()
     }
 
     fn lacking(lacks: Lack, mut task: Blocked) -> Blocked {
@@ -259,7 +262,7 @@ mod tests {
     }
 
     #[test]
-    fn a_task_that_only_waits_for_a_circle_is_not_in_it() {
+    fn a_task_that_only_waits_for_a_deadlock_is_not_in_it() {
         assert_eq!(found(&[task(1, &[2]), task(2, &[3]), task(3, &[2])], 3), [[3, 2]]);
         assert!(found(&[task(1, &[2]), task(2, &[3]), task(3, &[4])], 3).is_empty());
     }

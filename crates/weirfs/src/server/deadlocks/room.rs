@@ -1,4 +1,4 @@
-//! Looking for circles through room, and giving a writer in one `ENOSPC`.
+//! Looking for deadlocks through room, and giving a writer in one `ENOSPC`.
 //!
 //! A node that stands still asks all others which files their waiting tasks keep. If those fill it, it
 //! says so. It acts once they do by the word of such nodes alone: any other may yet get room.
@@ -31,7 +31,7 @@ pub(super) async fn watch(server: Arc<Server>) {
     let (mut searched, mut hopeless) = (Instant::now(), HashMap::new());
     loop {
         sleep(LOOK_EVERY).await;
-        let (lasted, is_bound) = (server.mount.stood_still_for(), &server.circles.is_bound);
+        let (lasted, is_bound) = (server.mount.stood_still_for(), &server.deadlocks.is_bound);
         let nodes = server.node.roster(|roster| roster.members.len() as u32);
         let rest = if hopeless.is_empty() { lasted / 16 } else { LOOK_EVERY };
         if lasted < SEARCH_AFTER {
@@ -55,7 +55,7 @@ pub(super) async fn watch(server: Arc<Server>) {
 
 impl Server {
     pub(in crate::server) fn standstill(&self) -> Standstill {
-        let is_bound = self.circles.is_bound.load(Relaxed);
+        let is_bound = self.deadlocks.is_bound.load(Relaxed);
         let (tasks, progress) = (self.mount.bindings(), self.mount.progress());
         Standstill { is_bound, tasks, progress }
     }

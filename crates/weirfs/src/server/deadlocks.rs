@@ -1,7 +1,7 @@
 //! Looking for tasks that wait for each other, and giving one of them `EDEADLK`.
 //!
 //! Only a node with a task that waits against the pipeline's flow looks, so an ordinary night pays
-//! nothing. It asks all the others, and acts only on a circle that it finds twice with the very same
+//! nothing. It asks all the others, and acts only on a deadlock that it finds twice with the very same
 //! waits: the answers are from different moments, and such waits all stood at one.
 
 mod room;
@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 use weir_core::{NodeId, Outcome, Query, Request};
 use weir_net::{Lane, write_frame};
-use weir_tasks::{Blocked, Circle, Need, circles};
+use weir_tasks::{Blocked, Deadlock, Need, deadlocks};
 
 use super::Server;
 use crate::admin::{Ask, next_frame};
@@ -28,13 +28,13 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 /// A search costs a connection to each node, so larger clusters rest longer between two.
 const REST_PER_NODE: Duration = Duration::from_millis(60);
 const LONGEST_REST: Duration = Duration::from_secs(60);
-/// For how long `weir status` names a circle that has been broken.
+/// For how long `weir status` names a deadlock that has been broken.
 const TOLD_FOR: Duration = Duration::from_secs(600);
 const MOST_TOLD: usize = 3;
 
 /// Sentences for `weir status`.
 #[derive(Default)]
-pub(super) struct Circles {
+pub(super) struct Deadlocks {
     broken: Mutex<Vec<(Instant, String)>>,
     /// Those in which some process may yet do something.
     possible: Mutex<Vec<String>>,
@@ -42,14 +42,14 @@ pub(super) struct Circles {
     is_bound: AtomicBool,
 }
 
-/// The waits of each circle.
+/// The waits of each deadlock.
 type Suspects = HashSet<Vec<(NodeId, u64)>>;
 
-impl Circles {
-    fn tell(&self, circle: &str, who: &str) {
+impl Deadlocks {
+    fn tell(&self, deadlock: &str, who: &str) {
         let at = text::moment(text::to_ns(SystemTime::now()));
         let mut broken = self.broken.lock();
-        broken.insert(0, (Instant::now(), format!("{circle}. {who} got EDEADLK at {at}")));
+        broken.insert(0, (Instant::now(), format!("{deadlock}. {who} got EDEADLK at {at}")));
         broken.truncate(MOST_TOLD);
     }
 
@@ -67,7 +67,7 @@ pub(super) async fn watch(server: Arc<Server>) {
     loop {
         sleep(LOOK_EVERY).await;
         let Some(waited) = server.mount.suspect_wait() else {
-            server.circles.possible.lock().clear();
+            server.deadlocks.possible.lock().clear();
             continue;
         };
         let nodes = server.node.roster(|roster| roster.members.len() as u32);
@@ -90,19 +90,19 @@ async fn answer_curiosity(server: Arc<Server>) {
 }
 
 impl Server {
-    /// Breaks the circles that were `seen` the last time too, and returns the new ones.
+    /// Breaks the deadlocks that were `seen` the last time too, and returns the new ones.
     async fn search(&self, seen: &Suspects) -> Option<Suspects> {
         let mut blocked = self.blocked_everywhere().await;
         let steps = timeout(ANSWER_LIMIT, self.node.call(Request::Query(Query::Steps))).await;
         let Outcome::Steps(steps) = steps.ok()?.ok()? else { return None };
         let (pipeline, mut new) = (self.node.pipeline(), Suspects::new());
-        let is_mine = |circle: &&Circle| circle[0].0.id.0 == self.node.spec().id;
-        let sure = circles(&blocked, &pipeline, &steps);
-        for circle in sure.iter().filter(is_mine) {
+        let is_mine = |deadlock: &&Deadlock| deadlock[0].0.id.0 == self.node.spec().id;
+        let sure = deadlocks(&blocked, &pipeline, &steps);
+        for deadlock in sure.iter().filter(is_mine) {
             let signature: Vec<_> =
-                circle.iter().map(|(task, need)| (task.id.0, need.request)).collect();
+                deadlock.iter().map(|(task, need)| (task.id.0, need.request)).collect();
             if seen.contains(&signature) {
-                self.break_up(circle);
+                self.break_up(deadlock);
             } else {
                 new.insert(signature);
             }
@@ -110,20 +110,20 @@ impl Server {
         let mut possible = Vec::new();
         if sure.is_empty() {
             blocked.iter_mut().for_each(|task| task.is_idle = true);
-            let tell = |circle| {
+            let tell = |deadlock| {
                 format!(
                     "{}. Some of their processes are still at work, so none is given EDEADLK",
-                    self.describe(circle)
+                    self.describe(deadlock)
                 )
             };
-            let all = circles(&blocked, &pipeline, &steps);
+            let all = deadlocks(&blocked, &pipeline, &steps);
             possible.extend(all.iter().filter(is_mine).take(MOST_TOLD).map(tell));
         }
-        *self.circles.possible.lock() = possible;
+        *self.deadlocks.possible.lock() = possible;
         Some(new)
     }
 
-    /// Tasks that are left out, because their node does not answer, are in no circle.
+    /// Tasks that are left out, because their node does not answer, are in no deadlock.
     async fn blocked_everywhere(&self) -> Vec<Blocked> {
         self.ask_everyone(Ask::Blocked, self.mount.blocked().await).await.concat()
     }
@@ -155,25 +155,28 @@ impl Server {
 
     pub(super) fn end_listings(&self, listings: &[(NodeId, u64)], cause: &str) {
         let own = listings.iter().filter(|(node, _)| *node == self.node.spec().id);
-        if own.filter(|(_, request)| self.mount.break_circle(*request, cause)).count() > 0 {
-            self.circles.tell(cause, "The listing");
+        if own.filter(|(_, request)| self.mount.break_deadlock(*request, cause)).count() > 0 {
+            self.deadlocks.tell(cause, "The listing");
         }
     }
 
-    fn break_up(&self, circle: &Circle) {
-        let told = self.describe(circle);
-        if self.mount.break_circle(circle[0].1.request, &told) {
-            self.circles.tell(&told, "The first");
+    fn break_up(&self, deadlock: &Deadlock) {
+        let told = self.describe(deadlock);
+        if self.mount.break_deadlock(deadlock[0].1.request, &told) {
+            self.deadlocks.tell(&told, "The first");
         }
     }
 
-    fn describe(&self, circle: &Circle) -> String {
+    fn describe(&self, deadlock: &Deadlock) -> String {
         let link = |(task, need): &(&Blocked, &Need)| {
             let who = task.step.as_deref().map_or("a program".into(), text::safe);
             let node = self.node.roster(|all| Some(all.members.get(&task.id.0)?.host.name.clone()));
             let (node, path) = (node.unwrap_or_default(), paths::show(&need.path));
             format!("{who} (pid {} on {node}) waits for {path}", need.pid)
         };
-        format!("a circle of tasks wait for each other: {}", text::some_of(circle.iter().map(link)))
+        format!(
+            "a circle of tasks wait for each other: {}",
+            text::some_of(deadlock.iter().map(link))
+        )
     }
 }
