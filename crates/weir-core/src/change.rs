@@ -16,7 +16,8 @@ pub(crate) enum Change {
     Info(DirInfo),
     Progress(GenId, Progress),
     Member(Member),
-    Seats(GroupId, Vec<NodeId>),
+    #[serde(rename = "Seats")]
+    Replicas(GroupId, Vec<NodeId>),
     Founders(Arc<Vec<Vec<Incarnation>>>),
     Rules(Rules),
     Step(Arc<str>, StepState),

@@ -15,7 +15,7 @@
 //! | `standby` | Heartbeats and leases while the rest is held up, and noticing a limp |
 //! | `lost_majority` | The proof that a group has lost its majority for good |
 //! | `bookmark` | How far each group had come, kept apart from the disk that may be old |
-//! | `consensus` | The Raft library, around one `seat` |
+//! | `consensus` | The Raft library, around one `replica_id` |
 //! | `message` | What cores say to each other |
 
 mod bookmark;
@@ -40,10 +40,10 @@ mod output;
 mod packed;
 mod queue;
 mod racks;
+mod replica_id;
 mod request;
 mod root;
 mod roster;
-mod seat;
 mod shard;
 mod short;
 mod standby;

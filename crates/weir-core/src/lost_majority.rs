@@ -1,12 +1,12 @@
-//! Re-forms a group that can never elect a leader again, because most of its seats are gone.
+//! Re-forms a group that can never elect a leader again, because most of its replicas are gone.
 //!
-//! Raft cannot tell a wiped seat from a slow one, or a stale list of voters from the latest. So the
+//! Raft cannot tell a wiped replica from a slow one, or a stale list of voters from the latest. So the
 //! proof is a roll call of every node that has not been removed. A node reports only if nothing has
 //! happened to its part in the group for [`QUIET_FOR`], and a call is given up in less than that,
-//! so all the reports were true at one moment. If by them no seat can win an election, the seat
+//! so all the reports were true at one moment. If by them no replica can win an election, the replica
 //! with the most recent log starts the group afresh, alone, and recruits the others as usual.
 //!
-//! It does so by itself only if that log shows no sign of lacking a commit, and the lost seats were
+//! It does so by itself only if that log shows no sign of lacking a commit, and the lost replicas were
 //! never a majority or their bookmarks vouch for it. Otherwise it waits for the operator.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use crate::message::{Body, Report, Roll, Survivor};
 use crate::outbox::Outbox;
-use crate::seat::Seat;
+use crate::replica_id::ReplicaId;
 use crate::{GroupId, NodeId, Roster, Rules};
 use itertools::Itertools;
 
@@ -25,7 +25,7 @@ const CALL_LIMIT: Duration = Duration::from_secs(2);
 const REPEAT_EVERY: Duration = Duration::from_millis(500);
 
 /// A re-formed group's counters start at least this far above any that were reported, to clear
-/// those that only the lost seats knew.
+/// those that only the lost replicas knew.
 const LEAP: u64 = 1 << 30;
 
 /// Where a re-formed group starts.
@@ -36,7 +36,7 @@ pub(crate) struct Remains {
     /// The highest that any node reported.
     pub highest_version: u64,
     pub rules: Option<Rules>,
-    pub survivors: Vec<Seat>,
+    pub survivors: Vec<ReplicaId>,
     /// The nodes that answered.
     pub nodes: Vec<NodeId>,
     pub lineage: u64,
@@ -74,7 +74,7 @@ struct Call {
     last_node: NodeId,
     started_at: Duration,
     asked_at: Duration,
-    /// A narrow call asks only where seats should be, to spare a large cluster most wide ones.
+    /// A narrow call asks only where replicas should be, to spare a large cluster most wide ones.
     is_wide: bool,
     silent: BTreeSet<NodeId>,
     reports: BTreeMap<NodeId, Report>,
@@ -172,7 +172,7 @@ impl Rolls {
  let silent = Obstacle::Silent(call.silent.iter().copied().collect());
  self.obstacles.insert(group, (silent, out.now));
  tracing::error!(
-                    "this node cannot reach a leader of {group:?}, or enough of its seats to elect \
+                    "this node cannot reach a leader of {group:?}, or enough of its replicas to elect \
                      one. These nodes do not answer: {}. If they are cut off, mend the link. If \
                      they are down, start them, with any disk, or `weir drain --force` them",
                     call.silent.iter().take(20).map(|&node| name(node)).join(", ")
@@ -199,11 +199,11 @@ impl Call {
         self.reports.values().filter_map(|report| report.survivor.as_ref())
     }
 
-    /// The node to re-form the group round. `None` if some seat can still be elected.
+    /// The node to re-form the group round. `None` if some replica can still be elected.
     fn heir(&self) -> Option<NodeId> {
         let can_win = |candidate: &Survivor| {
             let would_vote = |voter: &&Survivor| {
-                candidate.voters.contains(&voter.seat)
+                candidate.voters.contains(&voter.replica_id)
                     && voter.is_kin_of(candidate)
                     && voter.last.max(voter.floor) <= candidate.last
             };
@@ -213,7 +213,7 @@ impl Call {
         if self.survivors().any(can_win) {
             return None;
         }
-        self.best().map(|best| best.seat.node()).or(self.reports.keys().next().copied())
+        self.best().map(|best| best.replica_id.node()).or(self.reports.keys().next().copied())
     }
 
     /// The most recent log, of the founding that has the most.
@@ -223,7 +223,7 @@ impl Call {
         };
         let most = self.survivors().max_by_key(|it| (!it.is_foreign, kin(it), it.last))?;
         let kin = self.survivors().filter(|it| most.is_foreign || it.is_kin_of(most));
-        kin.max_by_key(|it| (it.last, it.seat))
+        kin.max_by_key(|it| (it.last, it.replica_id))
     }
 
     fn remains(&self, given_up: &BTreeSet<NodeId>, out: &mut Outbox) -> Remains {
@@ -238,14 +238,15 @@ impl Call {
         let last = best.map_or((0, 0), |best| best.last);
         let kin = || self.survivors().filter(|it| best.is_some_and(|best| it.is_kin_of(best)));
         let voters = || best.into_iter().flat_map(|best| &best.voters);
-        let bookmark_of = |seat: &Seat| self.reports.get(&seat.node())?.bookmark;
+        let bookmark_of = |replica_id: &ReplicaId| self.reports.get(&replica_id.node())?.bookmark;
         let is_behind = best.is_some_and(|best| best.is_foreign)
             || self.survivors().filter(|it| !it.is_foreign).count() > kin().count()
             || bookmarks().any(|it| it.lineage == lineage && it.changed > last)
             || voters().filter_map(bookmark_of).any(|it| it.lineage != lineage);
-        let is_lost =
-            |seat: &&Seat| kin().all(|it| it.seat != **seat) && !given_up.contains(&seat.node());
-        let witness = |seat| bookmark_of(seat).filter(|bookmark| !bookmark.is_restored);
+        let is_lost = |replica_id: &&ReplicaId| {
+            kin().all(|it| it.replica_id != **replica_id) && !given_up.contains(&replica_id.node())
+        };
+        let witness = |replica_id| bookmark_of(replica_id).filter(|bookmark| !bookmark.is_restored);
         let lost = || voters().filter(is_lost).map(witness);
         // A commit is on most voters, so a survivor or a bookmark knows of it unless most have neither.
         let unknown = given_up.len() + lost().filter(Option::is_none).count();
@@ -260,7 +261,7 @@ impl Call {
             version: above(highest_version),
             highest_version: highest_version.unwrap_or(0),
             rules: rules.max_by_key(|rules| rules.version).cloned(),
-            survivors: kin().map(|survivor| survivor.seat).collect(),
+            survivors: kin().map(|survivor| survivor.replica_id).collect(),
             nodes: self.reports.keys().copied().collect(),
             lineage,
             is_behind,

@@ -436,7 +436,7 @@ pub enum RootOp {
         step: Arc<str>,
         succeeded: bool,
     },
-    /// Moves this node's copies and seats to other nodes.
+    /// Moves this node's copies and replicas to other nodes.
     Drain {
         node: NodeId,
     },
@@ -509,8 +509,9 @@ pub enum Membership {
         shards: Vec<Vec<Incarnation>>,
         rules: Arc<str>,
     },
-    /// Tells clients which nodes now hold a group's seats.
-    Seats {
+    /// Tells clients which nodes now hold a group's replicas.
+    #[serde(rename = "Seats")]
+    Replicas {
         group: GroupId,
         nodes: Vec<NodeId>,
     },
@@ -681,7 +682,7 @@ pub struct ShardStats {
     pub rules_version: u64,
     /// Whether it has retired all that its leader's roster has, and has all its live voters.
     pub settled: bool,
-    /// When it last lost most of its seats for good, and with them perhaps its latest changes.
+    /// When it last lost most of its replicas for good, and with them perhaps its latest changes.
     pub reformed_ns: Option<i64>,
     /// Tells which incarnations it knows to be retired: see [`Roster::floors`](crate::Roster::floors).
     #[serde(default)]

@@ -17,8 +17,8 @@ pub(crate) const SMALL_CLUSTER: usize = 32;
 pub struct Roster {
     /// The latest incarnation of every node that has joined.
     pub members: BTreeMap<NodeId, Member>,
-    /// The nodes that hold each group's seats.
-    pub seats: BTreeMap<GroupId, Vec<NodeId>>,
+    /// The nodes that hold each group's replicas.
+    pub replicas: BTreeMap<GroupId, Vec<NodeId>>,
     /// Each shard's first voters. Empty until the cluster is founded.
     pub founders: Arc<Vec<Vec<Incarnation>>>,
     pub rules: Rules,
@@ -73,7 +73,7 @@ pub struct Host {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     Up,
-    /// Up, while its copies and seats move elsewhere.
+    /// Up, while its copies and replicas move elsewhere.
     Draining,
     /// It crashed or fell silent, and may come back as a new incarnation.
     Retired,
@@ -107,7 +107,7 @@ impl TryFrom<(u64, Arc<str>)> for Rules {
     type Error = String;
 
     fn try_from((version, text): (u64, Arc<str>)) -> Result<Self, String> {
-        // A node's seats and its roster all get the same text, and a rule compiles to kilobytes.
+        // A node's replicas and its roster all get the same text, and a rule compiles to kilobytes.
         static IN_USE: Mutex<Vec<(Arc<str>, Weak<Pipeline>)>> = Mutex::new(Vec::new());
         let in_use = || IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
         in_use().retain(|(_, pipeline)| pipeline.strong_count() > 0);
@@ -167,7 +167,7 @@ impl Roster {
         self.members.values().fold(0, |sum, member| sum.wrapping_add(member.floor().0))
     }
 
-    /// The members that may be given new copies and seats.
+    /// The members that may be given new copies and replicas.
     pub fn staying(&self) -> impl Iterator<Item = Incarnation> + '_ {
         self.members
             .values()
@@ -197,7 +197,7 @@ impl Roster {
             Change::Member(member) => {
                 drop(self.members.insert(member.incarnation.node(), member.clone()))
             }
-            Change::Seats(group, nodes) => drop(self.seats.insert(*group, nodes.clone())),
+            Change::Replicas(group, nodes) => drop(self.replicas.insert(*group, nodes.clone())),
             Change::Founders(founders) => self.founders = founders.clone(),
             Change::Rules(rules) => self.rules = rules.clone(),
             Change::Step(name, StepState::Open) => drop(self.steps.remove(name)),
@@ -222,8 +222,9 @@ impl Roster {
             vec![Change::Founders(self.founders.clone()), Change::Rules(self.rules.clone())];
         changes.push(Change::Level(self.level));
         changes.extend(self.members.values().cloned().map(Change::Member));
-        changes
-            .extend(self.seats.iter().map(|(group, nodes)| Change::Seats(*group, nodes.clone())));
+        changes.extend(
+            self.replicas.iter().map(|(group, nodes)| Change::Replicas(*group, nodes.clone())),
+        );
         changes.extend(self.steps.iter().map(|(name, state)| Change::Step(name.clone(), *state)));
         changes
             .extend(self.nights.iter().map(|(name, it)| Change::Nights(name.clone(), it.clone())));

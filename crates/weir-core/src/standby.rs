@@ -5,7 +5,7 @@
 //!
 //! | When | The standby |
 //! |---|---|
-//! | The core's tick is late | repeats each seat's heartbeat, or its answer. Raft takes those for copies that the network has made |
+//! | The core's tick is late | repeats each replica's heartbeat, or its answer. Raft takes those for copies that the network has made |
 //! | Half of the lease is gone | asks the standby of the root's leader to renew it |
 //! | It is asked that | has a majority of the voters' standbys confirm the term, and then answers as the core would |
 //! | A voter asks for an echo | sends it, which shows how quick this process and its link are |
@@ -21,8 +21,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::message::{Body, Heartbeat, LeaseVerdict, ToStandby, ToVoter};
+use crate::replica_id::ReplicaId;
 use crate::root::Leases;
-use crate::seat::Seat;
 use crate::{Config, Incarnation, Input, LEASE_SHARE, Message, NodeId, TICK};
 
 /// Its sleeps, in milliseconds. They vary, so that they cannot fall into step with a limp.
@@ -66,10 +66,10 @@ pub(crate) struct Handover {
     /// While the node may serve.
     pub lease: Option<Lease>,
     pub root_leader: Option<NodeId>,
-    /// Its seat in the root group, and that seat's term. No vote for a later one has been sent.
-    pub root_seat: Option<(Seat, u64)>,
-    /// While that seat leads: its record of the leases, and the voters.
-    pub granting: Option<(Arc<Mutex<Leases>>, Vec<Seat>)>,
+    /// Its replica in the root group, and that replica's term. No vote for a later one has been sent.
+    pub root_replica: Option<(ReplicaId, u64)>,
+    /// While that replica leads: its record of the leases, and the voters.
+    pub granting: Option<(Arc<Mutex<Leases>>, Vec<ReplicaId>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -84,7 +84,7 @@ struct State {
     timeout: Duration,
     rng: fastrand::Rng,
     core: Handover,
-    /// What the core's seats would say to show that they are there, and when that is next due.
+    /// What the core's replicas would say to show that they are there, and when that is next due.
     heartbeats: Vec<(NodeId, Body)>,
     beat_at: Duration,
     longest_wait: Duration,
@@ -103,7 +103,7 @@ struct Confirmation {
     term: u64,
     began_at: Duration,
     heartbeats: Vec<Heartbeat>,
-    confirmed: BTreeSet<Seat>,
+    confirmed: BTreeSet<ReplicaId>,
 }
 
 impl Message {
@@ -272,16 +272,16 @@ impl State {
                     self.confirm(now);
                 }
             }
-            ToStandby::Confirm { seat, term, nonce } => {
-                if self.core.root_seat == Some((seat, term)) {
-                    self.send(from, ToStandby::Confirmed { seat, nonce }, now);
+            ToStandby::Confirm { replica_id, term, nonce } => {
+                if self.core.root_replica == Some((replica_id, term)) {
+                    self.send(from, ToStandby::Confirmed { replica_id, nonce }, now);
                 }
             }
-            ToStandby::Confirmed { seat, nonce } => {
+            ToStandby::Confirmed { replica_id, nonce } => {
                 if let Some(confirmation) =
                     self.confirmation.as_mut().filter(|it| it.nonce == nonce)
                 {
-                    confirmation.confirmed.insert(seat);
+                    confirmation.confirmed.insert(replica_id);
                     self.grant_if_confirmed(now);
                 }
             }
@@ -309,26 +309,27 @@ impl State {
         }
         let heartbeats = std::mem::take(&mut self.asked);
         let (Some((_, term)), Some((_, voters))) =
-            (self.core.root_seat, self.core.granting.clone())
+            (self.core.root_replica, self.core.granting.clone())
         else {
             return;
         };
         let (nonce, confirmed) = (self.rng.u64(..), BTreeSet::new());
         self.confirmation =
             Some(Confirmation { nonce, term, began_at: now, heartbeats, confirmed });
-        for seat in voters {
-            self.send(seat.node(), ToStandby::Confirm { seat, term, nonce }, now);
+        for replica_id in voters {
+            self.send(replica_id.node(), ToStandby::Confirm { replica_id, term, nonce }, now);
         }
     }
 
     fn grant_if_confirmed(&mut self, now: Duration) {
         let (Some((_, term)), Some((leases, voters))) =
-            (self.core.root_seat, self.core.granting.clone())
+            (self.core.root_replica, self.core.granting.clone())
         else {
             return;
         };
         let has_majority = |it: &mut Confirmation| {
-            let confirmed = voters.iter().filter(|seat| it.confirmed.contains(seat)).count();
+            let confirmed =
+                voters.iter().filter(|replica_id| it.confirmed.contains(replica_id)).count();
             it.term == term && confirmed > voters.len() / 2
         };
         let Some(confirmation) = self.confirmation.take_if(has_majority) else { return };

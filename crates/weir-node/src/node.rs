@@ -197,7 +197,7 @@ impl Node {
             )
         }));
         problems.extend(self.0.links.rejection());
-        problems.extend(self.0.shell.state.lock().core.stopped_seats().map(|(group, cause)| {
+        problems.extend(self.0.shell.state.lock().core.stopped_replicas().map(|(group, cause)| {
             format!("its part of the catalog ({group:?}) has stopped, because {cause}; restart it")
         }));
         problems.extend(self.0.saves.problems());

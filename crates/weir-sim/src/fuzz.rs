@@ -53,7 +53,7 @@ impl Garbler {
     }
 }
 
-/// Runs a short night, with a restart and a new seat, in which `script` garbles messages.
+/// Runs a short night, with a restart and a new replica, in which `script` garbles messages.
 pub fn messages(script: &[u8]) {
     run(script, async |night, garbler| {
         night.sim.world().network.garbler = garbler;

@@ -54,8 +54,8 @@ fn from_the_start(
     });
 }
 
-fn seats(night: &Night, group: GroupId) -> Vec<NodeId> {
-    night.operator().core(|core, _| core.roster().seats[&group].clone())
+fn replicas(night: &Night, group: GroupId) -> Vec<NodeId> {
+    night.operator().core(|core, _| core.roster().replicas[&group].clone())
 }
 
 fn stop(night: &Night, nodes: &[NodeId], how: Stop) {
@@ -86,17 +86,17 @@ fn two_wiped_nodes_of_three_recover_what_the_third_has() {
 }
 
 #[test]
-fn a_root_group_with_no_seat_left_is_formed_again_and_repeats_no_id() {
+fn a_root_group_with_no_replica_left_is_formed_again_and_repeats_no_id() {
     scenario(8, 1, async |night| {
         night.sim.world().ledger.may_forget = true;
-        wipe(night, &seats(night, GroupId::Root));
+        wipe(night, &replicas(night, GroupId::Root));
         night.start_all().await;
     });
 }
 
-/// A first seat that was never taken cannot be told from a wiped one.
+/// A first replica that was never taken cannot be told from a wiped one.
 #[test]
-fn a_founder_that_dies_before_it_is_seated_does_not_make_one_wipe_a_majority() {
+fn a_founder_that_dies_before_it_has_its_replica_does_not_make_one_wipe_a_majority() {
     from_the_start(3, 4, async |night| {
         (0..3).for_each(|node| night.start(NodeId(node)));
         while night.operator().core(|core, _| core.roster().members.len()) < 3 {
@@ -110,12 +110,12 @@ fn a_founder_that_dies_before_it_is_seated_does_not_make_one_wipe_a_majority() {
     });
 }
 
-/// The one log that is left holds the removal of a seat, but may not say that it was committed.
+/// The one log that is left holds the removal of a replica, but may not say that it was committed.
 #[test]
-fn a_removed_seat_outlasts_the_doubt_about_its_removal() {
+fn a_removed_replica_outlasts_the_doubt_about_its_removal() {
     scenario(3, 0, async |night| {
-        let seats = seats(night, GroupId::Shard(ShardId(0)));
-        let [leader, follower, restarted] = seats[..] else { panic!("{seats:?}") };
+        let replicas = replicas(night, GroupId::Shard(ShardId(0)));
+        let [leader, follower, restarted] = replicas[..] else { panic!("{replicas:?}") };
         stop(night, &[restarted], Stop::Crash);
         night.start(restarted);
         let removal_is_due = night.sim.now() + ms(400);
@@ -158,13 +158,13 @@ fn a_cluster_of_mostly_empty_nodes_is_not_founded_twice() {
         }
         night.start_all().await;
         night.recover().await;
-        let seated =
-            [seats(night, GroupId::Root), seats(night, GroupId::Shard(ShardId(0)))].concat();
+        let hosting =
+            [replicas(night, GroupId::Root), replicas(night, GroupId::Shard(ShardId(0)))].concat();
         stop(night, &night.members(), Stop::Clean);
         night
             .members()
             .into_iter()
-            .filter(|it| !seated.contains(it))
+            .filter(|it| !hosting.contains(it))
             .for_each(|it| night.start(it));
         night.sim.sleep(ms(12_000)).await;
         night.start_all().await;
@@ -206,7 +206,7 @@ fn a_spare_copy_outlasts_an_outage_that_takes_both_holders() {
 #[test]
 fn a_leader_with_an_old_disk_does_not_elect_a_voter_that_lags() {
     scenario(3, 4, async |night| {
-        let [leader, lagging, current] = seats(night, GroupId::Shard(ShardId(0)))[..] else {
+        let [leader, lagging, current] = replicas(night, GroupId::Shard(ShardId(0)))[..] else {
             panic!()
         };
         let mut image = night.sim.world().machine(leader).disk.clone();
@@ -231,7 +231,7 @@ fn a_leader_with_an_old_disk_does_not_elect_a_voter_that_lags() {
 fn slow_disks_keep_what_they_acknowledged_through_a_power_cut() {
     scenario(3, 6, async |night| {
         night.sim.world().ledger.may_lose = true;
-        let voters = seats(night, GroupId::Shard(ShardId(0)));
+        let voters = replicas(night, GroupId::Shard(ShardId(0)));
         voters[1..]
             .iter()
             .for_each(|&node| night.sim.world().machine_mut(node).sync_limit = ms(400));
@@ -363,7 +363,7 @@ fn whoever_syncs_after_a_files_new_name_was_seen_does_not_see_its_old_one() {
                 drop(it.alter(from_dir.shard(), ShardOp::Rename(rename)).await)
             });
             // The renamer is never told that the file has arrived.
-            let target = seats(&night, GroupId::Shard(to_dir.shard()))[0];
+            let target = replicas(&night, GroupId::Shard(to_dir.shard()))[0];
             sim.world().network.cut(target, renamer.node);
             watcher.wait_for(to_dir, |view| view.get(b"b")).await;
             watcher.call(Request::Query(Query::Sync(Topic::Dir(from_dir)))).await.unwrap();
@@ -387,15 +387,17 @@ fn voters_move_to_racks_of_their_own_whatever_befalls_a_leader_meanwhile() {
     use Fault::*;
     for fault in [Crash, PowerCut, Wipe, Pause, Isolate, Deafen, Mute, ResetLinks, SlowDisk] {
         scenario(6, 1, async move |night| {
-            let leader = seats(night, GroupId::Shard(ShardId(0)))[0];
+            let leader = replicas(night, GroupId::Shard(ShardId(0)))[0];
             name_racks(night, "aaaabc").await;
             night.sim.sleep_up_to(ms(2500)).await;
             night.inflict(fault, leader).await;
             night.recover().await;
             night.sim.sleep(ms(2000)).await;
             for group in [GroupId::Root, GroupId::Shard(ShardId(0))] {
-                let seats = seats(night, group);
-                assert!(seats.len() == 3 && [4, 5].iter().all(|&it| seats.contains(&NodeId(it))));
+                let replicas = replicas(night, group);
+                assert!(
+                    replicas.len() == 3 && [4, 5].iter().all(|&it| replicas.contains(&NodeId(it)))
+                );
             }
         });
     }
@@ -404,7 +406,7 @@ fn voters_move_to_racks_of_their_own_whatever_befalls_a_leader_meanwhile() {
 #[test]
 fn a_node_that_is_cut_from_the_leaders_goes_round_and_says_so() {
     scenario(7, 0, async |night| {
-        let leaders = [GroupId::Root, GroupId::Shard(ShardId(0))].map(|it| seats(night, it)[0]);
+        let leaders = [GroupId::Root, GroupId::Shard(ShardId(0))].map(|it| replicas(night, it)[0]);
         let node = night.members().into_iter().rfind(|it| !leaders.contains(it)).unwrap();
         let server = night.sim.server(night.sim.with(|world| world.pid(node)).unwrap());
         let done = night.sim.with(|world| {
@@ -446,7 +448,7 @@ fn a_cluster_that_has_just_moved_its_voters_apart_can_lose_a_rack() {
 fn cores_that_are_held_up_keep_their_leases_and_their_leaders() {
     let groups = [GroupId::Root, GroupId::Shard(ShardId(0))];
     scenario(7, 0, async move |night| {
-        let leaders = groups.map(|it| seats(night, it)[0]);
+        let leaders = groups.map(|it| replicas(night, it)[0]);
         let (members, timeout) = (night.members(), night.sim.world().setup.timeout);
         let others = members.iter().copied().filter(|it| !leaders.contains(it));
         for held in [leaders.to_vec(), others.collect(), members.clone()] {
@@ -458,7 +460,7 @@ fn cores_that_are_held_up_keep_their_leases_and_their_leaders() {
             }
             held.iter().for_each(|&node| night.sim.world().resume(node));
             night.sim.sleep(ms(3000)).await;
-            assert_eq!(groups.map(|it| seats(night, it)[0]), leaders);
+            assert_eq!(groups.map(|it| replicas(night, it)[0]), leaders);
         }
         let world = night.sim.world();
         assert!(world.ledger.retired.is_empty());
@@ -471,7 +473,8 @@ fn cores_that_are_held_up_keep_their_leases_and_their_leaders() {
 #[test]
 fn a_core_that_is_stuck_for_good_is_retired() {
     scenario(5, 1, async |night| {
-        let (leader, timeout) = (seats(night, GroupId::Root)[0], night.sim.world().setup.timeout);
+        let (leader, timeout) =
+            (replicas(night, GroupId::Root)[0], night.sim.world().setup.timeout);
         night.sim.world().hold_up(leader);
         night.sim.sleep(timeout * 4 + ms(4000)).await;
         assert_eq!(night.sim.world().serving_as(leader), None);
@@ -492,7 +495,7 @@ fn a_leader_that_limps_hands_over_and_one_that_pauses_once_does_not() {
 fn pause_once_then_limp(workers: usize, once_ms: u64, works_from_then: bool) {
     scenario(5, workers, async move |night| {
         let group = GroupId::Shard(ShardId(0));
-        let leader = seats(night, group)[0];
+        let leader = replicas(night, group)[0];
         let limp = async |period_ms: u64, periods: u64| {
             for _ in 0..periods {
                 night.sim.world().pause(leader);
@@ -503,7 +506,7 @@ fn pause_once_then_limp(workers: usize, once_ms: u64, works_from_then: bool) {
             night.sim.sleep(ms(2000)).await;
         };
         limp(once_ms, 1).await;
-        assert_eq!(seats(night, group)[0], leader);
+        assert_eq!(replicas(night, group)[0], leader);
         for node in night.members().into_iter().filter(|_| works_from_then) {
             let pid = night.sim.with(|world| world.pid(node)).unwrap();
             night.sim.world().spawn(pid, async |server| server.work().await);
@@ -512,7 +515,7 @@ fn pause_once_then_limp(workers: usize, once_ms: u64, works_from_then: bool) {
         // The first pause counts towards the limp, so the two last as long together in each case.
         limp(period_ms, (4600 - once_ms) / period_ms).await;
         let seed = night.sim.world().setup.seed;
-        assert_ne!(seats(night, group)[0], leader, "seed {seed}, {workers} workers");
+        assert_ne!(replicas(night, group)[0], leader, "seed {seed}, {workers} workers");
     });
 }
 
@@ -520,7 +523,7 @@ fn pause_once_then_limp(workers: usize, once_ms: u64, works_from_then: bool) {
 fn a_leader_that_limps_and_is_too_busy_to_hand_over_is_replaced() {
     scenario(5, 1, async |night| {
         let group = GroupId::Shard(ShardId(0));
-        let leader = seats(night, group)[0];
+        let leader = replicas(night, group)[0];
         for _ in 0..35 {
             night.sim.world().pause(leader);
             night.sim.sleep(ms(180)).await;
@@ -530,7 +533,7 @@ fn a_leader_that_limps_and_is_too_busy_to_hand_over_is_replaced() {
         }
         let other = night.members().into_iter().find(|&node| node != leader).unwrap();
         let other = night.sim.server(night.sim.with(|it| it.pid(other)).unwrap());
-        assert_ne!(other.core(|core, _| core.roster().seats[&group][0]), leader);
+        assert_ne!(other.core(|core, _| core.roster().replicas[&group][0]), leader);
         night.sim.world().resume(leader);
     });
 }
@@ -546,9 +549,9 @@ fn a_gateway_that_fails_delays_its_neighbours_once_and_briefly() {
             let night = Night::new(sim.clone(), 0);
             night.start_all().await;
             night.recover().await;
-            let voters = [GroupId::Root, GroupId::Shard(ShardId(0))].map(|it| seats(&night, it));
-            let mut unseated = (16..32).map(NodeId).filter(|it| !voters.concat().contains(it));
-            let (gateway, neighbour) = (unseated.next().unwrap(), unseated.next().unwrap());
+            let voters = [GroupId::Root, GroupId::Shard(ShardId(0))].map(|it| replicas(&night, it));
+            let mut outsiders = (16..32).map(NodeId).filter(|it| !voters.concat().contains(it));
+            let (gateway, neighbour) = (outsiders.next().unwrap(), outsiders.next().unwrap());
             let neighbour = sim.server(sim.with(|it| it.pid(neighbour)).unwrap());
             let slow = Rc::new(RefCell::new(Vec::new()));
             let noted = slow.clone();
@@ -594,9 +597,9 @@ fn a_cluster_with_gateways_keeps_every_promise_through_faults() {
             night.start_all().await;
             night.recover().await;
             for (fault, first) in [(Fault::Pause, 16), (Fault::Crash, 32), (Fault::Isolate, 0)] {
-                let voters = night.operator().core(|core, _| core.roster().seats.clone());
-                let is_unseated = |node: &NodeId| voters.values().all(|it| !it.contains(node));
-                night.inflict(fault, (first..).map(NodeId).find(is_unseated).unwrap()).await;
+                let voters = night.operator().core(|core, _| core.roster().replicas.clone());
+                let has_no_replica = |node: &NodeId| voters.values().all(|it| !it.contains(node));
+                night.inflict(fault, (first..).map(NodeId).find(has_no_replica).unwrap()).await;
                 night.recover().await;
             }
             night.finish().await

@@ -29,7 +29,9 @@ impl Complaints {
         roster: &Roster,
         out: &mut Outbox,
     ) {
-        let (GroupId::Shard(_), Some(voters)) = (group, roster.seats.get(&group)) else { return };
+        let (GroupId::Shard(_), Some(voters)) = (group, roster.replicas.get(&group)) else {
+            return;
+        };
         let made_at = self.made_at.entry(group).or_default();
         if !out.is_due(since.max(*made_at) + PATIENCE.max(made_at.saturating_sub(since))) {
             return;

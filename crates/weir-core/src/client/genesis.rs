@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use crate::message::{Body, Genesis};
 use crate::outbox::Outbox;
-use crate::seat::Seat;
+use crate::replica_id::ReplicaId;
 use crate::{Config, Incarnation, MAX_VOTERS, NodeId, TICK, digest};
 
-/// How long the founders are reminded of their seats.
+/// How long the founders are reminded of their replicas.
 const REMIND_FOR: Duration = Duration::from_secs(3);
 
 pub(crate) struct Founding {
@@ -25,7 +25,7 @@ pub(crate) struct Founding {
     /// This node has bookmarks, so a silent one may hold what is left of the cluster.
     has_past: bool,
     nonce: u64,
-    has_seat: bool,
+    has_replica: bool,
     /// On the first node: the nonces of those that have said that they are blank.
     blank: BTreeMap<NodeId, u64>,
     /// The newest of their rules, with the date, and whether any has other rules than this node.
@@ -41,7 +41,7 @@ impl Founding {
             is_founded,
             has_past,
             nonce: out.rng.u64(..),
-            has_seat: false,
+            has_replica: false,
             blank: BTreeMap::new(),
             newest: None,
             rules_differ: false,
@@ -50,14 +50,14 @@ impl Founding {
         }
     }
 
-    /// Returns the root group's first voters when this node is to take its seat among them.
+    /// Returns the root group's first voters when this node is to take its replica among them.
     pub fn handle(
         &mut self,
         from: NodeId,
         message: Genesis,
         config: &mut Config,
         out: &mut Outbox,
-    ) -> Option<Vec<Seat>> {
+    ) -> Option<Vec<ReplicaId>> {
         match message {
             Genesis::Probe(_) if self.is_founded => out.send(from, Body::Genesis(Genesis::Founded)),
             Genesis::Probe(theirs) => {
@@ -80,7 +80,7 @@ impl Founding {
             Genesis::Found(founders, rules) => {
                 self.is_founded = true;
                 if founders.contains(&(out.me, self.nonce))
-                    && !std::mem::replace(&mut self.has_seat, true)
+                    && !std::mem::replace(&mut self.has_replica, true)
                 {
                     if let Some(rules) = rules.filter(|rules| *rules != config.rules) {
                         tracing::info!(
@@ -88,7 +88,9 @@ impl Founding {
                         );
                         config.rules = rules;
                     }
-                    return Some(founders.iter().map(|&(node, _)| Self::seat(node)).collect());
+                    return Some(
+                        founders.iter().map(|&(node, _)| Self::replica_id(node)).collect(),
+                    );
                 }
             }
         }
@@ -99,13 +101,13 @@ impl Founding {
         !self.is_founded && !self.has_past
     }
 
-    /// A roll call has counted this node, so it must neither found the cluster nor take a first seat.
+    /// A roll call has counted this node, so it must neither found the cluster nor take a first replica.
     pub fn close(&mut self) {
-        (self.is_founded, self.has_seat) = (true, true);
+        (self.is_founded, self.has_replica) = (true, true);
     }
 
-    pub fn seat(node: NodeId) -> Seat {
-        Seat::of(Incarnation::new(node, 1))
+    pub fn replica_id(node: NodeId) -> ReplicaId {
+        ReplicaId::of(Incarnation::new(node, 1))
     }
 
     /// `None` until all of them have answered.

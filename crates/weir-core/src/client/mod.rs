@@ -40,7 +40,7 @@ const MOST_ROOT_CHANGES: usize = 32;
 pub(crate) enum Asker {
     Shell,
     Join,
-    Seats(GroupId),
+    Replicas(GroupId),
     Locate(GenId),
     /// An audit, or the claim that follows it.
     Audit(ShardId),

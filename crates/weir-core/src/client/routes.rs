@@ -126,9 +126,9 @@ impl Routes {
     /// needed. All nodes start a scan at once, and its shard's leader would otherwise spend that
     /// moment on hundreds of handshakes. These are spread out, unless the leader is being sought.
     pub fn follow(&mut self, roster: &Roster, out: &mut Outbox) {
-        for (&group, seats) in &roster.seats {
+        for (&group, replicas) in &roster.replicas {
             let route = self.routes.entry(group).or_default();
-            if let Some(&first) = seats.first()
+            if let Some(&first) = replicas.first()
                 && route.announced != Some(first)
                 && (route.search.is_some() || out.rng.usize(..GREETING_TICKS) == 0)
             {
@@ -140,7 +140,7 @@ impl Routes {
         }
     }
 
-    /// `peers` gives the nodes that this node's own seat in a group knows of.
+    /// `peers` gives the nodes that this node's own replica in a group knows of.
     pub fn advance(
         &mut self,
         config: &Config,
@@ -153,8 +153,8 @@ impl Routes {
             else {
                 continue;
             };
-            let mut nodes = match (roster.seats.get(&group), group) {
-                (Some(seats), _) => seats.clone(),
+            let mut nodes = match (roster.replicas.get(&group), group) {
+                (Some(replicas), _) => replicas.clone(),
                 (None, GroupId::Root) => config.nodes.iter().copied().take(MAX_VOTERS).collect(),
                 (None, GroupId::Shard(_)) => Vec::new(),
             };

@@ -8,7 +8,7 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
 use crate::message::raft::{LogEntry, MAX_NUMBER, Snapshot};
-use crate::seat::Seat;
+use crate::replica_id::ReplicaId;
 
 /// Applied entries are kept up to this much, for followers that lag a little.
 const KEPT_BYTES: usize = 1 << 20;
@@ -19,7 +19,7 @@ const ENTRY_BYTES: usize = 128;
 /// One stored record. A group's first has a base, and no later one does.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Record {
-    pub base: Option<(Seat, Snapshot)>,
+    pub base: Option<(ReplicaId, Snapshot)>,
     term: u64,
     vote: u64,
     commit: u64,
@@ -30,7 +30,7 @@ pub(super) struct Record {
 #[derive(Default)]
 pub(super) struct Log {
     pub hard: pb::HardState,
-    pub seats: pb::ConfState,
+    pub replicas: pb::ConfState,
     /// The index and term just before the first entry.
     before: (u64, u64),
     entries: VecDeque<pb::Entry>,
@@ -44,7 +44,7 @@ pub(super) struct Log {
 impl Log {
     /// Starts again from `snapshot`.
     pub fn reset(&mut self, snapshot: &Snapshot) {
-        self.seats = snapshot.seats();
+        self.replicas = snapshot.replicas();
         self.before = (snapshot.index, snapshot.term);
         self.hard.term = self.hard.term.max(snapshot.term);
         self.hard.commit = self.hard.commit.max(snapshot.index);
@@ -80,7 +80,7 @@ impl Log {
     }
 
     /// The vote and the entries from index `from` on.
-    pub fn record(&self, base: Option<(Seat, Snapshot)>, from: u64) -> Record {
+    pub fn record(&self, base: Option<(ReplicaId, Snapshot)>, from: u64) -> Record {
         let skipped = (from.saturating_sub(self.before.0 + 1) as usize).min(self.entries.len());
         let entries = self.entries.range(skipped..).map(LogEntry::from).collect();
         Record {
@@ -113,7 +113,7 @@ fn cost(entry: &pb::Entry) -> usize {
 
 impl raft::Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::new(self.hard.clone(), self.seats.clone()))
+        Ok(RaftState::new(self.hard.clone(), self.replicas.clone()))
     }
 
     fn entries(
@@ -157,7 +157,11 @@ impl raft::Storage for Log {
     fn snapshot(&self, _: u64, to: u64) -> raft::Result<pb::Snapshot> {
         let fits = |snapshot: &Snapshot| {
             snapshot.index >= self.before.0
-                && snapshot.voters.iter().chain(&snapshot.learners).any(|&seat| seat == to)
+                && snapshot
+                    .voters
+                    .iter()
+                    .chain(&snapshot.learners)
+                    .any(|&replica_id| replica_id == to)
         };
         let snapshot = self.snapshot.take().filter(fits);
         self.wants_snapshot.set(self.wants_snapshot.get() || snapshot.is_none());

@@ -1,4 +1,4 @@
-//! One seat in one Raft group. Only this module knows the Raft library.
+//! One replica in one Raft group. Only this module knows the Raft library.
 
 mod log;
 mod probes;
@@ -14,7 +14,7 @@ use crate::GroupId;
 use crate::encoding::{load, store};
 use crate::message::raft::{RaftMessage, Snapshot};
 use crate::outbox::Outbox;
-use crate::seat::{Seat, SeatChange, conf_change, sorted};
+use crate::replica_id::{ReplicaChange, ReplicaId, conf_change, sorted};
 
 const HEARTBEAT_TICKS: usize = 2;
 const ELECTION_TICKS: std::ops::Range<usize> = 10..18;
@@ -49,9 +49,9 @@ pub(crate) struct Replica {
     /// Messages to send.
     outgoing: Vec<RaftMessage>,
     probes: probes::Probes,
-    /// The entry that it proposed, as leader, after the last change of seats.
+    /// The entry that it proposed, as leader, after the last change of replicas.
     /// `None` while that is still to be done.
-    seats_told_at: Option<u64>,
+    replicas_told_at: Option<u64>,
     /// Reads that a quorum has confirmed: their tag, and the index that must be applied first.
     pub confirmed_reads: Vec<(u64, u64)>,
     /// It gives no vote, to itself or another, for a log whose last term and index are below this.
@@ -59,37 +59,38 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    /// A first seat of a new group. With no voters, a later seat, which waits for a snapshot.
+    /// A first replica of a new group. With no voters, a later replica, which waits for a snapshot.
     pub fn new(
         group: GroupId,
-        seat: Seat,
-        voters: &[Seat],
+        replica_id: ReplicaId,
+        voters: &[ReplicaId],
         state: &impl Replicated,
         out: &mut Outbox,
     ) -> Self {
         let first = if voters.is_empty() { (0, 0) } else { (1, 1) };
-        Self::at(group, seat, voters, first, state, out)
+        Self::at(group, replica_id, voters, first, state, out)
     }
 
-    /// A seat whose log starts with `state`, at this term and index.
+    /// A replica whose log starts with `state`, at this term and index.
     pub fn at(
         group: GroupId,
-        seat: Seat,
-        voters: &[Seat],
+        replica_id: ReplicaId,
+        voters: &[ReplicaId],
         (term, index): (u64, u64),
         state: &impl Replicated,
         out: &mut Outbox,
     ) -> Self {
-        let (mut log, voters) = (Log::default(), voters.iter().map(|seat| seat.0).collect());
+        let (mut log, voters) =
+            (Log::default(), voters.iter().map(|replica_id| replica_id.0).collect());
         log.reset(&Snapshot { index, term, voters, ..Snapshot::default() });
-        let mut replica = Self::start(group, seat, log).expect("a new log is valid");
+        let mut replica = Self::start(group, replica_id, log).expect("a new log is valid");
         replica.checkpoint(state, out);
         replica
     }
 
-    fn start(group: GroupId, seat: Seat, log: Log) -> Result<Self, String> {
+    fn start(group: GroupId, replica_id: ReplicaId, log: Log) -> Result<Self, String> {
         let config = raft::Config {
-            id: seat.0,
+            id: replica_id.0,
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: ELECTION_TICKS.start,
             max_election_tick: ELECTION_TICKS.end,
@@ -112,14 +113,14 @@ impl Replica {
             appended_bytes: 0,
             outgoing: Vec::new(),
             probes: Default::default(),
-            seats_told_at: Some(0),
+            replicas_told_at: Some(0),
             confirmed_reads: Vec::new(),
             floor: (0, 0),
         })
     }
 
-    pub fn seat(&self) -> Seat {
-        Seat(self.raft.raft.id)
+    pub fn replica_id(&self) -> ReplicaId {
+        ReplicaId(self.raft.raft.id)
     }
 
     pub fn term(&self) -> u64 {
@@ -150,8 +151,8 @@ impl Replica {
         self.raft.raft.raft_log.last_index().saturating_sub(self.applied())
     }
 
-    pub fn leader(&self) -> Option<Seat> {
-        Some(Seat(self.raft.raft.leader_id)).filter(|seat| seat.0 != INVALID_ID)
+    pub fn leader(&self) -> Option<ReplicaId> {
+        Some(ReplicaId(self.raft.raft.leader_id)).filter(|replica_id| replica_id.0 != INVALID_ID)
     }
 
     /// Whether it leads, and has applied all that earlier leaders committed.
@@ -159,23 +160,23 @@ impl Replica {
         self.raft.raft.state == StateRole::Leader && self.raft.raft.apply_to_current_term()
     }
 
-    pub fn voters(&self) -> Vec<Seat> {
-        sorted(&self.raft.store().seats.voters)
+    pub fn voters(&self) -> Vec<ReplicaId> {
+        sorted(&self.raft.store().replicas.voters)
     }
 
-    pub fn learners(&self) -> Vec<Seat> {
-        sorted(&self.raft.store().seats.learners)
+    pub fn learners(&self) -> Vec<ReplicaId> {
+        sorted(&self.raft.store().replicas.learners)
     }
 
-    /// On a leader: whether `seat` has the log up to `index`.
-    pub fn has_reached(&self, seat: Seat, index: u64) -> bool {
-        self.raft.raft.prs().get(seat.0).is_some_and(|progress| progress.matched >= index)
+    /// On a leader: whether `replica_id` has the log up to `index`.
+    pub fn has_reached(&self, replica_id: ReplicaId, index: u64) -> bool {
+        self.raft.raft.prs().get(replica_id.0).is_some_and(|progress| progress.matched >= index)
     }
 
-    /// Whether it leads, and a majority has stored that the last change of seats is committed.
+    /// Whether it leads, and a majority has stored that the last change of replicas is committed.
     /// A follower stores what is committed only along with a later entry.
-    pub fn has_told_of_seats(&self) -> bool {
-        self.leads() && self.seats_told_at.is_some_and(|index| self.applied() >= index)
+    pub fn has_told_of_replicas(&self) -> bool {
+        self.leads() && self.replicas_told_at.is_some_and(|index| self.applied() >= index)
     }
 
     /// It then drops whatever is proposed.
@@ -183,7 +184,7 @@ impl Replica {
         self.raft.raft.lead_transferee.is_some()
     }
 
-    pub fn is_changing_seats(&self) -> bool {
+    pub fn is_changing_replicas(&self) -> bool {
         self.raft.raft.has_pending_conf()
     }
 
@@ -196,8 +197,8 @@ impl Replica {
         self.raft.tick();
         self.withdraw_if_behind();
         self.probes.tick();
-        if self.seats_told_at.is_none() {
-            self.tell_of_seats();
+        if self.replicas_told_at.is_none() {
+            self.tell_of_replicas();
         }
     }
 
@@ -212,8 +213,8 @@ impl Replica {
     }
 
     /// The library drops proposals during a hand-over, which may then come to nothing.
-    fn tell_of_seats(&mut self) {
-        self.seats_told_at = match self.raft.raft.state {
+    fn tell_of_replicas(&mut self) {
+        self.replicas_told_at = match self.raft.raft.state {
             StateRole::Leader => self.propose(Vec::new()).then(|| self.last().1),
             _ => Some(0),
         };
@@ -222,12 +223,14 @@ impl Replica {
     /// A leader's heartbeats, or a follower's answer to one. They promise nothing, so they may be
     /// sent at any later time.
     pub fn heartbeats(&self) -> Vec<RaftMessage> {
-        let (msg_type, seats) = match self.leader() {
-            Some(leader) if leader == self.seat() => (MessageType::MsgHeartbeat, self.voters()),
+        let (msg_type, replicas) = match self.leader() {
+            Some(leader) if leader == self.replica_id() => {
+                (MessageType::MsgHeartbeat, self.voters())
+            }
             leader => (MessageType::MsgHeartbeatResponse, Vec::from_iter(leader)),
         };
-        let (from, term) = (self.seat().0, self.term());
-        let others = seats.into_iter().map(|seat| seat.0).filter(|&to| to != from);
+        let (from, term) = (self.replica_id().0, self.term());
+        let others = replicas.into_iter().map(|replica_id| replica_id.0).filter(|&to| to != from);
         let message = |to| pb::Message { msg_type, to, from, term, ..pb::Message::default() };
         others.map(message).filter_map(RaftMessage::pack).collect()
     }
@@ -253,7 +256,7 @@ impl Replica {
             && theirs.any(|(index, term)| index <= log.committed && term > last_term)
     }
 
-    /// False if the message proves that this seat has forgotten entries that it acknowledged, or has some that
+    /// False if the message proves that this replica has forgotten entries that it acknowledged, or has some that
     /// were undone.
     #[must_use]
     pub fn step(&mut self, message: RaftMessage) -> bool {
@@ -280,7 +283,7 @@ impl Replica {
         true
     }
 
-    /// Stops waiting for a leader that is known to be dead, so that this seat will vote at once.
+    /// Stops waiting for a leader that is known to be dead, so that this replica will vote at once.
     pub fn forget_leader(&mut self) {
         self.raft.raft.become_follower(self.term(), INVALID_ID);
     }
@@ -292,14 +295,14 @@ impl Replica {
     }
 
     /// Does nothing while a hand-over is under way, or two heirs would campaign.
-    pub fn hand_over(&mut self, to: Seat) {
+    pub fn hand_over(&mut self, to: ReplicaId) {
         if !self.is_handing_over() {
             self.raft.transfer_leader(to.0);
         }
     }
 
-    pub fn link_broke(&mut self, seat: Seat) {
-        self.raft.report_unreachable(seat.0);
+    pub fn link_broke(&mut self, replica_id: ReplicaId) {
+        self.raft.report_unreachable(replica_id.0);
     }
 
     /// False if it was dropped.
@@ -307,12 +310,12 @@ impl Replica {
         self.raft.propose(Vec::new(), entry).is_ok()
     }
 
-    pub fn change_seats(&mut self, change: SeatChange) {
-        // The caller looks at the seats again on its next tick.
+    pub fn change_replicas(&mut self, change: ReplicaChange) {
+        // The caller looks at the replicas again on its next tick.
         self.raft.propose_conf_change(store(&change), conf_change(change)).ok();
     }
 
-    /// Asks a quorum whether this seat still leads. `tag` comes back in `confirmed_reads`.
+    /// Asks a quorum whether this replica still leads. `tag` comes back in `confirmed_reads`.
     pub fn confirm_read(&mut self, tag: u64) {
         self.raft.read_index(tag.to_le_bytes().to_vec());
     }
@@ -372,7 +375,7 @@ impl Replica {
     }
 
     /// The library applies nothing past `persisted`, and these calls use that for nothing else. What this
-    /// seat adds to a quorum is its `matched`, which only a finished write moves.
+    /// replica adds to a quorum is its `matched`, which only a finished write moves.
     fn as_if_stored<R>(&mut self, index: u64, call: impl FnOnce(&mut RawNode<Log>) -> R) -> R {
         let stored = self.raft.raft.raft_log.persisted;
         self.raft.raft.raft_log.persisted = stored.max(index);
@@ -394,17 +397,17 @@ impl Replica {
     fn apply(&mut self, entry: &pb::Entry, state: &mut impl Replicated) -> Result<(), String> {
         if entry.entry_type != pb::EntryType::EntryNormal {
             let change = load(&entry.context)?;
-            let seats = self
+            let replicas = self
                 .raft
                 .apply_conf_change(&conf_change(change))
                 .map_err(|error| error.to_string())?;
-            self.raft.mut_store().seats = seats;
-            // A seat can be elected before it learns of its removal. The library then panics.
+            self.raft.mut_store().replicas = replicas;
+            // A replica can be elected before it learns of its removal. The library then panics.
             if !self.raft.raft.promotable() && self.raft.raft.state != StateRole::Follower {
                 self.forget_leader();
             }
-            self.seats_told_at = None;
-            self.tell_of_seats();
+            self.replicas_told_at = None;
+            self.tell_of_replicas();
         } else if !entry.data.is_empty() {
             state.apply(&entry.data)?;
         }

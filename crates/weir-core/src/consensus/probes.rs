@@ -1,17 +1,17 @@
 //! Limiting the probes that a leader sends.
 //!
-//! While it probes a seat, the library sends the same entries again for each heartbeat that is
-//! answered. A seat that wakes from a pause answers hundreds at once, and needs only one copy.
+//! While it probes a replica, the library sends the same entries again for each heartbeat that is
+//! answered. A replica that wakes from a pause answers hundreds at once, and needs only one copy.
 
 use raft::eraftpb::{self as pb, MessageType};
 use raft::{ProgressState, RawNode};
 
 use super::log::Log;
-use crate::seat::Seat;
+use crate::replica_id::ReplicaId;
 
-/// The seats whose answer to a heartbeat has earned them a probe since the last tick.
+/// The replicas whose answer to a heartbeat has earned them a probe since the last tick.
 #[derive(Default)]
-pub(super) struct Probes(Vec<Seat>);
+pub(super) struct Probes(Vec<ReplicaId>);
 
 impl Probes {
     pub fn tick(&mut self) {
@@ -20,11 +20,11 @@ impl Probes {
 
     /// Gives the library a message, and takes back any probe that it repeats for it.
     pub fn step(&mut self, raft: &mut RawNode<Log>, message: pb::Message) {
-        let (from, progress) = (Seat(message.from), raft.raft.prs().get(message.from));
+        let (from, progress) = (ReplicaId(message.from), raft.raft.prs().get(message.from));
         let is_probed = message.msg_type == MessageType::MsgHeartbeatResponse
             && progress.is_some_and(|progress| progress.state == ProgressState::Probe);
         let sent = raft.raft.msgs.len();
-        // It refuses only answers from seats that have been removed.
+        // It refuses only answers from replicas that have been removed.
         raft.step(message).ok();
         if is_probed && self.0.contains(&from) {
             let is_probe = |sent: &mut pb::Message| sent.msg_type == MessageType::MsgAppend;
@@ -60,14 +60,14 @@ mod tests {
 
     #[test]
     fn a_burst_of_answered_heartbeats_earns_one_probe_a_tick() {
-        let seats = [0, 1, 2].map(|node| Seat::of(Incarnation::new(NodeId(node), 1)));
+        let replicas = [0, 1, 2].map(|node| ReplicaId::of(Incarnation::new(NodeId(node), 1)));
         let out = &mut Outbox::new(NodeId(0), 1, Now { steady: Default::default(), wall_ns: 0 });
-        let mut leader = Replica::new(GroupId::Root, seats[0], &seats, &Nothing, out);
+        let mut leader = Replica::new(GroupId::Root, replicas[0], &replicas, &Nothing, out);
         leader.raft.raft.become_candidate();
         leader.raft.raft.become_leader();
         let mut answer =
             pb::Message { msg_type: MessageType::MsgHeartbeatResponse, ..Default::default() };
-        (answer.from, answer.to, answer.term) = (seats[1].0, seats[0].0, leader.term());
+        (answer.from, answer.to, answer.term) = (replicas[1].0, replicas[0].0, leader.term());
         for _ in 0..2 {
             leader.tick(out);
             leader.raft.raft.msgs.clear();

@@ -1,4 +1,4 @@
-//! A seat's records on disk: writing them, and coming back from them.
+//! A replica's records on disk: writing them, and coming back from them.
 
 use raft::Storage;
 use raft::eraftpb as pb;
@@ -8,17 +8,17 @@ use super::{Replica, Replicated};
 use crate::encoding::{load, store};
 use crate::message::raft::Snapshot;
 use crate::outbox::Outbox;
-use crate::seat::{Seat, SeatChange};
+use crate::replica_id::{ReplicaChange, ReplicaId};
 use crate::{GroupId, LogWrite};
 
 /// The stored records are replaced by a snapshot once they are this large, and larger than it.
 const CHECKPOINT_BYTES: usize = 1 << 20;
 
 impl Replica {
-    /// Applies the rest of the log, since any of it may have been committed by seats that are gone.
+    /// Applies the rest of the log, since any of it may have been committed by replicas that are gone.
     /// True if those were never a majority, so that the best of the `survivors` has every commit.
-    pub fn dissolve(&self, survivors: &[Seat], state: &mut impl Replicated) -> bool {
-        let half_survive = |voters: &[Seat]| {
+    pub fn dissolve(&self, survivors: &[ReplicaId], state: &mut impl Replicated) -> bool {
+        let half_survive = |voters: &[ReplicaId]| {
             let surviving = voters.iter().filter(|voter| survivors.contains(voter)).count();
             surviving > 0 && surviving * 2 >= voters.len()
         };
@@ -27,8 +27,12 @@ impl Replica {
         for entry in self.raft.store().after(self.applied()) {
             if entry.entry_type != pb::EntryType::EntryNormal {
                 match load(&entry.context) {
-                    Ok(SeatChange::Promote(seat)) if !voters.contains(&seat) => voters.push(seat),
-                    Ok(SeatChange::Remove(seat)) => voters.retain(|&voter| voter != seat),
+                    Ok(ReplicaChange::Promote(replica_id)) if !voters.contains(&replica_id) => {
+                        voters.push(replica_id)
+                    }
+                    Ok(ReplicaChange::Remove(replica_id)) => {
+                        voters.retain(|&voter| voter != replica_id)
+                    }
                     Ok(_) | Err(_) => {}
                 }
                 is_whole &= half_survive(&voters);
@@ -43,13 +47,13 @@ impl Replica {
         self.raft.store().after(self.applied()).map(|entry| &entry.data[..])
     }
 
-    /// The seat that these records were written by. `state` becomes their base's.
+    /// The replica that these records were written by. `state` becomes their base's.
     pub fn recover(
         group: GroupId,
         records: &[Vec<u8>],
         state: &mut impl Replicated,
     ) -> Result<Self, String> {
-        let (mut log, mut seat) = (Log::default(), None);
+        let (mut log, mut replica_id) = (Log::default(), None);
         for bytes in records {
             let mut record: Record = load(bytes)?;
             if let Some((owner, snapshot)) = record.base.take() {
@@ -58,13 +62,13 @@ impl Replica {
                 }
                 state.restore(&snapshot.state)?;
                 log.reset(&snapshot);
-                seat = Some(owner);
+                replica_id = Some(owner);
             }
             if !log.replay(record) {
                 return Err("its records do not follow on".into());
             }
         }
-        let mut replica = Self::start(group, seat.ok_or("it has no base")?, log)?;
+        let mut replica = Self::start(group, replica_id.ok_or("it has no base")?, log)?;
         replica.base_bytes = records.first().map(Vec::len);
         replica.appended_bytes = records.iter().skip(1).map(Vec::len).sum();
         Ok(replica)
@@ -77,7 +81,7 @@ impl Replica {
         state: &mut impl Replicated,
         out: &mut Outbox,
     ) -> Result<Option<u64>, String> {
-        let (seat, log) = (self.seat(), self.raft.mut_store());
+        let (replica_id, log) = (self.replica_id(), self.raft.mut_store());
         if let Some(hard) = ready.hs() {
             log.hard = hard.clone();
         }
@@ -91,7 +95,7 @@ impl Replica {
         ready.take_entries().into_iter().for_each(|entry| log.append(entry));
         let record = ready
             .must_sync()
-            .then(|| log.record(snapshot.map(|snapshot| (seat, snapshot)), first_new));
+            .then(|| log.record(snapshot.map(|snapshot| (replica_id, snapshot)), first_new));
         // The library's own call would wait for the disk, but the state has the snapshot now.
         let applied = &mut self.raft.raft.raft_log.applied;
         *applied = ready.snapshot().get_metadata().index.max(*applied);
@@ -114,8 +118,8 @@ impl Replica {
         Snapshot {
             index,
             term: log.term(index).expect("the last applied entry is never trimmed"),
-            voters: log.seats.voters.clone(),
-            learners: log.seats.learners.clone(),
+            voters: log.replicas.voters.clone(),
+            learners: log.replicas.learners.clone(),
             state: state.snapshot(),
         }
     }
@@ -127,8 +131,10 @@ impl Replica {
     }
 
     pub(super) fn checkpoint(&mut self, state: &impl Replicated, out: &mut Outbox) {
-        let record =
-            self.raft.store().record(Some((self.seat(), self.snapshot(state))), self.applied() + 1);
+        let record = self
+            .raft
+            .store()
+            .record(Some((self.replica_id(), self.snapshot(state))), self.applied() + 1);
         self.write(&record, out);
     }
 }

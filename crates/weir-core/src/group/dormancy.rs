@@ -1,5 +1,5 @@
-//! A disk may be an old copy, so a seat found on one stays silent while the group can do without
-//! it. A leader then replaces it with a new seat.
+//! A disk may be an old copy, so a replica found on one stays silent while the group can do without
+//! it. A leader then replaces it with a new replica.
 //!
 //! With no leader, it asks the other nodes how far they had come. It wakes when all have said, or
 //! most have and the rest have had their time. Until it has caught up, it then votes for no log
@@ -17,7 +17,7 @@ use crate::{Config, NodeId};
 /// How long it listens for a leader, or for a majority that can elect one, before it wakes.
 const DORMANT_FOR: Duration = Duration::from_millis(1500);
 
-/// A majority that has elected nobody in this long needs this seat after all.
+/// A majority that has elected nobody in this long needs this replica after all.
 const ELECTION_LIMIT: Duration = Duration::from_secs(20);
 
 /// A silent node is waited for as long as the timeout, up to this.
@@ -34,7 +34,7 @@ pub(super) struct Dormancy {
     majority_since: Option<Duration>,
 }
 
-/// What a seat from a disk knows of the others, until it has caught up with a leader.
+/// What a replica from a disk knows of the others, until it has caught up with a leader.
 pub(super) struct Doubt {
     /// This node's own, as it was at the start.
     bookmark: Option<Bookmark>,
@@ -44,7 +44,7 @@ pub(super) struct Doubt {
     is_foreign: bool,
     patience: Duration,
     heard: BTreeMap<NodeId, (Position, Duration)>,
-    /// The nodes whose seats have written to this one. Its log may be too old to name them.
+    /// The nodes whose replicas have written to this one. Its log may be too old to name them.
     pub callers: BTreeSet<NodeId>,
     /// The latest entry that another node's bookmark has named.
     committed: (u64, u64),
@@ -87,7 +87,7 @@ impl Doubt {
 
     /// The last entry of the best log that could be elected.
     pub fn best(&self, own: &Survivor) -> (u64, u64) {
-        let voters = self.kin(own).filter(|other| other.voters.contains(&other.seat));
+        let voters = self.kin(own).filter(|other| other.voters.contains(&other.replica_id));
         voters.map(|other| other.last).max().unwrap_or_default()
     }
 
@@ -104,13 +104,13 @@ impl Doubt {
         self.best(own).max(self.committed())
     }
 
-    /// The other nodes that may hold a seat: by its log, and by any that is further on.
+    /// The other nodes that may hold a replica: by its log, and by any that is further on.
     pub fn nodes(&self, own: &Survivor) -> BTreeSet<NodeId> {
         let logs = self.kin(own).filter(|other| other.last >= own.last).chain([own]);
-        let seated = logs.flat_map(|log| &log.voters).map(|seat| seat.node());
+        let hosting = logs.flat_map(|log| &log.voters).map(|replica_id| replica_id.node());
         let hinted = self.heard.values().flat_map(|(position, _)| &position.hints);
         let hinted = hinted.chain(&self.callers).copied();
-        seated.chain(hinted).filter(|&node| node != own.seat.node()).collect()
+        hosting.chain(hinted).filter(|&node| node != own.replica_id.node()).collect()
     }
 
     pub fn silent(&self, own: &Survivor) -> Vec<NodeId> {
@@ -121,11 +121,11 @@ impl Doubt {
     fn has_majority(&self, own: &Survivor) -> bool {
         let logs = || self.kin(own).chain([own]);
         logs().any(|log| {
-            logs().filter(|it| log.voters.contains(&it.seat)).count() > log.voters.len() / 2
+            logs().filter(|it| log.voters.contains(&it.replica_id)).count() > log.voters.len() / 2
         })
     }
 
-    /// Whether a seat of another lineage is at work, which shows that this one's is over.
+    /// Whether a replica of another lineage is at work, which shows that this one's is over.
     pub fn is_superseded(&self, own: &Survivor) -> bool {
         let mut awake = self.heard.values().filter(|(position, _)| position.is_awake);
         self.is_foreign
@@ -163,7 +163,7 @@ impl Dormancy {
         let Some(other) = &position.survivor else { return };
         if !position.is_awake {
             self.dormant.insert(node);
-        } else if other.voters.contains(&other.seat) {
+        } else if other.voters.contains(&other.replica_id) {
             self.awake.insert(node);
             let can_elect = self.awake.len() > other.voters.len() / 2;
             if can_elect && out.since(self.led_at) < ELECTION_LIMIT {

@@ -11,7 +11,7 @@ use super::Around;
 use super::machine::{Command, Machine, State};
 use super::polls::Polls;
 use super::publisher::Publisher;
-use super::seats::Seats;
+use super::replicas::Replicas;
 use crate::change::Change;
 use crate::consensus::Replica;
 use crate::encoding::store;
@@ -49,7 +49,7 @@ enum Role {
 
 pub(super) struct Leader {
     pub term: u64,
-    pub seats: Seats,
+    pub replicas: Replicas,
     group: GroupId,
     role: Role,
     publisher: Publisher,
@@ -83,7 +83,7 @@ impl Leader {
         around.out.send(around.out.me, Body::Leads { group, term });
         Self {
             term,
-            seats: Seats::new(group, around.out),
+            replicas: Replicas::new(group, around.out),
             group,
             role,
             publisher: Publisher::default(),
@@ -219,7 +219,7 @@ impl Leader {
     pub fn tick(&mut self, replica: &mut Replica, machine: &Machine, around: &mut Around<'_>) {
         self.reads_are_urgent = true;
         self.publisher.tick(machine, around.views.roster(), around.out);
-        self.seats.tick(replica, around);
+        self.replicas.tick(replica, around);
         match (&mut self.role, &machine.state) {
             (Role::Root(leases), State::Root(root)) => {
                 root.marks.finish(&root.roster, around.client);
@@ -242,10 +242,10 @@ impl Leader {
         around: &mut Around<'_>,
     ) -> bool {
         let changed = !output.changes.is_empty();
-        // A seat that was never taken cannot be told from a wiped one. With one among its voters,
+        // A replica that was never taken cannot be told from a wiped one. With one among its voters,
         // a single wipe would look like the loss of a majority, and fail every growing file.
         let may_open = self.is_open(machine)
-            || replica.voters().into_iter().all(|seat| replica.has_reached(seat, 1));
+            || replica.voters().into_iter().all(|replica_id| replica.has_reached(replica_id, 1));
         let requests = match (&mut self.role, &machine.state) {
             (Role::Root(leases), State::Root(root)) if changed => {
                 leases.lock().advance(root, around.config, around.out)
@@ -411,7 +411,7 @@ impl Leader {
                 Ok(Outcome::Numbers(root.running_attempts(step)))
             }
             (Request::Query(Query::RootSettled), State::Root(_), _) => {
-                Ok(Outcome::Settled(self.seats.are_settled(replica, around.views, around.out)))
+                Ok(Outcome::Settled(self.replicas.are_settled(replica, around.views, around.out)))
             }
             (Request::Query(Query::Locate(id)), State::Shard(shard), _) => {
                 shard.check_here(*id).map(|()| Outcome::Located(shard.locate(*id)))
@@ -455,7 +455,7 @@ impl Leader {
             }
             (Request::Query(Query::Stats(_)), State::Shard(shard), _) => {
                 let roster = around.views.roster();
-                let settled = self.seats.are_settled(replica, around.views, around.out)
+                let settled = self.replicas.are_settled(replica, around.views, around.out)
                     && shard.is_following(roster);
                 Ok(Outcome::Stats(Box::new(match &self.role {
                     Role::Shard(duties) => duties.stats(shard, settled),

@@ -90,7 +90,7 @@ impl Machine {
             GroupId::Root => State::Root(Box::default()),
             GroupId::Shard(shard) => State::Shard(Box::new(Shard::new(shard))),
         };
-        // Version 1 names the root group's first seats, so no incarnation gets it.
+        // Version 1 names the root group's first replicas, so no incarnation gets it.
         let (sessions, lineage, has_changed, output) = Default::default();
         Self { clock: 1, sessions, state, lineage, has_changed, output }
     }

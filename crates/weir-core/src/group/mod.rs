@@ -1,12 +1,12 @@
-//! What a node does for a group in which it holds a seat.
+//! What a node does for a group in which it holds a replica.
 
 mod dormancy;
 mod leader;
 mod machine;
 mod polls;
 mod publisher;
+mod replicas;
 mod restart;
-mod seats;
 mod trial;
 
 use std::time::Duration;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use self::dormancy::{Dormancy, Doubt};
 use self::leader::Leader;
 use self::machine::{Command, Machine, State};
-use self::seats::Voice;
+use self::replicas::Voice;
 use crate::client::Client;
 use crate::consensus::Replica;
 use crate::encoding::store;
@@ -22,7 +22,7 @@ use crate::lost_majority::QUIET_FOR;
 use crate::message::raft::RaftMessage;
 use crate::message::{Body, ToLeader, ToVoter};
 use crate::outbox::Outbox;
-use crate::seat::Seat;
+use crate::replica_id::ReplicaId;
 use crate::shard::Shard;
 use crate::standby::Handover;
 use crate::view::Views;
@@ -31,7 +31,7 @@ use crate::{Config, GroupId, Incarnation, NodeId, Roster, Rules};
 /// The gap between the campaigns of voters whose leader has crashed.
 const CAMPAIGN_GAP: Duration = Duration::from_millis(40);
 
-/// How long a seat goes without a leader before it asks whether it has been removed.
+/// How long a replica goes without a leader before it asks whether it has been removed.
 const LONELY_AFTER: Duration = Duration::from_secs(4);
 
 /// The rest of the node, as a group needs it.
@@ -62,7 +62,7 @@ pub(crate) struct Group {
     led_at: Duration,
     /// When it last led or heard a leader.
     stirred_at: Duration,
-    /// Set when this seat must be given up, to the reason.
+    /// Set when this replica must be given up, to the reason.
     pub ended: Option<String>,
     /// Why it has stopped, if it met something in its log that it cannot apply. It then says nothing
     /// and keeps its records, for a release that can read them.
@@ -70,11 +70,13 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    /// A first seat of a new group, whose first voter campaigns at once. With no voters, a later seat.
-    pub fn new(id: GroupId, seat: Seat, voters: &[Seat], out: &mut Outbox) -> Self {
+    /// A first replica of a new group, whose first voter campaigns at once. With no voters, a later replica.
+    pub fn new(id: GroupId, replica_id: ReplicaId, voters: &[ReplicaId], out: &mut Outbox) -> Self {
         let machine = Machine::new(id);
-        let mut group = Self::of(id, Replica::new(id, seat, voters, &machine, out), machine, out);
-        group.campaign = (voters.first() == Some(&seat)).then_some((out.now, group.replica.term()));
+        let mut group =
+            Self::of(id, Replica::new(id, replica_id, voters, &machine, out), machine, out);
+        group.campaign =
+            (voters.first() == Some(&replica_id)).then_some((out.now, group.replica.term()));
         group
     }
 
@@ -96,21 +98,21 @@ impl Group {
         }
     }
 
-    pub fn seat(&self) -> Seat {
-        self.replica.seat()
+    pub fn replica_id(&self) -> ReplicaId {
+        self.replica.replica_id()
     }
 
-    /// Whether it must be kept although a leader offers `seat`: the offer may be an old one, and
+    /// Whether it must be kept although a leader offers `replica_id`: the offer may be an old one, and
     /// this one be counted on.
-    pub fn outranks(&self, seat: Seat) -> bool {
-        self.seat().incarnation() == seat.incarnation()
+    pub fn outranks(&self, replica_id: ReplicaId) -> bool {
+        self.replica_id().incarnation() == replica_id.incarnation()
             && self.replica.applied() > 0
             && self.dormancy.is_none()
     }
 
-    /// The nodes that this seat believes to hold the others.
+    /// The nodes that this replica believes to hold the others.
     pub fn peers(&self) -> Vec<NodeId> {
-        self.replica.voters().into_iter().map(Seat::node).collect()
+        self.replica.voters().into_iter().map(ReplicaId::node).collect()
     }
 
     pub fn term(&self) -> u64 {
@@ -158,15 +160,15 @@ impl Group {
 
     pub fn is_quiet(&self, out: &Outbox) -> bool {
         self.stopped.is_none()
-            && self.replica.leader() != Some(self.seat())
+            && self.replica.leader() != Some(self.replica_id())
             && out.since(self.stirred_at) >= QUIET_FOR
     }
 
     pub fn leader_hint(&self) -> Option<NodeId> {
-        self.replica.leader().map(Seat::node).filter(|_| self.stopped.is_none())
+        self.replica.leader().map(ReplicaId::node).filter(|_| self.stopped.is_none())
     }
 
-    /// The leader that this seat has helped to replace for being slow, and how long ago.
+    /// The leader that this replica has helped to replace for being slow, and how long ago.
     pub fn replaced_as_slow(&self, out: &Outbox) -> Option<(NodeId, Duration)> {
         self.trials.verdict(out).filter(|it| self.leader_hint().is_some_and(|now| now != it.0))
     }
@@ -178,23 +180,23 @@ impl Group {
             ToVoter::Raft { speaker, limps, is_stalled, message } => {
                 self.on_raft(Voice { speaker, limps, is_stalled }, *message, around)
             }
-            ToVoter::Seated { seat, applied, last } => {
-                // It was seated at `applied`, so if it is not seated later it has been removed.
-                let seated = self.replica.voters().contains(&seat)
-                    || self.replica.learners().contains(&seat);
+            ToVoter::AskIfRemoved { replica_id, applied, last } => {
+                // It was in the group at `applied`, so if it is not in the group later it has been removed.
+                let is_in_group = self.replica.voters().contains(&replica_id)
+                    || self.replica.learners().contains(&replica_id);
                 // Its log is erased on this word. Until the others know that they are the whole
                 // group, that and one wipe would look to them like the loss of a majority.
-                let is_known = self.replica.has_told_of_seats();
-                if !seated && is_known && applied > 0 && self.replica.applied() >= applied {
-                    out.send(from, Body::Voter(self.id, ToVoter::Unseated { seat, last }));
+                let is_known = self.replica.has_told_of_replicas();
+                if !is_in_group && is_known && applied > 0 && self.replica.applied() >= applied {
+                    out.send(from, Body::Voter(self.id, ToVoter::Removed { replica_id, last }));
                 }
             }
-            ToVoter::Unseated { seat, last }
-                if (seat, last) == (self.seat(), self.replica.last()) =>
+            ToVoter::Removed { replica_id, last }
+                if (replica_id, last) == (self.replica_id(), self.replica.last()) =>
             {
                 self.ended = Some("it was removed".into())
             }
-            ToVoter::Unseated { .. } => {}
+            ToVoter::Removed { .. } => {}
             ToVoter::KeptWaiting => {
                 if let Some(leader) = self.leader_hint().filter(|_| !around.is_stalled) {
                     self.trials.begin(self.id, leader, &self.peers(), out);
@@ -206,7 +208,7 @@ impl Group {
 
     fn on_raft(&mut self, voice: Voice, message: RaftMessage, around: &mut Around<'_>) {
         let out = &mut *around.out;
-        if message.to != self.seat() {
+        if message.to != self.replica_id() {
             return;
         }
         if message.is_from_leader() {
@@ -222,16 +224,16 @@ impl Group {
             return;
         }
         if let Some(leader) = &mut self.leader {
-            leader.seats.heard(message.from, voice, out);
+            leader.replicas.heard(message.from, voice, out);
             // Each answer would earn it entries or a snapshot that it cannot take.
-            if voice.is_stalled && leader.seats.can_do_without_stalled(&self.replica, out) {
+            if voice.is_stalled && leader.replicas.can_do_without_stalled(&self.replica, out) {
                 return;
             }
         }
         // What its disk cannot take would pile up in memory. A leader sends it again.
         let is_refused = match message.is_from_leader() {
             true => around.is_stalled || out.is_disk_behind(),
-            false => around.is_stalled && self.replica.leader() != Some(self.seat()),
+            false => around.is_stalled && self.replica.leader() != Some(self.replica_id()),
         };
         let is_shunned = message.is_from_leader() && self.trials.shuns(message.from.node(), out);
         if is_shunned || is_refused && !message.is_heartbeat() {
@@ -265,8 +267,10 @@ impl Group {
     }
 
     pub fn link_broke(&mut self, node: NodeId) {
-        for seat in self.replica.voters().into_iter().filter(|seat| seat.node() == node) {
-            self.replica.link_broke(seat);
+        for replica_id in
+            self.replica.voters().into_iter().filter(|replica_id| replica_id.node() == node)
+        {
+            self.replica.link_broke(replica_id);
         }
     }
 
@@ -284,7 +288,7 @@ impl Group {
                 .replica
                 .voters()
                 .into_iter()
-                .filter(|&seat| seat < self.seat() && seat.node() != node)
+                .filter(|&replica_id| replica_id < self.replica_id() && replica_id.node() != node)
                 .count();
             self.replica.forget_leader();
             self.campaign = Some((
@@ -304,7 +308,7 @@ impl Group {
         }
         let out = &mut *around.out;
         self.review_doubt(out);
-        let leads = self.replica.leader() == Some(self.seat());
+        let leads = self.replica.leader() == Some(self.replica_id());
         if leads {
             self.stirred_at = out.now;
         }
@@ -314,14 +318,23 @@ impl Group {
         } else if self.dormancy.is_none() && (leads || !around.is_stalled) {
             self.replica.tick(out);
         }
-        if self.replica.leader().is_some() && self.replica.voters().contains(&self.seat()) {
+        if self.replica.leader().is_some() && self.replica.voters().contains(&self.replica_id()) {
             self.led_at = out.now;
         } else if out.every(LONELY_AFTER, &mut self.led_at) {
-            let (seat, applied, last) = (self.seat(), self.replica.applied(), self.replica.last());
-            for node in
-                around.views.roster().seats.get(&self.id).cloned().unwrap_or_else(|| self.peers())
+            let (replica_id, applied, last) =
+                (self.replica_id(), self.replica.applied(), self.replica.last());
+            for node in around
+                .views
+                .roster()
+                .replicas
+                .get(&self.id)
+                .cloned()
+                .unwrap_or_else(|| self.peers())
             {
-                out.send(node, Body::Voter(self.id, ToVoter::Seated { seat, applied, last }));
+                out.send(
+                    node,
+                    Body::Voter(self.id, ToVoter::AskIfRemoved { replica_id, applied, last }),
+                );
             }
         }
         if let Some(leader) = &mut self.leader {
@@ -381,7 +394,7 @@ impl Group {
         self.dormancy.is_none() && self.stopped.is_none()
     }
 
-    /// What the standby may say for this seat.
+    /// What the standby may say for this replica.
     pub fn heartbeats(&self, around: &Around<'_>) -> Vec<(NodeId, Body)> {
         let heartbeats = self.replica.heartbeats().into_iter().filter(|_| self.is_awake());
         heartbeats.map(|message| self.wrap(message, around)).collect()
@@ -391,7 +404,7 @@ impl Group {
     pub fn handover(&self) -> Handover {
         let leases = self.leader.as_ref().and_then(Leader::leases);
         Handover {
-            root_seat: self.is_awake().then(|| (self.seat(), self.term())),
+            root_replica: self.is_awake().then(|| (self.replica_id(), self.term())),
             granting: leases.map(|leases| (leases, self.replica.voters())),
             ..Handover::default()
         }
@@ -458,8 +471,8 @@ mod tests {
         let (limps, is_stalled) = (false, false);
         let around =
             &mut Around { config, incarnation: None, limps, is_stalled, client, views, out };
-        let seat = Seat::of(Incarnation::new(config.node, 1));
-        let mut group = Group::new(id, seat, &[seat], around.out);
+        let replica_id = ReplicaId::of(Incarnation::new(config.node, 1));
+        let mut group = Group::new(id, replica_id, &[replica_id], around.out);
         settle(&mut group, around);
         assert!(group.leader.is_some());
         test(&mut group, around);

@@ -1,4 +1,4 @@
-//! A seat that comes back from a disk: waking it, or re-forming its group round it.
+//! A replica that comes back from a disk: waking it, or re-forming its group round it.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use crate::lost_majority::{QUIET_FOR, Remains};
 use crate::message::{Position, Survivor};
 use crate::outbox::Outbox;
 use crate::output::Output;
-use crate::seat::Seat;
+use crate::replica_id::ReplicaId;
 use crate::{Config, GroupId, NodeId, TICK};
 
 /// A restored group would use terms again, and a disk of the time that was undone could win an election. So it
@@ -21,7 +21,7 @@ const TERMS_A_SECOND: u64 = 64;
 /// A group's state as its heir would start it again.
 pub(crate) struct Estate {
     machine: Machine,
-    /// The lost seats were never a majority, so this has every commit.
+    /// The lost replicas were never a majority, so this has every commit.
     is_whole: bool,
     /// Nothing shows that it has every commit, so the operator must accept it.
     pub is_doubtful: bool,
@@ -53,7 +53,7 @@ impl Group {
     pub fn survivor(&self) -> Survivor {
         let found = self.doubt.as_ref().filter(|_| self.machine.lineage == 0);
         let mut own = Survivor {
-            seat: self.seat(),
+            replica_id: self.replica_id(),
             last: self.replica.last(),
             voters: self.replica.voters(),
             lineage: found.map_or(self.machine.lineage, |doubt| doubt.lineage),
@@ -107,7 +107,7 @@ impl Group {
         self.review_doubt(out);
     }
 
-    /// Wakes the seat, and ends its doubt, when it is time.
+    /// Wakes the replica, and ends its doubt, when it is time.
     pub(super) fn review_doubt(&mut self, out: &mut Outbox) {
         let Some(doubt) = &mut self.doubt else { return };
         doubt.forget_the_silent(out);
@@ -146,21 +146,21 @@ impl Group {
         Estate { machine, is_whole: is_whole && !is_behind && !remains.lacks_upkeep, is_doubtful }
     }
 
-    /// Starts the group again with this one seat.
+    /// Starts the group again with this one replica.
     pub fn reform(
         id: GroupId,
         Estate { mut machine, is_whole, .. }: Estate,
-        seat: Seat,
+        replica_id: ReplicaId,
         remains: &Remains,
         around: &mut Around<'_>,
     ) -> Self {
         if is_whole {
             tracing::warn!(
-                "{id:?} has lost half of its seats, and goes on from the rest with no loss"
+                "{id:?} has lost half of its replicas, and goes on from the rest with no loss"
             );
         } else {
             tracing::error!(
-                "most seats of {id:?} are gone for good, so it starts again from this node's log. \
+                "most replicas of {id:?} are gone for good, so it starts again from this node's log. \
                  What it had logged last may be lost, and its growing files have failed"
             );
             machine.reform(remains, around.config, around.out.wall_ns);
@@ -168,7 +168,7 @@ impl Group {
         machine.output = Output::default();
         machine.lineage = remains.lineage;
         let start = (remains.term, remains.index);
-        let replica = Replica::at(id, seat, &[seat], start, &machine, around.out);
+        let replica = Replica::at(id, replica_id, &[replica_id], start, &machine, around.out);
         let campaign = Some((around.out.now, replica.term()));
         Self { campaign, ..Self::of(id, replica, machine, around.out) }
     }

@@ -3,7 +3,7 @@
 //!
 //! Echoes go to the nodes' standbys, which answer whatever their cores have to do. So they measure a
 //! process and its link, and a leader that merely has much work is never replaced. A verdict only has
-//! this seat stop following early. Raft's election does the rest, so it takes a majority of verdicts.
+//! this replica stop following early. Raft's election does the rest, so it takes a majority of verdicts.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

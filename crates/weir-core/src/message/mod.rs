@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use self::raft::RaftMessage;
 pub(crate) use self::update::Update;
 use crate::bookmark::Bookmark;
-use crate::seat::Seat;
+use crate::replica_id::ReplicaId;
 use crate::{
     Answer, DirId, Entry, FetchJob, GenId, GroupId, Incarnation, Name, NodeId, Progress, Request,
     RequestId, Rules, ShardId, Topic,
@@ -39,7 +39,7 @@ impl From<Body> for Message {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Genesis(Genesis),
-    /// For whichever of the group's seats the receiver holds.
+    /// For whichever of the group's replicas the receiver holds.
     Voter(GroupId, ToVoter),
     /// Answered with `NotLeader` by anyone but the group's leader.
     Leader(GroupId, ToLeader),
@@ -65,7 +65,7 @@ pub(crate) enum Body {
     Bypass(Bypass),
     Standby(ToStandby),
     Gateway(Gateway),
-    /// Between a seat that was found on a disk and the nodes that may hold the others.
+    /// Between a replica that was found on a disk and the nodes that may hold the others.
     Position(GroupId, Box<Position>),
     Asks(Box<batch::Asks>),
     Replies(Vec<Reply>),
@@ -88,14 +88,14 @@ pub(crate) enum ToStandby {
     ForCore(Box<Body>),
     /// To the root's leader, for a lease.
     Renew(Heartbeat),
-    /// From the root's leader: is this seat still in this term?
+    /// From the root's leader: is this replica still in this term?
     Confirm {
-        seat: Seat,
+        replica_id: ReplicaId,
         term: u64,
         nonce: u64,
     },
     Confirmed {
-        seat: Seat,
+        replica_id: ReplicaId,
         nonce: u64,
     },
     /// From a voter's core, which compares this node with others.
@@ -129,7 +129,7 @@ pub(crate) enum Genesis {
         rules: Option<Arc<str>>,
     },
     Founded,
-    /// The processes with these nonces take the root group's first seats. They are given the newest rules,
+    /// The processes with these nonces take the root group's first replicas. They are given the newest rules,
     /// unless all have the same.
     Found(Vec<(NodeId, u64)>, Option<Arc<str>>),
 }
@@ -144,15 +144,17 @@ pub(crate) enum ToVoter {
         is_stalled: bool,
         message: Box<RaftMessage>,
     },
-    /// From a seat that has heard no leader for a while: has it been removed?
-    Seated {
-        seat: Seat,
+    /// From a replica that has heard no leader for a while: has it been removed?
+    #[serde(rename = "Seated")]
+    AskIfRemoved {
+        replica_id: ReplicaId,
         applied: u64,
         /// The term and index of its last entry.
         last: (u64, u64),
     },
-    /// It has. If its log has moved on from `last`, it has been given the seat again since.
-    Unseated { seat: Seat, last: (u64, u64) },
+    /// It has. If its log has moved on from `last`, it has been given the replica again since.
+    #[serde(rename = "Unseated")]
+    Removed { replica_id: ReplicaId, last: (u64, u64) },
     /// From any node: the leader is long in answering it.
     KeptWaiting,
     /// From a standby, for a [`ToStandby::Echo`].
@@ -292,10 +294,10 @@ pub(crate) struct Report {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Survivor {
-    pub seat: Seat,
+    pub replica_id: ReplicaId,
     /// The term and index of its last entry.
     pub last: (u64, u64),
-    pub voters: Vec<Seat>,
+    pub voters: Vec<ReplicaId>,
     /// Which founding of the group its log is of. 0 until the log says.
     pub lineage: u64,
     /// Its node has taken part in a later founding.
@@ -319,7 +321,7 @@ pub(crate) struct Position {
     /// If not, it no longer leads if it did.
     pub is_awake: bool,
     pub bookmark: Option<Bookmark>,
-    /// From a node with no seat: those that its roster lists.
+    /// From a node with no replica: those that its roster lists.
     pub hints: Vec<NodeId>,
     pub wants_answer: bool,
 }

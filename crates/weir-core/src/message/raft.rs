@@ -6,13 +6,13 @@ use std::collections::BTreeSet;
 use ::raft::eraftpb::{self as pb, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::seat::Seat;
+use crate::replica_id::ReplicaId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RaftMessage {
     kind: u8,
-    pub to: Seat,
-    pub from: Seat,
+    pub to: ReplicaId,
+    pub from: ReplicaId,
     term: u64,
     log_term: u64,
     index: u64,
@@ -30,7 +30,7 @@ pub(crate) struct RaftMessage {
 pub(crate) struct LogEntry {
     pub term: u64,
     pub index: u64,
-    changes_seats: bool,
+    changes_replicas: bool,
     #[serde(with = "serde_bytes")]
     payload: Vec<u8>,
 }
@@ -77,8 +77,8 @@ impl RaftMessage {
     pub(crate) fn pack(mut message: pb::Message) -> Option<Self> {
         Some(Self {
             kind: KINDS.iter().position(|&kind| kind == message.msg_type)? as u8,
-            to: Seat(message.to),
-            from: Seat(message.from),
+            to: ReplicaId(message.to),
+            from: ReplicaId(message.from),
             term: message.term,
             log_term: message.log_term,
             index: message.index,
@@ -122,19 +122,19 @@ impl RaftMessage {
     }
 }
 
-// A change of seats is proposed with weir's encoding of it as the entry's context.
+// A change of replicas is proposed with weir's encoding of it as the entry's context.
 impl From<&pb::Entry> for LogEntry {
     fn from(entry: &pb::Entry) -> Self {
-        let changes_seats = entry.entry_type != pb::EntryType::EntryNormal;
-        let payload = if changes_seats { &entry.context } else { &entry.data };
-        Self { term: entry.term, index: entry.index, changes_seats, payload: payload.to_vec() }
+        let changes_replicas = entry.entry_type != pb::EntryType::EntryNormal;
+        let payload = if changes_replicas { &entry.context } else { &entry.data };
+        Self { term: entry.term, index: entry.index, changes_replicas, payload: payload.to_vec() }
     }
 }
 
 impl From<LogEntry> for pb::Entry {
     fn from(stored: LogEntry) -> Self {
         let mut entry = Self { term: stored.term, index: stored.index, ..Self::default() };
-        if stored.changes_seats {
+        if stored.changes_replicas {
             entry.entry_type = pb::EntryType::EntryConfChange;
             entry.context = stored.payload.into();
         } else {
@@ -146,27 +146,28 @@ impl From<LogEntry> for pb::Entry {
 
 impl Snapshot {
     pub fn is_sane(&self) -> bool {
-        let seats: BTreeSet<u64> = self.voters.iter().chain(&self.learners).copied().collect();
+        let replicas: BTreeSet<u64> = self.voters.iter().chain(&self.learners).copied().collect();
         self.index.max(self.term) < MAX_NUMBER
             && (self.index == 0) == (self.term == 0)
             && (self.index == 0) == self.voters.is_empty()
-            && seats.len() == self.voters.len() + self.learners.len()
-            && !seats.contains(&raft::INVALID_ID)
+            && replicas.len() == self.voters.len() + self.learners.len()
+            && !replicas.contains(&raft::INVALID_ID)
     }
 
-    pub fn seats(&self) -> pb::ConfState {
+    pub fn replicas(&self) -> pb::ConfState {
         (self.voters.clone(), self.learners.clone()).into()
     }
 }
 
 impl From<pb::Snapshot> for Snapshot {
     fn from(snapshot: pb::Snapshot) -> Self {
-        let (metadata, seats) = (snapshot.get_metadata(), snapshot.get_metadata().get_conf_state());
+        let (metadata, replicas) =
+            (snapshot.get_metadata(), snapshot.get_metadata().get_conf_state());
         Self {
             index: metadata.index,
             term: metadata.term,
-            voters: seats.voters.clone(),
-            learners: seats.learners.clone(),
+            voters: replicas.voters.clone(),
+            learners: replicas.learners.clone(),
             state: snapshot.data.to_vec(),
         }
     }
@@ -177,7 +178,7 @@ impl From<Snapshot> for pb::Snapshot {
         let mut snapshot = Self::default();
         let metadata = snapshot.mut_metadata();
         (metadata.index, metadata.term) = (stored.index, stored.term);
-        metadata.set_conf_state(stored.seats());
+        metadata.set_conf_state(stored.replicas());
         snapshot.data = stored.state.into();
         snapshot
     }

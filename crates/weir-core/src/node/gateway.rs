@@ -54,15 +54,16 @@ struct Sent {
 }
 
 impl Gateways {
-    /// Takes the first live neighbour among those with the fewest seats, and makes the connection before it is needed.
+    /// Takes the first live neighbour among those with the fewest replicas, and makes the connection before it is needed.
     pub fn follow(&mut self, roster: &Roster, out: &mut Outbox) {
         let first = NodeId(out.me.0 / NEIGHBOURS * NEIGHBOURS);
         let live = roster
             .members
             .range(first..=NodeId(first.0 + (NEIGHBOURS - 1)))
             .filter(|(_, it)| it.is_live());
-        let seats = |node: &NodeId| roster.seats.values().filter(|it| it.contains(node)).count();
-        let best = live.map(|(&node, _)| node).min_by_key(seats);
+        let replicas =
+            |node: &NodeId| roster.replicas.values().filter(|it| it.contains(node)).count();
+        let best = live.map(|(&node, _)| node).min_by_key(replicas);
         let own = best.filter(|&node| node != out.me && roster.members.len() > DIRECT_UP_TO);
         if std::mem::replace(&mut self.own, own) != own {
             (self.given_up_until, self.doubted) = (Duration::ZERO, None);

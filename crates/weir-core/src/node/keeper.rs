@@ -1,4 +1,4 @@
-//! Keeping this node's bookmarks up with its seats.
+//! Keeping this node's bookmarks up with its replicas.
 
 use std::time::Duration;
 
@@ -74,7 +74,7 @@ impl Keeper {
         self.has_changed |= self.bookmarks.groups.remove(&group).is_some();
     }
 
-    /// If a seat `is_ahead` of its disk, they wait for that. After a crash, a bookmark that was ahead of
+    /// If a replica `is_ahead` of its disk, they wait for that. After a crash, a bookmark that was ahead of
     /// the log would have the disk taken for an old copy.
     pub fn advance(&mut self, is_ahead: bool, config: &Config, out: &mut Outbox) {
         if self.has_changed && self.waiting.is_none() && out.is_due(self.next_at) {

@@ -21,7 +21,7 @@ impl Core {
         self.out.level <= newest
     }
 
-    /// The last step of a poll. What its own seat has applied may be ahead of its view.
+    /// The last step of a poll. What its own replica has applied may be ahead of its view.
     pub(super) fn stamp(&mut self, mut effects: Vec<Effect>) -> Vec<Effect> {
         let applied = self.groups.get(&GroupId::Root).and_then(Group::roster);
         if !self.reach(applied.map_or(Level::NONE, |roster| roster.level)) {

@@ -15,14 +15,14 @@ use std::time::Duration;
 use self::bypass::Bypasses;
 use self::gateway::Gateways;
 use self::keeper::Keeper;
-use self::restarts::{check_founding, marked_lineage, no_seat};
+use self::restarts::{check_founding, marked_lineage, no_replica};
 pub use self::room::Footprint;
 use crate::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
 use crate::group::{Around, Group};
 use crate::lost_majority::Rolls;
 use crate::message::{Body, Reply, ToVoter};
 use crate::outbox::Outbox;
-use crate::seat::Seat;
+use crate::replica_id::ReplicaId;
 use crate::standby::{Handover, Lease, Standby};
 use crate::view::Views;
 use crate::{
@@ -48,8 +48,8 @@ pub struct Core {
     copies: Copies,
     sizes: Sizes,
     groups: BTreeMap<GroupId, Group>,
-    /// The seats that this process has taken. One that it has given up must never start afresh.
-    taken: BTreeSet<(GroupId, Seat)>,
+    /// The replicas that this process has taken. One that it has given up must never start afresh.
+    taken: BTreeSet<(GroupId, ReplicaId)>,
     rolls: Rolls,
     bookmarks: Keeper,
     accepts_loss_until: Duration,
@@ -58,7 +58,7 @@ pub struct Core {
     footprint: Footprint,
     said_full_at: Duration,
     started_at: Duration,
-    unseated_at: BTreeMap<GroupId, Duration>,
+    gave_up_at: BTreeMap<GroupId, Duration>,
     serial: u64,
     next_tick: Duration,
     standby: Standby,
@@ -108,7 +108,7 @@ impl Core {
             footprint: Footprint::default(),
             said_full_at: Duration::ZERO,
             started_at: now.steady,
-            unseated_at: BTreeMap::new(),
+            gave_up_at: BTreeMap::new(),
             // A cluster that is founded again gives the same incarnations, and may meet an old disk.
             serial: config.seed >> 17,
             next_tick: now.steady,
@@ -170,8 +170,8 @@ impl Core {
         self.groups.values().filter_map(|group| group.replaced_as_slow(&self.out)).collect()
     }
 
-    /// The groups in which its seat has stopped, and why.
-    pub fn stopped_seats(&self) -> impl Iterator<Item = (GroupId, &str)> {
+    /// The groups in which its replica has stopped, and why.
+    pub fn stopped_replicas(&self) -> impl Iterator<Item = (GroupId, &str)> {
         self.groups.iter().filter_map(|(&id, group)| Some((id, group.stopped.as_deref()?)))
     }
 
@@ -405,9 +405,9 @@ impl Core {
         }
         self.groups.retain(|&id, group| {
             let Some(cause) = &group.ended else { return true };
-            tracing::info!(group = ?id, "giving up a seat: {cause}");
-            self.unseated_at.insert(id, self.out.now);
-            self.out.write(no_seat(id, &self.bookmarks));
+            tracing::info!(group = ?id, "giving up a replica: {cause}");
+            self.gave_up_at.insert(id, self.out.now);
+            self.out.write(no_replica(id, &self.bookmarks));
             false
         });
         self.views.advance(&mut self.client, &mut self.out);
@@ -444,20 +444,20 @@ impl Core {
             .zip(roster.founders.clone().iter())
             .filter(|(_, voters)| voters.contains(&me))
         {
-            self.take_seat(
+            self.take_replica(
                 GroupId::Shard(shard),
-                Seat::of(me),
-                &voters.iter().copied().map(Seat::of).collect::<Vec<_>>(),
+                ReplicaId::of(me),
+                &voters.iter().copied().map(ReplicaId::of).collect::<Vec<_>>(),
             );
         }
     }
 
-    fn take_seat(&mut self, id: GroupId, seat: Seat, first_voters: &[Seat]) {
-        if self.taken.insert((id, seat)) {
+    fn take_replica(&mut self, id: GroupId, replica_id: ReplicaId, first_voters: &[ReplicaId]) {
+        if self.taken.insert((id, replica_id)) {
             if !first_voters.is_empty() {
                 self.bookmarks.forget(id);
             }
-            self.groups.insert(id, Group::new(id, seat, first_voters, &mut self.out));
+            self.groups.insert(id, Group::new(id, replica_id, first_voters, &mut self.out));
         }
     }
 
@@ -489,7 +489,11 @@ impl Core {
                 if let Some(voters) = self.founding.handle(from, message, &mut self.config, out)
                     && !self.groups.contains_key(&GroupId::Root)
                 {
-                    self.take_seat(GroupId::Root, Founding::seat(self.config.node), &voters);
+                    self.take_replica(
+                        GroupId::Root,
+                        Founding::replica_id(self.config.node),
+                        &voters,
+                    );
                 }
             }
             Body::Voter(id, message) => self.on_voter_message(from, id, message),
@@ -536,13 +540,13 @@ impl Core {
     }
 
     fn on_voter_message(&mut self, from: NodeId, id: GroupId, message: ToVoter) {
-        // A leader that writes to this very incarnation has given it a seat.
+        // A leader that writes to this very incarnation has given it a replica.
         if let (ToVoter::Raft { message, .. }, Some(me)) = (&message, self.incarnation())
             && message.is_from_leader()
             && message.to.incarnation() == me
             && !self.groups.get(&id).is_some_and(|group| group.outranks(message.to))
         {
-            self.take_seat(id, message.to, &[]);
+            self.take_replica(id, message.to, &[]);
         }
         let (groups, mut around) = self.split();
         if let Some(group) = groups.get_mut(&id) {
@@ -590,7 +594,7 @@ impl Core {
             (Asker::Proof(topic), _) => self.views.proved(topic, answer.is_ok().then_some(version)),
             (Asker::Join, _) => {
                 if answer.is_ok() && !self.groups.contains_key(&GroupId::Root) {
-                    out.write(no_seat(GroupId::Root, &self.bookmarks));
+                    out.write(no_replica(GroupId::Root, &self.bookmarks));
                 }
                 self.membership.joined(answer, out);
                 self.ask_for_founding();
@@ -614,7 +618,7 @@ impl Core {
                 self.client.ask_unless_asking(asker, Request::Root(marked));
             }
             (
-                Asker::Seats(_)
+                Asker::Replicas(_)
                 | Asker::Saver
                 | Asker::Marks(_)
                 | Asker::Transfer(..)

@@ -8,7 +8,7 @@ use crate::client::{Asker, Founding};
 use crate::group::Group;
 use crate::lost_majority::{Obstacle, QUIET_FOR, Remains};
 use crate::message::{Body, Report, Roll};
-use crate::seat::Seat;
+use crate::replica_id::ReplicaId;
 use crate::{GroupId, Incarnation, MAX_VOTERS, NodeId, Roster, Rules, Standing};
 
 /// How long the operator's word holds. The command repeats it.
@@ -17,11 +17,11 @@ const ACCEPTED_FOR: Duration = Duration::from_secs(5);
 impl Core {
     /// The groups that wait for a node or for the operator, as far as this node knows.
     pub fn obstacles(&self) -> Vec<(GroupId, Obstacle)> {
-        let of_seats = self.groups.iter().filter_map(|(&id, group)| {
+        let of_replicas = self.groups.iter().filter_map(|(&id, group)| {
             let silent = group.lacks_a_commit(&self.out).filter(|silent| !silent.is_empty())?;
             Some((id, Obstacle::Silent(silent)))
         });
-        self.rolls.obstacles().chain(of_seats).collect()
+        self.rolls.obstacles().chain(of_replicas).collect()
     }
 
     /// The highest term that a leader of the group has claimed to this node.
@@ -45,8 +45,8 @@ impl Core {
         let sought = self.client.routes.sought_for(QUIET_FOR, &self.out);
         for id in lonely.map(|(&id, _)| id).chain(sought).collect::<Vec<_>>() {
             let mut nodes = self.groups.get(&id).map(Group::peers).unwrap_or_default();
-            match self.roster().seats.get(&id) {
-                Some(seats) => nodes.extend(seats),
+            match self.roster().replicas.get(&id) {
+                Some(replicas) => nodes.extend(replicas),
                 None => nodes.extend(self.config.nodes.iter().take(MAX_VOTERS)),
             }
             self.call_roll(id, false, nodes);
@@ -65,7 +65,7 @@ impl Core {
         }
     }
 
-    /// Its view, and what its own seat in the root group has.
+    /// Its view, and what its own replica in the root group has.
     fn rosters(&self) -> impl Iterator<Item = &Roster> {
         [self.roster()].into_iter().chain(self.groups.get(&GroupId::Root).and_then(Group::roster))
     }
@@ -81,9 +81,9 @@ impl Core {
     }
 
     /// Whether this node's part in a group can change only by a leader's word. A shard's first
-    /// seats come with the roster. Re-forming the root retires everyone, so leases must be over.
+    /// replicas come with the roster. Re-forming the root retires everyone, so leases must be over.
     fn is_settled_in(&self, id: GroupId) -> bool {
-        let changed_at = self.unseated_at.get(&id).unwrap_or(&self.started_at);
+        let changed_at = self.gave_up_at.get(&id).unwrap_or(&self.started_at);
         let is_quiet = self.out.since(*changed_at) >= QUIET_FOR
             && self.groups.get(&id).is_none_or(|group| group.is_quiet(&self.out));
         is_quiet
@@ -164,11 +164,12 @@ impl Core {
             }
             return;
         }
-        // A node with no incarnation names its seat like the root group's first ones.
-        let seat = self.incarnation().map_or(Founding::seat(self.out.me), Seat::of);
-        self.taken.insert((id, seat));
+        // A node with no incarnation names its replica like the root group's first ones.
+        let replica_id =
+            self.incarnation().map_or(Founding::replica_id(self.out.me), ReplicaId::of);
+        self.taken.insert((id, replica_id));
         let (groups, mut around) = self.split();
-        groups.insert(id, Group::reform(id, estate, seat, &remains, &mut around));
+        groups.insert(id, Group::reform(id, estate, replica_id, &remains, &mut around));
         for node in remains.nodes {
             self.out.send(node, Body::Roll(id, Roll::Reformed));
         }

@@ -1,4 +1,4 @@
-//! Telling restarted seats how far this node has come, and keeping its bookmarks.
+//! Telling restarted replicas how far this node has come, and keeping its bookmarks.
 
 use super::Core;
 use super::keeper::Keeper;
@@ -6,7 +6,7 @@ use crate::group::Group;
 use crate::message::{Body, Position};
 use crate::{Bookmarks, GroupId, LogWrite, NodeId};
 
-/// Stored in place of the root group's log on a member that has no seat in it, before that group's
+/// Stored in place of the root group's log on a member that has no replica in it, before that group's
 /// lineage. Without this, a cluster whose nodes mostly hold nothing could be founded a second time.
 const MEMBER_MARK: &[u8] = b"member";
 
@@ -16,8 +16,8 @@ pub(super) fn marked_lineage(records: &[Vec<u8>]) -> Option<u64> {
     Some(record.strip_prefix(MEMBER_MARK)?.try_into().map_or(0, u64::from_le_bytes))
 }
 
-/// What is stored for a group in which this node holds no seat.
-pub(super) fn no_seat(group: GroupId, bookmarks: &Keeper) -> LogWrite {
+/// What is stored for a group in which this node holds no replica.
+pub(super) fn no_replica(group: GroupId, bookmarks: &Keeper) -> LogWrite {
     let lineage = bookmarks.founding.unwrap_or(0).to_le_bytes();
     match group {
         GroupId::Root => LogWrite::Replace(group, [MEMBER_MARK, &lineage].concat()),
@@ -92,7 +92,7 @@ impl Core {
         {
             self.bookmarks.note_founding(bookmark.lineage);
             if !self.groups.contains_key(&id) {
-                self.out.write(no_seat(id, &self.bookmarks));
+                self.out.write(no_replica(id, &self.bookmarks));
             }
         }
         if let Some(group) = self.groups.get_mut(&id) {
@@ -102,7 +102,7 @@ impl Core {
 
     fn send_position(&mut self, to: NodeId, id: GroupId, wants_answer: bool) {
         let group = self.groups.get(&id);
-        let hints = self.roster().seats.get(&id).filter(|_| group.is_none());
+        let hints = self.roster().replicas.get(&id).filter(|_| group.is_none());
         let position = Position {
             survivor: group.map(Group::survivor),
             is_awake: group.is_some_and(Group::is_awake),

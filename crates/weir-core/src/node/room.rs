@@ -13,7 +13,7 @@ const SNAPSHOT_COPIES: usize = 3;
 /// What the records of files cost one node.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Footprint {
-    /// Its seats' part of the catalog, and the records of the copies that it holds.
+    /// Its replicas' part of the catalog, and the records of the copies that it holds.
     pub steady_bytes: usize,
     /// What snapshots may take beside that, for a moment.
     pub burst_bytes: usize,
@@ -49,9 +49,9 @@ impl Core {
 
     pub(super) fn tick_room(&mut self) {
         let shards = || self.groups.values().filter_map(|group| group.shard());
-        let seat_bytes: usize = self.groups.values().map(|group| group.heap_bytes()).sum();
+        let replica_bytes: usize = self.groups.values().map(|group| group.heap_bytes()).sum();
         let copy_bytes = self.copies.count() * COPY_BYTES;
-        let steady_bytes = seat_bytes + copy_bytes;
+        let steady_bytes = replica_bytes + copy_bytes;
         let repair_bytes = copy_bytes / (self.roster().members.len().max(MIN_NODES) - 1);
         let root_bytes = self.groups.get(&GroupId::Root).map_or(0, |root| root.heap_bytes());
         let root_burst_bytes = root_bytes * SNAPSHOT_COPIES;

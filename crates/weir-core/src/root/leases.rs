@@ -109,7 +109,7 @@ impl Leases {
         self.found(root, config, out).into_iter().collect()
     }
 
-    /// Spreads the shards' seats, and their first leaders, evenly over the members.
+    /// Spreads the shards' replicas, and their first leaders, evenly over the members.
     pub(super) fn found(&self, root: &Root, config: &Config, out: &Outbox) -> Option<Request> {
         let has_waited =
             self.members.len() >= config.nodes.len() || out.since(self.joined_at) >= STRAGGLER_WAIT;

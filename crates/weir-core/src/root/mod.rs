@@ -192,8 +192,8 @@ impl Root {
             RootOp::Membership(Membership::Found { shards, rules }) => {
                 self.found(shards, rules, output)?
             }
-            RootOp::Membership(Membership::Seats { group, nodes }) => {
-                self.change(Change::Seats(group, nodes), output)
+            RootOp::Membership(Membership::Replicas { group, nodes }) => {
+                self.change(Change::Replicas(group, nodes), output)
             }
         }
         self.publish_steps(output);
@@ -269,8 +269,8 @@ impl Root {
             self.set_member(Member { incarnation, standing, ..member }, output);
         }
         // Shards may exist all the same. Any that do not are formed by their own roll calls.
-        let unseated = vec![Vec::new(); config.shards.max(1).into()];
-        if let Err(refusal) = self.found(unseated, config.rules.clone(), output) {
+        let no_replicas = vec![Vec::new(); config.shards.max(1).into()];
+        if let Err(refusal) = self.found(no_replicas, config.rules.clone(), output) {
             tracing::error!("cannot found the cluster: {refusal}");
         }
         if let Some(rules) = rules.filter(|rules| rules.version >= self.roster.rules.version) {
@@ -406,7 +406,7 @@ impl Root {
             self.set_rules(rules, output)?;
             for (shard, voters) in (0..).map(ShardId).zip(&shards) {
                 let nodes = voters.iter().map(|voter| voter.node()).collect();
-                self.change(Change::Seats(GroupId::Shard(shard), nodes), output);
+                self.change(Change::Replicas(GroupId::Shard(shard), nodes), output);
             }
             self.change(Change::Founders(Arc::new(shards)), output);
             self.raise_level(output);

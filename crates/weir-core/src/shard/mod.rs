@@ -82,7 +82,7 @@ pub(crate) struct Shard {
     rules: Rules,
     /// The version at which a directory was last removed, which stands for all that are missing.
     dropped_at: u64,
-    /// When it last started again after losing most of its seats.
+    /// When it last started again after losing most of its replicas.
     reformed_ns: Option<i64>,
     /// Oldest first. A view that falls behind skips to the latest entry, so a reader's node can miss
     /// the commit of a file that it has open.

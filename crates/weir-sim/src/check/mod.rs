@@ -37,7 +37,7 @@ pub struct Ledger {
     /// Most of the root's founders have had no log of it, so it may ask the operator. It must forget nothing.
     pub is_root_blank: bool,
     /// The nodes that have stopped before any of their log of the root was synced.
-    pub cut_unseated: BTreeSet<NodeId>,
+    pub cut_without_replica: BTreeSet<NodeId>,
     /// Faults overlap, so both copies of a file may have been destroyed.
     pub may_lose: bool,
     /// The nodes that have learnt that they were retired.

@@ -38,7 +38,7 @@ pub fn measure(seed: u64, mishap: Mishap, files: usize) -> Result<Aftermath, Vio
             dirs.push(night.dir(&format!("dir{nth}")).await);
         }
         let victim = match seed % 2 {
-            0 => night.seats(GroupId::Root)[0],
+            0 => night.replicas(GroupId::Root)[0],
             _ => NodeId(sim.world().rng.u16(..nodes)),
         };
         let open = open_files(&night, victim, &dirs, files).await;

@@ -37,13 +37,13 @@ type Files = Rc<RefCell<Vec<GenId>>>;
 
 pub fn measure(seed: u64, watchers: u16, files: usize, cost: Cost) -> Result<Polled, Violation> {
     let rules = format!("[[directories]]\npath = \"scan\"\ncommit = {{ files = {files} }}");
-    // Five more for the directory's seats, and two to be killed.
+    // Five more for the directory's replicas, and two to be killed.
     Sim::run(Setup { cost, ..setup(seed, WRITERS + watchers + 7, &rules) }, async move |sim| {
         let night = Night::idle(sim.clone()).await;
         let dir = night.dir("scan").await;
-        let seats = night.seats(GroupId::Shard(dir.shard()));
+        let replicas = night.replicas(GroupId::Shard(dir.shard()));
         let mut others = night.members();
-        others.retain(|node| !seats.contains(node));
+        others.retain(|node| !replicas.contains(node));
         let (writers, watchers) = others.split_at(WRITERS.into());
         // Writers have views too. Watchers come first, so that they are the ones that relay.
         watchers.iter().for_each(|&node| night.on(node).core(|core, now| core.pin(now, dir)));
@@ -68,8 +68,8 @@ pub fn measure(seed: u64, watchers: u16, files: usize, cost: Cost) -> Result<Pol
         };
         let mut polled = Polled {
             creating,
-            owner: peak(loads.iter().filter(|(node, _)| *node == seats[0])),
-            busiest_other: peak(loads.iter().filter(|(node, _)| *node != seats[0])),
+            owner: peak(loads.iter().filter(|(node, _)| *node == replicas[0])),
+            busiest_other: peak(loads.iter().filter(|(node, _)| *node != replicas[0])),
             lag: lag.take(),
             ..Polled::default()
         };
@@ -80,7 +80,7 @@ pub fn measure(seed: u64, watchers: u16, files: usize, cost: Cost) -> Result<Pol
         };
         polled.lag_after_relay_crash = after(busiest_relay().await, Stop::Crash).await;
         polled.lag_after_relay_silence = after(busiest_relay().await, Stop::PowerCut).await;
-        polled.lag_after_owner_crash = after(seats[0], Stop::Crash).await;
+        polled.lag_after_owner_crash = after(replicas[0], Stop::Crash).await;
         sim.world().is_closing = true;
         polled.firing = commit_all(&night, writers, watchers, dir, &growing).await;
         polled

@@ -110,8 +110,8 @@ impl Night {
         self.sim.server(self.sim.with(|world| world.pid(node)).expect("the node runs"))
     }
 
-    fn seats(&self, group: GroupId) -> Vec<NodeId> {
-        self.operator().core(|core, _| core.roster().seats[&group].clone())
+    fn replicas(&self, group: GroupId) -> Vec<NodeId> {
+        self.operator().core(|core, _| core.roster().replicas[&group].clone())
     }
 
     async fn dir(&self, path: &str) -> DirId {

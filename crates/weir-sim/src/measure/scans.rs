@@ -135,7 +135,7 @@ async fn scan(
 fn doomed(night: &Night, scan: &str, loss: Loss) -> BTreeSet<NodeId> {
     let path = format!("raw/{scan}");
     let dir = night.operator().core(|core, _| core.new_dir(DirId::ROOT, path.as_bytes()));
-    let leader = night.seats(GroupId::Shard(dir.expect("it is a member").shard()))[0];
+    let leader = night.replicas(GroupId::Shard(dir.expect("it is a member").shard()))[0];
     let size = if loss == Loss::Rack { (night.members().len() / 10).clamp(1, 40) } else { 1 };
     let rack = |node: &NodeId| usize::from(node.0) / size;
     night.members().into_iter().filter(|node| rack(node) == rack(&leader)).collect()

@@ -55,7 +55,7 @@ pub fn night(seed: u64, nodes: u16, shards: u16, files: usize) -> Result<LargeNi
         (report.night_median, report.night_peak) = (busy[busy.len() / 2].1, peak(&busy));
         report.stall = stall.take();
 
-        let (leader, crashed_at) = (night.seats(GroupId::Root)[0], sim.now());
+        let (leader, crashed_at) = (night.replicas(GroupId::Root)[0], sim.now());
         night.destroy(leader, Stop::Crash);
         report.repair_peak = peak(&loads(&sim, night.recover()).await);
         report.repair = sim.now() - crashed_at;
@@ -122,7 +122,7 @@ async fn count(night: &Night, files: usize) {
 #[derive(Debug)]
 pub struct Footprint {
     /// On each of a shard's voters.
-    pub seat: usize,
+    pub replica_id: usize,
     /// On a node that has the file's directory in view.
     pub view: usize,
     /// On a node that holds a copy.
@@ -134,11 +134,12 @@ pub struct Footprint {
 pub fn footprint(files: usize, heap_bytes: fn() -> usize) -> Result<Footprint, Violation> {
     Sim::run(Setup { shards: 1, ..setup(0, 3, RULES) }, async move |sim| {
         let night = Night::idle(sim.clone()).await;
-        let (seats, dirs) = (night.seats(GroupId::Shard(ShardId(0))), scans(&night, files).await);
-        write(&night, &[seats[0]; 256], &dirs, files, ms(0), &Longest::default()).await;
+        let (replicas, dirs) =
+            (night.replicas(GroupId::Shard(ShardId(0))), scans(&night, files).await);
+        write(&night, &[replicas[0]; 256], &dirs, files, ms(0), &Longest::default()).await;
         count(&night, files).await;
         for dir in dirs {
-            night.on(seats[1]).core(|core, now| core.pin(now, dir));
+            night.on(replicas[1]).core(|core, now| core.pin(now, dir));
         }
         sim.sleep(ms(3000)).await;
         let world = &mut *sim.world();
@@ -147,17 +148,22 @@ pub fn footprint(files: usize, heap_bytes: fn() -> usize) -> Result<Footprint, V
             machine.process = None;
             (before - heap_bytes(), machine.copies.len())
         };
-        let (viewer, follower) = (freed(seats[1]), freed(seats[2]));
+        let (viewer, follower) = (freed(replicas[1]), freed(replicas[2]));
 
-        let (held, mut rng) = (world.machine(seats[2]).copies.clone(), world.rng.fork());
-        *world.machine_mut(seats[2]) = Machine::new(&mut rng);
-        let (pid, now) = (world.start(seats[2]).expect("it was stopped"), world.clock(seats[2]));
+        let (held, mut rng) = (world.machine(replicas[2]).copies.clone(), world.rng.fork());
+        *world.machine_mut(replicas[2]) = Machine::new(&mut rng);
+        let (pid, now) =
+            (world.start(replicas[2]).expect("it was stopped"), world.clock(replicas[2]));
         let (core, before) = (&mut world.process_mut(pid).expect("it runs").core, heap_bytes());
         held.iter()
             .for_each(|(&generation, &sum)| core.handle(now, Input::Holding { generation, sum }));
         let copy = (heap_bytes() - before) / held.len();
 
         let per_file = |(bytes, copies): (usize, usize)| (bytes - copies * copy) / files;
-        Footprint { seat: per_file(follower), view: per_file(viewer) - per_file(follower), copy }
+        Footprint {
+            replica_id: per_file(follower),
+            view: per_file(viewer) - per_file(follower),
+            copy,
+        }
     })
 }

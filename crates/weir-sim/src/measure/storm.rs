@@ -69,7 +69,7 @@ pub fn measure(
             });
         }
         sim.sleep(begins_at - sim.now() - ms(1)).await;
-        let leader = night.seats(GroupId::Root)[0];
+        let leader = night.replicas(GroupId::Root)[0];
         let state = || night.operator().core(|it, _| (it.term(GroupId::Root), it.roster().version));
         let before = state();
         sim.with(|world| {

@@ -184,14 +184,14 @@ impl Night {
 
     /// Whether most of the root's founders have no log of it once `node` is wiped. The others lost theirs
     /// to a power cut before it was first synced, which nothing can tell from a wipe, and have not
-    /// been given a seat since.
+    /// been given a replica since.
     fn leaves_root_blank(&self, node: NodeId) -> bool {
         let world = self.sim.world();
         let founders = Vec::from_iter(world.founders_first().into_iter().take(5));
-        // A member with no seat stores a mark in place of the log.
+        // A member with no replica stores a mark in place of the log.
         let has_log = |it: NodeId| {
             let log = world.machine(it).disk.logs.get(&weir_core::GroupId::Root);
-            !world.ledger.cut_unseated.contains(&it)
+            !world.ledger.cut_without_replica.contains(&it)
                 || log.is_some_and(|records| !records[0].starts_with(b"member"))
         };
         founders.iter().filter(|&&it| it == node || !has_log(it)).count() * 2 > founders.len()
@@ -305,9 +305,10 @@ impl Night {
             self.check_health().await?;
             self.operator().core(|core, _| {
                 let roster = core.roster();
-                let is_seated = roster.seats.values().any(|seats| seats.contains(&node));
-                let is_waiting = roster.members[&node].standing == Standing::Draining && is_seated;
-                if is_waiting { Err(format!("{node:?} keeps a seat")) } else { Ok(()) }
+                let has_replica = roster.replicas.values().any(|replicas| replicas.contains(&node));
+                let is_waiting =
+                    roster.members[&node].standing == Standing::Draining && has_replica;
+                if is_waiting { Err(format!("{node:?} keeps a replica")) } else { Ok(()) }
             })
         })
         .await;

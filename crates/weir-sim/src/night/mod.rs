@@ -313,14 +313,15 @@ impl Night {
         if self.ask(Request::Query(Query::RootSettled)).await != Ok(Outcome::Settled(true)) {
             return Err("the root group is short of a voter".into());
         }
-        // A seat on a node that is gone is one fault less that the group can bear.
+        // A replica on a node that is gone is one fault less that the group can bear.
         let wanted = racks.voters(GroupId::Root, 0, &staying).len();
-        roster.seats.get(&GroupId::Root).ok_or("the root group's seats are not known")?;
-        for (group, seats) in &roster.seats {
-            let live =
-                seats.iter().filter(|seat| roster.members.get(seat).is_some_and(|it| it.is_live()));
-            if live.count() < wanted.max(seats.len()) {
-                return Err(format!("{group:?} has its seats on {seats:?}"));
+        roster.replicas.get(&GroupId::Root).ok_or("the root group's replicas are not known")?;
+        for (group, replicas) in &roster.replicas {
+            let live = replicas
+                .iter()
+                .filter(|replica_id| roster.members.get(replica_id).is_some_and(|it| it.is_live()));
+            if live.count() < wanted.max(replicas.len()) {
+                return Err(format!("{group:?} has its replicas on {replicas:?}"));
             }
         }
         Ok(())

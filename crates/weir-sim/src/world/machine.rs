@@ -237,7 +237,7 @@ impl World {
         let machine = &mut self.machines[usize::from(node.0)];
         machine.disk.crash(&mut self.rng);
         if !machine.disk.logs.contains_key(&weir_core::GroupId::Root) {
-            self.ledger.cut_unseated.insert(node);
+            self.ledger.cut_without_replica.insert(node);
         }
         machine.is_on = how != Stop::PowerCut;
         if how == Stop::Clean {

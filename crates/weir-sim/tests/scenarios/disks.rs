@@ -138,14 +138,14 @@ fn wiped_founders_do_not_found_another_cluster_while_the_rest_are_away() {
 }
 
 #[test]
-fn one_wipe_beside_a_founder_that_never_took_its_seat_needs_no_operator() {
+fn one_wipe_beside_a_founder_that_never_took_its_replica_needs_no_operator() {
     from_the_start(3, 0, async |night| {
-        let [first, wiped, unseated] = night.sim.world().founders_first()[..] else { panic!() };
+        let [first, wiped, outsider] = night.sim.world().founders_first()[..] else { panic!() };
         night.members().into_iter().for_each(|node| night.start(node));
         while night.sim.with(|world| world.machine(first).disk.unsynced_bytes() == 0) {
             night.sim.sleep(ms(1) / 100).await;
         }
-        stop(night, &[unseated], Stop::Crash);
+        stop(night, &[outsider], Stop::Crash);
         night.sim.sleep(ms(5000)).await;
         wipe(night, &[wiped]);
         if night.sim.world().rng.bool() {
@@ -158,7 +158,7 @@ fn one_wipe_beside_a_founder_that_never_took_its_seat_needs_no_operator() {
 #[test]
 fn a_hung_disk_stops_nothing_takes_on_nothing_and_does_not_count() {
     scenario(3, 4, async |night| {
-        let node = seats(night, SHARD)[night.sim.with(|world| world.setup.seed) as usize % 2];
+        let node = replicas(night, SHARD)[night.sim.with(|world| world.setup.seed) as usize % 2];
         let until = night.sim.now() + ms(30_000);
         night.sim.world().machine_mut(node).disk.hang_until(until);
         night.sim.sleep(ms(10_000)).await;
@@ -489,9 +489,9 @@ fn two_of_three_start_by_themselves_after_a_power_cut_on_slow_disks() {
 }
 
 #[test]
-fn a_node_without_a_seat_learns_the_founding_round_a_cut_link() {
+fn a_node_without_a_replica_learns_the_founding_round_a_cut_link() {
     scenario(7, 0, async |night| {
-        let voters = seats(night, GroupId::Root);
+        let voters = replicas(night, GroupId::Root);
         let node = night.members().into_iter().rfind(|it| !voters.contains(it)).unwrap();
         wipe(night, &[node]);
         night.sim.world().network.cut(voters[0], node);

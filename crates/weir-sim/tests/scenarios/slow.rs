@@ -9,7 +9,7 @@ use weir_sim::ms;
 use weir_sim::night::Night;
 use weir_sim::world::Stop;
 
-use crate::{scenario, seats, stop};
+use crate::{replicas, scenario, stop};
 
 const SHARD: GroupId = GroupId::Shard(ShardId(0));
 
@@ -39,7 +39,7 @@ async fn longest_call(night: &Night, node: NodeId, span: Duration) -> Duration {
 
 /// The leader, and a node that is no voter.
 fn leader_and_client(night: &Night) -> (NodeId, NodeId) {
-    let voters = seats(night, SHARD);
+    let voters = replicas(night, SHARD);
     (voters[0], night.members().into_iter().find(|it| !voters.contains(it)).unwrap())
 }
 
@@ -57,7 +57,7 @@ fn nobody_waits_for_a_leaders_slow_disk() {
 #[test]
 fn a_leader_that_dies_ahead_of_its_disk_is_not_taken_for_an_old_copy() {
     scenario(3, 1, async |night| {
-        let voters = seats(night, SHARD);
+        let voters = replicas(night, SHARD);
         let until = night.sim.now() + ms(1500);
         night.sim.world().machine_mut(voters[0]).disk.hang_until(until);
         assert!(longest_call(night, voters[1], ms(600)).await < ms(100));
@@ -90,11 +90,11 @@ fn a_leader_behind_a_slow_link_is_replaced_and_a_load_that_follows_it_is_not_pas
         night.sim.world().network.lags.insert(leader, ms(150));
         let longest = longest_call(night, client, ms(4000)).await;
         assert!(longest < ms(300), "{longest:?}");
-        let heir = seats(night, SHARD)[0];
+        let heir = replicas(night, SHARD)[0];
         assert_ne!(heir, leader);
         night.sim.world().network.lags = [(heir, ms(150))].into();
         longest_call(night, client, ms(15_000)).await;
-        assert_eq!(seats(night, SHARD)[0], heir);
+        assert_eq!(replicas(night, SHARD)[0], heir);
         night.sim.world().network.lags.clear();
     });
 }
@@ -109,7 +109,7 @@ fn a_leader_stays_if_it_only_has_much_work_or_all_are_slow() {
         let lags = night.members().into_iter().map(|node| (node, ms(40))).collect();
         night.sim.world().network.lags = lags;
         assert!(longest_call(night, client, ms(5000)).await > ms(300));
-        assert_eq!(seats(night, SHARD)[0], leader);
+        assert_eq!(replicas(night, SHARD)[0], leader);
         night.sim.world().network.lags.clear();
     });
 }

@@ -234,8 +234,8 @@ pub struct Traffic {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Overview {
     pub members: BTreeMap<NodeId, Member>,
-    /// The nodes that hold each group's seats, with its last known leader first.
-    pub seats: BTreeMap<GroupId, Vec<NodeId>>,
+    /// The nodes that hold each group's replicas, with its last known leader first.
+    pub replicas: BTreeMap<GroupId, Vec<NodeId>>,
     pub rules: Rules,
     /// `None` if the root group did not answer, in which case all the above may be old.
     pub steps: Option<BTreeMap<Arc<str>, StepReport>>,

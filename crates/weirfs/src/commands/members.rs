@@ -325,11 +325,11 @@ fn copies_left(survey: &Survey, node: &SurveyedNode, force: bool) -> Result<Opti
         Some(format!("{} to be copied to other nodes{hint}", text::count(short, "file")))
     } else {
         overview
-            .seats
+            .replicas
             .values()
             .flatten()
             .any(|id| *id == node.spec.id)
-            .then(|| "its seats in the catalog to move".into())
+            .then(|| "its replicas in the catalog to move".into())
     })
 }
 
@@ -375,11 +375,11 @@ mod tests {
         let obstacle = |listed_for: u16| {
             let copies = [(Incarnation::new(NodeId(listed_for), 1), 7)].into();
             let shards = vec![Some(ShardStats { settled: true, copies, ..ShardStats::default() })];
-            let (members, seats, rules) = Default::default();
+            let (members, replicas, rules) = Default::default();
             let steps = Some(Default::default());
             let overview = Overview {
                 members,
-                seats,
+                replicas,
                 rules,
                 steps,
                 is_root_settled: true,

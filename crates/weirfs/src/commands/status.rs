@@ -361,7 +361,7 @@ fn groups_json(overview: &Overview) -> Vec<Value> {
         };
         json!({ "name": name, "nodes": Value::from_iter(nodes.iter().map(|node| overview.name_of(*node))) })
     };
-    overview.seats.iter().map(group).collect()
+    overview.replicas.iter().map(group).collect()
 }
 
 fn node_json(node: &SurveyedNode) -> Value {

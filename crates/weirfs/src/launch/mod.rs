@@ -37,7 +37,7 @@ pub async fn wait_until_ready(client: &Client, nodes: &[&NodeSpec]) -> Result<()
     if nodes.len() < client.cluster.nodes.len() && !is_local(&client.cluster) {
         return Ok(());
     }
-    // Seats are still being handed out for a moment. Scripts expect a calm cluster to be healthy.
+    // Replicas are still being handed out for a moment. Scripts expect a calm cluster to be healthy.
     let deadline = Instant::now() + Duration::from_secs(5);
     while Survey::take(client).await.is_settling() && Instant::now() < deadline {
         sleep(Duration::from_millis(25)).await;

@@ -147,7 +147,7 @@ impl Server {
         );
         self.node.roster(|roster| Overview {
             members: roster.members.clone(),
-            seats: roster.seats.clone(),
+            replicas: roster.replicas.clone(),
             rules: roster.rules.clone(),
             level: roster.level,
             steps,

@@ -81,7 +81,7 @@ fn a_directory_can_be_traced_to_the_nodes_of_its_shard() {
     let listed: Value =
         serde_json::from_str(&cluster.weir(&["ls", "--json", "cal"]).succeeds()).unwrap();
     for name in ["root".into(), format!("shard {}", listed[0]["shard"])] {
-        cluster.wait_status("three seats", |status| {
+        cluster.wait_status("three replicas", |status| {
             let groups = status.more["catalog"]["groups"].as_array().unwrap();
             groups
                 .iter()

@@ -75,7 +75,7 @@ fn draining_most_voters_does_not_vouch_for_a_log_that_missed_changes() {
     assert_eq!(cluster.task(2, "r", LOOK).succeeds(), wanted);
 }
 
-/// With one shard, some of seven nodes hold no seat.
+/// With one shard, some of seven nodes hold no replica.
 #[test]
 fn disks_that_were_missing_when_the_cluster_started_empty_keep_their_files() {
     let cluster = nodes(7).arg("--shards=1").start();

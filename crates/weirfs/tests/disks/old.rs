@@ -152,7 +152,7 @@ fn a_disk_from_the_time_that_a_restore_has_undone_counts_as_old() {
     fs::rename(undone, cluster.data_dir(2)).unwrap();
     up(&cluster);
     assert_eq!(cluster.task(2, "r", LOOK).succeeds(), wanted);
-    // Its own seats must have the same.
+    // Its own replicas must have the same.
     cluster.wait_status("repair", |status| status.files.under_replicated == 0);
     cluster.kill(0);
     cluster.task(1, "w", "for d in d?; do mkdir $d/later; rmdir $d/later; done").succeeds();

@@ -54,7 +54,7 @@ fn one_link_is_cut_and_both_its_ends_reach_everyone_else() {
     conclude(trial);
 }
 
-/// The last of six nodes has no seat in the root group, as if it had been wiped.
+/// The last of six nodes has no replica in the root group, as if it had been wiped.
 #[test]
 fn a_node_that_is_cut_off_does_not_call_the_others_gone() {
     let cluster = nodes(6).separate_networks().arg("--timeout=3s").start();

@@ -214,14 +214,14 @@ fn a_node_that_is_cut_from_a_leader_gets_through_and_status_names_the_link() {
     cluster.wait_healthy();
 }
 
-/// Above 64 nodes, each 16 reach the shards through the first of them that has no seat.
+/// Above 64 nodes, each 16 reach the shards through the first of them that has no replica.
 #[test]
 fn neighbours_go_on_when_their_gateway_is_paused_or_killed() {
     let builder = Cluster::builder(WEIR, "").nodes(65).memory("32MiB").arg("--timeout=120s");
     let cluster = builder.env("WEIR_LOG", "warn,weir_core::node::gateway=debug").start();
-    let seated = voters(&cluster.wait_healthy()).concat();
-    let unseated = |first: usize| (first..first + 16).filter(|node| !seated.contains(node));
-    let [paused, killed] = [16, 32].map(|first| Vec::from_iter(unseated(first)));
+    let hosting = voters(&cluster.wait_healthy()).concat();
+    let outsiders = |first: usize| (first..first + 16).filter(|node| !hosting.contains(node));
+    let [paused, killed] = [16, 32].map(|first| Vec::from_iter(outsiders(first)));
     let exchange = |folder: &str, [writer, reader]: [usize; 2]| {
         let files = "for n in $(seq 5); do seq $n 2000";
         cluster

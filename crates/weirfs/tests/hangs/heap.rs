@@ -66,7 +66,7 @@ print(len(files), flush=True), input()";
     assert_within_cap(&cluster, 128);
 }
 
-/// Taking a seat in the root group can take 30 MiB at once, with no warning.
+/// Taking a replica in the root group can take 30 MiB at once, with no warning.
 #[test]
 fn a_busy_server_with_little_spill_leaves_room_for_a_snapshot_that_it_cannot_foresee() {
     let rules = r#"files = [{ path = "*/*", writer = "w", commit = "close" }]"#;

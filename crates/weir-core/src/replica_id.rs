@@ -1,20 +1,20 @@
-//! Seats, and changes to a group's set of them.
+//! Replicas, and changes to a group's set of them.
 
 use raft::eraftpb as pb;
 use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, NodeId};
 
-/// Where a seat's number starts, above its incarnation.
+/// Where a replica's number starts, above its incarnation.
 const NUMBER_SHIFT: u32 = 58;
 
 /// A node's place in one Raft group, as a voter or a learner. It is named after the incarnation that
 /// was given it, and a number. No node takes the same one twice, so one that has given up or lost its
 /// log can only come back as another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Seat(pub(crate) u64);
+pub(crate) struct ReplicaId(pub(crate) u64);
 
-impl Seat {
+impl ReplicaId {
     /// One that founds a group.
     pub fn of(incarnation: Incarnation) -> Self {
         Self(incarnation.0)
@@ -35,23 +35,23 @@ impl Seat {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum SeatChange {
-    AddLearner(Seat),
-    Promote(Seat),
-    Remove(Seat),
+pub(crate) enum ReplicaChange {
+    AddLearner(ReplicaId),
+    Promote(ReplicaId),
+    Remove(ReplicaId),
 }
 
-pub(crate) fn sorted(ids: &[u64]) -> Vec<Seat> {
-    let mut seats: Vec<Seat> = ids.iter().map(|&id| Seat(id)).collect();
-    seats.sort_unstable();
-    seats
+pub(crate) fn sorted(ids: &[u64]) -> Vec<ReplicaId> {
+    let mut replicas: Vec<ReplicaId> = ids.iter().map(|&id| ReplicaId(id)).collect();
+    replicas.sort_unstable();
+    replicas
 }
 
-pub(crate) fn conf_change(change: SeatChange) -> pb::ConfChange {
-    let (change_type, seat) = match change {
-        SeatChange::AddLearner(seat) => (pb::ConfChangeType::AddLearnerNode, seat),
-        SeatChange::Promote(seat) => (pb::ConfChangeType::AddNode, seat),
-        SeatChange::Remove(seat) => (pb::ConfChangeType::RemoveNode, seat),
+pub(crate) fn conf_change(change: ReplicaChange) -> pb::ConfChange {
+    let (change_type, replica_id) = match change {
+        ReplicaChange::AddLearner(replica_id) => (pb::ConfChangeType::AddLearnerNode, replica_id),
+        ReplicaChange::Promote(replica_id) => (pb::ConfChangeType::AddNode, replica_id),
+        ReplicaChange::Remove(replica_id) => (pb::ConfChangeType::RemoveNode, replica_id),
     };
-    pb::ConfChange { change_type, node_id: seat.0, ..pb::ConfChange::default() }
+    pb::ConfChange { change_type, node_id: replica_id.0, ..pb::ConfChange::default() }
 }

@@ -7,16 +7,16 @@ use super::Around;
 use crate::client::Asker;
 use crate::consensus::Replica;
 use crate::outbox::Outbox;
-use crate::seat::{Seat, SeatChange};
+use crate::replica_id::{ReplicaChange, ReplicaId};
 use crate::view::Views;
 use crate::{
     GroupId, Incarnation, MIN_NODES, Membership, NodeId, Racks, Request, RootOp, Roster, Standing,
 };
 
-/// A seat that answered within this long is kept, whatever the roster says of its node.
+/// A replica that answered within this long is kept, whatever the roster says of its node.
 const QUIET_FOR: Duration = Duration::from_millis(500);
 
-/// A seat that has been silent for this long no longer counts as living on under a later
+/// A replica that has been silent for this long no longer counts as living on under a later
 /// incarnation. Its node may have given it up.
 const FORGET_AFTER: Duration = Duration::from_secs(5);
 
@@ -39,7 +39,7 @@ enum Health {
     Gone,
 }
 
-/// What a seat's messages say of its node.
+/// What a replica's messages say of its node.
 #[derive(Clone, Copy)]
 pub(super) struct Voice {
     pub speaker: Option<Incarnation>,
@@ -47,16 +47,16 @@ pub(super) struct Voice {
     pub is_stalled: bool,
 }
 
-pub(super) struct Seats {
+pub(super) struct Replicas {
     group: GroupId,
     /// The nodes that would be the best voters, and the version of the roster that says so.
     best: (Vec<NodeId>, u64),
-    /// When each seat last spoke, and as which incarnation. After a whole cluster restarts, seats
+    /// When each replica last spoke, and as which incarnation. After a whole cluster restarts, replicas
     /// live on under later incarnations than they are named for.
-    heard: BTreeMap<Seat, (Duration, Option<Incarnation>)>,
+    heard: BTreeMap<ReplicaId, (Duration, Option<Incarnation>)>,
     /// Those of them that limp.
-    limping: BTreeSet<Seat>,
-    /// The nodes whose disks took no writes when their seats last spoke.
+    limping: BTreeSet<ReplicaId>,
+    /// The nodes whose disks took no writes when their replicas last spoke.
     stalled: BTreeSet<NodeId>,
     leading_since: Duration,
     /// When there was last no learner, or one spoke.
@@ -68,7 +68,7 @@ pub(super) struct Seats {
     settled: bool,
 }
 
-impl Seats {
+impl Replicas {
     pub fn new(group: GroupId, out: &Outbox) -> Self {
         Self {
             group,
@@ -84,40 +84,48 @@ impl Seats {
         }
     }
 
-    pub fn heard(&mut self, seat: Seat, Voice { speaker, limps, is_stalled }: Voice, out: &Outbox) {
-        self.heard.insert(seat, (out.now, speaker));
+    pub fn heard(
+        &mut self,
+        replica_id: ReplicaId,
+        Voice { speaker, limps, is_stalled }: Voice,
+        out: &Outbox,
+    ) {
+        self.heard.insert(replica_id, (out.now, speaker));
         if is_stalled {
-            self.stalled.insert(seat.node());
+            self.stalled.insert(replica_id.node());
         } else {
-            self.stalled.remove(&seat.node());
+            self.stalled.remove(&replica_id.node());
         }
         if limps {
-            self.limping.insert(seat);
+            self.limping.insert(replica_id);
         } else {
-            self.limping.remove(&seat);
+            self.limping.remove(&replica_id);
         }
     }
 
     /// Whether a majority answers, and has disks that work.
     pub fn can_do_without_stalled(&self, replica: &Replica, out: &Outbox) -> bool {
         let voters = replica.voters();
-        voters.iter().filter(|&&seat| self.is_answering(seat, out)).count() > voters.len() / 2
+        voters.iter().filter(|&&replica_id| self.is_answering(replica_id, out)).count()
+            > voters.len() / 2
     }
 
     /// Whether the group has the voters that it should have, and would outlast the loss of any.
     pub fn are_settled(&self, replica: &Replica, views: &Views, out: &Outbox) -> bool {
         let voters = replica.voters();
-        let is_heard = |seat: Seat| {
-            self.heard.get(&seat).is_some_and(|it| out.since(it.0) < SILENT_AFTER)
-                && !self.stalled.contains(&seat.node())
+        let is_heard = |replica_id: ReplicaId| {
+            self.heard.get(&replica_id).is_some_and(|it| out.since(it.0) < SILENT_AFTER)
+                && !self.stalled.contains(&replica_id.node())
         };
         let best = self.best_voters(views);
-        let nodes: Vec<NodeId> = voters.iter().map(|seat| seat.node()).collect();
+        let nodes: Vec<NodeId> = voters.iter().map(|replica_id| replica_id.node()).collect();
         self.settled
-            && replica.has_told_of_seats()
+            && replica.has_told_of_replicas()
             && voters.len() == best.len().max(MIN_NODES)
             && crowding(views.racks(), &nodes) <= crowding(views.racks(), &best)
-            && voters.iter().all(|&seat| self.is_present(seat, views.roster()) && is_heard(seat))
+            && voters.iter().all(|&replica_id| {
+                self.is_present(replica_id, views.roster()) && is_heard(replica_id)
+            })
     }
 
     fn best_voters(&self, views: &Views) -> Vec<NodeId> {
@@ -131,14 +139,14 @@ impl Seats {
     pub fn tick(&mut self, replica: &mut Replica, around: &mut Around<'_>) {
         let (group, roster, out) = (self.group, around.views.roster(), &mut *around.out);
         self.settled = false;
-        if roster.founders.is_empty() || replica.is_changing_seats() {
+        if roster.founders.is_empty() || replica.is_changing_replicas() {
             return;
         }
         let (speaker, limps, is_stalled) = (around.incarnation, around.limps, around.is_stalled);
-        self.heard(replica.seat(), Voice { speaker, limps, is_stalled }, out);
+        self.heard(replica.replica_id(), Voice { speaker, limps, is_stalled }, out);
         let (voters, learners) = (replica.voters(), replica.learners());
         self.heard.retain(|_, (at, _)| out.since(*at) < FORGET_AFTER);
-        self.limping.retain(|seat| self.heard.contains_key(seat));
+        self.limping.retain(|replica_id| self.heard.contains_key(replica_id));
         self.best = (self.best_voters(around.views), around.views.roster_version());
         if learners
             .iter()
@@ -147,14 +155,14 @@ impl Seats {
             self.learning_at = out.now;
         }
         match self.next_change(replica, roster, around.views.racks(), out) {
-            Some(SeatChange::Remove(seat)) if seat == replica.seat() => {
+            Some(ReplicaChange::Remove(replica_id)) if replica_id == replica.replica_id() => {
                 if let Some(heir) = self.heir(replica, roster, out) {
                     replica.hand_over(heir);
                 }
             }
             Some(change) => {
-                tracing::debug!(?group, ?change, "changing seats");
-                replica.change_seats(change);
+                tracing::debug!(?group, ?change, "changing replicas");
+                replica.change_replicas(change);
             }
             None => self.settled = learners.is_empty(),
         }
@@ -170,25 +178,27 @@ impl Seats {
         }
 
         // Clients try the first node first.
-        let mut nodes: Vec<NodeId> = voters.iter().map(|seat| seat.node()).collect();
+        let mut nodes: Vec<NodeId> = voters.iter().map(|replica_id| replica_id.node()).collect();
         nodes.sort_by_key(|&node| (node != out.me, node));
         nodes.dedup();
-        if roster.seats.get(&group) != Some(&nodes)
+        if roster.replicas.get(&group) != Some(&nodes)
             && out.every(ANNOUNCE_EVERY, &mut self.announced_at)
         {
-            let request = Request::Root(RootOp::Membership(Membership::Seats { group, nodes }));
-            around.client.ask_unless_asking(Asker::Seats(group), request);
+            let request = Request::Root(RootOp::Membership(Membership::Replicas { group, nodes }));
+            around.client.ask_unless_asking(Asker::Replicas(group), request);
         }
     }
 
     /// The best voter to lead in this one's place.
-    fn heir(&self, replica: &Replica, roster: &Roster, out: &Outbox) -> Option<Seat> {
+    fn heir(&self, replica: &Replica, roster: &Roster, out: &Outbox) -> Option<ReplicaId> {
         let heirs = replica.voters().into_iter().filter(|&heir| {
-            heir != replica.seat()
+            heir != replica.replica_id()
                 && self.health(heir, roster, out) == Health::Staying
                 && !self.stalled.contains(&heir.node())
         });
-        heirs.max_by_key(|seat| (!self.limping.contains(seat), self.heard.get(seat)))
+        heirs.max_by_key(|replica_id| {
+            (!self.limping.contains(replica_id), self.heard.get(replica_id))
+        })
     }
 
     fn next_change(
@@ -197,85 +207,102 @@ impl Seats {
         roster: &Roster,
         racks: &Racks,
         out: &mut Outbox,
-    ) -> Option<SeatChange> {
+    ) -> Option<ReplicaChange> {
         let (voters, learners) = (replica.voters(), replica.learners());
-        let with = |seats: &[Seat], health| -> Vec<Seat> {
-            seats.iter().copied().filter(|&seat| self.health(seat, roster, out) == health).collect()
+        let with = |replicas: &[ReplicaId], health| -> Vec<ReplicaId> {
+            replicas
+                .iter()
+                .copied()
+                .filter(|&replica_id| self.health(replica_id, roster, out) == health)
+                .collect()
         };
         let (staying, learning) =
             (with(&voters, Health::Staying), with(&learners, Health::Staying));
         let (best, is_stuck) = (&self.best.0, out.since(self.learning_at) >= LEARNER_LIMIT);
-        if let Some(&seat) = learners.iter().find(|seat| is_stuck || !learning.contains(seat)) {
-            return Some(SeatChange::Remove(seat));
+        if let Some(&replica_id) =
+            learners.iter().find(|replica_id| is_stuck || !learning.contains(replica_id))
+        {
+            return Some(ReplicaChange::Remove(replica_id));
         }
         // Below three, a dead voter is worth keeping: it may come back with its disk.
-        // But its node gets no new seat while it counts, since taking that would destroy it.
-        let is_back = |seat: &Seat| roster.staying().any(|member| member.node() == seat.node());
-        let answering = voters.iter().filter(|seat| self.is_answering(**seat, out)).count();
-        let is_spare = |seat: &&Seat| {
+        // But its node gets no new replica while it counts, since taking that would destroy it.
+        let is_back = |replica_id: &ReplicaId| {
+            roster.staying().any(|member| member.node() == replica_id.node())
+        };
+        let answering =
+            voters.iter().filter(|replica_id| self.is_answering(**replica_id, out)).count();
+        let is_spare = |replica_id: &&ReplicaId| {
             // The rest must be able to go on alone: one of them may be dead and not retired yet.
             answering > (voters.len() - 1) / 2
-                && (staying.len() >= MIN_NODES || (is_back(seat) && voters.len() >= MIN_NODES))
+                && (staying.len() >= MIN_NODES
+                    || (is_back(replica_id) && voters.len() >= MIN_NODES))
         };
-        if let Some(&seat) = with(&voters, Health::Gone).iter().find(is_spare) {
-            return Some(SeatChange::Remove(seat));
+        if let Some(&replica_id) = with(&voters, Health::Gone).iter().find(is_spare) {
+            return Some(ReplicaChange::Remove(replica_id));
         }
-        if let Some(&seat) = learning.iter().find(|&&seat| replica.has_reached(seat, self.applied))
+        if let Some(&replica_id) =
+            learning.iter().find(|&&replica_id| replica.has_reached(replica_id, self.applied))
         {
-            return Some(SeatChange::Promote(seat));
+            return Some(ReplicaChange::Promote(replica_id));
         }
-        if let Some(&seat) = with(&voters, Health::Draining)
+        if let Some(&replica_id) = with(&voters, Health::Draining)
             .first()
             .filter(|_| staying.len() >= best.len().max(MIN_NODES))
         {
-            return Some(SeatChange::Remove(seat));
+            return Some(ReplicaChange::Remove(replica_id));
         }
-        let seated: Vec<NodeId> = staying.iter().chain(&learning).map(|it| it.node()).collect();
+        let hosting: Vec<NodeId> = staying.iter().chain(&learning).map(|it| it.node()).collect();
         // A group that lacks nothing is changed only while all of it is well. It takes on one of the
         // best voters and then drops another, until it is no more crowded than they are.
         let is_well = learners.is_empty()
             && staying == voters
             && answering == voters.len()
-            && voters.iter().all(|&seat| self.is_present(seat, roster));
-        let is_short = seated.len() < best.len();
+            && voters.iter().all(|&replica_id| self.is_present(replica_id, roster));
+        let is_short = hosting.len() < best.len();
         if is_well && voters.len() > best.len().max(MIN_NODES) {
-            let worst = voters.iter().max_by_key(|seat| {
-                let node = seat.node();
-                (!best.contains(&node), racks.crowding(node, &seated), node != out.me)
+            let worst = voters.iter().max_by_key(|replica_id| {
+                let node = replica_id.node();
+                (!best.contains(&node), racks.crowding(node, &hosting), node != out.me)
             });
-            return worst.copied().map(SeatChange::Remove);
-        } else if !(is_short || is_well && crowding(racks, &seated) > crowding(racks, best)) {
+            return worst.copied().map(ReplicaChange::Remove);
+        } else if !(is_short || is_well && crowding(racks, &hosting) > crowding(racks, best)) {
             return None;
         }
         let is_free = |member: &Incarnation| {
-            !voters.iter().chain(&learners).any(|seat| seat.node() == member.node())
+            !voters.iter().chain(&learners).any(|replica_id| replica_id.node() == member.node())
                 && (is_short || best.contains(&member.node()))
         };
         let chosen = roster.staying().filter(is_free).min_by_key(|member| {
             let node = member.node();
             let is_stalled = self.stalled.contains(&node);
-            (is_stalled, racks.crowding(node, &seated), !best.contains(&node), out.rng.u32(..))
+            (is_stalled, racks.crowding(node, &hosting), !best.contains(&node), out.rng.u32(..))
         });
-        chosen.map(|member| SeatChange::AddLearner(Seat::later(member, &mut out.rng)))
+        chosen.map(|member| ReplicaChange::AddLearner(ReplicaId::later(member, &mut out.rng)))
     }
 
-    fn is_answering(&self, seat: Seat, out: &Outbox) -> bool {
-        self.heard.get(&seat).is_some_and(|&(at, _)| out.since(at) < QUIET_FOR)
-            && !self.stalled.contains(&seat.node())
+    fn is_answering(&self, replica_id: ReplicaId, out: &Outbox) -> bool {
+        self.heard.get(&replica_id).is_some_and(|&(at, _)| out.since(at) < QUIET_FOR)
+            && !self.stalled.contains(&replica_id.node())
     }
 
-    fn speaker(&self, seat: Seat) -> Incarnation {
-        self.heard.get(&seat).and_then(|&(_, speaker)| speaker).unwrap_or(seat.incarnation())
+    fn speaker(&self, replica_id: ReplicaId) -> Incarnation {
+        self.heard
+            .get(&replica_id)
+            .and_then(|&(_, speaker)| speaker)
+            .unwrap_or(replica_id.incarnation())
     }
 
-    fn is_present(&self, seat: Seat, roster: &Roster) -> bool {
-        roster.members.contains_key(&seat.node()) && !roster.is_retired(self.speaker(seat))
+    fn is_present(&self, replica_id: ReplicaId, roster: &Roster) -> bool {
+        roster.members.contains_key(&replica_id.node())
+            && !roster.is_retired(self.speaker(replica_id))
     }
 
-    fn health(&self, seat: Seat, roster: &Roster, out: &Outbox) -> Health {
-        let heard_at = self.heard.get(&seat).map_or(self.leading_since, |&(at, _)| at);
-        match roster.members.get(&seat.node()).map(|member| member.standing) {
-            _ if !self.is_present(seat, roster) && out.since(heard_at) >= QUIET_FOR => Health::Gone,
+    fn health(&self, replica_id: ReplicaId, roster: &Roster, out: &Outbox) -> Health {
+        let heard_at = self.heard.get(&replica_id).map_or(self.leading_since, |&(at, _)| at);
+        match roster.members.get(&replica_id.node()).map(|member| member.standing) {
+            _ if !self.is_present(replica_id, roster) && out.since(heard_at) >= QUIET_FOR => {
+                Health::Gone
+            }
             Some(Standing::Draining | Standing::Removed) => Health::Draining,
             _ => Health::Staying,
         }
