@@ -32,7 +32,7 @@ pub(crate) fn may_bring_debt(request: &Request) -> bool {
 }
 
 impl<H: Host> Fs<H> {
-    /// The folder that `path` is saved to.
+    /// The directory that `path` is saved to.
     pub fn save_to(&self, path: &[u8]) -> Option<String> {
         self.pipeline().save_to(path).map(str::to_owned)
     }
@@ -59,8 +59,8 @@ impl<H: Host> Fs<H> {
         }
         let number = take_number(|request| self.call(request)).await?;
         self.tell_saver(dir.shard(), SavingOp::Number { dir, number }).await?;
-        let folder = Action::NewFolder(NewFolder { maker, ..NewFolder::default() });
-        Ok(ShardOp::Saving(SavingOp::Link(Box::new((link, Errand::new(path, number, folder))))))
+        let directory = Action::NewFolder(NewFolder { maker, ..NewFolder::default() });
+        Ok(ShardOp::Saving(SavingOp::Link(Box::new((link, Errand::new(path, number, directory))))))
     }
 
     /// Comes before a directory leaves `name`. A file or link that takes its place is then saved after all
@@ -129,13 +129,13 @@ impl<H: Host> Fs<H> {
         }
     }
 
-    /// The links and empty folders that `last` and the earlier attempts of its task have left under saved
+    /// The links and empty directories that `last` and the earlier attempts of its task have left under saved
     /// names, each with its maker in [`Errand::unless_running`].
     pub async fn left_by(&self, last: Attempt) -> Result<Vec<Errand>, Refusal> {
         self.unlogged_errands(SavingQuery::LeftBy(last)).await
     }
 
-    /// The attempts that have made the links and empty folders under saved names.
+    /// The attempts that have made the links and empty directories under saved names.
     pub async fn leaf_makers(&self) -> Result<Vec<Attempt>, Refusal> {
         let errands = self.unlogged_errands(SavingQuery::LeafMakers).await?;
         let makers = errands.into_iter().filter_map(|it| it.unless_failed);

@@ -54,7 +54,7 @@ struct Gone {
     dir: DirId,
     /// See [`Errand::number`].
     number: u64,
-    is_folder: bool,
+    is_dir: bool,
 }
 
 /// One removal or rename that is under way. If it is dropped with no word of what went, anything may have.
@@ -74,17 +74,17 @@ impl<H: Host> Removal<H> {
             let number = self.node.number_of(*dir).await;
             // The view may not have the floor yet that its file came at.
             let number = entry.generations().map(|it| it.number).fold(number, u64::max);
-            let is_folder = matches!(entry.kind, Kind::Dir(_));
-            gone.push((path.clone(), Gone { dir: *dir, number, is_folder }));
+            let is_dir = matches!(entry.kind, Kind::Dir(_));
+            gone.push((path.clone(), Gone { dir: *dir, number, is_dir }));
         }
         let mut stores = self.open.stores.lock();
         let thinning = stores.entry(self.store.clone()).or_default();
         if thinning.names.len() + gone.len() <= MOST_NAMES {
             for (path, gone) in gone {
-                let is_folder = gone.is_folder;
-                // One errand cannot take back both a file and a folder.
+                let is_dir = gone.is_dir;
+                // One errand cannot take back both a file and a directory.
                 let earlier = thinning.names.insert(path, gone);
-                thinning.is_unsure |= earlier.is_some_and(|it| it.is_folder != is_folder);
+                thinning.is_unsure |= earlier.is_some_and(|it| it.is_dir != is_dir);
             }
             self.is_known = true;
         }
@@ -227,12 +227,12 @@ impl<H: Host> Fs<H> {
         }
         let versions = &versions;
         let errand = |(path, gone): (Name, Gone)| async move {
-            let action = if gone.is_folder { Action::WithdrawFolder } else { Action::SetAside };
+            let action = if gone.is_dir { Action::WithdrawFolder } else { Action::SetAside };
             let at = Some(versions[&gone.dir.shard()]);
             let is_used = self.has_finished_name(&path).await;
             (!is_used).then(|| Errand { at, ..Errand::new(path, gone.number, action) })
         };
-        // A folder goes once it is empty.
+        // A directory goes once it is empty.
         let each = stream::iter(thinning.names.into_iter().rev()).map(errand);
         let errands: Vec<_> = each.buffered(LOOKS_AT_ONCE).collect().await;
         let mirror = thinning.is_unsure.then(|| Errand::new(top, 0, Action::Mirror { store }));

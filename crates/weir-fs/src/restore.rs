@@ -1,6 +1,6 @@
 //! Taking back what failed tasks have left: for `weir salvage --restore`, and before a clean retry.
 //!
-//! Each change names the very generation, link or folder that it takes back. So a restore that is cut
+//! Each change names the very generation, link or directory that it takes back. So a restore that is cut
 //! short can be run again, and one that comes late leaves a newer attempt's work alone.
 
 use std::collections::BTreeMap;
@@ -36,22 +36,22 @@ pub struct Leftovers {
     pub names: Vec<Walked>,
     /// Whether the log has anything that they have [`Taken`].
     pub has_taken: bool,
-    folders: Vec<(DirId, Name, Attempt)>,
+    directories: Vec<(DirId, Name, Attempt)>,
 }
 
 impl<H: Host> Fs<H> {
-    /// Takes back these failed files and links, and then removes those of the folders that are empty. What has
+    /// Takes back these failed files and links, and then removes those of the directories that are empty. What has
     /// been written again or deleted meanwhile is left alone.
     pub async fn take_back(&self, all: Vec<Walked>) -> Result<TakenBack, Refusal> {
-        let (mut folders, names): (Vec<_>, Vec<_>) =
+        let (mut directories, names): (Vec<_>, Vec<_>) =
             all.into_iter().partition(|it| matches!(it.entry.kind, Kind::Dir(_)));
         let (rewritten, new): (Vec<_>, Vec<_>) = names.into_iter().partition(is_rewritten);
         // The operator's command finds the rest by the rewritten files, so those come last.
         let (files, links) = new.into_iter().partition(|it| it.entry.file().is_some());
         let removed = self.undo_each(links, None).await? + self.undo_each(files, None).await?;
-        folders.sort_by_key(|it| std::cmp::Reverse(it.path.len()));
-        for folder in &folders {
-            self.remove_if_empty(folder).await?;
+        directories.sort_by_key(|it| std::cmp::Reverse(it.path.len()));
+        for directory in &directories {
+            self.remove_if_empty(directory).await?;
         }
         Ok(TakenBack { removed, restored: self.undo_each(rewritten, None).await? })
     }
@@ -104,7 +104,7 @@ impl<H: Host> Fs<H> {
         step: &str,
         attempt: Attempt,
     ) -> Result<Option<Name>, Refusal> {
-        let Leftovers { names, mut folders, .. } = self.leftovers(step, attempt).await?;
+        let Leftovers { names, mut directories, .. } = self.leftovers(step, attempt).await?;
         let mut verdicts = Verdicts { node: self, known: BTreeMap::new() };
         let (mut going, mut missed) = (Vec::new(), None);
         for found in names {
@@ -128,13 +128,13 @@ impl<H: Host> Fs<H> {
         let restored = self.undo_each(self.harmless(step, rewritten).await, Some(attempt)).await?;
         let mut going = self.harmless(step, new).await;
         // Each is found from its parent, or a deep tree would take a round trip for each pair of levels.
-        folders.sort_by_key(|(_, path, _)| path.len());
+        directories.sort_by_key(|(_, path, _)| path.len());
         let mut found = BTreeMap::<Name, DirId>::new();
-        for (child, path, maker) in folders {
+        for (child, path, maker) in directories {
             let (parent, name) = path.split();
             let (top, rest) =
                 found.get(&Name::from(parent)).map_or((DirId::ROOT, &path[..]), |&it| (it, name));
-            // Many tasks fill a folder that is counted, or that waits for its whole step.
+            // Many tasks fill a directory that is counted, or that waits for its whole step.
             let is_shared = (self.pipeline().dir_rule(&path))
                 .is_some_and(|rule| !matches!(rule.commit, DirCommit::After(_)));
             if !is_shared
@@ -171,7 +171,7 @@ impl<H: Host> Fs<H> {
 
     /// Whether taking a failed file back shows nobody anything but what was there before.
     async fn can_go_back(&self, step: &str, found: &Walked, file: &File) -> bool {
-        let (folder, name) = found.path.split();
+        let (directory, name) = found.path.split();
         // What a rename has brought here has not met this name's rule.
         let former = file.previous.as_ref().and_then(|it| it.former.as_ref());
         if former.is_some_and(|it| it.place != Some((found.dir, name.into())))
@@ -180,7 +180,7 @@ impl<H: Host> Fs<H> {
             return false;
         }
         let pipeline = self.pipeline();
-        let rule = pipeline.dir_rule(folder).filter(|rule| rule.counts(name));
+        let rule = pipeline.dir_rule(directory).filter(|rule| rule.counts(name));
         // Once its step has succeeded, a listing ends and a missing input is not awaited.
         let of_file = pipeline.file_rule(&found.path).filter(|it| !it.readers.is_empty());
         let writers = [rule.map(|it| &it.writer), of_file.map(|it| &it.writer)];
@@ -193,7 +193,8 @@ impl<H: Host> Fs<H> {
         // The failure may be all that keeps its directory from firing without it.
         let Some(rule) = rule else { return true };
         let DirCommit::After(paths) = &rule.commit else { return true };
-        let paths = Vec::from_iter(paths.iter().map(|it| it.expand(&rule.path, folder)[..].into()));
+        let paths =
+            Vec::from_iter(paths.iter().map(|it| it.expand(&rule.path, directory)[..].into()));
         self.sync(Topic::Dir(found.dir)).await;
         self.look(found.dir, |view| view.info().fired).await
             || !Box::pin(are_committed(self, &paths)).await
@@ -217,7 +218,8 @@ impl<H: Host> Fs<H> {
             let names =
                 page.names.into_iter().map(|(dir, path, entry)| Walked { dir, path, entry });
             all.names.extend(names.filter(|it| it.entry.left_by().iter().any(is_tonights)));
-            all.folders.extend(page.folders.into_iter().filter(|(.., maker)| is_tonights(maker)));
+            all.directories
+                .extend(page.directories.into_iter().filter(|(.., maker)| is_tonights(maker)));
             all.has_taken |= !page.taken.is_empty();
         }
         Ok(all)

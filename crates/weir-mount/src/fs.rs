@@ -43,9 +43,9 @@ pub(crate) struct Fs {
     pub lost_holders: LostHolders,
     pub locked_files: LockedFiles,
     /// By a directory's inode: what all who have announced a `mkdir` in it share.
-    pub folder_makers: WeakMap<std::time::Instant>,
+    pub dir_makers: WeakMap<std::time::Instant>,
     /// By a hash of their place.
-    pub unshown_folders: WeakMap<()>,
+    pub unshown_dirs: WeakMap<()>,
     pub kernel: OnceLock<fuser::Notifier>,
     /// The FUSE inodes whose pages are to be dropped, and the bytes behind them.
     pub read_once: Mutex<(Vec<u64>, u64)>,
@@ -86,8 +86,8 @@ impl Fs {
             resumed: Default::default(),
             errors: ErrorLog::default(),
             locked_files: Default::default(),
-            folder_makers: Default::default(),
-            unshown_folders: Default::default(),
+            dir_makers: Default::default(),
+            unshown_dirs: Default::default(),
             kernel: OnceLock::new(),
             read_once: Default::default(),
 

@@ -1,4 +1,4 @@
-//! A failed task's files, as people are told of them: a folder's worth in one line.
+//! A failed task's files, as people are told of them: a directory's worth in one line.
 
 use std::collections::BTreeMap;
 
@@ -7,10 +7,10 @@ use weir_core::Name;
 /// This many files with one cause are still named one by one.
 const NAMED_SINGLY: usize = 3;
 
-/// One failed file, or several in a folder.
+/// One failed file, or several in a directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Failed {
-    /// The file, or the deepest folder that holds them all.
+    /// The file, or the deepest directory that holds them all.
     pub path: Name,
     pub files: u64,
     pub cause: String,
@@ -25,8 +25,8 @@ impl std::fmt::Display for Failed {
     }
 }
 
-/// Puts together the files that share a cause and a folder at the top of the mount.
-pub fn by_folder(files: impl IntoIterator<Item = (Name, String)>) -> Vec<Failed> {
+/// Puts together the files that share a cause and a directory at the top of the mount.
+pub fn by_dir(files: impl IntoIterator<Item = (Name, String)>) -> Vec<Failed> {
     let mut groups = BTreeMap::<(Name, String), Vec<Name>>::new();
     for (path, cause) in files {
         let top = path.iter().position(|&byte| byte == b'/').unwrap_or(path.len());
@@ -40,11 +40,11 @@ pub fn by_folder(files: impl IntoIterator<Item = (Name, String)>) -> Vec<Failed>
             lines.extend(paths.into_iter().map(|path| line(path, 1)));
             continue;
         }
-        let mut folder = paths[0].clone();
-        while !paths.iter().all(|path| path.is_within(&folder)) {
-            folder = folder.split().0.into();
+        let mut directory = paths[0].clone();
+        while !paths.iter().all(|path| path.is_within(&directory)) {
+            directory = directory.split().0.into();
         }
-        lines.push(line(folder, paths.len() as u64));
+        lines.push(line(directory, paths.len() as u64));
     }
     lines
 }
@@ -54,12 +54,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn files_that_share_a_folder_and_a_cause_are_one_line() {
+    fn files_that_share_a_dir_and_a_cause_are_one_line() {
         let table = ["table.dat", "table.f0", "FIELD/table.dat", "FIELD/table.f0"];
         let table = table.map(|name| (format!("raw/a.ms/{name}"), "exit"));
         let others = [("log".to_owned(), "exit"), ("raw/a.ms/lock".to_owned(), "killed")];
         let files = table.into_iter().chain(others);
-        let lines = by_folder(files.map(|(path, cause)| (path[..].into(), cause.into())));
+        let lines = by_dir(files.map(|(path, cause)| (path[..].into(), cause.into())));
         let lines: Vec<_> = lines.iter().map(|line| (line.path.to_string(), line.files)).collect();
         assert_eq!(lines, [("log".into(), 1), ("raw/a.ms".into(), 4), ("raw/a.ms/lock".into(), 1)]);
     }

@@ -5,7 +5,7 @@
 //! - [`Policy`] says which errors fail a task, and which signals may end its waits.
 //! - [`deadlocks`] finds tasks that wait for each other, and [`bound`] the files that such waits keep.
 //! - [`Stuck`] finds the listings that wait for a writer which has no room.
-//! - [`by_folder`] sums up a failed task's files for people.
+//! - [`by_dir`] sums up a failed task's files for people.
 
 mod bound;
 mod deadlocks;
@@ -18,7 +18,7 @@ mod when_to_commit;
 
 pub use bound::{Binding, Standstill, bound};
 pub use deadlocks::{Blocked, Deadlock, Lack, Need, Output, deadlocks};
-pub use failure_messages::{Failed, by_folder};
+pub use failure_messages::{Failed, by_dir};
 pub use listers::{StepWait, Stuck, TaskWaits};
 pub use policy::Policy;
 pub use signals::{Pending, SignalSets};

@@ -23,7 +23,7 @@ pub struct StepWait {
     pub step: String,
     /// Whether it lasts until each of that step's tasks has ended. If not, any one may end it.
     pub needs_all: bool,
-    /// The request, if it lists a folder that has no rule, or looks for one.
+    /// The request, if it lists a directory that has no rule, or looks for one.
     pub listing: Option<(NodeId, u64)>,
 }
 

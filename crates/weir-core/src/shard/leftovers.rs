@@ -9,7 +9,7 @@ use super::Shard;
 use crate::output::Output;
 use crate::{Attempt, DirId, Entry, GenId, Kind, Name, Refusal, ShardId};
 
-/// The most names, and the most folders, in one answer.
+/// The most names, and the most directories, in one answer.
 const PAGE: usize = 64;
 /// Beyond this many attempts in a shard, the oldest is forgotten, and counts as having taken anything.
 const MOST_TAKERS: usize = 4096;
@@ -41,15 +41,15 @@ pub struct Taken {
 pub struct LeftoverQuery {
     pub attempt: Attempt,
     after_name: Option<(DirId, Name)>,
-    after_folder: Option<DirId>,
+    after_dir: Option<DirId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LeftoverPage {
     /// Failed files and symbolic links, each with its directory and its path.
     pub names: Vec<(DirId, Name, Entry)>,
-    /// The folders that they made, each with its path and its maker.
-    pub folders: Vec<(DirId, Name, Attempt)>,
+    /// The directories that they made, each with its path and its maker.
+    pub directories: Vec<(DirId, Name, Attempt)>,
     /// By [`Attempt::number`].
     pub taken: Vec<(u64, Taken)>,
     /// Any attempt up to this number may have taken something.
@@ -168,21 +168,21 @@ impl Shard {
                 is_earlier.then(|| (*dir, info.path.join(name), entry))
             });
         let names = Vec::from_iter(names.take(PAGE));
-        let folders = self.dirs.range((query.after_folder.map_or(Unbounded, Excluded), Unbounded));
-        let folders = folders.filter_map(|(&id, dir)| {
+        let directories = self.dirs.range((query.after_dir.map_or(Unbounded, Excluded), Unbounded));
+        let directories = directories.filter_map(|(&id, dir)| {
             let maker = dir.info.maker.filter(|it| it.precedes(attempt) && dir.info.exists)?;
             Some((id, dir.info.path.clone(), maker))
         });
-        let folders = Vec::from_iter(folders.take(PAGE));
+        let directories = Vec::from_iter(directories.take(PAGE));
         let last_name = names.last().map(|(dir, path, _)| (*dir, path.split().1.into()));
         next.after_name = last_name.or(next.after_name);
-        next.after_folder = folders.last().map(|(dir, ..)| *dir).or(next.after_folder);
+        next.after_dir = directories.last().map(|(dir, ..)| *dir).or(next.after_dir);
         let taken = self.takers.taken.range((attempt.key, 0)..(attempt.key, attempt.number));
         let taken = taken.flat_map(|(&(_, by), all)| all.iter().map(move |it| (by, it.clone())));
         LeftoverPage {
-            next: (names.len() == PAGE || folders.len() == PAGE).then_some(next),
+            next: (names.len() == PAGE || directories.len() == PAGE).then_some(next),
             names,
-            folders,
+            directories,
             taken: taken.collect(),
             forgotten: self.takers.forgotten,
             floors: self.following.floors(),
@@ -223,13 +223,13 @@ mod tests {
             apply(&mut shard, nth, ShardOp::MakeDir { dir, path: "d".into(), made_at: 0, maker })
                 .unwrap();
         }
-        let (mut names, mut folders) = (BTreeSet::new(), 0);
+        let (mut names, mut directories) = (BTreeSet::new(), 0);
         let mut next = Some(LeftoverQuery::before(attempt(7, 2)));
         while let Some(page) = next.map(|query| shard.leftovers(&query)) {
             page.names.into_iter().for_each(|(_, path, _)| assert!(names.insert(path)));
-            (folders, next) = (folders + page.folders.len(), page.next);
+            (directories, next) = (directories + page.directories.len(), page.next);
         }
-        assert_eq!((names.len(), folders), (150, 75));
+        assert_eq!((names.len(), directories), (150, 75));
         assert!(names.iter().all(|path| path.starts_with(b"a")));
     }
 

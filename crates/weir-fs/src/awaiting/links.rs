@@ -62,12 +62,12 @@ pub async fn past_links(node: &Fs<impl Host>, path: &Name) -> Option<Name> {
     let mut reached = None;
     for _ in 0..MOST_LINKS {
         let path = reached.as_ref().unwrap_or(path);
-        let folder = Name::from(path.split().0);
-        if folder.is_empty() {
+        let directory = Name::from(path.split().0);
+        if directory.is_empty() {
             return reached;
         }
         let Ok(Walk::Found(place, Entry { kind: Kind::Symlink(link), .. })) =
-            walk(node, &folder, true).await
+            walk(node, &directory, true).await
         else {
             return reached;
         };
@@ -98,8 +98,8 @@ pub(super) async fn await_target(
 }
 
 /// `None` if that leaves the mount.
-fn join(folder: &[u8], parts: [&[u8]; 2]) -> Option<Name> {
-    let mut reached = Name::from(folder);
+fn join(directory: &[u8], parts: [&[u8]; 2]) -> Option<Name> {
+    let mut reached = Name::from(directory);
     for name in parts.into_iter().flat_map(|part| part.split(|&byte| byte == b'/')) {
         reached = match name {
             b"" | b"." => continue,

@@ -1,6 +1,6 @@
 //! The waits for a name, a commit and a directory's rule.
 
-mod folder;
+mod directory;
 mod inflows;
 
 use std::future::pending;
@@ -14,7 +14,7 @@ use weir_core::{
 use weir_rules::{DirCommit, DirRule, Keep};
 use weir_tasks::expand;
 
-use self::folder::{await_folder, is_whole};
+use self::directory::{await_dir, is_whole};
 pub use self::inflows::{are_over, await_inflows};
 use crate::awaiting::links::{MOST_LINKS, Target, await_target, follow};
 use crate::awaiting::new_rules::{changed, sources_changed};
@@ -55,7 +55,7 @@ pub async fn await_commit(node: &Fs<impl Host>, path: &[u8]) -> Result<Option<Na
 /// As [`await_commit`], and a directory with no rule must be whole, but for `caller`'s own end.
 pub async fn await_whole(node: &Fs<impl Host>, path: &[u8], caller: Option<Attempt>) -> Result<()> {
     match await_commit(node, path).await? {
-        Some(path) => await_folder(node, &path, caller).await,
+        Some(path) => await_dir(node, &path, caller).await,
         None => Ok(()),
     }
 }
@@ -417,7 +417,7 @@ async fn cannot_come(node: &Fs<impl Host>, dir: DirId, paths: Vec<Name>) -> Opti
 }
 
 /// A shard's leader fires for files and ruled directories. Only a node can follow a link, or tell that a
-/// folder with no rule is whole, so then whoever waits has to. It never returns.
+/// directory with no rule is whole, so then whoever waits has to. It never returns.
 async fn fire_after(
     node: &Fs<impl Host>,
     dir: DirId,

@@ -10,7 +10,7 @@ use crate::awaiting::walk::{Walk, walk};
 use crate::{Fs, Host};
 
 /// Returns if a look for `path` is probably for an optional file, and only a person could end it: its
-/// rule does not spell it out, its step has no `tasks`, and its folder has long been left alone.
+/// rule does not spell it out, its step has no `tasks`, and its directory has long been left alone.
 pub async fn gone_quiet(node: &Fs<impl Host>, path: &Name) -> Why {
     let sources = Source::all(node, path);
     let is_vague = node.pipeline().takes_any_name(path) || sources.iter().any(Source::is_anybody);
@@ -50,7 +50,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_folder_is_quiet_only_when_it_holds_something_and_stays_the_same() {
+    fn a_dir_is_quiet_only_when_it_holds_something_and_stays_the_same() {
         let (changes, looks) = ([None, None, Some(1), Some(2), Some(2), Some(3)], Cell::new(0));
         let look = || std::future::ready(changes[looks.replace(looks.get() + 1)]);
         same_for(|| async {}, look).now_or_never().unwrap();

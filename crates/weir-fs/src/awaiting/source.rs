@@ -28,7 +28,7 @@ impl Source {
         Self { writer, limit }
     }
 
-    /// For a folder with no rule of its own, those of the rules below it.
+    /// For a directory with no rule of its own, those of the rules below it.
     pub fn all(node: &Fs<impl Host>, path: &Name) -> Vec<Self> {
         let pipeline = node.pipeline();
         if pipeline.dir_rule(path).is_some() || pipeline.file_rule(path).is_some() {

@@ -77,11 +77,16 @@ impl Mount {
         tokio::task::spawn_blocking(describe).await.unwrap_or_default()
     }
 
-    /// Whether a process outside `weir run` that made the folder at `path` still runs, and has not left
+    /// Whether a process outside `weir run` that made the directory at `path` still runs, and has not left
     /// the filling to others. Those in `except` are waiting for the asker.
     pub fn is_filling(&self, path: &Name, is_empty: bool, except: &[u32]) -> bool {
         self.fs.callers.all().iter().any(|process| {
-            process.task.identity.folders.has_written_in(path).is_some_and(|has| has || is_empty)
+            process
+                .task
+                .identity
+                .directories
+                .has_written_in(path)
+                .is_some_and(|has| has || is_empty)
                 && !except.contains(&process.pid)
                 && process.life.is_running()
         })

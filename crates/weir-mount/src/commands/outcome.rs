@@ -7,7 +7,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use weir_core::{Ending, GenId, Request, RootOp, TaskId};
 use weir_node::coverage::mark;
-use weir_tasks::by_folder;
+use weir_tasks::by_dir;
 
 use crate::commands::retry;
 use crate::fs::Fs;
@@ -44,7 +44,7 @@ pub(super) async fn report(fs: &Fs, state: &TaskState) -> TaskReport {
             failed.push((place.path, cause.to_string()));
         }
     }
-    report.failed = by_folder(failed);
+    report.failed = by_dir(failed);
     report.failed.truncate(PATHS_REPORTED);
     report
 }

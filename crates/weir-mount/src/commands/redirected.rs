@@ -150,13 +150,14 @@ impl Drop for Held {
 
 /// Tells the directories that fire on the task's step that it has worked in them, if another has opened
 /// its output there. `printed` is its standard output, which it may have left empty.
-pub(super) async fn date_folders(fs: &Fs, task: &TaskState, printed: Option<&Name>) {
+pub(super) async fn date_dirs(fs: &Fs, task: &TaskState, printed: Option<&Name>) {
     let (Some(step), Some(attempt)) = (task.step.as_deref(), task.identity.attempt) else { return };
     let (node, pipeline) = (&fs.node, fs.node.pipeline());
-    let mut folders = task.ledger.lock().lent_in.clone();
-    folders.extend(printed.map(|path| Name::from(path.split().0)));
+    let mut directories = task.ledger.lock().lent_in.clone();
+    directories.extend(printed.map(|path| Name::from(path.split().0)));
     let above = |path: &Name| (!path.is_empty()).then(|| Name::from(path.split().0));
-    let all = folders.into_iter().flat_map(|folder| std::iter::successors(Some(folder), above));
+    let all =
+        directories.into_iter().flat_map(|directory| std::iter::successors(Some(directory), above));
     let is_its =
         |rule: &DirRule| rule.commit == DirCommit::Exit && rule.writer.as_deref() == Some(step);
     for path in BTreeSet::from_iter(all.filter(|it| pipeline.dir_rule(it).is_some_and(is_its))) {

@@ -15,7 +15,7 @@ use crate::calls::names::saving;
 use crate::commands::attempt::Outputs;
 use crate::commands::fence::{self, Fence};
 use crate::commands::outcome::{report, settle_success, shortened};
-use crate::commands::redirected::{Redirected, count_input, date_folders, printed_in_mount};
+use crate::commands::redirected::{Redirected, count_input, date_dirs, printed_in_mount};
 use crate::commands::retry;
 use crate::fs::Fs;
 use crate::growing::after_close::LINGER_LIMIT;
@@ -162,12 +162,11 @@ impl Task {
         }
         if end == TaskEnd::Exited(0)
             && self.state.failure().is_none()
-            && let Err(refusal) =
-                self.while_member(saving::save_folders(&self.fs, &self.state)).await
+            && let Err(refusal) = self.while_member(saving::save_dirs(&self.fs, &self.state)).await
         {
             self.state.fail(&format!("could not have its folders saved: {refusal}"));
         }
-        let dated = date_folders(&self.fs, &self.state, self.printed.as_ref());
+        let dated = date_dirs(&self.fs, &self.state, self.printed.as_ref());
         drop(self.while_member(dated.map(Ok)).await);
         if let Some(printed) = &self.printed
             && let Err(refusal) =

@@ -67,7 +67,7 @@ impl GrowingFile {
     pub async fn check_prerequisites(&self, node: &Node) {
         let terms = self.state.borrow().growth.terms().clone();
         if !Box::pin(are_committed(node, &terms.prerequisites)).await
-            && !Box::pin(has_lost_a_folder(node, &terms.prerequisites)).await
+            && !Box::pin(has_lost_a_dir(node, &terms.prerequisites)).await
         {
             self.update(|state| {
                 if *state.growth.terms() == terms && state.growth.is_growing() {
@@ -109,8 +109,8 @@ impl GrowingFile {
     }
 }
 
-/// Whether the folder of one of `paths` has gone, as when it is moved with the file that waits.
-async fn has_lost_a_folder(node: &Node, paths: &[Name]) -> bool {
+/// Whether the directory of one of `paths` has gone, as when it is moved with the file that waits.
+async fn has_lost_a_dir(node: &Node, paths: &[Name]) -> bool {
     for path in paths {
         if let Ok(Walk::Missing(place)) = walk(node, path, true).await
             && place.path != *path

@@ -46,7 +46,7 @@ pub(crate) struct Ahead {
 pub(crate) enum Names {
     /// They are taken afresh whenever it is read from the start.
     Current(Mutex<Option<Snapshot>>),
-    /// The same, for a folder of inputs that may not have all come.
+    /// The same, for a directory of inputs that may not have all come.
     Unawaited(Mutex<Option<Snapshot>>),
     /// Those of a ruled directory when its wait ended, and how that ended.
     Awaited(Mutex<Snapshot>, Result<()>),

@@ -1,4 +1,4 @@
-//! A wait for a folder is for the one that has its path.
+//! A wait for a directory is for the one that has its path.
 
 use weir_core::{DirId, DirView, Name};
 use weir_node::Node;

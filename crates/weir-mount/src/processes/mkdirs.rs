@@ -14,7 +14,7 @@ pub(crate) type Mkdirs = Mutex<HashMap<u32, Mkdir>>;
 pub(crate) struct Mkdir {
     pub dir: DirId,
     pub name: Name,
-    /// Shared by all who are making a folder in `dir`: since when there have been any.
+    /// Shared by all who are making a directory in `dir`: since when there have been any.
     pub company: Arc<Member<std::time::Instant>>,
     pub stage: Stage,
 }
@@ -26,14 +26,14 @@ pub(crate) enum Stage {
         mode: u16,
         unshown: Unshown,
     },
-    /// Its folder exists, and the kernel has yet to be told.
+    /// Its directory exists, and the kernel has yet to be told.
     Made {
         entry: Box<Entry>,
         _unshown: Unshown,
     },
 }
 
-/// Shared by the calls that may yet show the kernel a new folder of one name.
+/// Shared by the calls that may yet show the kernel a new directory of one name.
 pub(crate) type Unshown = Arc<Member<()>>;
 
 /// Whether a thread is repeating its `mkdir` of this name, and so must find it missing.

@@ -23,7 +23,7 @@ pub(crate) struct Identity {
     /// The numbers of attempts that it has found not to have failed.
     sound: Mutex<BTreeSet<u64>>,
     /// Empty under `weir run`.
-    pub folders: crate::tasks::folders::Folders,
+    pub directories: crate::tasks::directories::Directories,
     pub is_retry: bool,
     /// See [`Started::beside`].
     beside: HashSet<u64>,

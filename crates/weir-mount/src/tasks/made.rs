@@ -19,7 +19,7 @@ pub(crate) struct Made {
 #[derive(Default)]
 pub(crate) struct Names {
     pub files: HashSet<GenId>,
-    /// Folders and links, by inode, where the pipeline saves anything.
+    /// Directories and links, by inode, where the pipeline saves anything.
     pub others: HashMap<u64, Arc<NamedFile>>,
     /// Whether it has made one while the pipeline saved nothing.
     pub has_unnoted: bool,
@@ -35,7 +35,7 @@ impl Made {
         self.names.lock().files.contains(&generation)
     }
 
-    /// Whether the task made this folder or link, or wrote this file and has seen it end.
+    /// Whether the task made this directory or link, or wrote this file and has seen it end.
     pub fn has(&self, entry: &Entry) -> bool {
         let names = self.names.lock();
         match entry.file() {

@@ -1,7 +1,7 @@
 //! Tasks: one `weir run` with its descendants, or one process outside any.
 
+pub mod directories;
 pub mod earlier;
-pub mod folders;
 pub mod gate;
 pub mod identity;
 pub mod links;

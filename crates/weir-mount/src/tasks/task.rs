@@ -103,7 +103,7 @@ pub(crate) struct Ledger {
     pub failures: Vec<(Arc<NamedFile>, GenId, Arc<str>, bool)>,
     /// Files that another task opened, and that it writes through an inherited descriptor.
     borrowed: HashMap<GenId, Arc<dyn Output>>,
-    /// The folders of those, also once they have ended.
+    /// The directories of those, also once they have ended.
     pub lent_in: HashSet<Name>,
     /// Completes "it …".
     failure: Option<Arc<str>>,
@@ -199,8 +199,8 @@ impl TaskState {
 
     /// Has `growing` fail with this task, which writes it without having opened it.
     pub fn borrow(&self, id: GenId, growing: Arc<dyn Output>) {
-        let (folder, mut ledger) = (growing.named().path().split().0.into(), self.ledger.lock());
-        ledger.lent_in.insert(folder);
+        let (directory, mut ledger) = (growing.named().path().split().0.into(), self.ledger.lock());
+        ledger.lent_in.insert(directory);
         ledger.borrowed.insert(id, growing);
     }
 

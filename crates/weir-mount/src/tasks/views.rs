@@ -63,7 +63,7 @@ impl Views {
         }
     }
 
-    /// Notes a lookup that has found `entry`. A moved folder keeps its old way while the task `holds` it or
+    /// Notes a lookup that has found `entry`. A moved directory keeps its old way while the task `holds` it or
     /// one below it, since a relative path may still mean the old place.
     pub fn came_by(&self, place: &Place, entry: &Entry, holds: impl FnOnce() -> Vec<DirId>) {
         let mut known = self.known.lock();

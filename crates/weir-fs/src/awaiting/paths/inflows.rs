@@ -1,4 +1,4 @@
-//! Waiting until nothing more can come in a folder. Only the pipeline file says when that is.
+//! Waiting until nothing more can come in a directory. Only the pipeline file says when that is.
 
 use std::future::pending;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use crate::{Fs, Host};
 /// The rest between two looks at a step that has succeeded, and still runs a later task.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
-/// Waits until all that the rules in force bring to `path` is over. This node's view of the folder may
+/// Waits until all that the rules in force bring to `path` is over. This node's view of the directory may
 /// still be behind.
 pub async fn await_inflows(
     node: &Fs<impl Host>,

@@ -48,18 +48,18 @@ pub(crate) fn is_unfinished_input(call: &Call, path: &Name, entry: &Entry) -> bo
 /// Follows a task's lookup, for [`as_reached`].
 pub(crate) fn note_way(call: &Call, place: &Place, entry: &Entry) {
     let task = &call.process().task;
-    // The kernel has a folder's id for its inode until it has asked for the attributes.
-    let folder = |inode| match call.fs.inodes.get(inode).as_deref() {
+    // The kernel has a directory's id for its inode until it has asked for the attributes.
+    let directory = |inode| match call.fs.inodes.get(inode).as_deref() {
         Ok(Inode::Dir(dir)) => Some(dir.id),
         _ => task.views.dir_with(inode),
     };
     task.views.came_by(place, entry, || {
         let own = call.fs.callers.all().into_iter().filter(|it| it.task.key == task.key);
-        own.flat_map(|it| weir_process::places::inodes_held(it.pid)).filter_map(folder).collect()
+        own.flat_map(|it| weir_process::places::inodes_held(it.pid)).filter_map(directory).collect()
     });
 }
 
-/// `place`, with the path by which the caller's task came to its folder.
+/// `place`, with the path by which the caller's task came to its directory.
 pub(crate) fn as_reached(call: &Call, place: &Place) -> Place {
     let way = call.process().task.views.way_to(place.dir);
     Place {
@@ -68,13 +68,13 @@ pub(crate) fn as_reached(call: &Call, place: &Place) -> Place {
     }
 }
 
-/// Whether the folder of `place` has another path by now.
-fn has_left(folder: &DirView, place: &Place) -> bool {
-    *folder.info().path != *place.path.split().0
+/// Whether the directory of `place` has another path by now.
+fn has_left(directory: &DirView, place: &Place) -> bool {
+    *directory.info().path != *place.path.split().0
 }
 
 /// Where a listed reader takes a committed file to be, if it was never there once committed. The
-/// reader has stayed in a folder that was moved.
+/// reader has stayed in a directory that was moved.
 pub(crate) fn mistaken_place(call: &Call, place: &Place, file: &Generation) -> Option<Place> {
     let (node, reached) = (&call.fs.node, as_reached(call, place));
     let is_listed = |step: &str| {
@@ -93,7 +93,7 @@ pub(crate) async fn check_followed(call: &Call, reader: &Reader) -> Result<()> {
     check_in_place(call, place, reader.reading.id()).await
 }
 
-/// Refuses a file that was moved aside for another before its commit, alone or with its folder, as in the
+/// Refuses a file that was moved aside for another before its commit, alone or with its directory, as in the
 /// rotation of a log. It is not what the writer has left at `place`.
 pub(crate) async fn check_in_place(call: &Call, place: &Place, id: GenId) -> Result<()> {
     let node = &call.fs.node;

@@ -26,14 +26,14 @@ pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
     let is_open = matches!(syscall::current(call.tid).await, Syscall::Open { .. });
     let (place, _) = tokio::select! {
         biased;
-        found = await_file_or_folder(call, path) => found?,
+        found = await_file_or_dir(call, path) => found?,
         why = gone_quiet(&call.fs.node, path), if !is_open => return Err(why.at(path).into()),
     };
     Ok(place.path == *path && first_dir.is_none_or(|dir| dir == place.dir))
 }
 
-/// Waits until `path` exists, or can come neither by its own rule nor as a folder of the caller's inputs.
-pub(crate) async fn await_file_or_folder(call: &Call, path: &Name) -> Result<(Place, Entry)> {
+/// Waits until `path` exists, or can come neither by its own rule nor as a directory of the caller's inputs.
+pub(crate) async fn await_file_or_dir(call: &Call, path: &Name) -> Result<(Place, Entry)> {
     let (node, step) = (&call.fs.node, call.process().task.step.as_deref().unwrap_or_default());
     // A look goes by `await_folders`, and a listing does not. New rules may change the first.
     let is_look = node.pipeline().awaits_name(step, path);

@@ -1,4 +1,4 @@
-//! A name that only one caller can make may be a lock: a folder, a link, or a file with `O_EXCL`.
+//! A name that only one caller can make may be a lock: a directory, a link, or a file with `O_EXCL`.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -10,7 +10,7 @@ use crate::calls::call::Call;
 use crate::error::Result;
 
 /// Follows the making of such a name. Its maker must see all that was done before its last removal, in any
-/// directory. The log's answer has shown only the new name, so its own folder's view may trail too.
+/// directory. The log's answer has shown only the new name, so its own directory's view may trail too.
 pub(crate) async fn taken(call: &Call, place: &Place) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
     // The leader pushes the change as it answers, so waiting for that asks nothing of it.

@@ -1,5 +1,5 @@
 //! What the log is told ahead of a change to a name, so that it holds even if the caller's node is lost:
-//! who answers for a folder, and which night a directory belongs to.
+//! who answers for a directory, and which night a directory belongs to.
 
 use weir_core::{
     Attempt, DirId, DirInfo, DirView, Entry, Kind, Name, Note, Query, Refusal, Request, ShardOp,
@@ -24,14 +24,14 @@ enum Effect {
 
 pub(crate) async fn will_make_dir(call: &Call, place: &Place) -> Result<()> {
     if call.identity().attempt.is_none() {
-        call.identity().folders.will_make(&place.path);
+        call.identity().directories.will_make(&place.path);
     }
     Box::pin(will_change(call, place, Effect::Adds)).await
 }
 
 /// Comes before any other name is made or written over.
 pub(crate) async fn will_add(call: &Call, place: &Place) -> Result<()> {
-    call.identity().folders.will_write(&place.path);
+    call.identity().directories.will_write(&place.path);
     Box::pin(will_change(call, place, Effect::Adds)).await
 }
 

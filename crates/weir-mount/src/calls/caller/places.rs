@@ -46,15 +46,15 @@ pub(crate) async fn place_below(
     let is_mended = is_at_odds && mend_dir(call, named).await?;
     match if is_mended { place_in(call, dir, name).await } else { seen } {
         Err(Error { why: Why::Plain(libc::ENOENT), .. }) => {
-            Err(folder_gone(call, &named.path()).await)
+            Err(dir_gone(call, &named.path()).await)
         }
         seen => seen,
     }
 }
 
-/// For a call in a folder that has been removed. Its writer may make it again, so a listed reader is
-/// sent along its path once more. One that stands in the folder gets the error, and its task fails.
-pub(crate) async fn folder_gone(call: &Call, path: &Name) -> Error {
+/// For a call in a directory that has been removed. Its writer may make it again, so a listed reader is
+/// sent along its path once more. One that stands in the directory gets the error, and its task fails.
+pub(crate) async fn dir_gone(call: &Call, path: &Name) -> Error {
     let pipeline = call.fs.node.pipeline();
     let is_awaited =
         |step: &str| pipeline.awaits_name(step, path) || pipeline.awaits_below(step, path);

@@ -148,13 +148,13 @@ pub(crate) async fn is_remover(call: &Call) -> bool {
     runs(call, REMOVER).await
 }
 
-/// Whether the caller is Python, and lists a folder only to find modules or packages in it.
+/// Whether the caller is Python, and lists a directory only to find modules or packages in it.
 pub(crate) async fn looks_for_modules(call: &Call) -> bool {
     python::is_in(call.tid, MODULE_FINDERS).await
         || python::is_below(call.tid, PACKAGE_GLOBS, 12).await
 }
 
-/// Whether the caller may be Python's `pathlib`, which lists a folder only if `stat` finds it.
+/// Whether the caller may be Python's `pathlib`, which lists a directory only if `stat` finds it.
 pub(crate) async fn is_about_to_list(call: &Call) -> bool {
     python::is_below(call.tid, GLOBS, 12).await || python::is_unreadable(call.tid).await
 }

@@ -1,11 +1,11 @@
-//! What GNU tar's arguments say about a folder that it opens as it does that of `-C`.
+//! What GNU tar's arguments say about a directory that it opens as it does that of `-C`.
 
 /// The short options that take a value.
 const WITH_VALUE: &str = "bCfFgHIKLNTVX";
 /// The shortest forms that tar takes of some long options, each with its letter.
 const LONG: [(&str, char); 4] = [("der", 'h'), ("dir", 'C'), ("incr", 'G'), ("liste", 'g')];
 
-/// Whether it is to list the folder that it names `path`. Only an incremental run that follows links does.
+/// Whether it is to list the directory that it names `path`. Only an incremental run that follows links does.
 pub(crate) fn lists(arguments: &[String], path: &str) -> bool {
     let options = options(arguments);
     let has = |letter| options.iter().any(|it| it.0 == letter);

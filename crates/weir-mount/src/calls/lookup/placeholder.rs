@@ -3,7 +3,7 @@
 //! | The caller is in | It is shown | And waits in |
 //! |---|---|---|
 //! | `open` | a file | OPEN |
-//! | `open`, where the name may as well be a folder's | a symbolic link | READLINK |
+//! | `open`, where the name may as well be a directory's | a symbolic link | READLINK |
 //! | a call that makes or removes the name | nothing | |
 //! | any other call | a symbolic link | READLINK, or whatever asks about the link itself |
 //! | any of these, for a name below | a directory | |
@@ -111,7 +111,7 @@ async fn for_open(
     }
     match expected.dir {
         true => Some((true, OnStat::Missing)),
-        // It is to be a folder, or the caller has come by a link. Either way it is not known what.
+        // It is to be a directory, or the caller has come by a link. Either way it is not known what.
         false => (reads && expected.file).then_some((false, OnStat::Link)),
     }
 }

@@ -42,7 +42,7 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
         if rule.is_none() && !Box::pin(unruled::awaits_missing(call, &path)).await {
             return Err(Error::plain(libc::ENOENT));
         }
-        Box::pin(missing::await_file_or_folder(call, &path)).await?;
+        Box::pin(missing::await_file_or_dir(call, &path)).await?;
         return Err(again());
     };
     if rule.is_some() {
@@ -104,11 +104,11 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
     })))
 }
 
-/// The kernel walks a path again only once, so the folder that is to take it must be there by then.
+/// The kernel walks a path again only once, so the directory that is to take it must be there by then.
 async fn await_successor(call: &Call, path: &Name) -> Result<()> {
     call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, true)).await??;
     if call.is_step(|step| call.fs.node.pipeline().awaits_name(step, path)) {
-        Box::pin(missing::await_file_or_folder(call, path)).await?;
+        Box::pin(missing::await_file_or_dir(call, path)).await?;
     }
     Ok(())
 }
@@ -140,7 +140,7 @@ async fn path_of(call: &Call, dir: &Dir) -> Result<Name> {
         .await?;
     match path {
         Some(path) => Ok(path),
-        None => Err(places::folder_gone(call, &dir.path()).await),
+        None => Err(places::dir_gone(call, &dir.path()).await),
     }
 }
 

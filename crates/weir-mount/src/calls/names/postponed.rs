@@ -1,11 +1,11 @@
 //! `mkdir` outside the kernel's lock on the parent, which would let one at a time wait for the log.
 //!
-//! The library announces the call. If a crowd is making folders in the same parent, its MKDIR changes
+//! The library announces the call. If a crowd is making directories in the same parent, its MKDIR changes
 //! nothing and answers [`POSTPONED`]. The library's next request then does what MKDIR would have, so the
 //! kernel has made its checks, and the caller still gets the log's answer.
 //!
 //! The kernel tells inotify only of a MKDIR that succeeds. So the library then repeats the call, which finds
-//! the name missing and is answered with that folder at once.
+//! the name missing and is answered with that directory at once.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
@@ -57,7 +57,7 @@ async fn find(call: &Call, start: &Inode, path: &[u8]) -> Result<Option<Mkdir>> 
             Some(_) if names.len() == 0 => await_shown(call, &walked, dir, &name).await?,
             Some(entry) if let Kind::Dir(child) = entry.kind => (dir, inode) = (child, entry.inode),
             None if names.len() == 0 => {
-                let company = call.fs.folder_makers.get_or(inode, Instant::now);
+                let company = call.fs.dir_makers.get_or(inode, Instant::now);
                 return Ok(Some(Mkdir { dir, name, company, stage: Stage::Announced }));
             }
             _ => break,
@@ -67,7 +67,7 @@ async fn find(call: &Call, start: &Inode, path: &[u8]) -> Result<Option<Mkdir>> 
 }
 
 /// Turns a MKDIR away, if it was announced and a long queue would have to wait for it. If it is such a
-/// call's repeat, gives the folder that has been made.
+/// call's repeat, gives the directory that has been made.
 pub(crate) async fn begin(call: &Call, place: &Place, mode: u16) -> Result<Option<Entry>> {
     let mkdirs = &call.process().mkdirs;
     let mkdir = mkdirs.lock().remove(&call.tid);
@@ -78,7 +78,7 @@ pub(crate) async fn begin(call: &Call, place: &Place, mode: u16) -> Result<Optio
                 && Arc::strong_count(&mkdir.company) > SHORT_QUEUE
                 && mkdir.company.elapsed() > BRIEF_QUEUE =>
         {
-            let unshown = call.fs.unshown_folders.get_or(key(place.dir, &place.name), || ());
+            let unshown = call.fs.unshown_dirs.get_or(key(place.dir, &place.name), || ());
             let stage = Stage::Postponed { mode, unshown };
             mkdirs.lock().insert(call.tid, Mkdir { stage, ..mkdir });
             Err(Error::plain(POSTPONED))
@@ -120,10 +120,10 @@ pub(crate) async fn finish<F: Future<Output = Result<Entry>>>(
     }
 }
 
-/// For a `mkdir` that finds its folder made, and may enter it next. During the maker's repeat the kernel
+/// For a `mkdir` that finds its directory made, and may enter it next. During the maker's repeat the kernel
 /// takes the name for gone, and `getcwd` would fail there.
 async fn await_shown(call: &Call, path: &Name, dir: DirId, name: &Name) -> Result<()> {
-    let Some(unshown) = call.fs.unshown_folders.get(key(dir, name)).as_ref().map(Arc::downgrade)
+    let Some(unshown) = call.fs.unshown_dirs.get(key(dir, name)).as_ref().map(Arc::downgrade)
     else {
         return Ok(());
     };

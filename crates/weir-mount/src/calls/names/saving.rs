@@ -1,6 +1,6 @@
 //! What only a task can tell `save_to`: which names are its own, and when it has succeeded.
 //!
-//! A task's links and empty folders are saved when it succeeds, under the names that they have by
+//! A task's links and empty directories are saved when it succeeds, under the names that they have by
 //! then. Outside `weir run` they are saved at once, and taken back if their maker renames them.
 
 use std::collections::hash_map::Entry as Slot;
@@ -26,7 +26,7 @@ use crate::waits::waiters::Awaited;
 
 const LOOKS_AT_ONCE: usize = 16;
 
-/// Notes a new folder or link.
+/// Notes a new directory or link.
 pub(crate) async fn made(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
     if node.pipeline().targets().is_empty() {
@@ -61,7 +61,7 @@ fn is_lost_unsaved(call: &Call, place: &Place, entry: &Entry) -> bool {
 }
 
 /// Follows a rename of what was `entry`. The shards see to what is owed at the new path, but for a link,
-/// and for the links and empty folders of a task that runs.
+/// and for the links and empty directories of a task that runs.
 pub(crate) async fn moved(
     call: &Call,
     from: &Place,
@@ -117,7 +117,7 @@ async fn dated_withdrawals(
     Ok(errands)
 }
 
-/// What saves the links and empty folders that other tasks have made in a folder that has come to `to`. One that
+/// What saves the links and empty directories that other tasks have made in a directory that has come to `to`. One that
 /// is ending may have looked for its own already.
 async fn others_leaves(node: &Node, task: &TaskState, to: &Place, entry: &Entry) -> Vec<Errand> {
     let (tree, mut errands) = (tree(node, to.dir, &to.path, entry).await, Vec::new());
@@ -180,7 +180,7 @@ async fn add_errands(call: &Call, path: &Name, errands: Vec<Errand>) -> Result<(
 }
 
 /// For a task that has exited 0.
-pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Result<(), Refusal> {
+pub(crate) async fn save_dirs(fs: &Fs, task: &TaskState) -> std::result::Result<(), Refusal> {
     let others = std::mem::take(&mut task.identity.made.names.lock().others);
     let dir_of = |named: &Arc<NamedFile>| match named.last_entry().kind {
         Kind::Dir(dir) => Some(dir),
@@ -188,7 +188,7 @@ pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Resu
     };
     let dirs: HashSet<_> = others.values().filter_map(dir_of).collect();
     let (node, mut errands) = (&fs.node, unnoted(&fs.node, task).await?);
-    // It has redone their work, so their folders now count as finished.
+    // It has redone their work, so their directories now count as finished.
     for failed in
         task.identity.mended().into_iter().filter(|_| !node.pipeline().targets().is_empty())
     {
@@ -218,7 +218,7 @@ pub(crate) async fn save_folders(fs: &Fs, task: &TaskState) -> std::result::Resu
     node.add_errands(&errands).await
 }
 
-/// For a link or empty folder that another node may have moved to a saved path, of which this one is not told.
+/// For a link or empty directory that another node may have moved to a saved path, of which this one is not told.
 async fn to_make_if_moved(node: &Node, named: &NamedFile) -> Option<Errand> {
     let entry = named.last_entry();
     if let Kind::Dir(dir) = entry.kind {
@@ -236,7 +236,7 @@ async fn to_make_if_moved(node: &Node, named: &NamedFile) -> Option<Errand> {
     to_make(node, dir, &path, &now.filter(|it| it.inode == named.inode)?).await
 }
 
-/// What saves the links and empty folders that a task has no note of: those of its earlier attempts, and its
+/// What saves the links and empty directories that a task has no note of: those of its earlier attempts, and its
 /// own from before any rule had a `save_to`.
 async fn unnoted(node: &Node, task: &TaskState) -> std::result::Result<Vec<Errand>, Refusal> {
     let has_own = task.identity.made.names.lock().has_unnoted;

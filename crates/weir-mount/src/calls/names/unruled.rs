@@ -1,8 +1,8 @@
-//! Listing a folder with no rule for the caller. If another step fills it with the caller's inputs,
+//! Listing a directory with no rule for the caller. If another step fills it with the caller's inputs,
 //! it is listed only once they have all come.
 //!
 //! A wait in READDIR would hold the kernel's lock, which the writer needs, so it is in OPENDIR. But many
-//! programs open a folder only to find files in it, as `gzip` does, and must not wait. So only
+//! programs open a directory only to find files in it, as `gzip` does, and must not wait. So only
 //! the C library's way of opening one waits, and after any other a listing that comes too soon is refused.
 
 use parking_lot::Mutex;
@@ -21,12 +21,12 @@ use crate::handles::listing::{Names, Snapshot};
 use crate::listings::in_place::while_in_place;
 use crate::waits::waiters::Awaited;
 
-/// These open each folder that they make as if to list it.
-const FOLDER_MAKERS: [&str; 2] = ["mkdir", "install"];
-/// These open a folder in their own way to list it.
-const FOLDER_COPIERS: [&str; 4] = ["tar", "bsdtar", "rsync", "gtar"];
+/// These open each directory that they make as if to list it.
+const DIR_MAKERS: [&str; 2] = ["mkdir", "install"];
+/// These open a directory in their own way to list it.
+const DIR_COPIERS: [&str; 4] = ["tar", "bsdtar", "rsync", "gtar"];
 
-/// These list a folder only to remove it.
+/// These list a directory only to remove it.
 const RMTREE: &[(&str, &str)] =
     &[("shutil", "_rmtree_safe_fd"), ("shutil", "_rmtree_safe_fd_step")];
 
@@ -76,14 +76,14 @@ pub(crate) async fn check_filled(call: &Call, dir: DirId, path: &Name) -> Result
     }
 }
 
-/// Whether the caller is to wait for a folder that is missing, which it has opened.
+/// Whether the caller is to wait for a directory that is missing, which it has opened.
 pub(crate) async fn awaits_missing(call: &Call, path: &Name) -> bool {
     let pipeline = call.fs.node.pipeline();
     call.is_step(|step| pipeline.awaits_name(step, path))
         || call.is_step(|step| pipeline.may_be_scan(step, path)) && means_to_list(call).await
 }
 
-/// The task that made the folder, if that may itself be an input.
+/// The task that made the directory, if that may itself be an input.
 async fn maker(call: &Call, dir: DirId, path: &Name) -> Result<Option<Attempt>> {
     match call.is_step(|step| call.fs.node.pipeline().is_input(step, path)) {
         true => call.look(dir, path, |view| view.info().maker).await,
@@ -100,7 +100,7 @@ fn inflows(call: &Call, pipeline: &Pipeline, path: &Name, maker: Option<Attempt>
     inflows
 }
 
-/// Brings this node's view of the folder up to date. An error if that shows that inputs are gone, or that
+/// Brings this node's view of the directory up to date. An error if that shows that inputs are gone, or that
 /// the task that made it has left it unfinished.
 async fn check_whole(call: &Call, dir: DirId, path: &Name) -> Result<()> {
     let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
@@ -130,7 +130,7 @@ async fn check_whole(call: &Call, dir: DirId, path: &Name) -> Result<()> {
 
 async fn means_to_list(call: &Call) -> bool {
     const LISTING: i32 = libc::O_DIRECTORY | libc::O_NONBLOCK;
-    /// GNU tar opens the folder of `-C` so, and with `-h -g` those that it packs.
+    /// GNU tar opens the directory of `-C` so, and with `-h -g` those that it packs.
     const ENTERING: i32 = libc::O_DIRECTORY | libc::O_NOCTTY;
     match syscall::current(call.tid).await {
         Syscall::Open { flags, path_address }
@@ -141,8 +141,8 @@ async fn means_to_list(call: &Call) -> bool {
             let path = syscall::path(call.tid, path_address).await;
             path.is_some_and(|path| tar::lists(&arguments, &String::from_utf8_lossy(&path)))
         }
-        _ if FOLDER_MAKERS.contains(&&*call.process().program()) => false,
-        _ if FOLDER_COPIERS.contains(&&*call.process().program()) => true,
+        _ if DIR_MAKERS.contains(&&*call.process().program()) => false,
+        _ if DIR_COPIERS.contains(&&*call.process().program()) => true,
         Syscall::Open { flags, .. } => flags & LISTING == LISTING,
         _ => true,
     }

@@ -12,7 +12,7 @@ use crate::calls::caller::short::await_member;
 use crate::calls::caller::{attempts, inputs, missing, restored, retry, sharing, whereabouts};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
-use crate::calls::stat::{folder_times, other_names, so_far};
+use crate::calls::stat::{dir_times, other_names, so_far};
 use crate::calls::write::current_entry;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -86,7 +86,7 @@ async fn stat_dir(call: &Call, dir: &Dir) -> Result<Attributes> {
         Some(named) => stat_named(call, named).await?,
         None => Attributes::of_root(&call.fs),
     };
-    folder_times::show(call, dir, &mut attributes.meta).await?;
+    dir_times::show(call, dir, &mut attributes.meta).await?;
     Ok(attributes)
 }
 

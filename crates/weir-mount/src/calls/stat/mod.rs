@@ -1,7 +1,7 @@
 //! The calls that show and change attributes.
 
 pub mod attributes;
-pub mod folder_times;
+pub mod dir_times;
 pub mod getattr;
 pub mod other_names;
 pub mod polling;

@@ -8,7 +8,7 @@ use weir_node::wall_ns;
 use crate::calls::call::Call;
 use crate::calls::caller::{guests, taking};
 use crate::calls::stat::attributes::Attributes;
-use crate::calls::stat::{folder_times, getattr, other_names, queries};
+use crate::calls::stat::{dir_times, getattr, other_names, queries};
 use crate::calls::write::bytes;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -55,7 +55,7 @@ pub(crate) async fn setattr(
     }
     if meta.mode.is_some() || meta.atime_ns.is_some() || meta.mtime_ns.is_some() {
         if let (Inode::Dir(dir), Some(mtime_ns)) = (&*inode, meta.mtime_ns) {
-            Box::pin(folder_times::set(call, dir, mtime_ns)).await?;
+            Box::pin(dir_times::set(call, dir, mtime_ns)).await?;
         }
         match (&*inode, inode.named()) {
             (_, Some(named)) => set_meta(call, named, meta).await?,

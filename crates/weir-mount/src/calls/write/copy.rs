@@ -12,10 +12,10 @@ const COPY_PIECE_BYTES: usize = 1 << 20;
 /// A copy leaves a hole for each block that is like this.
 static ZEROS: [u8; 64 << 10] = [0; _];
 
-/// For how long a copy may find no room while its folder is locked.
+/// For how long a copy may find no room while its directory is locked.
 const LOCKED_SECONDS: u32 = 10;
 
-/// Runs a copy for `link` or `rename`. The kernel keeps their folders locked, so that nobody on this
+/// Runs a copy for `link` or `rename`. The kernel keeps their directories locked, so that nobody on this
 /// node could delete a file there to make room. It is therefore refused if it stalls.
 pub(crate) async fn while_locked(
     node: &Node,

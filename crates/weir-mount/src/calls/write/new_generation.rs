@@ -75,7 +75,7 @@ pub(crate) async fn start(
         }
         _ => call.process().task.identity.attempt.map(Author::Task),
     };
-    // It may be about to move with its folder, and have been told what is too old there.
+    // It may be about to move with its directory, and have been told what is too old there.
     let inherited = match origin {
         Origin::Copy { of, .. } | Origin::Same { of, .. } => &of.outdated[..],
         _ => &[],

@@ -21,7 +21,7 @@ use tokio::task::spawn_blocking;
 
 use crate::shared_memory::shelves::MOST_FILES;
 
-/// The subcommand by which the server's program must run [`hold_files`], with the folder after it.
+/// The subcommand by which the server's program must run [`hold_files`], with the directory after it.
 pub const HOLD_FILES: &str = "hold-files";
 /// On busy cores, an `open` spends most of its time waiting to be woken.
 const THREADS: usize = 16;
@@ -36,13 +36,13 @@ pub(super) struct Holder {
 }
 
 impl Holder {
-    pub async fn start(folder: PathBuf) -> io::Result<Self> {
+    pub async fn start(directory: PathBuf) -> io::Result<Self> {
         let (ours, theirs) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let ours = std::os::unix::net::UnixDatagram::from(ours);
         ours.set_nonblocking(true)?;
         let (socket, mut command) = (UnixDatagram::from_std(ours)?, Command::new("/proc/self/exe"));
-        command.arg0("weir").arg(HOLD_FILES).arg(folder).env_clear();
+        command.arg0("weir").arg(HOLD_FILES).arg(directory).env_clear();
         command.stdin(theirs).stdout(Stdio::null()).stderr(Stdio::null());
         Ok(Self { child: spawn_blocking(move || command.spawn()).await??, socket })
     }
@@ -74,12 +74,12 @@ impl Holder {
 }
 
 /// The holder's whole life. Its standard input is its socket, and it ends when that is closed.
-pub fn hold_files(folder: &Path) -> io::Result<()> {
+pub fn hold_files(directory: &Path) -> io::Result<()> {
     // Yama would otherwise keep the same user's tasks from copying. Without Yama, this is an error.
     let _ = set_ptracer(PTracer::Any);
     // Once there are threads, each growth of the table of descriptors takes milliseconds.
     drop(rustix::io::fcntl_dupfd_cloexec(io::stdin(), MOST_FILES as i32));
-    std::env::set_current_dir(folder)?;
+    std::env::set_current_dir(directory)?;
     let files = Mutex::default();
     std::thread::scope(|threads| (0..THREADS).for_each(|_| drop(threads.spawn(|| obey(&files)))));
     Ok(())

@@ -106,8 +106,8 @@ async fn run(fs: Arc<Fs>, supply: Arc<Supply>, pipeline: Arc<Pipeline>) {
         watch_way(&fs, &supply).await?;
         let memory = Memory::for_shelf().ok()?;
         supply.shelf().lock().furnish(memory);
-        let folder = fs.mountpoint.join(OsStr::from_bytes(&supply.path));
-        let (holder, _) = held.insert((Holder::start(folder).await.ok()?, room));
+        let directory = fs.mountpoint.join(OsStr::from_bytes(&supply.path));
+        let (holder, _) = held.insert((Holder::start(directory).await.ok()?, room));
         supply.holder.store(holder.pid(), SeqCst);
         Box::pin(Stocking::new(&fs, &supply, &pipeline, holder)?.run()).await
     };

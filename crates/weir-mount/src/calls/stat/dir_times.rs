@@ -1,4 +1,4 @@
-//! A folder's times. Its own shard keeps them, in one order with the changes to its names.
+//! A directory's times. Its own shard keeps them, in one order with the changes to its names.
 
 use weir_core::{DirTimes, DirView, Meta, Note, Request, ShardOp, Topic};
 use weir_node::wall_ns;
@@ -36,7 +36,7 @@ pub(super) async fn set(call: &Call, dir: &Dir, mtime_ns: i64) -> Result<()> {
     sync(call, dir).await
 }
 
-/// With all that this node has done in the folder.
+/// With all that this node has done in the directory.
 async fn logged(call: &Call, dir: &Dir) -> Result<DirTimes> {
     let look = |view: &DirView| (view.info().times.clone(), view.is_ahead());
     match call.look(dir.id, &dir.path(), look).await? {

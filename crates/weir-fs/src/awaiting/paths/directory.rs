@@ -7,18 +7,18 @@ use weir_core::{
     Attempt, Author, DirId, Generation, Kind, Name, Query, Refusal, Request, State, Topic,
 };
 use weir_rules::{FileCommit, Inflow, Pipeline};
-use weir_tasks::{Terms, by_folder};
+use weir_tasks::{Terms, by_dir};
 
 use super::inflows::{are_over, await_inflows};
 use crate::awaiting::unmet::{Result, Why};
 use crate::awaiting::walk::{Walk, walk};
 use crate::{Fs, Host, Walked};
 
-/// The least rest between two looks at a folder that is being written.
+/// The least rest between two looks at a directory that is being written.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Returns at once if no such directory is at `path`. It does not wait for `caller`'s end.
-pub(super) async fn await_folder(
+pub(super) async fn await_dir(
     node: &Fs<impl Host>,
     path: &Name,
     caller: Option<Attempt>,
@@ -26,13 +26,13 @@ pub(super) async fn await_folder(
     let has_no_rule = |pipeline: &Pipeline| pipeline.dir_rule(path).is_none();
     let inflows =
         |it: &Pipeline| if has_no_rule(it) { inflows(it, path, caller) } else { Vec::new() };
-    let is_folder = path.is_empty()
+    let is_dir = path.is_empty()
         || matches!(walk(node, path, false).await, Ok(Walk::Found(_, entry)) if matches!(entry.kind, Kind::Dir(_)));
     tokio::select! {
         biased;
         whole = look_until_whole(node, path, caller) => whole,
         // Only this one knows of limits.
-        Err(unmet) = Box::pin(await_inflows(node, path, inflows)), if is_folder => Err(unmet),
+        Err(unmet) = Box::pin(await_inflows(node, path, inflows)), if is_dir => Err(unmet),
     }
 }
 
@@ -116,7 +116,7 @@ async fn are_files_settled(
                 let is_callers = caller.is_some_and(|it| author == Some(Author::Task(it)));
                 let needs_exit =
                     pipeline.file_rule(&path).is_none_or(|rule| rule.commit == FileCommit::Exit);
-                // One that marks the folder as whole is no part of it.
+                // One that marks the directory as whole is no part of it.
                 is_growing |= !Terms::of(&pipeline, &path, None).prerequisites.contains(top);
                 own = own.take().or((is_callers && needs_exit).then_some(path));
             }
@@ -130,7 +130,7 @@ async fn are_files_settled(
         }
     };
     node.walk(dir, visit).await;
-    let lines = Vec::from_iter(by_folder(failed).iter().take(10).map(ToString::to_string));
+    let lines = Vec::from_iter(by_dir(failed).iter().take(10).map(ToString::to_string));
     let problem = match own {
         Some(own) => format!("{own} commits only when this very task has ended"),
         None if is_growing || lines.is_empty() => return Ok(!is_growing),

@@ -8,23 +8,23 @@ use weir_core::Name;
 /// Those that it makes first are the ones further up.
 const MOST_PATHS: usize = 4096;
 
-/// The folders that a process outside `weir run` has made, and whether it has written a file below each.
+/// The directories that a process outside `weir run` has made, and whether it has written a file below each.
 #[derive(Default)]
-pub(crate) struct Folders(Mutex<BTreeMap<Name, bool>>);
+pub(crate) struct Directories(Mutex<BTreeMap<Name, bool>>);
 
-impl Folders {
+impl Directories {
     pub fn will_make(&self, path: &Name) {
-        let mut folders = self.0.lock();
-        if folders.len() < MOST_PATHS {
-            folders.insert(path.clone(), false);
+        let mut directories = self.0.lock();
+        if directories.len() < MOST_PATHS {
+            directories.insert(path.clone(), false);
         }
     }
 
     pub fn will_write(&self, path: &Name) {
-        let (mut folders, mut above) = (self.0.lock(), path.clone());
-        while !folders.is_empty() && !above.is_empty() {
+        let (mut directories, mut above) = (self.0.lock(), path.clone());
+        while !directories.is_empty() && !above.is_empty() {
             above = above.split().0.into();
-            folders.entry(above.clone()).and_modify(|is_filling| *is_filling = true);
+            directories.entry(above.clone()).and_modify(|is_filling| *is_filling = true);
         }
     }
 
