@@ -15,7 +15,7 @@
 //! | `standby` | Heartbeats and leases while the rest is held up, and noticing a limp |
 //! | `lost_majority` | The proof that a group has lost its majority for good |
 //! | `bookmark` | How far each group had come, kept apart from the disk that may be old |
-//! | `consensus` | The Raft library, around one `replica_id` |
+//! | `consensus` | The Raft library, around one replica |
 //! | `message` | What cores say to each other |
 
 mod bookmark;

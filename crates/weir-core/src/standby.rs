@@ -328,8 +328,7 @@ impl State {
             return;
         };
         let has_majority = |it: &mut Confirmation| {
-            let confirmed =
-                voters.iter().filter(|replica_id| it.confirmed.contains(replica_id)).count();
+            let confirmed = voters.iter().filter(|id| it.confirmed.contains(id)).count();
             it.term == term && confirmed > voters.len() / 2
         };
         let Some(confirmation) = self.confirmation.take_if(has_majority) else { return };

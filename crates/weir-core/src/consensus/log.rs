@@ -157,11 +157,7 @@ impl raft::Storage for Log {
     fn snapshot(&self, _: u64, to: u64) -> raft::Result<pb::Snapshot> {
         let fits = |snapshot: &Snapshot| {
             snapshot.index >= self.before.0
-                && snapshot
-                    .voters
-                    .iter()
-                    .chain(&snapshot.learners)
-                    .any(|&replica_id| replica_id == to)
+                && snapshot.voters.iter().chain(&snapshot.learners).any(|&id| id == to)
         };
         let snapshot = self.snapshot.take().filter(fits);
         self.wants_snapshot.set(self.wants_snapshot.get() || snapshot.is_none());

@@ -80,8 +80,7 @@ impl Replica {
         state: &impl Replicated,
         out: &mut Outbox,
     ) -> Self {
-        let (mut log, voters) =
-            (Log::default(), voters.iter().map(|replica_id| replica_id.0).collect());
+        let (mut log, voters) = (Log::default(), voters.iter().map(|id| id.0).collect());
         log.reset(&Snapshot { index, term, voters, ..Snapshot::default() });
         let mut replica = Self::start(group, replica_id, log).expect("a new log is valid");
         replica.checkpoint(state, out);
@@ -152,7 +151,7 @@ impl Replica {
     }
 
     pub fn leader(&self) -> Option<ReplicaId> {
-        Some(ReplicaId(self.raft.raft.leader_id)).filter(|replica_id| replica_id.0 != INVALID_ID)
+        Some(ReplicaId(self.raft.raft.leader_id)).filter(|id| id.0 != INVALID_ID)
     }
 
     /// Whether it leads, and has applied all that earlier leaders committed.
@@ -230,7 +229,7 @@ impl Replica {
             leader => (MessageType::MsgHeartbeatResponse, Vec::from_iter(leader)),
         };
         let (from, term) = (self.replica_id().0, self.term());
-        let others = replicas.into_iter().map(|replica_id| replica_id.0).filter(|&to| to != from);
+        let others = replicas.into_iter().map(|id| id.0).filter(|&to| to != from);
         let message = |to| pb::Message { msg_type, to, from, term, ..pb::Message::default() };
         others.map(message).filter_map(RaftMessage::pack).collect()
     }

@@ -107,7 +107,7 @@ impl Doubt {
     /// The other nodes that may hold a replica: by its log, and by any that is further on.
     pub fn nodes(&self, own: &Survivor) -> BTreeSet<NodeId> {
         let logs = self.kin(own).filter(|other| other.last >= own.last).chain([own]);
-        let hosting = logs.flat_map(|log| &log.voters).map(|replica_id| replica_id.node());
+        let hosting = logs.flat_map(|log| &log.voters).map(|id| id.node());
         let hinted = self.heard.values().flat_map(|(position, _)| &position.hints);
         let hinted = hinted.chain(&self.callers).copied();
         hosting.chain(hinted).filter(|&node| node != own.replica_id.node()).collect()

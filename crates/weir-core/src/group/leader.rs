@@ -245,7 +245,7 @@ impl Leader {
         // A replica that was never taken cannot be told from a wiped one. With one among its voters,
         // a single wipe would look like the loss of a majority, and fail every growing file.
         let may_open = self.is_open(machine)
-            || replica.voters().into_iter().all(|replica_id| replica.has_reached(replica_id, 1));
+            || replica.voters().into_iter().all(|id| replica.has_reached(id, 1));
         let requests = match (&mut self.role, &machine.state) {
             (Role::Root(leases), State::Root(root)) if changed => {
                 leases.lock().advance(root, around.config, around.out)

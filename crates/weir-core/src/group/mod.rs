@@ -267,9 +267,7 @@ impl Group {
     }
 
     pub fn link_broke(&mut self, node: NodeId) {
-        for replica_id in
-            self.replica.voters().into_iter().filter(|replica_id| replica_id.node() == node)
-        {
+        for replica_id in self.replica.voters().into_iter().filter(|id| id.node() == node) {
             self.replica.link_broke(replica_id);
         }
     }
@@ -288,7 +286,7 @@ impl Group {
                 .replica
                 .voters()
                 .into_iter()
-                .filter(|&replica_id| replica_id < self.replica_id() && replica_id.node() != node)
+                .filter(|&id| id < self.replica_id() && id.node() != node)
                 .count();
             self.replica.forget_leader();
             self.campaign = Some((

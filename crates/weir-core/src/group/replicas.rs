@@ -106,8 +106,7 @@ impl Replicas {
     /// Whether a majority answers, and has disks that work.
     pub fn can_do_without_stalled(&self, replica: &Replica, out: &Outbox) -> bool {
         let voters = replica.voters();
-        voters.iter().filter(|&&replica_id| self.is_answering(replica_id, out)).count()
-            > voters.len() / 2
+        voters.iter().filter(|&&id| self.is_answering(id, out)).count() > voters.len() / 2
     }
 
     /// Whether the group has the voters that it should have, and would outlast the loss of any.
@@ -118,14 +117,12 @@ impl Replicas {
                 && !self.stalled.contains(&replica_id.node())
         };
         let best = self.best_voters(views);
-        let nodes: Vec<NodeId> = voters.iter().map(|replica_id| replica_id.node()).collect();
+        let nodes: Vec<NodeId> = voters.iter().map(|id| id.node()).collect();
         self.settled
             && replica.has_told_of_replicas()
             && voters.len() == best.len().max(MIN_NODES)
             && crowding(views.racks(), &nodes) <= crowding(views.racks(), &best)
-            && voters.iter().all(|&replica_id| {
-                self.is_present(replica_id, views.roster()) && is_heard(replica_id)
-            })
+            && voters.iter().all(|&id| self.is_present(id, views.roster()) && is_heard(id))
     }
 
     fn best_voters(&self, views: &Views) -> Vec<NodeId> {
@@ -146,7 +143,7 @@ impl Replicas {
         self.heard(replica.replica_id(), Voice { speaker, limps, is_stalled }, out);
         let (voters, learners) = (replica.voters(), replica.learners());
         self.heard.retain(|_, (at, _)| out.since(*at) < FORGET_AFTER);
-        self.limping.retain(|replica_id| self.heard.contains_key(replica_id));
+        self.limping.retain(|id| self.heard.contains_key(id));
         self.best = (self.best_voters(around.views), around.views.roster_version());
         if learners
             .iter()
@@ -178,7 +175,7 @@ impl Replicas {
         }
 
         // Clients try the first node first.
-        let mut nodes: Vec<NodeId> = voters.iter().map(|replica_id| replica_id.node()).collect();
+        let mut nodes: Vec<NodeId> = voters.iter().map(|id| id.node()).collect();
         nodes.sort_by_key(|&node| (node != out.me, node));
         nodes.dedup();
         if roster.replicas.get(&group) != Some(&nodes)
@@ -196,9 +193,7 @@ impl Replicas {
                 && self.health(heir, roster, out) == Health::Staying
                 && !self.stalled.contains(&heir.node())
         });
-        heirs.max_by_key(|replica_id| {
-            (!self.limping.contains(replica_id), self.heard.get(replica_id))
-        })
+        heirs.max_by_key(|id| (!self.limping.contains(id), self.heard.get(id)))
     }
 
     fn next_change(
@@ -210,18 +205,12 @@ impl Replicas {
     ) -> Option<ReplicaChange> {
         let (voters, learners) = (replica.voters(), replica.learners());
         let with = |replicas: &[ReplicaId], health| -> Vec<ReplicaId> {
-            replicas
-                .iter()
-                .copied()
-                .filter(|&replica_id| self.health(replica_id, roster, out) == health)
-                .collect()
+            replicas.iter().copied().filter(|&id| self.health(id, roster, out) == health).collect()
         };
         let (staying, learning) =
             (with(&voters, Health::Staying), with(&learners, Health::Staying));
         let (best, is_stuck) = (&self.best.0, out.since(self.learning_at) >= LEARNER_LIMIT);
-        if let Some(&replica_id) =
-            learners.iter().find(|replica_id| is_stuck || !learning.contains(replica_id))
-        {
+        if let Some(&replica_id) = learners.iter().find(|id| is_stuck || !learning.contains(id)) {
             return Some(ReplicaChange::Remove(replica_id));
         }
         // Below three, a dead voter is worth keeping: it may come back with its disk.
@@ -229,8 +218,7 @@ impl Replicas {
         let is_back = |replica_id: &ReplicaId| {
             roster.staying().any(|member| member.node() == replica_id.node())
         };
-        let answering =
-            voters.iter().filter(|replica_id| self.is_answering(**replica_id, out)).count();
+        let answering = voters.iter().filter(|id| self.is_answering(**id, out)).count();
         let is_spare = |replica_id: &&ReplicaId| {
             // The rest must be able to go on alone: one of them may be dead and not retired yet.
             answering > (voters.len() - 1) / 2
@@ -241,7 +229,7 @@ impl Replicas {
             return Some(ReplicaChange::Remove(replica_id));
         }
         if let Some(&replica_id) =
-            learning.iter().find(|&&replica_id| replica.has_reached(replica_id, self.applied))
+            learning.iter().find(|&&id| replica.has_reached(id, self.applied))
         {
             return Some(ReplicaChange::Promote(replica_id));
         }
@@ -257,7 +245,7 @@ impl Replicas {
         let is_well = learners.is_empty()
             && staying == voters
             && answering == voters.len()
-            && voters.iter().all(|&replica_id| self.is_present(replica_id, roster));
+            && voters.iter().all(|&id| self.is_present(id, roster));
         let is_short = hosting.len() < best.len();
         if is_well && voters.len() > best.len().max(MIN_NODES) {
             let worst = voters.iter().max_by_key(|replica_id| {
@@ -269,7 +257,7 @@ impl Replicas {
             return None;
         }
         let is_free = |member: &Incarnation| {
-            !voters.iter().chain(&learners).any(|replica_id| replica_id.node() == member.node())
+            !voters.iter().chain(&learners).any(|id| id.node() == member.node())
                 && (is_short || best.contains(&member.node()))
         };
         let chosen = roster.staying().filter(is_free).min_by_key(|member| {

@@ -1,4 +1,4 @@
-//! This node's part in finding deadlocks of waits: which of its tasks are blocked, and on what.
+//! This node's part in finding deadlocks: which of its tasks are blocked, and on what.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;

@@ -317,9 +317,8 @@ impl Night {
         let wanted = racks.voters(GroupId::Root, 0, &staying).len();
         roster.replicas.get(&GroupId::Root).ok_or("the root group's replicas are not known")?;
         for (group, replicas) in &roster.replicas {
-            let live = replicas
-                .iter()
-                .filter(|replica_id| roster.members.get(replica_id).is_some_and(|it| it.is_live()));
+            let live =
+                replicas.iter().filter(|id| roster.members.get(id).is_some_and(|it| it.is_live()));
             if live.count() < wanted.max(replicas.len()) {
                 return Err(format!("{group:?} has its replicas on {replicas:?}"));
             }
