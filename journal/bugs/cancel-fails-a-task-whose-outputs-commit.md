@@ -1,14 +1,14 @@
-# `weir cancel` fails a task whose outputs commit
+# `weir cancel` failed a task whose outputs committed
 
-Open.
+**How it showed.** `weir cancel` met a task whose command was just exiting 0. It gave 0, and `weir run` gave 125 with "the task failed after it had committed 3 files", one of them under `"exit"`.
+The files were whole, but readers went on with the output of a task that had failed. The outside check saw it three times with seed 485526 on f390da20. A `time_limit` had the same race.
 
-**How it shows.** `weir cancel` meets a task whose command is just exiting 0. It gives 0, and `weir run` gives 125 with "the task failed after it had committed 3 files", one of them under `"exit"`.
-The files are whole, and are what a success would have left. But readers go on with the output of a task that has failed, and the cancel should have given 1.
-The outside check saw it three times with seed 485526 on f390da20: with two links cut, with another node paused, and in a storm of tasks. In the two that were examined, the command exited while `weir cancel` was running.
+**Cause.** The command's exit meets its files' rules, and its success is logged in a later step. A stop took effect only through its fence, which could reach the log between the two.
+It did so whether the stop began after the exit, or began before it and was slow to be logged.
 
-**Likely cause,** from reading the code. The command's exit meets its files' rules, and its success is logged in a later step. `Mount::cancel` (mount `commands/running.rs`) logs a fence whether or not the first step has begun,
-and the fence can reach the log between the two. A `time_limit` ends a task by the same function, so it should have the same race. Neither that nor an attempt of `weir work` was tried.
+**Fix.** The task's node decides once which came first (mount `tasks/run.rs`). If the stop did, the exit fails the task before any rule is met. If the exit did, no fence is logged, and `weir cancel` gives 1 at once.
+An attempt of `weir work` commits nothing before its success is logged, so the log already made that one decision, and an attempt can still be cancelled until then.
 
-**Why it is open.** It was found too near the release for a change to how tasks end. The task's node should decide once between the exit and the stop, and a task that then waits for its commits must still be able to be ended.
+To let a late cancel fail the files that are still on their way was rejected: others may have committed, which is the same wrong answer. `weir rm` ends a commit that waits.
 
-**Tests.** Only the outside check's rule `cancel`, which meets it by chance in the scenario `Stopped`. No marked test fails every time.
+**Tests.** In `tasks cancelling`: `a_cancel_is_too_late_for_a_task_whose_files_are_committing`, which pauses one shard's majority, and `a_task_that_exits_before_it_is_logged_as_overdue_commits_nothing`.

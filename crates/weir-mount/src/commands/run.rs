@@ -22,7 +22,7 @@ use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
 use crate::tasks::earlier::Earlier;
 use crate::tasks::identity::Identity;
-use crate::tasks::run::Run;
+use crate::tasks::run::{First, Run};
 use crate::tasks::task::{ENDED_AT_ONCE, TaskReport, TaskState};
 use crate::tasks::work::Work;
 
@@ -159,6 +159,7 @@ impl Task {
             let checked = retry::check_mended(&self.fs, &self.state, &self.step).map(Ok);
             // A retired node's task fails as its end is logged.
             drop(self.while_member(Box::pin(checked)).await);
+            self.outrun_stop();
         }
         if end == TaskEnd::Exited(0)
             && self.state.failure().is_none()
@@ -280,6 +281,18 @@ impl Task {
             report.advice = self.while_member(Box::pin(advice)).await.ok().flatten();
         }
         report
+    }
+
+    /// Either fails the task, or makes it too late to stop it. An attempt of `weir work` commits nothing
+    /// before its success is logged, so for that the log decides.
+    fn outrun_stop(&self) {
+        let first = match self.state.work.get().is_some() || self.state.failure().is_some() {
+            true => self.run.first.get(),
+            false => Some(self.run.first.get_or_init(|| First::Exit)),
+        };
+        if let Some(First::Stop(cause)) = first {
+            self.state.fail(cause);
+        }
     }
 
     fn growing_files(&self) -> Vec<Arc<GrowingFile>> {

@@ -8,6 +8,7 @@ use weir_core::Name;
 
 use crate::commands::mount::Mount;
 use crate::commands::stopping::stop;
+use crate::tasks::run::First;
 use crate::tasks::task::TaskState;
 
 const FILES_NAMED: usize = 16;
@@ -61,13 +62,17 @@ impl Mount {
     }
 
     /// Returns once the attempt with this number can change nothing more here. It may have ended by itself.
-    pub async fn cancel(&self, number: u64) {
+    /// False, at once, if it has exited 0 and its files are committing.
+    pub async fn cancel(&self, number: u64) -> bool {
         let found = self.fs.callers.tasks.iter().find_map(|task| {
             task.identity.attempt.filter(|it| it.number == number).and(task.run.get().cloned())
         });
-        if let Some(run) = found {
-            stop(&self.fs, &run, "was cancelled with `weir cancel`".into());
+        let Some(run) = found else { return true };
+        stop(&self.fs, &run, "was cancelled with `weir cancel`".into());
+        let is_in_time = run.first.get() != Some(&First::Exit);
+        if is_in_time {
             run.stopped.wait().await;
         }
+        is_in_time
     }
 }

@@ -10,17 +10,18 @@ use weir_core::{Request, RootOp};
 
 use crate::fs::Fs;
 use crate::library::rings::Rings;
-use crate::tasks::run::Run;
+use crate::tasks::run::{First, Run};
 
 /// Tasks are timed by sampling, so that no call pays for it. A sample counts this much however late it
 /// is, so a server that is held up charges nobody.
 const TICK: Duration = Duration::from_millis(50);
 
-/// Fences the task, and then sets [`Run::stopped`]. `cause` completes "it …", and the first one stands.
+/// Fences the task, and then sets [`Run::stopped`], unless something else came [`First`]. `cause` completes "it …".
 pub(super) fn stop(fs: &Fs, run: &Arc<Run>, cause: Arc<str>) {
-    if run.stop_cause.set(cause.clone()).is_err() {
+    if run.first.set(First::Stop(cause.clone())).is_err() {
         return;
     }
+    tracing::info!("a task of {} is to be ended, since it {cause}", run.step);
     let (node, run) = (fs.node.clone(), run.clone());
     fs.runtime.spawn(async move {
         let fence = RootOp::Fence { task: run.task, cause: cause.clone() };

@@ -8,6 +8,15 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use weir_core::{Launch, Name, TaskId};
 
+/// Which of two ends a task has met first. The other then has no effect.
+#[derive(PartialEq)]
+pub(crate) enum First {
+    /// Its command has exited 0, and its files may commit.
+    Exit,
+    /// It is to be ended. The cause completes "it …".
+    Stop(Arc<str>),
+}
+
 pub(crate) struct Run {
     pub task: TaskId,
     pub step: Arc<str>,
@@ -19,16 +28,16 @@ pub(crate) struct Run {
     pub has_programs: AtomicBool,
     /// The time that counts towards its step's `time_limit`.
     pub counted: Mutex<Duration>,
-    /// Why it is to be ended. Completes "it …".
-    pub stop_cause: OnceLock<Arc<str>>,
-    /// That cause, once the task can change nothing more.
+    /// Files commit before their task's success is logged, so the log cannot make this decision.
+    pub first: OnceLock<First>,
+    /// The cause of its stop, once the task can change nothing more.
     pub stopped: SetOnce<Arc<str>>,
 }
 
 impl Run {
     pub fn new(task: TaskId, step: Arc<str>, launch: &Launch) -> Self {
         let (id, command, since) = (launch.id.clone(), launch.command.clone(), Instant::now());
-        let (has_programs, counted, stop_cause, stopped) = Default::default();
-        Self { task, step, id, command, since, has_programs, counted, stop_cause, stopped }
+        let (has_programs, counted, first, stopped) = Default::default();
+        Self { task, step, id, command, since, has_programs, counted, first, stopped }
     }
 }

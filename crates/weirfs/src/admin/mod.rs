@@ -105,7 +105,7 @@ pub enum Ask {
     HasSucceeded(u64),
     /// `Vec<LiveTask>`, of this server.
     Tasks,
-    /// `()`, once this server's attempts with these numbers can change nothing more.
+    /// The numbers of those of this server's attempts that had exited 0, once the others can change nothing more.
     Cancel(Vec<u64>),
     /// [`Unusable`], within seconds.
     Unusable,

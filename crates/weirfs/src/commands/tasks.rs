@@ -107,11 +107,14 @@ pub async fn cancel(dir: &Path, choice: Choice) -> Result<()> {
 async fn cancel_on(client: &Client, node: NodeId, name: &str, tasks: &[LiveTask]) -> Result<()> {
     let doubt = || format!("the tasks on {name} may or may not have been cancelled");
     let numbers = tasks.iter().map(|task| task.number).collect();
-    client.ask_catalog::<()>(node, &Ask::Cancel(numbers)).await.with_context(doubt)?;
+    let exited: Vec<u64> =
+        client.ask_catalog(node, &Ask::Cancel(numbers)).await.with_context(doubt)?;
     let mut too_late = Vec::new();
     for LiveTask { number, step, id, .. } in tasks {
         let ask = Ask::HasSucceeded(*number);
-        if client.ask_catalog::<Option<bool>>(node, &ask).await.with_context(doubt)? == Some(false)
+        if !exited.contains(number)
+            && client.ask_catalog::<Option<bool>>(node, &ask).await.with_context(doubt)?
+                == Some(false)
         {
             let id = id.as_ref().map_or(String::new(), |id| format!(" ({id})"));
             println!("Cancelled task {number}{id} of {} on {name}", text::safe(&**step));
@@ -119,7 +122,7 @@ async fn cancel_on(client: &Client, node: NodeId, name: &str, tasks: &[LiveTask]
             too_late.push(format!("task {number}"));
         }
     }
-    ensure!(too_late.is_empty(), "{} had already succeeded", text::some_of(too_late));
+    ensure!(too_late.is_empty(), "{} had already exited 0", text::some_of(too_late));
     Ok(())
 }
 

@@ -89,7 +89,7 @@ impl Server {
             }
             Ask::EndListings(listings, cause) => self.end_listings(&listings, &cause),
             Ask::Tasks => return reply.send(&self.live_tasks()).await,
-            Ask::Cancel(numbers) => self.cancel(numbers).await,
+            Ask::Cancel(numbers) => return reply.send(&self.cancel(numbers).await).await,
             Ask::AcceptLoss => self.node.accept_loss(),
             Ask::GiveUp(node) => self.node.give_up(node),
             Ask::Ready => self.ready().await?,

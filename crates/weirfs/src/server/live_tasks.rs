@@ -39,8 +39,10 @@ impl Server {
         self.mount.running_tasks().into_iter().map(describe).collect()
     }
 
-    pub(super) async fn cancel(&self, numbers: Vec<u64>) {
+    /// Gives those for which it comes too late.
+    pub(super) async fn cancel(&self, numbers: Vec<u64>) -> Vec<u64> {
         tracing::info!("the operator cancels tasks {numbers:?}");
-        join_all(numbers.into_iter().map(|number| self.mount.cancel(number))).await;
+        let cancel = async |number| (!self.mount.cancel(number).await).then_some(number);
+        join_all(numbers.into_iter().map(cancel)).await.into_iter().flatten().collect()
     }
 }

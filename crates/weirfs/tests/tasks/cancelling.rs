@@ -105,3 +105,55 @@ fn tasks_that_end_as_they_are_cancelled_get_one_verdict() {
         }
     }
 }
+
+/// Pauses the majority of a shard, but not that of the root group, nor node 0. Gives the paused nodes.
+fn hold_up_a_shard(cluster: &Cluster) -> Vec<usize> {
+    let groups = cluster.wait_healthy().more["catalog"]["groups"].as_array().unwrap().clone();
+    let is_held_up = |group: &Value, paused: &[usize]| {
+        let voters = group["nodes"].as_array().unwrap();
+        2 * paused.iter().filter(|&&it| voters.contains(&cluster.name(it).into())).count()
+            > voters.len()
+    };
+    let nodes = cluster.node_count();
+    let paused = (0..1 << nodes)
+        .map(|bits| Vec::from_iter((1..nodes).filter(|node| bits >> node & 1 == 1)))
+        .find(|it| !is_held_up(&groups[0], it) && groups.iter().any(|group| is_held_up(group, it)))
+        .expect("a shard with voters of its own");
+    paused.iter().for_each(|&node| cluster.pause(node));
+    paused
+}
+
+#[test]
+fn a_cancel_is_too_late_for_a_task_whose_files_are_committing() {
+    let builder = Cluster::builder(WEIR, r#"files = [{ path = "*/out", writer = "w" }]"#);
+    let cluster = builder.nodes(7).arg("--timeout=120s").start();
+    // Enough directories that each shard has one.
+    let line = format!("mkdir {{1..200}}; echo whole | tee {{1..200}}/out; cd /; {PAUSE}");
+    let task = paused(named(&cluster, 0, "w", "a", &line));
+    let held_up = hold_up_a_shard(&cluster);
+    let task = resumed(task);
+    wait_until("its exit", || cluster.weir(&["tasks"]).stdout.contains("end to be logged"));
+    let cancel = weir_testkit::wait_for("a cancel to reach the node", || {
+        let said = cluster.weir(&["cancel", "--node=n1"]);
+        cluster.logs().contains("the operator cancels").then_some(said)
+    });
+    held_up.into_iter().for_each(|node| cluster.resume(node));
+    assert_eq!(cluster.task(1, "r", "cat */out").succeeds(), "whole\n".repeat(200));
+    task.succeeds();
+    assert!(!cancel.status.success() && cancel.stderr.contains("had already exited 0"), "{cancel}");
+}
+
+#[test]
+fn a_task_that_exits_before_it_is_logged_as_overdue_commits_nothing() {
+    let rules = r#"files = [{ path = "out", writer = "w" }]"#;
+    let cluster = Cluster::builder(WEIR, rules).arg("--timeout=120s").start();
+    let task = paused(cluster.task(0, "w", &format!("trap '' TERM; echo whole > out; {PAUSE}")));
+    apply(&cluster, &format!("steps.w.time_limit = 2\n{rules}"));
+    (1..3).for_each(|node| cluster.pause(node));
+    wait_until("its limit", || cluster.logs().contains("ran longer than"));
+    let task = resumed(task);
+    wait_until("its file to fail", || cluster.logs().contains("has failed: its task ran longer"));
+    (1..3).for_each(|node| cluster.resume(node));
+    task.fails_with("time_limit");
+    cluster.task(1, "r", "cat out").fails_with(EIO);
+}
