@@ -7,9 +7,7 @@ every file that had moved gives `EIO`. In the same way, two nodes that started w
 
 **Options.** Never deleting an unknown name needs a logged list of deletions, and leaks the parts of every crash. Giving each catalog and disk names of its own leaks only what a disk that is really lost has left.
 
-**Fix.** The file that names the folder in use is named after the root group's lineage, so a catalog that is founded anew makes a new folder. A part's name begins with a random number that is kept
-in the spill folder, and a store sweeps only its own.
+**Fix.** The file that names the folder in use is named after the root group's lineage, so a catalog that is founded anew makes a new folder. A part's name began with a random number of its disk's.
+A backup has the same number, so [the catalog now says](a-backup-sweeps-its-newer-disks-parts.md) when an earlier server's part goes.
 
-**What is left.** A disk from a backup has the same number, so it deletes the parts that its node made after the backup.
-
-**Tests.** `faults overflow::a_start_with_every_disk_missing_deletes_nothing_there`, and the store's `overflow::parts_are_swept_only_by_the_disk_that_wrote_them`.
+**Tests.** `faults overflow::a_start_with_every_disk_missing_deletes_nothing_there`, and the store's `overflow::an_earlier_store_s_parts_go_only_when_asked`.

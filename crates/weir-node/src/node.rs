@@ -100,7 +100,7 @@ impl Node {
             return Err(in_data_dir(io::Error::other(lacking)));
         }
         if let Some(root) = cluster.overflow_root() {
-            store.overflow().set_root(root, id).map_err(in_data_dir)?;
+            store.overflow().set_root(root, id);
         }
         store.cap_process();
         let (bookmarks, marked) = BookmarkFile::open(&cluster.dir, owner)?;

@@ -100,7 +100,7 @@ async fn a_holder_that_drops_a_file_before_it_hears_of_a_reader_is_not_counted_o
 async fn remains_that_move_to_the_overflow_after_their_lookup_are_not_taken_for_empty() {
     let (rig, shared) = (Rig::new(3).await, tempfile::tempdir().unwrap());
     let (id, overflow) = (rig.create(0, PLAIN).id(), rig[2].store.overflow());
-    overflow.set_root(shared.path().into(), rig[2].me.node()).unwrap();
+    overflow.set_root(shared.path().into(), rig[2].me.node());
     let folder = overflow.folder(1, true, |_| Ok(())).await.unwrap();
     let copy = Stowed { folder, by: rig[2].me, number: 0, bytes: 3, recency: 1 };
     let mut draft = overflow.draft(id, copy).await.unwrap();

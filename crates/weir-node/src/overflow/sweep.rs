@@ -1,10 +1,12 @@
 //! Deleting from the overflow what has been freed, deleted or left half written.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
-use weir_core::{Finding, NodeId, OverflowAnswer, OverflowQuery, ShardId, Standing};
+use weir_core::{Finding, GenId, NodeId, OverflowAnswer, OverflowQuery, ShardId, Standing, Stowed};
 use weir_store::Stored;
 
 use super::{AT_ONCE, LOOK_EVERY, SEERS_SHARD};
@@ -14,17 +16,21 @@ const JUDGED_AT_ONCE: usize = 512;
 /// A file that is renamed on and on while it is sought is left to the next sweep.
 const MOST_HOPS: usize = 64;
 
+/// The parts that earlier servers of this node have left, each with the generations that keep it there.
+/// One whose table is damaged has no such list, and stays.
+type Strays = BTreeMap<u64, Option<Vec<GenId>>>;
+
 impl Node {
     pub(super) async fn sweep_overflow(self) {
-        let overflow = self.0.store.overflow();
+        let (overflow, mut strays) = (self.0.store.overflow(), Strays::new());
         loop {
             let (folder, began) = (self.overflow_folder().await, Instant::now());
             // An error is reported by `overflow_trouble`, and the next sweep tries again.
-            drop(overflow.sweep_parts(folder).await);
+            drop(self.sweep_parts(folder, &mut strays).await);
             let mut judged = Vec::new();
             for shard in self.shards_in_care() {
                 let files = overflow.list(folder, shard).await.unwrap_or_default();
-                judged.extend(self.judge(shard, files).await);
+                judged.extend(self.judge(files).await);
                 for node in self.removed_nodes().into_iter().filter(|_| shard == SEERS_SHARD) {
                     drop(overflow.remove_parts_of(folder, node).await);
                 }
@@ -37,6 +43,28 @@ impl Node {
         }
     }
 
+    async fn sweep_parts(&self, folder: u32, strays: &mut Strays) -> io::Result<()> {
+        let overflow = self.0.store.overflow();
+        for part in overflow.sweep_parts(folder).await? {
+            if let Entry::Vacant(unread) = strays.entry(part) {
+                unread.insert(overflow.generations_in(part).await?);
+            }
+        }
+        // A part is as good as the least whole copy: only a committed file's own makes it needless.
+        let as_whole = |id: GenId| {
+            let copy = Stowed { folder, by: id.home, number: 0, bytes: 0, recency: u64::MAX };
+            Stored { id, copy, is_draft: false }
+        };
+        let ids = BTreeSet::from_iter(strays.values().flatten().flatten().copied());
+        let judged = self.judge(ids.into_iter().map(as_whole).collect()).await;
+        let unwanted = judged.iter().filter(|(_, finding)| *finding == Finding::Unwanted);
+        let unwanted = BTreeSet::from_iter(unwanted.map(|(file, _)| file.id));
+        strays.values_mut().flatten().for_each(|ids| ids.retain(|id| !unwanted.contains(id)));
+        let needless = strays.extract_if(.., |_, ids| ids.as_ref().is_some_and(Vec::is_empty));
+        let needless = needless.map(|(part, _)| part).collect();
+        overflow.remove_parts(needless).await
+    }
+
     fn removed_nodes(&self) -> Vec<NodeId> {
         self.roster(|roster| {
             let removed = roster.members.iter().filter(|(_, it)| it.standing == Standing::Removed);
@@ -45,8 +73,9 @@ impl Node {
     }
 
     /// Those of `files` that something is to be done about.
-    async fn judge(&self, shard: ShardId, files: Vec<Stored>) -> Vec<(Stored, Finding)> {
-        let (mut sought, mut judged) = (BTreeMap::from([(shard, files)]), Vec::new());
+    async fn judge(&self, files: Vec<Stored>) -> Vec<(Stored, Finding)> {
+        let (mut sought, mut judged) = (BTreeMap::<ShardId, Vec<_>>::new(), Vec::new());
+        files.into_iter().for_each(|file| sought.entry(file.id.shard()).or_default().push(file));
         for _ in 0..MOST_HOPS {
             for (shard, files) in std::mem::take(&mut sought) {
                 for files in files.chunks(JUDGED_AT_ONCE) {

@@ -32,8 +32,6 @@ pub struct Tenant {
     /// The cluster's folder there.
     pub root: PathBuf,
     pub node: NodeId,
-    /// A random number that tells this node's own disk from any other that it has had.
-    pub disk: u32,
 }
 
 pub struct SharedDisk {
@@ -43,6 +41,8 @@ pub struct SharedDisk {
     pub writers: Arc<Workers>,
     /// The files that hold parts of this node's blobs, by their numbers.
     pub parts: Mutex<HashMap<u64, Weak<Remote>>>,
+    /// The parts that this store has made since it was opened, and not yet deleted.
+    pub made_parts: Mutex<BTreeSet<u64>>,
     pub part_bytes: AtomicU64,
     /// The generations whose files there were found damaged or missing.
     pub damaged: Mutex<BTreeSet<GenId>>,
@@ -85,6 +85,7 @@ impl SharedDisk {
             readers: Workers::new(THREADS),
             writers: Workers::new(THREADS),
             parts: Mutex::default(),
+            made_parts: Mutex::default(),
             part_bytes: 0.into(),
             damaged: Mutex::default(),
             is_closed: false.into(),
@@ -108,13 +109,12 @@ impl SharedDisk {
         self.parts_folder_of(folder, self.tenant()?.node)
     }
 
-    /// What the names of this store's parts begin with.
-    pub fn part_prefix(&self) -> io::Result<String> {
-        Ok(format!("{:08x}-", self.tenant()?.disk))
-    }
-
     pub fn parts_folder_of(&self, folder: u32, node: NodeId) -> io::Result<PathBuf> {
         Ok(self.folder(folder)?.join(format!("node-{}", node.0)))
+    }
+
+    pub fn part_path(&self, number: u64) -> io::Result<PathBuf> {
+        Ok(self.parts_folder(number as u32)?.join(format!("{number:x}")))
     }
 
     /// The part with this number, whether or not its file is there.
@@ -162,10 +162,7 @@ impl Remote {
     pub fn path(&self) -> io::Result<PathBuf> {
         Ok(match &self.kind {
             Kind::Whole(_, name) => self.disk.folder(self.folder)?.join(name),
-            Kind::Part(number) => {
-                let name = format!("{}{number:x}", self.disk.part_prefix()?);
-                self.disk.parts_folder(self.folder)?.join(name)
-            }
+            Kind::Part(number) => self.disk.part_path(*number)?,
         })
     }
 

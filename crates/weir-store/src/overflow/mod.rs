@@ -6,10 +6,11 @@
 //! | `NUMBER/shard-N/` | Whole generations, which any node reads: see `whole` |
 //! | `NUMBER/node-N/` | Parts of one node's copies: see `parts` |
 //!
-//! A sweep deletes what a catalog or a disk does not know, so it sees only what that same catalog or disk
-//! has put there. An empty one may be standing in for one that will be put back.
+//! A sweep deletes what a catalog does not know, so each catalog has a folder of its own. An empty one may
+//! be standing in for one that will be put back.
 
 mod parts;
+mod table;
 mod whole;
 
 use std::fs::{self, DirBuilder, File};
@@ -27,8 +28,8 @@ pub use self::whole::{Draft, Stored};
 use crate::blob::Shared;
 use crate::disk::remote::{SharedDisk, Tenant};
 
-/// In the spill folder: see [`Tenant::disk`].
-const DISK_FILE: &str = "overflow.number";
+/// Ends the name of a file that is not synced yet.
+const DRAFT: &str = ".draft";
 
 /// A store's way to the shared disk. Its calls may wait for ever, and can be cancelled.
 #[derive(Clone)]
@@ -36,15 +37,8 @@ pub struct Overflow(pub(crate) Arc<Shared>);
 
 impl Overflow {
     /// Names the cluster's folder on the shared disk. It touches nothing there.
-    pub fn set_root(&self, root: PathBuf, node: NodeId) -> io::Result<()> {
-        let path = self.0.disk.dir.join(DISK_FILE);
-        if !path.try_exists()? {
-            write_number(&path, random())?;
-            sync_parent(&path)?;
-        }
-        let disk = read_number(&path)?;
-        self.0.overflow.tenant.get_or_init(|| Tenant { root, node, disk });
-        Ok(())
+    pub fn set_root(&self, root: PathBuf, node: NodeId) {
+        self.0.overflow.tenant.get_or_init(|| Tenant { root, node });
     }
 
     /// The number of the folder of the catalog with this `lineage`, which is made if the root has none.

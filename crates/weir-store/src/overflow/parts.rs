@@ -3,13 +3,19 @@
 //! A *part* is a file of such extents. It is synced before any of them points to it, and the spill's
 //! index names it as it would a segment. No extent waits for it meanwhile, so a disk that hangs
 //! holds up neither spilling nor saving.
+//!
+//! A store knows who needs a part only if it has made that part since it was opened. Any other may be named
+//! by a newer disk of this node, for which a backup or an empty one is standing in. So each part ends in a
+//! table of its generations, and such a *stray* stays until the catalog needs no copy of any of them.
 
-use std::io::{self, Write};
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind, Write};
 use std::sync::{Arc, Weak};
 
-use weir_core::NodeId;
+use tempfile::TempPath;
+use weir_core::{GenId, NodeId};
 
-use super::{Overflow, make_folder, names_in, random, remove, sync_parent};
+use super::{DRAFT, Overflow, make_folder, names_in, random, remove, sync_parent, table};
 use crate::Blob;
 use crate::blob::extents::Extent;
 use crate::disk::remote::part_number;
@@ -17,6 +23,7 @@ use crate::disk::{Place, private};
 
 const MOST_PART_BYTES: u64 = 64 << 20;
 const MOST_EXTENTS: usize = 8192;
+const MOST_TABLE_BYTES: u64 = 32 * MOST_EXTENTS as u64;
 
 impl Overflow {
     /// Moves about `bytes` of `blobs`, the first first, or as much as one part takes. Says how much went.
@@ -36,19 +43,27 @@ impl Overflow {
                 return Ok(0);
             }
             make_folder(&disk.parts_folder(folder)?)?;
-            let part = disk.part(part_number(folder, random()));
-            let mut file = private().create_new(true).open(part.path()?)?;
-            let (mut copied, mut end) = (Vec::new(), 0);
+            let number = part_number(folder, random());
+            let part = disk.part(number);
+            let draft = disk.parts_folder(folder)?.join(format!("{number:x}{DRAFT}"));
+            let mut file = private().create_new(true).open(&draft)?;
+            let (mut copied, mut ids, mut end) = (Vec::new(), BTreeSet::new(), 0);
             while end < bytes.min(MOST_PART_BYTES)
                 && let Some((blob, start)) = extents.next()
             {
-                if let Some(bytes) = blob.upgrade().and_then(|blob| blob.copy_leaving(start)) {
+                let leaving =
+                    blob.upgrade().and_then(|it| Some((it.id(), it.copy_leaving(start)?)));
+                if let Some((id, bytes)) = leaving {
+                    ids.insert(id);
                     file.write_all(&bytes)?;
                     copied.push((blob, start, bytes.len() as u32, end));
                     end += bytes.len() as u64;
                 }
             }
+            file.write_all(&table::encode(&ids)?)?;
             file.sync_all()?;
+            TempPath::try_from_path(draft)?.persist_noclobber(part.path()?)?;
+            disk.made_parts.lock().insert(number);
             sync_parent(&part.path()?)?;
             let mut moved_bytes = 0;
             for (blob, start, len, address) in copied {
@@ -72,25 +87,52 @@ impl Overflow {
         .await
     }
 
-    /// Deletes this store's parts that no blob needs.
-    pub async fn sweep_parts(&self, folder: u32) -> io::Result<()> {
+    /// Deletes old drafts, and the parts that this store has made and no blob needs. Returns the strays.
+    pub async fn sweep_parts(&self, folder: u32) -> io::Result<Vec<u64>> {
+        let unused = self.call(move |disk| {
+            let (folder, mut unused) = (disk.parts_folder(folder)?, Vec::new());
+            let names = names_in(&folder)?;
+            disk.parts.lock().retain(|_, part| part.strong_count() > 0);
+            for name in names {
+                let number = u64::from_str_radix(name.trim_end_matches(DRAFT), 16).ok();
+                match number.filter(|it| !disk.parts.lock().contains_key(it)) {
+                    Some(_) if name.ends_with(DRAFT) => remove(&folder.join(name))?,
+                    number => unused.extend(number),
+                }
+            }
+            Ok(unused)
+        });
+        let is_own = |part: &u64| self.0.overflow.made_parts.lock().contains(part);
+        let (own, strays) = unused.await?.into_iter().partition(is_own);
+        self.remove_parts(own).await.map(|()| strays)
+    }
+
+    /// The generations that have extents in a part. None if its table is damaged.
+    pub async fn generations_in(&self, part: u64) -> io::Result<Option<Vec<GenId>>> {
+        self.call(move |disk| {
+            match table::read(&std::fs::File::open(disk.part_path(part)?)?, MOST_TABLE_BYTES) {
+                Err(error) if error.kind() == ErrorKind::InvalidData => Ok(None),
+                read => read.map(Some),
+            }
+        })
+        .await
+    }
+
+    /// Deletes parts that no blob needs.
+    pub async fn remove_parts(&self, parts: Vec<u64>) -> io::Result<()> {
+        if parts.is_empty() {
+            return Ok(());
+        }
         let shared = self.0.clone();
         self.call(move |disk| {
-            let folder = disk.parts_folder(folder)?;
-            let mut names = names_in(&folder)?;
-            let prefix = disk.part_prefix()?;
-            let number = |name: &str| u64::from_str_radix(name.strip_prefix(&prefix)?, 16).ok();
-            let mut parts = disk.parts.lock();
-            parts.retain(|_, part| part.strong_count() > 0);
-            names.retain(|it| number(it).is_some_and(|it| !parts.contains_key(&it)));
-            drop(parts);
-            if !names.is_empty() {
-                // The index may still name them.
-                shared.strike_and_reclaim(&mut shared.index.lock());
-            }
+            // The index may still name them.
+            shared.strike_and_reclaim(&mut shared.index.lock());
             // A store that has closed has dropped the blobs that its index names.
-            names.retain(|_| !shared.disk.is_closed());
-            names.iter().try_for_each(|name| remove(&folder.join(name)))
+            for part in parts.into_iter().filter(|_| !shared.disk.is_closed()) {
+                remove(&disk.part_path(part)?)?;
+                disk.made_parts.lock().remove(&part);
+            }
+            Ok(())
         })
         .await
     }

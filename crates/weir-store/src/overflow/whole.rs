@@ -1,11 +1,10 @@
 //! A generation's own file in the overflow.
 //!
-//! It has the bytes in order, less the holes, then a table with each piece's checksum, and then
-//! [`TAIL_BYTES`] that give the table's length and checksum. It gets its name only once it is synced.
+//! It has the bytes in order, less the holes, and then a table with each piece's checksum. It gets its
+//! name only once it is synced.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -13,17 +12,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use weir_core::{GenId, Incarnation, ShardId, Stowed, Sum};
 
-use super::{Overflow, make_folder, names_in, remove, sync_parent};
+use super::{DRAFT, Overflow, make_folder, names_in, remove, sync_parent, table};
 use crate::blob::extents::{Extent, PIECE};
 use crate::crc::crc_pad;
 use crate::disk::remote::{Kind, SharedDisk};
 use crate::disk::{Place, private};
 use crate::{Blob, Class, Damaged, crc, crc_join};
-
-/// The last byte is the version of the format.
-const MAGIC: &[u8; 8] = b"weirovf1";
-const TAIL_BYTES: usize = 16;
-const DRAFT: &str = ".draft";
 
 /// The name of a file in the overflow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,9 +153,7 @@ impl Draft {
     /// Returns once the file and its name are synced.
     pub async fn finish(mut self) -> io::Result<()> {
         self.table.sum = self.sum();
-        let table = postcard::to_stdvec(&self.table).map_err(io::Error::other)?;
-        let len = u32::try_from(table.len()).map_err(io::Error::other)?;
-        let end = [&table[..], &len.to_le_bytes(), &crc(&table).to_le_bytes(), MAGIC].concat();
+        let end = table::encode(&self.table)?;
         let (file, name) = (self.file(), self.name);
         let finish = move |disk: &Arc<SharedDisk>| {
             (&*file).write_all(&end)?;
@@ -194,17 +186,6 @@ impl Drop for Draft {
 }
 
 fn read_table(file: &File, id: GenId, bytes: u64) -> io::Result<Table> {
-    let damaged = || io::Error::new(ErrorKind::InvalidData, "its table of checksums is damaged");
-    let tail_at = file.metadata()?.len().checked_sub(TAIL_BYTES as u64).ok_or_else(damaged)?;
-    let mut tail = [0; TAIL_BYTES];
-    file.read_exact_at(&mut tail, tail_at)?;
-    let [len, expected_crc] = [0, 1].map(|nth| u32::from_le_bytes(tail.as_chunks().0[nth]));
-    // A damaged length must not become an allocation.
-    let most_bytes = (bytes / PIECE + 4) * 20;
-    let table_at = tail_at.checked_sub(len.into());
-    let table_at = table_at.filter(|_| tail.ends_with(MAGIC) && u64::from(len) <= most_bytes);
-    let (table_at, mut table) = (table_at.ok_or_else(damaged)?, vec![0; len as usize]);
-    file.read_exact_at(&mut table, table_at)?;
-    let parsed = (crc(&table) == expected_crc).then(|| postcard::from_bytes::<Table>(&table).ok());
-    parsed.flatten().filter(|it| (it.id, it.sum.bytes) == (id, bytes)).ok_or_else(damaged)
+    let table: Table = table::read(file, (bytes / PIECE + 4) * 20)?;
+    Some(table).filter(|it| (it.id, it.sum.bytes) == (id, bytes)).ok_or_else(table::damaged)
 }

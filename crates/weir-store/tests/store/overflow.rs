@@ -11,7 +11,7 @@ use crate::id;
 
 async fn open(dir: &Path) -> (Store, u32) {
     let (store, _) = Store::open(&dir.join("spill"), 16 << 20, 4 << 20).unwrap();
-    store.overflow().set_root(dir.join("shared"), NodeId(0)).unwrap();
+    store.overflow().set_root(dir.join("shared"), NodeId(0));
     let folder = store.overflow().folder(1, true, |_| Ok(())).await.unwrap();
     (store, folder)
 }
@@ -88,7 +88,7 @@ async fn a_blob_that_is_rewritten_while_its_parts_leave_reads_right_and_outlasts
 }
 
 #[tokio::test]
-async fn parts_are_swept_only_by_the_disk_that_wrote_them() {
+async fn an_earlier_store_s_parts_go_only_when_asked() {
     let dir = tempfile::tempdir().unwrap();
     let (store, folder) = open(dir.path()).await;
     let (blob, wanted) = (store.create(id(0), Class::Home { rank: 0 }), vec![1; 1 << 20]);
@@ -104,12 +104,15 @@ async fn parts_are_swept_only_by_the_disk_that_wrote_them() {
     drop((store, blob, stray));
 
     let (empty, _) = Store::open(&dir.path().join("empty"), 16 << 20, 4 << 20).unwrap();
-    empty.overflow().set_root(dir.path().join("shared"), NodeId(0)).unwrap();
+    empty.overflow().set_root(dir.path().join("shared"), NodeId(0));
     empty.overflow().sweep_parts(folder).await.unwrap();
     assert_eq!(files_in(dir.path(), folder, "node-0").len(), 2);
 
     let (store, _) = open(dir.path()).await;
-    store.overflow().sweep_parts(folder).await.unwrap();
+    let strays = store.overflow().sweep_parts(folder).await.unwrap();
+    assert_eq!((strays.len(), files_in(dir.path(), folder, "node-0").len()), (1, 2));
+    assert_eq!(store.overflow().generations_in(strays[0]).await.unwrap(), Some(vec![id(1)]));
+    store.overflow().remove_parts(strays).await.unwrap();
     assert_eq!(files_in(dir.path(), folder, "node-0").len(), 1);
     assert!(read_all(&store.get(id(0)).unwrap()).await.unwrap() == wanted);
 }
@@ -132,7 +135,23 @@ async fn a_disk_from_a_backup_leaves_the_parts_of_the_newer_one() {
     assert_eq!(parts(), 1);
 
     let (backup, _) = Store::open(&dir.path().join("backup"), 16 << 20, 4 << 20).unwrap();
-    backup.overflow().set_root(dir.path().join("shared"), NodeId(0)).unwrap();
+    backup.overflow().set_root(dir.path().join("shared"), NodeId(0));
     backup.overflow().sweep_parts(folder).await.unwrap();
-    weir_testkit::known_bug("a-backup-sweeps-its-newer-disks-parts", || assert_eq!(parts(), 1));
+    assert_eq!(parts(), 1);
+}
+
+#[tokio::test]
+async fn a_store_sweeps_old_drafts_and_its_own_parts_once_no_blob_needs_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let (store, folder) = open(dir.path()).await;
+    let (overflow, blob) = (store.overflow(), store.detached(id(0), Class::Home { rank: 0 }));
+    blob.write_all(0, &[1; 100]).await.unwrap();
+    overflow.move_part(folder, vec![Arc::downgrade(&blob)], u64::MAX).await.unwrap();
+    let parts = files_in(dir.path(), folder, "node-0");
+    fs::write(parts[0].with_file_name("8000000000000000.draft"), "half").unwrap();
+    assert_eq!(overflow.sweep_parts(folder).await.unwrap(), [0; 0]);
+    assert_eq!(files_in(dir.path(), folder, "node-0"), parts);
+    drop(blob);
+    assert_eq!(overflow.sweep_parts(folder).await.unwrap(), [0; 0]);
+    assert!(files_in(dir.path(), folder, "node-0").is_empty());
 }

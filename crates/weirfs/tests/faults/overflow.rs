@@ -159,6 +159,52 @@ fn a_start_with_every_disk_missing_deletes_nothing_there() {
 }
 
 #[test]
+fn spills_from_a_backup_leave_the_newer_ones_parts_until_their_file_is_deleted() {
+    let cluster = start(3);
+    let half = |name| format!("sky {name} 45000000; sync long/x");
+    let pause = "touch $SCRATCH/half; until [ -e $SCRATCH/go ]; do sleep 0.1; done";
+    let both = format!("{}; {pause}; {}; touch $SCRATCH/all; sleep 999", half("a"), half("b"));
+    let writer = sky(&cluster, 0, "ingest", &format!("{{ {both}; }} > long/x"));
+    let on_each_disk = |line: &str| {
+        for node in 0..3 {
+            let mut shell = cluster.command("sh");
+            shell.args(["-ec", line]).current_dir(cluster.data_dir(node));
+            cluster.spawn(shell).succeeds();
+        }
+    };
+    wait_until("half is synced", || cluster.scratch().join("half").exists());
+    (0..3).for_each(|node| cluster.pause(node));
+    on_each_disk("cp -a spill backup");
+    (0..3).for_each(|node| cluster.resume(node));
+    fs::write(cluster.scratch().join("go"), "").unwrap();
+    wait_until("all is synced", || cluster.scratch().join("all").exists());
+    cluster.down();
+    drop(writer);
+
+    let is_part = |file: &PathBuf| file.parent().unwrap().to_str().unwrap().contains("/node-");
+    let parts = Vec::from_iter(stored(&cluster).into_iter().filter(is_part));
+    assert!(!parts.is_empty());
+    on_each_disk("mv spill newer; mv backup spill");
+    cluster.restart();
+    // A sweep begins with the drafts, so the second of these goes only after a whole one.
+    for _ in 0..2 {
+        let drafts = Vec::from_iter(parts.iter().map(|it| it.with_file_name("0.draft")));
+        drafts.iter().for_each(|draft| fs::write(draft, "").unwrap());
+        wait_until("a sweep", || !drafts.iter().any(|draft| draft.exists()));
+    }
+    cluster.down();
+    assert!(parts.iter().all(|part| part.exists() || part.extension().is_some()));
+
+    on_each_disk("rm -r spill; mv newer spill");
+    cluster.restart();
+    let salvaged = cluster.scratch().join("x");
+    cluster.weir(&["salvage", "long/x", salvaged.to_str().unwrap()]).succeeds();
+    sky(&cluster, 1, "look", "(sky a 45000000; sky b 45000000) | cmp - $SCRATCH/x").succeeds();
+    cluster.weir(&["rm", "long/x"]).succeeds();
+    wait_until("the overflow is empty", || stored(&cluster).is_empty());
+}
+
+#[test]
 fn one_file_or_one_task_s_may_be_larger_than_a_node() {
     let cluster = start(3);
     let follower = sky(&cluster, 1, "calibrate", "sky x 100000000 | cmp - long/x");
