@@ -8,10 +8,11 @@ use serde_bytes::Bytes;
 use tokio::io::{AsyncReadExt, WriteHalf};
 use tokio::time::timeout;
 use weir_core::{
-    DirId, DirView, Entry, FailedTask, File, Kind, Name, Outcome, Query, Request, RootOp, ShardOp,
-    State, Topic,
+    Digester, DirId, DirView, Entry, FailedTask, File, Generation, Kind, Name, Outcome, Query,
+    Request, RootOp, ShardOp, State, Topic,
 };
 use weir_net::{Conn, read_frame, write_frame};
+use weir_node::Reading;
 
 use super::{Server, record};
 use crate::admin::{Ask, FRAME_BYTES, Facts, Listed, Salvaged, Version};
@@ -291,22 +292,37 @@ impl Server {
         let accepted = Salvaged::Part { cause: "`weir accept` found no more of it".into() };
         let is_accepted = generation.is_cut_short() && generation.state.sum().is_some();
         reply.send(if is_accepted { &accepted } else { &salvaged }).await?;
-        let (reading, mut offset) = (self.node.salvage(&generation), 0);
+        self.send_survivor(path, generation, reply).await
+    }
+
+    async fn send_survivor(
+        &self,
+        path: &Name,
+        mut of: Generation,
+        reply: &mut Reply,
+    ) -> Result<()> {
+        let (mut reading, mut offset, mut sent) = (self.node.salvage(&of), 0, Digester::default());
         loop {
             let piece = reading.read_vec(offset, PIECE_BYTES, false).await;
-            // Two copies of a failed file may differ, so it is not continued from the other.
             if piece.is_err()
                 && let Ok(File { current: now, .. }) = self.wreck(path).await
-                && now.id == generation.id
-                && now.stowed != generation.stowed
+                && now.id == of.id
+                && now.stowed != of.stowed
             {
-                bail!("it has just moved to the overflow; run this again");
+                (reading, of) = (self.node.salvage(&now), now);
+                // Two copies of a file that was rewritten in place may differ.
+                ensure!(
+                    digest_start(&reading, offset).await? == sent.digest(),
+                    "another copy of it has just moved to the overflow; run this again"
+                );
+                continue;
             }
             let piece = piece?;
             reply.send(Bytes::new(&piece)).await?;
             if piece.is_empty() {
                 return Ok(());
             }
+            sent.add(&piece);
             offset += piece.len() as u64;
         }
     }
@@ -345,4 +361,13 @@ async fn send_ballast(mib: u8, reply: &mut Reply) -> Result<()> {
         reply.send(Bytes::new(&piece)).await?;
     }
     Ok(())
+}
+
+async fn digest_start(reading: &Reading, bytes: u64) -> Result<u64> {
+    let mut digester = Digester::default();
+    for offset in (0..bytes).step_by(PIECE_BYTES) {
+        let len = (bytes - offset).min(PIECE_BYTES as u64) as usize;
+        digester.add(&reading.read_vec(offset, len, false).await?);
+    }
+    Ok(digester.digest())
 }

@@ -173,17 +173,16 @@ fn spills_from_a_backup_leave_the_newer_ones_parts_until_their_file_is_deleted()
         }
     };
     wait_until("half is synced", || cluster.scratch().join("half").exists());
-    (0..3).for_each(|node| cluster.pause(node));
-    on_each_disk("cp -a spill backup");
-    (0..3).for_each(|node| cluster.resume(node));
+    // A segment may go while it is copied.
+    on_each_disk("cp -a spill backup || test -d backup");
     fs::write(cluster.scratch().join("go"), "").unwrap();
     wait_until("all is synced", || cluster.scratch().join("all").exists());
+    let is_part = |file: &PathBuf| file.parent().unwrap().to_str().unwrap().contains("/node-");
+    assert!(stored(&cluster).iter().any(is_part));
     cluster.down();
     drop(writer);
 
-    let is_part = |file: &PathBuf| file.parent().unwrap().to_str().unwrap().contains("/node-");
     let parts = Vec::from_iter(stored(&cluster).into_iter().filter(is_part));
-    assert!(!parts.is_empty());
     on_each_disk("mv spill newer; mv backup spill");
     cluster.restart();
     // A sweep begins with the drafts, so the second of these goes only after a whole one.
@@ -377,6 +376,18 @@ fn failed_files_are_accepted_whole_while_they_move() {
     wait_until("the first moves", || !stored(&cluster).is_empty());
     cluster.weir(&["accept", "broken"]).succeeds();
     assert_eq!(cluster.task(1, "look", "cat broken/*").succeeds(), "12345".repeat(200));
+}
+
+#[test]
+fn a_salvage_goes_on_when_its_file_moves() {
+    let cluster = start(3);
+    sky(&cluster, 0, "w", "sky x 30000000 > broken; sync broken; false").fails();
+    let hold = "until [ -e $SCRATCH/moved ]; do sleep 0.1; done";
+    let line = format!("{WEIR} salvage broken - | {{ {hold}; cmp - <(sky x 30000000); }}");
+    let salvage = sky(&cluster, 1, "look", &line);
+    wait_moved(&cluster, "broken");
+    fs::write(cluster.scratch().join("moved"), "").unwrap();
+    salvage.succeeds();
 }
 
 #[test]
