@@ -548,7 +548,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [match-taken-by-a-blocked-attempt-is-forgotten](match-taken-by-a-blocked-attempt-is-forgotten.md) | A step succeeded although a match was never done |  |
 | [older-node-knows-no-added-mount](older-node-knows-no-added-mount.md) | An older node did not know the mount of an added one |  |
 | [refused-hold-is-remembered](refused-hold-is-remembered.md) | A hold that came after the rise was remembered, so no server started |  |
-| [renamed-file-vanishes-after-an-accepted-loss](renamed-file-vanishes-after-an-accepted-loss.md) **(open)** | After an accepted loss, an old file that was renamed has neither name |  |
+| [renamed-file-vanishes-after-an-accepted-loss](renamed-file-vanishes-after-an-accepted-loss.md) | After an accepted loss, an old file that was renamed had neither name |  |
 | [restored-match-hides-a-failed-output](restored-match-hides-a-failed-output.md) | A step succeeded with a failed output, after its input was restored |  |
 | [status-counts-an-unreadable-copy](status-counts-an-unreadable-copy.md) | Status counted a copy that its holder could not read |  |
 | [wait-saved-through-a-link-finds-no-rule](wait-saved-through-a-link-finds-no-rule.md) | `weir wait --saved` through a link to a folder found no rule |  |

@@ -400,7 +400,7 @@ pub struct Following {
     /// Which rules the later entries of the log go by, so that the earlier ones replay as they ran.
     /// From 1 on, a deleted file is still saved, a rename keeps what it replaces until the commit and
     /// may cross shards, and a failed file may have any number of holders.
-    /// Edition 2 came with format 5 of the log, edition 3 with format 6, and edition 5 with format 9.
+    /// Edition 2 came with format 5 of the log, edition 3 with format 6, edition 5 with format 9, and edition 6 with format 10.
     #[serde(default, deserialize_with = "crate::added")]
     pub edition: u32,
     #[serde(default, deserialize_with = "crate::added")]
@@ -632,7 +632,7 @@ pub enum Outcome {
     Arrived(Box<Answer>),
     Locked(Grant),
     Numbers(Vec<u64>),
-    Trails(crate::shard::Trails),
+    Trails(Box<crate::shard::Trails>),
     /// The directories whose files may lack their `save_to` copies, though nothing is owed: those that are
     /// [`Entry::uncopied`], and those from before a re-forming, which may have forgotten a later version.
     Doubtful {

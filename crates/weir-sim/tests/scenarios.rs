@@ -4,6 +4,8 @@
 mod disks;
 #[path = "scenarios/levels.rs"]
 mod levels;
+#[path = "scenarios/nameless.rs"]
+mod nameless;
 #[path = "scenarios/overflow.rs"]
 mod overflow;
 #[path = "scenarios/short.rs"]

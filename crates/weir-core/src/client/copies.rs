@@ -55,8 +55,9 @@ pub(crate) struct Copies {
     disowning: BTreeSet<GenId>,
     /// Where those that a rename took from their first shard were last sought.
     moved: BTreeMap<GenId, ShardId>,
-    /// Those that may be in any shard, with the shards that have disowned each since it was last found.
-    strays: BTreeMap<GenId, BTreeSet<ShardId>>,
+    /// Those that may be in any shard, with the shards that have been asked about each since it was last
+    /// found, and whether they had a forward.
+    strays: BTreeMap<GenId, BTreeMap<ShardId, bool>>,
     /// How often each has been sent on to another shard since its last verdict or pause.
     hops: BTreeMap<GenId, usize>,
     /// The roster's, when it was last looked at.
@@ -141,7 +142,8 @@ impl Copies {
         }
     }
 
-    /// Moves strays from `discard` to `elsewhere`, until every shard has disowned them.
+    /// Moves strays from `discard` to `elsewhere`, until every shard has disowned them. One that
+    /// has a forward may yet take the file back, so it is asked again after a pause.
     fn seek_strays(
         &mut self,
         from: ShardId,
@@ -155,15 +157,17 @@ impl Copies {
         // The shard that a forward names may have got the file since it was asked.
         for (id, to) in elsewhere.iter() {
             if let Some(asked) = self.strays.get_mut(id) {
-                asked.insert(from);
+                asked.insert(from, true);
                 asked.remove(to);
             }
         }
         discard.retain(|&id| {
             let Some(asked) = self.strays.get_mut(&id) else { return true };
-            asked.insert(from);
-            let next = roster.shards().find(|shard| !asked.contains(shard));
-            let next = next.or(roster.founders.is_empty().then_some(from));
+            asked.insert(from, false);
+            let next = roster.shards().find(|shard| !asked.contains_key(shard)).or_else(|| {
+                let forwards = asked.extract_if(.., |_, has_forward| *has_forward).count();
+                (forwards > 0 || roster.founders.is_empty()).then_some(from)
+            });
             elsewhere.extend(next.map(|shard| (id, shard)));
             next.is_none()
         });
@@ -343,7 +347,7 @@ impl Copies {
         let elsewhere: BTreeSet<GenId> = elsewhere.iter().map(|&(id, _)| id).collect();
         let copies: Vec<_> = copies.into_iter().filter(|(id, _)| !elsewhere.contains(id)).collect();
         for (id, _) in &copies {
-            self.strays.entry(*id).and_modify(BTreeSet::clear);
+            self.strays.entry(*id).and_modify(BTreeMap::clear);
             self.hops.remove(id);
         }
         // A verdict speaks of a copy as it was when the audit was sent.
@@ -459,7 +463,9 @@ mod tests {
                 _ => (vec![id], vec![]),
             };
             copies.seek_strays(shard, &mut discard, &mut elsewhere, &roster);
-            elsewhere.pop().map(|(_, next)| next)
+            assert_eq!(discard, [], "a shard with a forward may take the file back");
+            // Being sent to the same shard is a pause.
+            elsewhere.pop().map(|(_, next)| next).filter(|&next| next != shard)
         };
         let asked = Vec::from_iter(std::iter::successors(Some(ShardId(0)), &mut ask).take(9));
         // It is not yet known for a stray when the first shard is first asked.
@@ -481,8 +487,9 @@ mod tests {
         // It is renamed from shard 2 to shard 1, and a sweep asks shard 0 before shard 1 answers.
         assert!(!is_discarded(2, vec![], vec![(id, ShardId(1))]));
         assert!(!is_discarded(0, vec![id], vec![(id, ShardId::ANY)]));
-        // It is deleted.
-        assert!(is_discarded(1, vec![id], vec![]));
+        // It is deleted, and then the forward goes.
+        assert!(!is_discarded(1, vec![id], vec![]));
+        assert!(is_discarded(2, vec![id], vec![]));
     }
 
     #[test]

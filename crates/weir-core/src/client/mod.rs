@@ -58,6 +58,11 @@ pub(crate) enum Asker {
         from: ShardId,
         to: ShardId,
     },
+    /// Likewise, of its receipts.
+    Receipts {
+        from: ShardId,
+        to: ShardId,
+    },
 }
 
 pub(crate) struct Pending {

@@ -134,11 +134,11 @@ impl Machine {
 
     /// Gives up on whatever depends on entries that may have been lost.
     pub fn reform(&mut self, remains: &Remains, config: &Config, at_ns: i64) {
-        self.clock = remains.version;
+        let kept = std::mem::replace(&mut self.clock, remains.version);
         let mut output = Output { version: self.clock, ..Output::default() };
         match &mut self.state {
             State::Root(root) => root.reform(remains.rules.as_ref(), config, &mut output),
-            State::Shard(shard) => shard.reform(at_ns, &mut output),
+            State::Shard(shard) => shard.reform(kept, at_ns, &mut output),
         }
         self.sessions.retain(|&sender, _| !self.state.is_retired(sender));
     }

@@ -608,6 +608,17 @@ impl Core {
                     crate::ShardOp::ForgetForwards { generations: generations.clone(), up_to };
                 self.client.ask_unless_asking(asker, Request::Shard(from, forget));
             }
+            (
+                Asker::Receipts { from, .. },
+                Request::Query(Query::Trails(_, crate::shard::TrailQuery::Seek(trips))),
+            ) => {
+                if let Ok(Outcome::Trails(seen)) = answer
+                    && let Some(forget) = seen.to_forget(trips)
+                {
+                    let forget = Request::Shard(from, crate::ShardOp::Trail(forget));
+                    self.client.ask_unless_asking(asker, forget);
+                }
+            }
             (asker @ Asker::Marks(task), Request::Shard(shard, _)) => {
                 let moved = match answer {
                     Ok(Outcome::Elsewhere(moved)) => moved,
@@ -622,7 +633,8 @@ impl Core {
                 | Asker::Saver
                 | Asker::Marks(_)
                 | Asker::Transfer(..)
-                | Asker::Forwards { .. },
+                | Asker::Forwards { .. }
+                | Asker::Receipts { .. },
                 _,
             ) => {}
             (Asker::Locate(generation), _) => match answer {

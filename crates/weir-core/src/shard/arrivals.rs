@@ -1,9 +1,9 @@
-//! Finding by its inode a file that has come from another directory.
+//! Finding by its inode an entry that has come from another directory.
 
 use crate::packed::Packed;
 use crate::{DirId, DirInfo, Entry, Name};
 
-/// The places of the files that may have. A directory that no rename has crossed costs nothing.
+/// The places of the entries that may have. A directory that no rename has crossed costs nothing.
 #[derive(Default)]
 pub(super) struct Arrivals(Packed<(DirId, Name)>);
 
@@ -23,7 +23,7 @@ impl Arrivals {
         if dir.crossed_at == 0 || !dir.exists {
             return;
         }
-        let inode = |it: &Entry| (it.file().is_some() && !it.is_condensed()).then_some(it.inode);
+        let inode = |it: &Entry| (!it.is_condensed()).then_some(it.inode);
         let (old, new, place) = (old.and_then(inode), new.and_then(inode), (id, name.clone()));
         if let Some(old) =
             old.filter(|&old| Some(old) != new && self.get(old).as_ref() == Some(&place))

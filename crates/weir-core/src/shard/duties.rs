@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::deadlines::Deadlines;
 use super::prompts::Prompts;
 use super::repairs::Repairs;
-use super::{Dir, ERRANDS_SHARD, Shard};
+use super::{Dir, ERRANDS_SHARD, Shard, TrailQuery};
 use crate::change::Change;
 use crate::client::{Asker, Client};
 use crate::outbox::Outbox;
@@ -53,6 +53,8 @@ pub(crate) struct Duties {
     last_transfer: u64,
     /// The last forward that was checked.
     forwards_cursor: Option<GenId>,
+    /// The inode of the next receipt to check.
+    receipts_cursor: u64,
 }
 
 struct Size {
@@ -143,6 +145,10 @@ impl Duties {
             for (to, (ids, up_to)) in shard.transfers.next_forwards(&mut self.forwards_cursor) {
                 let asker = Asker::Forwards { from: shard.id, to };
                 client.ask_unless_asking(asker, Request::Query(Query::Absent(to, ids, up_to)));
+            }
+            for (to, trips) in shard.receipts.next_trips(&mut self.receipts_cursor) {
+                let seek = Request::Query(Query::Trails(to, TrailQuery::Seek(trips)));
+                client.ask_unless_asking(Asker::Receipts { from: shard.id, to }, seek);
             }
             if shard.needs_mending() {
                 out.emit(Effect::MendTrails(shard.id));

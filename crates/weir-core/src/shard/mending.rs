@@ -2,7 +2,10 @@
 //!
 //! A generation's *trail* leads from the shard that made it, by forwards, to the one that lists it. A
 //! re-formed shard may have forgotten that a file came and left, which breaks the trail, or only that it
-//! left, which gives it two names, as it does a folder or a link. Until both are mended, that shard calls no file absent.
+//! left, which gives it two names, as it does a folder or a link. Or only that it came, which leaves it none.
+//! Until all that is mended, that shard calls no file absent.
+
+mod nameless;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,7 +36,11 @@ impl ShardId {
         if broken.first().is_none_or(|(first, _)| *first != self) {
             return Ok(());
         }
-        let mut is_whole = catalog.mend_names(&states).await?;
+        let mut is_whole = catalog.mend_trips(&states).await?;
+        if is_whole {
+            catalog.adopt_folders().await?;
+        }
+        is_whole &= catalog.mend_names(&states).await?;
         for &shard in &catalog.shards {
             let mut after = None;
             loop {
@@ -109,21 +116,25 @@ impl<F: Future<Output = Answer>, C: Fn(Request) -> F> Catalog<C> {
 
     /// The names of the folders and links that are seen to have several.
     async fn shared_names(&self) -> Result<BTreeSet<Named>, Refusal> {
-        let mut all = Vec::new();
+        let all = Vec::from_iter(self.names().await?.into_iter().flat_map(|page| page.names));
+        let counts = all.iter().map(|it| it.inode).counts();
+        Ok(all.into_iter().filter(|it| counts[&it.inode] > 1).collect())
+    }
+
+    async fn names(&self) -> Result<Vec<Trails>, Refusal> {
+        let mut pages = Vec::new();
         for &shard in &self.shards {
             let mut from = None;
             loop {
-                let Trails { names, next_dir, .. } =
-                    self.ask(shard, TrailQuery::Names { from }).await?;
-                all.extend(names);
-                from = next_dir;
+                let page = self.ask(shard, TrailQuery::Names { from }).await?;
+                from = page.next_dir;
+                pages.push(page);
                 if from.is_none() {
                     break;
                 }
             }
         }
-        let counts = all.iter().map(|it| it.inode).counts();
-        Ok(all.into_iter().filter(|it| counts[&it.inode] > 1).collect())
+        Ok(pages)
     }
 
     async fn ask_all(&self, ids: &[GenId]) -> Result<Vec<Trails>, Refusal> {
@@ -136,7 +147,7 @@ impl<F: Future<Output = Answer>, C: Fn(Request) -> F> Catalog<C> {
 
     async fn ask(&self, shard: ShardId, query: TrailQuery) -> Result<Trails, Refusal> {
         match (self.call)(Request::Query(Query::Trails(shard, query))).await? {
-            Outcome::Trails(trails) => Ok(trails),
+            Outcome::Trails(trails) => Ok(*trails),
             _ => Err(Refusal::Invalid("the catalog gave no trails".into())),
         }
     }

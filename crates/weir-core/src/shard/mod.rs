@@ -23,6 +23,7 @@ mod notes;
 mod overflow;
 mod places;
 mod prompts;
+mod recovered;
 mod repairs;
 mod replacements;
 mod short;
@@ -30,6 +31,7 @@ mod size;
 mod thinned;
 mod trails;
 mod transfers;
+mod trips;
 mod unsaved;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -112,6 +114,11 @@ pub(crate) struct Shard {
     departed_marks: VecDeque<(GenId, crate::Mark)>,
     #[serde(default, deserialize_with = "crate::added")]
     seers: overflow::Seers,
+    #[serde(default, deserialize_with = "crate::added")]
+    receipts: trips::Receipts,
+    /// The versions that each re-forming has leapt over.
+    #[serde(default, deserialize_with = "crate::added")]
+    lost_versions: Vec<std::ops::Range<u64>>,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -170,6 +177,8 @@ impl Shard {
             departed: VecDeque::new(),
             departed_marks: VecDeque::new(),
             seers: BTreeMap::new(),
+            receipts: Default::default(),
+            lost_versions: Vec::new(),
             touched: Vec::new(),
             errands: Errands::default(),
             transfers: Transfers::default(),
@@ -288,7 +297,7 @@ impl Shard {
             ShardOp::ErrandsDone(ids) => self.errands.done(&ids),
             ShardOp::Arrive(transfer) => return self.arrive(sender, *transfer, output),
             ShardOp::SeeOff { id, answer } => {
-                self.see_off(id, answer.is_ok(), output);
+                self.see_off(id, &answer, output);
                 return *answer;
             }
             ShardOp::ForgetForwards { generations, up_to } => {
@@ -301,7 +310,7 @@ impl Shard {
             ShardOp::Saving(op) => return self.apply_saving(sender, op, output),
             ShardOp::Leftover(op) => self.apply_leftover(op, output)?,
             ShardOp::Overflow(op) => self.apply_overflow(member?, op, output)?,
-            ShardOp::Trail(op) => self.apply_trail(op, output),
+            ShardOp::Trail(op) => self.apply_trail(sender, op, output)?,
             ShardOp::EndMove { dir, name, version } => self.end_move((dir, name), version),
             ShardOp::Lock { id, span } => return self.lock(member?, id, span, output.version),
             ShardOp::Unlock { inode, id } => self.unlock(inode, id, output.version),

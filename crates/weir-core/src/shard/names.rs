@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The longest name that Linux allows.
-const MAX_NAME_BYTES: usize = 255;
+pub(super) const MAX_NAME_BYTES: usize = 255;
 /// Few enough that the leader is not kept from its other work for long.
 const CLEARED_AT_ONCE: usize = 2048;
 

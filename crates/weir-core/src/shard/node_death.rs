@@ -118,18 +118,10 @@ impl Shard {
         });
     }
 
-    /// Any fate, claim or release may have been lost. So growing files fail, copies must be claimed
-    /// again, and every view is replaced.
-    pub fn reform(&mut self, at_ns: i64, output: &mut Output) {
-        let cause = "its part of the catalog lost most of its disks".into();
-        let failure = Arc::new(Failure { cause, at_ns, safe_bytes: 0 });
-        self.edit_all(output, |_, old| {
-            let state = match old.state {
-                State::Growing => State::Failed(failure.clone()),
-                _ => old.state.clone(),
-            };
-            Some(Generation { state, holders: Vec::new(), ..old.clone() })
-        });
+    /// Goes on from `version`, having lost whatever came after it. Every view is replaced.
+    pub fn reform(&mut self, version: u64, at_ns: i64, output: &mut Output) {
+        self.lost_versions.push(version + 1..output.version);
+        self.edit_all(output, |_, old| Some(after_a_loss(old, at_ns)));
         self.force_replacements(output);
         self.touched.clear();
         for dir in self.dirs.values_mut() {
@@ -137,6 +129,16 @@ impl Shard {
         }
         (self.dropped_at, self.reformed_ns) = (output.version, Some(at_ns));
     }
+}
+
+/// Any fate, claim or release may have been lost. So a growing file fails, and copies must be claimed again.
+pub(super) fn after_a_loss(old: &Generation, at_ns: i64) -> Generation {
+    let mut new = Generation { holders: Vec::new(), ..old.clone() };
+    if new.state == State::Growing {
+        let cause = "its part of the catalog lost most of its disks".into();
+        new.state = State::Failed(Arc::new(Failure { cause, at_ns, safe_bytes: 0 }));
+    }
+    new
 }
 
 impl Following {
@@ -159,7 +161,7 @@ impl Following {
             rules_version: roster.rules.version,
             rules: roster.rules.text.clone(),
             at_ns,
-            edition: 5,
+            edition: 6,
             racks: roster.racks(),
             sealed: roster.sealed.values().flatten().cloned().collect(),
         }

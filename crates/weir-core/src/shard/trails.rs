@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use super::places::key;
+use super::trips::{Sighting, Trip};
 use crate::output::Output;
-use crate::{DirId, Entry, GenId, Generation, Kind, Name, Outcome, ShardId};
+use crate::{DirId, Entry, GenId, Generation, Incarnation, Kind, Name, Outcome, Refusal, ShardId};
 
 /// How many generations are looked at for one answer.
 const PAGE: usize = 4096;
@@ -24,6 +25,11 @@ pub enum TrailQuery {
     Names {
         from: Option<DirId>,
     },
+    /// The next of the renames out of this shard, by inode.
+    Trips {
+        from: u64,
+    },
+    Seek(Vec<Trip>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,10 +40,16 @@ pub enum TrailOp {
     Mended(i64),
     /// Another shard has a name for this too. It counts only if the entry is still the same.
     Unname(Named),
+    /// Each of these has gone, or has a name elsewhere.
+    Forget(Vec<Trip>),
+    /// Each of these has no name, since its target has forgotten it.
+    TakeBack(Vec<Trip>),
+    /// This folder has no name, since its parent has forgotten it.
+    Adopt { dir: DirId, name: Name, child: DirId },
 }
 
 /// The answer to a [`TrailQuery`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Trails {
     pub reformed_ns: Option<i64>,
     pub needs_mending: bool,
@@ -49,6 +61,33 @@ pub struct Trails {
     pub next_dir: Option<DirId>,
     /// For each step of [`TrailQuery::Of`], all the generations of the entry that lists it.
     pub entries: Vec<Vec<GenId>>,
+    /// The directories that [`TrailQuery::Names`] has looked at, and all that they name.
+    pub folders: Vec<Folder>,
+    pub children: Vec<DirId>,
+    pub trips: Vec<Trip>,
+    pub next_inode: Option<u64>,
+    /// One for each trip of [`TrailQuery::Seek`].
+    pub sightings: Vec<Sighting>,
+    /// Of its open transfers.
+    pub oldest_open: Option<u64>,
+    pub newest_open: Option<u64>,
+}
+
+impl Trails {
+    /// What the source of `trips` is to do about this answer from their target.
+    pub(crate) fn to_forget(&self, trips: Vec<Trip>) -> Option<TrailOp> {
+        let gone = trips.into_iter().zip(&self.sightings).filter(|it| *it.1 == Sighting::default());
+        let gone = Vec::from_iter(gone.map(|(trip, _)| trip));
+        (!gone.is_empty()).then_some(TrailOp::Forget(gone))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Folder {
+    pub id: DirId,
+    pub path: Name,
+    pub placed_at: Option<u64>,
+    pub is_empty: bool,
 }
 
 /// The entry of a folder or link, which has no generation to be followed by.
@@ -87,34 +126,32 @@ impl Shard {
     }
 
     pub fn trails(&self, query: &TrailQuery) -> Outcome {
-        let (ids, next) = match query {
-            TrailQuery::Travellers { after } => self.travellers(*after),
-            TrailQuery::Of(ids) => (ids.clone(), None),
-            TrailQuery::Names { .. } => Default::default(),
-        };
-        let (names, next_dir) = match query {
-            TrailQuery::Names { from } => self.names(*from),
-            _ => Default::default(),
-        };
+        let steps = |ids: &[GenId]| ids.iter().map(|&id| (id, self.step(id))).collect();
         let entry_of = |&id: &GenId| match self.place(id) {
             Some((_, _, entry)) => entry.generations().map(|it| it.id).collect(),
             None => Vec::new(),
         };
-        let entries = match query {
-            TrailQuery::Of(ids) => ids.iter().map(entry_of).collect(),
-            _ => Vec::new(),
+        let open = || self.transfers.open().map(|it| it.id);
+        let mut it = Trails {
+            reformed_ns: self.reformed_ns,
+            needs_mending: self.needs_mending(),
+            oldest_open: open().min(),
+            newest_open: open().max(),
+            ..Trails::default()
         };
-        let steps = ids.into_iter().map(|id| (id, self.step(id))).collect();
-        let (reformed_ns, needs_mending) = (self.reformed_ns, self.needs_mending());
-        Outcome::Trails(Trails {
-            reformed_ns,
-            needs_mending,
-            steps,
-            next,
-            names,
-            next_dir,
-            entries,
-        })
+        match query {
+            TrailQuery::Travellers { after } => {
+                let (ids, next) = self.travellers(*after);
+                (it.steps, it.next) = (steps(&ids), next);
+            }
+            TrailQuery::Of(ids) => {
+                (it.steps, it.entries) = (steps(ids), ids.iter().map(entry_of).collect())
+            }
+            TrailQuery::Names { from } => self.names(*from, &mut it),
+            TrailQuery::Trips { from } => (it.trips, it.next_inode) = self.receipts.page(*from),
+            TrailQuery::Seek(trips) => it.sightings = self.sightings(trips),
+        }
+        Outcome::Trails(it.into())
     }
 
     fn travellers(&self, after: Option<GenId>) -> (Vec<GenId>, Option<GenId>) {
@@ -129,20 +166,28 @@ impl Shard {
         (ids, next)
     }
 
-    fn names(&self, from: Option<DirId>) -> (Vec<Named>, Option<DirId>) {
-        let (mut names, mut looked_at) = (Vec::new(), 0);
+    fn names(&self, from: Option<DirId>, page: &mut Trails) {
+        let mut looked_at = 0;
         for (&dir, it) in self.dirs.range((from.map_or(Unbounded, Included), Unbounded)) {
             if looked_at >= PAGE {
-                return (names, Some(dir));
+                return page.next_dir = Some(dir);
             }
             looked_at += 1 + it.entries.len();
+            page.folders.extend(it.info.exists.then(|| Folder {
+                id: dir,
+                path: it.info.path.clone(),
+                placed_at: self.moves.placed_at.get(&dir).copied(),
+                is_empty: it.entries.is_empty(),
+            }));
             for (name, Entry { inode, version, kind, .. }) in it.entries.whole().iter() {
+                if let Kind::Dir(child) = kind {
+                    page.children.push(child);
+                }
                 if !matches!(kind, Kind::File(_)) && !self.is_leaving(dir, &name) {
-                    names.push(Named { inode, version, dir, name });
+                    page.names.push(Named { inode, version, dir, name });
                 }
             }
         }
-        (names, None)
     }
 
     fn step(&self, id: GenId) -> Option<Step> {
@@ -158,7 +203,12 @@ impl Shard {
         Some(if self.is_leaving(dir, &name) { Step::Leaving } else { Step::Listed(listing) })
     }
 
-    pub(super) fn apply_trail(&mut self, op: TrailOp, output: &mut Output) {
+    pub(super) fn apply_trail(
+        &mut self,
+        sender: Option<Incarnation>,
+        op: TrailOp,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
         match op {
             TrailOp::Redirect(all) => {
                 for (id, seen, to) in all {
@@ -176,7 +226,14 @@ impl Shard {
                     self.put(dir, &name, None, output);
                 }
             }
+            TrailOp::Forget(trips) => trips.iter().for_each(|trip| self.receipts.forget(trip)),
+            TrailOp::TakeBack(trips) => {
+                let mender = sender.ok_or(Refusal::Retired)?;
+                trips.iter().for_each(|trip| self.take_back(mender, trip, output))
+            }
+            TrailOp::Adopt { dir, name, child } => self.adopt(dir, name, child, output)?,
         }
+        Ok(())
     }
 
     /// Takes away its name, if it has one, and releases nothing: its holders are to follow it.

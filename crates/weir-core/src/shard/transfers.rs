@@ -62,6 +62,10 @@ impl Transfers {
         self.leaving.values()
     }
 
+    pub(super) fn begin(&mut self, source: (DirId, Name), transfer: Transfer) {
+        self.leaving.insert(source, transfer);
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.forwards.len() * FORWARD_BYTES
     }
@@ -199,17 +203,30 @@ impl Shard {
             return Ok(None);
         }
         let entry = self.entry(source.0, &source.1)?;
-        let transfer = Transfer {
+        let entry = self.entry_leaving(source.0, &source.1, entry, output.version);
+        let sender = sender.ok_or(Refusal::Retired)?;
+        let transfer = self.transfer(sender, target.shard(), op.clone(), entry, output);
+        self.transfers.begin(source, transfer.clone());
+        Ok(Some(Outcome::Leaving(Box::new(transfer))))
+    }
+
+    pub(super) fn transfer(
+        &self,
+        sender: Incarnation,
+        to: ShardId,
+        op: ShardOp,
+        entry: Entry,
+        output: &Output,
+    ) -> Transfer {
+        Transfer {
             from: self.id,
-            to: target.shard(),
+            to,
             id: output.version,
             oldest_open: self.transfers.open().map(|open| open.id).fold(output.version, u64::min),
-            sender: sender.ok_or(Refusal::Retired)?,
-            op: op.clone(),
-            entry: self.entry_leaving(source.0, &source.1, entry, output.version),
-        };
-        self.transfers.leaving.insert(source, transfer.clone());
-        Ok(Some(Outcome::Leaving(Box::new(transfer))))
+            sender,
+            op,
+            entry,
+        }
     }
 
     pub(super) fn arrive(
@@ -249,7 +266,7 @@ impl Shard {
     }
 
     /// Runs the rename from a place of the entry's own in this shard.
-    fn receive(&mut self, transfer: Transfer, output: &mut Output) -> Answer {
+    pub(super) fn receive(&mut self, transfer: Transfer, output: &mut Output) -> Answer {
         let Transfer { id, sender, mut op, entry, .. } = transfer;
         let ids: Vec<GenId> = entry.generations().map(|generation| generation.id).collect();
         // It has come back before this shard has seen it off.
@@ -264,11 +281,13 @@ impl Shard {
         if let ShardOp::Rename(rename) = &mut op {
             (rename.from_dir, rename.from) = (dir, name.clone());
         }
+        let inode = entry.inode;
         self.put(dir, &name, Some(entry), output);
         let answer = self.dispatch(Some(sender), op, output);
         match &answer {
             Ok(Outcome::Entry(entry)) => {
                 ids.iter().for_each(|id| _ = self.transfers.forwards.remove(id));
+                self.receipts.remove(inode);
                 self.catch_up(entry, output);
             }
             _ => drop(self.put(dir, &name, None, output)),
@@ -276,10 +295,10 @@ impl Shard {
         answer
     }
 
-    pub(super) fn see_off(&mut self, id: u64, has_arrived: bool, output: &mut Output) {
+    pub(super) fn see_off(&mut self, id: u64, answer: &Answer, output: &mut Output) {
         let open = self.transfers.leaving.extract_if(.., |_, open| open.id == id).next();
         let Some(((dir, name), Transfer { to, entry, op, .. })) = open else { return };
-        if !has_arrived {
+        if answer.is_err() {
             // Walks have passed a frozen directory over, so it needs one of its own, which must be later than
             // those. Renames from before log format 10 name no source, and left no such mark.
             if matches!(op, ShardOp::Rename(Rename { source: Some(_), .. }))
@@ -298,6 +317,12 @@ impl Shard {
         }
         let forwards = entry.generations().map(|generation| (generation.id, (to, output.version)));
         self.transfers.forwards.extend(forwards);
+        if let Ok(Outcome::Entry(arrived)) = answer
+            && !arrived.is_condensed()
+            && self.following.edition >= 6
+        {
+            self.receipts.add((dir, name), entry, to, arrived);
+        }
     }
 
     /// Applies to an entry the retirements that it missed while it was on its way.

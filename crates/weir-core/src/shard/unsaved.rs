@@ -329,7 +329,7 @@ fn saves_alike(one: &Pipeline, other: &Pipeline) -> bool {
     one == other
 }
 
-fn each_generation(entry: &mut Entry, mut change: impl FnMut(&mut Generation)) {
+pub(super) fn each_generation(entry: &mut Entry, mut change: impl FnMut(&mut Generation)) {
     if let Kind::File(File { current, previous }) = &mut entry.kind {
         change(current);
         previous.as_deref_mut().into_iter().chain(&mut current.brought).for_each(change);

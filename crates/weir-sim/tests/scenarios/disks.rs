@@ -6,7 +6,7 @@ use super::*;
 
 const SHARD: GroupId = GroupId::Shard(ShardId(0));
 
-fn back_up(night: &Night, node: NodeId) -> Disk {
+pub(super) fn back_up(night: &Night, node: NodeId) -> Disk {
     let mut image = night.sim.world().machine(node).disk.clone();
     image.crash(&mut night.sim.world().rng);
     image
@@ -342,9 +342,7 @@ fn so_it_does_to_a_folder() {
     });
 }
 
-/// journal/bugs/renamed-file-vanishes-after-an-accepted-loss.md
 #[test]
-#[should_panic = "it has no name"]
 fn a_file_keeps_a_name_though_the_shard_that_it_went_to_has_forgotten_it() {
     let setup = Setup { is_checked: true, ..weir_sim::measure::setup(0, 3, "") };
     let ended = Sim::run(setup, async move |sim| {
@@ -365,7 +363,7 @@ fn a_file_keeps_a_name_though_the_shard_that_it_went_to_has_forgotten_it() {
     assert!(ended.unwrap().contains(&true), "it has no name");
 }
 
-async fn dir_in(night: &Night, shard: ShardId) -> DirId {
+pub(super) async fn dir_in(night: &Night, shard: ShardId) -> DirId {
     let mut dir = DirId::ROOT;
     while dir.shard() != shard {
         let name = format!("d{}", night.sim.now().as_micros());
@@ -388,7 +386,11 @@ async fn start_with(night: &Night, log: Vec<Vec<u8>>) {
     night.start_all().await;
 }
 
-async fn rename(night: &Night, (from_dir, from): (DirId, &str), (to_dir, to): (DirId, &str)) {
+pub(super) async fn rename(
+    night: &Night,
+    (from_dir, from): (DirId, &str),
+    (to_dir, to): (DirId, &str),
+) {
     let (from, to) = (from.into(), to.into());
     let (no_replace, replaces_dir, shape) = (false, None, None);
     let rename =

@@ -1,0 +1,63 @@
+//! Naming again what a re-formed shard's loss has left with no name.
+//!
+//! It gets its old name if that is to be had, and otherwise one at the top of the mount.
+
+use super::Shard;
+use super::names::MAX_NAME_BYTES;
+use super::node_death::after_a_loss;
+use super::trips::{Receipt, Trip};
+use super::unsaved::each_generation;
+use crate::output::Output;
+use crate::{DirId, Incarnation, Kind, Meta, Name, Rename, ShardOp};
+
+impl Shard {
+    /// Takes back an entry whose target has forgotten it.
+    pub(super) fn take_back(&mut self, mender: Incarnation, trip: &Trip, output: &mut Output) {
+        let Some(Receipt { dir, name, mut entry, .. }) = self.receipts.of(trip) else { return };
+        let spare = spare_name(&format!("{:x}", trip.inode), &name);
+        if self.is_leaving(dir, &spare) {
+            return;
+        }
+        entry.inode = trip.inode;
+        each_generation(&mut entry, |it| *it = after_a_loss(it, output.at_ns));
+        let rename_to = |to_dir, to| {
+            let (from_dir, from, no_replace) = (dir, spare.clone(), true);
+            let (replaces_dir, shape, source) = Default::default();
+            let it = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source };
+            ShardOp::Rename(it)
+        };
+        for (to_dir, to) in [(dir, name), (DirId::ROOT, spare.clone())] {
+            let op = rename_to(to_dir, to);
+            let transfer = self.transfer(mender, to_dir.shard(), op, entry.clone(), output);
+            if to_dir.shard() != self.id {
+                // The leader carries it on, and its arrival replaces the receipt.
+                return self.transfers.begin((dir, spare), transfer);
+            } else if self.receive(transfer, output).is_ok() {
+                return;
+            }
+        }
+    }
+
+    /// Names a folder in `dir`, unless another run has done so. The leader then gives it its path.
+    pub(super) fn adopt(
+        &mut self,
+        dir: DirId,
+        name: Name,
+        child: DirId,
+        output: &mut Output,
+    ) -> Result<(), crate::Refusal> {
+        if !self.entry(dir, &name).is_ok_and(|it| it.kind == Kind::Dir(child)) {
+            let [atime_ns, mtime_ns, ctime_ns] = [output.at_ns; 3];
+            // Its mode was lost with its entry.
+            let meta = Meta { mode: 0o700, atime_ns, mtime_ns, ctime_ns };
+            self.link(dir, name.clone(), meta, Kind::Dir(child), output)?;
+            self.moves.open.insert((dir, name), output.version);
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn spare_name(id: &str, old: &[u8]) -> Name {
+    let name = [format!("weir-recovered-{id}-").as_bytes(), old].concat();
+    name[..name.len().min(MAX_NAME_BYTES)].into()
+}
