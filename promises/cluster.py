@@ -1,6 +1,6 @@
 """weir servers, each in a network namespace of its own, and the means to break them.
 
-This must run inside private network, mount and PID namespaces, which __main__.py makes.
+This must run inside private network, mount and PID namespaces.
 """
 
 from __future__ import annotations
@@ -15,8 +15,11 @@ import select
 import shutil
 import signal
 import subprocess
+import sys
+import tempfile
 import time
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 
 from promises.record import Json
 
@@ -113,6 +116,17 @@ class Node:
 
 def ip(*lines: str, inside: Sequence[str] = ()) -> None:
     subprocess.run([*inside, "ip", "-batch", "-"], input="\n".join(lines) + "\n", text=True, check=True)
+
+
+def enter_private_folder(prefix: str) -> Path:
+    """Starts this program again in namespaces of its own, and there moves to a new folder."""
+    if os.getpid() != 1:
+        spaces = ["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
+        os.execvp("unshare", ["unshare", *spaces, *sys.orig_argv])
+    folder = Path(tempfile.mkdtemp(prefix=prefix))
+    print(f"working in {folder}", flush=True)
+    os.chdir(folder)
+    return folder
 
 
 @contextlib.contextmanager

@@ -20,7 +20,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 from collections import Counter
@@ -28,7 +27,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promises import unattended_steps as steps
-from promises.cluster import Cluster, Node
+from promises.cluster import Cluster, Node, enter_private_folder
 
 SERVERS, INGESTERS, IMAGERS = 50, 20, 4
 CHUNKS = INGESTERS * steps.CHUNKS_EACH
@@ -218,12 +217,7 @@ def main() -> int:
     parser.add_argument("--gap", type=float, default=60, help="the seconds from one fault's start to the next")
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
-    if os.getpid() != 1:
-        spaces = ["--net", "--mount", "--pid", "--mount-proc", "--kill-child"]
-        os.execvp("unshare", ["unshare", *spaces, *sys.orig_argv])
-    folder = Path(tempfile.mkdtemp(prefix="weir-unattended-"))
-    print(f"working in {folder}", flush=True)
-    os.chdir(folder)
+    folder = enter_private_folder("weir-unattended-")
     night, problems = Night(args, folder), []
     with ThreadPoolExecutor(1000) as pool:
         try:
