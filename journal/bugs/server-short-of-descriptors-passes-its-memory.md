@@ -1,10 +1,10 @@
 # A server that was short of descriptors passed its memory limit
 
-Open.
+**How it showed.** In the outside check with seed 485526 on f390da20, one server with `--memory 64MiB` had 178 MiB resident, where 160 are promised. Its peak rose from 121 MiB in about 7 s, for the last six of which it could open no descriptor.
 
-**How it shows.** In the outside check with seed 485526 on f390da20, one server with `--memory 64MiB` had 178 MiB resident, where 160 are promised. Its peak rose from 121 MiB in about 7 s, for the last six of which it could open no descriptor.
-That was a minute after another node had died with 10,000 open files. The cluster had an overflow. The other 13 nodes stayed within the limit.
+**Cause.** The server opened `/proc/self/statm` for each measurement, and took a failure for nothing resident. It then gave the arena back all that it had withheld for the heap, which is up to 54 MiB here, and touched those pages.
+It also let any number of writes wait on the heap. This was found by reading, and fits the rise of 57 MiB. The run was not repeated.
 
-**Cause.** Not found. Its log shows that it could accept no connection and could not update its spill's index.
+**Fix.** The file stays open from the start. Sockets' queues, which cannot be listed without a descriptor, keep their last figure.
 
-**Tests.** Only the outside check's rule `memory`, once. No marked test.
+**Test.** The store's `memory_is_measured_with_no_descriptor_to_spare`.

@@ -60,9 +60,9 @@ impl Overhead {
         if !shared.caps_process.load(Relaxed) {
             return;
         }
-        self.sockets.take_if(|(_, at)| at.elapsed() >= MEASURE_EVERY);
-        let (queued_bytes, _) =
-            *self.sockets.get_or_insert_with(|| (socket_bytes(), Instant::now()));
+        let last = self.sockets.take_if(|(_, at)| at.elapsed() >= MEASURE_EVERY);
+        let measure = || socket_bytes().or(last.map(|(bytes, _)| bytes)).unwrap_or(0);
+        let (queued_bytes, _) = *self.sockets.get_or_insert_with(|| (measure(), Instant::now()));
         let touched_bytes = shared.arena.free.lock().touched_bytes();
         let budget = &shared.budget;
         let can_spare =

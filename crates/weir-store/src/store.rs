@@ -170,6 +170,11 @@ impl Store {
         if self.0.shared.budget.memory_bytes < crate::overhead::AMPLE_MEMORY_BYTES {
             crate::memory::process::divide_program();
         }
+        if crate::memory::process::resident_bytes().is_none() {
+            tracing::warn!(
+                "cannot read /proc/self/statm, so only files' bytes count towards the memory limit"
+            );
+        }
         self.0.shared.caps_process.store(true, Relaxed);
     }
 

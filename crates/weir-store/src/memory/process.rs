@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::LazyLock;
 
 /// Has glibc return large blocks and the ends of its heaps to the kernel. Call it first.
 ///
@@ -94,15 +96,20 @@ pub fn program_bytes() -> Option<usize> {
     Some(status.split_once("RssFile:")?.1.split_whitespace().next()?.parse::<usize>().ok()? << 10)
 }
 
+/// Only the first call needs a free descriptor.
 pub fn resident_bytes() -> Option<usize> {
-    let figures = fs::read_to_string("/proc/self/statm").ok()?;
+    static FIGURES: LazyLock<Option<fs::File>> =
+        LazyLock::new(|| fs::File::open("/proc/self/statm").ok());
+    let mut line = [0; 64];
+    let len = FIGURES.as_ref()?.read_at(&mut line, 0).ok()?;
+    let figures = str::from_utf8(&line[..len]).ok()?;
     Some(figures.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
 }
 
 /// What the kernel holds in the queues of all of the process's sockets.
-pub fn socket_bytes() -> usize {
-    let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
-    entries.filter_map(|entry| queued_bytes(entry.file_name().to_str()?.parse().ok()?)).sum()
+pub fn socket_bytes() -> Option<usize> {
+    let entries = fs::read_dir("/proc/self/fd").ok()?.flatten();
+    Some(entries.filter_map(|entry| queued_bytes(entry.file_name().to_str()?.parse().ok()?)).sum())
 }
 
 fn queued_bytes(fd: i32) -> Option<usize> {
@@ -129,7 +136,20 @@ mod tests {
     use std::io::Write;
     use std::net::{TcpListener, TcpStream};
 
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
     use super::*;
+
+    #[test]
+    fn memory_is_measured_with_no_descriptor_to_spare() {
+        let before = resident_bytes().unwrap();
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+        let ballast = std::hint::black_box(vec![1u8; 32 << 20]);
+        let after = resident_bytes();
+        setrlimit(Resource::Nofile, limit).unwrap();
+        assert!(after.unwrap() >= before + ballast.len() / 2);
+    }
 
     #[test]
     fn bytes_that_a_peer_has_not_read_are_counted() {
@@ -139,8 +159,8 @@ mod tests {
         sender.set_nonblocking(true).unwrap();
         let sent_bytes: usize = std::iter::from_fn(|| sender.write(&[1; 1 << 16]).ok()).sum();
         // Some may be between one queue and the other.
-        assert!(socket_bytes() >= sent_bytes / 2);
+        assert!(socket_bytes().unwrap() >= sent_bytes / 2);
         drop((sender, receiver));
-        assert!(socket_bytes() < sent_bytes / 2);
+        assert!(socket_bytes().unwrap() < sent_bytes / 2);
     }
 }
