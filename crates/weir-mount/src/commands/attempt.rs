@@ -81,13 +81,15 @@ impl<'t> Outputs<'t> {
 
     /// What to log with the task's end. If it has failed, for `cause`, so do its outputs first.
     pub async fn ending(&self, has_succeeded: bool, cause: &str) -> AttemptEnd {
+        let opened = self.work.opened.lock().map(|(version, _)| version);
         if !has_succeeded {
             self.abort(cause.strip_prefix("it ").unwrap_or("has failed")).await;
-            return AttemptEnd { failed_input: self.failed_input().await, ..AttemptEnd::default() };
+            let failed_input = self.failed_input().await;
+            return AttemptEnd { sealed: Vec::new(), opened, failed_input };
         }
         AttemptEnd {
             sealed: self.work.sealed.borrow().values().cloned().collect(),
-            opened: self.work.opened.lock().map(|(version, _)| version),
+            opened,
             failed_input: None,
         }
     }

@@ -73,6 +73,19 @@ fn a_match_is_given_up_after_its_attempts_and_the_others_go_on() {
 }
 
 #[test]
+fn an_attempt_counts_for_the_version_that_it_opened() {
+    let cluster = start("steps.cal.attempts = 2");
+    let worker = calibrator(&cluster, 1, 1, r#"await rewritten; cat "$1"; exit 7"#);
+    ingest(&cluster, 0, "1/a");
+    await_notes(&cluster, "tries-1-a", 1);
+    ingest(&cluster, 1, "1/a");
+    release(&cluster, "rewritten");
+    finish(&cluster, "ingest");
+    exits(worker, 1);
+    assert_eq!(notes(&cluster, "tries-1-a").len(), 2);
+}
+
+#[test]
 fn a_failed_input_uses_up_no_attempt() {
     let cluster = start("steps.cal.attempts = 1");
     let worker = calibrator(&cluster, 1, 3, r#"exec 0< "$1" 1> cal/$2/$3.vis; note opened; cat"#);

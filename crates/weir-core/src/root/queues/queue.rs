@@ -288,14 +288,24 @@ impl Queue {
         }
     }
 
-    /// An attempt has failed. That is not held against its match if it was of an earlier version, or
+    /// An attempt has failed. That is not held against its match if it read an earlier version, or
     /// met a failed input.
     pub fn fail(&mut self, key: Key, cause: String, end: AttemptEnd, attempts: u32) {
         let Some((claim, mut found)) = self.claims.remove(&key).zip(self.take(key)) else { return };
         found.cause = cause;
+        let opened = end.opened.or(claim.opened).filter(|_| end.failed_input.is_none());
+        let read = claim.version.map(|claimed| opened.unwrap_or(claimed));
+        if let Some(version) = read.filter(|&read| read != found.seen.version)
+            && claim.version == Some(found.seen.version)
+        {
+            // The scout is behind the attempt, and its news must not start the count again.
+            found.seen = Sighting { version, condition: Condition::Ready, ..found.seen };
+            (found.failed_on, self.is_closed) = (Vec::new(), false);
+            self.begin_round();
+        }
         found.was_tried |= claim.version.is_some() && self.done.contains_key(&key);
         found.stage = match end.failed_input {
-            _ if claim.version != Some(found.seen.version) => {
+            _ if read != Some(found.seen.version) => {
                 // It may have waited in `open` for this very version.
                 found.was_tried |= claim.version.is_some();
                 Stage::Waiting

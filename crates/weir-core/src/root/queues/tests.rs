@@ -211,6 +211,25 @@ fn a_success_counts_for_the_version_that_it_read() {
 }
 
 #[test]
+fn a_failure_counts_for_the_version_that_it_read_whenever_the_scout_sees_that() {
+    for is_scout_first in [true, false] {
+        let mut bench = Bench::new();
+        let worker = bench.worker(0, 1);
+        let rewritten = || Report::Seen(vec![sighting("1/a", 2, Condition::Ready)]);
+        bench.see(Condition::Ready, &["1/a"]);
+        let (task, _) = bench.run(worker, "1/a");
+        if is_scout_first {
+            bench.report(rewritten());
+        }
+        let end = AttemptEnd { opened: Some(Version(2)), ..AttemptEnd::default() };
+        bench.end(task, false, end).unwrap();
+        bench.report(rewritten());
+        (0..2).for_each(|_| bench.run_to_end(worker, "1/a", false));
+        assert!(bench.offered(worker).is_empty());
+    }
+}
+
+#[test]
 fn a_step_whose_source_has_failed_does_not_succeed() {
     let mut bench = Bench::new();
     let worker = bench.worker(0, 1);
