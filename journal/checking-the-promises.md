@@ -462,10 +462,10 @@ The whole check ran on f390da20 with the fresh seed 485526, at load averages of 
 | `astray` | 32 | [An older node did not fail a task of an added one](bugs/older-node-knows-no-added-mount.md). Fixed since |
 | `eof` | 1 | [A reader of a failed file got an uncommitted append](bugs/reader-of-a-failed-file-sees-an-uncommitted-append.md), with no fault, as in 0.9.0. Fixed since |
 | `cancel` | 3 | [A task was cancelled as it exited, and its outputs committed](bugs/cancel-fails-a-task-whose-outputs-commit.md). Open |
-| `memory` | 1 | [A server had 178 MiB of its 160](bugs/server-short-of-descriptors-passes-its-memory.md). Open |
+| `memory` | 1 | [A server had 178 MiB of its 160](bugs/server-short-of-descriptors-passes-its-memory.md). Fixed since |
 | `fsync` | 1 | With two links cut, `weir salvage` waited 11 s and gave 1, as the file had just moved. The manual lists that limit |
-| `queue` | 5 | One match had four attempts of its three, and the last succeeded. Its input had failed and been rewritten while the first waited, so the new generation probably began the count again |
-| `moved` | 1 | A file was synced and failed a second before a crash of all, which may take its bytes. It was then listed as moved, and `weir salvage --partial` gave 0 and an empty file. The rule blames the overflow for an earlier loss |
+| `queue` | 5 | One match had four attempts of its three, and the last succeeded. Its input had failed and been rewritten while the first waited, and [that one was not counted](bugs/rewritten-match-gets-an-attempt-too-many.md). Fixed since |
+| `moved` | 1 | A file was synced and failed a second before a crash of all, which may take its bytes. It was then listed as moved, and `weir salvage --partial` [gave 0 and an empty file](bugs/salvage-takes-a-lost-file-for-an-empty-one.md). Fixed since |
 | `crowd`, `dirlock` | 310, 134 | The known bugs. The longest call of a crowd took 11.9 s |
 
 No rule was loosened for these. The check has not been repeated on the two fixes, nor run without an overflow.

@@ -37,7 +37,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 |---|---|---|
 | [disk-from-before-discard-takes-over](disk-from-before-discard-takes-over.md) | A disk from before a discard replaced the next night |  |
 | [drain-cannot-end-lost-majority](drain-cannot-end-lost-majority.md) | A dead node could not be drained from a catalog that waited for it |  |
-| [server-short-of-descriptors-passes-its-memory](server-short-of-descriptors-passes-its-memory.md) **(open)** | A server that was short of descriptors passed its memory limit |  |
+| [server-short-of-descriptors-passes-its-memory](server-short-of-descriptors-passes-its-memory.md) | A server that was short of descriptors passed its memory limit |  |
 | [full-disk-erases-saved-catalog](full-disk-erases-saved-catalog.md) | A failed write erased the catalog's log | `short-of-descriptors-erases-catalog` |
 | [hosts-disagree-on-timeout](hosts-disagree-on-timeout.md) | Nodes with different timeouts formed one cluster |  |
 | [hung-disk-hangs-down](hung-disk-hangs-down.md) | `weir down` waited in silence for a hung disk |  |
@@ -550,6 +550,8 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [refused-hold-is-remembered](refused-hold-is-remembered.md) | A hold that came after the rise was remembered, so no server started |  |
 | [renamed-file-vanishes-after-an-accepted-loss](renamed-file-vanishes-after-an-accepted-loss.md) | After an accepted loss, an old file that was renamed had neither name |  |
 | [restored-match-hides-a-failed-output](restored-match-hides-a-failed-output.md) | A step succeeded with a failed output, after its input was restored |  |
+| [rewritten-match-gets-an-attempt-too-many](rewritten-match-gets-an-attempt-too-many.md) | A match that was written again got one attempt too many |  |
+| [salvage-takes-a-lost-file-for-an-empty-one](salvage-takes-a-lost-file-for-an-empty-one.md) | `weir salvage` took a file of which nothing was found for an empty one |  |
 | [status-counts-an-unreadable-copy](status-counts-an-unreadable-copy.md) | Status counted a copy that its holder could not read |  |
 | [wait-saved-through-a-link-finds-no-rule](wait-saved-through-a-link-finds-no-rule.md) | `weir wait --saved` through a link to a folder found no rule |  |
 | [workers-outlast-a-counted-step-that-gave-up](workers-outlast-a-counted-step-that-gave-up.md) | Workers waited for ever once a match was given up |  |

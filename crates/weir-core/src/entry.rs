@@ -178,6 +178,11 @@ impl Stowed {
     pub fn worth(&self) -> (u64, u64) {
         (self.recency, self.bytes)
     }
+
+    /// False if no holder that answered had anything of the generation. It is then no empty file.
+    pub fn is_copy(&self) -> bool {
+        self.worth() != (0, 0)
+    }
 }
 
 /// A change of a committed file's or a folder's modification time, which its task's retry is not shown.
@@ -522,7 +527,11 @@ impl Generation {
 
     /// Whether a live node or the overflow holds it.
     pub fn has_copy(&self) -> bool {
-        !self.holders.is_empty() || self.stowed.is_some()
+        !self.holders.is_empty() || self.is_in_overflow()
+    }
+
+    pub fn is_in_overflow(&self) -> bool {
+        self.stowed.as_deref().is_some_and(Stowed::is_copy)
     }
 }
 

@@ -36,6 +36,8 @@ pub struct Survivor {
     pub bytes: u64,
     /// False if a node that did not answer, or could not read its copy, may have synced bytes beyond these.
     pub is_certain: bool,
+    /// Whether such a node is silent and still a member.
+    pub is_awaited: bool,
     /// Whether any node has its part on a disk.
     pub is_on_disk: bool,
     /// See [`Stowed::recency`].
@@ -47,6 +49,7 @@ pub struct Survivor {
 
 impl Salvage {
     pub fn new(holders: Vec<Incarnation>, stowed: Option<Stowed>) -> Self {
+        let stowed = stowed.filter(Stowed::is_copy);
         Self { holders, chosen: OnceCell::new(), stowed, opened: OnceCell::new() }
     }
 
@@ -128,6 +131,11 @@ impl Salvage {
     pub async fn survivor(&self, files: &Arc<Files>, id: GenId) -> &Survivor {
         let choose = async {
             let (copies, is_certain, mut matched) = self.copies(files, id).await;
+            let is_silent = |holder: &&Incarnation| {
+                !matched.contains(holder) && copies.iter().all(|(other, _)| other != *holder)
+            };
+            let is_awaited = !is_certain
+                && self.holders.iter().filter(is_silent).any(|&it| !files.host.is_retired(it));
             let mut chosen = 0;
             for (nth, (holder, _)) in copies.iter().enumerate().filter(|_| copies.len() > 1) {
                 if verify(files, holder.node(), id).await.remains().is_some() {
@@ -151,6 +159,7 @@ impl Salvage {
                 recency,
                 matched,
                 stowed: listed,
+                is_awaited,
                 is_certain: is_certain && copies[..chosen].iter().all(is_spared),
                 is_on_disk: stowed.is_some()
                     || copies.iter().any(|(_, remains)| remains.is_on_disk),
@@ -170,7 +179,7 @@ impl Salvage {
             return self.stowed;
         }
         let found = files.host.catalog.locate(id).await;
-        found.and_then(|it| it.stowed.as_deref().copied()).or(self.stowed)
+        found.and_then(|it| it.stowed.as_deref().copied()).filter(Stowed::is_copy).or(self.stowed)
     }
 
     /// The best first, whether no other node can have a better, and the nodes that have none.

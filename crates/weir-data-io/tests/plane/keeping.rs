@@ -116,3 +116,37 @@ async fn remains_that_move_to_the_overflow_after_their_lookup_are_not_taken_for_
     assert_eq!(reading.survivor().await.unwrap().bytes, 3);
     verify(&reading, 0, b"sky").await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_move_that_found_nothing_is_not_taken_for_an_empty_file() {
+    let (rig, shared) = (Rig::new(3).await, tempfile::tempdir().unwrap());
+    let (id, overflow) = (rig.create(0, PLAIN).id(), rig[2].store.overflow());
+    overflow.set_root(shared.path().into(), rig[2].me.node());
+    let folder = overflow.folder(1, true, |_| Ok(())).await.unwrap();
+    let copy = Stowed { folder, by: rig[2].me, number: 0, bytes: 0, recency: 0 };
+    overflow.draft(id, copy).await.unwrap().finish().await.unwrap();
+
+    let moved = Source::Failed { holders: Vec::new(), stowed: Some(copy) };
+    let reading = rig[2].data.open(id, PLAIN, moved);
+    assert!(reading.read_vec(0, 1, false).await.is_err());
+    assert!(reading.surviving_bytes().await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_silent_holder_of_synced_bytes_is_awaited_until_it_is_retired() {
+    let rig = Rig::new(3).await;
+    let writing = rig.create(0, PLAIN);
+    writing.write(0, b"sky").await.unwrap();
+    rig.sync_unraced(&writing).await;
+    let second = writing.second().unwrap();
+    let node = usize::from(second.node().0);
+    [0, node].into_iter().for_each(|it| rig.crash(it));
+    let is_awaited = async || {
+        let source = Source::Failed { holders: vec![second], stowed: None };
+        let reading = rig[rig.bystander(node)].data.open(writing.id(), PLAIN, source);
+        reading.survivor().await.unwrap().is_awaited
+    };
+    assert!(is_awaited().await);
+    rig.retire(node);
+    assert!(!is_awaited().await);
+}

@@ -120,7 +120,7 @@ fn row(path: Name, listed: &Listed, overview: &Overview) -> Row {
         failed,
         cut_short: generation.is_cut_short(),
         left_out: generation.is_left_out,
-        overflow: generation.stowed.is_some(),
+        overflow: generation.is_in_overflow(),
         incomplete: generation.incomplete.as_ref().map(ToString::to_string),
         ..plain(state)
     }

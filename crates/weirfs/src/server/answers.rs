@@ -291,17 +291,23 @@ impl Server {
         ensure!(generation.has_copy(), "nothing of it survives on a running node");
         let accepted = Salvaged::Part { cause: "`weir accept` found no more of it".into() };
         let is_accepted = generation.is_cut_short() && generation.state.sum().is_some();
-        reply.send(if is_accepted { &accepted } else { &salvaged }).await?;
-        self.send_survivor(path, generation, reply).await
+        self.send_survivor(path, generation, if is_accepted { accepted } else { salvaged }, reply)
+            .await
     }
 
     async fn send_survivor(
         &self,
         path: &Name,
         mut of: Generation,
+        salvaged: Salvaged,
         reply: &mut Reply,
     ) -> Result<()> {
         let (mut reading, mut offset, mut sent) = (self.node.salvage(&of), 0, Digester::default());
+        ensure!(
+            !reading.survivor().await.is_ok_and(|it| it.is_awaited),
+            "a node that may have more of it is silent; run this again"
+        );
+        reply.send(&salvaged).await?;
         loop {
             let piece = reading.read_vec(offset, PIECE_BYTES, false).await;
             if piece.is_err()

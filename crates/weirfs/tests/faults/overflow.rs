@@ -135,6 +135,20 @@ fn what_has_moved_needs_no_node_s_memory_or_spill() {
 }
 
 #[test]
+fn a_failed_file_whose_holders_had_nothing_is_not_salvaged_as_an_empty_one() {
+    let cluster = small(3).start();
+    cluster.task(0, "w", "printf 12345 | dd of=lost conv=fsync; false").fails();
+    cluster.kill_together(&[0, 1, 2]);
+    (0..3).for_each(|node| fs::remove_dir_all(cluster.data_dir(node).join("spill")).unwrap());
+    cluster.weir(&["up", "--overflow", "shared"]).succeeds();
+    cluster.restart();
+    cluster.task(0, "w", "printf 12345 | dd of=kept conv=fsync; false").fails();
+    wait_moved(&cluster, "kept");
+    assert!(cluster.weir(&["salvage", "--partial", "lost", "out"]).fails().contains("nothing"));
+    assert_eq!(moved(&cluster), ["kept"]);
+}
+
+#[test]
 fn a_start_with_every_disk_missing_deletes_nothing_there() {
     let cluster = start(3);
     let file = stow_one(&cluster);

@@ -84,7 +84,7 @@ impl Case<'_> {
         let holders = text::some_of(
             generation.holders.iter().map(|holder| self.overview.name_of(holder.node())),
         );
-        let place = if generation.stowed.is_some() {
+        let place = if generation.is_in_overflow() {
             "in the overflow".into()
         } else {
             format!("on {holders}")
