@@ -17,6 +17,20 @@ no `close` can overtake it. A ring never gives an error of its own: it closes, a
 | Outside `weir run` | Only the files that the process is writing then | Taken literally, a shell that once met a failed file could never write again, and has no step to say `handles_errors` |
 | `weir run -- cat in > out`, where the shell opened `out` | The file fails with any task that has written to it | It belonged to the shell alone, and committed |
 
+## A refusal that a read-only disk would give
+
+Open MPI's ranks make lock files beside a file that they only read, and do without them where they cannot. In a directory that had fired, that `EPERM` failed every rank.
+
+| Option | Verdict |
+|---|---|
+| Let the name in, and hide it from listings | Another kind of entry in the log, and a late member would be taken for a side file |
+| Know lock files by their names | A guess about one program |
+| The refusal never fails a task | A writer's late member would be lost with status 0, as the outside check once found |
+| It spares a step that the rules list as a reader, where they name another writer | Chosen. The pipeline file says that this step's outputs are elsewhere |
+
+A name with a file rule that is no input of the step may be its output, and still fails it. We expected an input with two names to be of this kind too, since SQLite opens for writing before it falls back to reading. That `open` is not refused.
+What is left: a reader that puts an unruled result into its fired input directory, and ignores the error, now exits 0 without it.
+
 ## Signals
 
 The server used to attach with `ptrace` and swap `EINTR` for the kernel's restart code, which Yama forbids. Without `SA_RESTART`, stdio dropped a

@@ -12,6 +12,7 @@ mod inflows;
 mod lint;
 mod matches;
 mod missing;
+mod only_reading;
 mod pattern;
 mod pipeline;
 mod read_toml;
@@ -104,6 +105,7 @@ fn read(file_name: &str, text: &str, below_mount: BelowMount) -> Result<(Source,
         true => capio::read(text, below_mount),
         false => read_toml::read(text),
     };
+    let draft = draft.map_err(|fault| capio::yaml_fault(text).unwrap_or(fault));
     let draft = draft.map_err(|fault| source.invalid(fault, Vec::new()))?;
     Ok((source, draft))
 }

@@ -222,3 +222,20 @@ fn a_translation_with_wildcards_in_its_exclusions_is_accepted() {
         assert_eq!(Pipeline::parse("w.toml", &pipeline.to_toml()).unwrap(), pipeline);
     }
 }
+
+#[test]
+fn yaml_is_refused_as_yaml_under_any_name() {
+    let body = "name: w\nIO_Graph:\n  - name: a\n    output_stream: [\"n=1.dat\"]\n";
+    for name in ["w.yaml", "w.yml", "w.json", "w.toml", "w"] {
+        for (start, line) in [("", 1), ("---\n", 1), ("%YAML 1.2\n---\n", 1), ("# A = 1\r\n\n", 3)]
+        {
+            let error = Pipeline::parse(name, &format!("{start}{body}")).unwrap_err().to_string();
+            assert!(error.starts_with(&format!("{name}:{line}: this is YAML")), "{error}");
+        }
+    }
+    for other in ["{name: 1}", "{\"name\": 1}", "\"name\": 1}", "//note: x\n{}", "files='a: b'"] {
+        let error = Pipeline::parse("w.yaml", other).unwrap_err().to_string();
+        assert!(!error.contains("YAML"), "{error}");
+    }
+    assert!(Pipeline::parse("w.yaml", WEATHER).is_ok());
+}

@@ -2,6 +2,7 @@
 
 use std::time::SystemTime;
 
+use weir_core::Refusal;
 use weir_tasks::Pending;
 
 use crate::calls::signals;
@@ -53,6 +54,11 @@ fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
     }
     let fails = match harm {
         Harm::None => false,
+        // A read-only disk would refuse a reader's side file too.
+        Harm::LostChange if matches!(error.why, Why::Refused(Refusal::Fired)) => {
+            let step = process.task.step.as_deref();
+            step.is_some_and(|step| !fs.node.pipeline().only_reads_beside(step, path))
+        }
         // Outside `weir run` there is no step to say that its programs notice these.
         Harm::Rival | Harm::LostChange => process.task.step.is_some(),
         Harm::LostInput => true,

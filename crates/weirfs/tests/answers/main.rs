@@ -9,6 +9,7 @@ mod loops;
 mod missing;
 mod reads;
 mod renames;
+mod side_files;
 mod sizes;
 mod unwinding;
 

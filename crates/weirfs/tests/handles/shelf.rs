@@ -292,3 +292,43 @@ fn a_holder_that_is_killed_or_stopped_costs_only_time() {
         task.exit().succeeds();
     }
 }
+
+mod old_kernels {
+    use super::*;
+
+    /// On an emulated processor a session may lapse, and the next listing begins another.
+    const TAKE_IN_THE_END: &str = r#"
+def take_in_the_end(opener, names):
+    while True:
+        os.listdir("cal/s")
+        for it in range(180, 200): get(f"cal/s/{it}")
+        for name in set(mark("cal/s")) & set(map(str, names)):
+            fd = opener(name)
+            assert os.read(fd, 99) == f"chunk {name}".encode()
+            if is_taken(fd): return name, fd
+            os.close(fd)
+        time.sleep(0.2)
+path = lambda it: os.path.abspath(f"cal/s/{it}").encode()
+taken = dict([
+    take_in_the_end(lambda it: os.open(f"cal/s/{it}", O_RDONLY), range(10, 90)),
+    take_in_the_end(lambda it: libc.fileno(ctypes.c_void_p(libc.fopen(path(it), b"rb"))), range(90, 180)),
+])
+"#;
+
+    /// Under Yama, an ordinary user's task may copy only from a holder that has allowed it.
+    #[test]
+    fn an_ordinary_user_takes_files_and_they_are_freed() {
+        let cluster = start();
+        make(&cluster, &fill("cal/s"));
+        let mut task = Python::start(&cluster, 0, "image");
+        task.run(TOOLS).run(TAKE_IN_THE_END);
+        let are_same = "[os.fstat(fd) == os.stat(path(name)) for name, fd in taken.items()]";
+        assert_eq!(task.ask(are_same), "[True, True]");
+        for name in task.run("put('images/s', b'image')").ask("' '.join(taken)").split(' ') {
+            let path = cluster.path(2, format!("cal/s/{name}"));
+            wait_until("it to be freed", || std::fs::read(&path).is_err());
+        }
+        task.exit().succeeds();
+        assert_eq!(look(&cluster, "cat cal/s/1"), "chunk 1");
+    }
+}
