@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::packed::Pack;
-use crate::{Attempt, DirId, GenId, Incarnation, Name};
+use crate::{Attempt, Copies, DirId, GenId, Incarnation, Name};
 
 /// What a name in a directory stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +71,14 @@ pub struct File {
     pub current: Generation,
     /// The last committed generation, kept until a newer one commits.
     pub previous: Option<Box<Generation>>,
+}
+
+impl File {
+    pub(crate) fn raise_copies(&mut self, copies: Copies) {
+        self.current.raise_copies(copies);
+        let kept = self.previous.as_deref_mut().into_iter().chain(&mut self.current.brought);
+        kept.chain(&mut self.current.behind).for_each(|it| it.raise_copies(copies));
+    }
 }
 
 /// One attempt at a file's contents.
@@ -242,6 +250,33 @@ pub struct Shape {
     pub streamed: bool,
     /// The final size, under a `bytes` rule.
     pub declared_bytes: Option<u64>,
+    /// The most that a rule has asked for, under any of its names. It never falls.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub copies: Copies,
+}
+
+impl Shape {
+    /// Whether nothing is promised about its bytes before its commit.
+    pub fn is_plain(self) -> bool {
+        !self.streamed && self.declared_bytes.is_none()
+    }
+}
+
+/// The nodes beside its home that have confirmed a generation's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seconds {
+    pub second: Incarnation,
+    pub third: Option<Incarnation>,
+}
+
+impl Seconds {
+    pub fn iter(self) -> impl Iterator<Item = Incarnation> {
+        [self.second].into_iter().chain(self.third)
+    }
+
+    pub fn with_home(self, home: Incarnation) -> Vec<Incarnation> {
+        [home].into_iter().chain(self.iter()).collect()
+    }
 }
 
 /// A generation leaves `Growing` once, by one entry in its shard's log.
@@ -523,6 +558,22 @@ impl Generation {
     /// Whether it was committed and has no copy.
     pub fn is_lost(&self) -> bool {
         matches!(self.state, State::Committed(_)) && !self.has_copy()
+    }
+
+    /// Whether fewer live nodes hold it than should.
+    pub fn lacks_holders(&self) -> bool {
+        !self.shape.copies.are_met_by(self.holders.len())
+    }
+
+    /// Whether it takes room, and has yet to be given so many.
+    pub fn has_fewer(&self, copies: Copies) -> bool {
+        self.shape.copies < copies && !matches!(self.state, State::Freed(_))
+    }
+
+    pub(crate) fn raise_copies(&mut self, copies: Copies) {
+        if self.has_fewer(copies) {
+            self.shape.copies = copies;
+        }
     }
 
     /// Whether a live node or the overflow holds it.

@@ -172,6 +172,8 @@ pub struct FetchJob {
     pub from: Vec<Incarnation>,
     /// Other nodes seem no emptier, so one that is filling up is not to refuse it.
     pub insists: bool,
+    #[serde(default)]
+    pub copies: crate::Copies,
 }
 
 /// A failed generation whose remains are short of a holder. The fields are as in [`FetchJob`].

@@ -80,6 +80,7 @@ pub use short::{Mark, Quorum, Shortfall};
 pub use standby::{Standby, StandbyEffect};
 pub use task::*;
 pub use view::DirView;
+pub use weir_rules::Copies;
 
 /// See [`Membership::Join`]. From 1 on, resets reach the roster, a task from before one counts for
 /// nothing, and a repeat is known by the files' signatures too. Edition 2 begins by telling those

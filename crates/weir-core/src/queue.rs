@@ -25,13 +25,15 @@ pub struct Claim {
     pub each: Arc<str>,
 }
 
-/// An output that two nodes hold whole, and that commits if its attempt's success is logged.
+/// An output that has all its copies, and that commits if its attempt's success is logged.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sealed {
     pub generation: GenId,
     pub sum: Sum,
     pub second: Incarnation,
     pub mtime_ns: Option<i64>,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub third: Option<Incarnation>,
 }
 
 /// What an attempt's node adds to its [`Ending`](crate::Ending).

@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Incarnation, MAX_VOTERS, MIN_NODES, Member, NodeId, Roster, Standing};
+use crate::{
+    Copies, GroupId, Incarnation, MAX_VOTERS, MIN_NODES, Member, NodeId, Roster, ShardId, Standing,
+};
 
 /// The most nodes that an unnamed rack is taken to have, and its largest share of the list.
 const LARGEST_RACK: usize = 40;
@@ -113,12 +115,58 @@ impl Racks {
         }
     }
 
-    /// The `members` that may hold the second copy of a file that `holder` has: those apart from
-    /// it. Only if there is none may any other, and repair moves that copy later.
-    pub fn second_holders(&self, holder: NodeId, members: &[Incarnation]) -> Vec<Incarnation> {
-        let others = || members.iter().copied().filter(|member| member.node() != holder);
-        let apart = others().filter(|member| self.are_apart(holder, member.node())).collect_vec();
-        if apart.is_empty() { others().collect() } else { apart }
+    /// The `members` that may hold the next copy of a file that `holders` have: those apart from all of
+    /// them. Only if there is none may those apart from fewer, and repair moves that copy later.
+    pub fn next_holders(&self, holders: &[NodeId], members: &[Incarnation]) -> Vec<Incarnation> {
+        let others = members.iter().copied().filter(|member| !holders.contains(&member.node()));
+        others.min_set_by_key(|member| self.crowding(member.node(), holders))
+    }
+
+    /// The most of `holders` that are all apart from each other, up to `copies`.
+    pub fn most_apart(&self, holders: &[Incarnation], copies: Copies) -> usize {
+        self.apart_among(&mut Vec::new(), holders, copies.count())
+    }
+
+    /// How many of `rest`, up to `most`, can join `taken`.
+    fn apart_among(&self, taken: &mut Vec<NodeId>, rest: &[Incarnation], most: usize) -> usize {
+        let mut best = 0;
+        for (nth, next) in rest.iter().enumerate() {
+            if best < most && self.crowding(next.node(), taken) == 0 {
+                taken.push(next.node());
+                best = best.max(1 + self.apart_among(taken, &rest[nth + 1..], most - 1));
+                taken.pop();
+            }
+        }
+        best
+    }
+
+    /// The voters of the smallest group, once all have settled on `nodes`.
+    pub fn fewest_voters(&self, shards: usize, nodes: &[NodeId]) -> usize {
+        let groups = (0..shards as u16).map(|shard| GroupId::Shard(ShardId(shard)));
+        let count = |group| self.voters(group, shards, nodes).len();
+        groups.map(count).fold(count(GroupId::Root), usize::min)
+    }
+
+    /// Refuses `nodes` whose catalog would not outlast as many losses as `copies` do.
+    pub fn check_copies(
+        &self,
+        copies: Copies,
+        shards: usize,
+        nodes: &[NodeId],
+    ) -> Result<(), String> {
+        let (count, needed) = (copies.count(), copies.voters());
+        if copies == Copies::default() {
+            Ok(())
+        } else if nodes.len() < needed {
+            Err(format!("copies = {count} needs {needed} nodes, not {}", nodes.len()))
+        } else if self.fewest_voters(shards, nodes) < needed {
+            Err(format!(
+                "copies = {count} needs {needed} nodes of which no rack has more than {}",
+                copies.losses()
+            ))
+        } else {
+            Ok(())
+        }
     }
 
     /// Which branch of a push tree `node` belongs in: its rack's, so that the loss of one rack
@@ -188,7 +236,6 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ShardId;
 
     fn unnamed(count: u16) -> (Racks, Vec<NodeId>) {
         let nodes = (0..count).map(NodeId).collect_vec();
@@ -222,10 +269,32 @@ mod tests {
         let (racks, nodes) = named("abcabc");
         let members = nodes.iter().map(|&node| Incarnation::new(node, 2)).collect_vec();
         let holders = |members: &[Incarnation]| {
-            racks.second_holders(NodeId(0), members).iter().map(|it| it.node().0).collect_vec()
+            racks.next_holders(&[NodeId(0)], members).iter().map(|it| it.node().0).collect_vec()
         };
         assert_eq!(holders(&members), [1, 2, 4, 5]);
         assert_eq!(holders(&[members[0], members[3]]), [3]);
+    }
+
+    #[test]
+    fn a_third_copy_goes_to_a_third_rack_or_else_to_one_with_a_single_copy() {
+        let (racks, nodes) = named("abcabca");
+        let members = nodes.iter().map(|&node| Incarnation::new(node, 2)).collect_vec();
+        let some = |ids: &[usize]| ids.iter().map(|&id| members[id]).collect_vec();
+        let next = |holders: [u16; 2], up| racks.next_holders(&holders.map(NodeId), &some(up));
+        assert_eq!(next([0, 1], &[0, 1, 2, 3, 4, 5, 6]), some(&[2, 5]));
+        assert_eq!(next([0, 3], &[0, 1, 3, 4, 6]), some(&[1, 4]));
+        let apart = |ids| racks.most_apart(&some(ids), Copies::Three);
+        assert_eq!([&[0, 3, 6][..], &[0, 3, 1], &[0, 3, 1, 4, 2]].map(apart), [1, 2, 3]);
+    }
+
+    #[test]
+    fn three_copies_need_five_voters_that_outlast_a_rack() {
+        let suits = |layout| {
+            let (racks, nodes) = named(layout);
+            racks.check_copies(Copies::Three, 4, &nodes).is_ok()
+        };
+        assert_eq!(["aaaaa", "aabbc", "abcde", "aaaabbbbc"].map(suits), [true; 4]);
+        assert_eq!(["abcd", "aaabc", "aaaaaabc"].map(suits), [false; 3]);
     }
 
     #[test]

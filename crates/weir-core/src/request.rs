@@ -68,7 +68,7 @@ pub enum ShardOp {
     },
     /// Starts a growing generation under a new or an existing name.
     Create(Create),
-    /// Commits a generation of the sender's, which `second` has confirmed holding whole.
+    /// Commits a generation of the sender's, which `second` and `third` have confirmed holding whole.
     Commit {
         generation: GenId,
         sum: Sum,
@@ -77,12 +77,16 @@ pub enum ShardOp {
         /// Added to its [`Generation::made_from`].
         #[serde(default, deserialize_with = "crate::added")]
         made_from: Vec<crate::MadeFrom>,
+        #[serde(default, deserialize_with = "crate::added")]
+        third: Option<Incarnation>,
     },
-    /// Fails a generation of the sender's. What `second` has of it is kept for salvage.
+    /// Fails a generation of the sender's. What `second` and `third` have of it is kept for salvage.
     Fail {
         generation: GenId,
         failure: Failure,
         second: Option<Incarnation>,
+        #[serde(default, deserialize_with = "crate::added")]
+        third: Option<Incarnation>,
     },
     /// Removes a file, in any state, or a symbolic link.
     Unlink {
@@ -250,6 +254,8 @@ pub enum ShardOp {
     Incomplete(GenId, crate::Mark),
     /// What has moved to the shared disk.
     Overflow(crate::OverflowOp),
+    /// It is about to be given a name whose rule asks for so many.
+    RaiseCopies(GenId, crate::Copies),
 }
 
 /// What a lock covers.
@@ -720,7 +726,7 @@ pub struct FileCounts {
     pub committed: u64,
     pub failed: u64,
     pub freed: u64,
-    /// Committed, with fewer than two copies on members that are staying.
+    /// Committed, with too few copies on members that are staying.
     pub under_replicated: u64,
     pub lost: u64,
     /// Committed, and still to be copied to `save_to`. Each errand counts as one, and so does a
@@ -780,6 +786,9 @@ pub enum Refusal {
     Elsewhere(ShardId),
     #[error("it is being renamed into another shard")]
     Leaving,
+    /// A commit has named no third node where one is needed, or one that is no longer a member.
+    #[error("it needs a third copy on a member")]
+    ThirdNeeded,
 }
 
 impl Request {

@@ -157,8 +157,14 @@ fn a_commit_fires_its_directory_and_outlives_its_home() {
     assert_eq!(cluster.create(1, dir, "a"), Err(Refusal::Busy { home: generation.home }));
 
     let second = cluster.core(1).incarnation().unwrap();
-    let commit =
-        ShardOp::Commit { generation, sum: SUM, second, mtime_ns: None, made_from: Vec::new() };
+    let commit = ShardOp::Commit {
+        generation,
+        sum: SUM,
+        second,
+        third: None,
+        mtime_ns: None,
+        made_from: Vec::new(),
+    };
     cluster.call(0, Request::Shard(dir.shard(), commit)).unwrap();
     assert_eq!(
         cluster.fate(6, dir, generation),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
-use weir_core::{GenId, Generation, Incarnation, Name, NodeId, Stowed, Sum};
+use weir_core::{GenId, Generation, Incarnation, Name, NodeId, Racks, Stowed, Sum};
 
 /// The node's knowledge of the cluster.
 ///
@@ -15,6 +15,7 @@ pub trait Catalog: Send + Sync + 'static {
     fn candidates(&self) -> Arc<[Incarnation]>;
     /// Those of them that may hold the second copy of a file which is written here.
     fn second_holders(&self) -> Arc<[Incarnation]>;
+    fn racks(&self) -> Arc<Racks>;
     fn is_retired(&self, who: Incarnation) -> bool;
     /// Whether its latest incarnation is live, even if it is being drained.
     fn is_member(&self, node: NodeId) -> bool {

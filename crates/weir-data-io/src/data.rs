@@ -4,7 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use serde::{Deserialize, Serialize};
-use weir_core::{Fate, GenId, Generation, Incarnation, Mark, Name, NodeId, Progress, Shape, Sum};
+use weir_core::{
+    Copies, Fate, GenId, Generation, Incarnation, Mark, Name, NodeId, Progress, Shape, Sum,
+};
 use weir_data_logic::{Gather, Host, RepairError, Resting};
 use weir_net::{Conn, Net};
 use weir_store::{Blob, Store};
@@ -151,8 +153,9 @@ impl Data {
         id: GenId,
         sum: Sum,
         from: Vec<Incarnation>,
+        copies: Copies,
     ) -> Result<(), RepairError> {
-        repaired::fetch(&self.0, id, sum, from).await
+        repaired::fetch(&self.0, id, sum, from, copies).await
     }
 
     /// Copies the most that any of `holders` has of a failed generation. Says whether this node has as much.
@@ -160,9 +163,9 @@ impl Data {
         remains::fetch(&self.0, id, holders).await
     }
 
-    /// Sees to it that another holder has as much of a failed generation as this node.
+    /// Sees to it that enough other holders have as much of a failed generation as this node.
     pub fn spread_remains(&self, id: GenId) {
-        self.0.matched_by.lock().insert(id, None);
+        self.0.matched_by.lock().insert(id, Vec::new());
     }
 
     /// False only if a restart is known not to find a whole generation on any of its holders.

@@ -27,18 +27,18 @@ const DISK_LIMIT: Duration = Duration::from_secs(60);
 /// How long a growing file's home is given to send it to another second.
 const MOVE_LIMIT: Duration = Duration::from_secs(600);
 
-/// False only if both of its first holders say that they have it in memory alone. One that has none has
+/// False only if all of its first holders say that they have it in memory alone. One that has none has
 /// passed it on, and one that is away may come back with it on its disk.
 pub async fn may_be_on_disk(files: &Arc<Files>, id: GenId, holders: &[Incarnation]) -> bool {
     let answers = holders.iter().map(async |holder| {
         let reply = timeout(PATIENCE, ask(files, holder.node(), id, 0, 0)).await;
         reply.ok().and_then(Reply::remains).is_none_or(|it| it.is_on_disk || it.is_repair)
     });
-    holders.len() < 2 || join_all(answers).await.contains(&true)
+    join_all(answers).await.contains(&true)
 }
 
-/// Has one of `holders` put it on disk. False if none has room for it. The other follows unawaited, within
-/// its allowance, so that the loss of the first's disk does not leave it in memory alone.
+/// Has one of `holders` put it on disk. False if none has room for it. The others follow unawaited, within
+/// their allowances, so that the loss of the first's disk does not leave it in memory alone.
 pub async fn put_on_disk(
     files: &Arc<Files>,
     id: GenId,
@@ -99,15 +99,20 @@ pub async fn put_on_disk_here(
 /// Makes sure that this node's copy of `of` can go: that listed holders which are staying have as
 /// much, and on disk if it is here. They may go `spare_bytes` beyond their allowances for that.
 ///
-/// A committed generation needs two of them. Of a failed one this node may have more than the listed
+/// A committed generation needs one for each copy. Of a failed one this node may have more than the listed
 /// holders, so it is passed on here, and the answer is no until a node has been listed for it.
 pub async fn is_outlasted(files: &Arc<Files>, of: &Generation, spare_bytes: u64) -> bool {
     let (id, staying) = (of.id, files.host.members());
     let Some(ours) = answer(files, id, 0, 0).await.remains() else { return true };
+    let copies = of.shape.copies;
     let (needed, is_as_good): (_, &(dyn Fn(&Remains) -> bool + Sync)) = match of.state {
         State::Committed(_) if of.stowed.is_some() => return true,
-        State::Committed(sum) if ours.sum == Some(sum) => (2, &move |it| it.sum == Some(sum)),
-        State::Failed(_) if ours.extent_bytes > 0 => (1, &|it| it.worth() >= ours.worth()),
+        State::Committed(sum) if ours.sum == Some(sum) => {
+            (copies.count(), &move |it| it.sum == Some(sum))
+        }
+        State::Failed(_) if ours.extent_bytes > 0 => {
+            (copies.count() - 1, &|it| it.worth() >= ours.worth())
+        }
         State::Growing if let Some(file) = files.get(id) => {
             // Its home leaves a second that is not staying.
             let released = file.wait(|file| (!file.is_counted_on()).then_some(()));
@@ -121,7 +126,7 @@ pub async fn is_outlasted(files: &Arc<Files>, of: &Generation, spare_bytes: u64)
         ask(files, holder.node(), id, 0, 0).await.remains().filter(is_as_good).map(|_| holder)
     });
     let successors = Vec::from_iter(join_all(answers).await.into_iter().flatten());
-    if needed == 1 && successors.len() < 2 {
+    if matches!(of.state, State::Failed(_)) && !copies.are_met_by(successors.len()) {
         remains::pass_on(files, id, &ours, &[], &successors).await;
     }
     let save = async |holder: &Incarnation| {

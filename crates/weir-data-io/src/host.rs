@@ -50,6 +50,10 @@ impl Host for Server {
         self.catalog.candidates()
     }
 
+    fn racks(&self) -> Arc<weir_core::Racks> {
+        self.catalog.racks()
+    }
+
     fn second_holders(&self) -> Arc<[Incarnation]> {
         self.catalog.second_holders()
     }

@@ -55,7 +55,7 @@ impl Reading {
             match gather {
                 _ if salvage.is_some() => {}
                 Some(gather) => state.decider.start_gathering(gather),
-                None => state.decider.open(),
+                None => state.decider.open(shape.copies),
             }
         });
         let (ahead, gathers) = (Mutex::default(), gather.is_some());

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
-use weir_core::{GenId, Incarnation, Sum};
+use weir_core::{Copies, GenId, Incarnation, Sum};
 use weir_data_logic::RepairError;
 
 use crate::files::{Arrival, Files};
@@ -27,9 +27,10 @@ pub async fn fetch(
     id: GenId,
     sum: Sum,
     from: Vec<Incarnation>,
+    copies: Copies,
 ) -> Result<(), RepairError> {
     // A copy that is only being moved stays where it was until its successors are as safe.
-    let coming = files.arrivals.expect(from.len() < 2);
+    let coming = files.arrivals.expect(!copies.are_met_by(from.len()));
     files.fetch_copy(id, sum, from.clone()).await?;
     let theirs = from.iter().map(async |holder| {
         timeout(PATIENCE, ask(files, holder.node(), id, 0, 0)).await.ok().and_then(Reply::remains)

@@ -16,13 +16,13 @@ use crate::files::{File, Files};
 const RETRY: Duration = Duration::from_secs(1);
 const AT_ONCE: usize = 16;
 
-/// The open files that are known to be on some member, and not on two that are staying.
+/// The open files that are known to be on some member, and not on enough that are staying.
 pub fn exposed(files: &Arc<Files>) -> Vec<(GenId, Sum, Vec<Incarnation>)> {
     let staying = files.host.members();
     let look = |file: Arc<File>| {
-        let (sum, mut holders) = file.look(|it| it.read_from())?;
+        let ((sum, mut holders), copies) = file.look(|it| Some((it.read_from()?, it.copies())))?;
         holders.retain(|&holder| !files.host.is_retired(holder));
-        let is_safe = holders.iter().filter(|holder| staying.contains(holder)).count() >= 2;
+        let is_safe = copies.are_met_by(holders.iter().filter(|it| staying.contains(it)).count());
         (!is_safe && !holders.is_empty()).then_some((file.id, sum, holders))
     };
     files.awake_files().into_iter().filter_map(look).collect()

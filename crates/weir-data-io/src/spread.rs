@@ -1,8 +1,8 @@
-//! Keeping the best of a failed generation's remains on two nodes.
+//! Keeping the best of a failed generation's remains on as many nodes as a whole file.
 //!
 //! The catalog counts their holders, but does not know how much each has. So a node that may have more
-//! than the others sees to it that one of them has as much, and again whenever that one leaves. While a
-//! node in another rack is up, only such a one counts.
+//! than the others sees to it that enough of them have as much, and again whenever one of those leaves.
+//! While a node in another rack is up, they must include such a one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,11 +21,14 @@ use crate::wire::Reply;
 const EVERY: Duration = Duration::from_millis(250);
 const AT_ONCE: usize = 8;
 
-/// The remains here that no holder which may have a second copy is known to match.
+/// The remains here that too few other holders are known to match.
 pub fn unmatched(files: &Files) -> Vec<GenId> {
-    let (apart, mut matched_by) = (files.host.second_holders(), files.matched_by.lock());
+    let (staying, apart) = (files.host.members(), files.host.second_holders());
+    let mut matched_by = files.matched_by.lock();
     matched_by.retain(|&id, _| files.host.store.get(id).is_some());
-    let alone = matched_by.iter().filter(|(_, by)| by.is_none_or(|by| !apart.contains(&by)));
+    let alone = matched_by.iter().filter(|(_, by)| {
+        !(by.iter().all(|it| staying.contains(it)) && by.iter().any(|it| apart.contains(it)))
+    });
     alone.map(|(&id, _)| id).collect()
 }
 
@@ -33,7 +36,7 @@ pub async fn run(files: Arc<Files>) {
     loop {
         sleep(EVERY).await;
         let each = async |id| match look(&files, id).await {
-            Found::Match(holder) => drop(files.matched_by.lock().insert(id, Some(holder))),
+            Found::Match(holders) => drop(files.matched_by.lock().insert(id, holders)),
             Found::NothingToKeep => drop(files.matched_by.lock().remove(&id)),
             Found::NoMatchYet => {}
         };
@@ -42,7 +45,7 @@ pub async fn run(files: Arc<Files>) {
 }
 
 enum Found {
-    Match(Incarnation),
+    Match(Vec<Incarnation>),
     NoMatchYet,
     NothingToKeep,
 }
@@ -52,29 +55,38 @@ async fn look(files: &Arc<Files>, id: GenId) -> Found {
     else {
         return Found::NothingToKeep;
     };
-    let mut listed = match files.host.catalog.locate(id).await {
-        Some(found) if matches!(found.state, State::Failed(_)) => found.holders,
+    let (mut listed, copies) = match files.host.catalog.locate(id).await {
+        Some(found) if matches!(found.state, State::Failed(_)) => {
+            (found.holders, found.shape.copies)
+        }
         Some(found) if found.state == State::Growing => return Found::NoMatchYet,
         _ => return Found::NothingToKeep,
     };
     let staying = files.host.members();
     listed.retain(|it| files.host.net.me() != Some(it.node()) && staying.contains(it));
-    // The shard finds another holder for remains that have only one.
-    if listed.is_empty() {
-        return Found::NoMatchYet;
-    }
+    let is_short = !copies.are_met_by(1 + listed.len());
     let apart = files.host.second_holders();
-    listed.retain(|it| apart.contains(it));
-    let replies = join_all(listed.iter().map(|it| ask(files, it.node(), id, 0, 0))).await;
-    let is_as_good = |reply: &Reply| matches!(reply, Reply::Has(it) if it.worth() >= ours.worth());
-    if let Some(nth) = replies.iter().position(is_as_good) {
-        return Found::Match(listed[nth]);
+    let (far, near): (Vec<_>, Vec<_>) = listed.into_iter().partition(|it| apart.contains(it));
+    let (mut matches, mut behind) = (Vec::new(), Vec::new());
+    for holders in [far, near] {
+        let replies = join_all(holders.iter().map(|it| ask(files, it.node(), id, 0, 0))).await;
+        let is_any_silent = replies.iter().any(|reply| matches!(reply, Reply::Silent));
+        for (holder, reply) in holders.into_iter().zip(replies) {
+            let is_as_good = reply.remains().is_some_and(|it| it.worth() >= ours.worth());
+            if is_as_good { &mut matches } else { &mut behind }.push(holder);
+            if copies.are_met_by(1 + matches.len()) {
+                return Found::Match(matches);
+            }
+        }
+        // The shard strikes a holder that stays silent.
+        if is_any_silent {
+            return Found::NoMatchYet;
+        } else if matches.is_empty() {
+            break;
+        }
     }
-    // The shard strikes a holder that stays silent.
-    if replies.iter().any(|reply| matches!(reply, Reply::Silent)) {
-        return Found::NoMatchYet;
-    }
-    if pass_on(files, id, &ours, &listed, &[]).await {
+    // The shard finds another holder for remains that have too few.
+    if is_short && behind.is_empty() || pass_on(files, id, &ours, &behind, &matches).await {
         return Found::NoMatchYet;
     }
     match verify_here(files, id).await {

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use weir_core::{GenId, Incarnation, Progress, Shape, Sum};
-use weir_data_logic::RestingSecond;
+use weir_core::{Copies, GenId, Incarnation, Progress, Seconds, Shape, Sum};
+use weir_data_logic::RestingCopies;
 use weir_data_logic::unsent::{HOLD_STEP, LONGEST_HOLD};
 use weir_store::{Blob, Byte, Class, Full, Held, MAX_CALL_BYTES, Slice, Slices};
 
@@ -32,7 +32,7 @@ struct Handle {
 /// What is left of a [`Writer`] that rests. Its size is reported once more.
 pub struct RestingWriter {
     blob: Arc<Blob>,
-    second: RestingSecond,
+    copies: RestingCopies,
     files: Arc<Files>,
 }
 
@@ -40,7 +40,7 @@ impl RestingWriter {
     pub fn wake(&self) -> Writer {
         let (files, id, blob) = (&self.files, self.blob.id(), self.blob.clone());
         let (file, ()) =
-            files.visit(id, |state, _| state.decider.wake_writer(blob.clone(), self.second));
+            files.visit(id, |state, _| state.decider.wake_writer(blob.clone(), self.copies));
         files.growing.lock().insert(id, file.clone());
         Writer::of(file, blob)
     }
@@ -62,9 +62,9 @@ impl Writer {
     pub fn rest(&self) -> Option<RestingWriter> {
         let Handle { file, blob, .. } =
             Some(&*self.0).filter(|_| Arc::strong_count(&self.0) == 1)?;
-        let second = file.update(Decider::rest_writer)?;
+        let copies = file.update(Decider::rest_writer)?;
         file.files.resting_sizes.lock().insert(file.id, blob.len());
-        Some(RestingWriter { blob: blob.clone(), second, files: file.files.clone() })
+        Some(RestingWriter { blob: blob.clone(), copies, files: file.files.clone() })
     }
 
     pub(crate) fn create(files: &Arc<Files>, id: GenId, shape: Shape, rank: u8) -> Self {
@@ -150,7 +150,7 @@ impl Writer {
     fn fill_gaps(&self, offset: u64, len: usize) {
         let Handle { file, blob, turn, .. } = &*self.0;
         let turn = turn.lock();
-        let may_fill = self.shape() == Shape::default() && self.admit(offset, len) == Ok(false);
+        let may_fill = self.shape().is_plain() && self.admit(offset, len) == Ok(false);
         let gaps = if may_fill { blob.fill_gaps(&(offset..offset + len as u64)) } else { return };
         if !gaps.is_empty() {
             let (mut state, mut cx) = (file.lock(), file.context());
@@ -336,7 +336,7 @@ impl Writer {
         self.0.file.update(|file, cx| file.may_go_unawaited(cx))
     }
 
-    /// Returns once the bytes so far are on two nodes.
+    /// Returns once the bytes so far have all their copies.
     pub async fn sync(&self) -> Result<(), WriteError> {
         if self.0.blob.is_empty() {
             return Ok(());
@@ -353,8 +353,8 @@ impl Writer {
         self.0.blob.hurry_to_disk();
     }
 
-    /// Ends the writing. Returns once another node has confirmed holding the whole file.
-    pub async fn seal(&self) -> Result<(Sum, Incarnation), WriteError> {
+    /// Ends the writing. Returns once the other nodes have confirmed holding the whole file.
+    pub async fn seal(&self) -> Result<(Sum, Seconds), WriteError> {
         let Handle { file, blob, turn, .. } = &*self.0;
         let (sum, version) = {
             let turn = turn.lock();
@@ -366,8 +366,8 @@ impl Writer {
             file.tend(state, cx);
             (sum, version)
         };
-        let second = Waiter(file, Some(sum)).confirmation(version).await?;
-        Ok((sum, second))
+        let seconds = Waiter(file, Some(sum)).confirmation(version).await?;
+        Ok((sum, seconds))
     }
 
     /// The catalog has refused a commit that named `retired`, so the next seal must find another.
@@ -375,12 +375,19 @@ impl Writer {
         self.0.file.update(|file, cx| file.replace_second(cx, retired));
     }
 
-    /// The node that has, or is getting, the second copy.
-    pub fn second(&self) -> Option<Incarnation> {
-        self.0.file.look(Decider::second)
+    /// Nothing more is confirmed until there are so many.
+    pub fn raise_copies(&self, copies: Copies) {
+        if copies > Copies::default() {
+            self.0.file.update(|file, _| file.raise_copies(copies));
+        }
     }
 
-    /// Whether another node has confirmed bytes that the present second has not.
+    /// The nodes that have, or are getting, the second copy and the third.
+    pub fn seconds(&self) -> [Option<Incarnation>; 2] {
+        self.0.file.look(Decider::seconds)
+    }
+
+    /// Whether another node has confirmed bytes that one of those has not.
     pub fn second_lags(&self) -> bool {
         self.0.file.look(Decider::second_lags)
     }
@@ -395,7 +402,7 @@ impl Writer {
 struct Waiter<'a>(&'a File, Option<Sum>);
 
 impl Waiter<'_> {
-    async fn confirmation(self, version: u64) -> Result<Incarnation, WriteError> {
+    async fn confirmation(self, version: u64) -> Result<Seconds, WriteError> {
         self.0.wait(|file| file.confirmation(version, self.1)).await
     }
 }

@@ -1,6 +1,6 @@
 //! A [`Writer`] as `weir-fs` sees it. Each method is the writer's own of that name.
 
-use weir_core::{GenId, Incarnation, Progress, Sum};
+use weir_core::{Copies, GenId, Incarnation, Progress, Seconds, Sum};
 
 use crate::{RestingWriter, WriteError, Writer};
 
@@ -27,12 +27,16 @@ impl weir_fs::Writing for Writer {
         self.sync()
     }
 
-    fn seal(&self) -> impl Future<Output = Result<(Sum, Incarnation), WriteError>> + Send {
+    fn seal(&self) -> impl Future<Output = Result<(Sum, Seconds), WriteError>> + Send {
         self.seal()
     }
 
-    fn second(&self) -> Option<Incarnation> {
-        self.second()
+    fn raise_copies(&self, copies: Copies) {
+        self.raise_copies(copies);
+    }
+
+    fn seconds(&self) -> [Option<Incarnation>; 2] {
+        self.seconds()
     }
 
     fn second_lags(&self) -> bool {

@@ -1,10 +1,11 @@
 //! Files that their writers have closed without waiting for a second copy.
 //!
-//! A file commits, and can then be freed, only once it has two copies. So a full cluster drains only
+//! A file commits, and can then be freed, only once it has its copies. So a full cluster drains only
 //! if such files leave room for their seconds, and a writer's get that room in order: a reader that
 //! waits for the first could not free the later ones that had taken its place.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -16,8 +17,15 @@ const UNORDERED_SHARE: u64 = 8;
 #[derive(Default)]
 pub struct Closed {
     bytes: AtomicU64,
-    /// By series and serial, those that later files must not pass, each with the files that wait.
-    leaders: Mutex<BTreeMap<(u64, u64), Vec<GenId>>>,
+    /// By series and serial, those that later files must not pass.
+    leaders: Mutex<BTreeMap<(u64, u64), Leader>>,
+}
+
+#[derive(Default)]
+struct Leader {
+    /// How many of its copies are still to be made.
+    copies: u8,
+    waiting: Vec<GenId>,
 }
 
 /// How much room a node has beside its closed files.
@@ -49,18 +57,22 @@ impl Closed {
 
     /// Has the later files of `series` wait for this one.
     pub fn lead(&self, series: u64, id: GenId) {
-        self.leaders.lock().entry((series, id.serial)).or_default();
+        self.leaders.lock().entry((series, id.serial)).or_default().copies += 1;
     }
 
     /// Undoes [`lead`](Self::lead), and returns the files that were waiting.
     pub fn let_pass(&self, series: u64, id: GenId) -> Vec<GenId> {
-        self.leaders.lock().remove(&(series, id.serial)).unwrap_or_default()
+        match self.leaders.lock().entry((series, id.serial)).and_modify(|it| it.copies -= 1) {
+            Entry::Occupied(leader) if leader.get().copies == 0 => leader.remove().waiting,
+            _ => Vec::new(),
+        }
     }
 
     /// Whether `id` must wait for an earlier file.
     pub fn holds_back(&self, series: u64, id: GenId) -> bool {
         let mut leaders = self.leaders.lock();
-        let Some((_, waiting)) = leaders.range_mut((series, 0)..(series, id.serial)).next_back()
+        let Some((_, Leader { waiting, .. })) =
+            leaders.range_mut((series, 0)..(series, id.serial)).next_back()
         else {
             return false;
         };

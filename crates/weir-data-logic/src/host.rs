@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use weir_core::{GenId, Incarnation, NodeId, Sum};
+use weir_core::{GenId, Incarnation, NodeId, Racks, Sum};
 
 use crate::error::{ReadError, RepairError};
 use crate::eviction::Awaited;
@@ -34,6 +34,7 @@ pub trait Host: Sized {
     fn members(&self) -> Arc<[Incarnation]>;
     /// Those of them that may hold the second copy of a file which is written here.
     fn second_holders(&self) -> Arc<[Incarnation]>;
+    fn racks(&self) -> Arc<Racks>;
     fn is_retired(&self, who: Incarnation) -> bool;
     /// Whether its latest incarnation is live, even if it is being drained.
     fn is_member(&self, node: NodeId) -> bool;

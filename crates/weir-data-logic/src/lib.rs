@@ -10,12 +10,13 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `file` | Passes each event to the part that it concerns, and keeps the parts in step |
+//! | `further_copies` | The home: the second copy, and the third if there is one |
 //! | `second` | The home: which node gets the second copy, and when another is raced against it |
 //! | `repair` | Both ends of replacing a lost copy |
 //! | `waiting_reads`, `fetch_server` | Giving bytes to programs here, and to other nodes that fetch |
 //! | `sources` | Whether bytes come from this node's copy or from a fetch |
 //! | `copy_sender` → `copy_holder` | Sending a copy, and receiving and keeping it |
-//! | `fetch` | Filling a cache from a holder or a relay, and pinning the other holder |
+//! | `fetch` | Filling a cache from a holder or a relay, and pinning the other holders |
 //! | `flow`, `watch` | The ranges owed to one peer, and whether that peer is getting on |
 //! | `host` | What a file can look at, and what it can ask for |
 //! | `node`, `peers`, `turns`, `closed` | What all files on a node share |
@@ -31,6 +32,7 @@ mod fetch;
 mod fetch_server;
 mod file;
 mod flow;
+mod further_copies;
 mod host;
 pub mod message;
 mod node;
@@ -50,7 +52,7 @@ pub use copy_holder::Remains;
 pub use error::{ReadError, RepairError, WriteError};
 pub use fetch::Supply;
 pub use file::{File, Gather, Resting};
+pub use further_copies::RestingCopies;
 pub use host::{Answer, Blob, Context, Effect, Host, Link, Moved, SILENT, Timer};
 pub use node::{Node, Settings};
-pub use second::RestingSecond;
 pub use waiting_reads::{ReadAhead, Request};

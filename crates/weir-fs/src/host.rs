@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
 use weir_core::{
-    Answer, Core, DirId, DirView, Fate, GenId, Incarnation, Located, Progress, Request, Roster,
-    Shape, Sum, Topic,
+    Answer, Copies, Core, DirId, DirView, Fate, GenId, Incarnation, Located, Progress, Request,
+    Roster, Seconds, Shape, Sum, Topic,
 };
 use weir_data_logic::WriteError;
 use weir_rules::Pipeline;
@@ -118,11 +118,14 @@ pub trait Writing: Clone + Send + Sync + 'static {
     /// Its create is logged.
     fn logged(&self);
     fn truncate(&self, len: u64) -> impl Future<Output = Result<(), WriteError>> + Send;
-    /// Returns once a second node has confirmed the bytes so far.
+    /// Returns once the other nodes have confirmed the bytes so far.
     fn sync(&self) -> impl Future<Output = Result<(), WriteError>> + Send;
-    /// Takes no more writes, and returns once a second node has confirmed them all.
-    fn seal(&self) -> impl Future<Output = Result<(Sum, Incarnation), WriteError>> + Send;
-    fn second(&self) -> Option<Incarnation>;
+    /// Takes no more writes, and returns once the other nodes have confirmed them all.
+    fn seal(&self) -> impl Future<Output = Result<(Sum, Seconds), WriteError>> + Send;
+    /// Nothing more is confirmed until there are so many.
+    fn raise_copies(&self, copies: Copies);
+    /// The nodes that have, or are getting, the second copy and the third.
+    fn seconds(&self) -> [Option<Incarnation>; 2];
     fn second_lags(&self) -> bool;
     fn replace_second(&self, retired: Incarnation);
     fn hurry_to_disk(&self);

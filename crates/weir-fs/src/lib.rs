@@ -11,6 +11,7 @@ mod files;
 mod fs;
 mod host;
 mod locks;
+mod more_copies;
 mod names;
 mod removals;
 mod replacing;

@@ -1,4 +1,4 @@
-//! A copy goes only when its successor is as safe: on two nodes, and on a disk if it is on one.
+//! A copy goes only when its successor is as safe: with all its copies, and on a disk if it is on one.
 //!
 //! The commit or rename that drops an old generation waits until the new one is on a disk too, or a
 //! power cut in the next minute would lose both.
@@ -18,9 +18,23 @@ pub(crate) struct Replacing(Mutex<FxHashMap<GenId, Duties>>);
 
 #[derive(Clone, Default)]
 pub(crate) struct Duties {
-    /// The committed generations that it succeeds, with their holders.
-    olds: Vec<(GenId, Vec<Incarnation>)>,
+    /// The committed generations that it succeeds.
+    olds: Vec<Old>,
     is_synced: bool,
+}
+
+#[derive(Clone)]
+struct Old {
+    id: GenId,
+    holders: Vec<Incarnation>,
+    /// One that is away may come back with it on its disk.
+    lacks_holders: bool,
+}
+
+impl From<&Generation> for Old {
+    fn from(old: &Generation) -> Self {
+        Self { id: old.id, holders: old.holders.clone(), lacks_holders: old.lacks_holders() }
+    }
 }
 
 impl Replacing {
@@ -34,8 +48,8 @@ impl Replacing {
     pub fn add(&self, new: GenId, old: &Generation) {
         let mut all = self.0.lock();
         let olds = &mut all.entry(new).or_default().olds;
-        olds.retain(|(other, _)| *other != old.id);
-        olds.push((old.id, old.holders.clone()));
+        olds.retain(|other| other.id != old.id);
+        olds.push(old.into());
     }
 
     pub fn note_sync(&self, id: GenId) {
@@ -61,7 +75,7 @@ impl<H: Host> Fs<H> {
         new: GenId,
         holders: &[Incarnation],
     ) -> bool {
-        let duties = Duties { olds: vec![(old.id, old.holders.clone())], is_synced: false };
+        let duties = Duties { olds: vec![old.into()], is_synced: false };
         self.outlast_all(&duties, new, holders).await
             || self.locate(new).await.is_some_and(|it| it.generation.stowed.is_some())
     }
@@ -74,8 +88,8 @@ impl<H: Host> Fs<H> {
         new: GenId,
         holders: &[Incarnation],
     ) -> bool {
-        for (old, old_holders) in &duties.olds {
-            if self.may_be_on_disk(*old, old_holders).await {
+        for old in &duties.olds {
+            if old.lacks_holders || self.may_be_on_disk(old.id, &old.holders).await {
                 return self.put_on_disk(new, holders, BEYOND_ALLOWANCE).await;
             }
         }

@@ -184,14 +184,15 @@ impl Node {
             Effect::Fetch(job) if !job.insists && self.room().is_crowded_by(job.sum.bytes) => {
                 self.0.shell.input_later(Input::FetchFailed(job.generation));
             }
-            Effect::Fetch(FetchJob { generation, sum, from, .. }) => {
+            Effect::Fetch(FetchJob { generation, sum, from, copies, .. }) => {
                 let node = self.clone();
                 self.spawn(async move {
                     let from_when = *node.0.repairs_from.lock();
                     if from_when > Instant::now() {
                         tokio::time::sleep_until(from_when).await;
                     }
-                    if let Err(cause) = node.0.data.fetch_copy(generation, sum, from).await {
+                    if let Err(cause) = node.0.data.fetch_copy(generation, sum, from, copies).await
+                    {
                         tracing::warn!("cannot repair generation {generation}: {cause}");
                         node.0.shell.input(Input::FetchFailed(generation));
                     }

@@ -65,14 +65,16 @@ pub(crate) struct Known {
     pub roster: Arc<Roster>,
     staying: Arc<[Incarnation]>,
     second_holders: Arc<[Incarnation]>,
+    racks: Arc<weir_core::Racks>,
 }
 
 impl Known {
     pub fn of(core: &Core) -> Self {
         let roster = Arc::new(core.roster().clone());
         let (me, staying) = (core.incarnation(), roster.staying().collect::<Arc<[_]>>());
-        let apart = me.map(|me| core.racks().second_holders(me.node(), &staying));
-        Self { me, roster, staying, second_holders: apart.unwrap_or_default().into() }
+        let racks = Arc::new(core.racks().clone());
+        let apart = me.map(|me| racks.next_holders(&[me.node()], &staying));
+        Self { me, roster, staying, second_holders: apart.unwrap_or_default().into(), racks }
     }
 }
 
@@ -231,6 +233,10 @@ impl weir_data_io::Catalog for Shell {
 
     fn candidates(&self) -> Arc<[Incarnation]> {
         self.known.read().staying.clone()
+    }
+
+    fn racks(&self) -> Arc<weir_core::Racks> {
+        self.known.read().racks.clone()
     }
 
     fn second_holders(&self) -> Arc<[Incarnation]> {

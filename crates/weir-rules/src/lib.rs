@@ -5,6 +5,7 @@
 
 mod advice;
 mod capio;
+mod copies;
 mod describe;
 mod document;
 mod finding;
@@ -24,6 +25,7 @@ mod slips;
 mod template;
 mod write_toml;
 
+pub use copies::Copies;
 pub use finding::{Invalid, Warning};
 pub use inflows::Inflow;
 pub use missing::is_journal;

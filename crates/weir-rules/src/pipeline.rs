@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::{Pattern, Signal, Template};
+use crate::{Copies, Pattern, Signal, Template};
 
 /// Of each kind. A lookup tries them in turn.
 pub(crate) const MAX_RULES: usize = 10_000;
@@ -104,6 +104,10 @@ pub struct FileRule {
     // Turn it on where each file is a result by itself. See journal/stores.md.
     /// Its files are saved one by one, and no folder that it matches is a store.
     pub separate: bool,
+    // Two by default, since a third takes half as much room again, and its writer's node sends each byte
+    // twice. With three, a file outlasts any two nodes at once; it gains no speed. Ask for them where data
+    // cannot be made again. See journal/three-copies.md.
+    pub copies: Copies,
     pub wait_limit: Option<Duration>,
 }
 

@@ -137,6 +137,7 @@ fn file_rule(table: &Table) -> Result<FileRule, Fault> {
         short_reads: table.read("short_reads", Node::flag)?.unwrap_or_default(),
         keep,
         any_version,
+        copies: crate::Copies::default(),
         save_to: table.read("save_to", save_to)?,
         separate: table.read("separate", Node::flag)?.unwrap_or_default(),
         await_folders: table.read("await_folders", Node::flag)?.unwrap_or(true),

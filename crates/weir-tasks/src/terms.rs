@@ -38,7 +38,11 @@ impl Terms {
                     is_default: rule.commit_is_default,
                     is_unruled: false,
                     outlasts_tasks: false,
-                    shape: Shape { streamed: rule.is_streamed(), declared_bytes },
+                    shape: Shape {
+                        streamed: rule.is_streamed(),
+                        declared_bytes,
+                        copies: rule.copies,
+                    },
                     step: rule.writer.as_deref().map(Arc::from).or_else(|| writer_step.cloned()),
                     prerequisites,
                 }

@@ -278,7 +278,7 @@ mod tests {
             dir: DirId::ROOT,
             name: name.into(),
             generation: generation(number),
-            shape: Shape { streamed: true, declared_bytes: None },
+            shape: Shape { streamed: true, ..Shape::default() },
             meta: Meta::default(),
             over: Over::Anything,
             moved_from: None,
@@ -293,6 +293,7 @@ mod tests {
             generation: generation(number),
             sum: SUM,
             second: SECOND,
+            third: None,
             mtime_ns: None,
             made_from: Vec::new(),
         }

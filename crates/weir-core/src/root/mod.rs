@@ -67,7 +67,7 @@ impl Root {
     fn carry_out(&mut self, op: RootOp, output: &mut Output) -> Answer {
         let mut outcome = Outcome::Done;
         match op {
-            RootOp::Apply { rules } => self.set_rules(rules, output)?,
+            RootOp::Apply { rules } => self.apply_rules(rules, output)?,
             RootOp::StartTask { task, .. } if self.roster.is_retired(task.node) => {
                 return Err(Refusal::Retired);
             }
@@ -337,9 +337,27 @@ impl Root {
         }
     }
 
-    fn set_rules(&mut self, text: Arc<str>, output: &mut Output) -> Result<(), Refusal> {
-        let rules =
-            Rules::try_from((self.roster.rules.version + 1, text)).map_err(Refusal::Invalid)?;
+    fn next_rules(&self, text: Arc<str>) -> Result<Rules, Refusal> {
+        Rules::try_from((self.roster.rules.version + 1, text)).map_err(Refusal::Invalid)
+    }
+
+    /// A node that is down counts, since it may come back.
+    fn apply_rules(&mut self, text: Arc<str>, output: &mut Output) -> Result<(), Refusal> {
+        let rules = self.next_rules(text)?;
+        self.check_copies(&rules, |it| matches!(it.standing, Standing::Up | Standing::Retired))?;
+        self.set_rules(rules, output);
+        Ok(())
+    }
+
+    fn check_copies(&self, rules: &Rules, stays: impl Fn(&Member) -> bool) -> Result<(), Refusal> {
+        let staying = self.roster.members.iter().filter(|(_, member)| stays(member));
+        let nodes = Vec::from_iter(staying.map(|(&node, _)| node));
+        let (copies, shards) = (rules.pipeline.most_copies(), self.roster.founders.len());
+        let checked = self.roster.racks().check_copies(copies, shards, &nodes);
+        checked.map_err(|why| Refusal::Invalid(format!("{why}; `weir add` more first")))
+    }
+
+    fn set_rules(&mut self, rules: Rules, output: &mut Output) {
         self.change(Change::Rules(rules), output);
         // A step that is given more tasks has yet to succeed.
         for (name, report) in self.step_reports() {
@@ -349,7 +367,6 @@ impl Root {
                 self.change(Change::SucceededAt(name, None), output);
             }
         }
-        Ok(())
     }
 
     fn join(
@@ -391,6 +408,8 @@ impl Root {
                     "fewer than {MIN_NODES} nodes would be left"
                 )));
             }
+            let stays = |it: &Member| it.standing == Standing::Up && *it != member;
+            self.check_copies(&self.roster.rules, stays)?;
             self.set_member(Member { standing: Standing::Draining, ..member }, output);
         }
         Ok(())
@@ -403,7 +422,7 @@ impl Root {
         output: &mut Output,
     ) -> Result<(), Refusal> {
         if self.roster.founders.is_empty() {
-            self.set_rules(rules, output)?;
+            self.set_rules(self.next_rules(rules)?, output);
             for (shard, voters) in (0..).map(ShardId).zip(&shards) {
                 let nodes = voters.iter().map(|voter| voter.node()).collect();
                 self.change(Change::Replicas(GroupId::Shard(shard), nodes), output);

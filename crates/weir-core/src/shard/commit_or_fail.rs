@@ -2,39 +2,67 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
+
 use super::Shard;
 use crate::output::Output;
 use crate::{
-    Attempt, Author, DirId, Entry, Failure, File, GenId, Generation, Incarnation, Kind, MadeFrom,
-    Name, Refusal, State, Sum,
+    Attempt, Author, Copies, DirId, Entry, Failure, File, GenId, Generation, Incarnation, Kind,
+    MadeFrom, Name, Refusal, Seconds, State, Sum,
 };
 
 /// To the retries of any more, a failed file stays failed until one of these has written it again.
 const MOST_JOINERS: usize = 64;
 
+/// The nodes that have confirmed a commit's bytes.
+pub(super) enum Holders {
+    /// This node asks for it, and can find others.
+    Asked(Incarnation, Seconds),
+    /// Its home was lost after its attempt's success. One other is enough, and repair makes the rest.
+    Sealed(Seconds),
+}
+
 impl Shard {
+    fn list_holders(&self, holders: Holders, of: &mut Generation) -> Result<(), Refusal> {
+        let home = of.id.home;
+        let is_member = |it: Incarnation| it.node() != home.node() && !self.is_retired(it);
+        let (Holders::Asked(_, seconds) | Holders::Sealed(seconds)) = holders;
+        let Seconds { second, third } = seconds;
+        if third.is_some() {
+            of.raise_copies(Copies::Three);
+        }
+        let third = third.filter(|third| third.node() != second.node());
+        let others = Seconds { second, third }.iter().filter(|&it| is_member(it));
+        of.holders = [home].into_iter().chain(others).collect();
+        match holders {
+            Holders::Sealed(_) if of.holders != [home] => Ok(()),
+            _ if !is_member(second) => Err(Refusal::SecondRetired),
+            _ if of.lacks_holders() => Err(Refusal::ThirdNeeded),
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn commit(
         &mut self,
         id: GenId,
         sum: Sum,
-        [home, second]: [Incarnation; 2],
+        holders: Holders,
         mtime_ns: Option<i64>,
         made_from: Vec<MadeFrom>,
         output: &mut Output,
     ) -> Result<(), Refusal> {
         let (dir, name, mut entry) = self.place(id).ok_or(Refusal::NotFound)?;
-        let mut committed = growing(home, entry.record(id))?.clone();
+        let sender = if let Holders::Asked(sender, _) = holders { sender } else { id.home };
+        let mut committed = growing(sender, entry.record(id))?.clone();
         let declared = committed.shape.declared_bytes;
-        if second.node() == home.node() || self.is_retired(second) {
-            return Err(Refusal::SecondRetired);
-        }
+        self.list_holders(holders, &mut committed)?;
         if let Some(declared) = declared.filter(|&declared| declared != sum.bytes) {
             return Err(Refusal::Invalid(format!(
                 "it has {} bytes, and its rule declares {declared}",
                 sum.bytes
             )));
         }
-        (committed.state, committed.holders) = (State::Committed(sum), vec![home, second]);
+        committed.state = State::Committed(sum);
         committed.start_bytes = 0;
         if !made_from.is_empty() {
             committed.made_from.extend(made_from);
@@ -90,14 +118,15 @@ impl Shard {
         home: Incarnation,
         id: GenId,
         failure: Failure,
-        second: Option<Incarnation>,
+        others: [Option<Incarnation>; 2],
         output: &mut Output,
     ) -> Result<(), Refusal> {
         growing(home, self.generation(id).as_ref())?;
-        let second = second.filter(|&second| second != home && !self.is_retired(second));
+        let others = others.into_iter().flatten().filter(|&other| !self.is_retired(other));
+        let holders = [home].into_iter().chain(others).unique().collect();
         self.edit(id, output, |generation| {
             generation.state = State::Failed(Arc::new(failure));
-            generation.holders = [home].into_iter().chain(second).collect();
+            generation.holders = holders;
         });
         Ok(())
     }

@@ -1,5 +1,9 @@
 //! Who holds a generation: judging the copies that a node has, and listing or striking it.
 
+use std::cmp::Reverse;
+
+use itertools::Itertools;
+
 use super::Shard;
 use crate::output::Output;
 use crate::{Answer, GenId, Generation, Incarnation, Outcome, Refusal, ShardId, State, Sum};
@@ -10,7 +14,7 @@ enum Verdict {
     Keep,
     /// It is needed, and not listed yet.
     Claim,
-    /// It is good, but two others are listed.
+    /// It is good, but enough others are listed.
     Surplus,
     Discard,
 }
@@ -21,12 +25,14 @@ impl ShardId {
 }
 
 impl Shard {
+    pub(super) fn needs_copy_on(&self, node: Incarnation, of: &Generation) -> bool {
+        self.following.is_short(of) || self.following.is_spread_by(node, of)
+    }
+
     fn verdict(&self, holder: Incarnation, id: GenId, held: Option<Sum>) -> Verdict {
         let Some(generation) = self.generation(id) else { return Verdict::Discard };
         let is_replaced = generation.holders.iter().any(|other| other.node() == holder.node());
-        let is_needed = self.following.staying(&generation).count() < 2
-            || self.index.together.contains(&id)
-                && self.following.apart_from(holder, &generation).is_some();
+        let is_needed = || self.needs_copy_on(holder, &generation);
         match generation.state {
             _ if generation.holders.contains(&holder) => Verdict::Keep,
             State::Growing => Verdict::Keep,
@@ -35,7 +41,7 @@ impl Shard {
             State::Committed(sum) if held != Some(sum) => Verdict::Discard,
             // Any of them may be the one with the most.
             State::Failed(_) if self.following.edition > 0 => Verdict::Claim,
-            _ if is_replaced || (is_needed && !self.following.draining.contains(&holder)) => {
+            _ if is_replaced || (is_needed() && !self.following.draining.contains(&holder)) => {
                 Verdict::Claim
             }
             _ => Verdict::Surplus,
@@ -91,35 +97,38 @@ impl Shard {
             }
             let following = &self.following;
             generation.holders.retain(|other| other.node() != holder.node());
+            let (copies, others) = (generation.shape.copies, following.staying(&generation));
+            let is_moved = self.index.together.contains(&id)
+                && !following.is_short(&generation)
+                && following.is_spread_by(holder, &generation);
+            let choices = others.combinations(copies.count() - 1).update(|it| it.push(holder));
+            let best = choices.min_by_key(|it| Reverse(following.racks.most_apart(it, copies)));
             generation.holders.push(holder);
-            let staying: Vec<Incarnation> = following.staying(&generation).collect();
-            match following.apart_from(holder, &generation) {
-                Some(other) if staying.len() > 2 && self.index.together.contains(&id) => {
-                    generation.holders = vec![other, holder]
-                }
-                _ if staying.len() >= 2 => generation.holders = staying,
-                _ => {}
+            if let Some(best) = best.filter(|_| is_moved) {
+                generation.holders = best;
+            } else if !following.is_short(&generation) {
+                generation.holders = following.staying(&generation).collect();
             }
             self.edit(id, output, |old| *old = generation);
         }
     }
 
-    /// Whether `taker` may be listed in place of `giver`. The two copies then lie as far apart as before.
+    /// Whether `taker` may be listed in place of `giver`. The copies then lie as far apart as before.
     pub(super) fn may_take_over(
         &self,
         generation: &Generation,
         giver: Incarnation,
         taker: Incarnation,
     ) -> bool {
-        let other = match generation.holders[..] {
-            [one, other] | [other, one] if one == giver => other,
-            _ => return false,
-        };
-        let is_apart = |it: Incarnation| self.following.racks.are_apart(other.node(), it.node());
+        let (before, copies) = (&generation.holders, generation.shape.copies);
+        let after = Vec::from_iter(before.iter().map(|&it| if it == giver { taker } else { it }));
+        let racks = &self.following.racks;
         matches!(generation.state, State::Committed(_))
-            && ![giver.node(), other.node()].contains(&taker.node())
-            && [giver, other, taker].iter().all(|it| !self.following.draining.contains(it))
-            && (is_apart(taker) || !is_apart(giver))
+            && before.len() == copies.count()
+            && before.contains(&giver)
+            && before.iter().all(|it| it.node() != taker.node())
+            && before.iter().chain([&taker]).all(|it| !self.following.draining.contains(it))
+            && racks.most_apart(&after, copies) >= racks.most_apart(before, copies)
     }
 
     /// Each giver's copy is then surplus, and goes once its successors have proved as safe.

@@ -16,13 +16,13 @@ const KEPT_BYTES: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Index {
-    /// Committed, with a copy to repair from, and short of two on members that are staying.
+    /// Committed, with a copy to repair from, and short of copies on members that are staying.
     pub needy: BTreeSet<GenId>,
-    /// With two such copies, which are not apart.
+    /// With enough such copies, which are not all apart.
     pub together: BTreeSet<GenId>,
-    /// Failed, with a holder of its remains, and short of two that are staying.
+    /// Failed, with a holder of its remains, and short of holders that are staying.
     pub needy_remains: BTreeSet<GenId>,
-    /// The failed generations that have more, of which no two are apart.
+    /// The failed generations that have enough, of which too few are apart.
     pub remains_together: BTreeSet<GenId>,
     pub copies: BTreeMap<Incarnation, u64>,
     pub lost: BTreeSet<GenId>,
@@ -276,13 +276,13 @@ impl Index {
     }
 
     fn judge_holders(&mut self, following: &Following, generation: &Generation, add: bool) {
-        let is_short = || following.staying(generation).count() < 2;
+        let is_short = || following.is_short(generation);
         let set = match generation.state {
             _ if generation.holders.is_empty() => return,
             State::Committed(_) if is_short() => &mut self.needy,
-            State::Committed(_) if !following.has_apart(generation) => &mut self.together,
+            State::Committed(_) if following.is_together(generation) => &mut self.together,
             State::Failed(_) if is_short() => &mut self.needy_remains,
-            State::Failed(_) if !following.has_apart(generation) => &mut self.remains_together,
+            State::Failed(_) if following.is_together(generation) => &mut self.remains_together,
             _ => return,
         };
         mark(set, generation.id, add);
@@ -352,13 +352,23 @@ impl Following {
         generation.holders.iter().copied().filter(|holder| !self.draining.contains(holder))
     }
 
-    /// The first of them that is apart from `other`.
-    pub(super) fn apart_from(&self, other: Incarnation, of: &Generation) -> Option<Incarnation> {
-        self.staying(of).find(|holder| self.racks.are_apart(holder.node(), other.node()))
+    /// Whether they are too few.
+    pub(super) fn is_short(&self, generation: &Generation) -> bool {
+        !generation.shape.copies.are_met_by(self.staying(generation).count())
     }
 
-    fn has_apart(&self, generation: &Generation) -> bool {
-        self.staying(generation).any(|holder| self.apart_from(holder, generation).is_some())
+    /// How many of them and `other` are all apart.
+    fn most_apart(&self, of: &Generation, other: Option<Incarnation>) -> usize {
+        self.racks.most_apart(&Vec::from_iter(self.staying(of).chain(other)), of.shape.copies)
+    }
+
+    fn is_together(&self, generation: &Generation) -> bool {
+        !generation.shape.copies.are_met_by(self.most_apart(generation, None))
+    }
+
+    /// Whether it needs a copy in another rack, and one on `other` would be that.
+    pub(super) fn is_spread_by(&self, other: Incarnation, of: &Generation) -> bool {
+        self.most_apart(of, Some(other)) > self.most_apart(of, None)
     }
 }
 

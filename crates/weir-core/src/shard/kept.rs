@@ -203,7 +203,7 @@ mod tests {
             };
             apply(ShardOp::Create(create)).unwrap();
             let failure = Failure { cause: "killed".into(), at_ns: 0, safe_bytes: 0 };
-            apply(ShardOp::Fail { generation, failure, second: None }).unwrap();
+            apply(ShardOp::Fail { generation, failure, second: None, third: None }).unwrap();
         }
         let undo = |failed| ShardOp::Undo { dir, name: name.clone(), failed };
         assert_eq!(apply(undo(first)), Err(Refusal::Changed));

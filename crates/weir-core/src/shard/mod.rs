@@ -41,6 +41,7 @@ use serde::{Deserialize, Serialize};
 use weir_rules::{DirCommit, Keep};
 
 use self::arrivals::Arrivals;
+use self::commit_or_fail::Holders;
 use self::debts::Saving;
 pub use self::debts::{
     Debts, ERRANDS_SHARD, OwedFile, Rank, SavingOp, SavingQuery, Site, Unsaved, take_number,
@@ -67,8 +68,8 @@ use crate::change::{Change, most_single_changes};
 use crate::output::Output;
 use crate::{
     Answer, DirId, DirInfo, Entries, Entry, Following, GenId, Generation, Incarnation, Kind,
-    Located, Name, Outcome, Refusal, Rules, ShardId, ShardOp, ShardStats, State, Sum, Tally, Topic,
-    Upkeep,
+    Located, Name, Outcome, Refusal, Rules, Seconds, ShardId, ShardOp, ShardStats, State, Sum,
+    Tally, Topic, Upkeep,
 };
 
 /// How many lost files, failed files and filling directories a report names.
@@ -315,12 +316,14 @@ impl Shard {
             ShardOp::Lock { id, span } => return self.lock(member?, id, span, output.version),
             ShardOp::Unlock { inode, id } => self.unlock(inode, id, output.version),
             ShardOp::Expect { dir, files } => self.expect(dir, files)?,
-            ShardOp::Commit { generation, sum, second, mtime_ns, made_from } => {
-                self.commit(generation, sum, [member?, second], mtime_ns, made_from, output)?;
+            ShardOp::Commit { generation, sum, second, mtime_ns, made_from, third } => {
+                let holders = Holders::Asked(member?, Seconds { second, third });
+                self.commit(generation, sum, holders, mtime_ns, made_from, output)?;
             }
-            ShardOp::Fail { generation, failure, second } => {
-                self.fail(member?, generation, failure, second, output)?
+            ShardOp::Fail { generation, failure, second, third } => {
+                self.fail(member?, generation, failure, [second, third], output)?
             }
+            ShardOp::RaiseCopies(id, copies) => self.edit(id, output, |it| it.raise_copies(copies)),
             ShardOp::Reached { generation, safe_bytes } => {
                 self.reached(generation, safe_bytes, output)?
             }
@@ -428,6 +431,7 @@ impl Shard {
         }
         if let Some(Entry { kind: Kind::File(file), .. }) = &mut entry {
             file.current.take_number(dir.info.floor);
+            judged.rule.into_iter().for_each(|rule| file.raise_copies(rule.copies));
             file.current.is_left_out = judged.is_member && dir.fired_without(name);
         }
         if entry.as_ref().is_some_and(|it| it.uncopied().is_some()) && judged.is_saved() {

@@ -339,7 +339,9 @@ impl Shard {
                 if current.id.home != sender {
                     return Err(Refusal::Busy { home: current.id.home });
                 }
+                let copies = current.shape.copies;
                 current.shape = shape.unwrap_or(current.shape);
+                current.raise_copies(copies);
             }
             _ => {}
         }
@@ -607,6 +609,7 @@ mod tests {
                 generation: id(nth),
                 sum,
                 second,
+                third: None,
                 mtime_ns: None,
                 made_from: Vec::new(),
             }

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use weir_rules::{DirCommit, Pipeline};
+use weir_rules::{Copies, DirCommit, Pipeline};
 
+use super::commit_or_fail::Holders;
 use super::{Dir, Shard};
 use crate::output::Output;
-use crate::{Entry, Failure, Following, Generation, Refusal, Roster, Rules, Standing, State};
+use crate::{
+    Entry, Failure, Following, Generation, Refusal, Roster, Rules, Seconds, Standing, State,
+};
 
 impl Shard {
     /// Whether this shard has acted on all that `roster` says.
@@ -28,7 +31,7 @@ impl Shard {
         }
         // As if their home had asked just before its retirement. Most are of other shards.
         for it in std::mem::take(&mut following.sealed) {
-            let holders = [it.generation.home, it.second];
+            let holders = Holders::Sealed(Seconds { second: it.second, third: it.third });
             drop(self.commit(it.generation, it.sum, holders, it.mtime_ns, Vec::new(), output));
         }
         let new_rules = following.rules_version != self.rules.version;
@@ -51,6 +54,7 @@ impl Shard {
         }
         if new_rules {
             self.follow_targets(&old_rules, output);
+            self.follow_copies(&old_rules, output);
         }
         if new_rules && self.following.edition >= 3 {
             self.date_directories(&old_rules);
@@ -79,6 +83,26 @@ impl Shard {
                 info.work.written_at = latest.unwrap_or(0).max(info.work.written_at);
             }
         }
+    }
+
+    /// Gives files the copies that the rules ask for, unless `old` ones have asked for the same.
+    fn follow_copies(&mut self, old: &Pipeline, output: &mut Output) {
+        let new = self.rules.pipeline.clone();
+        let [before, now] = [old, &new].map(|it| {
+            let rules = it.files.iter().map(|rule| (&rule.path, rule.copies));
+            Vec::from_iter(rules.rev().skip_while(|(_, copies)| *copies == Copies::default()))
+        });
+        if before != now && !now.is_empty() {
+            self.edit_all(output, |shard, generation| {
+                shard.is_behind_its_rule(generation).then(|| generation.clone())
+            });
+        }
+    }
+
+    /// Whether putting it back under its name would raise its copies.
+    pub(super) fn is_behind_its_rule(&self, generation: &Generation) -> bool {
+        let path = self.path_of(generation.id);
+        path.is_some_and(|path| generation.has_fewer(self.rules.pipeline.copies(&path)))
     }
 
     /// Marks the files of which new rules would free any version, and the old did not for that path.

@@ -1,4 +1,4 @@
-//! Hands out copying work: second copies to restore, or to move to another rack or off a full node.
+//! Hands out copying work: copies to restore, or to move to another rack or off a full node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::Shard;
 use crate::message::{Body, ToHolder};
 use crate::outbox::Outbox;
-use crate::{FetchJob, GenId, Generation, Incarnation, NodeId, RemainsJob, Roster};
+use crate::{FetchJob, GenId, Incarnation, NodeId, RemainsJob, Roster};
 
 /// How many of one shard's jobs of a kind a node is given at once.
 const JOBS_PER_NODE: usize = 16;
@@ -65,7 +65,7 @@ impl Repairs {
         self.remains.failed(id, node, out);
     }
 
-    /// Where both holders offer a file, one's copy moves at a time.
+    /// Where several holders offer a file, one's copy moves at a time.
     pub fn offered(&mut self, ids: Vec<GenId>, node: NodeId, out: &Outbox) {
         for id in ids {
             let (first, at) = self.offers.entry(id).or_insert((node, out.now));
@@ -85,17 +85,11 @@ impl Repairs {
         self.hand_out_remains(shard, roster, out);
     }
 
-    /// What is left of a failed file may have been synced, so it too is kept on two nodes that are apart.
+    /// What is left of a failed file may have been synced, so it too has all its copies, kept apart.
     fn hand_out_remains(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
         let index = &shard.index;
-        let suits = |id, worker| {
-            shard.generation(id).is_some_and(|it| {
-                shard.may_be_given(&it, worker, roster)
-                    && (index.needy_remains.contains(&id)
-                        || shard.following.apart_from(worker, &it).is_some())
-            })
-        };
-        let workers = |id| shard.second_holders(id, &Vec::from_iter(roster.staying()));
+        let suits = |id, worker| shard.may_be_given(id, worker, roster);
+        let workers = |id| shard.next_holders(id, &Vec::from_iter(roster.staying()));
         let (wanted, most) = match index.needy_remains.is_empty() {
             true => (&index.remains_together, MAX_MOVES),
             false => (&index.needy_remains, MAX_JOBS),
@@ -125,24 +119,16 @@ impl Repairs {
             if let Some((generation, giver)) = shard.generation(id).zip(giver(id))
                 && let Some(sum) = generation.state.sum()
             {
-                let job =
-                    FetchJob { generation: id, sum, from: generation.holders, insists: false };
+                let (from, copies) = (generation.holders, generation.shape.copies);
+                let job = FetchJob { generation: id, sum, from, insists: false, copies };
                 out.send(worker.node(), Body::Holder(ToHolder::TakeOver(job, giver)));
             }
         }
     }
 
     fn hand_out_copies(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
-        let holders =
-            |id| shard.generation(id).map(|generation| generation.holders).unwrap_or_default();
         let index = &shard.index;
-        let is_candidate = |id, worker: Incarnation| {
-            shard.generation(id).is_some_and(|generation| {
-                shard.may_be_given(&generation, worker, roster)
-                    && (index.needy.contains(&id)
-                        || shard.following.apart_from(worker, &generation).is_some())
-            })
-        };
+        let is_candidate = |id, worker| shard.may_be_given(id, worker, roster);
         // Shards do not know of each other's jobs, so each starts with members of its own.
         let shards = roster.founders.len().max(1);
         let share = |node: NodeId| usize::from(node.0) % shards == usize::from(shard.id.0);
@@ -152,14 +138,20 @@ impl Repairs {
         };
         let members: Vec<Incarnation> =
             if wanted.is_empty() { Vec::new() } else { roster.staying().collect() };
-        let workers = |id| shard.second_holders(id, &members);
+        let workers = |id| shard.next_holders(id, &members);
         for (generation, worker) in self.copies.due(wanted, most, share, is_candidate, workers, out)
         {
-            if let Some(sum) =
-                shard.generation(generation).and_then(|generation| generation.state.sum())
+            if let Some(it) = shard.generation(generation)
+                && let Some(sum) = it.state.sum()
             {
                 let insists = self.copies.insists(out);
-                let job = FetchJob { generation, sum, from: holders(generation), insists };
+                let job = FetchJob {
+                    generation,
+                    sum,
+                    from: it.holders,
+                    insists,
+                    copies: it.shape.copies,
+                };
                 out.send(worker.node(), Body::Holder(ToHolder::Repair(job)));
             }
         }
@@ -167,18 +159,20 @@ impl Repairs {
 }
 
 impl Shard {
-    fn may_be_given(&self, generation: &Generation, worker: Incarnation, roster: &Roster) -> bool {
+    fn may_be_given(&self, id: GenId, worker: Incarnation, roster: &Roster) -> bool {
         !roster.is_retired(worker)
             && !self.following.draining.contains(&worker)
-            && !generation.holders.iter().any(|holder| holder.node() == worker.node())
+            && self.generation(id).is_some_and(|generation| {
+                !generation.holders.iter().any(|holder| holder.node() == worker.node())
+                    && self.needs_copy_on(worker, &generation)
+            })
     }
 
-    /// The `members` that may hold a copy beside the first that is staying.
-    fn second_holders(&self, id: GenId, members: &[Incarnation]) -> Vec<Incarnation> {
-        match self.generation(id).and_then(|it| self.following.staying(&it).next()) {
-            Some(kept) => self.following.racks.second_holders(kept.node(), members),
-            None => members.to_vec(),
-        }
+    /// The `members` that may hold a copy beside those that are staying.
+    fn next_holders(&self, id: GenId, members: &[Incarnation]) -> Vec<Incarnation> {
+        let generation = self.generation(id);
+        let kept = generation.iter().flat_map(|it| self.following.staying(it));
+        self.following.racks.next_holders(&Vec::from_iter(kept.map(Incarnation::node)), members)
     }
 }
 

@@ -182,6 +182,7 @@ impl Shard {
             | ShardOp::Twin { generation, .. }
             | ShardOp::Link { original: generation, .. }
             | ShardOp::Cut(generation)
+            | ShardOp::RaiseCopies(generation, _)
             | ShardOp::Share(generation)
             | ShardOp::Join(generation, _)
             | ShardOp::Outdate(generation, _)
@@ -305,7 +306,11 @@ impl Shard {
                 && let Ok(thawed @ Entry { kind: Kind::Dir(_), .. }) = self.entry(dir, &name)
             {
                 self.put(dir, &name, Some(thawed), output);
-                self.moves.open.insert((dir, name), output.version);
+                self.moves.open.insert((dir, name.clone()), output.version);
+            }
+            // New rules may have asked for more copies meanwhile.
+            if entry.generations().any(|it| self.is_behind_its_rule(it)) {
+                self.put(dir, &name, self.entry(dir, &name).ok(), output);
             }
             return self.catch_up(&entry, output);
         }

@@ -90,13 +90,17 @@ async fn fetch_piece(host: &Server, id: GenId, sum: Sum, start: u64) -> Option<V
         if others.is_empty() && host.started_at.elapsed() >= patience {
             return None;
         }
-        for node in others {
+        let mut unreadable = 0;
+        for &node in &others {
             match host.link_to(node).salvage(id, start, len as u32).await {
                 Reply::Has(it) if (it.extent_bytes, it.bytes.len() as u64) == (sum.bytes, len) => {
                     return Some(it.bytes);
                 }
-                Reply::Unreadable => return None,
+                Reply::Unreadable => unreadable += 1,
                 _ => {}
+            }
+            if unreadable == others.len() {
+                return None;
             }
         }
         sleep(RETRY).await;

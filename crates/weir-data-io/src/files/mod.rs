@@ -36,8 +36,8 @@ pub struct Files {
     /// The copies that could be neither mended nor given up, until they are next read back whole.
     pub unreadable: Mutex<HashMap<GenId, BadCopy>>,
     pub arrivals: Arrivals,
-    /// For remains that may be the best of their generation, another holder that has as much.
-    pub matched_by: Mutex<HashMap<GenId, Option<Incarnation>>>,
+    /// For remains that may be the best of their generation, enough other holders that have as much, or none.
+    pub matched_by: Mutex<HashMap<GenId, Vec<Incarnation>>>,
     pub marks: Marks,
     table: Table<File>,
     timers: Timers,

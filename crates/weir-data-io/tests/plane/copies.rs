@@ -89,7 +89,7 @@ async fn a_huge_hole_is_not_sent_to_a_second_or_in_a_repair() {
     let second = rig.commit(&writing).await;
     let (id, third) = (writing.id(), rig.bystander(second));
     let sum = rig.book.lock().committed[&id].0;
-    soon(rig[third].data.fetch_copy(id, sum, vec![rig[second].me])).await.unwrap();
+    soon(rig[third].data.fetch_copy(id, sum, vec![rig[second].me], PLAIN.copies)).await.unwrap();
     until(|| rig.book.lock().holdings.get(&(id, rig[third].me)) == Some(&Some(sum))).await;
     [0, second].into_iter().for_each(|node| rig.crash(node));
     assert_eq!(rig.open(third, id).read_vec((1 << 40) - 1, 5, false).await.unwrap(), b"\0far\0");
@@ -101,7 +101,8 @@ async fn a_repair_ends_though_its_copy_is_discarded_before_its_task_runs() {
     let rig = Rig::new(3).await;
     let (id, second) = rig.put(0, &noise(MIB)).await;
     let (third, sum) = (&rig[rig.bystander(second)], rig.book.lock().committed[&id].0);
-    let mut repair = std::pin::pin!(third.data.fetch_copy(id, sum, vec![rig[second].me]));
+    let mut repair =
+        std::pin::pin!(third.data.fetch_copy(id, sum, vec![rig[second].me], PLAIN.copies));
     let _ = futures_util::future::poll_immediate(&mut repair).await;
     until(|| rig.book.lock().holdings.get(&(id, third.me)) == Some(&Some(sum))).await;
     third.data.discard(id);
@@ -117,7 +118,7 @@ async fn a_rename_to_a_streamed_name_never_shows_old_bytes() {
     writing.sync().await.unwrap();
     writing.try_write(0, b"new").unwrap();
     writing.reshape(STREAMED).unwrap();
-    let reading = rig.follow(writing.second().unwrap().node().0.into(), &writing);
+    let reading = rig.follow(writing.seconds()[0].unwrap().node().0.into(), &writing);
     assert_eq!(soon(reading.read_vec(0, 3, false)).await.unwrap(), b"new");
 }
 
@@ -154,12 +155,12 @@ async fn a_node_confirms_only_under_the_incarnation_that_was_asked() {
     writing.sync().await.unwrap();
     let reborn = Incarnation::new(NodeId(1), 2);
     rig.book.lock().members[1] = reborn;
-    assert_eq!(soon(writing.seal()).await.unwrap().1, reborn);
+    assert_eq!(soon(writing.seal()).await.unwrap().1.second, reborn);
 
     let again = Incarnation::new(NodeId(1), 3);
     rig.book.lock().members[1] = again;
     writing.replace_second(reborn);
-    assert_eq!(soon(writing.seal()).await.unwrap().1, again);
+    assert_eq!(soon(writing.seal()).await.unwrap().1.second, again);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

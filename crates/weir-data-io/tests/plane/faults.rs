@@ -17,7 +17,7 @@ async fn a_dead_or_silent_second_is_replaced() {
         let writing = rig.create(0, STREAMED);
         pour(&writing, 0, &bytes[..MIB]).await;
         writing.sync().await.unwrap();
-        let first = writing.second().unwrap().node().0.into();
+        let first = writing.seconds()[0].unwrap().node().0.into();
         if is_silent {
             rig[first].tap.freeze(true)
         } else {
@@ -37,7 +37,7 @@ async fn broken_and_damaged_connections_only_prompt_a_reconnect() {
     let writing = rig.create(0, STREAMED);
     let readings = [1, 2].map(|node| rig.follow(node, &writing));
     join_all(readings.iter().map(|reading| reading.ready())).await;
-    let first = writing.second().unwrap();
+    let first = writing.seconds()[0].unwrap();
     // A rival could rightly overtake it while it reconnects. Were it given up, no sync would end.
     rig.book.lock().has_no_rivals = true;
     let write = async {
@@ -106,7 +106,7 @@ async fn a_relay_that_repair_has_made_a_holder_is_not_pinned_as_well() {
         for &node in &others[..3] {
             assert!(rig.open(node, id).held().await);
         }
-        soon(rig[others[0]].data.fetch_copy(id, sum, holders)).await.unwrap();
+        soon(rig[others[0]].data.fetch_copy(id, sum, holders, PLAIN.copies)).await.unwrap();
         rig.book.lock().committed.get_mut(&id).unwrap().1.push(rig[others[0]].me);
         readings.push((others[3], id));
     }
@@ -125,7 +125,7 @@ async fn a_reader_finds_a_repaired_copy_and_is_told_when_none_is_left() {
     let readings = [others[1], others[2]].map(|node| rig.open(node, id));
     let (sum, holders) = rig.book.lock().committed[&id].clone();
     rig.crash(0);
-    soon(rig[others[0]].data.fetch_copy(id, sum, holders)).await.unwrap();
+    soon(rig[others[0]].data.fetch_copy(id, sum, holders, PLAIN.copies)).await.unwrap();
     rig.book.lock().committed.get_mut(&id).unwrap().1.push(rig[others[0]].me);
     rig.crash(second);
     verify(&readings[0], 0, &bytes).await.unwrap();

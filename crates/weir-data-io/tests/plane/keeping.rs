@@ -17,7 +17,7 @@ async fn a_push_that_resumes_leaves_the_synced_bytes_as_they_are() {
     writing.write(0, &bytes[..100]).await.unwrap();
     soon(writing.sync()).await.unwrap();
 
-    let second = writing.second().unwrap();
+    let second = writing.seconds()[0].unwrap();
     let node = usize::from(second.node().0);
     let received_bytes = rig[node].data.stats().received_bytes;
     rig[node].tap.cut();
@@ -69,7 +69,7 @@ async fn synced_bytes_are_short_of_a_copy_until_the_next_second_has_them() {
     writing.write(0, &bytes).await.unwrap();
     rig.sync_unraced(&writing).await;
     assert_eq!(rig[0].data.troubles().unsettled_copies, 0);
-    let first = writing.second().unwrap().node().0.into();
+    let first = writing.seconds()[0].unwrap().node().0.into();
     let next = rig.bystander(first);
     rig[next].tap.freeze(true);
     rig.crash(first);
@@ -138,7 +138,7 @@ async fn a_silent_holder_of_synced_bytes_is_awaited_until_it_is_retired() {
     let writing = rig.create(0, PLAIN);
     writing.write(0, b"sky").await.unwrap();
     rig.sync_unraced(&writing).await;
-    let second = writing.second().unwrap();
+    let second = writing.seconds()[0].unwrap();
     let node = usize::from(second.node().0);
     [0, node].into_iter().for_each(|it| rig.crash(it));
     let is_awaited = async || {

@@ -31,7 +31,7 @@ async fn the_second_copy_moves_to_a_late_reader() {
     let writing = rig.create(0, STREAMED);
     pour(&writing, 0, &bytes[..MIB]).await;
     rig.sync_unraced(&writing).await;
-    let late = rig.bystander(writing.second().unwrap().node().0.into());
+    let late = rig.bystander(writing.seconds()[0].unwrap().node().0.into());
     let reading = rig.follow(late, &writing);
     reading.ready().await;
     pour(&writing, MIB, &bytes).await;
@@ -107,7 +107,7 @@ async fn a_failure_reaches_every_reader_and_leaves_something_to_salvage() {
     assert_eq!(results, vec![Err(ReadError::Failed(failure.clone())); 3]);
     assert_eq!(readings[1].read_vec(0, 1, true).await, Err(ReadError::Failed(failure)));
 
-    let second = writing.second().unwrap();
+    let second = writing.seconds()[0].unwrap();
     rig.crash(0);
     let source = Source::Failed { holders: vec![rig[0].me, second], stowed: None };
     let salvager = rig.bystander(second.node().0.into());
@@ -216,7 +216,7 @@ async fn a_copy_that_is_only_for_safety_keeps_away_from_readers() {
         let writing = rig.create(0, PLAIN);
         let _here = rig.follow(0, &writing);
         pour(&writing, 0, &bytes).await;
-        assert!(writing.second().is_some(), "it waits for no other reader");
+        assert!(writing.seconds()[0].is_some(), "it waits for no other reader");
         assert_eq!(rig.commit(&writing).await, 3);
     }
 }

@@ -11,7 +11,9 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
-use weir_core::{Fate, GenId, Generation, Incarnation, NodeId, Racks, Shape, State, Stowed, Sum};
+use weir_core::{
+    Copies, Fate, GenId, Generation, Incarnation, NodeId, Racks, Shape, State, Stowed, Sum,
+};
 use weir_data_io::{Catalog, Data, ReadError, Reading, Source, Writer};
 use weir_net::{Cluster, Net, Settings};
 use weir_store::Store;
@@ -19,8 +21,8 @@ use weir_store::Store;
 use crate::wiretap::Wiretap;
 
 pub const MIB: usize = 1 << 20;
-pub const STREAMED: Shape = Shape { streamed: true, declared_bytes: None };
-pub const PLAIN: Shape = Shape { streamed: false, declared_bytes: None };
+pub const STREAMED: Shape = Shape { streamed: true, declared_bytes: None, copies: Copies::Two };
+pub const PLAIN: Shape = Shape { streamed: false, declared_bytes: None, copies: Copies::Two };
 
 pub struct Rig {
     pub nodes: Vec<Node>,
@@ -61,11 +63,15 @@ impl Catalog for View {
         book.members.iter().copied().filter(|member| !book.retired.contains(member)).collect()
     }
 
+    fn racks(&self) -> Arc<Racks> {
+        self.1.lock().racks.clone().into()
+    }
+
     fn second_holders(&self) -> Arc<[Incarnation]> {
         let members = self.candidates();
         let book = self.1.lock();
         let members = if book.has_no_rivals { &[] } else { &members[..] };
-        book.racks.second_holders(self.0.node(), members).into()
+        book.racks.next_holders(&[self.0.node()], members).into()
     }
 
     fn is_retired(&self, who: Incarnation) -> bool {
@@ -182,7 +188,7 @@ impl Rig {
 
     /// Syncs with the second that it is given first, however long a busy machine keeps that waiting.
     pub async fn sync_unraced(&self, writing: &Writer) {
-        until(|| writing.second().is_some()).await;
+        until(|| writing.seconds()[0].is_some()).await;
         self.book.lock().has_no_rivals = true;
         soon(writing.sync()).await.unwrap();
         self.book.lock().has_no_rivals = false;
@@ -190,8 +196,8 @@ impl Rig {
 
     /// Returns the second holder.
     pub async fn commit(&self, writing: &Writer) -> usize {
-        let (id, (sum, second)) = (writing.id(), soon(writing.seal()).await.unwrap());
-        let holders = vec![id.home, second];
+        let (id, (sum, seconds)) = (writing.id(), soon(writing.seal()).await.unwrap());
+        let holders = seconds.with_home(id.home);
         self.book.lock().committed.insert(id, (sum, holders.clone()));
         // A rival for the second copy may have got all of it too. The catalog has it dropped.
         for node in self.nodes.iter().filter(|node| !holders.contains(&node.me)) {
@@ -200,7 +206,7 @@ impl Rig {
             }
         }
         self.settle(id, &Fate::Committed { sum, holders });
-        second.node().0.into()
+        seconds.second.node().0.into()
     }
 
     pub fn settle(&self, id: GenId, fate: &Fate) {

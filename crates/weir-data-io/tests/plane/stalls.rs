@@ -49,7 +49,7 @@ async fn a_frozen_reader_loses_the_copy_while_the_file_grows_and_still_reads_it(
     reading.ready().await;
     rig[0].tap.freeze(true);
     pour(&writing, 0, &bytes).await;
-    until(|| writing.second() == Some(rig[2].me)).await;
+    until(|| writing.seconds()[0] == Some(rig[2].me)).await;
     assert_eq!(rig.commit(&writing).await, 2);
     rig[0].tap.freeze(false);
     verify(&reading, 0, &bytes).await.unwrap();
@@ -88,7 +88,7 @@ async fn a_copy_that_moves_to_a_reader_frees_the_old_one() {
     let writing = rig.create(0, STREAMED);
     pour(&writing, 0, &bytes).await;
     rig.sync_unraced(&writing).await;
-    let old = usize::from(writing.second().unwrap().node().0);
+    let old = usize::from(writing.seconds()[0].unwrap().node().0);
     let _reading = rig.follow(rig.bystander(old), &writing);
     until(|| rig[old].store.usage().kept_memory_bytes == 0).await;
     assert_eq!(rig.commit(&writing).await, rig.bystander(old));

@@ -1,7 +1,7 @@
 //! Keeps a committed file open at the holders that a fetch is not reading from.
 //!
 //! A holder keeps a deleted or replaced file only for those who have it open there. So a handle
-//! outlives the loss of a node only if both holders know of it. A pin is a fetch that wants nothing.
+//! outlives the loss of a node only if all holders know of it. A pin is a fetch that wants nothing.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -13,11 +13,12 @@ use crate::message::{
     Begin, Message, Open, Purpose, Route, ToFetcher, ToPusher, ToReceiver, ToServer,
 };
 use crate::repair::Sending;
+use crate::second::Second;
 
 impl<H: Host> File<H> {
     /// The file must be tended when one of these dies or falls silent, or its peer is retired.
     pub fn links(&self) -> impl Iterator<Item = &Arc<H::Link>> {
-        (self.writer.iter().flat_map(|writer| writer.second.links()))
+        (self.writer.iter().flat_map(|writer| writer.copies.iter()).flat_map(Second::links))
             .chain(self.sources.holding.link())
             .chain(self.sources.fetch.iter().flat_map(|fetch| fetch.links()))
             .chain(self.serves.iter().map(|serve| &serve.flow.link))
@@ -44,8 +45,9 @@ impl<H: Host> File<H> {
                     if !self.sendings[index].hear(cx, message) {
                         self.sendings.swap_remove(index).end(cx);
                     }
-                } else if let Some(writer) = &mut self.writer {
-                    writer.second.hear(cx, link, session, message);
+                } else if let Some(copy) = self.further_copies().find(|it| it.sends(link, session))
+                {
+                    copy.hear(cx, link, session, message);
                 }
             }
         }
@@ -191,7 +193,7 @@ impl<H: Host> File<H> {
 
     /// Sends a little of what this file has for `link`. It needs no tending afterwards.
     pub fn transmit(&mut self, cx: &mut Context<H>, link: &Arc<H::Link>) {
-        let pushes = self.writer.iter_mut().flat_map(|writer| writer.second.pushes());
+        let pushes = self.writer.iter_mut().flat_map(|writer| writer.pushes());
         let is_due = |flow: &crate::flow::Flow<H>| flow.is_queued && flow.is_on(link);
         pushes.filter(|push| is_due(&push.flow)).for_each(|push| push.transmit(cx));
         let sendings = self.sendings.iter_mut();

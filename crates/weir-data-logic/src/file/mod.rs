@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use weir_core::{Fate, Generation, Incarnation, State, Sum};
+use weir_core::{Copies, Fate, Generation, Incarnation, State, Sum};
 
 use self::away::Away;
 pub use self::reader::Gather;
@@ -46,6 +46,8 @@ pub struct File<H: Host> {
     readers: u32,
     gatherers: u32,
     gather: Gather,
+    /// The most that its readers have found it to have.
+    copies: Copies,
     parked: Vec<Parked>,
     serves: Vec<Serve<H>>,
     askers: Option<Box<Askers>>,
@@ -80,6 +82,7 @@ impl<H: Host> Default for File<H> {
             readers: 0,
             gatherers: 0,
             gather: Gather::default(),
+            copies: Copies::default(),
             parked: Vec::new(),
             serves: Vec::new(),
             askers: None,
@@ -172,6 +175,11 @@ impl<H: Host> File<H> {
         }
     }
 
+    /// How many holders those programs count on.
+    pub fn copies(&self) -> Copies {
+        self.copies
+    }
+
     /// The catalog still has it, with these holders.
     pub fn relocate(&mut self, sum: Sum, holders: Vec<Incarnation>) {
         self.sources.settle(Fate::Committed { sum, holders });
@@ -222,7 +230,7 @@ impl<H: Host> File<H> {
 
     pub fn timer_rang(&mut self, cx: &mut Context<H>, timer: Timer) {
         self.timers_set[timer as usize] = false;
-        self.writer.iter_mut().for_each(|writer| writer.second.tick(cx, timer));
+        self.further_copies().for_each(|copy| copy.tick(cx, timer));
         if timer == Timer::Tick {
             self.sendings.iter_mut().for_each(Sending::tick);
             self.with_fetch(cx, |fetch, cx, needs| fetch.tick(cx.now, needs));
@@ -256,7 +264,7 @@ impl<H: Host> File<H> {
                 cx.emit(Effect::Answer(self.parked.remove(index).token, answer));
             }
         } else if let Some(bytes) = bytes {
-            let seconds = self.writer.iter_mut().flat_map(|writer| writer.second.pushes());
+            let seconds = self.writer.iter_mut().flat_map(|writer| writer.pushes());
             let pushes = seconds.chain(self.sendings.iter_mut().flat_map(|it| &mut it.push));
             let serves = self.serves.iter_mut().map(|serve| &mut serve.flow);
             let mut flows = pushes.map(|push| &mut push.flow).chain(serves);

@@ -45,9 +45,10 @@ impl Gather {
 
 impl<H: Host> File<H> {
     /// Opening a file that grows offers this node for its second copy.
-    pub fn open(&mut self) {
+    pub fn open(&mut self, copies: weir_core::Copies) {
+        self.copies = self.copies.max(copies);
         self.readers += 1;
-        self.writer.iter_mut().for_each(|writer| writer.second.is_read_here = true);
+        self.further_copies().for_each(|copy| copy.is_read_here = true);
     }
 
     pub fn close(&mut self) {

@@ -3,20 +3,22 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use weir_core::{Incarnation, Progress, Shape, Sum};
+use weir_core::{Copies, Incarnation, Progress, Seconds, Shape, Sum};
 
 use super::File;
 use crate::copy_holder::{Copy, Role};
+use crate::copy_sender::Push;
 use crate::error::WriteError;
 use crate::fetch_server::Serve;
+use crate::further_copies::{FurtherCopies, RestingCopies};
 use crate::host::{Blob, Context, Effect, Host, Link};
 use crate::message::{MAX_FILE_BYTES, Offer};
 use crate::room::Class;
-use crate::second::{RestingSecond, Second};
+use crate::second::Second;
 use crate::unsent::Part;
 
 pub struct Writer<H: Host> {
-    pub second: Second<H>,
+    pub copies: FurtherCopies<H>,
     /// Some of its bytes cannot be read back.
     pub is_damaged: bool,
     /// Its second needed those bytes.
@@ -27,12 +29,18 @@ pub struct Writer<H: Host> {
 }
 
 impl<H: Host> Writer<H> {
+    pub fn pushes(&mut self) -> impl Iterator<Item = &mut Push<H>> {
+        self.copies.iter_mut().flat_map(Second::pushes)
+    }
+
     /// The load with this token has failed.
     pub fn cannot_load(&mut self, cx: &mut Context<H>, token: u64) {
-        if self.second.pushes().any(|push| push.flow.token == token) {
+        if self.pushes().any(|push| push.flow.token == token) {
             self.is_unsendable = true;
-            self.second.drop_nodes(cx, "cannot be sent damaged bytes", |_| true);
-            self.second.stop(cx);
+            for copy in self.copies.iter_mut() {
+                copy.drop_nodes(cx, "cannot be sent damaged bytes", |_| true);
+            }
+            self.copies.stop(cx);
         }
     }
 }
@@ -43,10 +51,10 @@ impl<H: Host> File<H> {
         let blob = cx.host.create(cx.id, Class::Home { rank });
         let role = Role::Written { streamed: shape.streamed };
         self.sources.holding.0 = Some(Copy::new(blob.clone(), role));
-        let second = Second::new(blob.clone(), shape, rank);
+        let copies = FurtherCopies::new(blob.clone(), shape, rank);
         let [is_damaged, is_unsendable, is_sealed, is_abandoned] = [false; 4];
         self.writer = Some(Box::new(Writer {
-            second,
+            copies,
             is_damaged,
             is_unsendable,
             is_sealed,
@@ -58,21 +66,21 @@ impl<H: Host> File<H> {
 
     /// Lets go of a closed file's writer until [`wake_writer`](Self::wake_writer), unless a program
     /// here or elsewhere still counts on it. Its second keeps what it has.
-    pub fn rest_writer(&mut self, cx: &mut Context<H>) -> Option<RestingSecond> {
+    pub fn rest_writer(&mut self, cx: &mut Context<H>) -> Option<RestingCopies> {
         self.live_writer().ok().filter(|it| !it.is_sealed && !it.is_damaged)?;
         let is_wanted = self.is_read() || self.sources.holding.is_deleted();
-        let resting = self.writer.as_mut().filter(|_| !is_wanted)?.second.rest(cx)?;
+        let resting = self.writer.as_mut().filter(|_| !is_wanted)?.copies.rest(cx)?;
         self.writer = None;
         Some(resting)
     }
 
     /// It is abandoned if its copy has been dropped meanwhile.
-    pub fn wake_writer(&mut self, blob: Arc<H::Blob>, resting: RestingSecond) {
+    pub fn wake_writer(&mut self, blob: Arc<H::Blob>, resting: RestingCopies) {
         let is_abandoned = !self.sources.holding.has(&blob);
         let [is_damaged, is_unsendable, is_sealed] = [false; 3];
-        let second = Second::woken(blob, resting);
+        let copies = FurtherCopies::woken(blob, resting);
         self.writer = Some(Box::new(Writer {
-            second,
+            copies,
             is_damaged,
             is_unsendable,
             is_sealed,
@@ -85,29 +93,34 @@ impl<H: Host> File<H> {
         self.writer.as_deref().filter(|writer| !writer.is_abandoned).ok_or(WriteError::Abandoned)
     }
 
+    pub(super) fn further_copies(&mut self) -> impl Iterator<Item = &mut Second<H>> {
+        self.writer.iter_mut().flat_map(|writer| writer.copies.iter_mut())
+    }
+
     /// Says which run of files this one belongs to.
     pub fn set_series(&mut self, series: u64) {
         self.series = Some(series);
-        self.writer.iter_mut().for_each(|writer| _ = writer.second.series.get_or_insert(series));
+        self.further_copies().for_each(|copy| _ = copy.series.get_or_insert(series));
     }
 
     /// The catalog has logged its create, so its second copy can begin.
     pub fn logged(&mut self) {
-        self.writer.iter_mut().for_each(|writer| writer.second.is_logged = true);
+        self.further_copies().for_each(|copy| copy.is_logged = true);
     }
 
     /// Whether its writer may close it and go on without waiting for the second copy.
     pub fn may_go_unawaited(&mut self, cx: &Context<H>) -> bool {
         let is_hopeless = |writer: &Writer<H>| writer.is_abandoned || writer.is_unsendable;
-        self.writer.as_mut().is_none_or(|writer| is_hopeless(writer) || writer.second.close(cx))
+        self.writer.as_deref().is_none_or(is_hopeless)
+            || self.further_copies().all(|it| it.close(cx))
     }
 
     pub fn raise_rank(&mut self, cx: &mut Context<H>, rank: u8) {
-        self.writer.iter_mut().for_each(|writer| writer.second.raise_rank(cx, rank));
+        self.further_copies().for_each(|copy| copy.raise_rank(cx, rank));
     }
 
     pub fn shape(&self) -> Option<Shape> {
-        Some(self.writer.as_ref()?.second.shape)
+        Some(self.writer.as_ref()?.copies.second.shape)
     }
 
     pub fn is_growing(&self) -> bool {
@@ -115,24 +128,25 @@ impl<H: Host> File<H> {
     }
 
     pub fn progress(&self) -> Option<Progress> {
-        let Second { blob, shape, .. } = &self.writer.as_ref()?.second;
+        let Second { blob, shape, .. } = &self.writer.as_ref()?.copies.second;
         let safe_bytes = if shape.streamed { blob.prefix() } else { 0 };
         Some(Progress { safe_bytes, written_bytes: blob.size() })
     }
 
-    /// The node that has, or is getting, the second copy.
-    pub fn second(&self) -> Option<Incarnation> {
-        self.writer.as_ref()?.second.node()
+    /// The nodes that have, or are getting, the second copy and the third.
+    pub fn seconds(&self) -> [Option<Incarnation>; 2] {
+        self.writer.as_ref().map(|writer| writer.copies.nodes()).unwrap_or_default()
     }
 
-    /// Whether another node has confirmed bytes that the present second has not.
+    /// Whether another node has confirmed bytes that one of those has not.
     pub fn second_lags(&self) -> bool {
-        self.writer.as_ref().is_some_and(|writer| writer.second.lags())
+        self.writer.as_ref().is_some_and(|writer| writer.copies.iter().any(Second::lags))
     }
 
     /// Whether `changed` may be changed and the file reach `len`, and if so whether that is a rewrite.
     pub fn admit(&self, changed: Range<u64>, len: u64) -> Result<bool, WriteError> {
-        let Writer { second: Second { blob, shape, .. }, is_sealed, .. } = self.live_writer()?;
+        let Writer { copies, is_sealed, .. } = self.live_writer()?;
+        let Second { blob, shape, .. } = &copies.second;
         if len > shape.declared_bytes.unwrap_or(MAX_FILE_BYTES) {
             return Err(WriteError::TooBig);
         } else if *is_sealed {
@@ -145,12 +159,14 @@ impl<H: Host> File<H> {
     /// Whether the next write should [wait a little](crate::unsent) for the second copy.
     pub fn holds_back(&mut self, cx: &Context<H>) -> bool {
         cx.node.unsent.is_over_limit()
-            && self.writer.as_mut().is_some_and(|writer| writer.second.holds_back(cx))
+            && self.further_copies().fold(false, |holds, copy| holds | copy.holds_back(cx))
     }
 
     /// It needs no tending afterwards.
     pub fn wrote(&mut self, cx: &mut Context<H>, range: Range<u64>, is_rewrite: bool) {
-        if self.writer.as_mut().is_some_and(|writer| writer.second.wrote(cx, range, is_rewrite)) {
+        let note =
+            |is_due, copy: &mut Second<H>| is_due | copy.wrote(cx, range.clone(), is_rewrite);
+        if self.further_copies().fold(false, note) {
             self.tend_writer(cx);
         }
         self.count_unsent(cx);
@@ -160,26 +176,35 @@ impl<H: Host> File<H> {
 
     /// `cut` is the new length, if written bytes were removed.
     pub fn truncated(&mut self, cut: Option<u64>) {
-        self.writer.iter_mut().for_each(|writer| writer.second.truncated(cut));
+        self.further_copies().for_each(|copy| copy.truncated(cut));
         self.serves.iter_mut().filter(|_| cut.is_some()).for_each(Serve::rewritten);
     }
 
     /// Follows a rename. A file that has been streamed stays so, since readers may have its bytes.
     pub fn reshape(&mut self, cx: &mut Context<H>, shape: Shape) -> Result<(), WriteError> {
-        let second = &mut self.writer.as_mut().ok_or(WriteError::Abandoned)?.second;
-        if shape.declared_bytes.is_some_and(|declared| second.blob.size() > declared) {
+        let copies = &mut self.writer.as_mut().ok_or(WriteError::Abandoned)?.copies;
+        if shape.declared_bytes.is_some_and(|declared| copies.second.blob.size() > declared) {
             return Err(WriteError::TooBig);
         }
-        let was_streamed = second.shape.streamed;
-        second.shape = Shape { streamed: shape.streamed || was_streamed, ..shape };
+        copies.raise(shape.copies);
+        let was_streamed = copies.second.shape.streamed;
+        for copy in copies.iter_mut() {
+            copy.shape.streamed |= shape.streamed;
+            copy.shape.declared_bytes = shape.declared_bytes;
+        }
         if shape.streamed && !was_streamed {
             if let Some(Copy { role: Role::Written { streamed }, .. }) = &mut self.sources.holding.0
             {
                 *streamed = true;
             }
-            second.became_streamed(cx);
+            copies.iter_mut().for_each(|copy| copy.became_streamed(cx));
         }
         Ok(())
+    }
+
+    /// Nothing more is confirmed until there are so many.
+    pub fn raise_copies(&mut self, copies: Copies) {
+        self.writer.iter_mut().for_each(|writer| writer.copies.raise(copies));
     }
 
     /// Ends the writing, with the sum that the blob was sealed with.
@@ -197,22 +222,22 @@ impl<H: Host> File<H> {
 
     /// Asks for the bytes so far to be confirmed, and the sum if there is one. Returns their version.
     pub fn add_waiter(&mut self, cx: &Context<H>, sum: Option<Sum>) -> u64 {
-        self.writer.as_mut().map_or(0, |writer| writer.second.add_waiter(cx.now, sum))
+        self.further_copies().map(|copy| copy.add_waiter(cx.now, sum)).max().unwrap_or(0)
     }
 
     pub fn remove_waiter(&mut self, sum: Option<Sum>) {
-        self.writer.iter_mut().for_each(|writer| writer.second.remove_waiter(sum));
+        self.further_copies().for_each(|copy| copy.remove_waiter(sum));
     }
 
-    /// What a waiter is to be told, once there is anything: the node that has confirmed, or why none will.
+    /// What a waiter is to be told, once there is anything: the nodes that have confirmed, or why none will.
     pub fn confirmation(
         &self,
         version: u64,
         sum: Option<Sum>,
-    ) -> Option<Result<Incarnation, WriteError>> {
-        match self.live_writer().map(|it| (it.second.confirmed(version, sum), it.is_unsendable)) {
+    ) -> Option<Result<Seconds, WriteError>> {
+        match self.live_writer().map(|it| (it.copies.confirmed(version, sum), it.is_unsendable)) {
             Err(error) => Some(Err(error)),
-            Ok((Some(node), _)) => Some(Ok(node)),
+            Ok((Some(nodes), _)) => Some(Ok(nodes)),
             _ if self.sources.holding.is_deleted() => Some(Err(WriteError::Deleted)),
             Ok((None, is_unsendable)) => is_unsendable.then_some(Err(WriteError::Damaged)),
         }
@@ -220,8 +245,8 @@ impl<H: Host> File<H> {
 
     /// The catalog has refused a commit that named `retired`, so the next seal must find another.
     pub fn replace_second(&mut self, cx: &mut Context<H>, retired: Incarnation) {
-        if let Some(writer) = &mut self.writer {
-            writer.second.drop_nodes(cx, "was retired", |node| node == retired);
+        for copy in self.further_copies() {
+            copy.drop_nodes(cx, "was retired", |node| node == retired);
         }
     }
 
@@ -229,7 +254,7 @@ impl<H: Host> File<H> {
     pub fn abandon(&mut self, cx: &mut Context<H>) {
         if let Some(writer) = &mut self.writer {
             writer.is_abandoned = true;
-            writer.second.stop(cx);
+            writer.copies.stop(cx);
         }
     }
 
@@ -253,23 +278,23 @@ impl<H: Host> File<H> {
             |it: &&mut Box<Writer<H>>| !(it.is_abandoned || it.is_unsendable || is_deleted);
         let Some(writer) = self.writer.as_mut().filter(wants_second) else { return false };
         if let Some(offer) = offer {
-            cx.node.peers.lock().get_mut(link.peer()).has_used(offer.used, cx.now);
-            writer.second.offered(cx, link, offer, writer.is_sealed);
+            writer.copies.offered(cx, link, offer, writer.is_sealed);
         }
-        writer.second.goes_to(link.peer())
+        writer.copies.iter().any(|copy| copy.goes_to(link.peer()))
     }
 
     pub(super) fn tend_writer(&mut self, cx: &mut Context<H>) {
         match self.writer.as_deref_mut() {
             Some(writer) if writer.is_abandoned || writer.is_unsendable => {}
-            Some(Writer { second, .. }) if self.sources.holding.is_deleted() => {
-                second.deleted(cx);
+            Some(Writer { copies, .. }) if self.sources.holding.is_deleted() => {
+                copies.iter_mut().for_each(|copy| copy.deleted(cx));
             }
             Some(writer) => {
-                let left = writer.second.leave_outgrown(cx);
-                writer.second.tend(cx, self.series, writer.is_sealed);
+                let left = writer.copies.iter_mut().filter_map(|copy| copy.leave_outgrown(cx));
+                let left = Vec::from_iter(left);
+                writer.copies.tend(cx, self.series, writer.is_sealed);
                 // It asks again, and then fills a cache.
-                self.refuse_serves(cx, false, |serve, _| Some(serve.flow.link.peer()) == left);
+                self.refuse_serves(cx, false, |serve, _| left.contains(&serve.flow.link.peer()));
             }
             None => {}
         }
@@ -280,8 +305,7 @@ impl<H: Host> File<H> {
         let Some(writer) = self.writer.as_deref_mut() else { return };
         let is_over =
             writer.is_abandoned || writer.is_unsendable || self.sources.holding.is_deleted();
-        cx.node
-            .unsent
-            .count(&mut writer.unsent, if is_over { 0 } else { writer.second.unsent_bytes() });
+        let bytes = if is_over { 0 } else { writer.copies.iter().map(Second::unsent_bytes).sum() };
+        cx.node.unsent.count(&mut writer.unsent, bytes);
     }
 }

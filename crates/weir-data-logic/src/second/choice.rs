@@ -2,6 +2,8 @@
 //!
 //! Which those are is decided by [`Racks`](weir_core::Racks) alone.
 
+use std::sync::Arc;
+
 use weir_core::{Incarnation, NodeId};
 
 use super::race::Cause;
@@ -27,13 +29,31 @@ struct Drawbacks {
 
 type Candidate = (Incarnation, Peer);
 
+/// What is to be placed: a copy of this rank, beside those that these nodes have or are getting.
+#[derive(Clone, Copy)]
+pub struct Need<'a> {
+    pub rank: u8,
+    pub beside: &'a [NodeId],
+}
+
+/// The members that may hold it, whichever of the nodes beside it keeps its copy.
+fn allowed<H: Host>(cx: &Context<H>, beside: &[NodeId]) -> Arc<[Incarnation]> {
+    let with =
+        |&other| cx.host.racks().next_holders(&[cx.id.home.node(), other], &cx.host.members());
+    let both = |mut all: Vec<_>, next: Vec<_>| {
+        all.retain(|member| next.contains(member));
+        all
+    };
+    beside.iter().map(with).reduce(both).map_or_else(|| cx.host.second_holders(), Arc::from)
+}
+
 /// Those with least against them, and what that is.
 fn fittest<H: Host>(
     cx: &Context<H>,
-    rank: u8,
+    Need { rank, beside }: Need,
     is_avoided: impl Fn(Incarnation) -> bool,
 ) -> (Vec<Candidate>, Drawbacks) {
-    let (members, nearly_full) = (cx.host.second_holders(), cx.host.room().nearly_full(rank));
+    let (members, nearly_full) = (allowed(cx, beside), cx.host.room().nearly_full(rank));
     let crowded = cx.host.room().crowded();
     let others = members.iter().filter(|&&it| !is_avoided(it));
     let peers = cx.node.peers.lock();
@@ -52,13 +72,13 @@ fn fittest<H: Host>(
 }
 
 /// Whether a reader's node that offers itself is as fit as any.
-pub fn is_fit<H: Host>(cx: &Context<H>, rank: u8, reader: Incarnation) -> bool {
-    fittest(cx, rank, |_| false).0.iter().any(|(member, _)| *member == reader)
+pub fn is_fit<H: Host>(cx: &Context<H>, need: Need, reader: Incarnation) -> bool {
+    fittest(cx, need, |_| false).0.iter().any(|(member, _)| *member == reader)
 }
 
 /// Whether any node that may hold the copy has just said that it has no room for it.
-pub fn is_any_full<H: Host>(cx: &Context<H>, rank: u8) -> bool {
-    cx.host.second_holders().iter().any(|member| cx.peer(member.node()).refuses(rank, cx.now))
+pub fn is_any_full<H: Host>(cx: &Context<H>, Need { rank, beside }: Need) -> bool {
+    allowed(cx, beside).iter().any(|member| cx.peer(member.node()).refuses(rank, cx.now))
 }
 
 /// How full a chosen node may turn out to be, before it is worth choosing again. No limit is set
@@ -75,13 +95,13 @@ pub fn most_used<H: Host>(cx: &Context<H>, chosen: NodeId) -> Option<Used> {
 /// readers, whose links are wanted for what they read.
 pub fn choose<H: Host>(
     cx: &Context<H>,
-    rank: u8,
+    need: Need,
     expected: Option<NodeId>,
     race: Option<Cause>,
     is_avoided: impl Fn(Incarnation) -> bool,
 ) -> Option<Incarnation> {
     let (me, now) = (cx.node.settings.id, cx.now);
-    let (mut nodes, drawbacks) = fittest(cx, rank, is_avoided);
+    let (mut nodes, drawbacks) = fittest(cx, need, is_avoided);
     let is_reader = |(_, peer): &Candidate| peer.is_reader(now);
     let is_useless = |cause| match cause {
         Cause::Stuck => drawbacks.is_suspect,

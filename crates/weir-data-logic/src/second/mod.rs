@@ -3,6 +3,8 @@
 //! The home does not wait to be sure that a second is in trouble. It starts a copy elsewhere, asks
 //! both to confirm the file as it is then, and keeps whichever does so first. The one that it had
 //! loses nothing by this, so a file still commits when every node is slow.
+//!
+//! A third copy is cared for in the same way, as one more second.
 
 mod attempt;
 mod choice;
@@ -16,6 +18,7 @@ use std::time::Duration;
 use weir_core::{Incarnation, NodeId, Shape, Sum};
 
 use self::attempt::Attempt;
+use self::choice::Need;
 use self::race::{BEHIND_AFTER, Cause, LARGE_BEHIND_AFTER, Race};
 use crate::closed::Margin;
 use crate::copy_sender::{Check, Outcome, Push};
@@ -59,7 +62,7 @@ pub struct Second<H: Host> {
     /// until another node has confirmed as much.
     replaced: Vec<(Push<H>, u64)>,
     /// The node that had the second copy when it was laid to rest.
-    rested_on: Option<Incarnation>,
+    pub rested_on: Option<Incarnation>,
     surprises: u8,
     race: Option<Race>,
     /// Counts writes and truncations, from 1.
@@ -78,14 +81,8 @@ pub struct Second<H: Host> {
     /// Nodes that have been given up, until no other is left.
     avoided: Vec<Incarnation>,
     retry_at: Duration,
-}
-
-/// All that need be remembered while its file is closed, and nobody waits for a second copy.
-#[derive(Clone, Copy)]
-pub struct RestingSecond {
-    rank: u8,
-    series: Option<u64>,
-    node: Option<Incarnation>,
+    /// The nodes that have, or are getting, the file's other copy, if it has three.
+    pub beside: Vec<NodeId>,
 }
 
 impl<H: Host> Second<H> {
@@ -115,27 +112,44 @@ impl<H: Host> Second<H> {
             wanted: None,
             avoided: Vec::new(),
             retry_at: Duration::ZERO,
+            beside: Vec::new(),
         }
     }
 
-    /// None if bytes have been confirmed to anyone, or have not gone to a second yet.
-    pub fn rest(&mut self, cx: &mut Context<H>) -> Option<RestingSecond> {
+    /// The care for one more copy, of which as much is asked as of this one.
+    pub fn another(&self) -> Self {
+        Self {
+            is_raised: self.is_raised,
+            series: self.series,
+            is_logged: self.is_logged,
+            version: self.version,
+            confirmed_version: self.confirmed_version,
+            first_write: self.first_write,
+            waiters: self.waiters,
+            syncs: self.syncs,
+            waited_since: self.waited_since,
+            wanted: self.wanted,
+            ..Self::new(self.blob.clone(), self.shape, self.rank)
+        }
+    }
+
+    fn need(&self) -> Need<'_> {
+        Need { rank: self.rank, beside: &self.beside }
+    }
+
+    /// False if bytes have been confirmed to anyone, or have not gone to a second yet.
+    pub fn may_rest(&self) -> bool {
         let is_sent = match &self.attempts[..] {
             [] => self.first_write.is_none(),
             [only] => only.push.as_ref().is_some_and(|push| push.flow.owed.first().is_none()),
             _ => false,
         };
-        let may_rest = is_sent && self.is_logged && self.wanted.is_none();
-        let resting = RestingSecond { rank: self.rank, series: self.series, node: self.node() };
-        (may_rest && self.shape == Shape::default()).then(|| {
-            self.stop(cx);
-            resting
-        })
+        is_sent && self.is_logged && self.wanted.is_none() && self.shape.is_plain()
     }
 
-    /// It sends nothing until the next write or wait, and then starts again.
-    pub fn woken(blob: Arc<H::Blob>, RestingSecond { rank, series, node }: RestingSecond) -> Self {
-        Self { series, is_logged: true, rested_on: node, ..Self::new(blob, Shape::default(), rank) }
+    /// Its node and the rivals.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.attempts.iter().map(|it| it.node).chain(self.rested_on).map(Incarnation::node)
     }
 
     /// The node that has, or is getting, the second copy.
@@ -344,7 +358,7 @@ impl<H: Host> Second<H> {
         }
         if reader.node() == link.peer()
             && !self.avoided.contains(&reader)
-            && choice::is_fit(cx, self.rank, reader)
+            && choice::is_fit(cx, self.need(), reader)
         {
             self.replace(cx);
             self.start(cx, link, reader, None);
@@ -370,6 +384,14 @@ impl<H: Host> Second<H> {
         Some(node)
     }
 
+    fn attempt_on(&self, link: &Arc<H::Link>, session: u64) -> Option<usize> {
+        self.attempts.iter().position(|it| it.push.iter().any(|push| push.is(link, session)))
+    }
+
+    pub fn sends(&self, link: &Arc<H::Link>, session: u64) -> bool {
+        self.attempt_on(link, session).is_some()
+    }
+
     pub fn hear(
         &mut self,
         cx: &mut Context<H>,
@@ -377,9 +399,7 @@ impl<H: Host> Second<H> {
         session: u64,
         message: ToPusher,
     ) {
-        let is_meant =
-            |it: &Attempt<H>| it.push.as_ref().is_some_and(|push| push.is(link, session));
-        let Some(index) = self.attempts.iter().position(is_meant) else { return };
+        let Some(index) = self.attempt_on(link, session) else { return };
         match message {
             ToPusher::Accepted { used, .. } => {
                 cx.node.peers.lock().get_mut(link.peer()).has_used(used, cx.now)
@@ -497,7 +517,7 @@ impl<H: Host> Second<H> {
         if lacks_room && self.closed_bytes.is_some() {
             self.lead(cx);
         }
-        if lacks_room && is_sealed && choice::is_any_full(cx, self.rank) {
+        if lacks_room && is_sealed && choice::is_any_full(cx, self.need()) {
             cx.node.peers.lock().second_refused_at = Some(cx.now);
         }
         if lacks_room && self.waiters > 0 && cx.since(self.waited_since) >= OVERDUE_AFTER {
@@ -563,10 +583,10 @@ impl<H: Host> Second<H> {
             stopped.map(|it| it.node.node().0.abs_diff(node.node().0)).any(|it| reach > it.into())
         };
         let far = (race == Some(Cause::Stuck)).then(|| {
-            choice::choose(cx, self.rank, expected, race, |it| is_avoided(it) || is_near(it))
+            choice::choose(cx, self.need(), expected, race, |it| is_avoided(it) || is_near(it))
         });
         let chosen =
-            far.flatten().or_else(|| choice::choose(cx, self.rank, expected, race, is_avoided));
+            far.flatten().or_else(|| choice::choose(cx, self.need(), expected, race, is_avoided));
         match chosen {
             Some(node) => {
                 let is_choosy = Some(node.node()) != expected && self.surprises < MAX_SURPRISES;

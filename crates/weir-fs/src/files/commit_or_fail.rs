@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use weir_core::{
-    Answer, Failure, Fate, GenId, Generation, MadeFrom, PROGRESS_EVERY, Refusal, Request, ShardOp,
-    Sum,
+    Answer, Copies, Failure, Fate, GenId, Generation, MadeFrom, PROGRESS_EVERY, Refusal, Request,
+    Seconds, ShardOp, Sum,
 };
 use weir_data_logic::WriteError;
 
@@ -36,7 +36,7 @@ impl<H: Host> Writer<H> {
         }
     }
 
-    /// Returns once the bytes so far are on two members. A node that was cut off meanwhile may hear
+    /// Returns once the bytes so far have all their copies on members. A node that was cut off meanwhile may hear
     /// from its second before it hears that it has been retired, and its files failed.
     pub async fn sync(&self) -> Result<(), WriteError> {
         loop {
@@ -45,14 +45,14 @@ impl<H: Host> Writer<H> {
             if self.node.incarnation() != Some(self.id().home) {
                 return Err(WriteError::Abandoned);
             }
-            match self.second().filter(|&second| self.node.is_retired(second)) {
+            match self.seconds().into_iter().flatten().find(|&it| self.node.is_retired(it)) {
                 Some(retired) => self.replace_second(retired),
                 None => return Ok(()),
             }
         }
     }
 
-    /// Waits until a second node holds every byte, then has the commit logged.
+    /// Waits until the other nodes hold every byte, then has the commit logged.
     ///
     /// [`Refusal::NotFound`] means that the file was deleted. After [`Refusal::Retired`] only the
     /// catalog knows whether it was committed.
@@ -93,12 +93,13 @@ impl<H: Host> Writer<H> {
         let duties = self.node.0.replacing.take(generation);
         let (began, mut has_warned) = (self.node.now(), false);
         loop {
-            let (sum, second) = match self.seal().await {
+            let (sum, seconds) = match self.seal().await {
                 Ok(sealed) => sealed,
                 Err(cause) => return Err(self.cannot_seal(cause).await),
             };
-            let sealed = self.node.now();
-            if !self.node.outlast_all(&duties, generation, &[generation.home, second]).await {
+            let (sealed, Seconds { second, third }) = (self.node.now(), seconds);
+            let holders = seconds.with_home(generation.home);
+            if !self.node.outlast_all(&duties, generation, &holders).await {
                 if !std::mem::replace(&mut has_warned, true) {
                     tracing::warn!(
                         "generation {generation} replaces one that is on disk, and waits for a disk to take it"
@@ -110,18 +111,23 @@ impl<H: Host> Writer<H> {
                 }
                 continue;
             }
-            leave(weir_core::Sealed { generation, sum, second, mtime_ns }).await;
+            leave(weir_core::Sealed { generation, sum, second, mtime_ns, third }).await;
             let made_from = inputs.to_vec();
-            match self.log(ShardOp::Commit { generation, sum, second, mtime_ns, made_from }).await {
+            let commit = ShardOp::Commit { generation, sum, second, mtime_ns, made_from, third };
+            match self.log(commit).await {
                 Ok(_) => {
                     let (second_us, log_us) =
                         ((sealed - began).as_micros(), (self.node.now() - sealed).as_micros());
                     tracing::debug!(shard = generation.shard().0, second_us, log_us, "committed");
-                    let holders = vec![generation.home, second];
                     self.node.settle(generation, Fate::Committed { sum, holders });
                     return Ok(sum);
                 }
                 Err(Refusal::SecondRetired) => self.replace_second(second),
+                Err(Refusal::ThirdNeeded) => match third {
+                    Some(retired) => self.replace_second(retired),
+                    // New rules ask for it, or another node has renamed its directory.
+                    None => self.raise_copies(Copies::Three),
+                },
                 Err(refusal) => return Err(refusal),
             }
         }
@@ -129,7 +135,7 @@ impl<H: Host> Writer<H> {
 
     /// Has the failure logged. `cause` is a clause such as "its writer was killed by signal 9".
     pub async fn fail(&self, cause: String) -> Result<(), Refusal> {
-        let second = self.second();
+        let [second, third] = self.seconds();
         if self.second_lags() {
             self.node.spread_remains(self.id());
         }
@@ -137,7 +143,7 @@ impl<H: Host> Writer<H> {
         self.abandon();
         let failure =
             Failure { cause, at_ns: self.node.wall_ns(), safe_bytes: self.progress().safe_bytes };
-        self.log(ShardOp::Fail { generation: self.id(), failure, second }).await.map(drop)
+        self.log(ShardOp::Fail { generation: self.id(), failure, second, third }).await.map(drop)
     }
 
     async fn cannot_seal(&self, cause: WriteError) -> Refusal {

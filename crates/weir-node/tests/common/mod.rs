@@ -46,6 +46,6 @@ pub async fn start(cluster: &Cluster) -> Vec<Node> {
 }
 
 pub async fn create(node: &Node, dir: DirId, name: &str) -> Writer {
-    let shape = Shape { streamed: true, declared_bytes: None };
+    let shape = Shape { streamed: true, ..Shape::default() };
     node.create(dir, name.into(), shape, META, Over::Anything, None, 0, None).await.unwrap().0
 }

@@ -150,6 +150,7 @@ fn file_rule(path: Pattern, facts: &Facts) -> FileRule {
         short_reads: false,
         keep: Keep::UntilDeleted,
         any_version: false,
+        copies: crate::Copies::default(),
         save_to: facts.permanent.then(|| PERMANENT_DIR.into()),
         separate: facts.permanent,
         wait_limit: None,

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use send_wrapper::SendWrapper;
-use weir_core::{GenId, Incarnation, Progress, Sum};
+use weir_core::{Copies, GenId, Incarnation, Progress, Seconds, Sum};
 use weir_data_logic::{File, WriteError};
 
 use crate::world::Server;
@@ -38,12 +38,16 @@ impl weir_fs::Writing for Writing {
         SendWrapper::new(self.server.sync(self.id)).await.map(drop)
     }
 
-    fn seal(&self) -> impl Future<Output = Result<(Sum, Incarnation), WriteError>> + Send {
+    fn seal(&self) -> impl Future<Output = Result<(Sum, Seconds), WriteError>> + Send {
         SendWrapper::new(self.server.seal(self.id))
     }
 
-    fn second(&self) -> Option<Incarnation> {
-        self.server.look_at(self.id, File::second).flatten()
+    fn raise_copies(&self, copies: Copies) {
+        self.server.update(self.id, |file, _| file.raise_copies(copies));
+    }
+
+    fn seconds(&self) -> [Option<Incarnation>; 2] {
+        self.server.look_at(self.id, File::seconds).unwrap_or_default()
     }
 
     /// It matters only to remains, which are not simulated.

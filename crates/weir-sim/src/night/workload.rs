@@ -106,7 +106,7 @@ impl Server {
             (1, Some(old)) => Over::Generation(old),
             _ => Over::Nothing,
         };
-        let shape = Shape { streamed: self.roll(2) == 0, declared_bytes: None };
+        let shape = Shape { streamed: self.roll(2) == 0, ..Shape::default() };
         let id = self.create_as(shape, dir, name, over, None).await?;
         // A task is killed just as it closes the file, so a failure and a commit race.
         if self.roll(16) == 0 {
@@ -138,6 +138,7 @@ impl Server {
                 generation: id,
                 sum,
                 second: id.home,
+                third: None,
                 mtime_ns: None,
                 made_from: Vec::new(),
             };

@@ -42,13 +42,15 @@ pub struct Known {
     roster: Roster,
     members: Arc<[Incarnation]>,
     second_holders: Arc<[Incarnation]>,
+    racks: Arc<weir_core::Racks>,
 }
 
 impl Known {
     pub fn of(core: &Core, node: NodeId) -> Self {
         let members: Arc<[_]> = core.roster().staying().collect();
-        let second_holders = core.racks().second_holders(node, &members).into();
-        Self { roster: core.roster().clone(), members, second_holders }
+        let racks = Arc::new(core.racks().clone());
+        let second_holders = racks.next_holders(&[node], &members).into();
+        Self { roster: core.roster().clone(), members, second_holders, racks }
     }
 }
 
@@ -103,6 +105,10 @@ impl Host for Plane {
 
     fn members(&self) -> Arc<[Incarnation]> {
         self.known(|known| known.members.clone())
+    }
+
+    fn racks(&self) -> Arc<weir_core::Racks> {
+        self.known(|known| known.racks.clone())
     }
 
     fn second_holders(&self) -> Arc<[Incarnation]> {

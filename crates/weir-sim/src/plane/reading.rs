@@ -28,7 +28,7 @@ impl Server {
             }
             match gather {
                 Some(gather) => file.start_gathering(gather),
-                None => file.open(),
+                None => file.open(generation.shape.copies),
             }
         });
         Reading {

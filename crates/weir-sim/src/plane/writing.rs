@@ -1,10 +1,11 @@
 //! What a writer calls, and the checks on what it is told.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use weir_core::{
-    DirId, GenId, Incarnation, Input, MadeFrom, Meta, Name, Over, PROGRESS_EVERY, Progress,
-    Refusal, Shape, Sum,
+    Copies, DirId, GenId, Incarnation, Input, MadeFrom, Meta, Name, Over, PROGRESS_EVERY, Progress,
+    Refusal, Seconds, Shape, Sum,
 };
 use weir_data_logic::unsent::{HOLD_STEP, LONGEST_HOLD};
 use weir_data_logic::{Blob as _, Context, File, WriteError};
@@ -16,7 +17,7 @@ use crate::host::Writer;
 use crate::ms;
 use crate::world::{Pid, Server, World};
 
-pub const STREAMED: Shape = Shape { streamed: true, declared_bytes: None };
+pub const STREAMED: Shape = Shape { streamed: true, declared_bytes: None, copies: Copies::Two };
 
 /// The share of commits that are held up after the second has confirmed, so that it can die first.
 const HELD_UP: f64 = 0.12;
@@ -126,7 +127,7 @@ impl Server {
         progress.and_then(|progress| self.sim.world().has_grown(self, id, progress));
     }
 
-    async fn confirm(&self, id: GenId, sum: Option<Sum>) -> Result<Incarnation, WriteError> {
+    async fn confirm(&self, id: GenId, sum: Option<Sum>) -> Result<Seconds, WriteError> {
         let version = self.update(id, |file, cx| file.add_waiter(cx, sum));
         let told = self.until(|world| {
             let told = world.plane(self.pid)?.look(id, |file| file.confirmation(version, sum));
@@ -146,11 +147,16 @@ impl Server {
         if may_go { Ok(()) } else { self.sync(id).await.map(drop) }
     }
 
-    /// Returns the node that has confirmed the bytes so far.
+    /// Returns the second, once all have confirmed the bytes so far.
     pub async fn sync(&self, id: GenId) -> Result<Incarnation, WriteError> {
-        let second = self.confirm(id, None).await?;
-        self.sim.world().check_confirmed(id, second);
-        Ok(second)
+        let shape = self.look_at(id, File::shape).flatten().unwrap_or_default();
+        let seconds = self.confirm(id, None).await?;
+        seconds.iter().for_each(|node| self.sim.world().check_confirmed(id, node));
+        let nodes = BTreeSet::from_iter(seconds.with_home(id.home).iter().map(|it| it.node()));
+        if nodes.len() < shape.copies as usize {
+            self.sim.world().ledger.broken("sync", format!("{id} is synced only on {nodes:?}"));
+        }
+        Ok(seconds.second)
     }
 
     /// Seals a file, has a second confirm it, and has the commit logged.
@@ -169,16 +175,16 @@ impl Server {
         result.map(drop)
     }
 
-    pub(crate) async fn seal(&self, id: GenId) -> Result<(Sum, Incarnation), WriteError> {
+    pub(crate) async fn seal(&self, id: GenId) -> Result<(Sum, Seconds), WriteError> {
         let sum = self.update(id, |file, cx| {
             let sum = file.blob().filter(|_| file.is_growing()).ok_or(WriteError::Deleted)?.seal();
             file.seal(cx, sum).map(|()| sum)
         })?;
-        let second = self.confirm(id, Some(sum)).await?;
+        let seconds = self.confirm(id, Some(sum)).await?;
         if self.sim.with(|world| world.setup.is_checked && world.chance(HELD_UP)) {
             self.sim.sleep_up_to(ms(4000)).await;
         }
-        Ok((sum, second))
+        Ok((sum, seconds))
     }
 
     pub async fn fail(&self, id: GenId) -> Result<(), Refusal> {

@@ -66,7 +66,8 @@ impl Server {
             "a node that may have more of it is silent, or cannot read its copy; try again, or add --force"
         );
         let name = Name::from(format!("{DRAFT}{}", file.current.id).as_str());
-        let (shape, author) = (Shape::default(), Some(Author::Remains(file.current.id)));
+        let shape = Shape { copies: file.current.shape.copies, ..Shape::default() };
+        let author = Some(Author::Remains(file.current.id));
         // It is what lets later steps go on, so it comes first when memory is short.
         let (over, rank) = (Over::Anything, u8::MAX);
         let created =

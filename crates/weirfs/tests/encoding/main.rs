@@ -24,6 +24,7 @@ const SOURCES: &[&str] = &[
     "weir-net/src/greeting.rs",
     "weir-net/src/speech.rs",
     "weir-preload/src",
+    "weir-rules/src/copies.rs",
     "weir-tasks/src",
     "weirfs/src/admin",
     "weirfs/src/task",

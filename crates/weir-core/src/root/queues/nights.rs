@@ -53,6 +53,7 @@ fn outputs(task: TaskId) -> [Sealed; 2] {
         generation: GenId { home: task.node, serial: task.serial << 16 | shard },
         sum: Sum { bytes: 1, crc: 1 },
         second: SECOND,
+        third: None,
         mtime_ns: None,
     })
 }
@@ -180,7 +181,7 @@ impl Night {
                         self.log(
                             shard,
                             task.node,
-                            ShardOp::Fail { generation, failure, second: None },
+                            ShardOp::Fail { generation, failure, second: None, third: None },
                         )
                         .unwrap();
                     }
@@ -191,11 +192,18 @@ impl Night {
                 self.succeeded.insert(task);
             }
             Some(shard @ ..2) => {
-                let Sealed { generation, sum, second, mtime_ns } = sealed[shard].clone();
+                let Sealed { generation, sum, second, third, mtime_ns } = sealed[shard].clone();
                 self.log(
                     shard,
                     task.node,
-                    ShardOp::Commit { generation, sum, second, mtime_ns, made_from: Vec::new() },
+                    ShardOp::Commit {
+                        generation,
+                        sum,
+                        second,
+                        third,
+                        mtime_ns,
+                        made_from: Vec::new(),
+                    },
                 )
                 .unwrap();
             }

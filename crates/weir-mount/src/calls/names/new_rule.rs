@@ -54,6 +54,7 @@ pub(crate) fn follow_directory(call: &Call, from: &Name, to: &Name) {
         let Some(below) = place.path.strip_prefix(&*from.join(b"")) else { continue };
         let path = to.join(below);
         let terms = call.terms(&path);
+        growing.writer.raise_copies(terms.shape.copies);
         let shape = growing.writer.shape();
         if !growing.named.unlinked.load(Relaxed)
             && may_change_rule(call, &growing, &place.path)

@@ -90,7 +90,7 @@ async fn move_entry(
 ) -> Result<Entry> {
     let growing = hold.map(Hold::growing);
     let old_shape = growing.map(|growing| growing.writer.shape());
-    if let Some(Shape { streamed: true, declared_bytes: told @ Some(_) }) = old_shape
+    if let Some(Shape { streamed: true, declared_bytes: told @ Some(_), .. }) = old_shape
         && told != terms.shape.declared_bytes
     {
         return Err(
