@@ -28,6 +28,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Old and empty disks](old-disks.md) |  |
 | [Connections between nodes](links.md) |  |
 | [Racks](racks.md) |  |
+| [Three copies](three-copies.md) |  |
 | [Sharing out a step's work, and running it again](work.md) |  |
 | [Stuck work](stuck-work.md) |  |
 | [A night on 50 servers with no operator](unattended-night.md) |  |

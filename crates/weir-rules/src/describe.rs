@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
 use crate::finding::printable;
-use crate::{DirCommit, DirRule, FileCommit, FileRule, Keep, Retry, Stream, Template};
+use crate::{Copies, DirCommit, DirRule, FileCommit, FileRule, Keep, Retry, Stream, Template};
 
 impl Display for FileRule {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -15,6 +15,9 @@ impl Display for FileRule {
         }
         if self.short_reads {
             f.write_str("; short reads")?;
+        }
+        if self.copies != Copies::default() {
+            write!(f, "; {} copies", self.copies.count())?;
         }
         if self.keep != Keep::UntilDeleted {
             write!(f, "; kept {}", self.keep)?;

@@ -7,8 +7,8 @@ use crate::finding::Fault;
 use crate::pipeline::MAX_RULES;
 use crate::size::parse_exact_size;
 use crate::{
-    AtLeast, DirCommit, DirRule, Draft, FileCommit, FileRule, Keep, Pattern, Retry, Short, Signal,
-    Step, Stream, Template,
+    AtLeast, Copies, DirCommit, DirRule, Draft, FileCommit, FileRule, Keep, Pattern, Retry, Short,
+    Signal, Step, Stream, Template,
 };
 
 const FILE_KEYS: &[&str] = &[
@@ -23,6 +23,7 @@ const FILE_KEYS: &[&str] = &[
     "keep",
     "save_to",
     "separate",
+    "copies",
     "wait_limit",
 ];
 const DIR_KEYS: &[&str] = &[
@@ -137,7 +138,7 @@ fn file_rule(table: &Table) -> Result<FileRule, Fault> {
         short_reads: table.read("short_reads", Node::flag)?.unwrap_or_default(),
         keep,
         any_version,
-        copies: crate::Copies::default(),
+        copies: table.read("copies", copies)?.unwrap_or_default(),
         save_to: table.read("save_to", save_to)?,
         separate: table.read("separate", Node::flag)?.unwrap_or_default(),
         await_folders: table.read("await_folders", Node::flag)?.unwrap_or(true),
@@ -145,6 +146,14 @@ fn file_rule(table: &Table) -> Result<FileRule, Fault> {
         path,
         readers,
     })
+}
+
+fn copies(node: &Node) -> Result<Copies, Fault> {
+    match node.count::<u8>() {
+        Ok(2) => Ok(Copies::Two),
+        Ok(3) => Ok(Copies::Three),
+        _ => Err(node.expected("2 or 3")),
+    }
 }
 
 fn dir_rule(table: &Table) -> Result<DirRule, Fault> {

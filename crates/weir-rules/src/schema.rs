@@ -96,6 +96,12 @@ fn file_rule() -> Value {
             })),
         ],
     });
+    keys["copies"] = json!({
+        "description": "On how many nodes each file is kept. With 3, which needs five nodes, \
+            it outlasts any two at once.",
+        "enum": [2, 3],
+        "default": 2,
+    });
     keys["save_to"] = text("A directory on ordinary storage that gets a copy once committed.");
     keys["separate"] = json!({
         "description": "Each file is a result by itself, whose copy stays when it is deleted. \

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::{
-    DirCommit, DirRule, FileCommit, FileRule, Keep, Pattern, Pipeline, Retry, Step, Stream,
+    Copies, DirCommit, DirRule, FileCommit, FileRule, Keep, Pattern, Pipeline, Retry, Step, Stream,
     Template,
 };
 
@@ -66,6 +66,7 @@ fn file_lines(rule: &FileRule) -> Vec<Line> {
         ("keep", keep),
         ("save_to", rule.save_to.as_deref().map(string)),
         ("separate", rule.separate.then(|| "true".into())),
+        ("copies", (rule.copies != Copies::default()).then(|| rule.copies.count().to_string())),
         time("wait_limit", rule.wait_limit),
     ]);
     lines

@@ -13,6 +13,21 @@ fn five_hundred_nights_keep_every_promise() {
 }
 
 #[test]
+fn two_nodes_lost_at_once_take_no_file_with_three_copies_in_a_hundred_nights() {
+    assert!(commits_with_three_copies((0..200).step_by(2)) > 2000);
+}
+
+#[test]
+fn nights_with_three_copies_keep_every_promise_in_the_usual_climates() {
+    assert!(commits_with_three_copies((1..100).step_by(2)) > 1000);
+}
+
+fn commits_with_three_copies(seeds: impl Iterator<Item = u64> + Send) -> usize {
+    let run = |seed| night::three_copies::run(seed).map_err(|it| format!("seed {seed}: {it}"));
+    seeds.par_bridge().map(|seed| run(seed).unwrap().commits).sum()
+}
+
+#[test]
 fn a_seed_replays_its_night() {
     for seed in 0..10 {
         assert_eq!(night::run(seed), night::run(seed));

@@ -167,7 +167,9 @@ impl Recipe {
             }
             nodes.push(node);
         }
-        let mut cluster = Cluster::create(dir, settings, nodes, rules.unwrap_or_default())?;
+        let rules = rules.unwrap_or_default();
+        rules::check_nodes(&rules, &nodes, settings.shards)?;
+        let mut cluster = Cluster::create(dir, settings, nodes, rules)?;
         cluster.overflow.clone_from(&self.overflow);
         if keep_mounts_safe(&mut cluster)? || cluster.overflow.is_some() {
             cluster.save().inspect_err(|_| drop(Cluster::remove(dir)))?;

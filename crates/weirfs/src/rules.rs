@@ -4,6 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use miette::Report;
+use weir_core::Racks;
+use weir_net::NodeSpec;
 use weir_rules::Pipeline;
 
 use crate::paths::Mounts;
@@ -46,4 +48,14 @@ pub fn read(file: &Path, mounts: &Mounts) -> Result<Pipeline> {
             bail!("{shown} is not a valid pipeline file")
         }
     }
+}
+
+/// Refuses nodes that cannot give `rules` the copies that they ask for. Once there is a catalog, it
+/// checks new rules itself.
+pub fn check_nodes(rules: &str, nodes: &[NodeSpec], shards: u16) -> Result<()> {
+    let copies = Pipeline::reread(rules).map(|it| it.most_copies()).unwrap_or_default();
+    let ids = Vec::from_iter(nodes.iter().map(|node| node.id));
+    let racks =
+        Racks::new(nodes.iter().map(|it| (it.id, it.rack.as_deref())), |id| !ids.contains(&id));
+    racks.check_copies(copies, shards.into(), &ids).map_err(anyhow::Error::msg)
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use rayon::prelude::*;
 use weir_sim::model;
-use weir_sim::night::{self, Report};
+use weir_sim::night::{self, Report, three_copies};
 
 /// Runs weir's protocol in a seeded simulation. RAYON_NUM_THREADS limits the threads
 #[derive(Parser)]
@@ -26,6 +26,13 @@ enum Command {
         #[arg(long, default_value_t = 1000)]
         count: u64,
     },
+    /// Run nights whose rules ask for three copies. In half of them, two nodes are lost at once
+    ThreeCopies {
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        #[arg(long, default_value_t = 1000)]
+        count: u64,
+    },
     /// Garble messages and log records at random, and print each seed that makes a core panic
     Garble {
         #[arg(long, default_value_t = 0)]
@@ -39,48 +46,73 @@ enum Command {
         /// The seed is one of `model`
         #[arg(long)]
         model: bool,
+        /// The seed is one of `three-copies`
+        #[arg(long, conflicts_with = "model")]
+        three_copies: bool,
         /// info shows faults, debug adds requests and effects, and trace adds every message
         #[arg(long, default_value = "info")]
         log: tracing::Level,
     },
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Night,
+    Model,
+    ThreeCopies,
+}
+
 fn main() -> ExitCode {
     let is_sound = match Command::parse() {
-        Command::Nights { first, count } => nights(first..first.saturating_add(count), false),
-        Command::Model { first, count } => nights(first..first.saturating_add(count), true),
+        Command::Nights { first, count } => nights(first..first.saturating_add(count), Kind::Night),
+        Command::Model { first, count } => nights(first..first.saturating_add(count), Kind::Model),
+        Command::ThreeCopies { first, count } => {
+            nights(first..first.saturating_add(count), Kind::ThreeCopies)
+        }
         Command::Garble { first, count } => {
             let panics = |&seed: &u64| catch_unwind(|| weir_sim::fuzz::at_random(seed)).is_err();
             let seeds = (first..first.saturating_add(count)).into_par_iter();
             seeds.filter(panics).inspect(|seed| println!("seed {seed}: [panic]")).count() == 0
         }
-        Command::Replay { seed, model, log } => {
+        Command::Replay { seed, model, three_copies, log } => {
             tracing_subscriber::fmt().without_time().with_target(false).with_max_level(log).init();
-            match model {
-                true => println!("{:?}", model::plan(seed)),
-                false => println!("{:?}", night::plan(seed)),
+            let kind = match (model, three_copies) {
+                (true, _) => Kind::Model,
+                (_, true) => Kind::ThreeCopies,
+                _ => Kind::Night,
+            };
+            match kind {
+                Kind::Night => println!("{:?}", night::plan(seed)),
+                Kind::Model => println!("{:?}", model::plan(seed)),
+                Kind::ThreeCopies => println!("{:?}", three_copies::plan(seed)),
             }
-            run(seed, model).inspect(|report| println!("{report:?}")).is_some()
+            run(seed, kind).inspect(|report| println!("{report:?}")).is_some()
         }
     };
     ExitCode::from(u8::from(!is_sound))
 }
 
-fn run(seed: u64, is_model: bool) -> Option<Report> {
-    let cause = match catch_unwind(|| if is_model { model::run(seed) } else { night::run(seed) }) {
+fn run(seed: u64, kind: Kind) -> Option<Report> {
+    let run = match kind {
+        Kind::Night => night::run,
+        Kind::Model => model::run,
+        Kind::ThreeCopies => three_copies::run,
+    };
+    let cause = match catch_unwind(|| run(seed)) {
         Ok(Ok(report)) => return Some(report),
         Ok(Err(violation)) => violation.to_string(),
         Err(_) => "[panic]".into(),
     };
-    let climate = if is_model { night::Climate::Single } else { night::plan(seed).1 };
-    println!("seed {seed} ({climate:?}): {cause}");
+    match kind {
+        Kind::Night => println!("seed {seed} ({:?}): {cause}", night::plan(seed).1),
+        _ => println!("seed {seed} ({kind:?}): {cause}"),
+    }
     None
 }
 
-fn nights(seeds: std::ops::Range<u64>, is_model: bool) -> bool {
+fn nights(seeds: std::ops::Range<u64>, kind: Kind) -> bool {
     let started = Instant::now();
-    let reports: Vec<Option<Report>> =
-        seeds.into_par_iter().map(|seed| run(seed, is_model)).collect();
+    let reports: Vec<Option<Report>> = seeds.into_par_iter().map(|seed| run(seed, kind)).collect();
     let passed = || reports.iter().flatten();
     println!(
         "{} of {} nights kept every promise: {} events, {} commits and {:.1} virtual hours in {:.0?}",

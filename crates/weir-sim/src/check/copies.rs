@@ -1,13 +1,41 @@
 //! The rule for copies, which is checked whenever one goes.
 //!
 //! A copy goes only when its user or `keep` has removed the file, or when its successor is as safe:
-//! committed, on two nodes, and on disk if this one is. A synced copy in the overflow is as safe as any.
+//! committed, on enough nodes, and on disk if this one is. A synced copy in the overflow is as safe as any.
 
-use weir_core::{GenId, NodeId};
+use weir_core::{DirId, GenId, Generation, NodeId, State};
 
 use super::Ledger;
 
 impl Ledger {
+    pub fn wanted(&self, id: GenId) -> usize {
+        self.generations.get(&id).map_or(2, |record| record.wanted)
+    }
+
+    pub fn may_be_lost(&self, id: GenId) -> bool {
+        self.may_lose && !(self.spares_three_copies && self.wanted(id) == 3)
+    }
+
+    /// A file that a rename has brought under a rule has that rule's copies before anybody sees it there,
+    /// unless it had been lost.
+    pub(super) fn saw_named(&mut self, dir: DirId, name: &[u8], file: &Generation) {
+        let (id, wanted) = (file.id, self.wanted_at(dir, name));
+        let Some(record) = self.generations.get(&id).filter(|it| it.wanted < wanted) else {
+            return;
+        };
+        if !matches!(file.state, State::Committed(_)) || !self.is_needed(id) {
+            return;
+        }
+        if record.copies.len() >= wanted {
+            self.edit(id, |record| record.wanted = wanted);
+        } else if record.destroyed_at.is_empty() && !record.copies.is_subset(&self.retired) {
+            self.broken(
+                "commit",
+                format!("{id} was renamed with copies only on {:?}", record.copies),
+            );
+        }
+    }
+
     pub fn put_on_disk(&mut self, id: GenId, node: NodeId) {
         self.edit(id, |record| _ = record.on_disk.insert(node));
     }
@@ -47,7 +75,7 @@ impl Ledger {
         // The catalog cannot know of a copy that has only just been destroyed.
         let unnoticed = record.destroyed_at.iter().filter(|&&at| self.now < at + self.timeout * 3);
         let unnoticed = unnoticed.count();
-        let is_too_few = is_whole && record.copies.len() + unnoticed < 2;
+        let is_too_few = is_whole && record.copies.len() + unnoticed < record.wanted;
         let is_last_on_disk = is_whole && was_on_disk && record.on_disk.len() + unnoticed == 0;
         if is_healthy || (is_too_few && record.is_committed()) {
             self.forgot("copies", format!("node {} discarded {id}, which is needed", node.0));

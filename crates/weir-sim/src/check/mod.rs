@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use weir_core::{DirId, GenId, Incarnation, Name, NodeId, Request, RootOp, ShardOp, Sum};
 
-pub use self::rules::PIPELINE;
+pub use self::rules::{PIPELINE, with_three_copies};
 pub use self::sights::Sights;
 use crate::Violation;
 use crate::world::Pid;
@@ -40,6 +40,10 @@ pub struct Ledger {
     pub cut_without_replica: BTreeSet<NodeId>,
     /// Faults overlap, so both copies of a file may have been destroyed.
     pub may_lose: bool,
+    /// No more than two nodes are lost at once, so that does not go for files with three.
+    pub spares_three_copies: bool,
+    /// The rules are [`with_three_copies`].
+    pub has_thirds: bool,
     /// The nodes that have learnt that they were retired.
     pub retired: BTreeSet<NodeId>,
     /// The nodes that the operator has asked to remove.
@@ -117,7 +121,9 @@ struct Record {
     /// The names that it was asked to be given, each with that request, in order.
     names: Vec<(Ticket, Slot)>,
     written_bytes: u64,
-    /// The commits asked for while both nodes had a whole copy.
+    /// How many nodes must hold it, once it is committed.
+    wanted: usize,
+    /// The commits asked for while so many had a whole copy.
     commits: Vec<(Ticket, Sum)>,
     is_given_up: bool,
     /// Whether it was committed, and when that was first seen.
@@ -134,8 +140,8 @@ struct Record {
 }
 
 impl Ledger {
-    pub fn new(timeout: Duration) -> Self {
-        Self { timeout, ..Self::default() }
+    pub fn new(timeout: Duration, rules: &str) -> Self {
+        Self { timeout, has_thirds: rules == with_three_copies(), ..Self::default() }
     }
 
     pub fn broken(&mut self, promise: &'static str, detail: String) {
@@ -191,6 +197,8 @@ impl Ledger {
                 if self.generations.insert(id, Record::new(ticket, slot.clone())).is_some() {
                     self.broken("ids", format!("{id} was given twice"));
                 }
+                let wanted = self.wanted_at(create.dir, &create.name);
+                self.edit(id, |record| record.wanted = wanted);
                 self.asks[ticket.0].target = Some(slot.clone());
                 let Some(source) = create.moved_from else {
                     return self.touch(slot, ticket, Act::Creates(id));
@@ -225,12 +233,15 @@ impl Ledger {
             ShardOp::Restore { dir, name } => {
                 self.touch((*dir, name.clone()), ticket, Act::Restores);
             }
-            &ShardOp::Commit { generation, sum, second, .. } => self.edit(generation, |record| {
-                let holders = BTreeSet::from([generation.home.node(), second.node()]);
-                if holders.len() == 2 && holders.is_subset(&record.ever_held_by) {
-                    record.commits.push((ticket, sum));
-                }
-            }),
+            &ShardOp::Commit { generation, sum, second, third, .. } => {
+                self.edit(generation, |record| {
+                    let holders = [generation.home, second].into_iter().chain(third);
+                    let holders = BTreeSet::from_iter(holders.map(Incarnation::node));
+                    if holders.len() >= record.wanted && holders.is_subset(&record.ever_held_by) {
+                        record.commits.push((ticket, sum));
+                    }
+                })
+            }
             ShardOp::Fail { generation, .. } => self.edit(*generation, |it| it.is_given_up = true),
             ShardOp::MarkRead { generations, step } => {
                 for &id in generations {
@@ -351,6 +362,7 @@ impl Record {
             created,
             names: vec![(created, slot)],
             written_bytes: 0,
+            wanted: 2,
             commits: Vec::new(),
             is_given_up: false,
             fate: None,

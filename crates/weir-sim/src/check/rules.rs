@@ -43,6 +43,12 @@ readers = ["image"]
 commit = "exit"
 "#;
 
+/// [`PIPELINE`], with three copies of the `.vis` files in `raw`, `mid` and `any`.
+pub fn with_three_copies() -> String {
+    let any = "[[files]]\npath = \"any/*/*.vis\"\n";
+    format!("{PIPELINE}{any}").replace("/*/*.vis\"\n", "/*/*.vis\"\ncopies = 3\n")
+}
+
 const STEP_TASKS: usize = 12;
 pub(super) const RAW_FILES: u64 = 3;
 pub(super) const RAW_READERS: [&str; 2] = ["calibrate", "flag"];
@@ -67,7 +73,13 @@ pub(super) fn sibling(dir_path: &Name, other_area: &str) -> Name {
 }
 
 impl Ledger {
-    pub(super) fn path(&self, dir: DirId) -> Name {
+    /// How many nodes must hold a file that is committed under this name.
+    pub(super) fn wanted_at(&self, dir: DirId, name: &[u8]) -> usize {
+        let has_rule = || matches!(area(&self.path(dir)).0, b"raw" | b"mid" | b"any");
+        if self.has_thirds && name.ends_with(b".vis") && has_rule() { 3 } else { 2 }
+    }
+
+    pub fn path(&self, dir: DirId) -> Name {
         self.dirs.get(&dir).map(|dir| dir.path.clone()).unwrap_or_default()
     }
 

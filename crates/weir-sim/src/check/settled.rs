@@ -116,10 +116,12 @@ impl World {
             State::Growing => false,
             State::Failed(_) | State::Freed(_) => true,
             State::Committed(sum) if holders.is_empty() => {
-                self.ledger.may_lose && !pids.iter().any(|pid| self.has_copy(pid.node, *id, sum))
+                self.ledger.may_be_lost(*id)
+                    && !pids.iter().any(|pid| self.has_copy(pid.node, *id, sum))
             }
             State::Committed(sum) => {
-                holders.len() == 2 && holders.iter().all(|it| self.has_copy(it.node(), *id, sum))
+                holders.len() == generation.shape.copies as usize
+                    && holders.iter().all(|it| self.has_copy(it.node(), *id, sum))
             }
         };
         require(is_right && holders.iter().all(is_live), || format!("{id} is left {generation:?}"))
@@ -133,7 +135,10 @@ impl World {
         }
         for (id, copies) in self.ledger.needed().filter(|_| !self.ledger.may_forget) {
             let left = pids.iter().filter(|pid| copies.contains(&pid.node)).count();
-            let is_kept = left == 2 || (left == 0 && self.ledger.may_lose);
+            // A rename that is refused may leave a third that no name asks for.
+            let is_kept = left == self.ledger.wanted(id)
+                || left == 3 && self.ledger.has_thirds
+                || left == 0 && self.ledger.may_be_lost(id);
             require(is_kept, || format!("{id} is committed and has {left} copies"))?;
         }
         Ok(())

@@ -100,6 +100,7 @@ impl World {
         let next = self.ledger.next();
         let history = self.ledger.slots.entry((dir, name.clone())).or_default();
         history.arrived.entry(file.current.id).or_insert(next);
+        self.ledger.saw_named(dir, name, &file.current);
         entry.generations().for_each(|generation| self.check_generation(generation));
     }
 
@@ -265,7 +266,7 @@ impl Ledger {
         let Some(record) = self.generations.get(&id) else { return };
         let nodes: BTreeSet<NodeId> = holders.iter().map(|holder| holder.node()).collect();
         if !self.may_be_committed(id) || record.commits.iter().any(|(_, asked)| *asked != sum) {
-            self.broken("commit", format!("{id} is committed without two whole copies"));
+            self.broken("commit", format!("{id} is committed without enough whole copies"));
         } else if nodes.len() < holders.len() || !nodes.is_subset(&record.ever_held_by) {
             self.broken("commit", format!("{id} lists holders that never had it: {holders:?}"));
         } else if let Some(node) = record.suspect_discard {

@@ -222,7 +222,7 @@ impl Night {
         }
     }
 
-    fn some_stop(&self) -> Stop {
+    pub(super) fn some_stop(&self) -> Stop {
         if self.sim.world().rng.bool() { Stop::Crash } else { Stop::PowerCut }
     }
 

@@ -2,6 +2,7 @@
 
 mod bytes;
 mod faults;
+pub mod three_copies;
 mod workload;
 
 use std::cell::RefCell;
@@ -215,18 +216,17 @@ impl Night {
         })
     }
 
-    /// Waits until the cluster calls itself healthy, and every needed file really has two copies.
+    /// Waits until the cluster calls itself healthy, and every needed file really has its copies.
     pub async fn recover(&self) {
         let waiting = Rc::new(());
         self.sim.spawn(self.clone().accept_losses(Rc::downgrade(&waiting)));
         self.demand("recovery", async || {
             self.check_health().await?;
             let world = self.sim.world();
-            let short = world
-                .ledger
-                .needed()
-                .find(|(id, copies)| copies.len() < 2 && !world.ledger.is_in_overflow(*id));
-            match short.filter(|_| !world.ledger.may_lose) {
+            let ledger = &world.ledger;
+            let mut kept = ledger.needed().filter(|&(id, _)| !ledger.may_be_lost(id));
+            match kept.find(|&(id, on)| on.len() < ledger.wanted(id) && !ledger.is_in_overflow(id))
+            {
                 Some((id, copies)) => Err(format!("{id} has copies only on {copies:?}")),
                 None => Ok(()),
             }
@@ -298,8 +298,13 @@ impl Night {
         }
         let (racks, staying) =
             (roster.racks(), Vec::from_iter(roster.staying().map(|it| it.node())));
-        let can_part =
-            staying.iter().all(|&one| staying.iter().any(|&it| racks.are_apart(one, it)));
+        let has_place = |beside: &[NodeId]| {
+            staying.iter().any(|&it| beside.iter().all(|&other| racks.are_apart(other, it)))
+        };
+        let has_thirds = self.sim.with(|world| world.ledger.has_thirds);
+        let can_part = staying.iter().all(|&one| {
+            has_place(&[one]) && (!has_thirds || staying.iter().all(|&it| has_place(&[one, it])))
+        });
         for shard in roster.shards() {
             match self.ask(Request::Query(Query::Stats(shard))).await {
                 Ok(Outcome::Stats(stats))

@@ -8,7 +8,7 @@ use weir_core::{
 };
 use weir_tasks::{Event, FileFacts, Growth, Phase, Start, Terms};
 
-use crate::check::PIPELINE;
+use crate::check::{PIPELINE, with_three_copies};
 use crate::ms;
 use crate::world::Server;
 
@@ -106,7 +106,16 @@ impl Server {
             (1, Some(old)) => Over::Generation(old),
             _ => Over::Nothing,
         };
-        let shape = Shape { streamed: self.roll(2) == 0, ..Shape::default() };
+        // Other programs start with two, as if the rule were newer than their files.
+        let path = self.sim.with(|world| world.ledger.path(dir)).join(&name);
+        let copies = self
+            .sim
+            .with(|it| Some(it.process(self.pid)?.core.roster().rules.pipeline.copies(&path)));
+        let shape = Shape {
+            streamed: self.roll(2) == 0,
+            declared_bytes: None,
+            copies: copies.unwrap_or_default(),
+        };
         let id = self.create_as(shape, dir, name, over, None).await?;
         // A task is killed just as it closes the file, so a failure and a commit race.
         if self.roll(16) == 0 {
@@ -308,6 +317,9 @@ impl Server {
     /// What an operator does while the night runs.
     async fn operate(&self) -> Tried {
         let request = match self.roll(12) {
+            0 if self.sim.with(|world| world.ledger.has_thirds) => {
+                Request::Root(RootOp::Apply { rules: with_three_copies().into() })
+            }
             0 => Request::Root(RootOp::Apply { rules: PIPELINE.into() }),
             1 => Request::Root(RootOp::Finish {
                 step: "ingest".into(),

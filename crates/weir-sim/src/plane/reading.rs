@@ -108,7 +108,8 @@ impl World {
         let (offset, is_committed) = (request.offset, self.ledger.is_committed(id));
         let (promise, detail) = match got {
             Err(error @ (ReadError::Gone | ReadError::Lost | ReadError::Damaged)) => {
-                if !self.ledger.may_lose && self.ledger.needed().any(|needed| needed.0 == id) {
+                if !self.ledger.may_be_lost(id) && self.ledger.needed().any(|needed| needed.0 == id)
+                {
                     self.ledger
                         .forgot("read", format!("{id} is kept, and a reader was told: {error}"));
                 }

@@ -107,7 +107,7 @@ impl World {
             now: Duration::ZERO,
             machines: (0..setup.nodes).map(|_| Machine::new(&mut rng)).collect(),
             network: Network::new(setup.weather),
-            ledger: Ledger::new(setup.timeout),
+            ledger: Ledger::new(setup.timeout, &setup.rules),
             written: BTreeMap::new(),
             is_closing: false,
             events: 0,

@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
-use weir_core::{FileCounts, Incarnation, Member, NodeId, Racks, Standing};
+use weir_core::{Copies, FileCounts, Incarnation, Member, NodeId, Racks, Standing};
 use weir_net::{DialError, NodeSpec};
 
 use super::{Ask, Client, Overview, Vitals};
@@ -153,13 +153,21 @@ impl Survey {
     }
 
     /// Whether every node is a member under its current process, no link is known to be cut, and
-    /// one more node can be lost.
+    /// as many nodes can be lost as the rules ask for.
     pub fn is_healthy(&self) -> bool {
         let files = self.files();
         self.nodes.iter().all(|node| matches!(node.state, NodeState::Up | NodeState::Draining))
             && self.overview.as_ref().is_some_and(Overview::is_settled)
             && files.under_replicated + files.lost == 0
+            && self.overview.iter().all(|it| it.check_copies(&it.staying()).is_ok())
             && self.cut_links().is_empty()
+    }
+
+    /// How many nodes can surely be lost at once, with no such file lost and the catalog going on. It is 0
+    /// until every repair is done.
+    pub fn can_lose(&self, copies: Copies) -> usize {
+        let overview = self.overview.as_ref().filter(|_| self.files().under_replicated == 0);
+        overview.map_or(0, |it| it.spare_voters().min(copies.losses()))
     }
 
     /// The pairs of nodes that answer, and cannot reach each other.
@@ -185,7 +193,7 @@ impl Survey {
 }
 
 impl Overview {
-    /// How many files have fewer than two copies on members that are well. It is 1 at least unless
+    /// How many files have too few copies on members that are well. It is 1 at least unless
     /// the catalog would outlast the loss of one more node, and has heard of every loss so far.
     pub fn under_replicated(&self, is_well: impl Fn(NodeId) -> bool) -> u64 {
         let live = || self.members.values().filter(|member| member.is_live());
@@ -202,6 +210,22 @@ impl Overview {
 
     pub fn racks(&self) -> Racks {
         Racks::of(&self.members)
+    }
+
+    /// The members that are up, and are not being drained.
+    pub fn staying(&self) -> Vec<NodeId> {
+        let up = self.members.iter().filter(|(_, member)| member.standing == Standing::Up);
+        up.map(|(&node, _)| node).collect()
+    }
+
+    /// Refuses `nodes` that could not give the rules all that their copies promise.
+    pub fn check_copies(&self, nodes: &[NodeId]) -> Result<(), String> {
+        self.racks().check_copies(self.rules.pipeline.most_copies(), self.shards.len(), nodes)
+    }
+
+    /// How many voters every group can lose, once it is settled.
+    pub fn spare_voters(&self) -> usize {
+        self.racks().fewest_voters(self.shards.len(), &self.staying()).saturating_sub(1) / 2
     }
 }
 

@@ -99,16 +99,16 @@ pub async fn drain(dir: &Path, DrainArgs { node: name, force }: DrainArgs) -> Re
     client.serving_node().await?;
     let survey = Survey::take(&client).await;
     survey.check_servers_are_own()?;
-    let staying = survey
-        .nodes
-        .iter()
-        .filter(|other| other.spec.id != node.id && other.state == NodeState::Up)
-        .count();
+    let up = survey.nodes.iter().filter(|it| it.spec.id != node.id && it.state == NodeState::Up);
+    let staying = Vec::from_iter(up.map(|it| it.spec.id));
     ensure!(
-        staying >= LEAST_NODES,
+        staying.len() >= LEAST_NODES,
         "only {} would stay up, and a cluster needs {LEAST_NODES}; `weir add` one first",
-        text::count(staying, "node")
+        text::count(staying.len(), "node")
     );
+    if let Some(Err(why)) = survey.overview.as_ref().map(|it| it.check_copies(&staying)) {
+        bail!("too few would stay up: {why}; `weir add` one first");
+    }
     let seen = survey.nodes.iter().find(|seen| seen.spec.id == node.id);
     if seen.is_some_and(is_member) {
         client.change(&Ask::Change(RootOp::Drain { node: node.id })).await?;
@@ -159,7 +159,7 @@ async fn drop_founder(client: &Client, node: &NodeSpec) -> Result<()> {
             cluster.nodes.len() >= LEAST_NODES,
             "a cluster needs {LEAST_NODES} nodes; `weir add` one first"
         );
-        Ok(())
+        crate::rules::check_nodes(&cluster.rules, &cluster.nodes, cluster.settings.shards)
     })?;
     let stop = Ask::Stop { discard: false, is_all_saved: false };
     let stop = |other: &NodeSpec| client.while_alive(other.id, client.ask::<()>(other.id, &stop));

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use weir_core::{GroupId, NodeId, Standing, StepReport};
+use weir_core::{Copies, GroupId, NodeId, Standing, StepReport};
 
 use crate::admin::{Client, NodeState, Overview, Survey, SurveyedNode, Wait};
 use crate::text;
@@ -31,6 +31,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     problems(&survey).iter().for_each(|problem| println!("  {problem}"));
     survey.slow_nodes().iter().for_each(|it| println!("  {} is slow: {}", it.node, it.detail));
     println!("\n{}", node_table(&survey));
+    println!("{}", margin_line(&survey));
     survey.overflow_line().inspect(|line| println!("{line}"));
     let steps: Vec<_> = survey.overview.iter().flat_map(step_rows).collect();
     if !steps.is_empty() {
@@ -68,6 +69,19 @@ fn short_steps(overview: &Overview) -> Vec<String> {
         )
     };
     overview.all_steps().into_iter().filter(is_short).map(line).collect()
+}
+
+/// How many nodes can be lost: by any file, and by those with three copies if a rule asks for that.
+fn margins(survey: &Survey) -> (usize, Option<usize>) {
+    let most = survey.overview.as_ref().map(|it| it.rules.pipeline.most_copies());
+    let more = most.filter(|&most| most > Copies::default());
+    (survey.can_lose(Copies::default()), more.map(|copies| survey.can_lose(copies)))
+}
+
+fn margin_line(survey: &Survey) -> String {
+    let (any, three) = margins(survey);
+    let three = three.filter(|&it| it > any).map(|it| format!(", or {it} for files with 3 copies"));
+    format!("Nodes that can safely be lost now: {any}{}", three.unwrap_or_default())
 }
 
 pub fn headline(survey: &Survey) -> String {
@@ -155,6 +169,9 @@ fn catalog_problems(overview: &Overview) -> Vec<String> {
             "the catalog is replacing a voter, or catching up with a change of members".into(),
         );
     }
+    if let (Err(why), true) = (overview.check_copies(&overview.staying()), overview.is_complete()) {
+        problems.push(format!("the catalog would not outlast two nodes at once, since {why}"));
+    }
     if let Some(at_ns) = overview.answered().filter_map(|shard| shard.reformed_ns).max() {
         problems.push(format!(
             "part of the catalog lost most of its disks and was re-formed at {}; changes from just before then may be missing",
@@ -170,7 +187,7 @@ fn catalog_problems(overview: &Overview) -> Vec<String> {
     }
     if files.under_replicated > files.lost {
         problems.push(format!(
-            "{} waiting for a second copy",
+            "{} waiting for another copy",
             text::count(files.under_replicated - files.lost, "file")
         ));
     }
@@ -223,10 +240,12 @@ fn rack_problems(overview: &Overview) -> Vec<String> {
     let files = text::count(together, "file");
     let shared = if is_stuck {
         Some(format!(
-            "copies cannot be kept apart, since only one rack is up; {files} with both in it"
+            "copies cannot be kept apart, since only one rack is up; {files} with every copy in it"
         ))
     } else {
-        (together > 0).then(|| format!("{files} with both copies in one rack, until one has moved"))
+        (together > 0).then(|| {
+            format!("{files} with two copies in one rack, until another rack has taken one")
+        })
     };
     few.into_iter().chain(shared).collect()
 }
@@ -322,8 +341,10 @@ fn to_json(survey: &Survey) -> Value {
     };
     let mut files = json!(survey.files());
     files["short_of_copies"] = json!(overview.map(|it| it.files().under_replicated));
+    let (any_file, three_copies) = margins(survey);
     json!({
         "healthy": survey.is_healthy(),
+        "can_lose": { "any_file": any_file, "three_copies": three_copies },
         "problems": problems(survey),
         "slow": survey.slow_nodes(),
         "nodes": Value::from_iter(survey.nodes.iter().map(node_json)),

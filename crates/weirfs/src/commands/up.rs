@@ -261,6 +261,9 @@ async fn revise(
     while cluster.nodes.len() < count {
         Place::unnamed(ports.next(&addresses(&cluster))?).add_to(&mut cluster)?;
     }
+    if !has_catalog {
+        crate::rules::check_nodes(&cluster.rules, &cluster.nodes, cluster.settings.shards)?;
+    }
     if has_changed || (&cluster.nodes, &cluster.rules) != (&before.nodes, &before.rules) {
         cluster.save()?;
     }

@@ -184,7 +184,7 @@ impl Families {
         for (name, help, value) in [
             (
                 "cluster_under_replicated_files",
-                "Committed files with fewer than two copies, or 1 while the catalog is short of a voter",
+                "Committed files with too few copies, or 1 while the catalog is short of a voter",
                 overview.under_replicated(|_| true),
             ),
             ("cluster_lost_files", "Committed files with no copy on a running node", files.lost),

@@ -7,6 +7,7 @@ mod on_disk;
 mod readers;
 mod remains;
 mod stopping;
+mod three;
 
 use serde_json::Value;
 use weir_testkit::{Builder, Cluster, Running};

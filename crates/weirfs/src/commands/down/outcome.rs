@@ -38,11 +38,17 @@ impl Account {
         Self { overview: survey.overview.clone(), is_sure }
     }
 
+    /// As many as the rules allow for.
+    fn most_absent(&self) -> usize {
+        let copies = self.overview.as_ref().map(|it| it.rules.pipeline.most_copies());
+        copies.unwrap_or_default().losses()
+    }
+
     /// Gives the catalog time to strike the nodes that have gone, and to count what went with them.
     pub async fn take(client: &Client, first: &Survey, saved: &[NodeId]) -> Self {
         let (mut account, deadline) =
             (Self::of(first, saved), Instant::now() + client.catalog_limit());
-        let mut may_learn = first.nodes.len() <= saved.len() + 1
+        let mut may_learn = first.nodes.len() <= saved.len() + account.most_absent()
             && first.answering().any(|(_, vitals)| vitals.serving);
         while !account.is_sure && may_learn {
             sleep(Duration::from_millis(100)).await;
@@ -65,7 +71,8 @@ impl Account {
             return true;
         }
         let files = self.overview.as_ref().map_or(FileCounts::default(), Overview::files);
-        let is_doubtful = was_running && absent.len() > usize::from(self.is_sure);
+        let is_doubtful =
+            was_running && absent.len() > if self.is_sure { self.most_absent() } else { 0 };
         if is_doubtful {
             eprintln!(
                 "weir: {} confirmed no save, so files that only they held in memory may be lost",

@@ -93,8 +93,8 @@ impl Case<'_> {
         if generation.is_cut_short() {
             self.say("it is cut short: its writer failed, and `weir accept` kept what survived");
         }
-        if generation.holders.len() == 1 {
-            self.say("a second copy has yet to be made");
+        if generation.stowed.is_none() && generation.lacks_holders() {
+            self.say("another copy has yet to be made");
         }
         if let Some(folder) = self.overview.rules.pipeline.save_to(&self.path).map(text::safe) {
             let state = if generation.saved { "is saved" } else { "has yet to be saved" };
