@@ -29,6 +29,9 @@ pub struct Config {
     pub catalog_bytes: usize,
     /// Random, and different for each start.
     pub seed: u64,
+    /// Whether a group's state is checked as it changes, with a panic if it is unsound. It is for tests:
+    /// it takes time, and a damaged entry would stop every voter. See journal/invariants.md.
+    pub checks_invariants: bool,
 }
 
 impl Config {

@@ -17,6 +17,9 @@
 //! | `bookmark` | How far each group had come, kept apart from the disk that may be old |
 //! | `consensus` | The Raft library, around one replica |
 //! | `message` | What cores say to each other |
+//!
+//! An `assert!` states what this code makes true whatever it is sent and whatever is on its disk. All
+//! that depends on those is in the `invariants` modules, which run under [`Config::checks_invariants`].
 
 mod bookmark;
 mod change;

@@ -91,6 +91,7 @@ impl Outbox {
     }
 
     pub fn persisted(&mut self, batch: u64) {
+        assert!(batch < self.batch, "batch {batch} is said to be durable before it was written");
         while self.unsynced.pop_front_if(|(unsynced, _)| *unsynced <= batch).is_some() {}
         self.disk_busy_since = self.now;
     }

@@ -10,6 +10,8 @@ pub(crate) struct Output {
     pub version: u64,
     /// When it was asked for, or 0 if that is not known.
     pub at_ns: i64,
+    /// See [`Config::checks_invariants`](crate::Config::checks_invariants).
+    pub checks_invariants: bool,
     pub changes: Vec<(Topic, Change)>,
     pub releases: Vec<(NodeId, GenId)>,
     /// The copies that their holders are to ask about again.

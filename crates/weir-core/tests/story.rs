@@ -29,6 +29,7 @@ impl Cluster {
                 timeout: Duration::from_secs(10),
                 catalog_bytes: 1 << 30,
                 seed: node.into(),
+                checks_invariants: true,
             };
             Core::new(config, Recovered::default(), Now::default()).ok()
         };

@@ -358,5 +358,6 @@ fn config(cluster: &Cluster, spec: &NodeSpec, net: &Net) -> Config {
         timeout: cluster.settings.timeout(),
         catalog_bytes: catalog_bytes(net),
         seed: random(),
+        checks_invariants: cfg!(debug_assertions),
     }
 }

@@ -57,7 +57,11 @@ impl Membership {
         self.heard_at = out.now;
         match verdict {
             LeaseVerdict::Granted => {
-                self.lease_until = self.lease_until.max(sent + config.timeout.mul_f64(LEASE_SHARE))
+                self.lease_until = self.lease_until.max(sent + config.timeout.mul_f64(LEASE_SHARE));
+                assert!(
+                    self.lease_until <= out.now + config.timeout,
+                    "a lease outlasts the timeout"
+                );
             }
             LeaseVerdict::AskAgain => self.beat_now(),
             LeaseVerdict::Retired => return true,

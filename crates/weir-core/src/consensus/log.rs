@@ -77,6 +77,7 @@ impl Log {
             self.bytes -= cost(&entry);
             self.before = (entry.index, entry.term);
         }
+        assert_eq!(self.entries.is_empty(), self.bytes == 0, "the log's size is miscounted");
     }
 
     /// The vote and the entries from index `from` on.

@@ -344,7 +344,9 @@ impl Replica {
             let (heartbeats, messages) = (ready.take_persisted_messages().into_iter())
                 .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
             prompt.extend::<Vec<_>>(heartbeats);
-            let batch = batch.or(self.unsynced.back().map(|unsynced| unsynced.batch)).unwrap_or(0);
+            let earlier = self.unsynced.back().map_or(0, |unsynced| unsynced.batch);
+            let batch = batch.unwrap_or(earlier);
+            assert!(batch >= earlier, "a promise would leave ahead of an earlier write");
             self.unsynced.push_back(Unsynced { batch, ready: ready.number(), messages });
             let committed = ready.take_committed_entries();
             self.raft.advance_append_async(ready);

@@ -108,6 +108,7 @@ impl Replica {
             (self.base_bytes, self.appended_bytes) = (Some(bytes.len()), 0);
             out.write(LogWrite::Replace(self.group, bytes))
         } else {
+            assert!(self.base_bytes.is_some(), "a record would be stored with no base before it");
             self.appended_bytes += bytes.len();
             out.write(LogWrite::Append(self.group, bytes))
         }

@@ -17,6 +17,11 @@ use crate::{
     Topic, Upkeep,
 };
 
+/// Where invariants are checked, the whole state is gone through after this many commands, unless it
+/// is larger than the next.
+const CHECKED_EVERY: u64 = 64;
+const MOST_CHECKED_BYTES: usize = 32 << 10;
+
 /// One log entry is a list of these.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -44,6 +49,9 @@ pub(crate) struct Machine {
     pub has_changed: bool,
     #[serde(skip)]
     pub output: Output,
+    /// See [`Config::checks_invariants`].
+    #[serde(skip)]
+    pub checks_invariants: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,8 +99,8 @@ impl Machine {
             GroupId::Shard(shard) => State::Shard(Box::new(Shard::new(shard))),
         };
         // Version 1 names the root group's first replicas, so no incarnation gets it.
-        let (sessions, lineage, has_changed, output) = Default::default();
-        Self { clock: 1, sessions, state, lineage, has_changed, output }
+        let (sessions, lineage, has_changed, output, checks_invariants) = Default::default();
+        Self { clock: 1, sessions, state, lineage, has_changed, output, checks_invariants }
     }
 
     pub fn lineage_in(entry: &[u8]) -> Option<u64> {
@@ -146,6 +154,7 @@ impl Machine {
     fn run(&mut self, sender: Option<Incarnation>, request: Request, at_ns: i64) -> Answer {
         self.clock += 1;
         (self.output.version, self.output.at_ns) = (self.clock, at_ns);
+        self.output.checks_invariants = self.checks_invariants;
         self.has_changed |= !matches!(
             request,
             Request::Root(RootOp::Membership(_)) | Request::Shard(_, ShardOp::Upkeep(_))
@@ -159,11 +168,26 @@ impl Machine {
             _ => Err(Refusal::Invalid("the request went to the wrong group".into())),
         };
         // A directory that comes from another shard brings that one's time along.
+        assert!(self.output.version >= self.clock, "a version would be given out twice");
         self.clock = self.output.version;
         if retires {
             self.sessions.retain(|&sender, _| !self.state.is_retired(sender));
         }
+        if self.checks_invariants && self.clock.is_multiple_of(CHECKED_EVERY) {
+            self.check_invariants();
+        }
         answer
+    }
+
+    fn check_invariants(&self) {
+        match &self.state {
+            _ if self.state.heap_bytes() > MOST_CHECKED_BYTES => return,
+            State::Root(root) => root.check_invariants(self.clock),
+            State::Shard(shard) => shard.check_invariants(self.clock),
+        }
+        for &sender in self.sessions.keys() {
+            assert!(!self.state.is_retired(sender), "{sender} is retired, and has a session");
+        }
     }
 
     /// `None` for a late copy of a request that its sender has had the answer to.
@@ -221,6 +245,13 @@ impl Machine {
 }
 
 impl State {
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Root(root) => root.heap_bytes(),
+            Self::Shard(shard) => shard.heap_bytes(),
+        }
+    }
+
     fn is_retired(&self, incarnation: Incarnation) -> bool {
         match self {
             Self::Root(root) => root.roster.is_retired(incarnation),
@@ -251,7 +282,11 @@ impl Replicated for Machine {
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), String> {
-        *self = Self { has_changed: true, ..load(snapshot)? };
+        *self = Self {
+            has_changed: true,
+            checks_invariants: self.checks_invariants,
+            ..load(snapshot)?
+        };
         if let State::Shard(shard) = &mut self.state {
             shard.derive();
         }

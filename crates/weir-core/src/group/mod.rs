@@ -145,10 +145,7 @@ impl Group {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        match &self.machine.state {
-            State::Root(root) => root.heap_bytes(),
-            State::Shard(shard) => shard.heap_bytes(),
-        }
+        self.machine.state.heap_bytes()
     }
 
     pub fn rules(&self) -> &Rules {
@@ -181,7 +178,7 @@ impl Group {
                 self.on_raft(Voice { speaker, limps, is_stalled }, *message, around)
             }
             ToVoter::AskIfRemoved { replica_id, applied, last } => {
-                // It was in the group at `applied`, so if it is not in the group later it has been removed.
+                // It was in the group at `applied`, so if it is missing later it has been removed.
                 let is_in_group = self.replica.voters().contains(&replica_id)
                     || self.replica.learners().contains(&replica_id);
                 // Its log is erased on this word. Until the others know that they are the whole
@@ -356,6 +353,7 @@ impl Group {
         if !around.is_stalled {
             self.campaign_if_due(around.out);
         }
+        self.machine.checks_invariants = around.config.checks_invariants;
         loop {
             if let Err(cause) = self.replica.advance(&mut self.machine, around.out) {
                 tracing::error!(
@@ -463,6 +461,7 @@ mod tests {
             timeout: Duration::from_secs(10),
             catalog_bytes: usize::MAX,
             seed: 0,
+            checks_invariants: true,
         };
         let out = &mut Outbox::new(config.node, 0, Now::default());
         let (client, views) = (&mut Client::new(out), &mut Views::new(out));

@@ -1,5 +1,6 @@
 //! The root group's state: who is a member, the shard map, the rules and the steps.
 
+mod invariants;
 mod leases;
 mod level;
 mod marks;

@@ -6,6 +6,7 @@
 mod former;
 mod index;
 mod inherited;
+mod invariants;
 mod names;
 mod overflow;
 mod peers;

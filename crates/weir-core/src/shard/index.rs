@@ -14,7 +14,7 @@ use crate::{
 const MARK_BYTES: usize = 32;
 const KEPT_BYTES: usize = 128;
 
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 pub(super) struct Index {
     /// Committed, with a copy to repair from, and short of copies on members that are staying.
     pub needy: BTreeSet<GenId>,
@@ -59,7 +59,7 @@ pub(super) struct Index {
     committed_bytes: u64,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Owing {
     pub is_lost: bool,
     /// See [`target_key`].

@@ -84,7 +84,7 @@ impl Entry {
 }
 
 /// The names that have an [`Entry::left_by`], by [`Attempt::key`].
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 pub(super) struct Left(BTreeSet<(u64, DirId, Name)>);
 
 impl Left {

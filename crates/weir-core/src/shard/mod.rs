@@ -12,6 +12,7 @@ mod freed_copies;
 mod freeing;
 mod holders;
 mod index;
+mod invariants;
 mod kept;
 mod leftovers;
 mod locks;
@@ -215,6 +216,10 @@ impl Shard {
         op: ShardOp,
         output: &mut Output,
     ) -> Answer {
+        assert!(
+            self.touched.is_empty() && !self.has_met_transfer,
+            "the last command was left half done"
+        );
         let is_transfer = matches!(op, ShardOp::Arrive(_) | ShardOp::SeeOff { .. });
         let answer = self.dispatch(sender, op, output);
         // Only now, so that the two halves of a rename are seen together.
@@ -449,6 +454,9 @@ impl Shard {
         self.content_bytes -= dir.content_bytes();
         let old = dir.entries.set(name, entry.as_deref());
         self.content_bytes += dir.content_bytes();
+        if let Some(entry) = entry.as_ref().filter(|_| output.checks_invariants) {
+            invariants::check_change(old.as_ref(), entry);
+        }
         self.places.update(id, name, old.as_ref(), entry.as_deref());
         self.arrivals.update((id, &dir.info), name, old.as_ref(), entry.as_deref());
         self.index.account_link(&judged, (id, name), old.as_ref(), entry.as_deref());

@@ -332,13 +332,15 @@ impl Shard {
 
     /// Applies to an entry the retirements that it missed while it was on its way.
     fn catch_up(&mut self, entry: &Entry, output: &mut Output) {
-        let is_behind = entry.generations().any(|generation| {
-            let home = (generation.state == crate::State::Growing).then_some(&generation.id.home);
-            generation.holders.iter().chain(home).any(|&holder| self.is_retired(holder))
-        });
-        if is_behind {
+        if entry.generations().any(|generation| self.counts_on_retired(generation)) {
             self.retire(output);
         }
+    }
+
+    /// Whether a retired incarnation is listed as writing or holding `generation`.
+    pub(super) fn counts_on_retired(&self, generation: &crate::Generation) -> bool {
+        let home = (generation.state == crate::State::Growing).then_some(&generation.id.home);
+        generation.holders.iter().chain(home).any(|&holder| self.is_retired(holder))
     }
 }
 

@@ -31,6 +31,7 @@ pub fn setup(seed: u64, nodes: u16, rules: &str) -> Setup {
         weather: Weather { latency: ROUND_TRIP / 3, encodes: true, ..Weather::default() },
         cost: Cost::default(),
         is_checked: false,
+        checks_invariants: false,
     }
 }
 

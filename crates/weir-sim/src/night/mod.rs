@@ -78,6 +78,7 @@ pub fn plan(seed: u64) -> (Setup, Climate) {
         weather,
         cost: Cost::default(),
         is_checked: true,
+        checks_invariants: true,
     };
     (setup, climate)
 }

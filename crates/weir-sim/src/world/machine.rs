@@ -189,6 +189,7 @@ impl World {
             shards: self.setup.shards,
             timeout: self.setup.timeout,
             seed: self.rng.u64(..),
+            checks_invariants: self.setup.is_checked || self.setup.checks_invariants,
         };
         let (now, machine) = (self.clock(node), self.machine_mut(node));
         let disk = Recovered {

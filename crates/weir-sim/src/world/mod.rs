@@ -38,6 +38,8 @@ pub struct Setup {
     pub cost: Cost,
     /// Whether every request and view is checked. Runs at scale are too large for that.
     pub is_checked: bool,
+    /// Whether the cores check their own state even without that.
+    pub checks_invariants: bool,
 }
 
 /// How long sending or receiving keeps a server's one processor busy. It counts only where messages

@@ -7,6 +7,7 @@
 mod claims;
 mod dispatch;
 mod given_up;
+mod invariants;
 mod load;
 mod queue;
 

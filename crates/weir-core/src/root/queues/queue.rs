@@ -93,7 +93,7 @@ impl Match {
     }
 
     /// Its place in [`Queue::waiting`], if it has one.
-    fn place(&self) -> Option<(bool, Age)> {
+    pub fn place(&self) -> Option<(bool, Age)> {
         let can_run = self.stage == Stage::Waiting && self.seen.condition != Condition::Failed;
         can_run.then_some((self.seen.condition != Condition::Unfired, self.age))
     }
@@ -120,7 +120,8 @@ impl Queue {
             self.blocked.entry(input.clone()).or_insert(new).1.insert(key);
             self.tell(self.scout);
         }
-        self.open.insert(key, found);
+        let old = self.open.insert(key, found);
+        assert!(old.is_none(), "a match was put back without being taken out");
     }
 
     pub fn take(&mut self, key: Key) -> Option<Match> {

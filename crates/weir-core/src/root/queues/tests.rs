@@ -31,6 +31,7 @@ impl Bench {
         let output = || Output { version: self.version, ..Output::default() };
         let snapshot = self.version.is_multiple_of(13).then(|| store(&self.root));
         let answer = self.root.apply(op.clone(), &mut output());
+        self.root.check_invariants(self.version);
         if let Some(mut fresh) = snapshot.map(|bytes| load::<Root>(&bytes).unwrap()) {
             assert_eq!(fresh.apply(op, &mut output()), answer);
             assert!(store(&fresh) == store(&self.root), "the indexes have gone wrong");

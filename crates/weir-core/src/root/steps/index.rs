@@ -7,7 +7,7 @@ use super::Steps;
 use crate::TaskId;
 
 /// Of the running tasks that have a [`Launch`](crate::Launch). It is not stored.
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 pub(super) struct Index {
     by_number: BTreeMap<u64, TaskId>,
     /// Keys and numbers.
@@ -34,11 +34,17 @@ impl Index {
 impl Steps {
     /// Comes after a snapshot is read.
     pub fn derive(&mut self) {
+        self.index = self.derived_index();
+    }
+
+    pub(super) fn derived_index(&self) -> Index {
+        let mut index = Index::default();
         for (&task, step) in &self.running {
             if let Some((number, launch)) = self.launches.get(&task) {
-                self.index.add(task, step, *number, launch.key);
+                index.add(task, step, *number, launch.key);
             }
         }
+        index
     }
 
     /// The running task whose attempt has this number.
