@@ -477,6 +477,7 @@ A file is named like the case that first showed the bug. One marked open is fixe
 | [folder-made-during-a-rename-keeps-the-old-path](folder-made-during-a-rename-keeps-the-old-path.md) | A folder that was made during its parent's rename kept the old path |  |
 | [refused-rename-leaves-a-folder-its-old-path](refused-rename-leaves-a-folder-its-old-path.md) | A refused rename left a folder with its old path |  |
 | [half-removed-folder-keeps-its-parent](half-removed-folder-keeps-its-parent.md) | A half-removed folder kept its parent from going |  |
+| [re-formed-shard-refuses-what-it-has-done](re-formed-shard-refuses-what-it-has-done.md) | A re-formed shard refused a change that it had made |  |
 | [removed-folder-counts-as-whole](removed-folder-counts-as-whole.md) | A folder that had just been removed counted as whole |  |
 | [run-gives-0-while-a-rename-holds-its-file](run-gives-0-while-a-rename-holds-its-file.md) | `weir run` gave 0 while another task's call held its file |  |
 | [salvage-calls-a-cut-short-file-whole](salvage-calls-a-cut-short-file-whole.md) | `weir salvage` called an accepted file whole |  |

@@ -148,6 +148,7 @@ impl Shard {
         self.edit_all(output, |_, old| Some(after_a_loss(old, at_ns)));
         self.force_replacements(output);
         self.touched.clear();
+        self.has_met_transfer = false;
         for dir in self.dirs.values_mut() {
             (dir.version, dir.info.removed_at) = (output.version, output.version);
         }

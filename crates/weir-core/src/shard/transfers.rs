@@ -432,6 +432,18 @@ mod tests {
         assert!(target.transfers.owed.is_empty());
     }
 
+    /// journal/bugs/re-formed-shard-refuses-what-it-has-done.md
+    #[test]
+    fn a_shard_that_is_re_formed_during_a_transfer_answers_its_next_command_truly() {
+        let (mut source, ..) = under_way();
+        source.reform(3, 0, &mut Output { version: 9, ..Output::default() });
+        let pipe = ShardOp::MakePipe { dir: DirId::ROOT, name: "p".into(), meta: Meta::default() };
+        assert_eq!(
+            apply(&mut source, 10, pipe),
+            source.entry(DirId::ROOT, b"p").map(Outcome::Entry)
+        );
+    }
+
     #[test]
     fn a_name_is_frozen_until_it_has_left_and_its_forward_goes_with_the_file() {
         let (mut source, mut target, transfer) = under_way();
