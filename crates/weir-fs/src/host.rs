@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
 use weir_core::{
-    Answer, Copies, Core, DirId, DirView, Fate, GenId, Incarnation, Located, Progress, Request,
-    Roster, Seconds, Shape, Sum, Topic,
+    Answer, Copies, Core, DirId, DirView, Fate, GenId, Incarnation, Located, Name, Progress,
+    Request, Roster, Seconds, Shape, Sum, Topic,
 };
 use weir_data_logic::WriteError;
 use weir_rules::Pipeline;
@@ -36,6 +36,10 @@ pub trait Host: Send + Sync + 'static {
     fn watch(&self, dir: DirId, name: Option<&[u8]>) -> Self::Watch;
     /// Returns after such a change, and perhaps without one.
     fn changed(watch: &Self::Watch) -> impl Future<Output = ()> + Send;
+    /// As [`Self::watch`] of any name, and it also notes which.
+    fn watch_names(&self, dir: DirId) -> Self::Watch;
+    /// As [`Self::changed`], with the names since the last call, or None if any may have changed. It is cancel-safe.
+    fn changed_names(watch: &mut Self::Watch) -> impl Future<Output = Option<Vec<Name>>> + Send;
     /// Tells a growing generation's home that a task waits for its commit.
     fn want(&self, generation: GenId);
 

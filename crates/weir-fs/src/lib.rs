@@ -6,16 +6,20 @@
 pub mod awaiting;
 pub mod endings;
 mod errands;
+pub mod error;
 mod fences;
 mod files;
 mod fs;
 mod host;
+pub mod listing;
 mod locks;
 mod more_copies;
 mod names;
+pub mod open;
 mod removals;
 mod replacing;
 mod restore;
+pub mod stat;
 mod trees;
 mod views;
 

@@ -9,12 +9,12 @@
 //! | `library` | Serving the preloaded library |
 //! | `calls` | What each file call does, for whom, and when it waits |
 //! | `fs` | Holds all that follows, from one request to the next |
-//! | `ids` | The kernel's FUSE inodes |
+//! | `ids` | FUSE inodes |
 //! | `handles` | Open files and directories |
 //! | `growing` | Files that grow here, until they commit or fail |
 //! | `shared_memory` | The library's rings and board |
 //! | `processes`, `tasks` | Who is calling |
-//! | `files`, `listings` | A file through its renames, with its locks; what a listing gives |
+//! | `files` | A file through its renames, with its locks |
 //! | `waits` | The requests that are waiting |
 //! | `error`, `eager`, `weak_collections` | Small things that stand alone |
 
@@ -29,7 +29,6 @@ mod growing;
 mod handles;
 mod ids;
 mod library;
-mod listings;
 mod processes;
 mod shared_memory;
 mod tasks;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use tokio::sync::{oneshot, watch};
 use weir_core::{
-    Answer, Core, DirId, DirView, Fate, GenId, Incarnation, Input, Located, Request, Roster, Shape,
-    Topic,
+    Answer, Core, DirId, DirView, Fate, GenId, Incarnation, Input, Located, Name, Request, Roster,
+    Shape, Topic,
 };
 
 use crate::clock;
@@ -52,6 +52,14 @@ impl weir_fs::Host for Parts {
 
     fn changed(watch: &Self::Watch) -> impl Future<Output = ()> + Send {
         watch.watcher.changed.notified()
+    }
+
+    fn watch_names(&self, dir: DirId) -> Self::Watch {
+        self.shell.watch(dir, Interest::Names)
+    }
+
+    fn changed_names(watch: &mut Self::Watch) -> impl Future<Output = Option<Vec<Name>>> + Send {
+        watch.next()
     }
 
     fn want(&self, generation: GenId) {

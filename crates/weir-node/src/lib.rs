@@ -36,7 +36,7 @@ pub use gather::Gatherer;
 pub use host::{NodeLock, Removal, RestingWriter, Writer};
 pub use linger::Linger;
 pub use log::discard_bookmarks;
-pub use node::Node;
+pub use node::{Node, Parts};
 pub use rank::{may_feed, rank};
 pub use save::Doubt;
 pub use views::{Changes, Observer};

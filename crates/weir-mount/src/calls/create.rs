@@ -6,9 +6,10 @@
 //! name to exist.
 
 use weir_core::Name;
+use weir_fs::open::Access;
+use weir_fs::stat::UNKNOWN_SIZE;
 use weir_node::awaiting::Place;
 
-use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::caller::{name_locks, places};
 use crate::calls::lookup::found::Found;
@@ -19,7 +20,6 @@ use crate::calls::stat::attributes::Attributes;
 use crate::calls::write::close;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
-use crate::files::sizes::UNKNOWN_SIZE;
 use crate::handles::handle::Content;
 use crate::ids::inode::{Inode, Key, OnStat, Placeholder, Role};
 use crate::processes::second_walk::{SecondWalk, Want};
@@ -49,7 +49,7 @@ pub(crate) async fn create(
             if is_second_walk {
                 return open_instead(call, place, mode, access).await;
             }
-            let want = access.want();
+            let want = Want::of(access);
             return Err(call.second_walk(SecondWalk { path: place.path, want, fetched: None }));
         }
         started => started?,

@@ -14,9 +14,8 @@
 //! | [`read`] | `read` |
 //! | [`caller`] | What this caller sees, which all of them ask |
 //! | [`give_error`], [`signals`] | How an error reaches a program; how a signal ends a wait |
-//! | [`call`], [`access`] | The request itself; an `open`'s flags |
+//! | [`call`] | The request itself |
 
-pub mod access;
 pub mod call;
 pub mod caller;
 pub mod create;

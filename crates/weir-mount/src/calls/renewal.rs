@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{DirId, GenId};
+use weir_fs::open::Access;
+use weir_fs::stat::committed_bytes;
 use weir_node::awaiting::Place;
 
-use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::caller::{sharing, whereabouts};
 use crate::calls::open::opening::Opening;
 use crate::calls::pages;
 use crate::error::{Result, Why};
 use crate::files::named::NamedFile;
-use crate::files::sizes::committed_bytes;
 use crate::handles::handle::{Content, Handle, OpenFile, Pace};
 use crate::ids::inode::Key;
 use crate::processes::process::Process;

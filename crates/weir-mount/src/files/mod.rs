@@ -6,6 +6,5 @@ pub mod locks;
 pub mod named;
 pub mod sharers;
 pub mod shelved;
-pub mod sizes;
 pub mod sources;
 pub mod told_sizes;

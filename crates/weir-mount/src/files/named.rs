@@ -7,11 +7,11 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use weir_core::{DirId, Entry, Name};
+use weir_fs::listing::Stream;
 use weir_node::awaiting::Place;
 
 use crate::files::locks::{Claim, Locks};
 use crate::files::sharers::Sharers;
-use crate::listings::stream::Stream;
 use crate::weak_collections::Member;
 
 const LOCKED_FILES_REMEMBERED: usize = 1024;
@@ -34,7 +34,7 @@ pub(crate) struct Named {
     /// Held while a new generation is started, so that this node starts only one.
     pub starting: tokio::sync::Mutex<()>,
     /// What the streamed listings of a directory share.
-    pub stream: Mutex<Weak<Stream>>,
+    pub stream: Mutex<Weak<Stream<weir_node::Parts>>>,
 }
 
 impl Named {

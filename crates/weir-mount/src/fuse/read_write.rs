@@ -4,10 +4,10 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
 use fuser::{Errno, FileHandle, OpenFlags, ReplyData, ReplyWrite, Request, WriteFlags};
+use weir_fs::open::Access;
 use weir_process::syscall;
 use weir_process::uring::{Part, Suspicion};
 
-use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::read::bookkeeping::ReadRequest;
 use crate::calls::read::{checked, direct};

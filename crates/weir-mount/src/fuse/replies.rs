@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use fuser::{Errno, FileAttr, FileType, FopenFlags, Generation, INodeNo, ReplyEmpty, ReplyEntry};
+use weir_fs::listing::FileKind;
 
 use crate::calls::call::Call;
 use crate::calls::give_error;
@@ -11,7 +12,6 @@ use crate::calls::open::for_shelf;
 use crate::calls::open::opening::Opened;
 use crate::calls::stat::attributes::{Attributes, block_bytes};
 use crate::error::Result;
-use crate::listings::item::FileKind;
 
 /// Answers depend on the caller, so the kernel may keep none of them.
 pub(crate) const NO_CACHING: &Duration = &Duration::ZERO;

@@ -16,10 +16,10 @@ use fuser::{
 };
 use futures_util::TryFutureExt;
 use weir_core::{MetaChange, Name};
+use weir_fs::open::Access;
 use weir_node::wall_ns;
 use weir_preload::ring;
 
-use crate::calls::access::Access;
 use crate::calls::caller::stale;
 use crate::calls::lookup::{ahead, links, name};
 use crate::calls::names::{hard_links, listing, make, remove, rename};
@@ -30,8 +30,7 @@ use crate::calls::read::short;
 use crate::calls::stat::setattr::{self, Changes};
 use crate::calls::stat::{getattr, queries};
 use crate::calls::write::{bytes, close};
-use crate::calls::xattr;
-use crate::calls::{create, directory_locks, give_error, lock, pages, signals};
+use crate::calls::{create, directory_locks, give_error, lock, pages, signals, xattr};
 use crate::error::Why;
 use crate::files::locks::Lock;
 use crate::fuse::dispatch::{Edge, serve};

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use weir_core::{DirId, DirView, Name};
+use weir_core::{DirId, Name};
+use weir_fs::listing::{Item, Snapshot, Stream};
 
 use crate::error::Result;
 use crate::files::locks::{Lock, Locks};
-use crate::listings::item::Item;
-use crate::listings::stream::Stream;
 use crate::weak_collections::Member;
 
 pub(crate) struct Listing {
@@ -50,39 +49,5 @@ pub(crate) enum Names {
     Unawaited(Mutex<Option<Snapshot>>),
     /// Those of a ruled directory when its wait ended, and how that ended.
     Awaited(Mutex<Snapshot>, Result<()>),
-    Streamed(Arc<Stream>),
-}
-
-/// It shares its memory with the node's view, and with every other listing.
-pub(crate) struct Snapshot {
-    pub view: DirView,
-    /// How many names came before the last request's first, and the last of those.
-    pub passed: (usize, Option<Name>),
-}
-
-impl Snapshot {
-    pub fn of(view: &DirView) -> Self {
-        Self { view: view.snapshot(), passed: (0, None) }
-    }
-
-    /// For a listed reader.
-    pub fn of_members(view: &DirView) -> Self {
-        Self { view: view.snapshot_of_members(), passed: (0, None) }
-    }
-
-    /// Offers names from the `first` on, until `is_full`. False if there are none.
-    pub fn offer(&mut self, first: usize, mut is_full: impl FnMut(&Item) -> bool) -> bool {
-        if first < self.passed.0 {
-            self.passed = (0, None);
-        }
-        let (passed, last) = self.passed.clone();
-        let entries = self.view.entries_after(last.as_deref().unwrap_or_default());
-        let mut entries = entries.peekable();
-        for (name, _) in entries.by_ref().take(first - passed) {
-            self.passed = (self.passed.0 + 1, Some(name));
-        }
-        let has_more = entries.peek().is_some();
-        entries.any(|entry| is_full(&Item::of(entry)));
-        has_more
-    }
+    Streamed(Arc<Stream<weir_node::Parts>>),
 }

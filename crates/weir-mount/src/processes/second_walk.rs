@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use weir_core::Name;
+use weir_fs::open::Access;
 use weir_node::Reader;
 
 /// Which FUSE inode a thread's second LOOKUP of `path` is to get.
@@ -78,5 +79,17 @@ impl Following {
 
     pub fn has_reserved(&self, fuse_ino: u64) -> bool {
         self.reserved.load(Relaxed) == fuse_ino
+    }
+}
+
+impl Want {
+    /// The FUSE inode to ask for, if nothing is known of the file. One that truncates is never shared:
+    /// were the name to change again, it could not fall back on what others have open.
+    pub fn of(access: Access) -> Self {
+        match (access.truncates(), access.will_write()) {
+            (true, _) => Self::Rewrite,
+            (_, true) => Self::Write,
+            _ => Self::Follow,
+        }
     }
 }

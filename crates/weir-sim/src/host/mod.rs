@@ -8,7 +8,7 @@ use std::time::Duration;
 use send_wrapper::SendWrapper;
 use tokio::sync::{oneshot, watch};
 use weir_core::{
-    Answer, Core, DirId, DirView, Fate, GenId, Incarnation, Input, Located, Outcome, Query,
+    Answer, Core, DirId, DirView, Fate, GenId, Incarnation, Input, Located, Name, Outcome, Query,
     Refusal, Request, Roster, Shape, Topic,
 };
 
@@ -90,6 +90,15 @@ impl weir_fs::Host for Host {
         SendWrapper::new(
             watch.0.until(move |_| std::mem::replace(&mut has_waited, true).then_some(())),
         )
+    }
+
+    fn watch_names(&self, dir: DirId) -> Watch {
+        self.watch(dir, None)
+    }
+
+    async fn changed_names(watch: &mut Watch) -> Option<Vec<Name>> {
+        Self::changed(watch).await;
+        None
     }
 
     fn want(&self, generation: GenId) {

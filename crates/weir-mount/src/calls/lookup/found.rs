@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Entry, Generation, Kind, State};
+use weir_fs::stat::UNKNOWN_SIZE;
 use weir_node::awaiting::Place;
 use weir_process::syscall::{self, Syscall};
 
@@ -12,7 +13,6 @@ use crate::calls::caller::{places, sharing};
 use crate::calls::lookup::links;
 use crate::calls::stat::attributes::Attributes;
 use crate::files::named::NamedFile;
-use crate::files::sizes::UNKNOWN_SIZE;
 use crate::growing::file::GrowingFile;
 use crate::ids::inode::{Dir, FileNode, Inode, Key, Role};
 use crate::processes::second_walk::Want;

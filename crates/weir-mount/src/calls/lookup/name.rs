@@ -1,6 +1,8 @@
 //! From a name to its entry, or to a placeholder.
 
 use weir_core::Name;
+use weir_fs::listing::FileKind;
+use weir_fs::stat::UNKNOWN_SIZE;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
@@ -9,9 +11,7 @@ use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::placeholder;
 use crate::calls::stat::attributes::Attributes;
 use crate::error::{Error, Result};
-use crate::files::sizes::UNKNOWN_SIZE;
 use crate::ids::inode::{Inode, Key, OnStat, Placeholder};
-use crate::listings::item::FileKind;
 use crate::processes::mkdirs;
 use crate::processes::second_walk::{SecondWalk, Want};
 

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{join_all, try_join};
 use weir_core::{GenId, Generation, Kind, Name, Refusal, Request, ShardOp};
+use weir_fs::stat::committed_bytes;
 
 use crate::calls::call::Call;
 use crate::calls::caller::places;
@@ -17,7 +18,6 @@ use crate::calls::write::copy::while_locked;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
-use crate::files::sizes::committed_bytes;
 use crate::growing::file::GrowingFile;
 use crate::ids::inode::ROOT;
 use crate::waits::waiters::Awaited;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures_util::TryFutureExt;
 use parking_lot::Mutex;
 use weir_core::{DirId, DirView, Name};
+use weir_fs::listing::{FileKind, Item, Snapshot, Stream, while_in_place};
 use weir_node::awaiting::{await_fired, walk};
 use weir_rules::DirRule;
 
@@ -13,11 +14,8 @@ use crate::calls::caller::{guests, missing, places, retry, short};
 use crate::calls::names::{remove, unruled};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
-use crate::handles::listing::{Listing, Names, Snapshot};
+use crate::handles::listing::{Listing, Names};
 use crate::ids::inode::{Dir, Inode};
-use crate::listings::in_place::while_in_place;
-use crate::listings::item::{FileKind, Item};
-use crate::listings::stream::Stream;
 use crate::processes::second_walk::{SecondWalk, Want};
 use crate::waits::waiters::Awaited;
 
@@ -120,7 +118,7 @@ async fn stream(
     named: &NamedFile,
     path: &Name,
     rule: &DirRule,
-) -> Result<Arc<Stream>> {
+) -> Result<Arc<Stream<weir_node::Parts>>> {
     let new = Arc::new(Stream::new(&call.fs.node, dir, path, rule));
     let view = call.look(dir, path, DirView::snapshot).await?;
     let mut known = named.stream.lock();

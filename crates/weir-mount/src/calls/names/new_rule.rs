@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{DirId, DirView, Entry, Generation, Kind, Name, Refusal, Shape, State, Topic};
+use weir_fs::stat::committed_bytes;
 use weir_node::awaiting::{Place, are_committed};
 use weir_rules::FileCommit;
 use weir_tasks::Terms;
@@ -13,7 +14,6 @@ use crate::calls::names::hard_links;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Result, Why};
-use crate::files::sizes::committed_bytes;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::waits::waiters::Awaited;
 

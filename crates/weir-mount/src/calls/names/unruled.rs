@@ -7,6 +7,7 @@
 
 use parking_lot::Mutex;
 use weir_core::{Attempt, DirId, DirView, Name, Query, Refusal, Request, Topic};
+use weir_fs::listing::{Snapshot, while_in_place};
 use weir_node::awaiting::Why::{Endless, StepFailed, Unfilled};
 use weir_node::awaiting::{are_over, await_inflows};
 use weir_process::syscall::{self, Syscall};
@@ -17,8 +18,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::inputs::is_writer;
 use crate::calls::caller::{missing, programs, retry, tar};
 use crate::error::{Error, Result, Why};
-use crate::handles::listing::{Names, Snapshot};
-use crate::listings::in_place::while_in_place;
+use crate::handles::listing::Names;
 use crate::waits::waiters::Awaited;
 
 /// These open each directory that they make as if to list it.

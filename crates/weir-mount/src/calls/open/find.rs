@@ -10,6 +10,7 @@ use crate::calls::open::new_file;
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::write::current_entry;
 use crate::error::{Error, Result};
+use crate::processes::second_walk::Want;
 use crate::waits::waiters::Awaited;
 
 impl Opening<'_> {
@@ -74,7 +75,7 @@ impl Opening<'_> {
     pub async fn vanished(&mut self, path: &Name) -> Result<Option<Opened>> {
         let (call, missing) = (self.call, Error::plain(libc::ENOENT));
         if !self.is_second_walk {
-            return Err(self.again(path, self.access.want()));
+            return Err(self.again(path, Want::of(self.access)));
         }
         let Some(node) = self.node.filter(|_| self.is_unused()) else {
             return self.reopen().ok_or(missing).map(Some);

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use weir_core::Name;
+use weir_fs::open::Access;
 use weir_preload::board::digest;
 
-use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::open::opening::{Opened, Opening};

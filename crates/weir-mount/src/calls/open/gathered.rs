@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use weir_core::{Entry, Name, State};
+use weir_fs::listing::Item;
 use weir_node::Gatherer;
 use weir_node::awaiting::Place;
 use weir_rules::Keep;
@@ -18,7 +19,6 @@ use crate::calls::stat::attributes::Attributes;
 use crate::fs::Fs;
 use crate::handles::listing::Listing;
 use crate::ids::inode::{Inode, Key, Role};
-use crate::listings::item::Item;
 
 /// The kernel is asked to forget any more FUSE inodes than this before they would be used.
 const MOST_FILES: usize = 4000;

@@ -4,12 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use weir_core::{Generation, Name, Shape, State};
+use weir_fs::open::Access;
 use weir_node::ReadError;
 use weir_node::awaiting::Place;
 use weir_process::syscall::{self, Syscall};
 use weir_rules::{FileCommit, FileRule, Keep};
 
-use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::caller::{inputs, sharing};
 use crate::calls::open::opening::{Opened, Opening};
@@ -127,7 +127,7 @@ impl Opening<'_> {
         let named = hold.as_ref().map_or(named, |hold| &hold.growing().named);
         let file = attached.unwrap_or_else(|| node.attach(&call.fs, self.fuse_ino, named, content));
         if !Arc::ptr_eq(&file.named, named) && hold.is_some() {
-            return Err(self.again(&place.path, self.access.want()));
+            return Err(self.again(&place.path, Want::of(self.access)));
         }
         let handle = new_handle(call, file, hold.as_ref(), self.access);
         Ok(Some(Opened { handle, direct: true, keep_cache, flushes: true }))

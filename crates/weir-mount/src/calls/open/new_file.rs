@@ -1,9 +1,9 @@
 //! An OPEN that makes its file, and the handle on a new file.
 
 use weir_core::Topic;
+use weir_fs::open::Access;
 use weir_node::awaiting::Place;
 
-use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::open::handle;
 use crate::calls::open::opening::Opened;

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::calls::access::Access;
+use weir_fs::open::Access;
+
 use crate::calls::call::Call;
 use crate::files::named::NamedFile;
 use crate::fs::Fs;

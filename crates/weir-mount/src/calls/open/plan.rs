@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use weir_core::{Author, Entry, Generation, Name, State};
+use weir_fs::stat::committed_bytes;
 use weir_node::awaiting::{Place, await_settled};
 use weir_rules::FileRule;
 
 use crate::calls::caller::{inputs, sharing};
 use crate::calls::open::opening::Opening;
 use crate::error::{Result, Why};
-use crate::files::sizes::committed_bytes;
 use crate::growing::file::GrowingFile;
 use crate::handles::handle::Pace;
 use crate::ids::inode::{FileNode, Role};

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use weir_core::Name;
+use weir_fs::open::Access;
 use weir_node::awaiting::Place;
 
-use crate::calls::access::Access;
 use crate::calls::call::Call;
 use crate::calls::caller::{attempts, guests, retry, sharing};
 use crate::calls::open::opening::{Opened, Opening};
@@ -151,7 +151,7 @@ impl Opening<'_> {
             };
             let Some(file) = entry.file() else {
                 // A symbolic link may lead to any file, and the kernel's second walk is its last.
-                return Err(self.again(&SecondWalk::ANYWHERE.into(), self.access.want()));
+                return Err(self.again(&SecondWalk::ANYWHERE.into(), Want::of(self.access)));
             };
             let wanted =
                 u16::from(self.access.reads()) << 2 | u16::from(self.access.may_write()) << 1;

@@ -2,10 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use weir_fs::stat::UNKNOWN_SIZE;
 use weir_process::uring::Part;
 
 use crate::error::Why;
-use crate::files::sizes::UNKNOWN_SIZE;
 use crate::handles::handle::{Handle, Pace, Reader};
 use crate::waits::waiters::Patience;
 

@@ -3,13 +3,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Entry, Kind, Meta, State};
+use weir_fs::listing::FileKind;
+use weir_fs::stat::size_shown;
 
 use crate::files::named::NamedFile;
-use crate::files::sizes::size_shown;
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::ids::inode::{OnStat, Placeholder, ROOT};
-use crate::listings::item::FileKind;
 
 /// The buffer that C's and Python's libraries will use. A follower's read waits for all of it.
 const BLOCK_BYTES: u32 = 64 << 10;

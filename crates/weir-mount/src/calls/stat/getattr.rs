@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Author, Entry, File, GenId, Generation, Kind, Name, State};
+use weir_fs::stat::{UNKNOWN_SIZE, size_shown};
 use weir_node::awaiting::{Place, Walk, await_settled, walk};
 use weir_rules::FileRule;
 
@@ -16,7 +17,6 @@ use crate::calls::stat::{dir_times, other_names, so_far};
 use crate::calls::write::current_entry;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
-use crate::files::sizes::{UNKNOWN_SIZE, size_shown};
 use crate::handles::handle::{Content, OpenFile, Reader};
 use crate::ids::inode::{Dir, FileNode, Inode, OnStat, Role};
 use crate::waits::waiters::Awaited;

@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{DirId, Kind, State};
+use weir_fs::stat::size_shown;
 use weir_preload::board::Watch;
 
 use crate::calls::call::Call;
 use crate::calls::stat::getattr;
-use crate::files::sizes::size_shown;
 use crate::ids::inode::FileNode;
 
 /// Answers [`weir_preload::board::WATCH`]. A refusal only leaves the program on the mount.

@@ -1,12 +1,12 @@
 //! `access`, `statfs` and extended attributes.
 
 use weir_core::{Outcome, Query, Request, State};
+use weir_fs::stat::safe_size;
 
 use crate::calls::call::Call;
 use crate::calls::caller::missing;
 use crate::calls::stat::{getattr, polling};
 use crate::error::{Error, Result};
-use crate::files::sizes::safe_size;
 use crate::handles::handle::Content;
 use crate::ids::inode::{FileNode, Inode, OnStat, Placeholder};
 use crate::waits::waiters::Awaited;

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Meta, MetaChange, Outcome, ShardOp};
+use weir_fs::stat::UNKNOWN_SIZE;
 use weir_node::wall_ns;
 
 use crate::calls::call::Call;
@@ -12,7 +13,6 @@ use crate::calls::stat::{dir_times, getattr, other_names, queries};
 use crate::calls::write::bytes;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
-use crate::files::sizes::UNKNOWN_SIZE;
 use crate::handles::handle::Content;
 use crate::ids::inode::{FileNode, Inode};
 use crate::waits::waiters::Awaited;

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use weir_fs::stat::committed_bytes;
 use weir_node::{Held, WriteError};
 use weir_process::exit::Exit;
 use weir_process::syscall;
@@ -13,7 +14,6 @@ use crate::calls::write::first_write::{self, Edit};
 use crate::calls::write::resize::Resize;
 use crate::calls::{older_handles, pages};
 use crate::error::{Error, Result, Why};
-use crate::files::sizes::committed_bytes;
 use crate::fs::Fs;
 use crate::growing::append_turns::{Append, PIECE_BYTES};
 use crate::growing::file::GrowingFile;

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Generation, State, Topic};
+use weir_fs::stat::committed_bytes;
 use weir_node::awaiting::{Source, await_settled};
 use weir_process::{mappings, site};
 
@@ -12,7 +13,6 @@ use crate::calls::older_handles;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
-use crate::files::sizes::committed_bytes;
 use crate::growing::file::Hold;
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::handle::{Content, Handle, OpenFile};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use weir_core::{Author, Basis, Create, Entry, Generation, Name, Over};
+use weir_fs::stat::committed_bytes;
 use weir_node::Writer;
 use weir_node::awaiting::Place;
 use weir_tasks::{Start, Terms};
@@ -12,7 +13,6 @@ use crate::calls::caller::{name_locks, notes, retry, taking, until};
 use crate::calls::write::copy::{copy, copy_growing, while_locked};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
-use crate::files::sizes::committed_bytes;
 use crate::fs::new_meta;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::growing::incomplete::merged;

@@ -3,7 +3,7 @@
 use weir_core::{Entry, Kind, Name};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum FileKind {
+pub enum FileKind {
     Dir,
     File,
     Symlink,
@@ -21,7 +21,7 @@ impl FileKind {
     }
 }
 
-pub(crate) struct Item {
+pub struct Item {
     pub name: Name,
     pub inode: u64,
     pub kind: FileKind,

@@ -6,21 +6,21 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, FutureExt, Shared, TryFutureExt};
 use parking_lot::Mutex;
 use weir_core::{DirId, DirView, Entry, Name, State, Topic};
-use weir_node::awaiting::await_fired;
-use weir_node::{Changes, Node};
 use weir_rules::DirRule;
 
+use crate::awaiting::await_fired;
 use crate::error::Result;
-use crate::listings::in_place::while_in_place;
-use crate::listings::item::Item;
+use crate::listing::in_place::while_in_place;
+use crate::listing::item::Item;
+use crate::{Fs, Host};
 
-pub(crate) struct Stream {
+pub struct Stream<H: Host> {
     dir: DirId,
     pub rule: DirRule,
     /// The outcome is kept, because a signal may cut a wait short after it has been polled.
     fired: Shared<BoxFuture<'static, Result<()>>>,
     /// Held by the one listing that waits for all.
-    changes: tokio::sync::Mutex<Changes>,
+    changes: tokio::sync::Mutex<H::Watch>,
     names: Mutex<Names>,
 }
 
@@ -32,9 +32,9 @@ struct Names {
     end: Option<Result<()>>,
 }
 
-impl Stream {
-    pub fn new(node: &Node, dir: DirId, path: &Name, rule: &DirRule) -> Self {
-        let (changes, kept_rule) = (node.changed_names(dir).into(), rule.clone());
+impl<H: Host> Stream<H> {
+    pub fn new(node: &Fs<H>, dir: DirId, path: &Name, rule: &DirRule) -> Self {
+        let (changes, kept_rule) = (node.watch_names(dir).into(), rule.clone());
         let (node, path, rule) = (node.clone(), path.clone(), rule.clone());
         let fired = FutureExt::boxed(async move {
             let fired = await_fired(&node, dir, &path, &rule).err_into();
@@ -83,7 +83,7 @@ impl Stream {
 
     /// Waits until there is a name at `position`, or the listing has ended before it. If this is
     /// cut short, the last scan finds what it dropped.
-    pub async fn reach(&self, node: &Node, position: usize) -> Result<()> {
+    pub async fn reach(&self, node: &Fs<H>, position: usize) -> Result<()> {
         let reached = || {
             let names = self.names.lock();
             if position < names.items.len() { Some(Ok(())) } else { names.end.clone() }
@@ -97,8 +97,9 @@ impl Stream {
                 return end;
             }
             let (names, end) = tokio::select! {
-                names = changes.next() => (names, None),
+                biased;
                 end = self.fired.clone() => (None, Some(end)),
+                names = H::changed_names(&mut changes) => (names, None),
             };
             node.look(self.dir, |view| self.add(view, names.as_deref(), end.is_some())).await;
             self.names.lock().end = end;

@@ -1,13 +1,13 @@
 //! A wait for a directory is for the one that has its path.
 
 use weir_core::{DirId, DirView, Name};
-use weir_node::Node;
 
 use crate::error::{Result, Why};
+use crate::{Fs, Host};
 
 /// Ends `wait` with [`Why::Gone`] if `dir` leaves `path`.
-pub(crate) async fn while_in_place<T>(
-    node: &Node,
+pub async fn while_in_place<T>(
+    node: &Fs<impl Host>,
     dir: DirId,
     path: &Name,
     wait: impl Future<Output = Result<T>>,

@@ -1,10 +1,8 @@
 //! The flags of an `open`.
 
-use crate::processes::second_walk::Want;
-
 /// The flags of an `open`.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Access(pub i32);
+pub struct Access(pub i32);
 
 impl Access {
     pub fn reads(self) -> bool {
@@ -22,16 +20,6 @@ impl Access {
 
     pub fn truncates(self) -> bool {
         self.0 & libc::O_TRUNC != 0
-    }
-
-    /// The FUSE inode to ask for, if nothing is known of the file. One that truncates is never shared:
-    /// were the name to change again, it could not fall back on what others have open.
-    pub fn want(self) -> Want {
-        match (self.truncates(), self.will_write()) {
-            (true, _) => Want::Rewrite,
-            (_, true) => Want::Write,
-            _ => Want::Follow,
-        }
     }
 
     pub fn appends(self) -> bool {

@@ -6,9 +6,9 @@ use crate::error::Why;
 
 /// Stands for a size that is not known yet. No program can read or allocate that much. It is a
 /// whole number of pages, and still huge when cut to 32 bits.
-pub(crate) const UNKNOWN_SIZE: u64 = 1 << 62 | 0x7fff_f000;
+pub const UNKNOWN_SIZE: u64 = 1 << 62 | 0x7fff_f000;
 
-pub(crate) fn size_shown(generation: &Generation, safe_bytes: u64) -> u64 {
+pub fn size_shown(generation: &Generation, safe_bytes: u64) -> u64 {
     let safe_bytes = safe_size(generation, safe_bytes);
     match generation.state {
         State::Committed(_) | State::Freed(_) => safe_bytes,
@@ -20,7 +20,7 @@ pub(crate) fn size_shown(generation: &Generation, safe_bytes: u64) -> u64 {
     }
 }
 
-pub(crate) fn safe_size(generation: &Generation, safe_bytes: u64) -> u64 {
+pub fn safe_size(generation: &Generation, safe_bytes: u64) -> u64 {
     match &generation.state {
         State::Committed(sum) | State::Freed(sum) => sum.bytes,
         State::Failed(failure) => failure.safe_bytes.max(safe_bytes),
@@ -29,7 +29,7 @@ pub(crate) fn safe_size(generation: &Generation, safe_bytes: u64) -> u64 {
 }
 
 /// The size of a generation that can be read whole, or why it cannot.
-pub(crate) fn committed_bytes(generation: &Generation) -> std::result::Result<u64, Why> {
+pub fn committed_bytes(generation: &Generation) -> std::result::Result<u64, Why> {
     match &generation.state {
         State::Committed(_) if generation.is_lost() => Err(Why::Lost),
         State::Committed(sum) => Ok(sum.bytes),

@@ -1,0 +1,5 @@
+//! What an `open` asks for.
+
+mod access;
+
+pub use access::Access;
