@@ -20,6 +20,7 @@ mod removals;
 mod replacing;
 mod restore;
 pub mod stat;
+mod task;
 mod trees;
 mod views;
 
@@ -30,5 +31,6 @@ pub use locks::NodeLock;
 pub use removals::{Removal, Remover};
 pub use replacing::BEYOND_ALLOWANCE;
 pub use restore::{Leftovers, TakenBack};
+pub use task::{Earlier, Identity};
 pub use trees::Walked;
 pub use views::Missing;

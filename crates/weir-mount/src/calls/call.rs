@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, poll_immediate};
 use weir_core::{DirId, DirView, Entry, LockSpan, Name, Outcome, Request, ShardOp, Topic};
+use weir_fs::Identity;
 use weir_node::NodeLock;
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, wanting, within};
 use weir_tasks::Terms;
@@ -18,7 +19,6 @@ use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::processes::process::{Bar, Process};
 use crate::processes::second_walk::{SecondWalk, Want};
-use crate::tasks::identity::Identity;
 use crate::waits::resumed::Interrupted;
 use crate::waits::waiters::{Awaited, Patience, Waiter};
 
@@ -321,7 +321,7 @@ impl Call {
         let earlier = resumed.remove(&self.tid).map(|(_, earlier)| earlier);
         let earlier = earlier.filter(|earlier| earlier.what == what && earlier.is_recent());
         let began = earlier.as_ref().map_or_else(Instant::now, |earlier| earlier.began);
-        let work = self.process().task.work.get().filter(|_| awaited == Awaited::Directory);
+        let work = self.process().task.work().filter(|_| awaited == Awaited::Directory);
         let future = async {
             match awaited {
                 Awaited::Directory if let Some(work) = work => tokio::select! {

@@ -43,7 +43,7 @@ fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
         step: process.task.step.clone(),
         pid: process.pid,
     });
-    if let Some(work) = process.task.work.get() {
+    if let Some(work) = process.task.work() {
         use weir_node::awaiting::Why::{NeverFired, StepFailed, StepTroubled};
         if let Why::Failed(_)
         | Why::MemberFailed

@@ -81,12 +81,7 @@ impl Mount {
     /// the filling to others. Those in `except` are waiting for the asker.
     pub fn is_filling(&self, path: &Name, is_empty: bool, except: &[u32]) -> bool {
         self.fs.callers.all().iter().any(|process| {
-            process
-                .task
-                .identity
-                .directories
-                .has_written_in(path)
-                .is_some_and(|has| has || is_empty)
+            process.task.directories.has_written_in(path).is_some_and(|has| has || is_empty)
                 && !except.contains(&process.pid)
                 && process.life.is_running()
         })

@@ -73,7 +73,7 @@ impl Mount {
     pub fn gatherer_of(&self, pid: u32) -> Option<Gatherer> {
         let _runtime = self.fs.runtime.enter();
         let own = self.fs.callers.tasks.get(&pid).map(|task| task.clone());
-        own.unwrap_or_else(|| self.fs.callers.process(pid).task.clone()).gatherer.get().cloned()
+        own.unwrap_or_else(|| self.fs.callers.process(pid).task.clone()).gatherer().cloned()
     }
 
     /// What process `pid` removes from now on is saved all the same. False if it is in no task.
@@ -106,7 +106,7 @@ impl Mount {
         let waiting = Vec::from_iter(waits.map(|wait| wait.task));
         let tasks = self.fs.callers.tasks.iter();
         let stalled = tasks.filter(|it| {
-            waiting.contains(&it.key) && it.work.get().is_some_and(|work| *work.step == *step)
+            waiting.contains(&it.key) && it.work().is_some_and(|work| *work.step == *step)
         });
         let mut numbers =
             Vec::from_iter(stalled.filter_map(|it| Some(it.identity.attempt?.number)));

@@ -24,10 +24,7 @@ pub(super) fn shortened(mut cause: String) -> String {
 
 /// Takes the ends of the task's files that have been logged since the last call.
 pub(super) async fn report(fs: &Fs, state: &TaskState) -> TaskReport {
-    let (mut report, failures) = {
-        let mut ledger = state.ledger.lock();
-        (std::mem::take(&mut ledger.report), std::mem::take(&mut ledger.failures))
-    };
+    let (mut report, failures) = state.take_settled();
     let mut failed = Vec::new();
     for (named, generation, cause, is_shared) in failures {
         let place = named.place();
@@ -36,7 +33,7 @@ pub(super) async fn report(fs: &Fs, state: &TaskState) -> TaskReport {
             let current = entry.as_ref().and_then(|entry| Some((entry, entry.file()?)));
             current.map_or(named.unlinked.load(Relaxed), |(entry, file)| {
                 // Another writer's retry knows nothing of this task's part.
-                file.current.id != generation && (!is_shared || state.identity.made.has(entry))
+                file.current.id != generation && (!is_shared || state.made.has(entry))
             })
         });
         if !fs.node.is_serving() || !is_made_good.await {

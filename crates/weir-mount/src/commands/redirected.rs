@@ -153,7 +153,7 @@ impl Drop for Held {
 pub(super) async fn date_dirs(fs: &Fs, task: &TaskState, printed: Option<&Name>) {
     let (Some(step), Some(attempt)) = (task.step.as_deref(), task.identity.attempt) else { return };
     let (node, pipeline) = (&fs.node, fs.node.pipeline());
-    let mut directories = task.ledger.lock().lent_in.clone();
+    let mut directories = task.lent_in();
     directories.extend(printed.map(|path| Name::from(path.split().0)));
     let above = |path: &Name| (!path.is_empty()).then(|| Name::from(path.split().0));
     let all =
@@ -196,7 +196,7 @@ pub(super) async fn count_input(fs: &Arc<Fs>, task: &Arc<TaskState>, pid: u32) {
     let path = handle.file.named.path();
     if pipeline.kept_until(&path).is_some() {
         let version = handle.file.content().generation();
-        version.inspect(|&version| task.identity.sources.opened(&pipeline, path, version));
+        version.inspect(|&version| task.sources.opened(&pipeline, path, version));
     } else if let Some(reader) = handle.file.reader().filter(|it| it.coverage.get().is_none())
         && let Some(Ok(size)) = reader.try_size()
         && let Some(coverage) = task.reads.open(reader.reading.id(), Some(size))

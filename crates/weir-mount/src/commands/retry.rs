@@ -1,29 +1,19 @@
 //! What a task's earlier attempts mean for its start and its end.
 
-use weir_core::{Launch, Name, Refusal};
+use weir_core::{Name, Refusal};
 
 use crate::fs::Fs;
 use crate::tasks::task::TaskState;
 
-/// Only an id says for sure whose files may be restored.
-pub(super) fn check_launch(fs: &Fs, step: &str, launch: &Launch) -> Result<(), Refusal> {
-    match launch.id.is_none() && fs.node.pipeline().retries_clean(step) {
-        true => Err(Refusal::Invalid(format!(
-            "step {step} says retry = \"clean\", so each of its tasks needs --task ID"
-        ))),
-        false => Ok(()),
-    }
-}
-
 /// Comes after the earlier attempts have been fenced. A newer attempt waits for it in turn.
 pub(super) async fn restore(fs: &Fs, state: &TaskState, step: &str) -> Result<(), Refusal> {
-    let Some((earlier, _pass)) = state.earlier.get().zip(state.gate.pass()) else { return Ok(()) };
+    let Some((earlier, _pass)) = state.earlier().zip(state.gate.pass()) else { return Ok(()) };
     earlier.restore(&fs.node, step).await
 }
 
 /// For a command that has exited 0. Fails its task if a file with a rule is as an earlier attempt left it.
 pub(super) async fn check_mended(fs: &Fs, state: &TaskState, step: &str) {
-    let Some(earlier) = state.earlier.get() else { return };
+    let Some(earlier) = state.earlier() else { return };
     match earlier.left_failed(&fs.node, step).await {
         Ok(None) => {}
         Ok(Some(path)) => {
@@ -38,7 +28,7 @@ pub(super) async fn check_mended(fs: &Fs, state: &TaskState, step: &str) {
 
 /// What to tell a task that has failed, if an earlier attempt's file was in its way.
 pub(super) async fn advice(fs: &Fs, state: &TaskState, step: &str) -> Option<String> {
-    let (identity, earlier) = (&state.identity, state.earlier.get());
+    let (identity, earlier) = (&state.identity, state.earlier());
     let is_left = async |path: &Name| {
         let found = fs.node.resolve(path, false).await;
         found.is_ok_and(|(_, entry)| entry.file().is_some_and(|it| identity.has_left_failed(it)))
@@ -66,7 +56,7 @@ pub(super) async fn advice(fs: &Fs, state: &TaskState, step: &str) -> Option<Str
 
 /// Follows a success that stands.
 pub(super) async fn succeeded(fs: &Fs, state: &TaskState) {
-    if let Some(earlier) = state.earlier.get() {
+    if let Some(earlier) = state.earlier() {
         earlier.succeeded(&fs.node).await;
     }
 }

@@ -5,9 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, join_all};
-use weir_core::{
-    Ending, Launch, Name, Outcome, Refusal, Request, RootOp, ShardOp, Started, TaskId, Topic,
-};
+use weir_core::{Ending, Launch, Name, Refusal, Request, RootOp, ShardOp, Started};
+use weir_fs::Identity;
 use weir_node::awaiting::WANTED_FOR;
 use weir_node::coverage::mark;
 
@@ -20,11 +19,8 @@ use crate::commands::retry;
 use crate::fs::Fs;
 use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
-use crate::tasks::earlier::Earlier;
-use crate::tasks::identity::Identity;
 use crate::tasks::run::{First, Run};
 use crate::tasks::task::{ENDED_AT_ONCE, TaskReport, TaskState};
-use crate::tasks::work::Work;
 
 /// How a task's command ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,10 +47,8 @@ impl TaskEnd {
 /// A running `weir run`.
 pub struct Task {
     fs: Arc<Fs>,
-    id: TaskId,
     pid: u32,
     tag: u64,
-    step: Arc<str>,
     state: Arc<TaskState>,
     run: Arc<Run>,
     fence: Fence,
@@ -70,46 +64,26 @@ impl Task {
         launch: Launch,
         pid: u32,
     ) -> Result<Self, Refusal> {
-        retry::check_launch(&fs, step, &launch)?;
-        let id = fs.node.new_task().await;
         let step = Arc::<str>::from(step);
-        let start =
-            RootOp::StartTask { task: id, step: step.clone(), launch: Some(launch.clone()) };
-        let Outcome::Started(started) = fs.node.call(Request::Root(start)).await? else {
-            return Err(Refusal::Invalid("the catalog did not say which task it is".into()));
-        };
-        if fs.node.roster(|roster| roster.night_began(&step)) < started.night_began {
-            fs.node.sync(Topic::Roster).await;
-        }
-        let rank = weir_node::rank(&fs.node.pipeline(), &step);
+        let (id, started) = fs.node.start_task(&step, &launch).await?;
+        let run = Arc::new(Run::new(&fs.node, id, step.clone(), &launch, &started));
         let state = TaskState::new(
-            Some(step.clone()),
-            rank,
+            Some(run.clone()),
+            weir_node::rank(&fs.node.pipeline(), &step),
             Identity::of(id, started.clone(), &launch),
             fs.callers.totals(&step),
             true,
         );
-        if launch.id.is_some() {
-            state.earlier.get_or_init(|| Earlier::of(&started).into());
-        }
-        if let Some((claim, path)) = launch.claim.clone().zip(launch.id.clone()) {
-            state.work.get_or_init(|| Work::new(id, step.clone(), path, claim.each).into());
-        }
-        let gatherer = state.gatherer.get_or_init(|| fs.node.gatherer(step.clone()));
-        if let Some(path) = launch.claim.as_ref().and(launch.id.clone()) {
-            gatherer.is_for(path);
-        }
-        let run = state.run.get_or_init(|| Run::new(id, step.clone(), &launch).into()).clone();
         count_input(&fs, &state, pid).await;
         fs.callers.tasks.insert(pid, state.clone());
         let tag = fs.callers.remnants.tag(pid);
         let fence = Fence::watch(&fs, &state, id);
         let printed = printed_in_mount(&fs, &launch);
-        let task = Self { printed, fs, id, pid, tag, step, state, run, fence, started };
+        let task = Self { printed, fs, pid, tag, state, run, fence, started };
         let alone = task.fs.node.await_fenced(&task.started.earlier);
         task.while_member(alone.map(Ok)).await?;
         if let Err(refusal) =
-            task.while_member(Box::pin(retry::restore(&task.fs, &task.state, &task.step))).await
+            task.while_member(Box::pin(retry::restore(&task.fs, &task.state, &step))).await
         {
             task.state
                 .fail(&format!("could not have its earlier attempts' files restored: {refusal}"));
@@ -156,7 +130,7 @@ impl Task {
             self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));
         }
         if end == TaskEnd::Exited(0) && self.state.failure().is_none() {
-            let checked = retry::check_mended(&self.fs, &self.state, &self.step).map(Ok);
+            let checked = retry::check_mended(&self.fs, &self.state, &self.run.step).map(Ok);
             // A retired node's task fails as its end is logged.
             drop(self.while_member(Box::pin(checked)).await);
             self.outrun_stop();
@@ -184,7 +158,7 @@ impl Task {
         let misled = self.state.failure();
         self.state.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
-        let (files, work) = (self.growing_files(), self.state.work.get());
+        let (files, work) = (self.growing_files(), self.state.work());
         let sealed =
             work.map(|it| Outputs::seal(&self.fs, &self.state, it, files.clone(), end.mishap()));
         let outputs = OptionFuture::from(sealed.map(Box::pin)).await;
@@ -228,11 +202,11 @@ impl Task {
             ending.attempt = Some(outputs.ending(report.ok, &ending.cause).await.into());
         }
         // A repeat fences only what is running, so a task with an id leaves nothing that could overwrite it.
-        let bars_leftovers = !report.ok || self.state.earlier.get().is_some();
+        let bars_leftovers = !report.ok || self.state.earlier().is_some();
         if bars_leftovers {
             self.state.gate.shut().await;
         }
-        let ended = RootOp::EndTask { task: self.id, succeeded: report.ok, ending };
+        let ended = RootOp::EndTask { task: self.run.task, succeeded: report.ok, ending };
         if *is_logged {
             report.cause = self.state.failure().map(|cause| format!("it {cause}"));
         } else if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
@@ -240,7 +214,7 @@ impl Task {
             OptionFuture::from(outputs.as_ref().map(|it| it.refused(&refusal))).await;
             report.cause = Some(match refusal {
                 Refusal::Invalid(cause) => {
-                    fence::stop(&self.fs, &self.state, self.id, &cause).await;
+                    fence::stop(&self.fs, &self.state, self.run.task, &cause).await;
                     format!("it {cause}")
                 }
                 refusal => format!("it was counted as lost: {refusal}"),
@@ -255,19 +229,19 @@ impl Task {
             if !bars_leftovers {
                 self.fs.callers.remnants.succeeded(self.tag);
             }
-            let (fs, state, id) = (self.fs.clone(), self.state.clone(), self.id);
+            let (fs, state, id) = (self.fs.clone(), self.state.clone(), self.run.task);
             let settled = match is_provisional {
                 true => {
                     Some(self.fs.runtime.spawn(settle_success(fs, state, id, unfinished, read)))
                 }
                 false => {
-                    mark(&self.fs.node, id, &self.step, read).await;
+                    mark(&self.fs.node, id, &self.run.step, read).await;
                     retry::succeeded(&fs, &state).await;
                     None
                 }
             };
             if let Some((held, read)) = held {
-                let (node, step) = (self.fs.node.clone(), self.step.clone());
+                let (node, step) = (self.fs.node.clone(), self.run.step.clone());
                 self.fs.runtime.spawn(async move {
                     let has_succeeded =
                         OptionFuture::from(settled).await.is_none_or(|it| it.unwrap_or(false));
@@ -277,7 +251,7 @@ impl Task {
                 });
             }
         } else {
-            let advice = retry::advice(&self.fs, &self.state, &self.step).map(Ok);
+            let advice = retry::advice(&self.fs, &self.state, &self.run.step).map(Ok);
             report.advice = self.while_member(Box::pin(advice)).await.ok().flatten();
         }
         report
@@ -286,7 +260,7 @@ impl Task {
     /// Either fails the task, or makes it too late to stop it. An attempt of `weir work` commits nothing
     /// before its success is logged, so for that the log decides.
     fn outrun_stop(&self) {
-        let first = match self.state.work.get().is_some() || self.state.failure().is_some() {
+        let first = match self.state.work().is_some() || self.state.failure().is_some() {
             true => self.run.first.get(),
             false => Some(self.run.first.get_or_init(|| First::Exit)),
         };
@@ -321,16 +295,21 @@ impl Task {
         tokio::select! {
             biased;
             done = work => done,
-            () = self.fs.node.retired(self.id.node) => Err(Refusal::Retired),
+            () = self.fs.node.retired(self.run.task.node) => Err(Refusal::Retired),
         }
     }
 
     fn ending(&self, end: TaskEnd, report: &TaskReport) -> Ending {
-        let TaskState { identity, failed_input, .. } = &*self.state;
         let mishap = self.state.failure().as_deref().map(Into::into).or(end.mishap());
         let cause = mishap.map(|mishap| format!("it {mishap}")).or(report.cause.clone());
         let cause = shortened(cause.unwrap_or_default());
-        Ending { cause, input: failed_input.get().cloned(), ..identity.ending() }
+        Ending {
+            cause,
+            input: self.state.failed_input.get().cloned(),
+            mended: self.state.others.mended().iter().map(|it| it.number).collect(),
+            at_ns: weir_node::wall_ns(),
+            ..Ending::default()
+        }
     }
 
     /// One commit may be what another file's `after` rule was waiting for, hence the rounds.
@@ -383,7 +362,7 @@ impl Task {
 impl Drop for Task {
     fn drop(&mut self) {
         self.fs.callers.tasks.remove_if(&self.pid, |_, state| Arc::ptr_eq(state, &self.state));
-        self.state.gatherer.get().inspect(|gatherer| gatherer.stop());
+        self.state.gatherer().inspect(|gatherer| gatherer.stop());
         self.state.conclude(|| Some("lost its `weir run`".into()));
         self.fs.runtime.spawn(self.fs.growing_files.clone().end_resting(self.state.clone()));
     }

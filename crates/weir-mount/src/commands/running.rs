@@ -40,7 +40,7 @@ impl Mount {
     pub fn running_tasks(&self) -> Vec<RunningTask> {
         let tasks = Vec::from_iter(self.fs.callers.tasks.iter().map(|it| (*it.key(), it.clone())));
         let describe = |(pid, task): (u32, Arc<TaskState>)| {
-            let run = task.run.get()?;
+            let run = task.run.as_ref()?;
             let ids = task.growing_files(FILES_NAMED).into_iter().chain(task.resting_files());
             let files = ids.take(FILES_NAMED).filter_map(|id| self.fs.growing_files.get(id));
             let counted = *run.counted.lock();
@@ -65,7 +65,7 @@ impl Mount {
     /// False, at once, if it has exited 0 and its files are committing.
     pub async fn cancel(&self, number: u64) -> bool {
         let found = self.fs.callers.tasks.iter().find_map(|task| {
-            task.identity.attempt.filter(|it| it.number == number).and(task.run.get().cloned())
+            task.identity.attempt.filter(|it| it.number == number).and(task.run.clone())
         });
         let Some(run) = found else { return true };
         stop(&self.fs, &run, "was cancelled with `weir cancel`".into());

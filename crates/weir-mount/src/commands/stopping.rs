@@ -52,7 +52,7 @@ pub(super) async fn keep_time(fs: Weak<Fs>, rings: Arc<Rings>) {
 fn sample(fs: &Fs, rings: &Rings) {
     let pipeline = fs.node.pipeline();
     let limited = Vec::from_iter(fs.callers.tasks.iter().filter_map(|task| {
-        let run = task.run.get().filter(|run| run.has_programs.load(Relaxed))?;
+        let run = task.run.as_ref().filter(|run| run.has_programs.load(Relaxed))?;
         Some((task.key, run.clone(), pipeline.steps.get(&*run.step)?.time_limit?))
     }));
     if limited.is_empty() {

@@ -8,10 +8,9 @@ use weir_node::Node;
 use weir_node::awaiting::are_committed;
 use weir_tasks::{Event, Phase};
 
-use crate::tasks::task::TaskState;
-
 use crate::growing::file::{GrowingFile, State};
 use crate::growing::write_handle::WriteHandle;
+use crate::tasks::task::TaskState;
 
 /// How long after a `close` its RELEASE is expected. The kernel queues it before `close` returns,
 /// so only a race between the mount's threads lets a later call overtake it.
@@ -90,7 +89,7 @@ impl GrowingFile {
             }
         };
         // What a task with an id left open could be written after its repeat has.
-        let may_be_left = || self.commits_on_a_close() && task.earlier.get().is_none();
+        let may_be_left = || self.commits_on_a_close() && task.earlier().is_none();
         let (mut bytes, mut grew_at) = (self.len(), Instant::now());
         while self.is_open()
             && !self.is_deleted()

@@ -87,7 +87,7 @@ impl GrowingFile {
             Box::pin(self.log_final_mark(node)).await?;
         }
         let (mtime_ns, attempt) = (Some(self.mtime_ns.load(Relaxed)), self.attempt());
-        let Some(work) = attempt.as_ref().and_then(|task| task.work.get()) else {
+        let Some(work) = attempt.as_ref().and_then(|task| task.work()) else {
             return self.writer.commit_made_from(mtime_ns, &inputs).await.map(drop);
         };
         tokio::select! {
@@ -99,7 +99,7 @@ impl GrowingFile {
 
     /// What its tasks have opened of the files that are kept until a commit at `path`.
     fn inputs_at(&self, path: &Name) -> Vec<MadeFrom> {
-        self.writing_tasks().iter().flat_map(|task| task.identity.sources.inputs_of(path)).collect()
+        self.writing_tasks().iter().flat_map(|task| task.sources.inputs_of(path)).collect()
     }
 
     /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no

@@ -49,13 +49,11 @@ impl GrowingFiles {
         let (mut keys, mut ids) = (HashSet::new(), HashSet::new());
         let (mut marked_tasks, mut marked_files) = (Vec::new(), Vec::new());
         loop {
-            tasks.retain(|it| {
-                lacks(&it.identity.gaps.passed_on.lock(), mark) && keys.insert(it.key)
-            });
+            tasks.retain(|it| lacks(&it.gaps.passed_on.lock(), mark) && keys.insert(it.key));
             if tasks.is_empty() {
                 break;
             }
-            tasks.iter().for_each(|task| _ = Mark::add(&mut task.identity.gaps.mark.lock(), mark));
+            tasks.iter().for_each(|task| _ = Mark::add(&mut task.gaps.mark.lock(), mark));
             marked_tasks.append(&mut tasks);
             let mut open = self.all_awake();
             open.retain(|file| {
@@ -72,7 +70,7 @@ impl GrowingFiles {
         // Only now, since whoever finds these goes on without waiting.
         marked_files.iter().for_each(|file| file.note_logged(mark));
         for task in marked_tasks {
-            Mark::add(&mut task.identity.gaps.passed_on.lock(), mark);
+            Mark::add(&mut task.gaps.passed_on.lock(), mark);
         }
     }
 
@@ -123,7 +121,7 @@ impl GrowingFiles {
     }
 
     fn start_following(self: &Arc<Self>, task: &Arc<TaskState>, place: &Place, id: GenId) {
-        let mut followed = task.identity.gaps.followed.lock();
+        let mut followed = task.gaps.followed.lock();
         if !followed.insert(id) {
             return;
         }
@@ -177,7 +175,7 @@ impl GrowingFiles {
                 Box::pin(self.mark_task(&task, mark)).await;
             }
             let Some(now) = grows_at else {
-                task.identity.gaps.followed.lock().remove(&id);
+                task.gaps.followed.lock().remove(&id);
                 return;
             };
             (place, known) = (now, mark);
@@ -213,7 +211,7 @@ impl GrowingFile {
 
     /// The mark that must be logged before `task` writes. Ask once that is among its writers.
     pub fn unlogged_mark(&self, task: &TaskState) -> Option<Mark> {
-        let mark = task.identity.gaps.mark.lock().clone();
+        let mark = task.gaps.mark.lock().clone();
         mark.filter(|mark| lacks(&self.state.borrow().logged_mark, mark))
     }
 
@@ -227,7 +225,7 @@ impl GrowingFile {
         node: &Node,
         tasks: &[Arc<TaskState>],
     ) -> Result<(), Refusal> {
-        let followed = tasks.iter().flat_map(|task| task.identity.gaps.followed.lock().clone());
+        let followed = tasks.iter().flat_map(|task| task.gaps.followed.lock().clone());
         let asks = Vec::from_iter(followed.filter(|&id| id != self.id).map(|id| ask(node, id)));
         let marks = try_join_all(asks).await?.into_iter().map(|(mark, _)| mark);
         self.log_mark(node, merged(marks.chain([known_mark(tasks)]))).await
@@ -264,7 +262,7 @@ fn lacks(known: &Option<Mark>, mark: &Mark) -> bool {
 }
 
 fn known_mark(tasks: &[Arc<TaskState>]) -> Option<Mark> {
-    merged(tasks.iter().map(|task| task.identity.gaps.mark.lock().clone()))
+    merged(tasks.iter().map(|task| task.gaps.mark.lock().clone()))
 }
 
 pub(crate) fn merged(marks: impl IntoIterator<Item = Option<Mark>>) -> Option<Mark> {

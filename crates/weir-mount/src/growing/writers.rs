@@ -24,7 +24,7 @@ impl GrowingFile {
 
     /// The attempt of `weir work` whose success it waits for.
     pub fn attempt(&self) -> Option<Arc<TaskState>> {
-        self.first_task().filter(|task| task.work.get().is_some() && !self.is_deleted())
+        self.first_task().filter(|task| task.work().is_some() && !self.is_deleted())
     }
 
     /// Whether several tasks write it.
@@ -105,7 +105,7 @@ impl Hold {
                 if state.excludes(task) {
                     let cause = "a task of `weir work` must write its files alone";
                     state.tell(Event::Failed(cause.into()));
-                } else if task.work.get().is_some() {
+                } else if task.work().is_some() {
                     state.tell(Event::Reserved);
                 }
                 has_joined = !state.tasks.is_empty();
@@ -129,9 +129,9 @@ impl Hold {
 
 impl State {
     fn excludes(&self, task: &TaskState) -> bool {
-        let is_attempt = task.work.get().is_some();
+        let is_attempt = task.work().is_some();
         let mut others = self.tasks.iter().filter(|other| other.key != task.key);
-        !self.growth.is_deleted() && others.any(|other| is_attempt || other.work.get().is_some())
+        !self.growth.is_deleted() && others.any(|other| is_attempt || other.work().is_some())
     }
 
     /// A task that has failed commits nothing more.

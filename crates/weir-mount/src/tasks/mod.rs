@@ -1,12 +1,14 @@
 //! Tasks: one `weir run` with its descendants, or one process outside any.
+//!
+//! The root group decides which task one is and how it has ended. [`task::TaskState`] owns all that its
+//! node keeps about it meanwhile, and the other modules here are parts of that.
 
 pub mod directories;
-pub mod earlier;
 pub mod gate;
-pub mod identity;
 pub mod links;
 pub mod locks;
 pub mod made;
+pub mod others;
 pub mod run;
 pub mod stale;
 pub mod task;

@@ -1,4 +1,4 @@
-//! A `weir run`'s clock, and the order to end it.
+//! What only a `weir run` has: its clock, the order to end it, and the parts that its launch asks for.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -6,7 +6,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
-use weir_core::{Launch, Name, TaskId};
+use weir_core::{Launch, Name, Started, TaskId};
+use weir_fs::Earlier;
+use weir_node::{Gatherer, Node};
+
+use crate::tasks::work::Work;
 
 /// Which of two ends a task has met first. The other then has no effect.
 #[derive(PartialEq)]
@@ -23,6 +27,11 @@ pub(crate) struct Run {
     /// As in [`Launch`], like the next.
     pub id: Option<Name>,
     pub command: Vec<Name>,
+    /// Set under `--task`.
+    pub earlier: Option<Box<Earlier>>,
+    /// Set if it is an attempt of `weir work`.
+    pub work: Option<Box<Work>>,
+    pub gatherer: Gatherer,
     pub since: Instant,
     /// Whether its programs run. Before and after that, it waits for weir.
     pub has_programs: AtomicBool,
@@ -35,9 +44,32 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    pub fn new(task: TaskId, step: Arc<str>, launch: &Launch) -> Self {
-        let (id, command, since) = (launch.id.clone(), launch.command.clone(), Instant::now());
+    pub fn new(
+        node: &Node,
+        task: TaskId,
+        step: Arc<str>,
+        launch: &Launch,
+        started: &Started,
+    ) -> Self {
+        let gatherer = node.gatherer(step.clone());
+        let work = launch.claim.clone().zip(launch.id.clone()).map(|(claim, path)| {
+            gatherer.is_for(path.clone());
+            Box::new(Work::new(task, step.clone(), path, claim.each))
+        });
         let (has_programs, counted, first, stopped) = Default::default();
-        Self { task, step, id, command, since, has_programs, counted, first, stopped }
+        Self {
+            task,
+            step,
+            id: launch.id.clone(),
+            command: launch.command.clone(),
+            earlier: launch.id.is_some().then(|| Earlier::of(started).into()),
+            work,
+            gatherer,
+            since: Instant::now(),
+            has_programs,
+            counted,
+            first,
+            stopped,
+        }
     }
 }

@@ -8,19 +8,27 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use weir_core::{GenId, Name};
+use weir_fs::{Earlier, Identity};
+use weir_node::Gatherer;
 use weir_node::awaiting::Place;
 use weir_node::coverage::Reads;
 use weir_tasks::Failed;
 
+use crate::files::gaps::Gaps;
 use crate::files::named::NamedFile;
+use crate::files::sources::Sources;
 use crate::files::told_sizes::ToldSizes;
-use crate::tasks::earlier::Earlier;
+use crate::tasks::directories::Directories;
 use crate::tasks::gate::Gate;
-use crate::tasks::identity::Identity;
+use crate::tasks::links::Links;
 use crate::tasks::locks::TaskLocks;
+use crate::tasks::made::Made;
+use crate::tasks::others::OtherAttempts;
+use crate::tasks::run::Run;
 use crate::tasks::stale::StaleAnswers;
 use crate::tasks::totals::Totals;
 use crate::tasks::views::Views;
+use crate::tasks::work::Work;
 
 /// A task may end with tens of thousands of files, and each takes memory while its end is logged.
 pub(crate) const ENDED_AT_ONCE: usize = 1024;
@@ -60,22 +68,23 @@ pub(crate) struct TaskState {
     pub step: Option<Arc<str>>,
     /// The process id of its `weir run`, if it is a task of another node of this host.
     pub guest: OnceLock<u32>,
-    /// Set if it is an attempt of `weir work`.
-    pub work: OnceLock<Box<crate::tasks::work::Work>>,
     /// How many steps come before its own.
     pub rank: u8,
     pub identity: Identity,
-    /// Set under `weir run --task`.
-    pub earlier: OnceLock<Box<Earlier>>,
+    /// `None` outside `weir run`.
+    pub run: Option<Arc<Run>>,
     pub gate: Gate,
-    /// Set under `weir run`.
-    pub run: OnceLock<Arc<crate::tasks::run::Run>>,
+    pub made: Made,
+    /// Empty under `weir run`.
+    pub directories: Directories,
+    pub links: Links,
+    pub sources: Sources,
+    pub gaps: Gaps,
+    pub others: OtherAttempts,
     pub reads: Reads,
     /// The last that it opened of the files that a rule is to free.
     pub last_input: Mutex<Option<Place>>,
     pub totals: Arc<Totals>,
-    /// Set under `weir run`.
-    pub gatherer: OnceLock<weir_node::Gatherer>,
     pub locks: TaskLocks,
     pub stale: StaleAnswers,
     pub told_sizes: ToldSizes,
@@ -87,24 +96,26 @@ pub(crate) struct TaskState {
     /// False where many processes may hide behind it.
     remembers: bool,
     pub views: Views,
-    pub ledger: Mutex<Ledger>,
+    ledger: Mutex<Ledger>,
 }
 
 /// Completes "it …".
 type Mishap = Option<Arc<str>>;
+/// A file that has failed, with its cause, and whether other tasks wrote it too.
+type FailedFile = (Arc<NamedFile>, GenId, Arc<str>, bool);
 
+/// A task's files and its end, which change under one lock.
 #[derive(Default)]
-pub(crate) struct Ledger {
-    pub growing_files: HashMap<GenId, Arc<dyn Output>>,
+struct Ledger {
+    growing_files: HashMap<GenId, Arc<dyn Output>>,
     /// Those that are not among them for now, since they rest.
     resting: HashSet<GenId>,
-    pub report: TaskReport,
-    /// Each with its cause, and whether other tasks wrote it too.
-    pub failures: Vec<(Arc<NamedFile>, GenId, Arc<str>, bool)>,
+    report: TaskReport,
+    failures: Vec<FailedFile>,
     /// Files that another task opened, and that it writes through an inherited descriptor.
     borrowed: HashMap<GenId, Arc<dyn Output>>,
     /// The directories of those, also once they have ended.
-    pub lent_in: HashSet<Name>,
+    lent_in: HashSet<Name>,
     /// Completes "it …".
     failure: Option<Arc<str>>,
     /// Set once it is over, with its mishap if it ended badly.
@@ -113,29 +124,33 @@ pub(crate) struct Ledger {
 
 impl TaskState {
     pub fn new(
-        step: Option<Arc<str>>,
+        run: Option<Arc<Run>>,
         rank: u8,
         identity: Identity,
         totals: Arc<Totals>,
         remembers: bool,
     ) -> Arc<Self> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
-        let (key, (gatherer, ledger)) = (NEXT_KEY.fetch_add(1, Relaxed), Default::default());
-        let shelf = identity.sources.shelf.clone();
+        let (made, directories, links, gaps, others, ledger) = Default::default();
+        let sources = Sources::default();
+        let shelf = sources.shelf.clone();
         Arc::new(Self {
-            key,
-            step,
+            key: NEXT_KEY.fetch_add(1, Relaxed),
+            step: run.as_ref().map(|run| run.step.clone()),
             guest: OnceLock::new(),
-            work: OnceLock::new(),
             rank,
             identity,
-            earlier: OnceLock::new(),
+            run,
             gate: Gate::new(shelf.clone()),
-            run: OnceLock::new(),
+            made,
+            directories,
+            links,
+            sources,
+            gaps,
+            others,
             reads: Reads::default(),
             last_input: Mutex::default(),
             totals,
-            gatherer,
             locks: Default::default(),
             stale: StaleAnswers::default(),
             told_sizes: ToldSizes::default(),
@@ -150,6 +165,21 @@ impl TaskState {
 
     pub fn lone(totals: Arc<Totals>, remembers: bool) -> Arc<Self> {
         Self::new(None, 0, Identity::default(), totals, remembers)
+    }
+
+    /// Under `weir run --task`.
+    pub fn earlier(&self) -> Option<&Earlier> {
+        self.run.as_ref()?.earlier.as_deref()
+    }
+
+    /// If it is an attempt of `weir work`.
+    pub fn work(&self) -> Option<&Work> {
+        self.run.as_ref()?.work.as_deref()
+    }
+
+    /// Under `weir run`.
+    pub fn gatherer(&self) -> Option<&Gatherer> {
+        self.run.as_ref().map(|run| &run.gatherer)
     }
 
     /// Makes this one of the tasks that write `growing`. False if its end cannot be reported.
@@ -204,6 +234,11 @@ impl TaskState {
         ledger.borrowed.insert(id, growing);
     }
 
+    /// The directories of the files that it has borrowed.
+    pub fn lent_in(&self) -> HashSet<Name> {
+        self.ledger.lock().lent_in.clone()
+    }
+
     /// Fails the task, whatever its status: it commits nothing more. `cause` completes "it …".
     pub fn fail(&self, cause: &str) {
         let mut ledger = self.ledger.lock();
@@ -233,7 +268,7 @@ impl TaskState {
         if ledger.borrowed.remove(&id).is_some() & ledger.growing_files.remove(&id).is_none() {
             return;
         }
-        self.identity.made.wrote(id);
+        self.made.wrote(id);
         match failure {
             _ if self.step.is_none() || is_deleted => {}
             Some(cause) if ledger.failures.len() < FAILURES_REMEMBERED => {
@@ -247,6 +282,12 @@ impl TaskState {
                 }
             }
         }
+    }
+
+    /// Takes the commits and failures that have been [settled](Self::settled) since the last call.
+    pub fn take_settled(&self) -> (TaskReport, Vec<FailedFile>) {
+        let mut ledger = self.ledger.lock();
+        (std::mem::take(&mut ledger.report), std::mem::take(&mut ledger.failures))
     }
 
     /// Tells the task's growing files that it is over, but for those that rest. `mishap` says how, if badly.

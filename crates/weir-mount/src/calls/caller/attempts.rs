@@ -29,7 +29,7 @@ pub(crate) async fn await_retried(call: &Call, place: &Place, entry: &Entry) -> 
 /// What an attempt renames to a path that matches is no new match, or its step would never end.
 pub(crate) async fn will_move(call: &Call, entry: &Entry, to: &Name) -> Result<()> {
     guests::refuse(call, to).await?;
-    let Some(work) = call.process().task.work.get().filter(|it| it.matches(to)) else {
+    let Some(work) = call.process().task.work().filter(|it| it.matches(to)) else {
         return Ok(());
     };
     let own = call.fs.node.tell_queue(&work.step, QueueOp::Own(vec![Version::of(entry)]));

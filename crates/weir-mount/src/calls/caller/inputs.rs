@@ -98,7 +98,7 @@ pub(crate) async fn check_followed(call: &Call, reader: &Reader) -> Result<()> {
 pub(crate) async fn check_in_place(call: &Call, place: &Place, id: GenId) -> Result<()> {
     let node = &call.fs.node;
     let is_anothers = |entry: &Entry| {
-        let is_own = call.identity().made.has(entry)
+        let is_own = call.process().task.made.has(entry)
             || call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()));
         entry.generation(id).is_none() && !is_own
     };

@@ -10,8 +10,7 @@ use weir_node::awaiting::Place;
 use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use crate::calls::call::Call;
-use crate::calls::caller::name_locks;
-use crate::calls::caller::until;
+use crate::calls::caller::{name_locks, until};
 use crate::error::{Result, Why};
 use crate::waits::waiters::Awaited;
 
@@ -24,14 +23,14 @@ enum Effect {
 
 pub(crate) async fn will_make_dir(call: &Call, place: &Place) -> Result<()> {
     if call.identity().attempt.is_none() {
-        call.identity().directories.will_make(&place.path);
+        call.process().task.directories.will_make(&place.path);
     }
     Box::pin(will_change(call, place, Effect::Adds)).await
 }
 
 /// Comes before any other name is made or written over.
 pub(crate) async fn will_add(call: &Call, place: &Place) -> Result<()> {
-    call.identity().directories.will_write(&place.path);
+    call.process().task.directories.will_write(&place.path);
     Box::pin(will_change(call, place, Effect::Adds)).await
 }
 
@@ -112,19 +111,19 @@ fn repeats_maker(call: &Call, dir: &DirInfo, own: Attempt) -> bool {
 /// Whether a task of the caller's step left a directory unfinished in an earlier night. No retry of that
 /// one is awaited any more, and each night may have its own command lines.
 async fn follows_failure(call: &Call, place: &Place, dir: &DirInfo, own: Attempt) -> Result<bool> {
-    let identity = call.identity();
     let is_earlier = |maker: &Attempt| {
         maker.step == own.step && (maker.number..own.number).contains(&night_began(call))
     };
     let maker = dir.last_maker().filter(is_earlier);
-    let Some(maker) = maker.filter(|maker| !identity.is_sound(maker.number)) else {
+    let Some(maker) = maker.filter(|maker| !call.process().task.others.is_sound(maker.number))
+    else {
         return Ok(false);
     };
     let ending = call.fs.node.call(Request::Query(Query::Maker(maker)));
     if let Err(Refusal::Invalid(_)) = call.wait(&place.path, Awaited::Cluster, ending).await? {
         return Ok(true);
     }
-    identity.found_sound(maker.number);
+    call.process().task.others.found_sound(maker.number);
     Ok(false)
 }
 

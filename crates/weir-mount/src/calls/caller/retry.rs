@@ -18,7 +18,7 @@ pub(crate) fn will_write_over(call: &Call, place: &Place) {
     if call.identity().may_mend {
         let failed = |view: &DirView| view.get(&place.name)?.file()?.current.failed_attempt();
         let attempt = call.fs.node.try_look(place.dir, failed).flatten();
-        attempt.inspect(|&attempt| call.identity().mends(attempt));
+        attempt.inspect(|&attempt| call.process().task.others.mends(attempt));
     }
 }
 

@@ -15,7 +15,7 @@ fn is_listed(call: &Call, dir: &[u8]) -> bool {
 }
 
 fn is_own(call: &Call, entry: &Entry) -> bool {
-    call.identity().made.has(entry)
+    call.process().task.made.has(entry)
         || call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()))
 }
 

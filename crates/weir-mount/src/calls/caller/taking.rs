@@ -15,7 +15,7 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
 /// For a new version of `entry`.
 pub(crate) fn writes_over(call: &Call, place: &Place, entry: &Entry) {
     let is_older = |it: &Generation| it.state.sum().is_some() && !is_written(call, it);
-    if let Some(earlier) = call.process().task.earlier.get()
+    if let Some(earlier) = call.process().task.earlier()
         && entry.generations().any(is_older)
     {
         earlier.overwrites(place);
@@ -63,7 +63,7 @@ pub(crate) async fn will_alter(
 }
 
 async fn will_take(call: &Call, place: &Place, entry: &Entry, inode: Option<u64>) -> Result<()> {
-    let Some(earlier) = call.process().task.earlier.get().filter(|it| it.may_take()) else {
+    let Some(earlier) = call.process().task.earlier().filter(|it| it.may_take()) else {
         return Ok(());
     };
     if !earlier.may_have_overwritten(place) && is_new(call, place, entry).await? {
@@ -90,7 +90,7 @@ async fn is_new(call: &Call, place: &Place, entry: &Entry) -> Result<bool> {
 fn is_written(call: &Call, generation: &Generation) -> bool {
     // In this order, since it may end meanwhile.
     call.fs.growing_files.get(generation.id).is_some_and(|it| it.is_written_by(call.process()))
-        || call.identity().made.wrote_already(generation.id)
+        || call.process().task.made.wrote_already(generation.id)
 }
 
 /// What is at `place`, under `weir run`. A link that the caller makes there is not new, unless that was.
@@ -103,7 +103,7 @@ async fn will_vacate(call: &Call, place: &Place) -> Result<Option<Entry>> {
         Kind::Dir(_) | Kind::Pipe => true,
     };
     if entry.as_ref().is_some_and(was_there) {
-        call.identity().links.will_vacate(place);
+        call.process().task.links.will_vacate(place);
     }
     Ok(entry)
 }

@@ -42,7 +42,7 @@ pub(super) async fn will_rename(
     to: &Place,
     entry: &Entry,
 ) -> Result<()> {
-    let (node, identity) = (&call.fs.node, call.identity());
+    let (node, task) = (&call.fs.node, &call.process().task);
     if !node.pipeline().keeps_until() {
         return Ok(());
     }
@@ -61,8 +61,8 @@ pub(super) async fn will_rename(
     for (id, from, path) in files {
         outdate(call, to, id, outdated(call, &path, Some(&from)).await?).await?;
         // The caller's own output may have been closed, and so have committed, under another name.
-        if identity.made.wrote_already(id) {
-            let inputs = identity.sources.inputs_of(&path);
+        if task.made.wrote_already(id) {
+            let inputs = task.sources.inputs_of(&path);
             let logged = call.logged(&to.path, node.log_inputs(id, &inputs)).await?;
             logged.map_err(|refusal| Why::from(refusal).at(&to.path))?;
         }

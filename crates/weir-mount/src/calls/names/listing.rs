@@ -52,7 +52,7 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
     if rule.is_some() && has_forgotten {
         return Err(Why::Freed.at(&path));
     }
-    if let Some(gatherer) = call.process().task.gatherer.get().filter(|_| rule.is_some()) {
+    if let Some(gatherer) = call.process().task.gatherer().filter(|_| rule.is_some()) {
         gatherer.lists(dir.id, dir.inode(), has_fired);
     }
     let names = match (rule, dir.named.as_ref().filter(|_| dir.private)) {

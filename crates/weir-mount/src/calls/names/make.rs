@@ -65,7 +65,7 @@ pub(crate) async fn symlink(call: &Call, parent: u64, name: Name, target: Name) 
     let place = places::new_place(call, parent, name.clone()).await?;
     notes::will_add(call, &place).await?;
     let maker = call.identity().attempt;
-    let new_at = maker.and_then(|_| call.identity().links.new_at(&place));
+    let new_at = maker.and_then(|_| call.process().task.links.new_at(&place));
     let link = Symlink { target, maker, new_at };
     let link = ShardOp::Symlink { dir: place.dir, name, meta: new_meta(0o777), link };
     match call.change(&place, link).await? {

@@ -36,7 +36,7 @@ pub(crate) async fn must_grow_again(
     let old = call.terms(&from.path);
     match terms.commit {
         _ if terms.is_unruled => false,
-        _ if call.process().task.work.get().is_some() => true,
+        _ if call.process().task.work().is_some() => true,
         // Its task may still run, and have yet to give it its last name.
         _ if terms.outlasts_tasks && !old.outlasts_tasks && old.commit != FileCommit::Exit => true,
         FileCommit::Close | FileCommit::Closes(1) => false,

@@ -12,8 +12,7 @@ use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{notes, places, programs, taking};
-use crate::calls::names::saving;
-use crate::calls::names::thinning;
+use crate::calls::names::{saving, thinning};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
@@ -54,7 +53,7 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     Box::pin(taking::will_remove(call, &place)).await?;
     // Readers that have it open are owed the commit of a file that was closed before this.
     let (entry, hold) = current_entry::held_entry(call, &place, false).await?;
-    let is_own = entry.as_ref().is_some_and(|entry| process.task.identity.made.has(entry));
+    let is_own = entry.as_ref().is_some_and(|entry| process.task.made.has(entry));
     let unlink = match is_own && !process.removals.keeps_copies.load(Relaxed) {
         true => ShardOp::Retract { dir: place.dir, name },
         false => ShardOp::Unlink { dir: place.dir, name },

@@ -30,11 +30,11 @@ const LOOKS_AT_ONCE: usize = 16;
 pub(crate) async fn made(call: &Call, place: &Place, entry: &Entry) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
     if node.pipeline().targets().is_empty() {
-        task.identity.made.names.lock().has_unnoted = true;
+        task.made.names.lock().has_unnoted = true;
         return Ok(());
     }
     let is_remembered = {
-        let others = &mut task.identity.made.names.lock().others;
+        let others = &mut task.made.names.lock().others;
         let named = call.fs.inodes.named(place.clone(), entry);
         others.len() < REMEMBERED && others.insert(entry.inode, named).is_none()
     };
@@ -72,7 +72,7 @@ pub(crate) async fn moved(
     let (node, task) = (&call.fs.node, &call.process().task);
     let mut errands = Vec::new();
     if let Kind::Symlink(_) = entry.kind
-        && (task.step.is_none() || !task.identity.made.has(entry))
+        && (task.step.is_none() || !task.made.has(entry))
     {
         let make = to_make(node, to.dir, &to.path, entry);
         errands.extend(call.wait(&to.path, Awaited::Cluster, make).await?);
@@ -148,7 +148,7 @@ fn to_withdraw(call: &Call, path: &Name, entry: &Entry) -> Vec<Errand> {
         _ if call.fs.node.save_to(path).is_none() => Vec::new(),
         _ if call.process().removals.keeps_copies.load(Relaxed) => Vec::new(),
         Kind::File(_) => entry.generations().filter_map(of_file).collect(),
-        _ if !task.identity.made.has(entry) => Vec::new(),
+        _ if !task.made.has(entry) => Vec::new(),
         Kind::Dir(_) => vec![Action::WithdrawFolder],
         Kind::Symlink(link) => vec![Action::WithdrawLink { target: link.target.clone() }],
         Kind::Pipe => Vec::new(),
@@ -164,7 +164,7 @@ pub(crate) fn may_withdraw(call: &Call, place: &Place, entry: &Entry) -> bool {
 /// A commit may be in the log a moment before its task hears of it.
 fn has_written(fs: &Fs, task: &TaskState, file: &Generation) -> bool {
     fs.growing_files.get(file.id).is_some_and(|it| it.has_task(|writer| writer.key == task.key))
-        || task.identity.made.names.lock().files.contains(&file.id)
+        || task.made.names.lock().files.contains(&file.id)
         || task.identity.attempt.is_some_and(|own| {
             file.signature == Some(own.signature())
                 || file.author == Some(weir_core::Author::Task(own))
@@ -181,7 +181,7 @@ async fn add_errands(call: &Call, path: &Name, errands: Vec<Errand>) -> Result<(
 
 /// For a task that has exited 0.
 pub(crate) async fn save_dirs(fs: &Fs, task: &TaskState) -> std::result::Result<(), Refusal> {
-    let others = std::mem::take(&mut task.identity.made.names.lock().others);
+    let others = std::mem::take(&mut task.made.names.lock().others);
     let dir_of = |named: &Arc<NamedFile>| match named.last_entry().kind {
         Kind::Dir(dir) => Some(dir),
         _ => None,
@@ -189,8 +189,7 @@ pub(crate) async fn save_dirs(fs: &Fs, task: &TaskState) -> std::result::Result<
     let dirs: HashSet<_> = others.values().filter_map(dir_of).collect();
     let (node, mut errands) = (&fs.node, unnoted(&fs.node, task).await?);
     // It has redone their work, so their directories now count as finished.
-    for failed in
-        task.identity.mended().into_iter().filter(|_| !node.pipeline().targets().is_empty())
+    for failed in task.others.mended().into_iter().filter(|_| !node.pipeline().targets().is_empty())
     {
         errands.extend(node.left_by(failed).await?);
     }
@@ -239,7 +238,7 @@ async fn to_make_if_moved(node: &Node, named: &NamedFile) -> Option<Errand> {
 /// What saves the links and empty directories that a task has no note of: those of its earlier attempts, and its
 /// own from before any rule had a `save_to`.
 async fn unnoted(node: &Node, task: &TaskState) -> std::result::Result<Vec<Errand>, Refusal> {
-    let has_own = task.identity.made.names.lock().has_unnoted;
+    let has_own = task.made.names.lock().has_unnoted;
     let may_have = (has_own || task.identity.is_retry) && !node.pipeline().targets().is_empty();
     let Some((own, step)) = task.identity.attempt.zip(task.step.clone()).filter(|_| may_have)
     else {

@@ -40,7 +40,7 @@ pub(crate) struct Offer<'a> {
 impl<'a> Offer<'a> {
     /// The kernel has taken in what the last request offered, so this starts on those files.
     pub fn begin(call: &'a Call, handle: u64) -> Option<Self> {
-        let gatherer = call.process().task.gatherer.get().filter(|it| it.expects_any())?;
+        let gatherer = call.process().task.gatherer().filter(|it| it.expects_any())?;
         let listing = call.fs.listings.get(handle).ok().filter(|_| *COPIERS > 0)?;
         // The kernel would drop the attributes that it has for the files on a shelf.
         (!call.fs.shelves.is_held(Some(listing.dir))).then_some(())?;

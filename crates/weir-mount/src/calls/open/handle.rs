@@ -209,7 +209,7 @@ impl Opening<'_> {
         let (call, id) = (self.call, reading.id());
         if call.is_step(|_| true) {
             call.fs.events.tell(FileEvent::Opened { file: id, task: call.process().task.key });
-            if let (Some(gatherer), Some(node)) = (call.process().task.gatherer.get(), self.node) {
+            if let (Some(gatherer), Some(node)) = (call.process().task.gatherer(), self.node) {
                 gatherer.opened(node.named.place().dir, id);
             }
         }

@@ -105,7 +105,7 @@ pub(crate) async fn open_node(
     if let Ok(handle) = call.fs.handles.get(opened.handle) {
         match handle.file.content() {
             Content::Growing(growing) if access.truncates() => {
-                call.identity().sources.emptied(&call.fs.node.pipeline(), growing.named.path());
+                call.process().task.sources.emptied(&call.fs.node.pipeline(), growing.named.path());
             }
             _ if access.reads() => note_source(call, &handle),
             _ => {}
@@ -120,12 +120,11 @@ pub(crate) async fn open_node(
 }
 
 fn note_source(call: &Call, Handle { file, .. }: &Handle) {
-    if let (Some(work), Content::Reader(reader)) = (call.process().task.work.get(), file.content())
-    {
+    if let (Some(work), Content::Reader(reader)) = (call.process().task.work(), file.content()) {
         work.note_opened(&file.named.path(), reader.reading.id());
     }
     if let Some(version) = file.content().generation() {
-        call.identity().sources.opened(&call.fs.node.pipeline(), file.named.path(), version);
+        call.process().task.sources.opened(&call.fs.node.pipeline(), file.named.path(), version);
     }
 }
 

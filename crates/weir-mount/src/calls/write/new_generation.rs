@@ -64,7 +64,7 @@ pub(crate) async fn start(
     // own file is likely to remove the old name next.
     let moves_here = match origin {
         Origin::Moved { of, .. } => node.incarnation().is_some_and(|me| of.holders.contains(&me)),
-        Origin::Linked { of, .. } => call.process().task.identity.made.wrote_already(of.id),
+        Origin::Linked { of, .. } => call.process().task.made.wrote_already(of.id),
         _ => false,
     };
     let author = match origin {
@@ -157,7 +157,7 @@ pub(crate) async fn start(
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
     keep_until_adopted(call, hold.growing(), pass);
     let noted = async {
-        let mark = merged([mark, call.identity().gaps.mark.lock().clone()]);
+        let mark = merged([mark, call.process().task.gaps.mark.lock().clone()]);
         if mark.is_some() {
             let logged = call.logged(path, hold.growing().log_mark(node, mark)).await?;
             logged.map_err(|refusal| Why::from(refusal).at(path))?;

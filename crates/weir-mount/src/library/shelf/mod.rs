@@ -67,7 +67,7 @@ fn begin(call: &Call, fuse_ino: u64) -> Option<Arc<Supply>> {
         return Some(same.clone());
     }
     (supplies.len() < MOST_SUPPLIES).then_some(())?;
-    lister.task.identity.sources.opens.store(0, SeqCst);
+    lister.task.sources.opens.store(0, SeqCst);
     let session = lister.task.views.shelf.lock().begin();
     let (holder, state, stirred, gone) = Default::default();
     let supply = Arc::new(Supply { lister, session, dir, path, holder, state, stirred, gone });
@@ -130,7 +130,7 @@ async fn run(fs: Arc<Fs>, supply: Arc<Supply>, pipeline: Arc<Pipeline>) {
 /// gathered while it waits, or it has begun on them.
 async fn await_demand(fs: &Fs, supply: &Supply) -> Option<()> {
     let task = &supply.lister.task;
-    let (gatherer, sources, mut listed_at) = (task.gatherer.get()?, &task.identity.sources, None);
+    let (gatherer, sources, mut listed_at) = (task.gatherer()?, &task.sources, None);
     let is_crowded = |view: &DirView| view.entries().nth(FEWEST_FILES - 1).is_some();
     loop {
         let is_listed = supply.state.lock().listed.is_some();

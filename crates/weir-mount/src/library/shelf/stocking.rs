@@ -93,7 +93,7 @@ impl<'a> Stocking<'a> {
         let candidate = |(name, entry)| Candidate::of(fs, &supply.path, name, &entry);
         let absent = view.entries().take(MOST_FILES).filter_map(candidate).collect();
         let (task, busy_at) = (&*supply.lister.task, Instant::now());
-        let (gatherer, (ready, spent, loans)) = (task.gatherer.get()?, Default::default());
+        let (gatherer, (ready, spent, loans)) = (task.gatherer()?, Default::default());
         Some(Self {
             fs,
             supply,
@@ -162,7 +162,7 @@ impl<'a> Stocking<'a> {
     fn is_plain_input(&self, path: &Name) -> bool {
         let rule = self.pipeline.file_rule(path).zip(self.task.step.as_deref());
         rule.is_some_and(|(rule, step)| rule.is_reader(step) && rule.keep != Keep::UntilRead)
-            && self.task.work.get().is_none_or(|work| !work.matches(path))
+            && self.task.work().is_none_or(|work| !work.matches(path))
             && self.task.told_sizes.is_empty()
     }
 
@@ -237,9 +237,9 @@ impl<'a> Stocking<'a> {
 
 /// What an OPEN does besides, for the files that the task has taken. No answer depends on how soon.
 pub(super) fn note_taken(fs: &Fs, task: &TaskState, pipeline: &Pipeline) {
-    for file in task.identity.sources.newly_taken() {
+    for file in task.sources.newly_taken() {
         fs.events.tell(FileEvent::Opened { file: file.version, task: task.key });
-        task.gatherer.get().inspect(|it| it.opened(file.place.dir, file.version));
+        task.gatherer().inspect(|it| it.opened(file.place.dir, file.version));
         task.totals.bytes_read.fetch_add(file.bytes, Relaxed);
         if pipeline.file_rule(&file.place.path).is_some_and(|it| it.keep != Keep::UntilDeleted) {
             *task.last_input.lock() = Some(file.place.clone());

@@ -6,16 +6,17 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Attempt, Name, Refusal, Started, Symlink, Taken};
-use weir_node::Node;
-use weir_node::awaiting::Place;
 
-use crate::tasks::made::REMEMBERED;
+use crate::awaiting::Place;
+use crate::{Fs, Host};
 
 /// Past this many moves, nobody is expected to move them all back.
 const MOST_MOVES: usize = 8;
+/// Past this many places, it may have written over any.
+const MOST_OVERWRITTEN: usize = 1 << 16;
 
 #[derive(Default)]
-pub(crate) struct Earlier {
+pub struct Earlier {
     /// Its own.
     attempt: Attempt,
     /// Whether a task may have had that id before, in this night.
@@ -38,7 +39,7 @@ impl Earlier {
     }
 
     /// Comes before its command starts, and after its earlier attempts have been fenced.
-    pub async fn restore(&self, node: &Node, step: &str) -> Result<(), Refusal> {
+    pub async fn restore(&self, node: &Fs<impl Host>, step: &str) -> Result<(), Refusal> {
         if self.is_repeat
             && node.pipeline().retries_clean(step)
             && let Some(missed) = node.restore_earlier_attempts(step, self.attempt).await?
@@ -50,13 +51,15 @@ impl Earlier {
 
     pub fn overwrites(&self, place: &Place) {
         let places = &mut *self.overwritten.lock();
-        places.extend((places.len() < REMEMBERED).then(|| Symlink::place(place.dir, &place.name)));
+        places.extend(
+            (places.len() < MOST_OVERWRITTEN).then(|| Symlink::place(place.dir, &place.name)),
+        );
     }
 
     /// Once its own version has committed there, that may be all that is left of the older one.
     pub fn may_have_overwritten(&self, place: &Place) -> bool {
         let places = self.overwritten.lock();
-        places.len() == REMEMBERED || places.contains(&Symlink::place(place.dir, &place.name))
+        places.len() == MOST_OVERWRITTEN || places.contains(&Symlink::place(place.dir, &place.name))
     }
 
     /// Whether [`Self::will_take`] could have anything to log.
@@ -64,7 +67,7 @@ impl Earlier {
         self.taken.try_lock().ok().is_none_or(|taken| !taken.contains(&None))
     }
 
-    pub async fn will_take(&self, node: &Node, mut taken: Taken) -> Result<(), Refusal> {
+    pub async fn will_take(&self, node: &Fs<impl Host>, mut taken: Taken) -> Result<(), Refusal> {
         let mut logged = self.taken.lock().await;
         // What moves again must still come back to where it was at first.
         if logged.contains(&None) || logged.contains(&taken.inode) {
@@ -80,7 +83,11 @@ impl Earlier {
 
     /// A file with a rule that an earlier attempt failed, and that is failed still. Its readers would get
     /// an error from a step that has succeeded.
-    pub async fn left_failed(&self, node: &Node, step: &str) -> Result<Option<Name>, Refusal> {
+    pub async fn left_failed(
+        &self,
+        node: &Fs<impl Host>,
+        step: &str,
+    ) -> Result<Option<Name>, Refusal> {
         if !self.is_repeat {
             return Ok(None);
         }
@@ -91,7 +98,7 @@ impl Earlier {
     }
 
     /// Follows a success that stands.
-    pub async fn succeeded(&self, node: &Node) {
+    pub async fn succeeded(&self, node: &Fs<impl Host>) {
         if self.has_taken.load(Relaxed) {
             node.forget_taken(self.attempt).await;
         }

@@ -1,0 +1,79 @@
+//! Which task a `weir run` is: whose retry or repeat.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashSet;
+use weir_core::{
+    Attempt, Core, File, Launch, Outcome, Refusal, Request, RootOp, Started, StepState, TaskId,
+    Topic,
+};
+
+use crate::{Fs, Host};
+
+/// What the root group decided as it logged a task's start. It never changes.
+#[derive(Default)]
+pub struct Identity {
+    /// `None` outside `weir run`, like the next.
+    pub attempt: Option<Attempt>,
+    pub task: Option<TaskId>,
+    /// See [`Started::is_repeat`].
+    pub is_repeat: bool,
+    pub is_retry: bool,
+    /// See [`Started::beside`].
+    beside: FxHashSet<u64>,
+    /// Whether its step had a failed task when it started.
+    pub may_mend: bool,
+    pub waits_for_retries: bool,
+}
+
+impl<H: Host> Fs<H> {
+    /// Logs a task's start. It must change nothing until its earlier attempts [are fenced](Self::await_fenced).
+    pub async fn start_task(
+        &self,
+        step: &Arc<str>,
+        launch: &Launch,
+    ) -> Result<(TaskId, Started), Refusal> {
+        // Only an id says for sure whose files may be restored.
+        if launch.id.is_none() && self.pipeline().retries_clean(step) {
+            return Err(Refusal::Invalid(format!(
+                "step {step} says retry = \"clean\", so each of its tasks needs --task ID"
+            )));
+        }
+        let task = self.when_serving(Core::new_task).await;
+        let start = RootOp::StartTask { task, step: step.clone(), launch: Some(launch.clone()) };
+        let Outcome::Started(started) = self.call(Request::Root(start)).await? else {
+            return Err(Refusal::Invalid("the catalog did not say which task it is".into()));
+        };
+        if self.roster(|roster| roster.night_began(step)) < started.night_began {
+            self.sync(Topic::Roster).await;
+        }
+        Ok((task, started))
+    }
+}
+
+impl Identity {
+    pub fn of(task: TaskId, started: Started, launch: &Launch) -> Self {
+        let Started { attempt, is_retry, step, is_repeat, beside, .. } = started;
+        let may_mend = is_retry || step == StepState::Troubled;
+        Self {
+            attempt: Some(attempt),
+            task: Some(task),
+            is_repeat,
+            is_retry,
+            beside: FxHashSet::from_iter(beside),
+            may_mend,
+            waits_for_retries: launch.waits_for_retries,
+        }
+    }
+
+    /// Whether this is a retry, and `other` an earlier attempt of its task.
+    pub fn follows(&self, other: Option<Attempt>) -> bool {
+        let other = other.filter(|other| !self.beside.contains(&other.number));
+        self.is_retry && other.zip(self.attempt).is_some_and(|(other, own)| other.precedes(own))
+    }
+
+    /// Whether an earlier attempt of this task has failed `file`.
+    pub fn has_left_failed(&self, file: &File) -> bool {
+        file.current.failed_attempts().any(|failed| self.follows(Some(failed)))
+    }
+}

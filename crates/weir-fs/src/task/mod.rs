@@ -1,0 +1,7 @@
+//! A task's start, and what it knows of its earlier attempts.
+
+mod earlier;
+mod identity;
+
+pub use earlier::Earlier;
+pub use identity::Identity;
