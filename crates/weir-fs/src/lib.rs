@@ -1,9 +1,10 @@
-//! What file calls decide and wait for, as async code over a [`Host`].
+//! What file calls decide and wait for, as async code over a [`Host`] and a [`Caller`].
 //!
 //! The server and the simulator run this same code. So it has no I/O, clock, thread or randomness of
 //! its own, and each `select!` in it is `biased`: a seed must replay exactly.
 
 pub mod awaiting;
+mod caller;
 pub mod endings;
 mod errands;
 pub mod error;
@@ -11,6 +12,7 @@ mod fences;
 mod files;
 mod fs;
 mod host;
+pub mod inputs;
 pub mod listing;
 mod locks;
 mod more_copies;
@@ -24,6 +26,7 @@ mod task;
 mod trees;
 mod views;
 
+pub use caller::{Awaited, Caller};
 pub use files::{RestingWriter, Writer};
 pub use fs::Fs;
 pub use host::{Host, Writing};

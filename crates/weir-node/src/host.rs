@@ -1,6 +1,7 @@
 //! A real server as the host of `weir-fs`.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -9,6 +10,7 @@ use weir_core::{
     Answer, Core, DirId, DirView, Fate, GenId, Incarnation, Input, Located, Name, Request, Roster,
     Shape, Topic,
 };
+use weir_rules::Pipeline;
 
 use crate::clock;
 use crate::node::Parts;
@@ -80,6 +82,10 @@ impl weir_fs::Host for Parts {
 
     fn retirements(&self) -> watch::Receiver<u64> {
         self.shell.retirements.subscribe()
+    }
+
+    fn pipeline(&self) -> Arc<Pipeline> {
+        self.shell.known.read().roster.rules.pipeline.clone()
     }
 
     fn roster<R>(&self, read: impl FnOnce(&Roster) -> R) -> R {

@@ -269,7 +269,7 @@ impl Node {
 
     /// The rules in force.
     pub fn pipeline(&self) -> Arc<Pipeline> {
-        self.0.shell.known.read().roster.rules.pipeline.clone()
+        weir_fs::Host::pipeline(&*self.0)
     }
 
     /// Returns once this node's view has everything that was logged before the call.

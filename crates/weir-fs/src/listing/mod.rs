@@ -1,11 +1,13 @@
-//! What a listing gives: its items, and their stream from a directory that has not fired.
+//! What a listing waits for, and what it gives.
 
 mod in_place;
 mod item;
+mod ruled;
 mod snapshot;
 mod stream;
+pub mod unruled;
 
-pub use in_place::while_in_place;
 pub use item::{FileKind, Item};
+pub use ruled::await_members;
 pub use snapshot::Snapshot;
 pub use stream::Stream;

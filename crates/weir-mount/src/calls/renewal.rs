@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{DirId, GenId};
-use weir_fs::open::Access;
+use weir_fs::open::{Access, Pace};
 use weir_fs::stat::committed_bytes;
 use weir_node::awaiting::Place;
 
@@ -14,7 +14,7 @@ use crate::calls::open::opening::Opening;
 use crate::calls::pages;
 use crate::error::{Result, Why};
 use crate::files::named::NamedFile;
-use crate::handles::handle::{Content, Handle, OpenFile, Pace};
+use crate::handles::handle::{Content, Handle, OpenFile};
 use crate::ids::inode::Key;
 use crate::processes::process::Process;
 use crate::waits::waiters::Awaited;

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use weir_core::{Attempt, Entry, Generation, Kind, Name, State};
+use weir_fs::inputs::restored::{others_retry, outcome};
 use weir_node::Walked;
 use weir_node::awaiting::{Place, Source, await_commit, within};
 
-use crate::calls::caller::restored::{others_retry, outcome};
 use crate::commands::mount::Mount;
 use crate::error::Result;
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use weir_core::{Fate, GenId, Name, Shape};
+use weir_fs::open::Pace;
 use weir_node::awaiting::Place;
 use weir_node::coverage::Coverage;
 use weir_preload::steady_ns;
@@ -132,14 +133,6 @@ pub(crate) struct Reader {
     pub followed_at: Option<Place>,
     pub guards: Guards,
     pub ring_slot: RingSlot,
-}
-
-/// When a read of a growing file returns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Pace {
-    FullCount,
-    Short,
-    AfterCommit,
 }
 
 impl Handle {

@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 use weir_core::Fate;
+use weir_fs::open::Pace;
 use weir_node::{Parked, ReadError};
 
 use crate::calls::read::bookkeeping::ReadRequest;
 use crate::fs::Fs;
-use crate::handles::handle::{Content, Handle, Pace, Reader};
+use crate::handles::handle::{Content, Handle, Reader};
 use crate::shared_memory::flow::{Flow, Space};
 
 /// How much is read ahead at first. It grows by as much as the program takes.

@@ -1,6 +1,5 @@
 //! The requests that are waiting.
 
-use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
@@ -8,29 +7,13 @@ use std::time::{Duration, Instant};
 use dashmap::DashMap;
 use parking_lot::Mutex;
 use weir_core::Name;
+pub use weir_fs::Awaited;
 use weir_tasks::Pending;
 
 use crate::error::Why;
 
 /// A round trip, or a wait for a disk, is over by then. No program expects those to be interrupted.
 const BRIEF: Duration = Duration::from_secs(1);
-
-/// What a call is waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Awaited {
-    Missing,
-    Commit,
-    /// A commit, in `stat`.
-    Size,
-    Bytes,
-    Directory,
-    Room,
-    SecondCopy,
-    /// The old bytes that a new generation starts from.
-    Copy,
-    Lock(weir_core::LockSpan),
-    Cluster,
-}
 
 /// A call that is blocked on this node.
 #[derive(Clone, Debug)]
@@ -100,22 +83,5 @@ impl Waiters {
     /// False if it was no longer waiting.
     pub fn end(&self, request: u64, why: Why) -> bool {
         self.waiting.remove(&request).map(|(_, waiter)| (waiter.interrupt)(why)).is_some()
-    }
-}
-
-impl fmt::Display for Awaited {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::Missing => "it to be created",
-            Self::Commit => "its commit",
-            Self::Size => "its final size",
-            Self::Bytes => "more bytes",
-            Self::Directory => "its directory rule",
-            Self::Room => "room to write",
-            Self::SecondCopy => "its second copy",
-            Self::Copy => "a copy of its old bytes",
-            Self::Lock(_) => "a lock",
-            Self::Cluster => "the cluster",
-        })
     }
 }

@@ -1,49 +1,14 @@
-//! A listed reader's waits for what another step has yet to finish.
+//! Noticing that an input has been moved from where its reader came by it.
 
-use std::time::Duration;
-
-use weir_core::{
-    Attempt, Author, DirView, Entry, GenId, Generation, Name, Outcome, Query, Refusal, Request,
-    State, digest,
-};
-use weir_node::Node;
+use weir_core::{DirView, Entry, GenId, Generation, Outcome, Query, Request};
+use weir_fs::Caller;
 use weir_node::awaiting::{Place, Walk, walk};
-use weir_rules::FileRule;
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
 use crate::handles::handle::Reader;
 use crate::ids::inode::Inode;
 use crate::waits::waiters::Awaited;
-
-/// The end of a task is not pushed to other nodes, so they ask, less and less often.
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-
-/// Whether `attempt` is of the step that writes under `rule`, and that is not the caller's.
-pub(crate) fn is_writer(call: &Call, rule: &FileRule, attempt: Attempt) -> bool {
-    call.identity().attempt.is_some_and(|own| own.step != attempt.step)
-        && rule.writer.as_ref().is_none_or(|step| digest(0, [step.as_bytes()]) == attempt.step)
-}
-
-/// Whether the caller is a listed reader of a file that another step is still writing. Its own
-/// changes must come after that step's.
-pub(crate) fn is_unfinished_input(call: &Call, path: &Name, entry: &Entry) -> bool {
-    let Some(current) = entry.file().map(|file| &file.current) else { return false };
-    let is_colleagues = || match (current.author, call.identity().attempt) {
-        (Some(Author::Task(author)), Some(own)) => author.step == own.step,
-        _ => false,
-    };
-    let is_input = |step: &str| {
-        let pipeline = call.fs.node.pipeline();
-        pipeline.file_rule(path).is_some_and(|rule| rule.is_reader(step))
-            && !pipeline.is_own_name(step, path)
-    };
-    current.state == State::Growing
-        && call.is_step(is_input)
-        && !is_colleagues()
-        && !call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()))
-}
 
 /// Follows a task's lookup, for [`as_reached`].
 pub(crate) fn note_way(call: &Call, place: &Place, entry: &Entry) {
@@ -97,11 +62,7 @@ pub(crate) async fn check_followed(call: &Call, reader: &Reader) -> Result<()> {
 /// rotation of a log. It is not what the writer has left at `place`.
 pub(crate) async fn check_in_place(call: &Call, place: &Place, id: GenId) -> Result<()> {
     let node = &call.fs.node;
-    let is_anothers = |entry: &Entry| {
-        let is_own = call.process().task.made.has(entry)
-            || call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()));
-        entry.generation(id).is_none() && !is_own
-    };
+    let is_anothers = |entry: &Entry| entry.generation(id).is_none() && !call.is_own(entry);
     let look = |view: &DirView| (view.get(&place.name), has_left(view, place));
     let entry = match node.try_look(place.dir, look) {
         Some((_, true)) => {
@@ -125,17 +86,5 @@ pub(crate) async fn check_in_place(call: &Call, place: &Place, id: GenId) -> Res
             Err(Why::Displaced(found.path).at(&place.path))
         }
         _ => Ok(()),
-    }
-}
-
-/// Waits until a task has ended. An error if it failed and has not been run again.
-pub(crate) async fn await_end(node: &Node, task: Attempt) -> std::result::Result<(), Refusal> {
-    let (mut pause, mut rests) = (FIRST_PAUSE, weir_node::endings::Rests::default());
-    loop {
-        match node.call(Request::Query(Query::Attempt(task.number))).await {
-            Err(Refusal::Busy { .. }) => rests.take(node, Some(task), pause).await,
-            answer => return answer.map(drop),
-        }
-        pause = LONGEST_PAUSE.min(2 * pause);
     }
 }

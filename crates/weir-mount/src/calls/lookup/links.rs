@@ -1,12 +1,13 @@
 //! READLINK. It holds no lock and comes in the middle of any call's path, so a reader can wait in it.
 
 use weir_core::{Attempt, Kind, Name, Symlink, Topic};
+use weir_fs::inputs::{missing, unfinished};
 use weir_node::awaiting::Source;
 use weir_process::syscall;
 use weir_rules::FileCommit;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{inputs, missing, programs};
+use crate::calls::caller::programs;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::ids::inode::Inode;
@@ -33,7 +34,7 @@ pub(crate) async fn readlink(call: &Call, fuse_ino: u64) -> Result<Name> {
 pub(crate) fn awaited_maker(call: &Call, path: &Name, link: &Symlink) -> Option<Attempt> {
     let (step, pipeline) = (call.process().task.step.as_deref()?, call.fs.node.pipeline());
     let rule = pipeline.file_rule(path).filter(|rule| rule.commit != FileCommit::Close)?;
-    link.maker.filter(|&maker| inputs::is_writer(call, rule, maker) && !rule.is_polled_by(step))
+    link.maker.filter(|&maker| unfinished::is_writer(call, rule, maker) && !rule.is_polled_by(step))
 }
 
 async fn follow(call: &Call, named: &NamedFile, link: Symlink) -> Result<Name> {
@@ -43,7 +44,7 @@ async fn follow(call: &Call, named: &NamedFile, link: Symlink) -> Result<Name> {
         return Ok(link.target);
     }
     let ended = async {
-        let ending = inputs::await_end(node, maker).await;
+        let ending = unfinished::await_end(node, maker).await;
         node.sync(Topic::Dir(place.dir)).await;
         Ok(ending)
     };

@@ -1,12 +1,13 @@
 //! From a name to its entry, or to a placeholder.
 
 use weir_core::Name;
+use weir_fs::inputs::short;
 use weir_fs::listing::FileKind;
 use weir_fs::stat::UNKNOWN_SIZE;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, inputs, places, short};
+use crate::calls::caller::{guests, inputs, places};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::placeholder;
 use crate::calls::stat::attributes::Attributes;

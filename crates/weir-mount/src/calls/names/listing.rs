@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use futures_util::TryFutureExt;
 use parking_lot::Mutex;
 use weir_core::{DirId, DirView, Name};
-use weir_fs::listing::{FileKind, Item, Snapshot, Stream, while_in_place};
-use weir_node::awaiting::{await_fired, walk};
+use weir_fs::inputs::{missing, retry, short};
+use weir_fs::listing::{FileKind, Item, Snapshot, Stream, await_members};
+use weir_node::awaiting::walk;
 use weir_rules::DirRule;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, missing, places, retry, short};
+use crate::calls::caller::{guests, places};
 use crate::calls::names::{remove, unruled};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -68,26 +68,14 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
         }
         (Some(_), _) if streams && !has_fired && !is_second_walk => return Err(again()),
         // Also for a streaming reader that opened ".", which the kernel does not look up.
-        (Some(rule), _) => {
-            let fired = || {
-                let fired = await_fired(node, dir.id, &path, rule).err_into();
-                let fired = while_in_place(node, dir.id, &path, fired);
-                call.wait_within(&path, Awaited::Directory, rule.wait_limit, fired)
-            };
-            let end = match retry::through_retries(call, &path, fired).await {
-                end @ (Ok(()) | Err(Error { why: Why::MemberFailed, .. })) => end,
-                Err(Error { why: Why::Gone, .. }) => {
-                    await_successor(call, &path).await?;
-                    return Err(again());
-                }
-                Err(error) => return Err(error),
-            };
-            let look =
-                |view: &DirView| (Snapshot::of_members(view), view.info().has_lost_members());
-            let (snapshot, has_lost_members) = call.look(dir.id, &path, look).await?;
-            let end = if has_lost_members { Err(Why::MemberFailed.at(&path)) } else { end };
-            Names::Awaited(snapshot.into(), end)
-        }
+        (Some(rule), _) => match await_members(call, dir.id, &path, rule).await {
+            Ok((names, end)) => Names::Awaited(names.into(), end),
+            Err(Error { why: Why::Gone, .. }) => {
+                await_successor(call, &path).await?;
+                return Err(again());
+            }
+            Err(error) => return Err(error),
+        },
     };
     Box::pin(short::note(call, dir.id, &path)).await?;
     let dot = |name: &str, inode| Item { name: name.into(), inode, kind: FileKind::Dir };

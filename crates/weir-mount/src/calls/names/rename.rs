@@ -7,10 +7,9 @@ use weir_node::awaiting::Place;
 use weir_tasks::Terms;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{attempts, notes, places, retry, taking};
-use crate::calls::names::hard_links;
+use crate::calls::caller::{attempts, notes, places, taking};
 use crate::calls::names::new_rule::{self, HeldBelow, may_change_rule, must_grow_again};
-use crate::calls::names::{make, remove, saving, thinning};
+use crate::calls::names::{hard_links, make, remove, saving, thinning};
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
@@ -26,7 +25,7 @@ pub(crate) async fn rename(
     let parents = (from.0, to.0);
     let from = places::new_place(call, from.0, from.1).await?;
     let to = places::new_place(call, to.0, to.1).await?;
-    retry::will_write_over(call, &to);
+    attempts::will_write_over(call, &to);
     Box::pin(taking::will_rename(call, &from, &to, no_replace)).await?;
     let (entry, hold) = current_entry::held_entry(call, &from, true).await?;
     let mut entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;

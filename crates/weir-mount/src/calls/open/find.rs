@@ -1,11 +1,11 @@
 //! Step 1: what has the name now.
 
 use weir_core::{Entry, Name};
+use weir_fs::inputs::{retry, short, unfinished};
 use weir_node::awaiting::{Place, Walk, walk};
 use weir_process::syscall::{self, Syscall};
 use weir_rules::FileRule;
 
-use crate::calls::caller::{inputs, retry, short};
 use crate::calls::open::new_file;
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::write::current_entry;
@@ -44,7 +44,9 @@ impl Opening<'_> {
             }
             let entry = match (self.access.will_write(), self.access.may_write()) {
                 (true, _) if self.is_listed(rule) => match call.entry_at(&place).await? {
-                    Some(entry) if inputs::is_unfinished_input(call, path, &entry) => Some(entry),
+                    Some(entry) if unfinished::is_unfinished_input(call, path, &entry) => {
+                        Some(entry)
+                    }
                     _ => current_entry::writable_entry(call, &place).await?,
                 },
                 (true, _) => current_entry::writable_entry(call, &place).await?,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use weir_core::Name;
-use weir_fs::open::Access;
+use weir_fs::open::{Access, Pace};
 use weir_preload::board::digest;
 
 use crate::calls::call::Call;
@@ -14,7 +14,7 @@ use crate::calls::lookup::found::{self, Found};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{handle, small};
 use crate::error::{Error, Result};
-use crate::handles::handle::{Content, Pace, Reader};
+use crate::handles::handle::{Content, Reader};
 use crate::ids::inode::{Inode, Role};
 use crate::shared_memory::shelves::Supply;
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Name, State};
+use weir_fs::open::Pace;
 use weir_rules::{FileRule, Keep};
 
 use crate::calls::caller::sharing;
@@ -17,7 +18,7 @@ use crate::calls::open::plan::Plan;
 use crate::error::{Error, Why};
 use crate::files::named::NamedFile;
 use crate::growing::file::GrowingFile;
-use crate::handles::handle::{Content, Pace};
+use crate::handles::handle::Content;
 use crate::ids::inode::Role;
 use crate::processes::second_walk::{SecondWalk, Want};
 

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use weir_core::{Generation, Name, Shape, State};
-use weir_fs::open::Access;
+use weir_fs::open::{Access, Pace};
 use weir_node::ReadError;
 use weir_node::awaiting::Place;
 use weir_process::syscall::{self, Syscall};
@@ -20,7 +20,7 @@ use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::growing::night_record::FileEvent;
-use crate::handles::handle::{Content, Handle, OpenFile, Pace, Reader};
+use crate::handles::handle::{Content, Handle, OpenFile, Reader};
 use crate::ids::inode::{FileNode, Key, Role};
 use crate::processes::second_walk::Want;
 use crate::waits::waiters::Awaited;

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use weir_core::Name;
+use weir_fs::inputs::retry;
 use weir_fs::open::Access;
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{attempts, guests, retry, sharing};
+use crate::calls::caller::{guests, sharing};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{for_shelf, new_file, small};
 use crate::calls::write::current_entry::has_ended_here;
@@ -157,7 +158,7 @@ impl Opening<'_> {
             call.permit(entry.meta.mode, wanted)?;
             if !self.access.will_write()
                 && !self.in_create
-                && Box::pin(attempts::await_retried(call, &found, &entry)).await?
+                && Box::pin(retry::await_retried(call, &found, &entry)).await?
             {
                 place = Some(found);
                 continue;

@@ -2,11 +2,12 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use weir_fs::open::Pace;
 use weir_fs::stat::UNKNOWN_SIZE;
 use weir_process::uring::Part;
 
 use crate::error::Why;
-use crate::handles::handle::{Handle, Pace, Reader};
+use crate::handles::handle::{Handle, Reader};
 use crate::waits::waiters::Patience;
 
 #[derive(Clone, Copy, Debug)]

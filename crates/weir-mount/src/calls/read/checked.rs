@@ -3,10 +3,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use weir_fs::open::Pace;
+
 use crate::calls::call::Call;
 use crate::calls::read::bookkeeping::ReadRequest;
 use crate::error::{Result, Why};
-use crate::handles::handle::{Content, Handle, Pace, Reader};
+use crate::handles::handle::{Content, Handle, Reader};
 use crate::waits::waiters::Awaited;
 
 /// How long another thread may take to pass an answer on to the kernel.

@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use weir_fs::open::Pace;
 
 use crate::calls::read::bookkeeping::ReadRequest;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
-use crate::handles::handle::{Content, Handle, Pace, Reader};
+use crate::handles::handle::{Content, Handle, Reader};
 use crate::waits::waiters::{Awaited, Waiter, Waiters};
 
 impl Handle {

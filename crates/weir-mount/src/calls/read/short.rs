@@ -9,6 +9,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::GenId;
+use weir_fs::open::Pace;
 use weir_process::interpreter::{self, Python};
 use weir_process::{syscall, unwinding};
 
@@ -17,7 +18,7 @@ use crate::calls::caller::programs;
 use crate::calls::read::bookkeeping::ReadRequest;
 use crate::error::{Result, Why};
 use crate::handles::guards::Guards;
-use crate::handles::handle::{Handle, Pace, Reader};
+use crate::handles::handle::{Handle, Reader};
 
 /// The kernel splits a call into pieces of no less than this.
 const PIECE_BYTES: usize = 124 << 10;

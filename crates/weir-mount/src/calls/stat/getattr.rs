@@ -1,16 +1,18 @@
-//! `stat`: the size that each caller is shown, and who waits for the real one.
+//! GETATTR: [`weir_fs::stat`] for each kind of FUSE inode.
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Author, Entry, File, GenId, Generation, Kind, Name, State};
-use weir_fs::stat::{UNKNOWN_SIZE, size_shown};
-use weir_node::awaiting::{Place, Walk, await_settled, walk};
-use weir_rules::FileRule;
+use weir_core::{Entry, File, GenId, Generation, State};
+use weir_fs::inputs::short::await_member;
+use weir_fs::inputs::{missing, restored, retry, unfinished};
+use weir_fs::stat::{
+    Need, UNKNOWN_SIZE, await_final, await_size, is_locked_journal, is_named_in_poll,
+    is_writing_step, size_need, size_of_failed, size_shown,
+};
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
-use crate::calls::caller::short::await_member;
-use crate::calls::caller::{attempts, inputs, missing, restored, retry, sharing, whereabouts};
+use crate::calls::caller::{sharing, whereabouts};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{dir_times, other_names, so_far};
@@ -21,21 +23,8 @@ use crate::handles::handle::{Content, OpenFile, Reader};
 use crate::ids::inode::{Dir, FileNode, Inode, OnStat, Role};
 use crate::waits::waiters::Awaited;
 
-/// How long `stat` waits for another node's commit, if the caller's lock may be in the way of that.
-const PATIENCE_UNDER_LOCK: std::time::Duration = std::time::Duration::from_secs(2);
 /// How long `stat` waits for the commit that follows a `close` on this node.
 const COMMIT_LAG: std::time::Duration = std::time::Duration::from_millis(500);
-
-/// What a caller's `stat` needs of a file that is not committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Need {
-    Final,
-    /// The size that its rule declares. Or else, if the rule's `poll` names the caller's step, the bytes
-    /// that are safe to read, and for any other those that are written.
-    SoFar,
-    /// It does not look at the size.
-    Nothing,
-}
 
 /// `seeks` says that the kernel asks on behalf of a handle, as for `SEEK_END`.
 pub(crate) async fn getattr(call: &Call, fuse_ino: u64, seeks: bool) -> Result<Attributes> {
@@ -161,37 +150,13 @@ async fn size_for_reader(
     call.wait_within(&reader.awaited_path(file), Awaited::Commit, reader.wait_limit, size).await
 }
 
-/// For a `stat` that must be tried again. The kernel does that once, so this waits until a second
-/// try will not have to: the writer may replace the file any number of times.
-pub(crate) async fn await_final(call: &Call, path: &Name) -> Result<Error> {
-    let pipeline = call.fs.node.pipeline();
-    let rule = pipeline.file_rule(path);
-    loop {
-        let walked = call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, false)).await??;
-        match walked {
-            Walk::Missing(_) if call.is_step(|step| pipeline.awaits_name(step, path)) => {
-                missing::await_name(call, path).await?;
-            }
-            Walk::Found(place, Entry { kind: Kind::File(File { current, .. }), .. })
-                if current.state == State::Growing
-                    && size_need(call, &current, rule).await == Need::Final =>
-            {
-                await_size(call, &place, current.id, rule).await?;
-            }
-            Walk::Found(place, entry)
-                if Box::pin(attempts::await_retried(call, &place, &entry)).await? => {}
-            _ => return Ok(Error::plain(libc::ESTALE)),
-        }
-    }
-}
-
 /// Waits for the commit of a growing input whose mode may yet change, or that cannot be read sooner.
 pub(crate) async fn await_mode(call: &Call, node: &FileNode, wanted: u16) -> Result<()> {
     let (place, pipeline) = (node.named.place(), call.fs.node.pipeline());
     let (entry, rule) = (node.named.last_entry(), pipeline.file_rule(&place.path));
     let follows = rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));
     if let Some(File { current, .. }) = entry.file()
-        && inputs::is_unfinished_input(call, &place.path, &entry)
+        && unfinished::is_unfinished_input(call, &place.path, &entry)
         && (wanted & 0o1 != 0 || !follows)
         && size_need(call, current, rule).await == Need::Final
     {
@@ -268,7 +233,7 @@ async fn stat_name(call: &Call, node: &FileNode, seeks: bool) -> Result<Attribut
             .is_some_and(|it| restored::awaited_retry(call, &place.path, it).is_some())
         && !programs::changes_names(call).await;
     if (need == Need::Final || is_restored)
-        && Box::pin(attempts::await_retried(call, &place, &entry)).await?
+        && Box::pin(retry::await_retried(call, &place, &entry)).await?
     {
         return Err(Box::pin(await_final(call, &place.path)).await?);
     }
@@ -285,107 +250,6 @@ async fn stat_name(call: &Call, node: &FileNode, seeks: bool) -> Result<Attribut
         None => node.final_size.ok_or_else(stale)?,
     };
     Ok(Attributes { size, ..Attributes::of_named(named, &entry) })
-}
-
-/// Whether the caller may be told how far an unfinished file has come.
-pub(crate) fn polls(call: &Call, unfinished: &Generation, rule: Option<&FileRule>) -> bool {
-    // Tasks of one step would otherwise wait for each other, and could not write it again.
-    call.process().task.step.is_none()
-        || is_writing_step(call, unfinished, rule)
-        || is_named_in_poll(call, rule)
-}
-
-fn is_writing_step(call: &Call, unfinished: &Generation, rule: Option<&FileRule>) -> bool {
-    match (unfinished.author, call.identity().attempt) {
-        (Some(Author::Task(author)), Some(own)) if author.step == own.step => true,
-        _ if unfinished.state == State::Growing => false,
-        _ => call.is_step(|step| rule.is_some_and(|rule| rule.writer.as_deref() == Some(step))),
-    }
-}
-
-pub(crate) fn is_named_in_poll(call: &Call, rule: Option<&FileRule>) -> bool {
-    rule.is_some_and(|rule| call.is_step(|step| rule.is_polled_by(step)))
-}
-
-async fn size_need(call: &Call, unfinished: &Generation, rule: Option<&FileRule>) -> Need {
-    let is_declared = unfinished.shape.declared_bytes.is_some() && unfinished.shape.streamed;
-    let follows = rule.is_some_and(|rule| call.is_step(|step| rule.streams_to(step)));
-    if programs::ignores_size(call, unfinished.state != State::Growing).await {
-        Need::Nothing
-    } else if (polls(call, unfinished, rule) || is_declared && follows)
-        && !programs::is_archiver(call).await
-        && !may_be_tarfile(call, unfinished, rule).await
-    {
-        Need::SoFar
-    } else {
-        Need::Final
-    }
-}
-
-/// Whether a caller that has not asked to poll would be told a size so far, and weir cannot see what for.
-async fn may_be_tarfile(call: &Call, unfinished: &Generation, rule: Option<&FileRule>) -> bool {
-    unfinished.state == State::Growing
-        && unfinished.shape.declared_bytes.is_none()
-        && !is_named_in_poll(call, rule)
-        && weir_process::python::is_unreadable(call.tid).await
-}
-
-fn locks_beside(call: &Call, place: &Place, rule: Option<&FileRule>) -> bool {
-    call.process().task.locks.holds(|claim| claim.is_record_in(place.dir))
-        && !rule.is_some_and(|rule| call.is_step(|step| rule.is_reader(step)))
-}
-
-/// SQLite looks for its journals under a shared lock, while their writer may poll for an exclusive one.
-/// A generation that has only just started here is not yet known to be written under that lock.
-fn is_locked_journal(call: &Call, place: &Place, rule: Option<&FileRule>) -> bool {
-    (place.name.ends_with(b"-wal") || place.name.ends_with(b"-journal"))
-        && locks_beside(call, place, rule)
-}
-
-/// Whether the caller holds a lock that another node's writer of generation `id` may be waiting for.
-fn may_be_in_the_way(call: &Call, place: &Place, id: GenId, rule: Option<&FileRule>) -> bool {
-    locks_beside(call, place, rule) && call.fs.node.incarnation() != Some(id.home)
-}
-
-/// Waits until generation `id` has committed or failed, or has lost its name.
-async fn await_size(call: &Call, place: &Place, id: GenId, rule: Option<&FileRule>) -> Result<()> {
-    let gives_way = may_be_in_the_way(call, place, id, rule);
-    let settled = async {
-        tokio::select! {
-            entry = await_settled(&call.fs.node, place, id) => Ok(entry),
-            () = tokio::time::sleep(PATIENCE_UNDER_LOCK), if gives_way => Err(Why::Busy.at(&place.path)),
-        }
-    };
-    let limit = rule.and_then(|rule| rule.wait_limit);
-    call.wait_within(&place.path, Awaited::Size, limit, settled).await.map(drop)
-}
-
-/// `None` where `stat` is to fail. It must work for those who are to clear up or rewrite the
-/// file, but a reader must not poll for ever.
-fn size_of_failed(
-    call: &Call,
-    failed: &Generation,
-    safe_bytes: u64,
-    need: Need,
-    rule: Option<&FileRule>,
-) -> Option<u64> {
-    let size = size_shown(failed, safe_bytes);
-    let is_forgotten = size == 0
-        && failed.shape.streamed
-        && call.fs.node.roster(|roster| roster.is_retired(failed.id.home));
-    let is_writer =
-        call.is_step(|step| rule.is_some_and(|rule| rule.writer.as_deref() == Some(step)));
-    let is_reader = call.is_step(|step| rule.is_some_and(|rule| rule.is_reader(step)));
-    // What looks empty is deleted, or is written from the start over the last committed version.
-    // A step that polls may be told no more than was written.
-    let is_untold = size == 0 && is_named_in_poll(call, rule);
-    let size = size.max(1);
-    match need {
-        Need::Nothing => Some(size),
-        Need::SoFar if is_untold && !is_writer => None,
-        Need::SoFar => (is_writer || !is_reader && !is_forgotten).then_some(size),
-        Need::Final => None,
-    }
 }
 
 /// A named file's entry, and how much of generation `id` is safe to read. They are taken together,

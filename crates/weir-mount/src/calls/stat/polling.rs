@@ -3,11 +3,10 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{DirId, Kind, State};
-use weir_fs::stat::size_shown;
+use weir_fs::stat::{is_named_in_poll, polls, size_shown};
 use weir_preload::board::Watch;
 
 use crate::calls::call::Call;
-use crate::calls::stat::getattr;
 use crate::ids::inode::FileNode;
 
 /// Answers [`weir_preload::board::WATCH`]. A refusal only leaves the program on the mount.
@@ -33,10 +32,7 @@ pub(crate) async fn watch(call: &Call, node: &FileNode) -> Option<Watch> {
             // What is shown of a file that grows here, or has other names, depends on more than the view.
             _ if fs.growing_files.contains(current.id) || !current.twins.is_empty() => return None,
             State::Growing if current.id.home.node() == fs.node.spec().id => return None,
-            State::Growing
-                if !getattr::is_named_in_poll(call, rule)
-                    || !getattr::polls(call, current, rule) =>
-            {
+            State::Growing if !is_named_in_poll(call, rule) || !polls(call, current, rule) => {
                 return None;
             }
             State::Growing => current.shape.declared_bytes.is_none().then_some(current.id),

@@ -1,10 +1,10 @@
 //! `access`, `statfs` and extended attributes.
 
 use weir_core::{Outcome, Query, Request, State};
+use weir_fs::inputs::missing;
 use weir_fs::stat::safe_size;
 
 use crate::calls::call::Call;
-use crate::calls::caller::missing;
 use crate::calls::stat::{getattr, polling};
 use crate::error::{Error, Result};
 use crate::handles::handle::Content;

@@ -3,12 +3,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::{Generation, State, Topic};
+use weir_fs::inputs::unfinished;
 use weir_fs::stat::committed_bytes;
 use weir_node::awaiting::{Source, await_settled};
 use weir_process::{mappings, site};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, inputs, sharing};
+use crate::calls::caller::{guests, sharing};
 use crate::calls::older_handles;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
@@ -54,7 +55,7 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
     while sharing::is_listed_for(call, &file.named)
         && let Some(entry) = call.entry_of(&file.named).await?
         && let Some(growing) =
-            entry.file().filter(|_| inputs::is_unfinished_input(call, &path, &entry))
+            entry.file().filter(|_| unfinished::is_unfinished_input(call, &path, &entry))
     {
         let (node, place) = (&call.fs.node, file.named.place());
         let settled = async { Ok(await_settled(node, &place, growing.current.id).await) };
@@ -131,7 +132,7 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
         else {
             return Err(Why::Gone.at(&place.path));
         };
-        if inputs::is_unfinished_input(call, &place.path, entry) {
+        if unfinished::is_unfinished_input(call, &place.path, entry) {
             return Err(Why::Busy.at(&place.path));
         }
         let appends = matches!(edit, Edit::Write { offset: None, .. });

@@ -9,7 +9,7 @@ use weir_node::awaiting::Place;
 use weir_tasks::{Start, Terms};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{name_locks, notes, retry, taking, until};
+use crate::calls::caller::{attempts, name_locks, notes, taking, until};
 use crate::calls::write::copy::{copy, copy_growing, while_locked};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
@@ -132,7 +132,7 @@ pub(crate) async fn start(
     call.serving(path).await?;
     check_growing(call, path)?;
     let rank = call.process().task.rank.saturating_add(moves_here.into());
-    retry::will_write_over(call, place);
+    attempts::will_write_over(call, place);
     notes::will_add(call, place).await?;
     // Otherwise that is looked up after the create, so that nothing can come between the two. But
     // the source of a rename would then pass for an earlier file of this name.

@@ -15,13 +15,13 @@ use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use weir_core::{DirId, DirView, Kind, Topic};
+use weir_fs::inputs::short;
 use weir_preload::{Memory, steady_ns};
 use weir_rules::Pipeline;
 
 use self::holder::Holder;
 use self::stocking::Stocking;
 use crate::calls::call::Call;
-use crate::calls::caller::short;
 use crate::calls::names::listing;
 use crate::error::Result;
 use crate::fs::Fs;

@@ -1,34 +1,24 @@
 //! How a reader waits for another task's retry.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use weir_core::{DirView, Entry, File, Kind, Name, State, StepState};
-use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, Walk, walk};
 
-use crate::calls::call::Call;
-use crate::calls::caller::short;
+use crate::awaiting::{self, Place, Source, TROUBLE_LIMIT, Walk, await_rewrite, walk};
 use crate::error::{Error, Result, Why};
-use crate::waits::waiters::Awaited;
+use crate::inputs::{restored, short};
+use crate::{Awaited, Caller, Host};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 
-/// Notes whose failed file the caller is about to write again, if its step has failed tasks.
-pub(crate) fn will_write_over(call: &Call, place: &Place) {
-    if call.identity().may_mend {
-        let failed = |view: &DirView| view.get(&place.name)?.file()?.current.failed_attempt();
-        let attempt = call.fs.node.try_look(place.dir, failed).flatten();
-        attempt.inspect(|&attempt| call.process().task.others.mends(attempt));
-    }
-}
-
 /// Under `weir run --wait-for-retries`, waits while `path` would give the error of a failed file
 /// or step.
-pub(crate) async fn await_retry(call: &Call, path: &Name) -> Result<()> {
+pub async fn await_retry(call: &impl Caller, path: &Name) -> Result<()> {
     if !call.identity().waits_for_retries || path.is_empty() {
         return Ok(());
     }
-    let (node, source) = (&call.fs.node, Source::of(&call.fs.node, path));
+    let (node, source) = (call.node(), Source::of(call.node(), path));
     let is_anothers = |file: &File| {
         let is_own = |attempt| {
             Some(attempt) == call.identity().attempt || call.identity().follows(Some(attempt))
@@ -74,12 +64,12 @@ pub(crate) async fn await_retry(call: &Call, path: &Name) -> Result<()> {
 
 /// Runs `wait` again for as long as it ends in a failure whose retry the caller is to wait for. A
 /// step that has several failed tasks counts as failed between their retries.
-pub(crate) async fn through_retries<T, F: Future<Output = Result<T>>>(
-    call: &Call,
+pub async fn through_retries<T, F: Future<Output = Result<T>>>(
+    call: &impl Caller,
     path: &Name,
     wait: impl Fn() -> F,
 ) -> Result<T> {
-    let (limit, mut since) = (Source::of(&call.fs.node, path).limit.unwrap_or(TROUBLE_LIMIT), None);
+    let (limit, mut since) = (Source::of(call.node(), path).limit.unwrap_or(TROUBLE_LIMIT), None);
     loop {
         await_retry(call, path).await?;
         match wait().await {
@@ -87,9 +77,10 @@ pub(crate) async fn through_retries<T, F: Future<Output = Result<T>>>(
                 why: Why::MemberFailed | Why::Unmet(awaiting::Why::StepFailed(_)),
                 ..
             }) if call.identity().waits_for_retries
-                && since.get_or_insert_with(Instant::now).elapsed() < limit =>
+                && call.node().now()
+                    < since.get_or_insert(call.node().now()).saturating_add(limit) =>
             {
-                call.wait(path, Awaited::Commit, tokio::time::sleep(BETWEEN_LOOKS)).await?
+                call.wait(path, Awaited::Commit, call.node().sleep(BETWEEN_LOOKS)).await?
             }
             ended => return ended,
         }
@@ -97,8 +88,8 @@ pub(crate) async fn through_retries<T, F: Future<Output = Result<T>>>(
 }
 
 /// Waits until something exists at `path`, or cannot any more.
-pub(crate) async fn await_entry(call: &Call, path: &Name) -> Result<(Place, Entry)> {
-    let (node, limit) = (&call.fs.node, Source::of(&call.fs.node, path).limit);
+pub async fn await_entry(call: &impl Caller, path: &Name) -> Result<(Place, Entry)> {
+    let (node, limit) = (call.node(), Source::of(call.node(), path).limit);
     let entry = || awaiting::await_entry(node, path).err_into();
     loop {
         let wait = || call.wait_within(path, Awaited::Missing, limit, entry());
@@ -108,4 +99,22 @@ pub(crate) async fn await_entry(call: &Call, path: &Name) -> Result<(Place, Entr
             Err(error) => Box::pin(short::explain_missing(call, path, error)).await?,
         }
     }
+}
+
+/// Waits while `entry` is a failed file that another step's workers are going to write again, or one that
+/// is [`restored`] for a retry. True if something else has its name now.
+pub async fn await_retried(call: &impl Caller, place: &Place, entry: &Entry) -> Result<bool> {
+    let node = call.node();
+    let Some(current) = entry.file().map(|file| &file.current) else { return Ok(false) };
+    if let Some(retry) = restored::awaited_retry(call, &place.path, current) {
+        return restored::await_outcome(call, place, current, retry).await;
+    }
+    let is_colleagues =
+        current.failed_attempt().is_some_and(|it| call.is_step(|step| it.is_of(step)));
+    if !matches!(current.state, State::Failed(_)) || is_colleagues {
+        return Ok(false);
+    }
+    let rewritten = async { Ok(await_rewrite(node, place, current).await) };
+    call.wait_within(&place.path, Awaited::Commit, Source::of(node, &place.path).limit, rewritten)
+        .await
 }

@@ -4,37 +4,34 @@ use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use weir_core::{Entry, Name};
-use weir_node::awaiting::Why::NeverWritten;
-use weir_node::awaiting::{Place, Walk, await_inflows, gone_quiet, walk};
-use weir_process::syscall::{self, Syscall};
 use weir_rules::{Inflow, Pipeline};
 
-use crate::calls::call::Call;
-use crate::calls::caller::retry;
+use crate::awaiting::Why::NeverWritten;
+use crate::awaiting::{Place, Walk, await_inflows, gone_quiet, walk};
 use crate::error::{Error, Result, Why};
-use crate::waits::waiters::Awaited;
+use crate::inputs::retry;
+use crate::{Awaited, Caller, Host};
 
 /// Waits for a missing name. False if a directory on the way has come as a link, or if another has taken
 /// the place of the one in which the kernel has looked.
-pub(crate) async fn await_name(call: &Call, path: &Name) -> Result<bool> {
-    let first_dir =
-        match call.wait(path, Awaited::Cluster, walk(&call.fs.node, path, false)).await? {
-            Ok(Walk::Missing(place)) if place.path == *path => Some(place.dir),
-            _ => None,
-        };
+pub async fn await_name(call: &impl Caller, path: &Name) -> Result<bool> {
+    let first_dir = match call.wait(path, Awaited::Cluster, walk(call.node(), path, false)).await? {
+        Ok(Walk::Missing(place)) if place.path == *path => Some(place.dir),
+        _ => None,
+    };
     // Only a look may be for an optional file.
-    let is_open = matches!(syscall::current(call.tid).await, Syscall::Open { .. });
+    let is_open = call.is_in_open().await;
     let (place, _) = tokio::select! {
         biased;
         found = await_file_or_dir(call, path) => found?,
-        why = gone_quiet(&call.fs.node, path), if !is_open => return Err(why.at(path).into()),
+        why = gone_quiet(call.node(), path), if !is_open => return Err(why.at(path).into()),
     };
     Ok(place.path == *path && first_dir.is_none_or(|dir| dir == place.dir))
 }
 
 /// Waits until `path` exists, or can come neither by its own rule nor as a directory of the caller's inputs.
-pub(crate) async fn await_file_or_dir(call: &Call, path: &Name) -> Result<(Place, Entry)> {
-    let (node, step) = (&call.fs.node, call.process().task.step.as_deref().unwrap_or_default());
+pub async fn await_file_or_dir(call: &impl Caller, path: &Name) -> Result<(Place, Entry)> {
+    let (node, step) = (call.node(), call.step().unwrap_or_default());
     // A look goes by `await_folders`, and a listing does not. New rules may change the first.
     let is_look = node.pipeline().awaits_name(step, path);
     let inflows = |pipeline: &Pipeline| match is_look && !pipeline.awaits_name(step, path) {
@@ -60,6 +57,6 @@ pub(crate) async fn await_file_or_dir(call: &Call, path: &Name) -> Result<(Place
 }
 
 /// How long all of them may take, if each has a limit.
-pub(crate) fn longest_wait(inflows: &[Inflow]) -> Option<Duration> {
+pub fn longest_wait(inflows: &[Inflow]) -> Option<Duration> {
     inflows.iter().map(|it| it.limit).collect::<Option<Vec<_>>>()?.into_iter().max()
 }

@@ -3,19 +3,17 @@
 use std::time::Duration;
 
 use weir_core::{Attempt, DirView, Generation, Name, Refusal, Topic};
-use weir_node::Node;
-use weir_node::awaiting::{Place, Source, TROUBLE_LIMIT};
 
-use crate::calls::call::Call;
-use crate::calls::caller::inputs::await_end;
+use crate::awaiting::{Place, Source, TROUBLE_LIMIT};
 use crate::error::{Result, Why};
-use crate::waits::waiters::Awaited;
+use crate::inputs::unfinished::await_end;
+use crate::{Awaited, Caller, Fs, Host};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 
 /// Tonight's retry for which `version` was restored, unless that is of the step of the `caller`.
-pub(crate) fn others_retry(
-    node: &Node,
+pub fn others_retry(
+    node: &Fs<impl Host>,
     version: &Generation,
     caller: Option<Attempt>,
 ) -> Option<Attempt> {
@@ -26,9 +24,9 @@ pub(crate) fn others_retry(
 }
 
 /// The retry for which this was restored, if the caller is to wait for it.
-pub(crate) fn awaited_retry(call: &Call, path: &Name, current: &Generation) -> Option<Attempt> {
-    let retry = others_retry(&call.fs.node, current, call.identity().attempt)?;
-    let pipeline = call.fs.node.pipeline();
+pub fn awaited_retry(call: &impl Caller, path: &Name, current: &Generation) -> Option<Attempt> {
+    let retry = others_retry(call.node(), current, call.identity().attempt)?;
+    let pipeline = call.node().pipeline();
     let of_dir = pipeline.dir_rule(path.split().0);
     let is_reader = |step: &str| {
         call.identity().waits_for_retries
@@ -40,20 +38,20 @@ pub(crate) fn awaited_retry(call: &Call, path: &Name, current: &Generation) -> O
 
 /// Waits until the file is written again, which gives true, or its task has succeeded without that.
 pub(super) async fn await_outcome(
-    call: &Call,
+    call: &impl Caller,
     place: &Place,
     restored: &Generation,
     retry: Attempt,
 ) -> Result<bool> {
-    let (node, waits_on) = (&call.fs.node, call.identity().waits_for_retries);
+    let (node, waits_on) = (call.node(), call.identity().waits_for_retries);
     let limit = Source::of(node, &place.path).limit.or(waits_on.then_some(TROUBLE_LIMIT));
     let outcome = outcome(node, place, restored, retry, waits_on);
     call.wait_within(&place.path, Awaited::Commit, limit, outcome).await
 }
 
 /// With `waits_on`, a failure of `retry` does not end the wait.
-pub(crate) async fn outcome(
-    node: &Node,
+pub async fn outcome(
+    node: &Fs<impl Host>,
     place: &Place,
     restored: &Generation,
     retry: Attempt,
@@ -65,13 +63,14 @@ pub(crate) async fn outcome(
     let ended = async {
         loop {
             match await_end(node, retry).await {
-                Err(Refusal::Invalid(_)) if waits_on => tokio::time::sleep(BETWEEN_LOOKS).await,
+                Err(Refusal::Invalid(_)) if waits_on => node.sleep(BETWEEN_LOOKS).await,
                 end => return end,
             }
         }
     };
     let replaced = |view: &DirView, _: &_| is_replaced(view).then_some(());
     let end = tokio::select! {
+        biased;
         () = node.wait_for(place.dir, Some(&place.name), replaced) => return Ok(true),
         end = ended => end,
     };

@@ -3,26 +3,20 @@
 use std::future::pending;
 
 use weir_core::{DirId, DirView, Entry, Kind, Name, State};
-use weir_node::awaiting::Why::{LeftOut, NeverWritten, StepFailed, StepTroubled};
-use weir_node::awaiting::{Place, await_fired};
 
-use crate::calls::call::Call;
+use crate::awaiting::Why::{LeftOut, NeverWritten, StepFailed, StepTroubled};
+use crate::awaiting::{Place, await_fired};
 use crate::error::{Error, Result, Why};
-use crate::waits::waiters::Awaited;
+use crate::{Awaited, Caller, Host};
 
-fn is_listed(call: &Call, dir: &[u8]) -> bool {
-    call.is_step(|step| call.fs.node.pipeline().dir_rule(dir).is_some_and(|it| it.is_reader(step)))
-}
-
-fn is_own(call: &Call, entry: &Entry) -> bool {
-    call.process().task.made.has(entry)
-        || call.fs.growing_here(entry).is_some_and(|it| it.is_written_by(call.process()))
+fn is_listed(call: &impl Caller, dir: &[u8]) -> bool {
+    call.is_step(|step| call.node().pipeline().dir_rule(dir).is_some_and(|it| it.is_reader(step)))
 }
 
 /// Marks the caller's task if `dir`, at `path`, has fired short, unless it is one of those that fill it.
 /// True if it has.
-pub(crate) async fn note(call: &Call, dir: DirId, path: &Name) -> Result<bool> {
-    let pipeline = call.fs.node.pipeline();
+pub async fn note(call: &impl Caller, dir: DirId, path: &Name) -> Result<bool> {
+    let pipeline = call.node().pipeline();
     let writer = || pipeline.dir_rule(path).and_then(|rule| rule.writer.as_deref());
     if !call.is_step(|step| writer() != Some(step)) {
         return Ok(false);
@@ -30,16 +24,16 @@ pub(crate) async fn note(call: &Call, dir: DirId, path: &Name) -> Result<bool> {
     let Some(short) = call.look(dir, path, |view| view.info().short.clone()).await? else {
         return Ok(false);
     };
-    let marked = call.fs.growing_files.mark_task(&call.process().task, &short.mark);
+    let marked = call.mark_incomplete(&short.mark);
     call.wait(path, Awaited::Cluster, marked).await.map(|()| true)
 }
 
 /// For a lookup that has found `entry` at `place`.
-pub(crate) async fn check_found(call: &Call, place: &Place, entry: Option<&Entry>) -> Result<()> {
+pub async fn check_found(call: &impl Caller, place: &Place, entry: Option<&Entry>) -> Result<()> {
     let dir = place.path.split().0;
     if is_listed(call, dir)
         && Box::pin(note(call, place.dir, &dir.into())).await?
-        && entry.is_some_and(|it| it.is_left_out() && !is_own(call, it))
+        && entry.is_some_and(|it| it.is_left_out() && !call.is_own(it))
     {
         return Err(Error::plain(libc::ENOENT));
     }
@@ -48,7 +42,7 @@ pub(crate) async fn check_found(call: &Call, place: &Place, entry: Option<&Entry
 
 /// Waits while it is not known whether `entry` will be a member, and gives `ENOENT` if it is not.
 /// True if something else is at `place` by then.
-pub(crate) async fn await_member(call: &Call, place: &Place, entry: &Entry) -> Result<bool> {
+pub async fn await_member(call: &impl Caller, place: &Place, entry: &Entry) -> Result<bool> {
     let is_plain =
         |it: &weir_core::File| it.current.state.sum().is_some() && !it.current.is_left_out;
     match entry.file().is_none_or(is_plain) {
@@ -57,13 +51,13 @@ pub(crate) async fn await_member(call: &Call, place: &Place, entry: &Entry) -> R
     }
 }
 
-async fn await_verdict(call: &Call, place: &Place, entry: &Entry) -> Result<bool> {
-    let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
+async fn await_verdict(call: &impl Caller, place: &Place, entry: &Entry) -> Result<bool> {
+    let (node, pipeline) = (call.node(), call.node().pipeline());
     let (dir, name) = (Name::from(place.path.split().0), &place.name[..]);
     let rule = pipeline.dir_rule(&dir).filter(|rule| {
         (rule.short.is_some() && rule.counts(name) || entry.is_left_out())
             && call.is_step(|step| rule.is_reader(step))
-            && !is_own(call, entry)
+            && !call.is_own(entry)
     });
     let Some(rule) = rule else { return Ok(false) };
     let current = |view: &DirView| Some(view.get(name)?.file()?.current.clone());
@@ -103,8 +97,8 @@ async fn await_verdict(call: &Call, place: &Place, entry: &Entry) -> Result<bool
 ///
 /// The writer step's end reaches a node before the short firing that it causes. A task that was told of the one
 /// without the other would go on unmarked.
-pub(crate) async fn explain_missing(call: &Call, path: &Name, error: Error) -> Result<()> {
-    let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
+pub async fn explain_missing(call: &impl Caller, path: &Name, error: Error) -> Result<()> {
+    let (node, pipeline) = (call.node(), call.node().pipeline());
     let (dir, name) = (Name::from(path.split().0), path.split().1);
     let is_end = matches!(
         error.why,
@@ -130,8 +124,8 @@ pub(crate) async fn explain_missing(call: &Call, path: &Name, error: Error) -> R
 }
 
 /// Returns once a short firing has decided on `path`, a directory or a name in one, so that no retry can matter.
-pub(crate) async fn has_gone_on(call: &Call, path: &Name) {
-    let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
+pub async fn has_gone_on(call: &impl Caller, path: &Name) {
+    let (node, pipeline) = (call.node(), call.node().pipeline());
     let (above, name) = path.split();
     let may_be_short = |dir: &[u8]| pipeline.dir_rule(dir).is_some_and(|it| it.short.is_some());
     let (dir, name) = match (may_be_short(path), may_be_short(above) && is_listed(call, above)) {

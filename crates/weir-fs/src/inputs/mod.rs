@@ -1,0 +1,15 @@
+//! What a listed reader waits for before it is shown another step's name.
+//!
+//! | Module | The input is |
+//! |---|---|
+//! | [`missing`] | not there yet |
+//! | [`unfinished`] | still being written |
+//! | [`retry`] | failed, and may be written again |
+//! | [`restored`] | an older version, put back for a retry |
+//! | [`short`] | in a directory that may fire without it |
+
+pub mod missing;
+pub mod restored;
+pub mod retry;
+pub mod short;
+pub mod unfinished;

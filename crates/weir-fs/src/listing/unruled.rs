@@ -1,0 +1,106 @@
+//! A directory with no rule for the caller. If another step fills it with the caller's inputs, it is
+//! listed only once they have all come.
+
+use weir_core::{Attempt, DirId, DirView, Name, Query, Refusal, Request, Topic};
+use weir_rules::{Inflow, Pipeline};
+
+use crate::awaiting::Why::{Endless, StepFailed, Unfilled};
+use crate::awaiting::{are_over, await_inflows};
+use crate::error::{Error, Result, Why};
+use crate::inputs::unfinished::is_writer;
+use crate::inputs::{missing, retry};
+use crate::listing::in_place::while_in_place;
+use crate::listing::snapshot::Snapshot;
+use crate::{Awaited, Caller, Host};
+
+/// Waits for the caller's [`inflows`], which were `first` when it began. If they have ended badly, it gives
+/// the names so far, and the error that is to follow them.
+pub async fn await_filled(
+    call: &impl Caller,
+    dir: DirId,
+    path: &Name,
+    maker: Option<Attempt>,
+    first: &[Inflow],
+) -> Result<Option<(Snapshot, Error)>> {
+    let node = call.node();
+    let inflows = |pipeline: &Pipeline| inflows(call, pipeline, path, maker);
+    let filled = || {
+        let filled = async {
+            check_whole(call, dir, path).await?;
+            await_inflows(node, path, inflows).await?;
+            check_whole(call, dir, path).await
+        };
+        let filled = while_in_place(node, dir, path, filled);
+        call.wait_within(path, Awaited::Directory, missing::longest_wait(first), filled)
+    };
+    match retry::through_retries(call, path, filled).await {
+        Err(end @ Error { why: Why::MemberFailed | Why::Unmet(StepFailed(_) | Endless), .. }) => {
+            Ok(Some((call.look(dir, path, Snapshot::of).await?, end)))
+        }
+        ended => ended.map(|()| None),
+    }
+}
+
+/// For a listing that cannot wait: an error unless they have all come.
+pub async fn check_filled(
+    call: &impl Caller,
+    dir: DirId,
+    path: &Name,
+    maker: Option<Attempt>,
+) -> Result<()> {
+    let node = call.node();
+    match are_over(node, path, &inflows(call, &node.pipeline(), path, maker)).await? {
+        true => check_whole(call, dir, path).await,
+        false => Err(Unfilled.at(path).into()),
+    }
+}
+
+/// The task that made the directory, if that may itself be an input.
+pub async fn maker(call: &impl Caller, dir: DirId, path: &Name) -> Result<Option<Attempt>> {
+    match call.is_step(|step| call.node().pipeline().is_input(step, path)) {
+        true => call.look(dir, path, |view| view.info().maker).await,
+        false => Ok(None),
+    }
+}
+
+pub fn inflows(
+    call: &impl Caller,
+    pipeline: &Pipeline,
+    path: &Name,
+    maker: Option<Attempt>,
+) -> Vec<Inflow> {
+    let Some(step) = call.step() else { return Vec::new() };
+    let mut inflows = pipeline.inflows_to_listing(step, path);
+    if pipeline.file_rule(path).zip(maker).is_some_and(|(rule, it)| is_writer(call, rule, it)) {
+        inflows.extend(pipeline.inflows_to_input(step, path));
+    }
+    inflows
+}
+
+/// Brings this node's view of the directory up to date. An error if that shows that inputs are gone, or that
+/// the task that made it has left it unfinished.
+async fn check_whole(call: &impl Caller, dir: DirId, path: &Name) -> Result<()> {
+    let (node, pipeline) = (call.node(), call.node().pipeline());
+    node.sync(Topic::Dir(dir)).await;
+    let info = node.look(dir, |view| view.info().clone()).await;
+    // It would look as if the inputs that are freed and forgotten had never come.
+    if info.forgotten.is_some() {
+        return Err(Why::Freed.at(path));
+    }
+    let Some(maker) = info.last_maker() else { return Ok(()) };
+    let is_whole =
+        |step: &str| pipeline.whole_input(step, path).is_some_and(|it| is_writer(call, it, maker));
+    let has_failed_file = |view: &DirView| {
+        view.entries().any(|(name, entry)| {
+            entry.file().is_some_and(|file| file.current.failed_attempt() == Some(maker))
+                && call.is_step(|step| pipeline.is_input(step, &path.join(&name)))
+        })
+    };
+    let is_unfinished = node.look(dir, has_failed_file).await
+        || call.is_step(is_whole)
+            && matches!(
+                node.call(Request::Query(Query::Maker(maker))).await,
+                Err(Refusal::Invalid(_))
+            );
+    if is_unfinished { Err(Why::MemberFailed.at(path)) } else { Ok(()) }
+}
