@@ -5,6 +5,7 @@
 
 pub mod awaiting;
 mod caller;
+pub mod commit_rules;
 pub mod endings;
 mod errands;
 pub mod error;
