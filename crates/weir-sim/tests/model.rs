@@ -18,6 +18,15 @@ fn a_seed_replays_its_file_calls() {
     (0..20).into_par_iter().for_each(|seed| assert_eq!(model::run(seed), model::run(seed)));
 }
 
+#[test]
+fn no_listed_reader_is_misled_in_a_hundred_runs_of_dying_writers() {
+    let run =
+        |seed| model::scans::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    let whole: usize = (0..100).into_par_iter().map(|seed| run(seed).commits).sum();
+    assert!(whole > 3000, "only {whole} answers showed a whole file or listing");
+    (0..4).into_par_iter().for_each(|seed| assert_eq!(run(seed), run(seed)));
+}
+
 /// journal/bugs/folder-made-during-a-rename-keeps-the-old-path.md
 #[test]
 fn a_folder_that_is_made_while_its_parent_is_renamed_gets_the_new_path() {

@@ -1,5 +1,6 @@
 //! The caller's role decides what its `open` waits for, and what its handle is to see.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use weir_core::{Entry, Generation, Name, State};
@@ -37,6 +38,21 @@ pub trait GrowingHere<C> {
     fn has_colleague(&self, call: &C, rule: Option<&FileRule>) -> bool;
     /// Whether the caller sees it as on a disk, even to read.
     fn is_shared_with(&self, call: &C) -> bool;
+}
+
+/// For a caller that shares no growing file.
+impl<C> GrowingHere<C> for Infallible {
+    fn is_closed_to(&self, _: &C) -> bool {
+        match *self {}
+    }
+
+    fn has_colleague(&self, _: &C, _: Option<&FileRule>) -> bool {
+        match *self {}
+    }
+
+    fn is_shared_with(&self, _: &C) -> bool {
+        match *self {}
+    }
 }
 
 /// For `entry`, whose generation is `current`. `None` means "wait for the commit", which a call that is

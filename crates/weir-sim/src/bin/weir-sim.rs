@@ -13,33 +13,15 @@ use weir_sim::night::{self, Report, three_copies};
 #[derive(Parser)]
 enum Command {
     /// Run many nights in parallel, and print each seed that breaks a promise
-    Nights {
-        #[arg(long, default_value_t = 0)]
-        first: u64,
-        #[arg(long, default_value_t = 1000)]
-        count: u64,
-    },
+    Nights(Seeds),
     /// Check programs of file calls against the reference model, and print each seed that differs
-    Model {
-        #[arg(long, default_value_t = 0)]
-        first: u64,
-        #[arg(long, default_value_t = 1000)]
-        count: u64,
-    },
+    Model(Seeds),
     /// Run nights whose rules ask for three copies. In half of them, two nodes are lost at once
-    ThreeCopies {
-        #[arg(long, default_value_t = 0)]
-        first: u64,
-        #[arg(long, default_value_t = 1000)]
-        count: u64,
-    },
+    ThreeCopies(Seeds),
+    /// Check what listed readers are told while writers die, and print each seed that misleads one
+    Scans(Seeds),
     /// Garble messages and log records at random, and print each seed that makes a core panic
-    Garble {
-        #[arg(long, default_value_t = 0)]
-        first: u64,
-        #[arg(long, default_value_t = 1000)]
-        count: u64,
-    },
+    Garble(Seeds),
     /// Run one night and print what happens in it
     Replay {
         seed: u64,
@@ -49,10 +31,27 @@ enum Command {
         /// The seed is one of `three-copies`
         #[arg(long, conflicts_with = "model")]
         three_copies: bool,
+        /// The seed is one of `scans`
+        #[arg(long, conflicts_with_all = ["model", "three_copies"])]
+        scans: bool,
         /// info shows faults, debug adds requests and effects, and trace adds every message
         #[arg(long, default_value = "info")]
         log: tracing::Level,
     },
+}
+
+#[derive(clap::Args)]
+struct Seeds {
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    #[arg(long, default_value_t = 1000)]
+    count: u64,
+}
+
+impl Seeds {
+    fn all(self) -> impl ParallelIterator<Item = u64> {
+        (self.first..self.first.saturating_add(self.count)).into_par_iter()
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,31 +59,32 @@ enum Kind {
     Night,
     Model,
     ThreeCopies,
+    Scans,
 }
 
 fn main() -> ExitCode {
     let is_sound = match Command::parse() {
-        Command::Nights { first, count } => nights(first..first.saturating_add(count), Kind::Night),
-        Command::Model { first, count } => nights(first..first.saturating_add(count), Kind::Model),
-        Command::ThreeCopies { first, count } => {
-            nights(first..first.saturating_add(count), Kind::ThreeCopies)
-        }
-        Command::Garble { first, count } => {
+        Command::Nights(seeds) => nights(seeds, Kind::Night),
+        Command::Model(seeds) => nights(seeds, Kind::Model),
+        Command::ThreeCopies(seeds) => nights(seeds, Kind::ThreeCopies),
+        Command::Scans(seeds) => nights(seeds, Kind::Scans),
+        Command::Garble(seeds) => {
             let panics = |&seed: &u64| catch_unwind(|| weir_sim::fuzz::at_random(seed)).is_err();
-            let seeds = (first..first.saturating_add(count)).into_par_iter();
-            seeds.filter(panics).inspect(|seed| println!("seed {seed}: [panic]")).count() == 0
+            seeds.all().filter(panics).inspect(|seed| println!("seed {seed}: [panic]")).count() == 0
         }
-        Command::Replay { seed, model, three_copies, log } => {
+        Command::Replay { seed, model, three_copies, scans, log } => {
             tracing_subscriber::fmt().without_time().with_target(false).with_max_level(log).init();
-            let kind = match (model, three_copies) {
-                (true, _) => Kind::Model,
-                (_, true) => Kind::ThreeCopies,
+            let kind = match (model, three_copies, scans) {
+                (true, ..) => Kind::Model,
+                (_, true, _) => Kind::ThreeCopies,
+                (.., true) => Kind::Scans,
                 _ => Kind::Night,
             };
             match kind {
                 Kind::Night => println!("{:?}", night::plan(seed)),
                 Kind::Model => println!("{:?}", model::plan(seed)),
                 Kind::ThreeCopies => println!("{:?}", three_copies::plan(seed)),
+                Kind::Scans => println!("{:?}", model::scans::plan(seed)),
             }
             run(seed, kind).inspect(|report| println!("{report:?}")).is_some()
         }
@@ -97,6 +97,7 @@ fn run(seed: u64, kind: Kind) -> Option<Report> {
         Kind::Night => night::run,
         Kind::Model => model::run,
         Kind::ThreeCopies => three_copies::run,
+        Kind::Scans => model::scans::run,
     };
     let cause = match catch_unwind(|| run(seed)) {
         Ok(Ok(report)) => return Some(report),
@@ -110,9 +111,9 @@ fn run(seed: u64, kind: Kind) -> Option<Report> {
     None
 }
 
-fn nights(seeds: std::ops::Range<u64>, kind: Kind) -> bool {
+fn nights(seeds: Seeds, kind: Kind) -> bool {
     let started = Instant::now();
-    let reports: Vec<Option<Report>> = seeds.into_par_iter().map(|seed| run(seed, kind)).collect();
+    let reports: Vec<Option<Report>> = seeds.all().map(|seed| run(seed, kind)).collect();
     let passed = || reports.iter().flatten();
     println!(
         "{} of {} nights kept every promise: {} events, {} commits and {:.1} virtual hours in {:.0?}",

@@ -2,12 +2,14 @@
 //!
 //! A run has a few rounds. In each, tasks and their repeats fight over new folders (`calls`), a job is
 //! retried (`job`), and one fault strikes. Some order of the calls must then give every answer (`history`)
-//! in a plain tree of names (`tree`).
+//! in a plain tree of names (`tree`). Rules and their readers have runs of their own ([`scans`]).
 
+mod caller;
 mod calls;
 mod history;
 mod job;
 mod round;
+pub mod scans;
 mod tree;
 
 use std::cell::Cell;
@@ -18,11 +20,11 @@ use tokio::sync::oneshot;
 use weir_core::{Attempt, DirId, Kind, Refusal};
 
 use self::history::Record;
-use self::round::{Round, Task};
+use self::round::{Round, Task, strike};
 use self::tree::{Call, Item, Phase, Tree};
-use crate::night::{self, Night, Report, SINGLE};
-use crate::world::{Server, Setup, Sim};
-use crate::{Violation, ms};
+use crate::Violation;
+use crate::night::{self, Night, Report};
+use crate::world::{Setup, Sim};
 
 const PIPELINE: &str = "[steps.job]\nretry = 'clean'";
 const ROUNDS: u32 = 4;
@@ -41,10 +43,9 @@ pub fn run(seed: u64) -> Result<Report, Violation> {
         night.start_all().await;
         night.recover().await;
         for number in 0..ROUNDS {
-            let pace = ms([1, 20, 400][sim.world().rng.usize(..3)]);
             let director = Director {
                 night: night.clone(),
-                round: Round::new(number, pace),
+                round: Round::new(number, &sim),
                 success: Rc::default(),
             };
             director.play().await;
@@ -75,28 +76,19 @@ impl Director {
             }
         }
         for is_for_link in [false, true] {
-            self.start(async move |server, round| {
+            self.round.start(&self.night.sim, async move |server, round| {
                 if let Err(detail) = job::wait(&server.fs(), &round, is_for_link).await {
                     server.sim.world().ledger.broken("waits", detail);
                 }
             });
         }
         self.start_attempts();
-        let span = round.pace * 4 + sim.world().setup.weather.latency * 20 + ms(20);
+        let span = round.span(sim);
         sim.sleep_up_to(span).await;
-        let (night, striking) = (self.night.clone(), Rc::new(()));
-        let (fault, victim) =
-            (SINGLE[sim.with(|it| it.rng.usize(..SINGLE.len()))], night.some_member());
-        let has_struck = Rc::downgrade(&striking);
-        sim.spawn(async move {
-            night.inflict(fault, victim).await;
-            drop(striking);
-        });
+        let lifted = strike(&self.night);
         sim.sleep_up_to(span).await;
         self.start_attempts();
-        while has_struck.strong_count() > 0 {
-            sim.sleep(ms(100)).await;
-        }
+        lifted.await;
         self.night.recover().await;
         self.night
             .demand("end of the tasks", async || {
@@ -113,19 +105,10 @@ impl Director {
         self.night.recover().await;
     }
 
-    /// On any server that runs.
-    fn start(&self, program: impl AsyncFnOnce(Server, Rc<Round>) + 'static) {
-        let (world, round) = (&mut *self.night.sim.world(), self.round.clone());
-        let pids = world.pids();
-        if let Some(pid) = world.rng.choice(pids) {
-            world.spawn(pid, async move |server| program(server, round).await);
-        }
-    }
-
     /// Starts each task, whether or not its earlier attempt has ended.
     fn start_attempts(&self) {
         for name in 0..TASKS {
-            self.start(async move |server, round| {
+            self.round.start(&self.night.sim, async move |server, round| {
                 let program = async |task: &Task| {
                     task.make_calls(CALLS).await;
                     true
@@ -139,7 +122,7 @@ impl Director {
     /// The channel closes when the attempt is over.
     fn start_job(&self) -> oneshot::Receiver<()> {
         let (success, (is_running, ended)) = (self.success.clone(), oneshot::channel());
-        self.start(async move |server, round| {
+        self.round.start(&self.night.sim, async move |server, round| {
             let _is_running = is_running;
             let program = async |task: &Task| {
                 let ended = task.fill_folder().await;

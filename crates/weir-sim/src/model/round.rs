@@ -1,7 +1,7 @@
 //! What the programs of one round share, and how each runs as a task.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,15 +9,19 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use tokio::sync::Mutex;
 use weir_core::{
-    Attempt, DirId, GenId, Incarnation, Launch, Meta, Name, Outcome, Refusal, Request, RootOp,
-    TaskId,
+    Attempt, DirId, GenId, Incarnation, Launch, Meta, Name, Refusal, Request, RootOp, TaskId,
 };
-use weir_fs::Host as _;
+use weir_fs::{Earlier, Host as _, Identity};
 
 use super::history::Record;
 use super::tree::Tag;
 use crate::host::Fs;
-use crate::world::Server;
+use crate::ms;
+use crate::night::{Night, SINGLE};
+use crate::world::{Server, Sim};
+
+/// The step whose tasks are run with `--wait-for-retries`.
+pub const PATIENT: &str = "patient";
 
 #[derive(Default)]
 pub struct Round {
@@ -41,18 +45,43 @@ pub struct Round {
     pub finished: RefCell<Vec<&'static str>>,
 }
 
-/// One attempt. The mount's part in its start and end is not in `weir-fs`, so this stands in for it.
+/// One attempt. The mount's part in its end is not in `weir-fs`, so this stands in for it.
 pub struct Task {
     pub round: Rc<Round>,
     pub server: Server,
     pub fs: Fs,
     pub id: TaskId,
     pub attempt: Attempt,
+    pub step: Arc<str>,
+    pub identity: Identity,
+    pub earlier: Earlier,
+    /// The directories whose views it has brought up to date.
+    pub synced: RefCell<BTreeSet<DirId>>,
+    pub is_incomplete: Cell<bool>,
 }
 
 impl Round {
-    pub fn new(number: u32, pace: Duration) -> Rc<Self> {
+    pub fn new(number: u32, sim: &Sim) -> Rc<Self> {
+        let pace = ms([1, 20, 400][sim.world().rng.usize(..3)]);
         Rc::new(Self { number, pace, ..Self::default() })
+    }
+
+    /// Starts a program on any server that runs.
+    pub fn start(
+        self: &Rc<Self>,
+        sim: &Sim,
+        program: impl AsyncFnOnce(Server, Rc<Self>) + 'static,
+    ) {
+        let (world, round) = (&mut *sim.world(), self.clone());
+        let pids = world.pids();
+        if let Some(pid) = world.rng.choice(pids) {
+            world.spawn(pid, async move |server| program(server, round).await);
+        }
+    }
+
+    /// About how long a few calls take.
+    pub fn span(&self, sim: &Sim) -> Duration {
+        self.pace * 4 + sim.world().setup.weather.latency * 20 + ms(20)
     }
 
     /// The tag travels as an access time, which nothing else sets.
@@ -70,16 +99,24 @@ impl Task {
         (step, name): (&str, u32),
         program: impl AsyncFnOnce(&Self) -> bool,
     ) -> Option<Attempt> {
-        let fs = server.fs();
-        let id = fs.when_serving(weir_core::Core::new_task).await;
+        let (fs, step) = (server.fs(), Arc::<str>::from(step));
         let name = Some(format!("{}-{name}", round.number).as_str().into());
-        let launch = Some(Launch::new(step, name, Vec::new(), Vec::new(), Name::default()));
+        let mut launch = Launch::new(&step, name, Vec::new(), Vec::new(), Name::default());
+        launch.waits_for_retries = *step == *PATIENT;
+        let (id, started) = fs.start_task(&step, &launch).await.ok()?;
+        let task = Self {
+            round,
+            server,
+            fs: fs.clone(),
+            id,
+            attempt: started.attempt,
+            step,
+            identity: Identity::of(id, started.clone(), &launch),
+            earlier: Earlier::of(&started),
+            synced: RefCell::default(),
+            is_incomplete: Cell::default(),
+        };
         let run = async {
-            let start = RootOp::StartTask { task: id, step: step.into(), launch };
-            let Ok(Outcome::Started(started)) = fs.call(Request::Root(start)).await else {
-                return None;
-            };
-            let task = Self { round, server, fs: fs.clone(), id, attempt: started.attempt };
             let succeeded = tokio::select! {
                 biased;
                 _ = fs.fence_of(id) => false,
@@ -118,5 +155,22 @@ impl Task {
 
     pub fn broken(&self, promise: &'static str, detail: String) {
         self.server.sim.world().ledger.broken(promise, detail);
+    }
+}
+
+/// Begins one fault. The future ends when that has been lifted.
+pub fn strike(night: &Night) -> impl Future<Output = ()> {
+    let (sim, own, striking) = (&night.sim, night.clone(), Rc::new(()));
+    let (fault, victim) =
+        (SINGLE[sim.with(|it| it.rng.usize(..SINGLE.len()))], night.some_member());
+    let has_struck = Rc::downgrade(&striking);
+    sim.spawn(async move {
+        own.inflict(fault, victim).await;
+        drop(striking);
+    });
+    async move {
+        while has_struck.strong_count() > 0 {
+            sim.sleep(ms(100)).await;
+        }
     }
 }
