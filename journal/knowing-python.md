@@ -23,7 +23,7 @@ A static build exports nothing. A name that starts with `python` therefore still
 
 My first mark for a build that traces references was `_Py_ForgetReference`. Every 3.15 exports that, so its `lstat` waited. `PyModule_Create2TraceRefs` is the mark now.
 
-To admit a new version, run `answers unwinding` and `answers reads` with it in place of `/usr/bin/python3`, with `fork` as its start method. Then raise `NEWEST_READABLE`.
+To admit a new version, run `commits unwinding` and `readers reads` with it in place of `/usr/bin/python3`, with `fork` as its start method. Then raise `NEWEST_READABLE`.
 
 | Build | What those tests gave |
 |---|---|

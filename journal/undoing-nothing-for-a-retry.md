@@ -42,7 +42,7 @@ A folder's time is left out. `rsync -a` and `cp -a` set it on every folder that 
 
 ### What else a plain restore got wrong
 
-These were found by reading, and each has a test in `tasks going_back::clean`.
+These were found by reading, and each has a test in `retries going_back::clean`.
 
 - A failed member may be all that keeps an `after` directory from firing. Removing it fired the directory without it.
 - A committed file that is renamed to a stricter rule is kept as that name's previous version. Restoring it committed it there, though that rule was never met.

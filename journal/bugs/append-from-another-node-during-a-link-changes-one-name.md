@@ -10,4 +10,4 @@ So a create names the twins that its sender has seen, and is refused if there is
 
 Noting the twins before the copy was rejected: a copy that failed would leave the original unwritable.
 
-**Test.** `answers renames::a_change_from_another_node_during_a_link_changes_both_names_or_fails`, and for both orders core's `of_a_link_and_a_change_that_have_not_seen_each_other_the_later_is_refused`.
+**Test.** `names renames::a_change_from_another_node_during_a_link_changes_both_names_or_fails`, and for both orders core's `of_a_link_and_a_change_that_have_not_seen_each_other_the_later_is_refused`.

@@ -6,4 +6,4 @@ After `weir apply` had corrected a rule, its readers waited for ever.
 
 **Fix.** A wait starts again when its rule changes. If there is none left, a listing goes ahead and a missing name gives `ENOENT`.
 
-**Test.** `tasks waits::waits_go_by_the_rules_that_are_applied_meanwhile`.
+**Test.** `waits paths::waits_go_by_the_rules_that_are_applied_meanwhile`.

@@ -6,6 +6,6 @@
 
 **Fix.** In a coroutine they count all the same.
 
-**Test.** `answers unwinding::an_exception_that_leaves_an_async_with_commits_nothing`.
+**Test.** `commits unwinding::an_exception_that_leaves_an_async_with_commits_nothing`.
 
 **Cost.** A coroutine that saves a file while it handles an exception, and then exits with an error, can lose that file.

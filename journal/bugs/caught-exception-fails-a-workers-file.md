@@ -7,6 +7,6 @@
 
 **Fix.** A worker's `SIGTERM` does not count. Its owner is waited for too, and ends badly if the exception reached it.
 
-**Test.** `answers unwinding`: `an_exception_that_a_pools_worker_catches_fails_no_file`, and `a_worker_that_is_terminated_for_its_exception_commits_nothing`.
+**Test.** `commits unwinding`: `an_exception_that_a_pools_worker_catches_fails_no_file`, and `a_worker_that_is_terminated_for_its_exception_commits_nothing`.
 
 **Cost.** A program that catches such an exception, and fails for another reason within 10 s, still loses the file.

@@ -6,4 +6,4 @@
 
 **Fix.** Where one of Python's own file objects is closed, the arguments count only with a sign that their call is in progress: the method's object before them, or a live tuple of them.
 
-**Test.** `answers unwinding::a_file_that_is_saved_while_an_exception_is_handled_commits`.
+**Test.** `commits unwinding::a_file_that_is_saved_while_an_exception_is_handled_commits`.

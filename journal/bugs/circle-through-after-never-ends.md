@@ -6,4 +6,4 @@ No task got `EDEADLK`.
 
 **Fix.** Each wait lists its unmet prerequisites, and is hopeless if one of those is.
 
-**Test.** `tasks circles::a_circle_through_an_after_rule_is_broken`.
+**Test.** `waits deadlocks::a_circle_through_an_after_rule_is_broken`.

@@ -6,4 +6,4 @@
 
 **Open.** The descriptor would have to move to a new file after the restore. Redirect inside the task, as in `weir run … -- sh -c 'CMD >> out'`.
 
-**Test.** `tasks going_back::clean::a_retry_appends_its_standard_output_to_a_new_file`, which is expected to fail.
+**Test.** `retries going_back::clean::a_retry_appends_its_standard_output_to_a_new_file`, which is expected to fail.

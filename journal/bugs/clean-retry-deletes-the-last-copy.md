@@ -9,6 +9,6 @@ Two jobs ended with status 0 and without bytes that were there before their firs
 
 **Fix.** Replacing a link is logged. An attempt remembers the names at which it has written over an older version, and removing or moving what is there is logged too. Nothing of that attempt is then restored.
 
-**Test.** `tasks going_back::clean::nothing_is_restored_after_an_attempt_has_replaced_a_link_or_removed_an_older_files_bytes`.
+**Test.** `retries going_back::clean::nothing_is_restored_after_an_attempt_has_replaced_a_link_or_removed_an_older_files_bytes`.
 
 **Cost.** Eight bytes and a set's overhead for each such name. Past 65,536, any removal counts.

@@ -6,4 +6,4 @@
 
 **Open.** It needs a maker in the stored entry. Remove the FIFO before making it, or make it outside the mount.
 
-**Test.** `tasks going_back::clean::a_retry_makes_its_pipe_again`, which is expected to fail.
+**Test.** `retries going_back::clean::a_retry_makes_its_pipe_again`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Fix.** Each start gives the mark that bit. A mark that cannot be read stops the server with an error.
 
-**Test.** `guards`: `the_cleaning_of_var_tmp_repeats_no_old_discard`.
+**Test.** `commands`: `the_cleaning_of_var_tmp_repeats_no_old_discard`.

@@ -9,4 +9,4 @@ A glob of `*.flag` in the directory itself did the same, also in 0.8.0, for a re
 
 **Tried on paper.** Waiting also for the task that made the subfolder, as 0.8.0 did. That misses a store that several tasks fill, and one that is made later.
 
-**Test.** `answers listings::a_count_of_files_ends_no_listing_of_what_it_does_not_count`.
+**Test.** `readers listings::a_count_of_files_ends_no_listing_of_what_it_does_not_count`.

@@ -7,6 +7,6 @@
 **Fix.** A run with `--task` bars its processes as it ends, as a failed one does. It first waits for any file that they have open for writing, and fails if one stays open.
 To bar them only when a repeat starts would break less, but the catalog would have to remember every success's node, and each repeat wait for that node.
 
-**Test.** `tasks fencing::a_daemon_of_an_attempt_that_succeeded_does_not_overwrite_its_repeat`, and the two after it.
+**Test.** `retries fencing::a_daemon_of_an_attempt_that_succeeded_does_not_overwrite_its_repeat`, and the two after it.
 
 **Cost.** A daemon that needs the mount must start outside such a run. A node remembers the last 65,536 barred runs, which now include these successes. A process of an older one that has not used the mount yet is not barred.

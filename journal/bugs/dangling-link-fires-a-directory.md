@@ -8,4 +8,4 @@
 
 **Cost.** `weir wait` waits for such a link too. The target must be visible to the servers.
 
-**Test.** `answers reads::a_link_that_leads_out_of_the_mount_counts_for_after_once_its_target_exists`.
+**Test.** `readers reads::a_link_that_leads_out_of_the_mount_counts_for_after_once_its_target_exists`.

@@ -6,4 +6,4 @@
 
 **Fix.** `apply` and `down` copy the rules that the catalog has, under the folder's lock.
 
-**Test.** `guards`: `a_discard_keeps_the_rules_that_were_in_force`.
+**Test.** `commands`: `a_discard_keeps_the_rules_that_were_in_force`.

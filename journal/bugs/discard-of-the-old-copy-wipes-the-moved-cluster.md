@@ -6,4 +6,4 @@
 
 **Fix.** A server says where its files are. `weir down --discard` and `weir drain` refuse if one on this host keeps them elsewhere than their own folder says. The other commands still take a copy for the running cluster's folder, as they do on another host.
 
-**Test.** `guards destroying::a_discard_of_an_old_copy_of_the_folder_spares_the_cluster_that_has_moved`.
+**Test.** `commands destroying::a_discard_of_an_old_copy_of_the_folder_spares_the_cluster_that_has_moved`.

@@ -6,7 +6,7 @@
 
 **Fix.** `data_dir::check` reads the cluster and node from the log's header before `up`, `down`, `drain` or a delayed discard signals or deletes anything.
 
-**Test.** `guards`: `discarding_spares_another_cluster_in_the_same_data_dirs`.
+**Test.** `commands`: `discarding_spares_another_cluster_in_the_same_data_dirs`.
 
 **Cost.** A store of a later format cannot be discarded by this release, since its owner cannot be read.
 

@@ -6,4 +6,4 @@
 
 **Fix.** One look that finds it waiting for a timer, or in `poll`, is enough.
 
-**Test.** `answers unwinding::a_file_that_python_drops_commits_though_the_program_only_naps`.
+**Test.** `commits unwinding::a_file_that_python_drops_commits_though_the_program_only_naps`.

@@ -11,7 +11,7 @@ A freeze that merely lapsed would let programs that stand in the replaced folder
 
 A review of the fix found that `weir down` could hold a rename between those steps. A slow node's rename into the frozen folder then kept it waiting for 15 s. The steps now pass that hold together.
 
-**Tests.** In `answers renames`: `a_node_that_dies_in_a_rename_leaves_its_empty_target_or_replaces_it`, `a_folder_that_is_being_replaced_is_never_missing` and `a_rename_whose_source_has_gone_leaves_its_empty_target`.
+**Tests.** In `names renames`: `a_node_that_dies_in_a_rename_leaves_its_empty_target_or_replaces_it`, `a_folder_that_is_being_replaced_is_never_missing` and `a_rename_whose_source_has_gone_leaves_its_empty_target`.
 In weir-node: `a_dead_nodes_rename_onto_an_empty_directory_has_happened_or_has_not` and `a_rename_that_is_held_leaves_its_empty_target_open_to_other_nodes`.
 
 **Cost.** One more log entry for such a rename, and log format 8. If its node goes silent, a new name in the empty folder waits until that node is retired. A shard that is re-formed in the middle still drops the folder.

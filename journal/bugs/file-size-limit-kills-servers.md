@@ -6,4 +6,4 @@
 
 **Fix.** Servers ignore it. The write fails, and `weir status` says so.
 
-**Test.** `guards`: `a_result_above_the_limit_on_file_sizes_ends_no_server`.
+**Test.** `commands`: `a_result_above_the_limit_on_file_sizes_ends_no_server`.

@@ -11,4 +11,4 @@ Reading the same path showed a second fault. A true retry whose `stat` was waiti
 
 **Cost.** The answer to such a start has a number for each of those attempts.
 
-**Tests.** `tasks repeats::a_task_is_no_retry_of_one_that_still_ran_when_it_started` and `a_retry_that_asks_for_its_output_as_that_fails_does_not_find_it`.
+**Tests.** `retries repeats::a_task_is_no_retry_of_one_that_still_ran_when_it_started` and `a_retry_that_asks_for_its_output_as_that_fails_does_not_find_it`.

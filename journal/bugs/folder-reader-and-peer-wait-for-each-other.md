@@ -16,4 +16,4 @@ A review of the first fix got a part of the inputs in three ways. A writer that 
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is back, unless the folder has a directory rule or the reader polls.
 
-**Test.** `answers loops`.
+**Test.** `readers loops`.

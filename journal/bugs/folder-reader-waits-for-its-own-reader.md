@@ -8,4 +8,4 @@ One task of a step made a MeasurementSet. Another waited for the gains that were
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is back, unless the folder has a directory rule or the reader polls.
 
-**Test.** `answers loops`.
+**Test.** `readers loops`.

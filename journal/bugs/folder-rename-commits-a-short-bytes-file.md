@@ -7,6 +7,6 @@
 **Fix.** A file that has that size, or is open and short of it, takes the new rule, though readers are not told its size early. For any other the rename gives `EXDEV`. `mv` then copies the files one by one, and each meets its rule or fails.
 At first an open file got `EXDEV` too. A review of the fix found that `mv` then copied half of it.
 
-**Tests.** In `answers renames`: `a_growing_file_that_moves_with_its_folder_must_have_its_declared_size` and `an_open_file_that_moves_with_its_folder_may_go_on_to_its_declared_size`.
+**Tests.** In `names renames`: `a_growing_file_that_moves_with_its_folder_must_have_its_declared_size` and `an_open_file_that_moves_with_its_folder_may_go_on_to_its_declared_size`.
 
 **Cost.** A program that renames the folder while a closed file in it is short gets `EXDEV`.

@@ -6,6 +6,6 @@
 
 **Fix.** Before the rename, each of those paths is brought up to date from its directory.
 
-**Test.** `answers renames::a_folders_rename_leaves_alone_the_files_of_one_that_had_its_path`.
+**Test.** `names renames::a_folders_rename_leaves_alone_the_files_of_one_that_had_its_path`.
 
 **Cost.** A round trip for each directory below it in which this node has growing files.

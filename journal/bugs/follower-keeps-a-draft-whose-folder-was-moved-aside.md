@@ -21,4 +21,4 @@ The first try compared only inodes, and missed a shell that had merely entered t
 
 **Cost.** Such a task gets `EIO` for that file by its new name too, since the calls are the same. It gets the file once it has left the folder.
 
-**Test.** `answers reads::a_follower_fails_if_its_folder_is_moved_aside_for_another_before_the_commit`, `a_reader_that_stands_in_a_folder_which_is_moved_aside_gets_no_draft`, `nor_does_one_that_has_seen_the_folders_new_name`, `one_that_has_left_the_folder_gets_it_by_its_new_name` and `a_reader_that_stands_in_a_folder_keeps_what_was_committed_there`.
+**Test.** `readers reads::a_follower_fails_if_its_folder_is_moved_aside_for_another_before_the_commit`, `a_reader_that_stands_in_a_folder_which_is_moved_aside_gets_no_draft`, `nor_does_one_that_has_seen_the_folders_new_name`, `one_that_has_left_the_folder_gets_it_by_its_new_name` and `a_reader_that_stands_in_a_folder_keeps_what_was_committed_there`.

@@ -6,4 +6,4 @@
 
 **Fix.** That server's parent is waited for.
 
-**Test.** `answers unwinding::an_exception_in_a_fork_servers_worker_commits_nothing`.
+**Test.** `commits unwinding::an_exception_in_a_fork_servers_worker_commits_nothing`.

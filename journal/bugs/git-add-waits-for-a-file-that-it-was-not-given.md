@@ -6,4 +6,4 @@
 
 **Fix.** If all that `git add` is given are plain relative paths, it waits only for files that have one of their last names in their own path. With a pattern, `.`, `..`, an absolute path or an unknown option, it waits for all.
 
-**Test.** `answers reads`: `git_add_does_not_wait_for_a_file_that_it_was_not_given`, `git_and_busybox_wait_for_the_final_size`.
+**Test.** `readers reads`: `git_add_does_not_wait_for_a_file_that_it_was_not_given`, `git_and_busybox_wait_for_the_final_size`.

@@ -6,6 +6,6 @@
 
 **Fix.** Their `stat` waits for the commit as `tar`'s does, if their arguments say that they pack. `git status` does not wait.
 
-**Test.** `answers reads::git_and_busybox_wait_for_the_final_size`.
+**Test.** `readers reads::git_and_busybox_wait_for_the_final_size`.
 
 **Cost.** `git add` also [waits for any other tracked file](git-add-waits-for-a-file-that-it-was-not-given.md) that grows, since it looks at them all.

@@ -14,4 +14,4 @@ they are the same call. Waiting for every name was tried, and hung the second. G
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). A look waits for any missing name that could be a folder of inputs, unless the name has a rule or the inputs' rule says `await_folders = false`.
 
-**Test.** `answers missing::a_look_waits_for_a_scan_of_any_name`.
+**Test.** `readers missing::a_look_waits_for_a_scan_of_any_name`.

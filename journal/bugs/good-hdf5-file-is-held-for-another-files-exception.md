@@ -6,4 +6,4 @@
 
 **Fix.** They need it too if the thread is in a Python function called `close`. An `__exit__` that is written in Python always leaves one.
 
-**Test.** `answers unwinding::an_hdf5_file_fails_for_its_own_exception_and_not_for_another_files`.
+**Test.** `commits unwinding::an_hdf5_file_fails_for_its_own_exception_and_not_for_another_files`.

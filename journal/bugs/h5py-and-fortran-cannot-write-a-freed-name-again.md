@@ -10,6 +10,6 @@ A first version let any program do so. A review of it rewrote a header, went to 
 
 **Open in 0.8.0.** On a failed file, h5py's `"w"` still fails its task, unless that is a retry. No fix is possible: an error from `fstat` and then `O_TRUNC` is also what a program does that starts afresh when it cannot load its results. Remove the file first.
 
-**Test.** `answers errors`: `a_freed_name_can_be_written_over_without_o_trunc_but_not_patched`, and `h5py_can_replace_a_failed_file` in 0.8.0.
+**Test.** `commits errors`: `a_freed_name_can_be_written_over_without_o_trunc_but_not_patched`, and `h5py_can_replace_a_failed_file` in 0.8.0.
 
-**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The step that wrote a failed file may `fstat` it, so h5py's `"w"` works. The test is `answers errors::h5py_can_replace_a_failed_file`.
+**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The step that wrote a failed file may `fstat` it, so h5py's `"w"` works. The test is `commits errors::h5py_can_replace_a_failed_file`.

@@ -10,5 +10,5 @@ Python's `open().read(80)` freed an `until-read` file of 43 kB.
 
 **Cost.** C's and Python's streams make smaller calls on those files.
 
-**As declared.** A program that chooses a buffer as large as the file frees it with one look: `answers declared::until_read_counts_what_fills_a_programs_buffer`. Its calls are those of a program that
+**As declared.** A program that chooses a buffer as large as the file frees it with one look: `commits declared::until_read_counts_what_fills_a_programs_buffer`. Its calls are those of a program that
 uses every byte, so no fix is possible. Do not list such a step among the readers of an `until-read` file.

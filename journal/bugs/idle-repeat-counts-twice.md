@@ -8,6 +8,6 @@ The run found nothing to do, and the step succeeded a task early.
 
 **Fix.** [A task's name alone says which it is](../a-tasks-name.md).
 
-**Tests.** `tasks repeats::a_run_that_finds_its_own_work_done_is_not_counted`, `a_run_that_learns_elsewhere_that_its_work_is_done_is_not_counted`.
+**Tests.** `retries repeats::a_run_that_finds_its_own_work_done_is_not_counted`, `a_run_that_learns_elsewhere_that_its_work_is_done_is_not_counted`.
 
 **Cost.** A queue's workers that share a command line and run in turn count once, so they need `--task`.

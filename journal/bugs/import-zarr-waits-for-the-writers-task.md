@@ -6,4 +6,4 @@
 
 **Fix.** That package's search is known further up the frames too.
 
-**Test.** `answers listings::python_imports_in_a_folder_of_inputs_at_once_and_waits_to_list_it`.
+**Test.** `readers listings::python_imports_in_a_folder_of_inputs_at_once_and_waits_to_list_it`.

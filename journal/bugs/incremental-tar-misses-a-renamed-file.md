@@ -7,4 +7,4 @@ On a disk it is in the archive, and so is a file that is renamed to a new name i
 
 **Fix.** The shard sets the `ctime` of a renamed file, link or pipe, from edition 5 of its log on. A folder's is left, since an old folder's `mtime` is worked out from it.
 
-**Test.** `answers renames::an_incremental_tar_has_a_file_that_was_renamed_into_place`.
+**Test.** `names renames::an_incremental_tar_has_a_file_that_was_renamed_into_place`.

@@ -7,4 +7,4 @@
 **Fix.** With `-h`, and `-g` or `-G`, among tar's arguments, such an open waits unless its path is the value of a `-C` (mount `calls/caller/tar.rs`). A wrong reading gives a wait or an error, never a part.
 Options in `TAR_OPTIONS` are not seen, and with those the listing still gets `EIO`.
 
-**Test.** `answers listings::an_incremental_tar_that_follows_links_waits_for_a_folder_of_inputs`.
+**Test.** `readers listings::an_incremental_tar_that_follows_links_waits_for_a_folder_of_inputs`.

@@ -11,6 +11,6 @@ A process that enters it in that moment with no `mkdir` of its own, or without t
 
 At first a crowd was only made rarer: over 16 queued calls, in a queue that has lasted half a second.
 
-**Test.** `hangs crowds::inotify_hears_of…` and `a_crowd_that_makes_and_enters_one_folder…`.
+**Test.** `waits crowds::inotify_hears_of…` and `a_crowd_that_makes_and_enters_one_folder…`.
 
 **Cost.** Each `mkdir` in a crowd takes the kernel's lock on its parent twice.

@@ -9,7 +9,7 @@ Half of a file committed.
 A worker that has the mapping and no descriptor sends no FLUSH. But as it ends it waits for the changed pages to be written back, so each write-back looks for such a process below the handle's opener.
 Only a signal counts. At first any bad status did, and a child that could not run its program failed its parent's file (`missing-tool-fails-a-mapped-file`): that sends the same requests as a worker that gives up.
 
-**Test.** `handles mappings::a_forked_worker_that_is_killed…`, `a_killed_worker_that_has_no_descriptor…` and `a_pool_fills_a_mapping…`. `answers declared::a_mappings_worker_that…` has SIGTERM and an exit with status 1, each beside a plain folder, which keeps the same half.
+**Test.** `handles mappings::a_forked_worker_that_is_killed…`, `a_killed_worker_that_has_no_descriptor…` and `a_pool_fills_a_mapping…`. `commits declared::a_mappings_worker_that…` has SIGTERM and an exit with status 1, each beside a plain folder, which keeps the same half.
 
 **Cost.** A look in `/proc` at the opener's threads and descendants, shared by the write-backs that arrive together.
 

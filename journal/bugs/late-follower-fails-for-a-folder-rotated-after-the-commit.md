@@ -7,4 +7,4 @@ A review of [the fix for a folder that is moved before the commit](follower-keep
 
 **Fix.** It keeps [the paths that a committed file has left](follower-keeps-a-draft-whose-folder-was-moved-aside.md), and `close` goes by those. The watcher that each follower had is gone.
 
-**Test.** `answers reads::a_folders_rotation_after_the_commit_fails_no_follower_whose_node_was_paused`.
+**Test.** `readers reads::a_folders_rotation_after_the_commit_fails_no_follower_whose_node_was_paused`.

@@ -10,4 +10,4 @@
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). There are no seals. The listing waits for the late task, and has its names.
 
-**Test.** `answers listings::a_late_task_adds_to_a_folder_whose_maker_has_ended`.
+**Test.** `readers listings::a_late_task_adds_to_a_folder_whose_maker_has_ended`.

@@ -6,6 +6,6 @@
 
 **Fix.** The server watches the kernel's table of mounts. When its own is gone, it puts the link that leads nowhere in its place, saves and stops.
 
-**Test.** `guards`: `a_mount_that_is_detached_while_in_use_becomes_no_local_folder`.
+**Test.** `commands`: `a_mount_that_is_detached_while_in_use_becomes_no_local_folder`.
 
 **Cost.** Root can still write there in the moment between its own `umount` and the server's waking. An immutable folder would close that, but could not be removed after a crash.

@@ -8,4 +8,4 @@
 
 **Cost.** A `stat` of a growing file by a program that polls reads that program's memory map. `statx`, as in `ls`, does not.
 
-**Test.** `answers reads::libarchive_waits_for_the_final_size_in_any_program`.
+**Test.** `readers reads::libarchive_waits_for_the_final_size_in_any_program`.

@@ -6,4 +6,4 @@
 
 **Fix.** In a login of a user who lingers, they are started through `systemd-run --user --scope`.
 
-**Test.** `guards`: `the_servers_of_a_user_who_lingers_leave_the_login`, with stand-ins for systemd's two programs.
+**Test.** `commands`: `the_servers_of_a_user_who_lingers_leave_the_login`, with stand-ins for systemd's two programs.

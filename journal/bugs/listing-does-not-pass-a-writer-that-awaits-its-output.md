@@ -10,4 +10,4 @@
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is back, unless the folder has a directory rule or the reader polls.
 
-**Test.** `answers loops`.
+**Test.** `readers loops`.

@@ -7,6 +7,6 @@
 **Fix.** `{` does too. For a name that a rule spells out, a listing waits while it is missing and a task of its step is running, or none has succeeded yet.
 At first it did not wait for a step that had not begun, which a reading of the code found.
 
-**Test.** `answers listings::a_glob_waits_for_inputs_that_the_rules_spell_out`, `a_glob_waits_for_a_spelled_out_input_whose_step_has_not_begun`.
+**Test.** `readers listings::a_glob_waits_for_inputs_that_the_rules_spell_out`, `a_glob_waits_for_a_spelled_out_input_whose_step_has_not_begun`.
 
 **Cost.** A reader that lists the folder of an input whose step is never run waits, until `weir finish`.

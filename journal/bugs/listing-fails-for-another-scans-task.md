@@ -14,4 +14,4 @@ Give the scans' folders a directory rule, or run the reader again.
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The listing waits for the step, and so for the retry. With a directory rule it does not.
 
-**Test.** `answers listings`: `a_glob_waits_through_its_writers_failures_for_their_retries`, `a_directory_rule_spares_a_glob_the_failure_of_another_scans_task`.
+**Test.** `readers listings`: `a_glob_waits_through_its_writers_failures_for_their_retries`, `a_directory_rule_spares_a_glob_the_failure_of_another_scans_task`.

@@ -13,4 +13,4 @@ Give the folder a directory rule, or give the flag a rule whose `writer` is not 
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). What the writer looks for is not asked. The reader waits, and gets every input.
 
-**Test.** `answers loops::a_glob_outlasts_whatever_its_writers_wait_for`.
+**Test.** `readers loops::a_glob_outlasts_whatever_its_writers_wait_for`.

@@ -14,4 +14,4 @@ A tester of ordinary programs found it.
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). A listing waits for a name that a rule spells out, at any depth. An optional folder needs `poll`, or `weir finish` for its step.
 
-**Test.** `answers missing`: `a_listing_waits_for_a_name_that_a_rule_spells_out_below_a_wildcard`, `a_listing_of_the_top_folder_waits_for_a_folder_that_a_rule_spells_out`.
+**Test.** `readers missing`: `a_listing_waits_for_a_name_that_a_rule_spells_out_below_a_wildcard`, `a_listing_of_the_top_folder_waits_for_a_folder_that_a_rule_spells_out`.

@@ -13,4 +13,4 @@ Under a rule with no writer, one counts if it has written there. A spelled-out i
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The listing waits for the step, and so for the retry.
 
-**Test.** `answers listings::a_glob_waits_through_its_writers_failures_for_their_retries`.
+**Test.** `readers listings::a_glob_waits_through_its_writers_failures_for_their_retries`.

@@ -30,4 +30,4 @@ or that reads what is made from its own files: that is how a loop's next round l
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The listing waits until the writer step has ended, which without `tasks` is on `weir finish`. With no `writer` and no directory rule it is refused.
 
-**Test.** `answers listings`: `a_glob_after_a_step_without_a_count_waits_until_that_is_finished`, `with_no_writer_a_listing_needs_a_directory_rule_or_poll`.
+**Test.** `readers listings`: `a_glob_after_a_step_without_a_count_waits_until_that_is_finished`, `with_no_writer_a_listing_needs_a_directory_rule_or_poll`.

@@ -11,4 +11,4 @@ Nobody ran `weir reset`, and the next night's writer started. A reader's glob ga
 
 **What remains.** Before such a task and between two of them, the step has ended by the pipeline file, and a listing gives what is there, as in 0.8.0. Each such task is told to run `weir reset`.
 
-**Test.** `answers listings::a_glob_waits_for_a_task_that_has_started_since_its_step_succeeded`.
+**Test.** `readers listings::a_glob_waits_for_a_task_that_has_started_since_its_step_succeeded`.

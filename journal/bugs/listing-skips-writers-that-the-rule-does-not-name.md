@@ -12,4 +12,4 @@ A review of that fix hung two readers that both wrote there, and a writer that w
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). Such a listing is refused, unless a directory rule or `poll` says when it ends.
 
-**Test.** `answers listings::with_no_writer_a_listing_needs_a_directory_rule_or_poll`.
+**Test.** `readers listings::with_no_writer_a_listing_needs_a_directory_rule_or_poll`.

@@ -10,4 +10,4 @@ No fix is possible. An ingest that idles between scans and prints `ls cal | wc -
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is the rule, and says why after 30 s. A directory rule or `poll` ends it.
 
-**Test.** `answers loops`: `a_glob_outlasts_whatever_its_writers_wait_for`, `a_declared_glob_ends_while_its_writers_wait_for_it`.
+**Test.** `readers loops`: `a_glob_outlasts_whatever_its_writers_wait_for`, `a_declared_glob_ends_while_its_writers_wait_for_it`.

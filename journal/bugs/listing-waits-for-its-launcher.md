@@ -15,4 +15,4 @@ Counting Python's timed `wait` as waiting was tried, and passed a launcher that 
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is back, unless the folder has a directory rule or the reader polls.
 
-**Test.** `answers loops`.
+**Test.** `readers loops`.

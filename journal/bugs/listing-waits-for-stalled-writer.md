@@ -14,4 +14,4 @@ The first fix gave every such listing `EDEADLK`. That stopped pipelines whose wr
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). Every such listing gets `EDEADLK`, and its writer loses nothing.
 
-**Test.** `hangs listings`.
+**Test.** `memory listings`.

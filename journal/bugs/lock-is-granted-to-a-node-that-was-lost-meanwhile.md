@@ -7,4 +7,4 @@ The task had failed with its node, so `weir run` gave 125.
 
 **Fix.** It checks again at the end, for files and for directories.
 
-**Test.** `hangs locks::as_root::a_lock_that_waits_for_an_update_is_not_granted…` pauses the update's holders, so that the cut falls within the call's fetch.
+**Test.** `waits locks::as_root::a_lock_that_waits_for_an_update_is_not_granted…` pauses the update's holders, so that the cut falls within the call's fetch.

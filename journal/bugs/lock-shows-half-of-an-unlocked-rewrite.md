@@ -21,4 +21,4 @@ But a holder then read the old bytes in place of what its helper had written und
 
 They send the same requests. The last commit is a wrong answer in the first, and a wait or an error stops a pipeline that is right on a disk.
 
-**Test.** `answers declared::a_lock_does_not_guard_against_a_writer_that_takes_none_but_a_rule_does`, beside a plain folder. In `handles locks`, `a_shared_lock_shows_what_a_holder_wrote_as_it_closed_the_file` fails with the first attempt, and `a_lock_shows_what_a_helper_that_takes_none…` with the second.
+**Test.** `commits declared::a_lock_does_not_guard_against_a_writer_that_takes_none_but_a_rule_does`, beside a plain folder. In `handles locks`, `a_shared_lock_shows_what_a_holder_wrote_as_it_closed_the_file` fails with the first attempt, and `a_lock_shows_what_a_helper_that_takes_none…` with the second.

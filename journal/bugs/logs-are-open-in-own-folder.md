@@ -6,4 +6,4 @@
 
 **Fix.** Logs are made with mode 600.
 
-**Test.** `guards`: `logs_are_private_in_a_folder_that_is_not`.
+**Test.** `commands`: `logs_are_private_in_a_folder_that_is_not`.

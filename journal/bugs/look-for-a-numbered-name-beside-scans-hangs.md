@@ -10,4 +10,4 @@
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is the rule, with or without a digit. A rule for the name ends it.
 
-**Test.** `answers missing`: `a_look_waits_for_a_scan_of_any_name`, `a_name_beside_the_scans_that_has_a_rule_is_not_awaited`.
+**Test.** `readers missing`: `a_look_waits_for_a_scan_of_any_name`, `a_name_beside_the_scans_that_has_a_rule_is_not_awaited`.

@@ -6,4 +6,4 @@
 
 **Fix.** Case is ignored, and a name that abbreviates another or spells it out is pointed out too. A word for every unnamed step was tried, and dropped: the contract lets a step go unnamed, and its standard error is its own.
 
-**Test.** `guards`: `a_step_that_is_abbreviated_or_spelt_out_is_pointed_out`.
+**Test.** `commands`: `a_step_that_is_abbreviated_or_spelt_out_is_pointed_out`.

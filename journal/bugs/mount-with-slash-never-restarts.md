@@ -6,4 +6,4 @@
 
 **Fix.** Paths are normalised as the folder is read, which mends stored clusters too.
 
-**Test.** `guards`: `a_mount_that_was_given_with_a_slash_starts_again`.
+**Test.** `commands`: `a_mount_that_was_given_with_a_slash_starts_again`.

@@ -6,4 +6,4 @@
 
 **Fix.** That copy keeps the mark, as one does for a file that is renamed alone.
 
-**Test.** `answers renames::a_file_that_moves_with_its_folder_stays_cut_short`.
+**Test.** `names renames::a_file_that_moves_with_its_folder_stays_cut_short`.

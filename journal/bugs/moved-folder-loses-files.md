@@ -6,4 +6,4 @@
 
 **Fix.** The catalog and spill are reached through the `data_dir`'s descriptor. A mount whose path is gone is looked for by its device, and the server goes on if it is still mounted.
 
-**Test.** `guards`: `a_cluster_whose_folder_is_renamed_keeps_its_files`.
+**Test.** `commands`: `a_cluster_whose_folder_is_renamed_keeps_its_files`.

@@ -6,6 +6,6 @@ A scheduler started a task again while its first attempt still ran. The repeat w
 
 **Fix.** Starting a `--task` [fences its earlier attempts](../a-tasks-name.md#the-fence).
 
-**Tests.** `tasks fencing::*`.
+**Tests.** `retries fencing::*`.
 
 **Cost.** A repeat waits for the earlier attempt's node, or for that node's retirement.

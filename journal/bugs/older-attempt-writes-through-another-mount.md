@@ -8,6 +8,6 @@ On a host with several nodes, a run with `--task` stood in another node's mount.
 
 **Fix.** A run with `--task` gets `EPERM` when it would start a version, change a name or alter a committed file through another node's mount, as under `weir work`.
 
-**Test.** `tasks fencing::an_older_attempt_changes_nothing_through_another_nodes_mount`.
+**Test.** `retries fencing::an_older_attempt_changes_nothing_through_another_nodes_mount`.
 
 **Cost.** Such a script must use `WEIR_MOUNT`. A cluster with one node on each host is not affected.

@@ -9,4 +9,4 @@
 
 **Cost.** An owner that reads a failed job's file before it raises has committed it, as `"close"` allows.
 
-**Test.** `answers unwinding`: `a_parent_reads_the_file_that_its_worker_has_kept_after_an_error`, `a_parent_reads_the_file_whose_loop_its_worker_has_ended_by_an_exception`, `a_task_that_the_owner_waits_for_reads…`, `a_job_that_ends_well_commits_while_its_pools_owner_runs`.
+**Test.** `commits unwinding`: `a_parent_reads_the_file_that_its_worker_has_kept_after_an_error`, `a_parent_reads_the_file_whose_loop_its_worker_has_ended_by_an_exception`, `a_task_that_the_owner_waits_for_reads…`, `a_job_that_ends_well_commits_while_its_pools_owner_runs`.

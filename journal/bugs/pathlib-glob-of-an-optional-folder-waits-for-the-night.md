@@ -8,4 +8,4 @@
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is the rule. An earlier rule for `cache/**` ends it.
 
-**Test.** `answers missing::a_glob_of_an_optional_folder_beside_the_scans_waits_unless_that_has_a_rule`.
+**Test.** `readers missing::a_glob_of_an_optional_folder_beside_the_scans_waits_unless_that_has_a_rule`.

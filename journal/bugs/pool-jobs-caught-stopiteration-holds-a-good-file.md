@@ -8,4 +8,4 @@ Sparing `StopIteration` was tried, and so was [a time limit](pool-with-a-slow-jo
 
 **To avoid it,** catch inside the `with`.
 
-**Test.** `answers unwinding::a_job_that_catches_its_exception_commits_while_its_pools_owner_runs`, which is expected to fail.
+**Test.** `commits unwinding::a_job_that_catches_its_exception_commits_while_its_pools_owner_runs`, which is expected to fail.

@@ -6,4 +6,4 @@
 
 **Fix.** A worker's `SIGTERM` fails no file that it has closed.
 
-**Test.** `answers unwinding::a_file_that_a_pools_worker_drops_commits_though_the_worker_is_terminated`.
+**Test.** `commits unwinding::a_file_that_a_pools_worker_drops_commits_though_the_worker_is_terminated`.

@@ -6,6 +6,6 @@
 
 **Fix.** They count as errors if one of the closing thread's Python frames is a pool's.
 
-**Test.** `answers unwinding::a_job_that_fails_in_any_way_commits_nothing`.
+**Test.** `commits unwinding::a_job_that_fails_in_any_way_commits_nothing`.
 
 **Cost.** A job that ends a loop so, and catches that outside its `with`, has the file commit when the pool's owner ends.

@@ -6,4 +6,4 @@
 
 **Fix.** The fork server is known by a part of its command, the new functions are listed, and suffixes are passed over.
 
-**Test.** `answers unwinding::so_it_is_with_the_fork_servers_command_line_of_python_3_14`, and process `a_function_is_known_under_an_optimisers_suffix`. The suite has no Python 3.14, so both cases were also run by hand.
+**Test.** `commits unwinding::so_it_is_with_the_fork_servers_command_line_of_python_3_14`, and process `a_function_is_known_under_an_optimisers_suffix`. The suite has no Python 3.14, so both cases were also run by hand.

@@ -14,5 +14,5 @@ So it does if the job's exception drops it before there is a traceback, as in `p
 Before 3.9 the traceback may outlive the job too. Those were run with the fix above, which misses them. The worker later drops the file or exits 0 with it open, just as it does with a good job's file, and nothing then
 says which job opened it. To wait for the owner after every drop would hold back each `open(path, "w").write(…)` in a pool until the night's end. Use `with`, or `"exit"`.
 
-**Test.** `answers unwinding`: `a_file_that_python_drops_on_its_way_out_commits_nothing`, `a_compressed_file_that_python_drops_for_an_exception_commits_nothing`, `a_job_that_fails_in_any_way_commits_nothing`,
-and in `answers declared`, `so_is_the_end_of_a_worker…` and `so_is_the_drop_of_a_file…`: `"close"` gives the bytes that a plain folder does, and `"exit"` gives `EIO`.
+**Test.** `commits unwinding`: `a_file_that_python_drops_on_its_way_out_commits_nothing`, `a_compressed_file_that_python_drops_for_an_exception_commits_nothing`, `a_job_that_fails_in_any_way_commits_nothing`,
+and in `commits declared`, `so_is_the_end_of_a_worker…` and `so_is_the_drop_of_a_file…`: `"close"` gives the bytes that a plain folder does, and `"exit"` gives `EIO`.

@@ -12,5 +12,5 @@ So such a read now gets `EIO`. Only a refill that is seen is cut, and the check 
 
 **Cost.** There, a buffered binary read across that size gets `EIO` too, although it would have gone on to the end. `weir wait` for the file first.
 
-**Test.** `answers reads`: `an_unbuffered_read_of_a_buffers_size…`, `an_unbuffered_readinto…` and `a_hidden_programs_unbuffered_read…`. `answers interpreters::a_read_that_may_or_may_not_refill…` needs no Yama.
+**Test.** `readers reads`: `an_unbuffered_read_of_a_buffers_size…`, `an_unbuffered_readinto…` and `a_hidden_programs_unbuffered_read…`. `commits interpreters::a_read_that_may_or_may_not_refill…` needs no Yama.
 `programs old_kernels::an_unseen_read_after_a_look…` runs under it, in both guests.

@@ -6,4 +6,4 @@ It passed for a retry, was not shown the failed file, printed its sum and exited
 
 **Fix.** It fails unless it writes one of the failed task's files again.
 
-**Test.** `tasks repeats::a_worker_that_was_not_shown_a_failed_file_fails_even_if_it_writes_nothing`.
+**Test.** `retries repeats::a_worker_that_was_not_shown_a_failed_file_fails_even_if_it_writes_nothing`.

@@ -6,6 +6,6 @@
 
 **Fix.** `shutil.rmtree` sees what is there now, as `rm` does. The first fix let any program list a folder that its task had made and later removed. A review of it had a reader make its inbox, find it empty and remove it, with status 0.
 
-**Test.** `answers listings::a_reader_can_remove_its_own_scratch_folder_while_a_writer_runs`.
+**Test.** `readers listings::a_reader_can_remove_its_own_scratch_folder_while_a_writer_runs`.
 
 **Related.** The review's case was `reader-that-removes-its-inbox-lists-it-empty`.

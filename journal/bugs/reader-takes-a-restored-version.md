@@ -8,6 +8,6 @@ Tuesday's task failed while it rewrote Monday's file. A reader with `--wait-for-
 
 **Fix.** The entry that restores a version marks it with the retry. Listed readers of other steps, and those that wait for retries, wait in `open` until it is replaced or that task has succeeded. A mark from before `weir reset` means nothing, and `weir salvage --restore` sets none.
 
-**Tests.** `tasks going_back::clean::a_listed_reader_of_a_restored_input_gets_what_the_retry_leaves`, and the two `a_restored_input_*`.
+**Tests.** `retries going_back::clean::a_listed_reader_of_a_restored_input_gets_what_the_retry_leaves`, and the two `a_restored_input_*`.
 
 **Cost.** Such a reader asks the root group at each `open` of a marked file. `stat` and `weir wait` still answer for the older version, which is committed.

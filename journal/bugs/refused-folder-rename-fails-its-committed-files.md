@@ -6,4 +6,4 @@
 
 **Fix.** Unless the rename may have been logged, those copies commit at once, with the bytes and the time that they had.
 
-**Test.** `answers renames::so_does_one_that_only_the_log_can_refuse`.
+**Test.** `names renames::so_does_one_that_only_the_log_can_refuse`.

@@ -8,4 +8,4 @@ Also `up-overwrites-own-secret`.
 
 **Fix.** A file of its own, `.weir-unfinished`, marks a folder only while it is being made or emptied. Clearing checks the owner in the log's header.
 
-**Test.** `guards`: `a_store_whose_settings_are_missing_is_left_as_it_is`, `up_replaces_no_secret_that_only_looks_like_its_own`.
+**Test.** `commands`: `a_store_whose_settings_are_missing_is_left_as_it_is`, `up_replaces_no_secret_that_only_looks_like_its_own`.

@@ -6,4 +6,4 @@
 
 **Fix.** That table is gone, with the short cut that it served. The reproducer shows under 30 bytes a folder.
 
-**Test.** `hangs heap::folders_that_tasks_make_and_remove_leave_nothing_in_memory`. It demands that the growth levels off within 30,000 folders.
+**Test.** `memory heap::folders_that_tasks_make_and_remove_leave_nothing_in_memory`. It demands that the growth levels off within 30,000 folders.

@@ -6,6 +6,6 @@ After `weir apply` raised `tasks`, a repeat of such a task counted again.
 
 **Fix.** Any step keeps marks until it has 262,144, besides those that its `tasks` needs.
 
-**Test.** `tasks repeats::a_success_beyond_the_count_is_known_when_the_count_is_raised`.
+**Test.** `retries repeats::a_success_beyond_the_count_is_known_when_the_count_is_raised`.
 
 **Cost.** Up to 7 MB on the root's voters for a step that is never reset.

@@ -12,6 +12,6 @@ So the path is a writable folder for a moment, or else a link, in which `find` a
 
 **Fix.** On such a host each mount gets a parent of its own, `mnt/NAME.mount/weir`, with `mnt/NAME` as a link. `weir up` moves the stopped nodes of an older local cluster there. Root covers a dead mount without taking it away. A stop puts the parent aside too, since no mode keeps root out of the folder beneath. A neighbour on another host does not count as sharing the parent.
 
-**Test.** `guards`: `without_namespaces_a_restarting_mount_is_never_a_bare_folder`, `without_namespaces_a_stopping_mount_is_never_a_bare_folder`, `root_covers_a_dead_mount_that_shares_its_parent`, `a_stopped_mount_that_shares_its_parent_is_never_a_bare_folder`, `a_mount_whose_neighbours_are_on_other_hosts_is_never_a_bare_folder`, `a_given_mount_among_other_names_is_refused_for_one_that_is_never_a_bare_folder` and `a_mount_in_a_folder_that_cannot_be_changed_is_refused`.
+**Test.** `commands`: `without_namespaces_a_restarting_mount_is_never_a_bare_folder`, `without_namespaces_a_stopping_mount_is_never_a_bare_folder`, `root_covers_a_dead_mount_that_shares_its_parent`, `a_stopped_mount_that_shares_its_parent_is_never_a_bare_folder`, `a_mount_whose_neighbours_are_on_other_hosts_is_never_a_bare_folder`, `a_given_mount_among_other_names_is_refused_for_one_that_is_never_a_bare_folder` and `a_mount_in_a_folder_that_cannot_be_changed_is_refused`.
 
 **Cost.** Once moved, `mnt/NAME` is a link: `find` needs `mnt/NAME/`. `$WEIR_MOUNT` is the mount itself.

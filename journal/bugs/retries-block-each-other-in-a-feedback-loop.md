@@ -8,4 +8,4 @@
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). A loop's listing goes by a directory rule or `poll`, and asks about no later task's failure.
 
-**Test.** `answers loops::a_loops_reader_can_be_run_again_after_it_has_failed_the_next_writer`.
+**Test.** `readers loops::a_loops_reader_can_be_run_again_after_it_has_failed_the_next_writer`.

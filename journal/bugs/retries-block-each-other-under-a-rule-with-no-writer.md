@@ -8,4 +8,4 @@
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). Such a listing goes by a directory rule or `poll`, and asks about no task's failure.
 
-**Test.** `answers listings::with_no_writer_a_listing_needs_a_directory_rule_or_poll`.
+**Test.** `readers listings::with_no_writer_a_listing_needs_a_directory_rule_or_poll`.

@@ -6,4 +6,4 @@
 
 **Fix.** All three paths are. A drained node's mount is known only from the task's directory, so a task that ran outside it still gets an error.
 
-**Test.** `commands retry_lines::redirections_leave_the_mount_of_a_node_that_has_been_drained`.
+**Test.** `retries shared_output::redirections_leave_the_mount_of_a_node_that_has_been_drained`.

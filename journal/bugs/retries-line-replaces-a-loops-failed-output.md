@@ -7,6 +7,6 @@ That gave 0, committed one row, and dropped the others, whose inputs may have be
 
 **Fix.** The second task that writes through a script's descriptor is logged as a joiner before it succeeds. The line for a failed file with a joiner has `--needs stdout`.
 
-**Test.** `commands retry_lines::the_failed_table_of_a_loop_is_not_replaced_by_its_first_row`.
+**Test.** `retries shared_output::the_failed_table_of_a_loop_is_not_replaced_by_its_first_row`.
 
 **Cost.** One log entry for each such file.

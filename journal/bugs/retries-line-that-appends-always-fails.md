@@ -7,4 +7,4 @@
 **Fix.** The line refuses with `--needs stdout`, and says to restore or accept the file first. It cannot do that by itself: the catalog does not know whose bytes are in a file that a shell opened, and they may be those of tasks that succeeded.
 Without the redirection, as in 0.4.0, the task would succeed and free its inputs with its output lost.
 
-**Test.** `commands retry_lines::a_line_that_would_append_to_a_failed_file_says_how_to_mend_it`.
+**Test.** `retries shared_output::a_line_that_would_append_to_a_failed_file_says_how_to_mend_it`.

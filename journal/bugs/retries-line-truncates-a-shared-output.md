@@ -6,7 +6,7 @@
 
 **Fix.** A task that begins past the file's start appends. For one that begins at the start, `weir run` looks whether its caller, or another child of that, has the file open. If so, and the file now has bytes or an earlier line prints there, the line has `--needs stdout`. So it has if the file has failed and others may have printed beside the task, which a review found: that is, unless a shell opened it and waited for the task. It then refuses until the user chooses `>` or `>>`. A wrapper whose command line ends in the task's own, such as `timeout`, is no caller.
 
-**Test.** `commands retry_lines`.
+**Test.** `retries shared_output`.
 
 **Cost.** Two fields in the log, under format 7. A task that Python's `subprocess` gave a file of its own gets the refusal too, if that file has failed.
 

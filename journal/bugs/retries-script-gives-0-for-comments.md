@@ -6,6 +6,6 @@ When only a source step's tasks had failed, `weir retries | bash -e` exited 0 an
 
 **Fix.** Such a script ends with `false`, after the lines that can run.
 
-**Test.** `commands retrying::weir_advises_no_second_run_of_a_source_step_unless_it_starts_clean`.
+**Test.** `retries failed_files::weir_advises_no_second_run_of_a_source_step_unless_it_starts_clean`.
 
 **Cost.** Whoever uncomments the lines must remove that one.

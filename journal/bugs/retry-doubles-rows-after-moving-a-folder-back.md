@@ -11,4 +11,4 @@ A review of [the fix for moved folders](retry-loses-work-of-moved-folders.md) fo
 
 **Test.** `tasks going_back::a_retry_starts_clean_after_its_task_has_moved_a_folder_back` in 0.8.0.
 
-**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). A disk doubles them too. The retry gets `EIO`, or one row under `retry = "clean"`. The test is `tasks going_back::a_job_that_moves_a_folder_back_doubles_its_rows_only_on_a_disk`.
+**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). A disk doubles them too. The retry gets `EIO`, or one row under `retry = "clean"`. The test is `retries going_back::a_job_that_moves_a_folder_back_doubles_its_rows_only_on_a_disk`.

@@ -6,7 +6,7 @@
 
 **Fix.** The retry gets `EIO` there. To show the name as absent would hide that the input is gone. `weir salvage --restore` gives that version its old name back, or refuses if that is taken or in another shard.
 
-**Test.** `tasks going_back::a_retry_does_not_find_an_unedited_input_under_its_outputs_name`.
+**Test.** `retries going_back::a_retry_does_not_find_an_unedited_input_under_its_outputs_name`.
 
 **Cost.** The same goes for a log that a task appended to, rotated to a new name, and failed.
 

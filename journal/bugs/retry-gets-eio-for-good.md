@@ -32,4 +32,4 @@ A task that leaves a shared file copies it, up to 16 MiB. Its bytes may be at a 
 - *The task has appended to a log, and then made a file with no rule that another has read and that the retry uses again:* `a_retry_that_appends_to_its_log_may_use_its_own_file_that_another_has_read`. No fix is possible.
   These are the calls of [results and their progress file](retry-trusts-a-progress-file.md), where going on gives a wrong answer. Remove the log. A review found it, as `retry-with-a-log-cannot-read-its-own-earlier-file`.
 
-**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). That error is now the rule, until the file is removed or accepted. The test is `tasks going_back::a_file_that_holds_a_successful_tasks_bytes_stays_failed`.
+**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). That error is now the rule, until the file is removed or accepted. The test is `retries going_back::a_file_that_holds_a_successful_tasks_bytes_stays_failed`.

@@ -16,4 +16,4 @@ and dies makes the same calls. Its ticket is put back, and its retry must find t
 
 **Left to try.** With the claim in the log, a retry could be refused unless the ticket is back. That would also refuse one that knows its job in another way.
 
-**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The retry gets `EIO`, and `weir salvage` has the part. The test is `tasks going_back::a_retry_goes_on_from_what_the_operator_has_accepted`.
+**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The retry gets `EIO`, and `weir salvage` has the part. The test is `retries going_back::a_retry_goes_on_from_what_the_operator_has_accepted`.

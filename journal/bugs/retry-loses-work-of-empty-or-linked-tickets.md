@@ -12,4 +12,4 @@ Its retry doubled the row, and `weir salvage --restore` no longer had the last c
 
 **To avoid it,** give each ticket some bytes and read it, or give each result a file with `commit = "close"`.
 
-**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The retry gets `EIO`. Under `"close"` it is right. The test is `tasks going_back::a_job_that_resumes_gets_an_error_however_it_marks_its_work`.
+**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The retry gets `EIO`. Under `"close"` it is right. The test is `retries going_back::a_job_that_resumes_gets_an_error_however_it_marks_its_work`.

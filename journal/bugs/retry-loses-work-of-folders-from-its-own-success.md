@@ -7,6 +7,6 @@ Its retry gave 0, and the result had only the third. It is right with files in p
 
 **Open in 0.8.0.** No fix was tried. Make the folders in a task with another `--task`.
 
-**Test.** `tasks going_back::a_retry_does_not_lose_the_work_on_folders_that_its_tasks_earlier_success_made` in 0.8.0.
+**Test.** `retries going_back::a_retry_does_not_lose_the_work_on_folders_that_its_tasks_earlier_success_made` in 0.8.0.
 
-**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The retry gets `EIO`. The test is `tasks going_back::a_retry_does_not_lose_the_work_on_folders_that_its_tasks_earlier_success_made`.
+**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The retry gets `EIO`. The test is `retries going_back::a_retry_does_not_lose_the_work_on_folders_that_its_tasks_earlier_success_made`.

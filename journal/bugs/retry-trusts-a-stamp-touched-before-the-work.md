@@ -11,4 +11,4 @@ That touch says that work is due, and a stamp's that it is done. The calls are t
 
 **Tests.** `tasks going_back::a_retry_does_not_trust_a_stamp_that_its_task_touched_before_the_work` in 0.8.0, and `a_retry_finds_the_time_that_its_task_gave_to_a_source_before_any_work`.
 
-**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The retry gets `EIO`, and never the old result. The test is `tasks going_back::a_retry_is_never_given_the_old_result_beside_a_new_stamp`.
+**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The retry gets `EIO`, and never the old result. The test is `retries going_back::a_retry_is_never_given_the_old_result_beside_a_new_stamp`.

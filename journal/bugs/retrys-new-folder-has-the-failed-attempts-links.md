@@ -12,4 +12,4 @@ A review of [the fix that hides such a folder](retry-finds-its-folder-with-only-
 
 **Tests.** `tasks going_back::a_folder_that_a_retry_was_told_is_absent_is_empty_once_it_has_made_it` in 0.8.0, and `a_retry_finds_the_links_that_a_marker_speaks_of`.
 
-**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The retry finds the folder, as on a disk. Under `retry = "clean"`, it and its links are gone. The test is `tasks going_back::a_retry_finds_its_earlier_attempts_folders_and_links`.
+**Fixed in 0.9.0,** which [undoes nothing for a retry](../undoing-nothing-for-a-retry.md). The retry finds the folder, as on a disk. Under `retry = "clean"`, it and its links are gone. The test is `retries going_back::a_retry_finds_its_earlier_attempts_folders_and_links`.

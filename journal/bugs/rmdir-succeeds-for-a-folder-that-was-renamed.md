@@ -6,6 +6,6 @@
 
 **Fix.** Whoever removes, moves or replaces a folder first takes a lock on it, and then looks at the name again in the log.
 
-**Test.** `answers renames::as_root::a_folder_is_removed_once_and_not_after_its_rename`.
+**Test.** `names renames::as_root::a_folder_is_removed_once_and_not_after_its_rename`.
 
 **Cost.** Two more log entries and a question for each `rmdir` and each rename of a folder. If a node dies in one, others wait for that folder until it is retired.

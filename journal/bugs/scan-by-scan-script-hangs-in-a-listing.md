@@ -16,4 +16,4 @@ while a second writer of that same folder is late. One needs the listing to end 
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). The wait is the rule, and says why after 30 s. A directory rule or `poll` ends it.
 
-**Test.** `answers loops`: `a_script_that_goes_scan_by_scan_waits_for_all_its_writers_tasks`, `a_declared_glob_ends_for_the_writer_or_the_script_that_has_started_it`.
+**Test.** `readers loops`: `a_script_that_goes_scan_by_scan_waits_for_all_its_writers_tasks`, `a_declared_glob_ends_for_the_writer_or_the_script_that_has_started_it`.

@@ -9,4 +9,4 @@ A size from the home alone would not do, since other nodes see the entry before 
 
 **Under `poll`** an unstreamed copy still showed 0 at first, since it has no safe bytes until its commit. A follower takes that for a truncation. It now shows its starting size too, and a read waits for the commit as before.
 
-**Test.** `answers renames::a_size_does_not_shrink_while_an_append_copies_its_file`, `nor_does_it_for_a_step_that_polls_an_unstreamed_file` and `a_copy_that_is_cut_is_not_shown_with_its_old_size`.
+**Test.** `names renames::a_size_does_not_shrink_while_an_append_copies_its_file`, `nor_does_it_for_a_step_that_polls_an_unstreamed_file` and `a_copy_that_is_cut_is_not_shown_with_its_old_size`.

@@ -6,6 +6,6 @@ A 45 s `Event.wait` earned two healthy tasks `EDEADLK`.
 
 **Fix.** Only if its call is seen to have no time limit.
 
-**Test.** `tasks circles::a_thread_on_a_long_timer_is_not_stuck`.
+**Test.** `waits deadlocks::a_thread_on_a_long_timer_is_not_stuck`.
 
 **Cost.** A circle with a thread on a timer, as in Go's runtime, is named by `weir status` and not broken.

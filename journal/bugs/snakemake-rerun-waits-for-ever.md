@@ -6,4 +6,4 @@
 
 **Fix.** It removes the markers too.
 
-**Test.** `guards`: `the_snakemake_example_runs_again_after_a_failure`.
+**Test.** `commands`: `the_snakemake_example_runs_again_after_a_failure`.

@@ -8,6 +8,6 @@ Reproducers: `stale-read-fails-no-task`, `busy-stat-loses-update`, `stat-under-a
 
 **Fix.** `Why::harm` is an exhaustive match. Only a disk's own answers, an input that is rightly absent, an unsupported call and `EBUSY` from `open` fail nothing.
 
-**Test.** `answers errors`.
+**Test.** `commits errors`.
 
 **Cost.** A rename that gets `EBUSY` or `EFBIG` fails its task. Failing on `stat`'s `EBUSY` also failed SQLite's readers beside another node's open transaction, so under a record lock a `-journal` or `-wal` shows its size so far, as on a disk: `sqlites_look_at_another_nodes_journals_fails_no_task`.

@@ -6,6 +6,6 @@
 
 **Fix.** Both use the wait of `open`, and the kernel keeps no attributes of a restored version. `weir wait` waits for every caller outside the retry's step, since a script has no step to be listed by.
 
-**Test.** `tasks going_back::clean::stat_and_weir_wait_answer_for_what_the_retry_leaves`, and the two after it.
+**Test.** `retries going_back::clean::stat_and_weir_wait_answer_for_what_the_retry_leaves`, and the two after it.
 
 **Cost.** `weir wait` walks a folder once more, in a pipeline that has a clean step. A reader that opened Monday's version before the failed attempt also waits in `fstat`, and may then get `ESTALE`.

@@ -6,4 +6,4 @@
 
 **Fix.** The message names the drain, and says how to finish it or keep the node.
 
-**Test.** `guards`: `up_names_an_interrupted_drain`.
+**Test.** `commands`: `up_names_an_interrupted_drain`.

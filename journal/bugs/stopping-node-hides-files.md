@@ -6,4 +6,4 @@
 
 **Fix.** It fails its running tasks before the mount goes. A task also fails if its mount is gone when it ends, which covers `umount -l`.
 
-**Test.** `guards`: `a_task_whose_mount_goes_has_failed`.
+**Test.** `commands`: `a_task_whose_mount_goes_has_failed`.

@@ -6,4 +6,4 @@
 
 **Fix.** It is read as bytes.
 
-**Test.** `guards`: `a_mount_whose_name_is_not_text_stops_no_command`.
+**Test.** `commands`: `a_mount_whose_name_is_not_text_stops_no_command`.

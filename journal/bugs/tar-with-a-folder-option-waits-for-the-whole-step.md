@@ -7,4 +7,4 @@
 **Fix.** GNU tar opens the folder of `-C` with flags of its own, and those do not wait. A listing through them that came too soon would get `EIO`.
 A review of the first version got that from `tar -g`, whose flags differ only by `O_NOFOLLOW`.
 
-**Test.** `answers listings::tar_waits_for_a_folder_of_inputs`.
+**Test.** `readers listings::tar_waits_for_a_folder_of_inputs`.

@@ -7,4 +7,4 @@ a change of its imports.
 
 **Fix.** The stack ends at glibc's record of the thread, and nothing beyond that is searched. With another C library the margin stays.
 
-**Test.** `answers unwinding::an_exception_that_lies_just_above_its_threads_stack_commits_nothing`.
+**Test.** `commits unwinding::an_exception_that_lies_just_above_its_threads_stack_commits_nothing`.

@@ -6,6 +6,6 @@
 
 **Fix.** Spill and the catalog's log have the sticky bit, which `systemd-tmpfiles` spares. A start sets it on files that lack it. Touching files at a stop would not have covered a crash, or a long stop.
 
-**Test.** `guards`: `the_cleaning_of_var_tmp_spares_saved_files`.
+**Test.** `commands`: `the_cleaning_of_var_tmp_spares_saved_files`.
 
 **Cost.** Cleaners that ignore the bit, such as `tmpreaper`, still need a `--data-dir` elsewhere.

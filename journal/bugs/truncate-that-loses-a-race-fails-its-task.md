@@ -7,4 +7,4 @@ A review of [the fix for that race](truncate-brings-back-a-removed-name.md) foun
 
 **Fix.** A truncation with no handle gets `ENOENT` then, and fails nothing.
 
-**Test.** `answers renames`: `as_root::a_truncation_that_finds_its_name_gone_gets_enoent`, which forces the order, and `a_truncation_that_loses_to_a_removal_does_not_fail_its_task`.
+**Test.** `names renames`: `as_root::a_truncation_that_finds_its_name_gone_gets_enoent`, which forces the order, and `a_truncation_that_loses_to_a_removal_does_not_fail_its_task`.

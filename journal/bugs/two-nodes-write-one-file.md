@@ -8,6 +8,6 @@ Reproducers: `two-nodes-write-one-file`, `late-create-replaces-a-protected-file`
 
 **Fix.** That code is deleted. So is the checker's excuse for a writer that failed late beside a rival.
 
-**Test.** `answers creates`.
+**Test.** `names creates`.
 
 **Cost.** Writers wait out an election: see [the log's answer](../the-logs-answer.md).

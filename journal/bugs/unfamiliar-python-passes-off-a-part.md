@@ -9,6 +9,6 @@ In 3.15 a field of the thread's state had moved. A check of the fix found that 3
 
 A Python that was started as `ld.so python3`, as relocated bundles do, was still missed, since its program is the loader. For that program the mapped files are now searched.
 
-**Test.** `answers interpreters`, with copies of the system's Python whose symbols have been changed.
+**Test.** `commits interpreters`, with copies of the system's Python whose symbols have been changed.
 
 **Cost.** In such a build, `"close"` commits as late as `"exit"`, and a monitor needs `poll`.

@@ -6,4 +6,4 @@
 
 **Fix.** It says that it is stopping. `weir up` waits for its end, and starts another.
 
-**Test.** `guards`: `up_starts_a_node_again_that_is_still_stopping`.
+**Test.** `commands`: `up_starts_a_node_again_that_is_still_stopping`.

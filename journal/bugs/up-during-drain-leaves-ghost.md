@@ -6,4 +6,4 @@
 
 **Fix.** The drain holds the folder's lock for all of that, looks once more that the node is still drained, and checks the roster again after stopping it.
 
-**Test.** `guards`: `a_node_that_is_started_as_its_drain_ends_leaves_no_member_behind`.
+**Test.** `commands`: `a_node_that_is_started_as_its_drain_ends_leaves_no_member_behind`.

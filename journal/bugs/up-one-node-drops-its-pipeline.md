@@ -6,6 +6,6 @@
 
 **Fix.** It starts its node and exits 1, saying how to put the rules in force. The folder's copy changes only once they are. Having the server apply them later was turned down: one that was stopped first would bring them in days after.
 
-**Test.** `guards starting::new_rules_that_cannot_be_put_in_force_are_not_dropped_in_silence`.
+**Test.** `commands starting::new_rules_that_cannot_be_put_in_force_are_not_dropped_in_silence`.
 
 **Cost.** A script that gives a changed pipeline to every host in turn gets 1 from the first ones.

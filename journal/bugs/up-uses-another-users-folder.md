@@ -8,6 +8,6 @@ Also `commands-trust-another-users-scratch`.
 
 **Fix.** Each file of the cluster's folder is judged once it is open: it must be the user's or root's, and not writable by all. So the folders above may be a group's. Every use of a `data_dir` or mount point checks it and its scratch folder. The name of the cluster's folder is judged too, since another user's link could send `down --discard` to a cluster that was not meant. A refused `weir up` used to remove the other user's empty mount point as it cleared up; that now stays.
 
-**Test.** `guards`: `another_users_cluster_folder_is_refused`, `commands_refuse_a_scratch_folder_that_another_user_made`, `a_mount_is_not_made_on_another_users_folder`, `another_users_link_leads_no_command_to_a_cluster`, `a_cluster_works_on_a_groups_disk`.
+**Test.** `commands`: `another_users_cluster_folder_is_refused`, `commands_refuse_a_scratch_folder_that_another_user_made`, `a_mount_is_not_made_on_another_users_folder`, `another_users_link_leads_no_command_to_a_cluster`, `a_cluster_works_on_a_groups_disk`.
 
 **Cost.** Root cannot steer another user's cluster as root. It takes `sudo -u USER`.

@@ -8,4 +8,4 @@ It gave 0 while a retry filled the folder, and after its killed maker was writte
 
 **Fix.** The root remembers the last 32,768 failed attempts that no retry has made good, through write-offs and resets, and follows them to a running retry. A repeat that changes the folder logs that it answers for it.
 
-**Test.** `tasks waits::a_folders_wait_lasts_while_a_retry_or_a_repeat_fills_it`, `a_failed_tasks_folder_stays_unfinished_until_it_is_written_again`.
+**Test.** `waits paths::a_folders_wait_lasts_while_a_retry_or_a_repeat_fills_it`, `a_failed_tasks_folder_stays_unfinished_until_it_is_written_again`.

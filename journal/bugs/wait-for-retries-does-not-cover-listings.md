@@ -6,4 +6,4 @@ A reader was run again first, and its `cat cal/7/*` gave `EIO` at once, though t
 
 **Fix.** So does any other listing of a reader's inputs. Such a `stat` waits for the commit first.
 
-**Tests.** `tasks retries::a_listing_with_no_directory_rule_can_wait_for_a_retry`, `a_stat_that_waits_for_a_retry_outlasts_its_drafts`.
+**Tests.** `retries lines::a_listing_with_no_directory_rule_can_wait_for_a_retry`, `a_stat_that_waits_for_a_retry_outlasts_its_drafts`.

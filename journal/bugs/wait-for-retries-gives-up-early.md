@@ -6,4 +6,4 @@ The reader got `EIO` after the first of two.
 
 **Fix.** The wait is made again after each such failure, for 10 minutes or its `wait_limit`.
 
-**Test.** `tasks retries::a_reader_waits_for_all_of_a_steps_retries`.
+**Test.** `retries lines::a_reader_waits_for_all_of_a_steps_retries`.

@@ -6,4 +6,4 @@
 
 **Fix.** It follows links within the mounts. One that leads out of them counts as committed.
 
-**Test.** `tasks waits::a_link_is_as_committed_as_what_it_leads_to`.
+**Test.** `waits paths::a_link_is_as_committed_as_what_it_leads_to`.

@@ -13,4 +13,4 @@ That left a task which starts after the maker has ended. Waiting for the whole s
 
 **Since 0.9.0,** [only the pipeline file ends a wait](../when-a-listing-ends.md). There are no seals. The wait lasts until the step has succeeded, or a directory above has fired.
 
-**Test.** `answers listings::a_late_task_adds_to_a_folder_whose_maker_has_ended`.
+**Test.** `readers listings::a_late_task_adds_to_a_folder_whose_maker_has_ended`.

@@ -6,4 +6,4 @@
 
 **Fix.** If any name in the path is a link, the whole wait is made again for the real path. That also covers the wait for a folder that a program outside `weir run` is filling, which was skipped in the same way.
 
-**Test.** `tasks going_back::clean::weir_wait_through_a_link_to_a_folder_answers_for_what_the_retry_leaves`.
+**Test.** `retries going_back::clean::weir_wait_through_a_link_to_a_folder_answers_for_what_the_retry_leaves`.

@@ -6,4 +6,4 @@
 
 **Fix.** If the name has come in another folder, the kernel is sent along the whole path again.
 
-**Test.** `answers missing::a_waiting_look_goes_on_to_the_folder_that_takes_its_folders_path`.
+**Test.** `readers missing::a_waiting_look_goes_on_to_the_folder_that_takes_its_folders_path`.

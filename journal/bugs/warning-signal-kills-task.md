@@ -6,4 +6,4 @@
 
 **Fix.** All are, but for faults and job control.
 
-**Test.** `guards`: `a_task_gets_whichever_signal_a_scheduler_warns_with`.
+**Test.** `commands`: `a_task_gets_whichever_signal_a_scheduler_warns_with`.

@@ -6,4 +6,4 @@
 
 **Fix.** Both ask the mount, to which the kernel gives the id that the server knows.
 
-**Test.** `guards as_root::weir_rm_in_a_container_removes_as_its_task`.
+**Test.** `commands as_root::weir_rm_in_a_container_removes_as_its_task`.

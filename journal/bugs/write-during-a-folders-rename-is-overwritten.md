@@ -7,6 +7,6 @@ With `O_TRUNC`, the file had zeros and old bytes. A tester of ordinary programs 
 
 **Fix.** They take it, and an `open` that finds a growing file waits for it once more.
 
-**Tests.** `answers renames::an_append_outlives_the_copy_that_a_folders_rename_makes` and `…_a_files_rename_makes`.
+**Tests.** `names renames::an_append_outlives_the_copy_that_a_folders_rename_makes` and `…_a_files_rename_makes`.
 
 **Cost.** An `open` of such a file on that node waits for the copy.

@@ -8,6 +8,6 @@
 
 **Fix.** A task gets `EPERM` for any change through another node's mount, and the logged error names `$WEIR_MOUNT`. The tag in the log, and the link by which a task read such a file at home, are deleted. A file that its `weir run` has open for writing is exempt, since a program outside has opened it. That keeps `>> FILE` and `> /dev/stdout` working.
 
-**Tests.** `answers declared::a_task_has_no_file_to_lose_with_another_nodes_mount`, `handles outsiders::a_task_changes_nothing_through_another_mount` and `a_task_writes_what_a_shell_has_opened_for_it_in_another_mount`.
+**Tests.** `commits declared::a_task_has_no_file_to_lose_with_another_nodes_mount`, `handles outsiders::a_task_changes_nothing_through_another_mount` and `a_task_writes_what_a_shell_has_opened_for_it_in_another_mount`.
 
 **Cost.** Such a script must use `$WEIR_MOUNT`, and relative symbolic links. A cluster with one node on each host is not affected.

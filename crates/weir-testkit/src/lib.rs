@@ -30,9 +30,11 @@ mod cluster;
 mod faults;
 mod known;
 mod network;
+pub mod operator;
 mod process;
 mod sandbox;
 mod status;
+pub mod tasks;
 mod wait;
 
 pub use builder::Builder;

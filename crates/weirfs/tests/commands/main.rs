@@ -1,6 +1,7 @@
 //! The `weir` commands, run as an operator would on real clusters.
 
-mod circles;
+mod as_root;
+mod destroying;
 mod folders;
 mod hosts;
 mod levels;
@@ -11,17 +12,18 @@ mod mounts;
 mod nights;
 mod recovery;
 mod report;
-mod retry_lines;
-mod retrying;
 mod run;
-mod saving;
 mod scans;
 mod servers;
+mod starting;
 mod steering;
+mod strangers;
 mod up_and_down;
 mod upgrade;
 mod why;
 
+use weir_testkit::operator::assert_says;
+use weir_testkit::tasks::named;
 use weir_testkit::{Cluster, Finished, Running, Sandbox};
 
 const WEIR: &str = env!("CARGO_BIN_EXE_weir");
@@ -72,13 +74,6 @@ fn weir(sandbox: &Sandbox, line: &str) -> Finished {
     spawn(sandbox, line).wait()
 }
 
-#[track_caller]
-fn assert_says(text: &str, phrases: &[&str]) {
-    for phrase in phrases {
-        assert!(text.contains(phrase), "{phrase:?} is not in:\n{text}");
-    }
-}
-
 /// Writes `count` random files through `node`, and their checksums to `$SCRATCH/sums`.
 fn write_files(cluster: &Cluster, node: usize, prefix: &str, count: usize) {
     let each = format!(
@@ -98,13 +93,12 @@ fn is_alive(pid: u32) -> bool {
         .is_ok_and(|status| !status.contains("State:\tZ"))
 }
 
-/// Like [`Cluster::task`], with `--task id`.
-fn named(cluster: &Cluster, node: usize, step: &str, id: &str, line: &str) -> Running {
-    task_with(cluster, node, step, &["--task", id], line)
-}
-
-fn task_with(cluster: &Cluster, node: usize, step: &str, flags: &[&str], line: &str) -> Running {
-    let line = format!("cd \"$WEIR_MOUNT\"; {line}");
-    let run = ["run", "--step", step, "--node", cluster.name(node)];
-    cluster.spawn_weir(&[&run, flags, &["--", "bash", "-eo", "pipefail", "-c", &line]].concat())
+/// Runs a line of bash in the sandbox, where `weir` is the program and `up` makes a small cluster.
+fn bash(sandbox: &Sandbox, line: &str) -> Finished {
+    let start = r#"weir() { "$WEIR" "$@"; }; up() { weir up --memory 64MiB --spill 100MB "$@" >/dev/null; }"#;
+    let mut command = sandbox.command("bash");
+    command.env_remove("WEIR_CLUSTER").env("LC_ALL", "C");
+    command.env("WEIR", std::env::var_os("WEIR_TEST_PROGRAM").unwrap_or(WEIR.into()));
+    command.args(["-eo", "pipefail", "-c", &format!("{start}\n{line}")]);
+    Running::spawn(sandbox, command).wait()
 }

@@ -118,3 +118,13 @@ fn a_file_is_not_accepted_as_empty_while_its_second_copy_is_silent() {
     }
     assert_eq!(cluster.shell(0, "cat raw/a").succeeds(), "part\n");
 }
+
+#[test]
+fn a_task_that_writes_a_failed_tasks_file_again_takes_its_place() {
+    let cluster = night();
+    cluster.task(0, "calibrate", "echo bad > f; exit 1").fails();
+    cluster.task(1, "calibrate", "echo other > g").succeeds();
+    assert_says(&cluster.weir(&["status"]).succeeds(), &["troubled"]);
+    cluster.task(1, "calibrate", "echo good > f").succeeds();
+    assert_says(&cluster.weir(&["retries"]).succeeds(), &["No task has to be run again"]);
+}

@@ -4,13 +4,18 @@ mod catalog;
 mod closed;
 mod crowds;
 mod disks;
+mod full;
+mod heap;
 mod limits;
+mod listings;
 mod retention;
 mod stalls;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
+use weir_testkit::operator::*;
+use weir_testkit::tasks::*;
 use weir_testkit::{Builder, Cluster, Running, Status};
 
 const MIB: u64 = 1 << 20;

@@ -1,5 +1,6 @@
 //! What `save_to` has confirmed is in the archive.
 
+mod contents;
 mod discarding;
 mod edits;
 mod faults;

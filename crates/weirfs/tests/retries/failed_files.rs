@@ -104,16 +104,6 @@ fn weir_advises_no_second_run_of_a_source_step_unless_it_starts_clean() {
 }
 
 #[test]
-fn a_task_that_writes_a_failed_tasks_file_again_takes_its_place() {
-    let cluster = night();
-    cluster.task(0, "calibrate", "echo bad > f; exit 1").fails();
-    cluster.task(1, "calibrate", "echo other > g").succeeds();
-    assert_says(&cluster.weir(&["status"]).succeeds(), &["troubled"]);
-    cluster.task(1, "calibrate", "echo good > f").succeeds();
-    assert_says(&cluster.weir(&["retries"]).succeeds(), &["No task has to be run again"]);
-}
-
-#[test]
 fn a_reader_that_is_run_before_its_writers_retry_can_wait_for_it() {
     let cluster = Cluster::start(WEIR, RULES);
     named(&cluster, 0, "w", "1", "mkdir out; echo bad > out/a; exit 1").fails();

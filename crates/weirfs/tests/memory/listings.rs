@@ -1,5 +1,9 @@
 //! A reader lists its inputs while their writer waits for room.
 
+use std::time::Duration;
+
+use weir_testkit::{poll, wait_until};
+
 use super::*;
 
 const FILL: &str = "for n in {1..8}; do head -c 4M /dev/zero > raw$n; done";

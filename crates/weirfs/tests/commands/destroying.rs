@@ -69,9 +69,9 @@ fn a_store_whose_settings_are_missing_is_left_as_it_is() {
         "up; seq 1000 >.weir/mnt/n1/a; weir down; mkdir kept; mv .weir/cluster.toml kept",
     )
     .succeeds();
-    assert_says(&bash(&sandbox, "up").fails(), "would overwrite");
+    assert_says(&bash(&sandbox, "up").fails(), &["would overwrite"]);
     let refused = bash(&sandbox, "mv .weir/{secret,pipeline.toml} kept; up").fails();
-    assert_says(&refused, "belongs to another cluster");
+    assert_says(&refused, &["belongs to another cluster"]);
     bash(&sandbox, "mv kept/* .weir; up; seq 1000 | cmp - .weir/mnt/n2/a").succeeds();
 }
 
@@ -84,8 +84,8 @@ fn discarding_spares_another_cluster_in_the_same_data_dirs() {
     bash(&sandbox, line).succeeds();
     let discard = || bash(&sandbox, "weir down --cluster second --discard").fails();
     discard();
-    assert_says(&bash(&sandbox, "weir status; weir down").succeeds(), "3 of 3 nodes up");
-    assert_says(&discard(), "belongs to another cluster");
+    assert_says(&bash(&sandbox, "weir status; weir down").succeeds(), &["3 of 3 nodes up"]);
+    assert_says(&discard(), &["belongs to another cluster"]);
     bash(&sandbox, "up; seq 1000 | cmp - .weir/mnt/n2/a").succeeds();
 }
 
@@ -94,7 +94,7 @@ fn up_replaces_no_secret_that_only_looks_like_its_own() {
     let sandbox = sandbox();
     let line =
         "mkdir .weir; printf '%064d\n' 7 >.weir/secret; echo '# mine' >.weir/pipeline.toml; up";
-    assert_says(&bash(&sandbox, line).fails(), "would overwrite");
+    assert_says(&bash(&sandbox, line).fails(), &["would overwrite"]);
     let kept = bash(&sandbox, "cat .weir/{secret,pipeline.toml}").succeeds();
     assert_eq!(kept, format!("{:064}\n# mine\n", 7));
 }
@@ -128,7 +128,7 @@ fn a_discard_keeps_the_rules_that_were_in_force() {
         "up; cp .weir/pipeline.toml before.toml; printf '[steps.tonight]\ntasks = 1\n' >p.toml
         weir apply p.toml; cp before.toml .weir/pipeline.toml
         weir down --discard; up; weir status";
-    assert_says(&bash(&sandbox(), line).succeeds(), "tonight");
+    assert_says(&bash(&sandbox(), line).succeeds(), &["tonight"]);
 }
 
 #[test]
@@ -136,7 +136,7 @@ fn rm_removes_nothing_from_within_another_clusters_mount() {
     let sandbox = sandbox();
     let line = r#"up; up --cluster second; export WEIR_CLUSTER=$PWD/.weir
         mkdir .weir/mnt/n1/cal second/mnt/n1/cal; cd second/mnt/n1; weir rm -r cal"#;
-    assert_says(&bash(&sandbox, line).fails(), "another cluster's mount");
+    assert_says(&bash(&sandbox, line).fails(), &["another cluster's mount"]);
     bash(&sandbox, "test -d .weir/mnt/n2/cal; weir rm -r cal").succeeds();
 }
 
@@ -145,7 +145,7 @@ fn salvage_replaces_no_link_that_it_is_given() {
     let sandbox = sandbox();
     let line =
         "up; echo half >.weir/mnt/n1/a; ln -s /proc/self/fd/1 stdout; weir salvage a stdout >copy";
-    assert_says(&bash(&sandbox, line).fails(), "is a link");
+    assert_says(&bash(&sandbox, line).fails(), &["is a link"]);
     assert!(sandbox.root().join("stdout").is_symlink());
 }
 

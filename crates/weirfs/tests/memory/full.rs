@@ -1,5 +1,9 @@
 //! Memory and spill are full, and only a later step can make room.
 
+use std::time::Duration;
+
+use weir_testkit::{poll, wait_until};
+
 use super::*;
 
 const SCANS: usize = 40;

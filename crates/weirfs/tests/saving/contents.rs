@@ -4,7 +4,8 @@ use std::os::unix::fs::symlink;
 
 use weir_testkit::Cluster;
 
-use crate::{WEIR, assert_says};
+use crate::WEIR;
+use weir_testkit::operator::assert_says;
 
 const PIPELINE: &str = r#"
 [[files]]

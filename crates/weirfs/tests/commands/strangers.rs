@@ -26,7 +26,7 @@ fn idle_callers_for_metrics_take_no_threads_and_few_descriptors() {
     let count = |what| fs::read_dir(format!("/proc/{}/{what}", cluster.pid(0))).unwrap().count();
     let (threads, descriptors) = (count("task"), count("fd"));
     let _idle = Vec::from_iter((0..600).map(|_| TcpStream::connect(&address).unwrap()));
-    assert_says(&scrape(&address), "weir_");
+    assert_says(&scrape(&address), &["weir_"]);
     assert!(count("task") < threads + 50 && count("fd") < descriptors + 150);
     cluster.task(0, "s", "echo >a").succeeds();
 }
@@ -37,7 +37,7 @@ fn an_endless_request_for_metrics_is_cut_off() {
     let mut caller = TcpStream::connect(&address).unwrap();
     caller.write_all(b"GET /metrics?").unwrap();
     assert!((0..64).try_for_each(|_| caller.write_all(&vec![b'a'; 1 << 20])).is_err());
-    assert_says(&scrape(&address), "weir_");
+    assert_says(&scrape(&address), &["weir_"]);
 }
 
 const IDLERS: &str = r#"

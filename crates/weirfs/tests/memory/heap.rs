@@ -1,5 +1,9 @@
 //! What a server keeps outside its arena.
 
+use std::time::Duration;
+
+use weir_testkit::{poll, wait_until};
+
 use super::*;
 
 fn assert_within_cap(cluster: &Cluster, memory_mib: u64) {
@@ -29,7 +33,7 @@ fn thousands_of_calls_wait_within_the_cap() {
     let wait = "
 threading.stack_size(1 << 18)
 for n in range(3000): threading.Thread(target=open, args=[f'in{n}']).start()";
-    let _reader = python(&cluster, 0, "read", wait);
+    let _reader = python_task(&cluster, 0, "read", wait);
     cluster.wait_status("all to wait", |it| it.nodes[0].more["waiting_readers"] == 3000);
     assert_within_cap(&cluster, 32);
 }
@@ -44,7 +48,7 @@ def wait(name):
     try: open(name)
     except OSError as error: print(error.strerror, flush=True)
 for n in range(4500): threading.Thread(target=wait, args=[f'in{n}']).start()";
-    python(&cluster, 0, "read", wait).wait_for_output("Cannot allocate memory");
+    python_task(&cluster, 0, "read", wait).wait_for_output("Cannot allocate memory");
     assert_within_cap(&cluster, 32);
 }
 
@@ -60,7 +64,7 @@ try:
 except OSError as error: assert error.errno == 28
 for file in files: os.write(file, bytes(16384))
 print(len(files), flush=True), input()";
-    let mut tasks = Vec::from_iter((0..22).map(|_| python(&cluster, 0, "w", open)));
+    let mut tasks = Vec::from_iter((0..22).map(|_| python_task(&cluster, 0, "w", open)));
     let counts = tasks.iter_mut().map(|it| it.wait_for_output("\n").trim().parse::<u64>().unwrap());
     assert!(counts.sum::<u64>() >= 12_000);
     assert_within_cap(&cluster, 128);
@@ -76,7 +80,7 @@ fn a_busy_server_with_little_spill_leaves_room_for_a_snapshot_that_it_cannot_for
 os.mkdir(str(os.getpid()))
 for n in range(400): os.write(os.open(f'{os.getpid()}/{n}', os.O_WRONLY | os.O_CREAT), b'x')
 print(flush=True), input()";
-    let mut tasks = Vec::from_iter((0..20).map(|_| python(&cluster, 0, "w", open)));
+    let mut tasks = Vec::from_iter((0..20).map(|_| python_task(&cluster, 0, "w", open)));
     tasks.iter_mut().for_each(|task| drop(task.wait_for_output("\n")));
     // The program's pages come and go, and are 14 MiB at least.
     let is_too_near = || {
@@ -102,7 +106,7 @@ try:
     for n in range(510): os.write(os.open(f'{os.getpid()}/{n}', os.O_WRONLY | os.O_CREAT), b'x')
 except OSError as error: assert error.errno == 28
 print(flush=True), input()";
-    let mut tasks = Vec::from_iter((0..20).map(|_| python(&cluster, 0, "w", open)));
+    let mut tasks = Vec::from_iter((0..20).map(|_| python_task(&cluster, 0, "w", open)));
     tasks.iter_mut().for_each(|task| drop(task.wait_for_output("\n")));
     assert_within_cap(&cluster, 32);
     // They all commit at once.
@@ -126,7 +130,7 @@ for turn in range(6):
     except OSError as error: assert error.errno == errno.ENOLCK
     os.write(1, f'turn {turn} {taken}\\n'.encode())
 input()";
-    let mut lockers = Vec::from_iter((0..30).map(|_| python(&cluster, 0, "w", lock)));
+    let mut lockers = Vec::from_iter((0..30).map(|_| python_task(&cluster, 0, "w", lock)));
     lockers.iter_mut().zip(0..).for_each(|(locker, n)| locker.send_line(&format!("lock{n}")));
     let mut taken = 0;
     for turn in 0..6 {
@@ -138,7 +142,7 @@ input()";
     let take_all = "
 import fcntl
 for n in range(30): fcntl.lockf(os.open(f'lock{n}', os.O_RDWR), fcntl.LOCK_EX)";
-    python(&cluster, 1, "other", take_all).succeeds();
+    python_task(&cluster, 1, "other", take_all).succeeds();
     assert_within_cap(&cluster, 32);
     assert!((20_000..36_000).contains(&taken), "{taken} locks were taken");
 }
@@ -151,7 +155,7 @@ fn a_node_whose_open_files_all_end_while_it_is_cut_off_stays_within_the_cap() {
 os.mkdir(str(os.getpid()))
 for n in range(500): os.write(os.open(f'{os.getpid()}/{n}', os.O_WRONLY | os.O_CREAT), b'x')
 print(flush=True), input()";
-    let mut tasks = Vec::from_iter((0..20).map(|_| python(&cluster, 0, "w", open)));
+    let mut tasks = Vec::from_iter((0..20).map(|_| python_task(&cluster, 0, "w", open)));
     tasks.iter_mut().for_each(|task| drop(task.wait_for_output("\n")));
     [1, 2].into_iter().for_each(|node| cluster.pause(node));
     tasks.iter_mut().for_each(|task| task.send_line(""));
@@ -173,7 +177,7 @@ os.rmdir(top)";
     let mut sizes = Vec::new();
     // The catalog's log takes about ten rounds to reach its full size. A leak never levels off.
     let levels_off = (0..30).any(|_| {
-        let tasks = Vec::from_iter((0..ROUND / 50).map(|_| python(&cluster, 0, "w", churn)));
+        let tasks = Vec::from_iter((0..ROUND / 50).map(|_| python_task(&cluster, 0, "w", churn)));
         tasks.into_iter().for_each(|task| drop(task.succeeds()));
         sizes.push(cluster.resident_bytes(0));
         let rounds = sizes.windows(2).map(|pair| pair[1].saturating_sub(pair[0]));
@@ -189,11 +193,11 @@ fn a_column_of_small_writes_stays_within_the_cap() {
     let write = "
 file = os.open('table', os.O_WRONLY | os.O_CREAT)
 for row in range(800_000): os.pwrite(file, b'12345678', row * 16)";
-    python(&cluster, 0, "write", write).wait_within(Duration::from_secs(300)).succeeds();
+    python_task(&cluster, 0, "write", write).wait_within(Duration::from_secs(300)).succeeds();
     assert_within_cap(&cluster, 32);
     cluster.kill(0);
     let check = "assert open('table', 'rb').read() == ((b'12345678' + bytes(8)) * 800_000)[:-8]";
-    python(&cluster, 1, "read", check).succeeds();
+    python_task(&cluster, 1, "read", check).succeeds();
 }
 
 #[test]
@@ -218,7 +222,7 @@ for phase in range(25):
 open(os.environ['SCRATCH'] + '/{seed}', 'wb').write(model)"
         )
     };
-    let tasks = [0, 1, 2, 3].map(|seed| python(&cluster, 0, "write", &write(seed)));
+    let tasks = [0, 1, 2, 3].map(|seed| python_task(&cluster, 0, "write", &write(seed)));
     tasks.into_iter().for_each(|task| drop(task.wait_within(Duration::from_secs(300)).succeeds()));
     cluster.kill(0);
     cluster.task(1, "read", "for n in 0 1 2 3; do cmp $n $SCRATCH/$n; done").succeeds();

@@ -19,7 +19,7 @@ fn another_users_cluster_folder_is_refused() {
     with_other(&sandbox, line).succeeds();
     // The last time, only the files are the other user's.
     for line in ["up", "weir down", "weir run --step s -- true", "chown 0 .weir; up"] {
-        assert_says(&bash(&sandbox, line).fails(), "belongs to another user");
+        assert_says(&bash(&sandbox, line).fails(), &["belongs to another user"]);
     }
     assert!(!sandbox.root().join("ran").exists());
 }
@@ -38,7 +38,7 @@ fn commands_refuse_a_scratch_folder_that_another_user_made() {
         ! weir run --step s -- true || exit; chown 0 $name; weir down; rm -r $name
         mkdir -p survey/catalog; echo >survey/catalog/sources
         other mkdir $name; other ln -s "$PWD/survey" $name/n2; weir down --discard"#;
-    assert_says(&with_other(&sandbox, line).fails(), "belongs to another user");
+    assert_says(&with_other(&sandbox, line).fails(), &["belongs to another user"]);
     assert!(sandbox.root().join("survey/catalog/sources").exists());
 }
 
@@ -46,9 +46,9 @@ fn commands_refuse_a_scratch_folder_that_another_user_made() {
 fn a_mount_is_not_made_on_another_users_folder() {
     let line = "mkdir -m 1777 mounts; other mkdir mounts/n1; up --mount-dir mounts";
     let sandbox = sandbox();
-    assert_says(&with_other(&sandbox, line).fails(), "belongs to another user");
+    assert_says(&with_other(&sandbox, line).fails(), &["belongs to another user"]);
     // The first refusal has left the folder as it was.
-    assert_says(&bash(&sandbox, "up").fails(), "belongs to another user");
+    assert_says(&bash(&sandbox, "up").fails(), &["belongs to another user"]);
     assert!(sandbox.root().join("mounts/n1").is_dir());
 }
 
@@ -57,7 +57,7 @@ fn another_users_link_leads_no_command_to_a_cluster() {
     let sandbox = sandbox();
     let line = r#"up --cluster night; echo kept >night/mnt/n1/a; mkdir -m 777 shared; cd shared
         other ln -s ../night .weir; weir down --discard"#;
-    assert_says(&with_other(&sandbox, line).fails(), "belongs to another user");
+    assert_says(&with_other(&sandbox, line).fails(), &["belongs to another user"]);
     let line = "ln -s night .weir; weir status >&2; cat night/mnt/n2/a";
     assert_eq!(bash(&sandbox, line).succeeds(), "kept\n");
 }
@@ -67,13 +67,13 @@ fn no_other_user_can_make_the_librarys_path() {
     let line = r#"up --data-dir .; library=$(weir run --step s -- printenv LD_PRELOAD)
         weir down --discard; rm -rf weir-*
         other mkdir -p "${library%/*}" && other touch "$library" || echo refused"#;
-    assert_says(&with_other(&sandbox(), line).succeeds(), "refused");
+    assert_says(&with_other(&sandbox(), line).succeeds(), &["refused"]);
 }
 
 #[test]
 fn logs_are_private_in_a_folder_that_is_not() {
     let line = "mkdir -p .weir/logs; up; for log in .weir/logs/*; do other test ! -r $log; echo $log; done";
-    assert_says(&with_other(&sandbox(), line).succeeds(), "n1.log");
+    assert_says(&with_other(&sandbox(), line).succeeds(), &["n1.log"]);
 }
 
 #[test]
@@ -213,7 +213,7 @@ fn a_mount_in_a_folder_that_cannot_be_changed_is_refused() {
         r#"mkdir -p provided/weir; weir init --host {net}.1,{net}.2,{net}.3 --mount $PWD/provided/weir --memory 64MiB
         unshare --mount sh -ec 'mount --bind -o ro provided provided; exec "$WEIR" node --name n1'"#
     );
-    assert_says(&bash(&sandbox(), &line).fails(), "such as /var/tmp/weir.mount/weir");
+    assert_says(&bash(&sandbox(), &line).fails(), &["such as /var/tmp/weir.mount/weir"]);
 }
 
 #[test]

@@ -23,7 +23,7 @@ makers = [threading.Thread(target=make, args=[thread]) for thread in range(16)]
 for maker in makers: maker.start()
 for maker in makers: maker.join()
 print(os.read(events, 1 << 20).count(b'dir-'))";
-    assert_eq!(python(&cluster, 0, "work", watch).succeeds(), "160\n");
+    assert_eq!(python_task(&cluster, 0, "work", watch).succeeds(), "160\n");
 }
 
 #[test]
@@ -38,7 +38,7 @@ os.mkdir('dir-alone')
 os.mkdir('dir-queued'), os.stat('dir-queued')
 print(os.read(events, 1 << 20).count(b'dir-'))"
     );
-    assert_eq!(python(&cluster, 0, "work", &watch).succeeds(), "2\n");
+    assert_eq!(python_task(&cluster, 0, "work", &watch).succeeds(), "2\n");
 }
 
 #[test]
@@ -57,7 +57,7 @@ with __import__('concurrent.futures').futures.ThreadPoolExecutor(8) as pool:
     for n in range(50): list(pool.map(enter, [f'dir-{{n}}'] * 8))
 print(os.read(events, 1 << 20).count(b'dir-'))"
     );
-    assert_eq!(python(&cluster, 0, "work", &race).succeeds(), "50\n");
+    assert_eq!(python_task(&cluster, 0, "work", &race).succeeds(), "50\n");
 }
 
 #[test]
@@ -73,7 +73,7 @@ gate.wait()
 deadline = time.monotonic() + 5
 for maker in makers: maker.join(max(0, deadline - time.monotonic()))
 print(sum(maker.is_alive() for maker in makers), flush=True), input()";
-    assert_eq!(python(&cluster, 0, "work", crowd).wait_for_output("\n"), "0\n");
+    assert_eq!(python_task(&cluster, 0, "work", crowd).wait_for_output("\n"), "0\n");
 }
 
 /// After `prepare`, has eight threads make `call` with their `n` while the catalog cannot answer, and then
@@ -89,7 +89,7 @@ gate = threading.Barrier(8)
 def act(n): gate.wait(), {call}
 with __import__('concurrent.futures').futures.ThreadPoolExecutor(8) as pool: list(pool.map(act, range(8)))"
     );
-    let mut task = python(&cluster, 0, "work", &crowd);
+    let mut task = python_task(&cluster, 0, "work", &crowd);
     task.wait_for_output("ready");
     [1, 2].into_iter().for_each(|node| cluster.pause(node));
     task.send_line("");
@@ -144,7 +144,8 @@ for n in range(50):
     makers = [threading.Thread(target=make, args=[f'dir{n}']) for _ in range(4)]
     for maker in makers: maker.start()
     for maker in makers: maker.join()";
-    let mut racers = [0, 1].map(|node| python(&cluster, node, "work", &format!("{COMPANY}{race}")));
+    let mut racers =
+        [0, 1].map(|node| python_task(&cluster, node, "work", &format!("{COMPANY}{race}")));
     racers.iter_mut().for_each(|racer| drop(racer.wait_for_output("ready")));
     racers.iter_mut().for_each(|racer| racer.send_line(""));
     let told = racers.map(Running::succeeds).concat();
@@ -158,5 +159,5 @@ for n in range(50):
     cluster.weir(&["finish", "fill"]).succeeds();
     cluster.weir(&["wait", "set"]).succeeds();
     let late = format!("os.chdir('set'){COMPANY}\nos.mkdir('late')");
-    python(&cluster, 1, "work", &late).fails_with("PermissionError");
+    python_task(&cluster, 1, "work", &late).fails_with("PermissionError");
 }

@@ -21,19 +21,19 @@ fn new_rules_that_cannot_be_put_in_force_are_not_dropped_in_silence() {
     let rules = cluster.scratch().join("new.toml");
     std::fs::write(&rules, "[[files]]\npath = 'a'\nsave_to = 'results'").unwrap();
     let up = |node| cluster.weir(&["up", "--node", node, "--pipeline", rules.to_str().unwrap()]);
-    assert_says(&up("n1").fails(), "the new rules are not in force");
-    assert_says(&up("n1").fails(), "the new rules are not in force");
+    assert_says(&up("n1").fails(), &["the new rules are not in force"]);
+    assert_says(&up("n1").fails(), &["the new rules are not in force"]);
     cluster.weir(&["up", "--node", "n2"]).succeeds();
-    assert_says(&up("n3").succeeds(), "The new rules are in force");
+    assert_says(&up("n3").succeeds(), &["The new rules are in force"]);
     let copy = std::fs::read_to_string(cluster.folder().join("pipeline.toml")).unwrap();
-    assert_says(&copy, "save_to");
+    assert_says(&copy, &["save_to"]);
 }
 
 #[test]
 fn a_step_that_is_abbreviated_or_spelt_out_is_pointed_out() {
     let cluster = Cluster::start(WEIR, "[steps.img]\n[steps.stage1]");
     for slip in ["Img", "im", "img2", "imaging"] {
-        assert_says(&cluster.task(0, slip, "true").wait().stderr, "did you mean img?");
+        assert_says(&cluster.task(0, slip, "true").wait().stderr, &["did you mean img?"]);
     }
     assert_eq!(cluster.task(0, "stage2", "true").wait().stderr, "");
 }
@@ -83,7 +83,7 @@ fn up_names_an_interrupted_drain() {
     drain.signal(Signal::KILL);
     drain.wait();
     drop(lock);
-    assert_says(&cluster.weir(&["up"]).fails(), "run `weir drain` again");
+    assert_says(&cluster.weir(&["up"]).fails(), &["run `weir drain` again"]);
     cluster.weir(&["drain", "n4"]).succeeds();
     assert_eq!(cluster.wait_healthy().nodes.len(), 3);
 }

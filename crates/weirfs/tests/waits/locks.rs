@@ -17,7 +17,7 @@ fn a_free_lock_is_taken_under_a_timer_that_is_quicker_than_the_catalog() {
     let lock = "
 for _ in range(200): fcntl.flock(file, fcntl.LOCK_EX), fcntl.flock(file, fcntl.LOCK_UN)
 signal.setitimer(signal.ITIMER_REAL, 0)";
-    let mut locker = python(&cluster, 0, "w", &format!("{SIGNALLED}{lock}"));
+    let mut locker = python_task(&cluster, 0, "w", &format!("{SIGNALLED}{lock}"));
     locker.send_line("");
     locker.succeeds();
 }
@@ -33,7 +33,8 @@ while time.monotonic() < began + 5: ended += flock(file.fileno(), fcntl.LOCK_EX)
 signal.setitimer(signal.ITIMER_REAL, 0)
 print('ended', ended > 0, flush=True), input()
 fcntl.flock(file, fcntl.LOCK_EX)";
-    let mut lockers = [(); 4].map(|()| python(&cluster, 0, "w", &format!("{SIGNALLED}{lock}")));
+    let mut lockers =
+        [(); 4].map(|()| python_task(&cluster, 0, "w", &format!("{SIGNALLED}{lock}")));
     lockers.iter_mut().for_each(|locker| drop(locker.wait_for_output("open")));
     [1, 2].into_iter().for_each(|node| cluster.pause(node));
     let before = cluster.resident_bytes(0);
@@ -67,7 +68,7 @@ for turn in range(1 << 30):
     if turn == 20: print('locking', flush=True)
     fcntl.flock(file, fcntl.LOCK_UN)"
         );
-        let mut lockers = [(); 16].map(|()| python(&cluster, 0, "w", &lock));
+        let mut lockers = [(); 16].map(|()| python_task(&cluster, 0, "w", &lock));
         lockers.iter_mut().for_each(|locker| drop(locker.wait_for_output("locking")));
         cluster.network().partition(&[0], &[1, 2]);
         cluster.shell(1, "flock held true").succeeds();
@@ -88,7 +89,8 @@ file = open('f'); print('open', flush=True); input()
 fcntl.flock(file, fcntl.LOCK_EX)
 if os.path.exists({lost:?}): print('granted', flush=True)"
         );
-        let mut lockers = Vec::from_iter((0..5).map(|node| python(&cluster, node, "w", &lock)));
+        let mut lockers =
+            Vec::from_iter((0..5).map(|node| python_task(&cluster, node, "w", &lock)));
         lockers.iter_mut().for_each(|locker| drop(locker.wait_for_output("open")));
         cluster.task(0, "w", "echo new > f").succeeds();
         let listing = cluster.weir(&["ls", "f"]).succeeds();

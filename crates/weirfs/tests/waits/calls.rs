@@ -18,7 +18,7 @@ fn a_page_fault_waits_for_its_own_page_alone() {
     cluster.wait_safe_bytes(1, "sized", 16 << 10);
     let look =
         "print(mmap.mmap(os.open('sized', os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)[:1])";
-    assert_eq!(python(&cluster, 1, "check", look).succeeds(), "b'y'\n");
+    assert_eq!(python_task(&cluster, 1, "check", look).succeeds(), "b'y'\n");
     writer.send_line("");
     writer.succeeds();
 }
@@ -34,7 +34,7 @@ def prefetch():
     for page in range(1, 66_000): os.posix_fadvise(raw, page * 4096, 4096, os.POSIX_FADV_WILLNEED)
 asking = threading.Thread(target=prefetch)
 asking.start(), asking.join(3), print('asked', flush=True)";
-    let mut reader = python(&cluster, 0, "check", prefetch);
+    let mut reader = python_task(&cluster, 0, "check", prefetch);
     reader.wait_for_output("asked");
     writer.send_line("");
     writer.succeeds();
@@ -50,7 +50,7 @@ signal.signal(signal.SIGUSR1, lambda *_: None)
 threading.Thread(target=time.sleep, args=[999], daemon=True).start()
 print(os.getpid(), flush=True)
 open('raw').read()";
-    let mut reader = python(&cluster, 0, "check", wait);
+    let mut reader = python_task(&cluster, 0, "check", wait);
     let status = format!("/proc/{}/status", reader.wait_for_output("\n").trim());
     wait_until("the wait", || cluster.weir(&["status"]).stdout.contains("has waited"));
     reader.signal(Signal::USR1);
@@ -127,7 +127,7 @@ signal.signal(signal.SIGALRM, lambda *_: None)
 raw = os.open('raw', os.O_RDONLY)
 print(os.getpid(), flush=True)
 print(os.read(raw, 9))";
-    let mut reader = python(&cluster, 0, "check", read);
+    let mut reader = python_task(&cluster, 0, "check", read);
     let pid = reader.wait_for_output("\n").trim().parse().unwrap();
     wait_until("the wait", || cluster.weir(&["status"]).stdout.contains("more bytes"));
     let limit = |most: &str| {
