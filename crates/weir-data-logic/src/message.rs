@@ -59,6 +59,11 @@ pub struct Open {
     pub gathers: bool,
 }
 
+impl Open {
+    /// Has a holder keep the file, and asks for nothing yet.
+    pub const BARE: Self = Self { first: 0..0, route: Route::Direct, offer: None, gathers: false };
+}
+
 /// The sender would keep the second copy.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Offer {

@@ -110,8 +110,12 @@ impl Node {
 
     /// How much one fetch may ask for beyond what is being read.
     pub(crate) fn read_ahead_bytes(&self) -> u64 {
-        let fetches = Arc::strong_count(&self.fetches) as u64 - 1;
-        self.settings.memory_bytes / READ_AHEAD_SHARE / fetches.max(1)
+        self.settings.memory_bytes / READ_AHEAD_SHARE / self.fetch_count() as u64
+    }
+
+    /// How many fetches programs are reading through, or 1 if none.
+    pub(crate) fn fetch_count(&self) -> usize {
+        (Arc::strong_count(&self.fetches) - 1).max(1)
     }
 
     pub(crate) fn take_due(&self) -> impl Iterator<Item = GenId> {

@@ -73,6 +73,29 @@ async fn a_reader_turns_to_the_other_holder() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_long_read_takes_more_links_and_goes_on_when_only_those_fail() {
+    for is_silent in [false, true] {
+        let (rig, bytes) = (Rig::new(3).await, noise(48 * MIB));
+        let (id, second) = rig.put(0, &bytes).await;
+        rig.crash(second);
+        rig.retire(second);
+        let (tap, calls) = (&rig[0].tap, rig[0].tap.calls());
+        tap.spare_next_call();
+        let reading = rig.open(rig.bystander(second), id);
+        for at in (0..16 * MIB).step_by(MIB) {
+            assert!(reading.read_vec(at as u64, MIB, false).await.unwrap() == bytes[at..][..MIB]);
+        }
+        until(|| tap.calls() > calls + 1).await;
+        if is_silent {
+            tap.freeze(true)
+        } else {
+            tap.close()
+        }
+        verify(&reading, 16 * MIB, &bytes).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_deleted_file_that_is_open_outlives_either_holder() {
     for (is_silent, loses_home) in [(false, false), (false, true), (true, false), (true, true)] {
         let (rig, bytes) = (Rig::new(3).await, noise(20 * MIB));

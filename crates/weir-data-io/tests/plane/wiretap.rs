@@ -21,6 +21,9 @@ struct Faults {
     cut: Notify,
     /// How many large reads are still to have a bit flipped.
     flips: AtomicU64,
+    calls: AtomicU64,
+    /// The connection with this number, counted from 1, has no faults.
+    spared_call: AtomicU64,
 }
 
 impl Wiretap {
@@ -33,8 +36,10 @@ impl Wiretap {
             while let Ok((caller, _)) = listener.accept().await {
                 let Ok(server) = TcpStream::connect(&target).await else { continue };
                 [&caller, &server].iter().for_each(|tcp| tcp.set_nodelay(true).unwrap());
-                let (caller, server, faults) =
-                    (caller.into_split(), server.into_split(), shared.clone());
+                let (caller, server) = (caller.into_split(), server.into_split());
+                let is_spared =
+                    shared.calls.fetch_add(1, Relaxed) + 1 == shared.spared_call.load(Relaxed);
+                let faults = if is_spared { Arc::default() } else { shared.clone() };
                 tokio::spawn(async move {
                     tokio::select! {
                         () = faults.cut.notified() => {}
@@ -45,6 +50,14 @@ impl Wiretap {
             }
         });
         Self { address, faults, listening }
+    }
+
+    pub fn calls(&self) -> u64 {
+        self.faults.calls.load(Relaxed)
+    }
+
+    pub fn spare_next_call(&self) {
+        self.faults.spared_call.store(self.calls() + 1, Relaxed);
     }
 
     pub fn freeze(&self, frozen: bool) {

@@ -3,6 +3,7 @@
 mod cache;
 mod pins;
 mod search;
+mod stripes;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use weir_core::{Generation, Incarnation, NodeId};
 use self::cache::Cache;
 use self::pins::Pins;
 use self::search::{Fault, Next, Search};
+use self::stripes::{MOST_LINKS, Stripes};
 use crate::error::ReadError;
 use crate::host::{Context, Host, Link, SILENT, Timer};
 use crate::message::{Message, Offer, Open, Purpose, Route, ToFetcher, ToServer};
@@ -33,6 +35,8 @@ pub struct Fetch<H: Host> {
     search: Search,
     /// A relay has let this node down.
     shuns_relays: bool,
+    /// An upstream with several links has been lost, perhaps because no more links could be made.
+    shuns_stripes: bool,
     /// Going back to the same holder keeps this node from being a relay in both holders' trees.
     last_holder: Option<Incarnation>,
     /// Counts it among those that share the node's read-ahead.
@@ -51,7 +55,9 @@ pub enum Supply {
 }
 
 struct Upstream<H: Host> {
-    link: Arc<H::Link>,
+    links: Stripes<H>,
+    /// It is a holder, and the file was committed when it was asked.
+    may_stripe: bool,
     route: Route,
     /// None for a relay.
     holder: Option<Incarnation>,
@@ -92,13 +98,14 @@ impl<H: Host> Fetch<H> {
             upstream: None,
             search: Search::default(),
             shuns_relays: false,
+            shuns_stripes: false,
             last_holder: None,
             counted: None,
         }
     }
 
     pub fn links(&self) -> impl Iterator<Item = &Arc<H::Link>> {
-        self.upstream.iter().map(|upstream| &upstream.link).chain(self.pins.links())
+        self.upstream.iter().flat_map(|upstream| upstream.links.iter()).chain(self.pins.links())
     }
 
     pub fn route(&self) -> Option<Route> {
@@ -116,12 +123,12 @@ impl<H: Host> Fetch<H> {
 
     /// Whether what is asked for now is likely to come.
     pub fn is_flowing(&self) -> bool {
-        let is_heard = |upstream: &Upstream<H>| upstream.is_open && upstream.link.quiet() < SILENT;
+        let is_heard = |upstream: &Upstream<H>| upstream.is_open && upstream.links.quiet() < SILENT;
         !self.cache.is_stalled && self.upstream.as_ref().is_some_and(is_heard)
     }
 
     fn is_on(&self, link: &Arc<H::Link>) -> bool {
-        self.upstream.as_ref().is_some_and(|upstream| Arc::ptr_eq(&upstream.link, link))
+        self.upstream.as_ref().is_some_and(|upstream| upstream.links.has(link))
     }
 
     /// The blob that a frame is for, and whether the fetch is running freely.
@@ -144,10 +151,12 @@ impl<H: Host> Fetch<H> {
 
     /// Asks for whatever part of `range` is neither here nor on its way.
     pub fn want(&mut self, cx: &mut Context<H>, range: Range<u64>) {
-        let upstream = self.upstream.as_ref().filter(|it| it.is_open && !self.cache.is_stalled);
+        let upstream = self.upstream.as_mut().filter(|it| it.is_open && !self.cache.is_stalled);
         let Some(upstream) = upstream else { return };
+        let is_read = upstream.may_stripe && self.counted.is_some();
+        let most_links = if is_read { MOST_LINKS / cx.node.fetch_count() } else { 1 };
         for lacking in self.cache.lacks(range) {
-            cx.send(&upstream.link, Message::ToServer(ToServer::Want(lacking.clone())));
+            upstream.links.want(cx, lacking.clone(), most_links);
             self.cache.asked.add(lacking);
         }
     }
@@ -176,7 +185,7 @@ impl<H: Host> Fetch<H> {
             && upstream.notifies_at.is_none_or(|at| bytes < at)
         {
             upstream.notifies_at = Some(bytes);
-            cx.send(&upstream.link, Message::ToServer(ToServer::Notify(bytes)));
+            cx.send(&upstream.links.first, Message::ToServer(ToServer::Notify(bytes)));
         }
     }
 
@@ -193,10 +202,16 @@ impl<H: Host> Fetch<H> {
         message: ToFetcher,
         needs: &Needs,
     ) {
-        let Some(upstream) = self.upstream.as_mut().filter(|it| Arc::ptr_eq(&it.link, link)) else {
+        let Some(upstream) = self.upstream.as_mut().filter(|it| it.links.has(link)) else {
             return self.pins.hear(cx, link, &message);
         };
+        let is_first = Arc::ptr_eq(&upstream.links.first, link);
         match message {
+            ToFetcher::Absent { damaged: true } => self.fail(cx, Fault::Damaged),
+            ToFetcher::Absent { damaged: false } if is_first => self.fail(cx, Fault::Absent),
+            // This may answer an earlier open on that link.
+            ToFetcher::Absent { .. } => self.fail(cx, Fault::Unreachable),
+            _ if !is_first => {}
             ToFetcher::Opened { pushed, early } => {
                 (upstream.is_open, upstream.is_pushed) = (true, pushed);
                 (upstream.gathered, upstream.notifies_at) = (0..0, None);
@@ -220,8 +235,7 @@ impl<H: Host> Fetch<H> {
             ToFetcher::Redirect { relay, ticket } if upstream.route == Route::Any => {
                 self.connect(cx, relay, None, Route::Ticket(ticket), needs);
             }
-            ToFetcher::Absent { damaged: true } => self.fail(cx, Fault::Damaged),
-            ToFetcher::Redirect { .. } | ToFetcher::Absent { .. } => self.fail(cx, Fault::Absent),
+            ToFetcher::Redirect { .. } => self.fail(cx, Fault::Absent),
         }
     }
 
@@ -258,7 +272,8 @@ impl<H: Host> Fetch<H> {
         cx.send(&link, Message::ToServer(ToServer::Open(open)));
         let (is_open, is_pushed, gathered, notifies_at, watch) = Default::default();
         self.upstream = Some(Upstream {
-            link,
+            links: Stripes::new(link),
+            may_stripe: holder.is_some() && needs.holders.is_some() && !self.shuns_stripes,
             route,
             holder,
             is_open,
@@ -277,7 +292,8 @@ impl<H: Host> Fetch<H> {
     /// Lets go of every holder. The cache stays.
     pub fn close(&mut self, cx: &mut Context<H>) {
         if let Some(upstream) = self.upstream.take() {
-            cx.send(&upstream.link, Message::ToServer(ToServer::Close));
+            let link = upstream.links.close_others(cx);
+            cx.send(&link, Message::ToServer(ToServer::Close));
         }
         self.pins.close(cx);
         self.forget_asked(cx);
@@ -285,7 +301,9 @@ impl<H: Host> Fetch<H> {
     }
 
     fn fail(&mut self, cx: &mut Context<H>, fault: Fault) {
-        let Some(Upstream { link, holder, is_open, .. }) = self.upstream.take() else { return };
+        let Some(Upstream { links, holder, is_open, .. }) = self.upstream.take() else { return };
+        self.shuns_stripes |= links.iter().count() > 1;
+        let link = links.close_others(cx);
         match (fault, holder) {
             (Fault::Unreachable, Some(holder)) => self.pins.adopt(cx, holder, link, is_open),
             _ => cx.send(&link, Message::ToServer(ToServer::Close)),
@@ -320,7 +338,7 @@ impl<H: Host> Fetch<H> {
     pub fn tick(&mut self, now: Duration, needs: &Needs) {
         let is_owed = self.is_owed(needs);
         if let Some(upstream) = &mut self.upstream {
-            upstream.watch.tick(now, is_owed.then_some(&*upstream.link));
+            upstream.watch.tick(now, is_owed.then_some(&upstream.links));
         }
     }
 
@@ -337,7 +355,7 @@ impl<H: Host> Fetch<H> {
         let has_prospects = self.upstream.is_some() || self.find_upstream(cx, needs);
         if let Some(holders) = needs.holders.filter(|_| !needs.gathers) {
             // A relay may have become a holder. A second open on its link would replace the first.
-            let read_from = self.upstream.as_ref().map(|upstream| upstream.link.peer());
+            let read_from = self.upstream.as_ref().map(|upstream| upstream.links.peer());
             let mut others = SmallVec::<[_; 2]>::from_slice(holders);
             others.retain(|holder| cx.is_other(*holder) && Some(holder.node()) != read_from);
             self.pins.tend(cx, &others);
@@ -346,7 +364,7 @@ impl<H: Host> Fetch<H> {
     }
 
     fn must_leave(&self, cx: &mut Context<H>, upstream: &Upstream<H>, needs: &Needs) -> bool {
-        let Upstream { link, holder, is_open, watch, .. } = upstream;
+        let Upstream { links: link, holder, is_open, watch, .. } = upstream;
         if link.is_dead() || holder.is_some_and(|holder| cx.host.is_retired(holder)) {
             return true;
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_core::{Incarnation, NodeId};
 
 use crate::host::{Context, Host, Link, RETRY, SILENT, Timer};
-use crate::message::{Message, Open, Route, ToFetcher, ToServer};
+use crate::message::{Message, Open, ToFetcher, ToServer};
 
 /// At most one for each node.
 pub struct Pins<H: Host>(Vec<Pin<H>>);
@@ -41,8 +41,7 @@ impl<H: Host> Pins<H> {
         for &holder in holders {
             if self.0.iter().all(|pin| pin.holder.node() != holder.node()) {
                 let link = cx.host.link_to(holder.node());
-                let open = Open { first: 0..0, route: Route::Direct, offer: None, gathers: false };
-                cx.send(&link, Message::ToServer(ToServer::Open(open)));
+                cx.send(&link, Message::ToServer(ToServer::Open(Open::BARE)));
                 self.adopt(cx, holder, link, false);
             }
         }
