@@ -22,6 +22,8 @@ pub enum Lane {
     Admin,
     /// Heartbeats and leases, while a core is held up.
     Standby,
+    /// The saver's request that a holder copy a file.
+    Saving,
 }
 
 /// A connection whose peer has proved that it holds the cluster's secret. Flush after writing.

@@ -140,6 +140,7 @@ impl Node {
                 (Lane::Catalog, Some(peer)) => served.0.links.accept(peer, conn),
                 (Lane::Standby, Some(peer)) => standby.links.accept(peer, conn),
                 (Lane::Data, Some(peer)) => served.0.data.accept(peer, conn),
+                (Lane::Saving, Some(_)) => served.spawn(served.clone().serve_commission(conn)),
                 (Lane::Admin, _) | (_, None) => match conn.move_here() {
                     Ok(()) => admin(served.clone(), conn),
                     Err(cause) => tracing::warn!("cannot serve a command: {cause}"),

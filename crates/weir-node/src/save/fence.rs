@@ -8,6 +8,7 @@ use std::ffi::CString;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -65,10 +66,14 @@ impl Fence {
         self.last_item.fetch_add(1, Relaxed).to_string()
     }
 
-    /// A file that only its owner can read.
     pub fn create(&self, name: &str) -> io::Result<File> {
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        Ok(fs::openat(&self.work, name, flags, Mode::RUSR | Mode::WUSR)?.into())
+        create_private(&self.work, name)
+    }
+
+    /// For [`create_in`].
+    pub fn path_of(&self, name: &str) -> [String; 3] {
+        let [all_work, work] = self.names.clone();
+        [all_work, work, name.into()]
     }
 
     /// Comes before a change that is no rename.
@@ -134,6 +139,22 @@ impl Fence {
         }
         Ok(())
     }
+}
+
+/// Makes a draft in another node's work folder.
+pub(super) fn create_in(top: &Path, path: &[String; 3]) -> io::Result<File> {
+    let [all_work, work, name] = path;
+    if !all_work.starts_with(WORK) || path.iter().any(|name| name.contains('/')) {
+        return Err(io::Error::other("that is no work folder"));
+    }
+    let all_work = open_dir(File::open(top)?, all_work.as_bytes())?;
+    create_private(open_dir(all_work, work.as_bytes())?, name)
+}
+
+/// A file that only its owner can read.
+fn create_private(dir: impl AsFd, name: &str) -> io::Result<File> {
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    Ok(fs::openat(dir, name, flags, Mode::RUSR | Mode::WUSR)?.into())
 }
 
 pub(super) fn taken_over() -> io::Error {

@@ -2,10 +2,12 @@
 //!
 //! It works on each folder in rounds of its own, so one that fails or hangs delays no other. `round`
 //! asks the shards what they owe, `order` and `versions` decide what may be done now, and `target`
-//! does it behind the `fence`.
+//! does it behind the `fence`. Large files' bytes are copied by their holders, on `commission`.
 
 mod carry;
+mod commission;
 mod doubts;
+mod drafts;
 mod fence;
 mod incomplete;
 mod inherited;
@@ -41,6 +43,7 @@ const ANSWERS_WITHIN: Duration = Duration::from_secs(15);
 #[derive(Default)]
 pub(crate) struct Saves {
     calls: watch::Sender<()>,
+    commissions: commission::Commissions,
     /// The folders that are being worked on, each with what is wrong with it.
     targets: Mutex<BTreeMap<String, Option<String>>>,
 }

@@ -23,6 +23,7 @@ const SOURCES: &[&str] = &[
     "weir-net/src/conn.rs",
     "weir-net/src/greeting.rs",
     "weir-net/src/speech.rs",
+    "weir-node/src/save/commission.rs",
     "weir-preload/src",
     "weir-rules/src/copies.rs",
     "weir-tasks/src",

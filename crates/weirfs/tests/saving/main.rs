@@ -5,6 +5,7 @@ mod discarding;
 mod edits;
 mod faults;
 mod folders;
+mod large;
 mod model;
 mod names;
 mod parked;

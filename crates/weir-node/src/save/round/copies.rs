@@ -1,29 +1,33 @@
 //! A round's copies of files. Each is drafted in the work folder, and put in place if it is still owed.
 
 use std::collections::HashMap;
-use std::io::{self, ErrorKind, Write};
-use std::sync::Arc;
+use std::io;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::future::join_all;
 use rustix::fs::AtFlags;
-use tokio::time::timeout;
-use weir_core::{Digester, Fingerprint, Likeness, Meta, Name, OwedFile, Sum};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+use weir_core::{Fingerprint, Likeness, Meta, Name, NodeId, OwedFile, Sum};
 
 use super::{Change, Round};
+use crate::save::commission::Commission;
+use crate::save::drafts::DRAFTS_AT_ONCE;
 use crate::save::order::Debt;
-use crate::save::target::{Flaws, finish_draft, incomplete_note_of, note_of};
+use crate::save::target::{Flaws, incomplete_note_of, note_of};
 
-/// A round ends with the file that passes either of these.
 const MOST_FILES: usize = 1024;
-const MOST_BYTES: u64 = 256 << 20;
-/// Small files spend their time in `fsync`, where those that run together share the disk's work.
-const DRAFTS_AT_ONCE: usize = 16;
-const CHUNK_BYTES: usize = 256 << 10;
-/// So that no one `fsync` passes for a hang.
-const SYNC_EVERY_BYTES: u64 = 256 << 20;
-/// A file whose holders are silent for longer is left to a later round.
-const READ_WITHIN: Duration = Duration::from_secs(20);
+/// A round ends before the first file whose drafter has this much to copy already.
+const MOST_BYTES_EACH: u64 = 256 << 20;
+/// A smaller file is fetched in less time than it takes to call its holder.
+const LEAST_COMMISSIONED_BYTES: u64 = 4 << 20;
+/// On all nodes together. Each takes a connection of the saver's.
+const MOST_DRAFTS_AT_ONCE: usize = 128;
+/// A holder that has failed to make a draft is asked for no other for this long.
+const SHUNNED_FOR: Duration = Duration::from_secs(60);
+
+/// A file that is to be copied, and the node that is to make its draft.
+type Chosen<'d> = (&'d Debt, &'d OwedFile, NodeId);
 
 impl Round<'_> {
     pub(super) async fn copy_files(&mut self, due: &[&Debt]) -> io::Result<()> {
@@ -31,18 +35,26 @@ impl Round<'_> {
         if chosen.is_empty() {
             return Ok(());
         }
-        let drafts = Vec::from_iter(chosen.iter().map(|(_, file)| self.draft(file)));
-        let drafts: Vec<_> = stream::iter(drafts).buffered(DRAFTS_AT_ONCE).collect().await;
+        let drafts = self.draft_all(&chosen).await;
 
         let answers = self.saver.ask().await?;
         let owed =
             answers.iter().flat_map(|(shard, it)| it.files.iter().map(move |it| (*shard, it)));
         let owed: HashMap<_, _> = owed.map(|(shard, it)| ((shard, it.generation.id), it)).collect();
         let mut installs = Vec::new();
-        for ((debt, file), draft) in chosen.into_iter().zip(drafts) {
+        for ((debt, file, drafter), draft) in chosen.into_iter().zip(drafts) {
             let now = owed.get(&(debt.shard, file.generation.id)).filter(|now| is_alike(now, file));
             match (now, draft) {
                 (Some(now), Ok(draft)) => installs.push((debt, install(now, draft))),
+                (_, Err(cause)) if drafter != self.saver.node.spec().id => {
+                    tracing::warn!(
+                        "node {} has not copied {}, so the saver will: {cause}",
+                        drafter.0,
+                        file.path
+                    );
+                    self.saver.shunned.insert(drafter, Instant::now());
+                    self.saver.failed.insert(debt.key(), 0);
+                }
                 (Some(_), Err(cause)) => self.fail(debt, &cause),
                 (None, _) => {}
             }
@@ -79,66 +91,70 @@ impl Round<'_> {
         Ok(())
     }
 
-    fn choose<'d>(&mut self, due: &[&'d Debt]) -> Vec<(&'d Debt, &'d OwedFile)> {
+    fn choose<'d>(&mut self, due: &[&'d Debt]) -> Vec<Chosen<'d>> {
         let mut chosen = Vec::from_iter(due.iter().filter_map(|&debt| Some((debt, debt.file()?))));
         let failed = std::mem::take(&mut self.saver.failed);
         let still_failed = chosen.iter().filter_map(|(debt, _)| failed.get_key_value(&debt.key()));
         self.saver.failed.extend(still_failed.map(|(key, &count)| (key.clone(), count)));
-        chosen.sort_by_cached_key(|(debt, _)| failed.get(&debt.key()).copied());
-        let mut bytes = 0;
-        chosen.truncate(MOST_FILES);
-        chosen.retain(|(_, file)| {
-            let has_room = bytes < MOST_BYTES;
-            bytes += file.generation.state.sum().map_or(0, |sum| sum.bytes);
-            has_room
-        });
-        chosen
+        chosen.sort_by_cached_key(|(debt, _)| failed.get(&debt.key()).copied().unwrap_or(0));
+        self.saver.shunned.retain(|_, since| since.elapsed() < SHUNNED_FOR);
+        let mut loads = HashMap::new();
+        let place = |(debt, file): (&'d Debt, &'d OwedFile)| {
+            let bytes = file.generation.state.sum().map_or(0, |sum| sum.bytes);
+            let is_for_holders =
+                bytes >= LEAST_COMMISSIONED_BYTES && !failed.contains_key(&debt.key());
+            let holders = file.generation.holders.iter().map(|holder| holder.node());
+            let holders =
+                holders.filter(|it| is_for_holders && !self.saver.shunned.contains_key(it));
+            let drafter = holders.min_by_key(|it| loads.get(it).copied());
+            let drafter = drafter.unwrap_or(self.saver.node.spec().id);
+            let load_bytes = loads.entry(drafter).or_insert(0);
+            let has_room = *load_bytes < MOST_BYTES_EACH;
+            *load_bytes += bytes;
+            has_room.then_some((debt, file, drafter))
+        };
+        chosen.into_iter().take(MOST_FILES).map_while(place).collect()
+    }
+
+    async fn draft_all(&self, chosen: &[Chosen<'_>]) -> Vec<io::Result<(String, u64)>> {
+        let turns = chosen.iter().map(|&(.., drafter)| (drafter, Semaphore::new(DRAFTS_AT_ONCE)));
+        let (turns, all_turns) =
+            (HashMap::<_, _>::from_iter(turns), Semaphore::new(MOST_DRAFTS_AT_ONCE));
+        let (turns, all_turns) = (&turns, &all_turns);
+        join_all(chosen.iter().map(|&(_, file, drafter)| async move {
+            let _turn = turns[&drafter]
+                .acquire()
+                .await
+                .map_err(|_| io::Error::other("it failed with another"))?;
+            let _turn_of_all = all_turns.acquire().await;
+            let draft = Box::pin(self.draft(file, drafter)).await;
+            if draft.is_err() && drafter != self.saver.node.spec().id {
+                turns[&drafter].close();
+            }
+            draft
+        }))
+        .await
     }
 
     /// Gives the draft's name and digest.
-    async fn draft(&self, file: &OwedFile) -> io::Result<(String, u64)> {
-        let name = self.target.fence.new_name();
-        let filled = self.fill(file, name.clone()).await;
+    async fn draft(&self, file: &OwedFile, drafter: NodeId) -> io::Result<(String, u64)> {
+        let (node, save_to, name) =
+            (&self.saver.node, &self.saver.save_to, self.target.fence.new_name());
+        let filled = if drafter == node.spec().id {
+            let (target, name) = (self.target.clone(), name.clone());
+            node.fill_draft(save_to, file, move || target.fence.create(&name), |_| Ok(())).await
+        } else {
+            let (save_to, draft) = (save_to.clone(), self.target.fence.path_of(&name));
+            node.commission(drafter, &Commission { save_to, draft, file: file.clone() }).await
+        };
         if filled.is_err() {
             // It may be what fills the disk.
             let (target, name) = (self.target.clone(), name.clone());
             let remove =
                 move || Ok(rustix::fs::unlinkat(&target.fence.work, name, AtFlags::empty())?);
-            drop(self.saver.node.on_target(&self.saver.save_to, remove).await);
+            drop(node.on_target(save_to, remove).await);
         }
         filled.map(|digest| (name, digest))
-    }
-
-    async fn fill(&self, file: &OwedFile, name: String) -> io::Result<u64> {
-        let (node, save_to, target) = (&self.saver.node, &self.saver.save_to, self.target.clone());
-        let reader = node.open(file.dir, &file.generation).map_err(io::Error::other)?;
-        let draft = Arc::new(node.on_target(save_to, move || target.fence.create(&name)).await?);
-        let (mut offset, end) = (0, file.generation.state.sum().map_or(0, |sum| sum.bytes));
-        let mut digester = Digester::default();
-        while offset < end {
-            let read = timeout(READ_WITHIN, reader.read_vec(offset, CHUNK_BYTES, false)).await;
-            let bytes = read.map_err(|_| io::Error::other("its holders are silent"))?;
-            let bytes = bytes.map_err(io::Error::other)?;
-            if bytes.is_empty() {
-                return Err(ErrorKind::UnexpectedEof.into());
-            }
-            let syncs =
-                offset / SYNC_EVERY_BYTES != (offset + bytes.len() as u64) / SYNC_EVERY_BYTES;
-            offset += bytes.len() as u64;
-            let draft = draft.clone();
-            let write = move || {
-                (&*draft).write_all(&bytes)?;
-                digester.add(&bytes);
-                if syncs {
-                    draft.sync_data()?;
-                }
-                Ok(digester)
-            };
-            digester = node.on_target(save_to, write).await?;
-        }
-        let meta = file.meta;
-        node.on_target(save_to, move || finish_draft(&draft, meta)).await?;
-        Ok(digester.digest())
     }
 }
 

@@ -15,8 +15,8 @@ use std::sync::Arc;
 use futures_util::future::{join_all, try_join_all};
 use tokio::time::Instant;
 use weir_core::{
-    Debts, ERRANDS_SHARD, ErrandId, GenId, Name, Outcome, OwedFile, Query, Request, SavingOp,
-    SavingQuery, ShardId, ShardOp, Site, digest,
+    Debts, ERRANDS_SHARD, ErrandId, GenId, Name, NodeId, Outcome, OwedFile, Query, Request,
+    SavingOp, SavingQuery, ShardId, ShardOp, Site, digest,
 };
 
 use super::carry::{Departures, awaiting_copies};
@@ -33,7 +33,10 @@ pub(super) struct Saver {
     node: Node,
     save_to: String,
     /// How often each file has failed, so that those which go on failing keep no other from its turn.
+    /// The saver copies these itself. One that only a holder has failed with has 0.
     failed: HashMap<Key, u32>,
+    /// When each holder last failed to make a draft.
+    shunned: HashMap<NodeId, Instant>,
     /// When each listed new folder was last known to exist.
     seen_at: HashMap<Key, Instant>,
     has_looked: bool,
@@ -69,11 +72,12 @@ type Change<T> = Box<dyn FnOnce(&Target) -> io::Result<T> + Send>;
 
 impl Saver {
     pub fn new(node: Node, save_to: &str) -> Self {
-        let (failed, seen_at) = Default::default();
+        let (failed, shunned, seen_at) = Default::default();
         Self {
             node,
             save_to: save_to.to_owned(),
             failed,
+            shunned,
             seen_at,
             has_looked: false,
             had_moves: false,
