@@ -53,6 +53,9 @@ pub struct Settings {
     pub timeout_ms: u64,
     /// How many shards the catalog is founded with.
     pub shards: u16,
+    /// Whether each node has the kernel back all its memory as it starts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub prefault: bool,
 }
 
 /// One node. In `cluster.toml`, paths inside the folder are relative, so that it can be moved.

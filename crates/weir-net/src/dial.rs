@@ -191,6 +191,7 @@ mod tests {
             encryption: true,
             timeout_ms: 1000,
             shards: 1,
+            prefault: false,
         };
         let cluster = Cluster::create(dir.path(), settings, Vec::new(), String::new()).unwrap();
         let net = Net::new(&cluster, Some(NodeId(0))).unwrap();

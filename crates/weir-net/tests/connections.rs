@@ -14,8 +14,14 @@ const SERVER: NodeId = NodeId(0);
 const CALLER: NodeId = NodeId(1);
 
 fn cluster_in(dir: &Path, encryption: bool) -> Cluster {
-    let settings =
-        Settings { memory_bytes: 1, spill_bytes: 2, encryption, timeout_ms: 10_000, shards: 4 };
+    let settings = Settings {
+        memory_bytes: 1,
+        spill_bytes: 2,
+        encryption,
+        timeout_ms: 10_000,
+        shards: 4,
+        prefault: false,
+    };
     let node = |id: u16| NodeSpec {
         id: NodeId(id),
         name: format!("n{id}"),

@@ -103,6 +103,9 @@ impl Node {
             store.overflow().set_root(root, id);
         }
         store.cap_process();
+        if net.settings().prefault {
+            store.prefault();
+        }
         let (bookmarks, marked) = BookmarkFile::open(&cluster.dir, owner)?;
         let disk = Recovered {
             logs: records.to_logs(),

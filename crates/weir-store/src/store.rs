@@ -189,6 +189,12 @@ impl Store {
         self.0.shared.burst_bytes.store(bytes, Relaxed);
     }
 
+    /// Has the kernel back all of its memory, in the background.
+    pub fn prefault(&self) {
+        self.0.shared.arena.free.lock().prefaults = true;
+        self.0.shared.budget.evictor.ring();
+    }
+
     pub fn usage(&self) -> Usage {
         let Shared { arena, budget, disk, errands, .. } = &*self.0.shared;
         let free_bytes = arena.free.lock().free_bytes();

@@ -53,6 +53,12 @@ pub struct Recipe {
     /// Send files' bytes in the clear, on a fabric that you trust. Nodes still authenticate
     #[arg(long)]
     no_encryption: bool,
+    // Off by default, since an idle server would then hold all of `--memory`. It spares the first bytes
+    // that pass through a node the kernel's work on new pages, which on a virtual machine can cost more
+    // than all the rest. Turn it on where that memory is weir's alone. See journal/fresh-memory.md.
+    /// Take all of each node's memory as it starts, so that the first scans are as cheap as later ones
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    prefault: Option<bool>,
     /// How long a node may be silent before it counts as lost [default: 10s]
     #[arg(long, value_name = "TIME", value_parser = parse_timeout)]
     timeout: Option<Duration>,
@@ -153,6 +159,7 @@ impl Recipe {
             encryption: true,
             timeout_ms: Settings::DEFAULT_TIMEOUT_MS,
             shards: Config::default_shards(places.len()),
+            prefault: false,
         };
         self.amend(&mut settings);
         let inside = |folder: &Path| folder.strip_prefix(dir).unwrap_or(folder).to_owned();
@@ -181,6 +188,7 @@ impl Recipe {
     pub fn amend(&self, settings: &mut Settings) {
         settings.memory_bytes = self.memory.unwrap_or(settings.memory_bytes);
         settings.spill_bytes = self.spill.unwrap_or(settings.spill_bytes);
+        settings.prefault = self.prefault.unwrap_or(settings.prefault);
         settings.encryption &= !self.no_encryption;
         settings.timeout_ms =
             self.timeout.map_or(settings.timeout_ms, |timeout| timeout.as_millis() as u64);

@@ -151,8 +151,14 @@ impl Rig {
     /// Each node's memory and spill are given in MiB.
     pub async fn with(sizes: &[(u64, u64)], encryption: bool) -> Self {
         let memory_bytes = sizes[0].0 << 20;
-        let settings =
-            Settings { memory_bytes, spill_bytes: 0, encryption, timeout_ms: 10_000, shards: 1 };
+        let settings = Settings {
+            memory_bytes,
+            spill_bytes: 0,
+            encryption,
+            timeout_ms: 10_000,
+            shards: 1,
+            prefault: false,
+        };
         let folder = TempDir::new().unwrap();
         let cluster = Cluster::create(folder.path(), settings, Vec::new(), String::new()).unwrap();
         let book = Arc::new(Mutex::new(Book::default()));

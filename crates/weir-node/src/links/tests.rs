@@ -35,8 +35,14 @@ async fn listen(
 
 async fn rig() -> Rig {
     let dir = tempfile::tempdir().unwrap();
-    let settings =
-        Settings { memory_bytes: 0, spill_bytes: 0, encryption: true, timeout_ms: 9000, shards: 1 };
+    let settings = Settings {
+        memory_bytes: 0,
+        spill_bytes: 0,
+        encryption: true,
+        timeout_ms: 9000,
+        shards: 1,
+        prefault: false,
+    };
     let cluster = Cluster::create(dir.path(), settings, Vec::new(), String::new()).unwrap();
     let ((tell, inputs), (called, calls_to_peer)) = (unbounded_channel(), unbounded_channel());
     let mut made = None;

@@ -21,6 +21,8 @@ pub struct FreeList {
     pieces: usize,
     /// Pieces from this one on have never been handed out.
     untouched: usize,
+    /// All of them are to be backed, however few are in use.
+    pub prefaults: bool,
     /// Taken from the end, where they may still be in the cache.
     recycled: Vec<usize>,
     scraps_by_start: BTreeMap<usize, usize>,
@@ -51,7 +53,8 @@ impl FreeList {
     /// an idle server stays small.
     pub fn wants_faulting(&self) -> bool {
         let in_use = self.untouched - self.recycled.len();
-        self.untouched < self.pieces && self.recycled.len() < in_use.min(MAX_LEAD_PIECES)
+        self.untouched < self.pieces
+            && (self.prefaults || self.recycled.len() < in_use.min(MAX_LEAD_PIECES))
     }
 
     /// Takes the pieces that have never been used, up to the next multiple of `align_bytes`.

@@ -363,3 +363,18 @@ fn down_kills_no_server_that_it_only_fails_to_talk_to() {
     cluster.restart();
     check_files(&cluster, 1);
 }
+
+#[test]
+fn idle_servers_hold_their_memory_until_prefault_is_turned_off() {
+    let cluster = Cluster::builder(WEIR, "").memory("256MiB").arg("--prefault").start();
+    let holds_all = |node| cluster.resident_bytes(node) >= 256 << 20;
+    for flags in [&[][..], &["--prefault=false"]] {
+        wait_until("all memory is taken", || (0..3).all(holds_all));
+        cluster.down();
+        cluster.weir(&[&["up"], flags].concat()).succeeds();
+        // This starts nothing, and learns the new pids.
+        cluster.restart();
+        cluster.wait_healthy();
+    }
+    assert!(!(0..3).any(holds_all));
+}
