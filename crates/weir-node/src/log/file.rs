@@ -92,7 +92,16 @@ impl Place {
 
     /// Writes a new file beside the log.
     pub fn draft(&self, records: &Records) -> io::Result<LogFile> {
-        self.draft_with(|draft| records.to_writes().try_for_each(|writes| draft.append(&writes)))
+        self.draft_with(|draft| draft.append_all(records))
+    }
+
+    /// Drafts the log with `writes` added. A disk that takes no write costs no memory for that, since its node cannot spill either.
+    pub fn redraft(&self, synced_bytes: Option<u64>, writes: &[LogWrite]) -> io::Result<LogFile> {
+        self.draft_with(|draft| {
+            let mut records = self.read(synced_bytes)?;
+            records.apply(writes.to_vec());
+            draft.append_all(&records)
+        })
     }
 
     /// The work of drafting what is live and synced in `file` now. It holds a frame at a time.
@@ -155,6 +164,10 @@ impl Place {
 }
 
 impl LogFile {
+    fn append_all(&mut self, records: &Records) -> io::Result<()> {
+        records.to_writes().try_for_each(|writes| self.append(&writes))
+    }
+
     fn new(file: File, salt: u64) -> Self {
         let (end, (live_bytes, live_from)) = (HEADER_BYTES, Default::default());
         let (synced_bytes, zeroed_bytes, writes) = (0, 0, 0);

@@ -99,10 +99,7 @@ impl LogWriter {
         let State::Failed { synced_bytes, unsynced, cause } = &mut self.state else { return };
         let place = &self.place;
         let rewritten =
-            place.read(*synced_bytes).map_err(io::Error::from).and_then(|mut records| {
-                records.apply(unsynced.clone());
-                install(place, place.draft(&records)?)
-            });
+            place.redraft(*synced_bytes, unsynced).and_then(|draft| install(place, draft));
         let is_full = |cause: &io::Error| {
             matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
         };
