@@ -356,6 +356,16 @@ pub struct DirInfo {
     pub quorum: Option<crate::Quorum>,
     #[serde(default, deserialize_with = "crate::added")]
     pub short: Option<crate::Shortfall>,
+    #[serde(default, deserialize_with = "crate::added")]
+    pub grant: Option<DirGrant>,
+}
+
+/// The sole right to add names to a directory. Its holder may have made files there that are not logged yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DirGrant {
+    pub holder: Incarnation,
+    /// The holder's choice, and new each time.
+    pub number: u64,
 }
 
 /// When a directory last changed. Until it has, the times of its entry stand.
@@ -597,6 +607,11 @@ impl State {
 }
 
 impl DirInfo {
+    /// Whether no file that its rule counts can be growing or failed.
+    pub(crate) fn is_quiet(&self) -> bool {
+        self.tally.is_quiet() && self.grant.is_none()
+    }
+
     /// The number by which a file or link that comes now is ranked.
     pub fn next_number(&self) -> u64 {
         self.number.max(self.floor)

@@ -256,6 +256,16 @@ pub enum ShardOp {
     Overflow(crate::OverflowOp),
     /// It is about to be given a name whose rule asks for so many.
     RaiseCopies(GenId, crate::Copies),
+    /// Gives the sender a [`DirGrant`](crate::DirGrant), unless the directory has a rule or another node's files.
+    Grant {
+        dir: DirId,
+        number: u64,
+    },
+    /// Ends that. It is sent only once all the files that were made under it are logged.
+    GiveBack {
+        dir: DirId,
+        number: u64,
+    },
 }
 
 /// What a lock covers.
@@ -575,6 +585,8 @@ pub enum Query {
     Overflow(ShardId, crate::OverflowQuery),
     /// Answered with [`Outcome::Names`]: the next few matches that `weir work` has given up, in order.
     GivenUp { after: Name },
+    /// Answered with [`Outcome::Done`] once nobody has a grant of this directory.
+    Recall(DirId),
 }
 
 /// How a request ended.
@@ -789,6 +801,9 @@ pub enum Refusal {
     /// A commit has named no third node where one is needed, or one that is no longer a member.
     #[error("it needs a third copy on a member")]
     ThirdNeeded,
+    /// The core follows this up itself.
+    #[error("a node has the sole right to add names to its directory")]
+    Granted(DirId),
 }
 
 impl Request {
@@ -821,6 +836,7 @@ impl Request {
                 | Query::RootSettled,
             ) => GroupId::Root,
             Self::Query(Query::Sync(topic)) => topic.group(),
+            Self::Query(Query::Recall(dir)) => GroupId::Shard(dir.shard()),
             Self::Query(Query::Replaced(it)) => GroupId::Shard(it.from.0.shard()),
             Self::Query(Query::Paths { dir, .. }) => GroupId::Shard(dir.shard()),
             Self::Query(Query::Locate(generation) | Query::Fate(generation)) => {

@@ -82,7 +82,9 @@ impl Entry {
 impl DirInfo {
     /// Whether enough have committed for its deadline to run.
     pub fn has_quorum(&self) -> bool {
-        !self.fired && self.quorum.is_some_and(|it| self.tally.committed >= it.at_least)
+        self.grant.is_none()
+            && !self.fired
+            && self.quorum.is_some_and(|it| self.tally.committed >= it.at_least)
     }
 
     /// Whether it can still fire if none of its failed members is written again.

@@ -1,5 +1,5 @@
-//! Requests that take more than one shard to answer: a rename between two, and a question about a
-//! file that has been renamed out of the shard that made it.
+//! Requests that take more than one step: a rename between two shards, a question about a file that has
+//! been renamed out of the shard that made it, and a change that meets a grant.
 
 use super::{Asker, Client, Pending};
 use crate::{Answer, GroupId, Outcome, Query, Refusal, Request, RequestId, ShardOp};
@@ -51,6 +51,13 @@ impl Client {
                 origin.hops = 0;
                 (origin.request.group(), origin.request.clone())
             }
+            (&Err(Refusal::Granted(dir)), _) if !matches!(asker, Asker::Transfer(..)) => {
+                (GroupId::Shard(dir.shard()), Request::Query(Query::Recall(dir)))
+            }
+            (Ok(_), Request::Query(Query::Recall(_))) => {
+                origin.hops = 1;
+                (origin.request.group(), origin.request.clone())
+            }
             _ => return Some((origin.id, asker, origin.request)),
         };
         let is_deferred = origin.hops == 0;
@@ -67,7 +74,7 @@ fn calls_for_more(answer: &Answer) -> bool {
     matches!(
         answer,
         Ok(Outcome::Leaving(_) | Outcome::Arrived(_) | Outcome::Replaced(_))
-            | Err(Refusal::Elsewhere(_) | Refusal::Leaving)
+            | Err(Refusal::Elsewhere(_) | Refusal::Leaving | Refusal::Granted(_))
     )
 }
 

@@ -12,6 +12,7 @@ use super::machine::{Command, Machine, State};
 use super::polls::Polls;
 use super::publisher::Publisher;
 use super::replicas::Replicas;
+use super::syncs::Syncs;
 use crate::change::Change;
 use crate::consensus::Replica;
 use crate::encoding::store;
@@ -62,9 +63,7 @@ pub(super) struct Leader {
     /// The reads of the round that is under way, whose number is `round`.
     confirming: Vec<Read>,
     round: u64,
-    /// The syncs that have been confirmed, each with the version by then. One waits for the renames
-    /// out of its directory, since another shard may already have shown their new names.
-    syncs: Vec<(NodeId, RequestId, Topic, u64)>,
+    syncs: Syncs,
     polls: Polls,
     full_until: Duration,
     /// Those that are yet to be sent, and since when the first has waited.
@@ -93,7 +92,7 @@ impl Leader {
             reads_are_urgent: false,
             confirming: Vec::new(),
             round: 0,
-            syncs: Vec::new(),
+            syncs: Syncs::default(),
             polls: Polls::default(),
             full_until: Duration::ZERO,
             replies: Default::default(),
@@ -133,6 +132,11 @@ impl Leader {
                 if matches!(ask.request, Request::Query(Query::Saving(_, crate::SavingQuery::Call)))
                 {
                     out.emit(crate::Effect::Save);
+                }
+                if let Request::Shard(_, crate::ShardOp::Create(create)) = &ask.request
+                    && out.now < self.full_until
+                {
+                    self.syncs.recall(create.dir, machine, out);
                 }
                 self.admit(from, ask, out)
             }
@@ -218,6 +222,7 @@ impl Leader {
 
     pub fn tick(&mut self, replica: &mut Replica, machine: &Machine, around: &mut Around<'_>) {
         self.reads_are_urgent = true;
+        self.syncs.tick();
         self.publisher.tick(machine, around.views.roster(), around.out);
         self.replicas.tick(replica, around);
         match (&mut self.role, &machine.state) {
@@ -265,7 +270,9 @@ impl Leader {
             }
         }
         self.answer_reads(replica, machine, around);
-        self.answer_syncs(machine, around.out);
+        for (node, reply) in self.syncs.take_due(machine, around.out) {
+            self.reply(node, reply, around.out);
+        }
         if let State::Root(root) = &machine.state {
             for (node, id, answer) in self.polls.take_due(root, machine.clock, around.out) {
                 self.reply(node, Reply { id, answer, version: 0, names: Vec::new() }, around.out);
@@ -349,7 +356,12 @@ impl Leader {
                 (Read::Query(node, ask), ..)
                     if let Request::Query(Query::Sync(topic)) = ask.request =>
                 {
-                    self.syncs.push((node, ask.id, topic, machine.clock))
+                    self.syncs.add(node, ask.id, topic, ask.sender, machine)
+                }
+                (Read::Query(node, ref ask), ..)
+                    if let Request::Query(Query::Recall(dir)) = ask.request =>
+                {
+                    self.syncs.add(node, ask.id, Topic::Dir(dir), None, machine)
                 }
                 (Read::Query(node, ref ask), ..)
                     if let Request::Query(Query::Queue(query)) = &ask.request =>
@@ -364,19 +376,6 @@ impl Leader {
                         around.out,
                     );
                 }
-            }
-        }
-    }
-
-    fn answer_syncs(&mut self, machine: &Machine, out: &mut Outbox) {
-        for sync @ (node, id, topic, asked_at) in std::mem::take(&mut self.syncs) {
-            if let (State::Shard(shard), Topic::Dir(dir)) = (&machine.state, topic)
-                && shard.is_sending_off(dir, asked_at)
-            {
-                self.syncs.push(sync);
-            } else {
-                let (answer, version) = (Ok(Outcome::Done), machine.version(topic));
-                self.reply(node, Reply { id, answer, version, names: Vec::new() }, out);
             }
         }
     }

@@ -7,6 +7,7 @@ mod polls;
 mod publisher;
 mod replicas;
 mod restart;
+mod syncs;
 mod trial;
 
 use std::time::Duration;

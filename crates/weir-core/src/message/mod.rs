@@ -71,6 +71,8 @@ pub(crate) enum Body {
     Replies(Vec<Reply>),
     /// Those of a [`ToLeader::Awaits`] that the leader is not working on.
     Lacks(GroupId, Vec<RequestId>),
+    /// To the holder of a grant: somebody waits for its end.
+    Recall(crate::DirId, crate::DirGrant),
 }
 
 /// Between a node and a shard's leader, by way of that node's gateway.

@@ -95,6 +95,10 @@ impl Shard {
         check_settled(current)?;
         let mut brought = current.brought.clone();
         let former = failed.file().and_then(|it| it.previous.as_ref()?.former.clone());
+        let ways_back = former.iter().chain(brought.first().and_then(|it| it.former.as_ref()));
+        for (dir, name) in ways_back.filter_map(|former| former.place.as_ref()) {
+            self.check_known(*dir, name, None)?;
+        }
         let mut entry = (failed.rolled_back())
             .ok_or_else(|| Refusal::Invalid("it has no earlier generation".into()))?;
         if let Kind::File(File { current, .. }) = &mut entry.kind {

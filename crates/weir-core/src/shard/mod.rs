@@ -10,6 +10,7 @@ mod errands;
 mod format_1;
 mod freed_copies;
 mod freeing;
+mod grants;
 mod holders;
 mod index;
 mod invariants;
@@ -147,6 +148,8 @@ struct Dir {
     vacancies: notes::Vacancies,
     #[serde(default, deserialize_with = "crate::added")]
     members: short::Members,
+    #[serde(default, deserialize_with = "crate::added")]
+    creators: grants::Creators,
 }
 
 impl Dir {
@@ -241,6 +244,7 @@ impl Shard {
         output: &mut Output,
     ) -> Answer {
         let member = sender.ok_or(Refusal::Retired);
+        self.check_grants(sender, &op)?;
         if let Some(outcome) = self.divert(sender, &op, output)? {
             return Ok(outcome);
         }
@@ -316,6 +320,8 @@ impl Shard {
             ShardOp::Saving(op) => return self.apply_saving(sender, op, output),
             ShardOp::Leftover(op) => self.apply_leftover(op, output)?,
             ShardOp::Overflow(op) => self.apply_overflow(member?, op, output)?,
+            ShardOp::Grant { dir, number } => self.grant(dir, member?, number)?,
+            ShardOp::GiveBack { dir, number } => self.end_grant(dir, member?, number),
             ShardOp::Trail(op) => self.apply_trail(sender, op, output)?,
             ShardOp::EndMove { dir, name, version } => self.end_move((dir, name), version),
             ShardOp::Lock { id, span } => return self.lock(member?, id, span, output.version),
@@ -558,8 +564,8 @@ impl Shard {
                 DirCommit::Files { count, .. } => Some(count),
                 DirCommit::Exit | DirCommit::After(_) => None,
             });
-            info.fired |= info.tally.is_quiet()
-                && wanted.is_some_and(|wanted| info.tally.committed >= wanted);
+            info.fired |=
+                info.is_quiet() && wanted.is_some_and(|wanted| info.tally.committed >= wanted);
             info.quorum = (rule.short.zip(wanted)).map(|(short, wanted)| crate::Quorum {
                 at_least: short.at_least.of(wanted),
                 wanted,
@@ -574,7 +580,7 @@ impl Shard {
         if let Some(dir) = self
             .dirs
             .get_mut(&id)
-            .filter(|dir| self.index.unfired.contains(&id) && dir.info.tally.is_quiet())
+            .filter(|dir| self.index.unfired.contains(&id) && dir.info.is_quiet())
         {
             dir.info.fired = true;
             self.touched.push(id);

@@ -17,6 +17,15 @@ pub(super) const MAX_NAME_BYTES: usize = 255;
 /// Few enough that the leader is not kept from its other work for long.
 const CLEARED_AT_ONCE: usize = 2048;
 
+impl Name {
+    pub(crate) fn is_file_name(&self) -> bool {
+        !matches!(&self[..], b"" | b"." | b"..")
+            && self.len() <= MAX_NAME_BYTES
+            && !self.contains(&b'/')
+            && !self.contains(&0)
+    }
+}
+
 impl Shard {
     pub(super) fn make_dir(&mut self, dir: DirId, info: DirInfo) -> Result<(), Refusal> {
         if dir.shard() != self.id {
@@ -226,6 +235,7 @@ impl Shard {
         if old_file.is_none() {
             self.date(dir, output);
         }
+        self.note_creator(dir, sender.node());
         let file = kept.behind(Generation {
             has_moved: moved_from.is_some(),
             start_bytes: basis.bytes,
@@ -452,11 +462,7 @@ impl Shard {
         name: &Name,
         for_file: bool,
     ) -> Result<Option<Entry>, Refusal> {
-        if matches!(&name[..], b"" | b"." | b"..")
-            || name.len() > MAX_NAME_BYTES
-            || name.contains(&b'/')
-            || name.contains(&0)
-        {
+        if !name.is_file_name() {
             return Err(Refusal::Invalid(format!("{name:?} cannot be a file name")));
         }
         if self.is_leaving(id, name) {

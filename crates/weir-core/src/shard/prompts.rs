@@ -142,7 +142,7 @@ fn frees(shard: &Shard, output: &Entry, at: &Name, kept: GenId) -> bool {
 
 /// Whether a directory's `exit` or `after` rule is met.
 fn fires(shard: &Shard, dir: DirId, proof: &mut Proof<'_>) -> bool {
-    let Some(dir) = shard.dirs.get(&dir).filter(|dir| dir.info.tally.is_quiet()) else {
+    let Some(dir) = shard.dirs.get(&dir).filter(|dir| dir.info.is_quiet()) else {
         return false;
     };
     shard.rules.pipeline.dir_rule(&dir.info.path).is_some_and(|rule| match &rule.commit {

@@ -42,7 +42,7 @@ impl<H: Host> Writer<H> {
         loop {
             self.writing.sync().await?;
             self.node.serving().await;
-            if self.node.incarnation() != Some(self.id().home) {
+            if self.node.incarnation() != Some(self.id().home) || self.refusal().is_some() {
                 return Err(WriteError::Abandoned);
             }
             match self.seconds().into_iter().flatten().find(|&it| self.node.is_retired(it)) {
@@ -147,11 +147,16 @@ impl<H: Host> Writer<H> {
     }
 
     async fn cannot_seal(&self, cause: WriteError) -> Refusal {
-        if matches!(cause, WriteError::Deleted) {
-            return Refusal::NotFound;
-        }
         if self.node.incarnation() != Some(self.id().home) {
             return Refusal::Retired;
+        }
+        match self.refusal() {
+            Some(Refusal::Retired) => return Refusal::Retired,
+            Some(refusal) => return Refusal::Invalid(format!("its name was lost: {refusal}")),
+            None => {}
+        }
+        if matches!(cause, WriteError::Deleted) {
+            return Refusal::NotFound;
         }
         let cause = format!("it could not be committed: {cause}");
         self.fail(cause.clone()).await.err().unwrap_or(Refusal::Invalid(cause))

@@ -43,7 +43,7 @@ impl<H: Host> Fs<H> {
     pub async fn begin(&self, dir: DirId, shape: Shape, rank: u8) -> Writer<H> {
         let generation = self.when_serving(|core| core.new_generation(dir)).await;
         let writing = self.start_writing(generation, shape, rank);
-        Writer { node: self.clone(), writing, start_bytes: None }
+        Writer { node: self.clone(), writing, start_bytes: None, refusal: None }
     }
 
     /// Starts a generation that is deleted from the first: scratch space for its writer alone.
@@ -59,9 +59,36 @@ impl<H: Host> Writer<H> {
     pub async fn log_create(&mut self, create: Create) -> Result<Entry, Refusal> {
         self.start_bytes = (create.basis.bytes > 0).then(|| Arc::new(create.basis.bytes.into()));
         let request = Request::Shard(create.dir.shard(), ShardOp::Create(create));
-        let answer = self.node.submit(request);
+        self.await_create(self.node.submit(request)).await
+    }
+
+    /// As [`Self::log_create`] for a new name, but under a grant it returns at once. Should this node then
+    /// be lost, the name is free again. So it is not for a caller that takes a name as a lock.
+    pub async fn create_empty(&mut self, create: Create) -> Result<Entry, Refusal> {
+        let (answer, made) = self.node.submit_create(create);
+        let Some(entry) = made else { return self.await_create(answer).await };
+        let (refusal, writer) = (self.refusal.insert(Arc::default()).clone(), self.clone());
+        self.node.spawn(async move {
+            match answer.await.unwrap_or(Err(Refusal::Retired)) {
+                Ok(_) => writer.has_been_logged(),
+                Err(cause) => {
+                    drop(refusal.set(cause));
+                    writer.abandon();
+                    writer.discard();
+                }
+            }
+        });
+        Ok(entry)
+    }
+
+    async fn await_create(&self, answer: oneshot::Receiver<Answer>) -> Result<Entry, Refusal> {
         let mut creating = Creating { writer: self.clone(), answer: Some(answer) };
         creating.finish().await.inspect_err(|_| self.discard())
+    }
+
+    fn has_been_logged(&self) {
+        self.node.has_started(self.id());
+        self.logged();
     }
 
     /// Frees its bytes once it is closed. The log must not know of it.
@@ -74,12 +101,10 @@ impl<H: Host> Creating<H> {
     async fn finish(&mut self) -> Result<Entry, Refusal> {
         let answer = self.answer.as_mut().ok_or(Refusal::Retired)?.await;
         self.answer = None;
-        let (node, generation) = (&self.writer.node, self.writer.id());
         let entry = answer.unwrap_or(Err(Refusal::Retired)).and_then(entry_of);
         if let Ok(entry) = &entry {
-            node.0.replacing.note(entry);
-            node.has_started(generation);
-            self.writer.logged();
+            self.writer.node.0.replacing.note(entry);
+            self.writer.has_been_logged();
         }
         entry
     }

@@ -196,6 +196,9 @@ pub struct Usage {
     /// What its own copies have in the overflow.
     #[serde(default)]
     pub overflow_part_bytes: u64,
+    /// The files that it has made under grants, since the server started.
+    #[serde(default)]
+    pub granted_creates: u64,
 }
 
 /// A program's call that is blocked.

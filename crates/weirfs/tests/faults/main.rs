@@ -6,6 +6,7 @@ mod crashes;
 mod disks;
 mod freeing;
 mod full_disk;
+mod grants;
 mod keeping;
 mod longest_call;
 mod network;

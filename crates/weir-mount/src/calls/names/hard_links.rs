@@ -51,7 +51,7 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
             let what = "hard link to a file that is open for writing, or that another task writes";
             return Err(Why::Unsupported(what).at(&from.path));
         }
-        Some(_) => Origin::New { mode },
+        Some(_) => Origin::New { mode, is_exclusive: true },
         None => {
             let bytes = committed_bytes(original).map_err(|why| why.at(&from.path))?;
             Origin::Linked { of: original, bytes, mode }

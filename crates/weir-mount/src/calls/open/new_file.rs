@@ -64,7 +64,8 @@ pub(crate) async fn create_on(
     mode: u16,
     access: Access,
 ) -> Result<Option<Opened>> {
-    let hold = match new_generation::start(call, place, place, Origin::New { mode }).await {
+    let origin = Origin::New { mode, is_exclusive: false };
+    let hold = match new_generation::start(call, place, place, origin).await {
         Err(Error { why: Why::Plain(libc::EEXIST), .. }) => {
             let synced = call.fs.node.sync(Topic::Dir(place.dir));
             return call.wait(&place.path, Awaited::Cluster, synced).await.map(|()| None);

@@ -22,8 +22,8 @@ use crate::waits::waiters::Awaited;
 
 /// What a new generation starts from.
 pub(crate) enum Origin<'a> {
-    /// A name that must be new.
-    New { mode: u16 },
+    /// A name that must be new. With `is_exclusive` the caller is told that, and may take it as a lock.
+    New { mode: u16, is_exclusive: bool },
     /// Whatever is under the name now, emptied. If it has gone, that is `ENOENT` unless the caller `creates`.
     Emptied { creates: bool },
     /// The first `bytes` of the committed generation under the name. `appends` says that the
@@ -59,6 +59,7 @@ pub(crate) async fn start(
     let mut meta = new_meta(0o644);
     // Two names of a link both stay, and each needs room of its own.
     let shares = !matches!(origin, Origin::Linked { .. });
+    let may_use_grant = matches!(origin, Origin::New { is_exclusive: false, .. });
     let is_locked = matches!(origin, Origin::Linked { .. } | Origin::Moved { .. });
     // The room that such a copy takes here comes back when its source goes. A task that links its
     // own file is likely to remove the old name next.
@@ -95,7 +96,7 @@ pub(crate) async fn start(
         Origin::New { .. } | Origin::Linked { .. } => None,
     };
     let (over, moved_from, source) = match origin {
-        Origin::New { mode } => {
+        Origin::New { mode, .. } => {
             meta.mode = mode;
             (Over::Nothing, None, None)
         }
@@ -148,7 +149,11 @@ pub(crate) async fn start(
         let generation = writer.id();
         let create =
             Create { dir, name, generation, shape, meta, over, moved_from, author, inode, basis };
-        writer.log_create(create).await.map(|entry| (writer, entry))
+        let entry = match may_use_grant {
+            true => writer.create_empty(create).await,
+            false => writer.log_create(create).await,
+        };
+        entry.map(|entry| (writer, entry))
     };
     let pass = call.pass(path)?;
     let created = call.logged(path, created).await?;

@@ -1,0 +1,79 @@
+//! A directory that is granted to the node that fills it.
+
+use std::collections::BTreeSet;
+
+use weir_testkit::{Cluster, Running, wait_until};
+
+use crate::WEIR;
+
+/// Writes `out/0`, `out/1` and so on until it is told to stop, and prints each that it has closed. It passes over
+/// names that are others'.
+const FILL: &str = r#"mkdir -p out; exec python3 -uc '
+import itertools, os
+for n in itertools.count():
+    if os.path.exists(os.environ["SCRATCH"] + "/stop"): break
+    try: fd = os.open(f"out/{n}", os.O_WRONLY | os.O_CREAT | os.O_NOFOLLOW)
+    except OSError: assert os.path.islink(f"out/{n}"); continue
+    os.write(fd, b"%d\n" % n)
+    assert os.fstat(fd).st_ino == os.stat(f"out/{n}").st_ino
+    os.close(fd)
+    print(n)
+'"#;
+
+fn granted_creates(cluster: &Cluster, node: usize) -> u64 {
+    cluster.status().nodes[node].more["granted_creates"].as_u64().unwrap_or(0)
+}
+
+fn await_grant(cluster: &Cluster, node: usize) {
+    let before = granted_creates(cluster, node);
+    wait_until("a create under a grant", || granted_creates(cluster, node) > before);
+}
+
+fn stop(cluster: &Cluster, filler: Running) -> String {
+    std::fs::write(cluster.scratch().join("stop"), "").unwrap();
+    filler.succeeds()
+}
+
+#[test]
+fn another_node_sees_every_closed_file_and_wins_no_name_that_is_taken() {
+    let cluster = Cluster::start(WEIR, "[[files]]\npath = 'out/*'\ncommit = 'close'");
+    let filler = cluster.task(0, "fill", FILL);
+    await_grant(&cluster, 0);
+    let closed = filler.stdout();
+    let listed = cluster.shell(1, "ls -U out").succeeds();
+    assert!(BTreeSet::from_iter(listed.lines()).is_superset(&closed.lines().collect()));
+
+    await_grant(&cluster, 0);
+    let race = r#"python3 -c '
+import itertools, os
+for n in itertools.count(0, 50):
+    try: os.symlink("rival", f"out/{n}"); break
+    except FileExistsError: pass
+print(n)'"#;
+    let won = cluster.shell(2, race).succeeds();
+    let closed = stop(&cluster, filler);
+    assert!(!closed.lines().any(|name| name == won.trim()));
+    let read = "find out -type f -printf '%f\\n' | sort -n | (cd out; xargs cat)";
+    assert!(cluster.task(1, "look", read).succeeds() == closed);
+}
+
+#[test]
+fn a_paused_holder_loses_its_grant_and_its_task_and_leaves_no_gap_before_a_committed_file() {
+    let cluster = Cluster::start(WEIR, "[[files]]\npath = 'out/*'\ncommit = 'close'");
+    let filler = cluster.task(0, "fill", FILL);
+    await_grant(&cluster, 0);
+    cluster.pause(0);
+    cluster.task(1, "rival", "echo rival > out/other").succeeds();
+    wait_until("its retirement", || cluster.logs().contains("retiring a node"));
+    cluster.resume(0);
+    filler.fails();
+    cluster.wait_healthy();
+    let check = r#"python3 -c '
+import os
+names = {int(name) for name in os.listdir("out") if name != "other"}
+whole = [n for n in names if os.getxattr(f"out/{n}", "user.weir.state") == b"committed"]
+assert all(open(f"out/{n}").read() == f"{n}\n" for n in whole)
+assert names >= set(range(max(whole)))
+print(sorted(names))'"#;
+    assert!(cluster.shell(0, check).succeeds() == cluster.shell(2, check).succeeds());
+}
