@@ -109,20 +109,24 @@ fn system_time(ns: i64) -> SystemTime {
     if ns < 0 { SystemTime::UNIX_EPOCH - distance } else { SystemTime::UNIX_EPOCH + distance }
 }
 
+/// How long the kernel may keep what a LOOKUP has found.
+pub(crate) fn life(call: &Call, found: &Found) -> &'static Duration {
+    let is_committed = found.fuse_ino == found.attributes.inode
+        // Only GETATTR counts its other names exactly.
+        && found.attributes.links == 1
+        && !found.attributes.is_restored
+        && call.fs.inodes.get(found.fuse_ino).is_ok_and(|inode| inode.committed().is_some());
+    match is_committed {
+        true if for_shelf::supply_of(call).is_some() => SHELF_LIFE,
+        true => COMMITTED_LIFE,
+        false => NO_CACHING,
+    }
+}
+
 pub(crate) fn entry(call: &Call, reply: ReplyEntry, found: Result<Found>) {
     answer(call, reply, found, |reply, found| {
         let attr = file_attr(call, found.attributes, Some(found.fuse_ino));
-        let is_committed = found.fuse_ino == found.attributes.inode
-            // Only GETATTR counts its other names exactly.
-            && found.attributes.links == 1
-            && !found.attributes.is_restored
-            && call.fs.inodes.get(found.fuse_ino).is_ok_and(|inode| inode.committed().is_some());
-        let life = match is_committed {
-            true if for_shelf::supply_of(call).is_some() => SHELF_LIFE,
-            true => COMMITTED_LIFE,
-            false => NO_CACHING,
-        };
-        reply.entry_with_ttls(life, NO_CACHING, &attr, Generation(0));
+        reply.entry_with_ttls(life(call, &found), NO_CACHING, &attr, Generation(0));
     });
 }
 

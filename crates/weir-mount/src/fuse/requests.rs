@@ -104,6 +104,11 @@ impl Filesystem for Edge {
             handle.file.note_look(false);
         }
         serve!(self, request, |call| {
+            if let Some(found) = for_shelf::getattr(&call, ino.0) {
+                return replies::answer(&call, reply, found, |reply, found| {
+                    reply.attr(replies::life(&call, &found), &replies::file_attr(&call, found.attributes, None));
+                });
+            }
             if let Some(handle) = handle.filter(|it| it.file.has_pages() && !it.may_write) {
                 Box::pin(pages::will_read(&call.fs, handle.mappings_ahead(), 0, pages::ALL.end)).await;
             }

@@ -1,4 +1,4 @@
-//! The holder's LOOKUP and OPEN, which make a handle for a task's [shelf](weir_preload::shelf).
+//! The holder's LOOKUP, OPEN and GETATTR, which make a handle for a task's [shelf](weir_preload::shelf).
 //!
 //! They never wait for a writer, and leave no trace in the task: that comes if the file is taken.
 
@@ -13,10 +13,11 @@ use crate::calls::call::Call;
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{handle, small};
+use crate::calls::stat::attributes::Attributes;
 use crate::error::{Error, Result};
 use crate::handles::handle::{Content, Reader};
 use crate::ids::inode::{Inode, Role};
-use crate::shared_memory::shelves::Supply;
+use crate::shared_memory::shelves::{Order, Supply};
 
 /// The supply that the caller is the holder of.
 pub(crate) fn supply_of(call: &Call) -> Option<Arc<Supply>> {
@@ -32,15 +33,35 @@ pub(crate) fn look_up(call: &Call, parent: u64, name: &Name) -> Option<Result<Fo
     Some(look_up_ordered(call, &supply, parent, name).ok_or(Error::plain(libc::ENOENT)))
 }
 
-fn look_up_ordered(call: &Call, supply: &Supply, parent: u64, name: &Name) -> Option<Found> {
+/// An entry that is out of date must reach neither the mount's record of the file nor the kernel's.
+fn standing_order(supply: &Supply, name: &Name) -> Option<Order> {
     let order = supply.state.lock().orders.get(name).cloned()?;
-    // An entry that is out of date must not reach the mount's record of the file.
     let is_ordered = supply.shelf().lock().has(digest(&[&order.file.place.path]));
-    (is_ordered && supply.is_on()).then_some(())?;
+    (is_ordered && supply.is_on()).then_some(order)
+}
+
+fn look_up_ordered(call: &Call, supply: &Supply, parent: u64, name: &Name) -> Option<Found> {
+    let order = standing_order(supply, name)?;
     let call = call.on_behalf_of(&supply.lister);
     let found = found::found(&call, order.file.place.clone(), &order.entry, parent);
     order.file.fuse_ino.store(found.fuse_ino, SeqCst);
     Some(found)
+}
+
+/// Repeats what the LOOKUP said. Linux keeps none of that if it has forgotten any other inode meanwhile,
+/// and the reader would then ask at the end of the file. `None` unless a holder asks about a file.
+pub(crate) fn getattr(call: &Call, fuse_ino: u64) -> Option<Result<Found>> {
+    let supply = supply_of(call)?;
+    let Inode::File(node) = &*call.fs.inodes.get(fuse_ino).ok()? else { return None };
+    let order = standing_order(&supply, &node.named.place().name).filter(|it| it.is_for(fuse_ino, node.role));
+    let found = order.map(|it| Found { fuse_ino, attributes: Attributes::of(&it.entry) });
+    Some(found.ok_or(Error::plain(libc::ENOENT)))
+}
+
+impl Order {
+    fn is_for(&self, fuse_ino: u64, role: Role) -> bool {
+        self.file.fuse_ino.load(SeqCst) == fuse_ino && role == Role::Committed(self.file.version)
+    }
 }
 
 pub(crate) async fn open(call: &Call, supply: &Supply, fuse_ino: u64) -> Result<Opened> {
@@ -53,8 +74,7 @@ async fn open_ordered(call: &Call, supply: &Supply, fuse_ino: u64) -> Option<Ope
     let name = node.named.place().name;
     let order = supply.state.lock().orders.get(&name).cloned()?;
     let (file, access) = (&order.file, Access(libc::O_RDONLY));
-    (file.fuse_ino.load(SeqCst) == fuse_ino && node.role == Role::Committed(file.version))
-        .then_some(())?;
+    order.is_for(fuse_ino, node.role).then_some(())?;
     let store =
         async || small::store(&call.fs, fuse_ino, &order.reading, file.bytes).await.is_some();
     node.filled.get_or_init(store).await;
