@@ -53,7 +53,8 @@ fn look_up_ordered(call: &Call, supply: &Supply, parent: u64, name: &Name) -> Op
 pub(crate) fn getattr(call: &Call, fuse_ino: u64) -> Option<Result<Found>> {
     let supply = supply_of(call)?;
     let Inode::File(node) = &*call.fs.inodes.get(fuse_ino).ok()? else { return None };
-    let order = standing_order(&supply, &node.named.place().name).filter(|it| it.is_for(fuse_ino, node.role));
+    let order = standing_order(&supply, &node.named.place().name)
+        .filter(|it| it.is_for(fuse_ino, node.role));
     let found = order.map(|it| Found { fuse_ino, attributes: Attributes::of(&it.entry) });
     Some(found.ok_or(Error::plain(libc::ENOENT)))
 }

@@ -97,7 +97,8 @@ fn obey(files: &Mutex<HashMap<u64, File>>) -> Option<()> {
             continue;
         }
         // Unless the kernel has its size, a read that meets its end sends a request.
-        let file = File::open(OsStr::from_bytes(name)).ok().filter(|it| rustix::fs::fstat(it).is_ok());
+        let file =
+            File::open(OsStr::from_bytes(name)).ok().filter(|it| rustix::fs::fstat(it).is_ok());
         let fd = file.as_ref().map_or(NO_FD, |file| file.as_raw_fd() as u64);
         files.lock().extend(file.map(|file| (tag, file)));
         rustix::io::write(&socket, [tag, fd].map(u64::to_ne_bytes).as_flattened()).ok()?;

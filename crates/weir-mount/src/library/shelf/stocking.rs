@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep_until};
 use weir_core::{DirView, Entry, GenId, Name, State};
 use weir_node::awaiting::Place;
@@ -38,6 +38,7 @@ const LOAN_BYTES: usize = 512 << 10;
 struct Candidate {
     name: Name,
     version: GenId,
+    bytes: u64,
     /// This node has one of its copies, so it is not gathered.
     is_here: bool,
 }
@@ -46,7 +47,7 @@ impl Candidate {
     fn of(fs: &Fs, dir: &Name, name: Name, entry: &Entry) -> Option<Self> {
         let version = plain_version(entry, &dir.join(&name))?;
         let is_here = entry.file()?.current.holders.contains(&fs.node.incarnation()?);
-        Some(Self { name, version, is_here })
+        Some(Self { name, version, bytes: Attributes::of(entry).size, is_here })
     }
 }
 
@@ -119,10 +120,7 @@ impl<'a> Stocking<'a> {
         while self.supply.is_on() {
             tokio::select! {
                 answer = self.holder.answer() => self.deliver(answer?)?,
-                Some((arrived, file)) = coming.next() => match arrived {
-                    true => self.ready.push(file),
-                    false => self.absent.push(file),
-                },
+                Some(news) = coming.next() => self.sort(news),
                 () = self.supply.stirred.notified() => {
                     let known = coming.len() + self.ready.len() + self.absent.len();
                     let changed = self.changed().await?.into_iter();
@@ -135,15 +133,22 @@ impl<'a> Stocking<'a> {
                     due = Instant::now() + pause_after(self.busy_at.elapsed());
                 }
             }
-            while self.supply.state.lock().orders.len() < MOST_ORDERS
-                && let Some(file) = self.ready.pop()
-            {
-                if let Some(tag) = self.order(&file) {
-                    self.holder.open(tag, &file.name).await?;
-                }
+            // On a busy node each turn at the core's mutex is long, so one serves all that are ready.
+            while let Some(answer) = self.holder.answer().now_or_never() {
+                self.deliver(answer?)?;
+            }
+            while let Some(Some(news)) = coming.next().now_or_never() {
+                self.sort(news);
+            }
+            for (tag, name) in self.order() {
+                self.holder.open(tag, &name).await?;
             }
         }
         None
+    }
+
+    fn sort(&mut self, (has_arrived, file): (bool, Candidate)) {
+        if has_arrived { &mut self.ready } else { &mut self.absent }.push(file);
     }
 
     async fn changed(&mut self) -> Option<Vec<Candidate>> {
@@ -166,45 +171,71 @@ impl<'a> Stocking<'a> {
             && self.task.told_sizes.is_empty()
     }
 
-    fn order(&mut self, candidate: &Candidate) -> Option<u64> {
-        let Candidate { name, version, is_here } = candidate;
-        let (node, supply, version) = (&self.fs.node, self.supply, *version);
+    /// The tags and names that the holder is to open next.
+    fn order(&mut self) -> Vec<(u64, Name)> {
+        let (supply, mut wanted) = (self.supply, Vec::new());
+        while supply.state.lock().orders.len() + wanted.len() < MOST_ORDERS
+            && let Some(candidate) = self.ready.pop()
+        {
+            wanted.extend(self.admit(&candidate, wanted.len()).map(|file| (candidate, file)));
+        }
+        let note = |view: &DirView, file: &Arc<Shelved>| {
+            let Place { name, path, .. } = &file.place;
+            let entry =
+                view.get(name).filter(|it| plain_version(it, path) == Some(file.version))?;
+            let tag = supply.shelf().lock().order(supply.session, digest(&[path]), file.clone())?;
+            Some((tag, entry))
+        };
+        let note_all = |view: &DirView| Vec::from_iter(wanted.iter().map(|it| note(view, &it.1)));
+        let noted = wanted.first().and_then(|_| self.fs.node.try_look(supply.dir, note_all));
+        let Some(noted) = noted else {
+            self.absent.extend(wanted.into_iter().map(|it| it.0));
+            return Vec::new();
+        };
+        let noted = wanted.into_iter().zip(noted);
+        noted.filter_map(|((candidate, file), noted)| self.hold(candidate, file, noted?)).collect()
+    }
+
+    /// `None` unless it is to go on the shelf now, beside so many `others`.
+    fn admit(&mut self, candidate: &Candidate, others: usize) -> Option<Arc<Shelved>> {
+        let &Candidate { ref name, version, bytes, is_here } = candidate;
+        let (node, supply) = (&self.fs.node, self.supply);
         let place = Place { dir: supply.dir, name: name.clone(), path: supply.path.join(name) };
         // The holder's requests are matched to orders by name.
         if supply.state.lock().orders.contains_key(name) {
             self.absent.push(candidate.clone());
             return None;
         }
-        let held = supply.state.lock().held.len();
-        (held < MOST_FILES && (*is_here || self.gatherer.expects(version))).then_some(())?;
+        let held = supply.state.lock().held.len() + others;
+        (held < MOST_FILES && (is_here || self.gatherer.expects(version))).then_some(())?;
         (self.is_plain_input(&place.path) && node.marks().get(version).is_none()).then_some(())?;
         if held >= self.loans.len() * FILES_A_LOAN {
             self.loans.push(node.lend(LOAN_BYTES)?);
         }
         let until = self.pipeline.kept_until(&place.path).map(|it| it[..].into());
-        let key = digest(&[&place.path]);
-        let note = |view: &DirView| {
-            let entry =
-                view.get(name).filter(|it| plain_version(it, &place.path) == Some(version))?;
-            let bytes = Attributes::of(&entry).size;
-            let file = Arc::new(Shelved { place, version, bytes, until, fuse_ino: 0.into() });
-            let tag = supply.shelf().lock().order(supply.session, key, file.clone())?;
-            Some((tag, file, entry))
-        };
-        let (tag, file, entry) = node.try_look(supply.dir, note)??;
+        Some(Arc::new(Shelved { place, version, bytes, until, fuse_ino: 0.into() }))
+    }
+
+    fn hold(
+        &mut self,
+        candidate: Candidate,
+        file: Arc<Shelved>,
+        (tag, entry): (u64, Entry),
+    ) -> Option<(u64, Name)> {
+        let supply = self.supply;
         self.task.views.came_by(&file.place, &entry, Vec::new);
         let is_in_place = self.task.views.way_to(supply.dir).as_ref() == Some(&supply.path);
-        let reading = node.open(supply.dir, entry.generation(version)?).ok();
+        let reading = self.fs.node.open(supply.dir, entry.generation(file.version)?).ok();
         let Some(reading) = reading.filter(|it| is_in_place && it.cached_bytes() == file.bytes)
         else {
-            supply.shelf().lock().withdraw(key);
-            self.absent.extend(is_in_place.then(|| candidate.clone()));
+            supply.shelf().lock().withdraw(digest(&[&file.place.path]));
+            self.absent.extend(is_in_place.then_some(candidate));
             return None;
         };
-        let mut state = supply.state.lock();
+        let (mut state, name) = (supply.state.lock(), candidate.name);
         state.held.insert(tag, (entry.inode, file.clone()));
         state.orders.insert(name.clone(), Order { file, entry, reading, has_handle: false });
-        Some(tag)
+        Some((tag, name))
     }
 
     fn deliver(&mut self, (tag, fd): (u64, Option<u32>)) -> Option<()> {
