@@ -134,6 +134,28 @@ fn files_are_opened_while_their_reader_waits_for_the_directory() {
     watcher.run("while list(holders('cal/s')): time.sleep(0.02)");
 }
 
+/// Linux drops what a LOOKUP says if it forgets any other inode meanwhile, as it always does on a busy mount.
+#[test]
+fn a_file_that_was_opened_on_a_busy_mount_is_read_to_its_end_with_no_request() {
+    let cluster = start();
+    // Each of the holder's lookups makes the kernel forget the inode that the file's writer had.
+    cluster.task(1, "make", &fill("cal/s").replace("0..199", "1..199")).succeeds();
+    let mut last = cluster.task(0, "make", "exec 3> cal/s/0; echo; read -r");
+    last.wait_for_output("\n");
+    let [mut task, mut watcher] = ["image", "w"].map(|step| Python::start(&cluster, 1, step));
+    task.send("os.listdir('cal/s')");
+    watcher.run(TOOLS).run("await_held('cal/s', range(1, 200)); [pid] = holders('cal/s')");
+    let is_idle = format!("get(it).startswith(b'{} 0x0 ')", libc::SYS_read);
+    let threads =
+        "set(glob.glob(f'/proc/{pid}/task/*/syscall')) - {f'/proc/{pid}/task/{pid}/syscall'}";
+    watcher.run(&format!("while not all({is_idle} for it in {threads}): time.sleep(0.02)"));
+    watcher.run("holder, numbers = os.pidfd_open(pid), map(int, os.listdir(f'/proc/{pid}/fd'))");
+    watcher.run("fds = [libc.syscall(438, holder, it, 0) for it in numbers if it > 2]");
+    cluster.pause(1);
+    assert_eq!(watcher.ask("sum(os.read(fd, 99).startswith(b'chunk') for fd in fds)"), "199");
+    cluster.resume(1);
+}
+
 #[test]
 fn an_output_frees_the_files_that_were_taken_and_no_others() {
     let (cluster, mut task) = stocked();
