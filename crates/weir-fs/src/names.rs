@@ -192,7 +192,7 @@ impl<H: Host> Fs<H> {
     /// [`Refusal::Changed`] means that another change of directories has come between its steps.
     async fn try_rename(&self, mut rename: Rename) -> Result<Entry, Refusal> {
         (rename.replaces_dir, rename.source) = (None, Some(RenameSource::NoDir));
-        Box::pin(self.copy_for_new_rule(&rename)).await?;
+        Box::pin(self.copy_for_rename(&rename)).await?;
         let is_dir = self.subdir(rename.from_dir, &rename.from).await.is_ok();
         let _pins = if is_dir { self.prepare_move(&mut rename).await? } else { Vec::new() };
         self.outlast_target(&rename).await?;

@@ -32,6 +32,9 @@ impl<H: Host> Fs<H> {
         rank: u8,
         author: Option<Author>,
     ) -> Result<(Writer<H>, Entry), Refusal> {
+        if let Some(source) = moved_from {
+            self.copy_for_regrowth(source, dir, &name).await?;
+        }
         let mut writer = self.begin(dir, shape, rank).await;
         let (generation, (inode, basis)) = (writer.id(), Default::default());
         let create =

@@ -133,6 +133,11 @@ pub(crate) async fn start(
     call.serving(path).await?;
     check_growing(call, path)?;
     let rank = call.process().task.rank.saturating_add(moves_here.into());
+    if let Some(source) = moved_from {
+        let copied = Box::pin(node.copy_for_regrowth(source, place.dir, &place.name));
+        let copied = call.wait(path, Awaited::SecondCopy, copied).await?;
+        copied.map_err(|refusal| Why::from(refusal).at(path))?;
+    }
     attempts::will_write_over(call, place);
     notes::will_add(call, place).await?;
     // Otherwise that is looked up after the create, so that nothing can come between the two. But
