@@ -12,6 +12,8 @@ mod overflow;
 mod short;
 #[path = "scenarios/slow.rs"]
 mod slow;
+#[path = "scenarios/three_copies.rs"]
+mod three_copies;
 #[path = "scenarios/until.rs"]
 mod until;
 

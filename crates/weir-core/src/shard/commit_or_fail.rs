@@ -173,3 +173,32 @@ fn growing(sender: Incarnation, generation: Option<&Generation>) -> Result<&Gene
         State::Committed(_) | State::Freed(_) => Err(Refusal::Changed),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{NodeId, Shape, ShardId};
+
+    #[test]
+    fn a_lost_homes_sealed_output_commits_with_either_other_holder_and_no_other_commit_does() {
+        let [home, second, third] = [0, 1, 2].map(|node| Incarnation::new(NodeId(node), 2));
+        let listed = |holders, retired: &[Incarnation]| {
+            let mut shard = Shard::new(ShardId(0));
+            let floor = |it: &Incarnation| (it.node(), ("".into(), Incarnation::new(it.node(), 3)));
+            shard.following.floors = retired.iter().map(floor).collect();
+            let shape = Shape { copies: Copies::Three, ..Shape::default() };
+            let mut file = Generation::growing(GenId { home, serial: 1 << 16 }, shape, None);
+            shard.list_holders(holders, &mut file).map(|()| file.holders)
+        };
+        let both = Seconds { second, third: Some(third) };
+        assert_eq!(listed(Holders::Sealed(both), &[second]), Ok(vec![home, third]));
+        assert_eq!(listed(Holders::Sealed(both), &[third]), Ok(vec![home, second]));
+        assert_eq!(listed(Holders::Sealed(both), &[second, third]), Err(Refusal::SecondRetired));
+        assert_eq!(listed(Holders::Asked(home, both), &[second]), Err(Refusal::SecondRetired));
+        assert_eq!(listed(Holders::Asked(home, both), &[third]), Err(Refusal::ThirdNeeded));
+        for third in [None, Some(second), Some(home)] {
+            let asked = Holders::Asked(home, Seconds { second, third });
+            assert_eq!(listed(asked, &[]), Err(Refusal::ThirdNeeded));
+        }
+    }
+}

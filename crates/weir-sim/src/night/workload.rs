@@ -200,7 +200,7 @@ impl Server {
         Ok(())
     }
 
-    async fn rename(
+    pub async fn rename(
         &self,
         from_dir: DirId,
         from: Name,

@@ -58,7 +58,11 @@ fn a_cluster_stored_in_format_5_comes_back_whole() {
 
 /// A stopped cluster with what this archive holds.
 fn stored(name: &str) -> Cluster {
-    let cluster = Cluster::start(WEIR, "");
+    stored_on(3, name)
+}
+
+fn stored_on(nodes: usize, name: &str) -> Cluster {
+    let cluster = Cluster::builder(WEIR, "").nodes(nodes).start();
     cluster.weir(&["down"]).succeeds();
     fs::remove_dir_all(cluster.folder().join("data")).unwrap();
     let archive = format!("{}/tests/commands/stored/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
@@ -240,6 +244,28 @@ fn a_stored_queue_and_a_short_firing_go_on_from_where_they_were() {
     assert!(copied.lines().count() == 1 && copied.contains("raw/c.vis"), "{copied}");
     assert_eq!(cluster.task(2, "image", "cat cal/*").succeeds(), "a\nb\n");
     assert_eq!(cluster.shell(2, "cat cal/c.vis").succeeds(), "c\n");
+}
+
+#[test]
+fn stored_files_keep_their_three_copies_and_outlast_two_nodes() {
+    let cluster = stored_on(5, "three-copies");
+    cluster.restart();
+    cluster.wait_healthy();
+    let three = ["raw/written", "raw/renamed", "raw/failed", "left"].map(|path| (path, 3));
+    for (path, copies) in three.into_iter().chain([("plain", 2)]) {
+        weir_testkit::wait_until(path, || {
+            let listed = cluster.weir(&["ls", "--json", path]).succeeds();
+            let listed: serde_json::Value = serde_json::from_str(&listed).unwrap();
+            listed[0]["nodes"][copies - 1].is_string()
+        });
+    }
+    cluster.kill_together(&[0, 1]);
+    let contents = r#"
+        for file in raw/written raw/renamed left; do seq 1000 | cmp - $file; done
+        "$WEIR" salvage raw/failed "$SCRATCH/salvaged"
+        test "$(cat "$SCRATCH/salvaged")" = half
+    "#;
+    cluster.shell(2, contents).succeeds();
 }
 
 #[test]

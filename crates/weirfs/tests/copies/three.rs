@@ -157,3 +157,70 @@ fn fewer_than_five_nodes_are_refused() {
         assert!(refusal.contains("2 or 3"), "{refusal}");
     }
 }
+
+#[test]
+fn small_nodes_spill_and_overflow_and_still_outlast_two() {
+    let small = cluster(5, THREE).memory("32MiB").spill("8MiB");
+    let cluster = small.arg("--overflow=shared").start();
+    make_data(&cluster, 3_000_000);
+    cluster.wait_healthy();
+    let each = |program| format!("for n in $(seq 20); do {program} $SCRATCH/data raw/$n; done");
+    cluster.task(0, "w", &format!("mkdir raw; {}", each("cp"))).succeeds();
+    assert_ne!(cluster.status().more["overflow"]["files"], 0);
+    cluster.kill_together(&[0, 1]);
+    cluster.task(2, "r", &each("cmp")).succeeds();
+}
+
+#[test]
+fn a_night_that_fills_every_node_drains() {
+    let rules = r#"files = [{ path = "raw/*", writer = "w", readers = ["r"], commit = "close", keep = "until-read", copies = 3 }]"#;
+    let cluster = cluster(5, rules).memory("32MiB").spill("8MiB").start();
+    make_data(&cluster, 1_000_000);
+    cluster.shell(0, "mkdir raw").succeeds();
+    let each = |node: usize, step, program, of: usize| {
+        // Each file has a task, since it is freed only when its reader has exited.
+        let run = format!("$WEIR run --step {step} --node {} -- {program}", cluster.name(node));
+        cluster.shell(
+            node,
+            &format!("for n in $(seq 20); do {run} $SCRATCH/data $PWD/raw/{of}-$n; done"),
+        )
+    };
+    let writers = [0, 1, 2, 3, 4].map(|node| each(node, "w", "cp", node));
+    cluster.wait_status("a stalled writer", |status| {
+        let waits = status.more["waits"].as_array().into_iter().flatten();
+        waits.filter_map(|wait| wait["seconds"].as_f64()).any(|seconds| seconds > 1.0)
+    });
+    let readers = [0, 1, 2, 3, 4].map(|node| each(node, "r", "cmp", (node + 1) % 5));
+    writers.into_iter().chain(readers).for_each(|task| drop(task.succeeds()));
+}
+
+#[test]
+fn hundreds_of_small_files_that_wait_for_their_tasks_end_each_get_three() {
+    let cluster = cluster(5, r#"files = [{ path = "*", copies = 3 }]"#).memory("32MiB").start();
+    cluster.wait_healthy();
+    cluster.task(0, "w", "for n in $(seq 300); do echo $n > $n; done").succeeds();
+    let listed: Vec<Value> =
+        serde_json::from_str(&cluster.weir(&["ls", "--json"]).succeeds()).unwrap();
+    assert_eq!(listed.iter().filter(|it| it["nodes"][2].is_string()).count(), 300);
+    cluster.kill_together(&[0, 1]);
+    cluster.task(2, "r", "cat $(seq 300) | cmp - <(seq 300)").succeeds();
+}
+
+#[test]
+fn a_file_on_disk_outlasts_a_power_cut_that_takes_two_of_its_disks() {
+    let cluster = started(5, THREE);
+    cluster.task(0, "w", "cp $SCRATCH/data raw/saved").succeeds();
+    save_all(&cluster);
+    cluster.task(0, "w", "dd if=$SCRATCH/data of=raw/synced conv=fsync").succeeds();
+    crash_all(&cluster);
+    cluster.restart();
+    cluster.wait_healthy();
+    cluster.task(1, "r", "cmp $SCRATCH/data raw/synced; rm raw/synced").succeeds();
+    let victims = holders(&cluster, "raw/saved");
+    cluster.kill_together(&[0, 1, 2, 3, 4]);
+    victims[..2].iter().for_each(|&node| cluster.wipe(node));
+    cluster.restart();
+    cluster.wait_healthy();
+    assert_eq!(holders(&cluster, "raw/saved").len(), 3);
+    cluster.task(0, "r", "cmp $SCRATCH/data raw/saved").succeeds();
+}
