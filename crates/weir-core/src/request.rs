@@ -414,8 +414,7 @@ pub struct Following {
     pub rules: Arc<str>,
     pub at_ns: i64,
     /// Which rules the later entries of the log go by, so that the earlier ones replay as they ran.
-    /// From 1 on, a deleted file is still saved, a rename keeps what it replaces until the commit and
-    /// may cross shards, and a failed file may have any number of holders.
+    /// `shard/legacy/editions.rs` says what each has changed.
     /// Edition 2 came with format 5 of the log, edition 3 with format 6, edition 5 with format 9, and edition 6 with format 10.
     #[serde(default, deserialize_with = "crate::added")]
     pub edition: u32,

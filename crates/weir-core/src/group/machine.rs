@@ -1,9 +1,12 @@
 //! A group's replicated state, and the sessions that make each request take effect once.
 
+mod legacy;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use self::legacy::StoredState;
 use crate::change::Change;
 use crate::consensus::Replicated;
 use crate::encoding::{load, store};
@@ -11,7 +14,7 @@ use crate::lost_majority::Remains;
 use crate::message::{Ask, Reply};
 use crate::output::Output;
 use crate::root::Root;
-use crate::shard::{Locks, Moves, Shard, UnpackedShard};
+use crate::shard::Shard;
 use crate::{
     Answer, Config, GroupId, Incarnation, NodeId, Refusal, Request, RequestId, RootOp, ShardOp,
     Topic, Upkeep,
@@ -59,30 +62,6 @@ pub(crate) struct Machine {
 pub(crate) enum State {
     Root(Box<Root>),
     Shard(Box<Shard>),
-}
-
-/// What a snapshot may hold.
-#[derive(Deserialize)]
-enum StoredState {
-    Root(Box<Root>),
-    UnpackedShard(Box<UnpackedShard>),
-    ShardOfFormat2(Box<Shard>),
-    ShardOfFormat3((Box<Shard>, Moves, Locks)),
-    Shard(Box<Shard>),
-}
-
-impl From<StoredState> for State {
-    fn from(stored: StoredState) -> Self {
-        match stored {
-            StoredState::Root(root) => Self::Root(root),
-            StoredState::UnpackedShard(shard) => Self::Shard(Box::new((*shard).into())),
-            StoredState::ShardOfFormat2(shard) | StoredState::Shard(shard) => Self::Shard(shard),
-            StoredState::ShardOfFormat3((mut shard, moves, locks)) => {
-                (shard.moves, shard.locks) = (moves, locks);
-                Self::Shard(shard)
-            }
-        }
-    }
 }
 
 /// The replies that one incarnation may not have had yet.

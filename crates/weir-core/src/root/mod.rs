@@ -7,7 +7,6 @@ mod marks;
 mod node_death;
 mod queues;
 mod steps;
-mod successes;
 mod unmended;
 
 use std::collections::BTreeMap;

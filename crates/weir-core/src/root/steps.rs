@@ -3,10 +3,9 @@
 //! A task that was logged without a [`Launch`], as in log formats 1 to 3, has no identity. It is only
 //! counted, and any task that starts after its failure is taken for its retry.
 
-mod former;
 mod index;
-mod inherited;
 mod invariants;
+mod legacy;
 mod names;
 mod overflow;
 mod peers;
@@ -19,10 +18,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
 
+use self::legacy::Successes;
 use self::names::{BY_NAME, Names};
 use self::overflow::Overflow;
 use self::provisional::Pledge;
-use super::successes::Successes;
 use super::unmended::Unmended;
 use crate::{
     Ending, FailedTask, Launch, MAX_IDLE_STEPS, Member, Prospect, Refusal, StepReport, StepState,
@@ -193,17 +192,8 @@ impl Steps {
                 step.count_by_name(&launch, &ending.mended, tasks_of(&name, pipeline));
             }
         } else if is_tonights {
-            // What it changed was another task's, as when a queue's worker removes an earlier one's file.
-            if let Some((success, true)) = doubted.filter(|_| succeeded) {
-                step.set_outcome(success, true);
-            }
-            // A script may give each task a step of its own, and those steps are many.
-            let room = match tasks_of(&name, pipeline) {
-                None if !pipeline.step_names().contains(&*name) => 0,
-                tasks => step.successes.room(tasks, step.succeeded),
-            };
-            let spare = (self.edition > 0).then(|| step.successes.spare_room());
-            success = step.count((number, &launch), succeeded, &ending, (room, spare), version);
+            let end = (number, &launch, succeeded, &ending);
+            success = step.count_by_files(end, doubted, (&name, pipeline), self.edition, version);
             self.pledges.retain(|_, pledge| Some(pledge.success) != success);
         }
         if succeeded && is_tonights {

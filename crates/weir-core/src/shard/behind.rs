@@ -6,6 +6,7 @@
 
 use super::Shard;
 use super::kept::Kept;
+use super::legacy::Since;
 use crate::output::Output;
 use crate::{
     Answer, Author, DirId, Entry, File, Former, GenId, Generation, Kind, Name, Refusal, State,
@@ -27,7 +28,7 @@ impl Shard {
         if old.state != State::Growing || is_only_by(old, Some(author)) {
             return !old.is_nobodys();
         }
-        if self.following.edition < 3 {
+        if !self.following.is(Since::FilesGrowBehind) {
             return false;
         }
         // Tasks that take turns would pile them up. A task's later version stands for its earlier.
@@ -49,7 +50,9 @@ impl Shard {
     ) {
         moved.behind.iter().for_each(|it| output.release(it));
         let would_show_source = source.previous.is_some() && target.previous.is_none();
-        if self.following.edition >= 3 && (would_show_source || !source.unfinished.is_empty()) {
+        if self.following.is(Since::FilesGrowBehind)
+            && (would_show_source || !source.unfinished.is_empty())
+        {
             let former = source.previous.as_mut().and_then(|it| it.former.as_mut());
             former.into_iter().for_each(|former| former.was_changed = true);
             moved.author.take_if(|author| matches!(author, Author::Task(_)));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::Shard;
+use super::legacy::Since;
 use crate::output::Output;
 use crate::{
     Attempt, Author, Copies, DirId, Entry, Failure, File, GenId, Generation, Incarnation, Kind,
@@ -76,7 +77,8 @@ impl Shard {
         }
         if let Some(Author::Task(task)) = committed.author {
             committed.author = None;
-            committed.signature = (self.following.edition >= 2).then(|| task.signature());
+            committed.signature =
+                (self.following.is(Since::CommitsAreSigned)).then(|| task.signature());
         }
         if entry.file().is_some_and(|file| file.current.id != id) {
             self.commit_behind((dir, name), entry, committed, output);

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
 
+use super::legacy::Since;
 use super::{Dir, Shard};
 use crate::{
     Attempt, DirId, DirInfo, Entry, GenId, Incarnation, Kind, Name, Rank, Refusal, Sum, digest,
@@ -163,9 +164,11 @@ impl Errand {
     }
 
     /// The folder in which it is to be done. Before edition 4, a product's rule had to match its own name.
-    fn target<'a>(&self, rules: &'a Pipeline, edition: u32) -> Option<&'a str> {
+    fn target<'a>(&self, rules: &'a Pipeline, following: &crate::Following) -> Option<&'a str> {
         match self.action {
-            Action::NewFolder(_) if edition >= 4 => rules.product_saved_to(&self.path),
+            Action::NewFolder(_) if following.is(Since::TreesHaveProducts) => {
+                rules.product_saved_to(&self.path)
+            }
             Action::Mirror { .. } => rules.product_saved_to(&self.path),
             _ => rules.save_to(&self.path),
         }
@@ -245,7 +248,7 @@ impl Errands {
 impl Shard {
     /// Does nothing if no rule saves its path.
     pub(super) fn add_errand(&mut self, errand: Errand, version: u64) {
-        let save_to = errand.target(&self.rules.pipeline, self.following.edition);
+        let save_to = errand.target(&self.rules.pipeline, &self.following);
         let Some(save_to) = save_to.filter(|_| self.keeps_debts()).map(str::to_owned) else {
             return;
         };
@@ -280,7 +283,7 @@ impl Shard {
             None => (folder_errand(dir), dir.info.maker),
         };
         if let Some(errand) = errand {
-            let unless_failed = maker.filter(|_| self.following.edition >= 4);
+            let unless_failed = maker.filter(|_| self.following.is(Since::FailedMakersAreNotSaved));
             self.add_errand(Errand { unless_failed, ..errand }, version);
         }
     }
@@ -340,9 +343,9 @@ impl Shard {
 
     /// Sends each errand to the folder that these rules give its path, or drops it.
     pub(super) fn redirect_errands(&mut self, rules: &Pipeline) {
-        let (earlier, edition) = (&mut self.saving.earlier, self.following.edition);
+        let (earlier, following) = (&mut self.saving.earlier, &self.following);
         self.errands.0.retain(|id, errand| {
-            let save_to = errand.target(rules, edition);
+            let save_to = errand.target(rules, following);
             if save_to != Some(&errand.save_to) {
                 earlier.remove(id);
                 errand.save_to = save_to.unwrap_or_default().to_owned();

@@ -6,6 +6,7 @@ use std::ffi::OsStr;
 use std::path::Path;
 
 use super::errands::{Action, Departure, Errand};
+use super::legacy::Since;
 use super::{Dir, Shard};
 use crate::output::Output;
 use crate::{DirId, DirInfo, Entry, Generation, Kind, Likeness, Name, OwedAt, State, Sum, digest};
@@ -13,7 +14,7 @@ use crate::{DirId, DirInfo, Entry, Generation, Kind, Likeness, Name, OwedAt, Sta
 impl Shard {
     /// Before edition 3, a copy was not protected, and one that was missing was not noted.
     pub(super) fn follows_freed_copies(&self) -> bool {
-        self.following.edition >= 3
+        self.following.is(Since::FreedCopiesAreFollowed)
     }
 
     /// Gives the errand, if any, that is needed once a freed file has come to `name` in `to`.

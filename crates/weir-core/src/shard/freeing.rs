@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::index::Judged;
+use super::legacy::Since;
 use super::{Dir, Shard};
 use crate::output::Output;
 use crate::{DirId, GenId, Generation, Kind, MadeFrom, State};
@@ -30,8 +31,11 @@ impl Shard {
     }
 
     pub(super) fn made_from(&mut self, id: GenId, inputs: Vec<MadeFrom>, output: &mut Output) {
-        // Before edition 5 these took the place of all but a few.
-        let most = if self.following.edition < 5 { inputs.len().max(16) } else { usize::MAX };
+        let most = if self.following.is(Since::AllInputsAreKept) {
+            usize::MAX
+        } else {
+            inputs.len().max(16)
+        };
         self.edit(id, output, |Generation { made_from, .. }| {
             let new = BTreeSet::from_iter(&inputs);
             made_from.retain(|it| !new.contains(it));

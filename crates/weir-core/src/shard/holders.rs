@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use itertools::Itertools;
 
 use super::Shard;
+use super::legacy::Since;
 use crate::output::Output;
 use crate::{Answer, GenId, Generation, Incarnation, Outcome, Refusal, ShardId, State, Sum};
 
@@ -40,7 +41,7 @@ impl Shard {
             State::Committed(_) if generation.stowed.is_some() => Verdict::Discard,
             State::Committed(sum) if held != Some(sum) => Verdict::Discard,
             // Any of them may be the one with the most.
-            State::Failed(_) if self.following.edition > 0 => Verdict::Claim,
+            State::Failed(_) if self.following.is(Since::AnyoneHoldsRemains) => Verdict::Claim,
             _ if is_replaced || (is_needed() && !self.following.draining.contains(&holder)) => {
                 Verdict::Claim
             }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_rules::{DirCommit, FileRule, Keep, Pipeline};
 
 use super::leftovers::Left;
+use super::legacy::Since;
 use crate::{
     DirId, DirInfo, Entry, FileCounts, Following, GenId, Generation, Incarnation, Kind, Name,
     OwedAt, State, Tally,
@@ -131,7 +132,10 @@ impl<'a> Judged<'a> {
         let save_to = match self.rule {
             _ if generation.saved => None,
             Some(rule) => rule.save_to.as_deref(),
-            None => self.pipeline.save_to(&self.path).filter(|_| self.following.edition >= 2),
+            None => self
+                .pipeline
+                .save_to(&self.path)
+                .filter(|_| self.following.is(Since::ShardsKeepDebts)),
         }?;
         let (path, left_at) = (self.path.clone(), (!self.has_name).then_some(0));
         let number = self.number.max(generation.number);

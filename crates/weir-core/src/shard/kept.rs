@@ -5,6 +5,7 @@
 //! next commit under that name, or with the name.
 
 use super::Shard;
+use super::legacy::Since;
 use crate::output::Output;
 use crate::{
     Answer, Attempt, DirId, Entry, File, Former, GenId, Generation, Kind, Meta, Name, Refusal,
@@ -35,7 +36,7 @@ impl Former {
 impl Shard {
     /// Before edition 2, a rename kept one generation, and none kept its attributes.
     pub(super) fn keeps_all(&self) -> bool {
-        self.following.edition >= 2
+        self.following.is(Since::RenameKeepsAll)
     }
 
     /// What is to be kept of the entry at `name`, which an unfinished generation is to succeed.
@@ -65,10 +66,10 @@ impl Shard {
         }
         // None of them has met the rule whose `save_to` would publish it. Before edition 4, the first was
         // saved all the same if the name was free.
-        let has_previous = target.previous.is_some() && self.following.edition > 0;
-        let owed = usize::from(self.following.edition < 4 && !has_previous);
+        let has_previous = target.previous.is_some() && self.following.is(Since::RenameKeepsTarget);
+        let owed = usize::from(!self.following.is(Since::BroughtIsNotSaved) && !has_previous);
         brought.iter_mut().skip(owed).for_each(|generation| generation.saved = true);
-        let mut previous = target.previous.filter(|_| self.following.edition > 0);
+        let mut previous = target.previous.filter(|_| self.following.is(Since::RenameKeepsTarget));
         if previous.is_none() && !brought.is_empty() {
             previous = Some(Box::new(brought.remove(0)));
         }

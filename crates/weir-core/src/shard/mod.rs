@@ -7,7 +7,6 @@ mod deadlines;
 mod debts;
 mod duties;
 mod errands;
-mod format_1;
 mod freed_copies;
 mod freeing;
 mod grants;
@@ -16,6 +15,7 @@ mod index;
 mod invariants;
 mod kept;
 mod leftovers;
+mod legacy;
 mod locks;
 mod mending;
 mod moves;
@@ -51,10 +51,11 @@ pub use self::debts::{
 pub(crate) use self::duties::Duties;
 use self::errands::Errands;
 pub use self::errands::{Action, Departure, Errand, ErrandId, FolderReview, NewFolder};
-pub(crate) use self::format_1::UnpackedShard;
 use self::index::{Index, Judged};
 use self::leftovers::Takers;
 pub use self::leftovers::{LeftoverOp, LeftoverPage, LeftoverQuery, Taken};
+use self::legacy::Since;
+pub(crate) use self::legacy::UnpackedShard;
 pub(crate) use self::locks::Locks;
 use self::locks::Releases;
 pub(crate) use self::moves::Moves;
@@ -470,7 +471,7 @@ impl Shard {
         self.index.account(&judged, entry.as_deref(), true, &mut dir.info.tally);
         if judged.is_member
             && old.is_some() != entry.is_some()
-            && self.following.edition > 1
+            && self.following.is(Since::FiringsLast)
             && dir.info.short.is_none()
         {
             dir.note_member(name, entry.is_some());

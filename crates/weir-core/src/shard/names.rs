@@ -4,12 +4,13 @@ use weir_rules::DirCommit;
 
 use super::index::Judged;
 use super::kept::Kept;
+use super::legacy::{Since, as_meant};
 use super::{Dir, Shard};
 use crate::change::Change;
 use crate::output::Output;
 use crate::{
-    Answer, Author, Create, DirId, DirInfo, Entry, File, GenId, Generation, Incarnation, Kind,
-    Meta, MetaChange, Name, Outcome, Over, Refusal, Rename, RenameSource, ShardOp, State, Topic,
+    Answer, Create, DirId, DirInfo, Entry, File, GenId, Generation, Incarnation, Kind, Meta,
+    MetaChange, Name, Outcome, Over, Refusal, Rename, RenameSource, ShardOp, State, Topic,
 };
 
 /// The longest name that Linux allows.
@@ -71,7 +72,7 @@ impl Shard {
         let (entries, first_change) = (self.dir(id)?.entries.clone(), output.changes.len());
         let old = self.dir(id)?.info.clone();
         let [rule, new_rule] = [&old.path, &path].map(|path| self.rules.pipeline.dir_rule(path));
-        let rule = rule.filter(|_| rule == new_rule && self.following.edition > 1);
+        let rule = rule.filter(|_| rule == new_rule && self.following.is(Since::FiringsLast));
         let expected_files = rule.and(old.expected_files);
         // Its step's success is not to be had again.
         let stays_fired = old.fired && rule.is_some_and(|rule| rule.commit == DirCommit::Exit);
@@ -200,7 +201,7 @@ impl Shard {
         let old = old.as_ref();
         let over = old
             .and_then(Entry::file)
-            .filter(|_| self.following.edition < 5)
+            .filter(|_| !self.following.is(Since::RetriesSeeFailures))
             .map_or(over, |file| as_meant(over, author, file));
         let renamer = moved_from.and(Some(sender)).filter(|_| self.keeps_all());
         match (over, old) {
@@ -273,7 +274,7 @@ impl Shard {
     /// A rename sets `ctime`, by which `tar -g` finds a new file under an old name. A folder has
     /// [times of its own](crate::DirTimes), and a condensed entry has none.
     fn date_renamed(&self, entry: &mut Entry, output: &Output) {
-        if self.following.edition >= 5
+        if self.following.is(Since::RenamesAreTraced)
             && !matches!(entry.kind, Kind::Dir(_))
             && !entry.is_condensed()
         {
@@ -298,7 +299,10 @@ impl Shard {
     pub(super) fn note_crossing(&mut self, from: DirId, to: DirId, output: &Output) {
         self.date(from, output);
         self.date(to, output);
-        for id in [from, to].into_iter().filter(|_| from != to && self.following.edition > 0) {
+        for id in [from, to]
+            .into_iter()
+            .filter(|_| from != to && self.following.is(Since::RenamesCrossShards))
+        {
             if let Some(dir) = self.dirs.get_mut(&id) {
                 dir.info.crossed_at = output.version;
             }
@@ -497,14 +501,6 @@ impl Shard {
     pub(super) fn new_inode(&self, output: &Output) -> u64 {
         output.version << 16 | u64::from(self.id.0)
     }
-}
-
-/// Before edition 5, a retry saw its task's failed file as it was before. So it could replace what it had not seen.
-fn as_meant(over: Over, author: Option<Author>, old: &File) -> Over {
-    let Some(Author::Task(retry)) = author else { return over };
-    let is_own = old.current.failed_attempts().any(|failed| failed.precedes(retry));
-    let seen = old.previous.as_ref().map_or(Over::Nothing, |it| Over::Generation(it.id));
-    if is_own && over == seen { Over::Generation(old.current.id) } else { over }
 }
 
 /// Under a new name, a file has been neither read nor saved.

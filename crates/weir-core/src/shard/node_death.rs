@@ -5,6 +5,7 @@ use std::sync::Arc;
 use weir_rules::{Copies, DirCommit, Pipeline};
 
 use super::commit_or_fail::Holders;
+use super::legacy::{EDITION, Since};
 use super::{Dir, Shard};
 use crate::output::Output;
 use crate::{
@@ -49,14 +50,12 @@ impl Shard {
             let entries = self.dirs.values().flat_map(|dir| dir.entries.whole().values());
             self.index.judge_holders_anew(&self.following, entries);
         }
-        if old.edition < 2 && self.following.edition >= 3 {
-            self.owe_what_folders_hold(output.version);
-        }
+        self.leave_edition_1(old.edition, output.version);
         if new_rules {
             self.follow_targets(&old_rules, output);
             self.follow_copies(&old_rules, output);
         }
-        if new_rules && self.following.edition >= 3 {
+        if new_rules && self.following.is(Since::NewRulesDateFiles) {
             self.date_directories(&old_rules);
             self.mark_newly_kept(&old_rules, output);
         }
@@ -70,7 +69,8 @@ impl Shard {
     /// A directory that new rules bring under `"exit"` has been told of no night. It is of that of its
     /// latest file from a task. Before edition 5, any other name made it of this one.
     fn date_directories(&mut self, old: &Pipeline) {
-        let unsigned = (self.following.edition < 5).then_some(self.following.version);
+        let unsigned =
+            (!self.following.is(Since::OnlyTasksDateDirectories)).then_some(self.following.version);
         for Dir { info, entries, .. } in self.dirs.values_mut() {
             let [before, writer] = [old, &self.rules.pipeline].map(|pipeline| {
                 let rule = pipeline.dir_rule(&info.path);
@@ -187,7 +187,7 @@ impl Following {
             rules_version: roster.rules.version,
             rules: roster.rules.text.clone(),
             at_ns,
-            edition: 6,
+            edition: EDITION,
             racks: roster.racks(),
             sealed: roster.sealed.values().flatten().cloned().collect(),
         }

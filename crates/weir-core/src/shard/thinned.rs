@@ -12,6 +12,7 @@ use weir_rules::Pipeline;
 use super::Shard;
 use super::errands::{Action, Errand};
 use super::freed_copies::folder_key;
+use super::legacy::Since;
 use crate::{Attempt, DirId, Incarnation, Name};
 
 /// How many names of each kind a log before edition 5 remembered.
@@ -101,7 +102,7 @@ impl Shard {
         for (path, store) in lost.into_values().flatten() {
             self.add_errand(Errand::new(path, 0, Action::Mirror { store }), version);
         }
-        if self.following.edition >= 5 {
+        if self.following.is(Since::RemoversKeepNames) {
             self.saving.thinned.edited = VecDeque::new();
             let mut pending = Vec::from(std::mem::take(&mut self.saving.thinned.pending));
             // A folder goes once it is empty.

@@ -14,6 +14,7 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
+use super::legacy::Since;
 use crate::output::Output;
 use crate::{
     Answer, Create, DirId, Entry, GenId, Incarnation, Kind, Name, Outcome, Refusal, Rename,
@@ -155,7 +156,7 @@ impl Shard {
         output: &Output,
     ) -> Result<Option<Outcome>, Refusal> {
         let (source, target) = match op {
-            _ if self.following.edition == 0 => return Ok(None),
+            _ if !self.following.is(Since::RenamesCrossShards) => return Ok(None),
             ShardOp::Rename(rename) if rename.from_dir.shard() != self.id => {
                 return Err(Refusal::Elsewhere(rename.from_dir.shard()));
             }
@@ -251,7 +252,7 @@ impl Shard {
         let mut owed = std::mem::take(&mut self.transfers.owed);
         if asker == Some(sender) {
             owed.remove(&(id, from));
-        } else if is_first && self.following.edition >= 2 {
+        } else if is_first && self.following.is(Since::RenamersAreAnswered) {
             owed.insert((id, from), sender);
         }
         owed.retain(|_, renamer| !self.is_retired(*renamer));
@@ -324,7 +325,7 @@ impl Shard {
         self.transfers.forwards.extend(forwards);
         if let Ok(Outcome::Entry(arrived)) = answer
             && !arrived.is_condensed()
-            && self.following.edition >= 6
+            && self.following.is(Since::TransfersHaveReceipts)
         {
             self.receipts.add((dir, name), entry, to, arrived);
         }

@@ -9,6 +9,7 @@ use weir_rules::Pipeline;
 use super::Shard;
 use super::freed_copies::folder_key;
 use super::index::{Debt, Judged};
+use super::legacy::Since;
 use crate::output::Output;
 use crate::{
     DirId, DirInfo, Entry, File, Fingerprint, GenId, Generation, Incarnation, Kind, Name, OwedAt,
@@ -18,7 +19,7 @@ use crate::{
 impl Shard {
     /// Before edition 2, holders saved their own files, and one without holders was not owed.
     pub(super) fn keeps_debts(&self) -> bool {
-        self.following.edition >= 2
+        self.following.is(Since::ShardsKeepDebts)
     }
 
     pub(super) fn save_to(&self, path: &[u8]) -> Option<&str> {
@@ -52,7 +53,11 @@ impl Shard {
     /// freed file, whose copy is there.
     pub(super) fn leaving(&self, from: &DirInfo, name: &Name, mut entry: Entry, at: u64) -> Entry {
         let path = from.path.join(name);
-        let rule = self.rules.pipeline.file_rule(&path).filter(|_| self.following.edition >= 5);
+        let rule = self
+            .rules
+            .pipeline
+            .file_rule(&path)
+            .filter(|_| self.following.is(Since::RenamesAreTraced));
         if from.exists && rule.is_some_and(|it| !it.readers.is_empty()) && !entry.is_condensed() {
             each_generation(&mut entry, |generation| generation.leave(&path));
         }
@@ -179,27 +184,6 @@ impl Shard {
         }
     }
 
-    /// Before edition 2, nothing was saved by the rule of a folder above it. Such files are owed once the
-    /// index is rebuilt, but links and empty folders need errands.
-    pub(super) fn owe_what_folders_hold(&mut self, version: u64) {
-        let rules = self.rules.pipeline.clone();
-        let has_no_rule = |path: &Name| rules.file_rule(path).is_none();
-        for id in Vec::from_iter(self.dirs.keys().copied()) {
-            let (info, entries) = (self.dirs[&id].info.clone(), self.dirs[&id].entries.clone());
-            if !info.exists || !rules.saves_within(&info.path) {
-                continue;
-            }
-            if has_no_rule(&info.path) {
-                self.owe_inherited(id, None, version);
-            }
-            for (name, entry) in entries.iter() {
-                if has_no_rule(&info.path.join(&name)) {
-                    self.owe_inherited(id, Some((&name, &entry)), version);
-                }
-            }
-        }
-    }
-
     /// Follows a change of rules. What they send to another folder is owed there.
     pub(super) fn follow_targets(&mut self, old: &Pipeline, output: &mut Output) {
         let new = self.rules.pipeline.clone();
@@ -227,7 +211,7 @@ impl Shard {
             if !info.exists || !new.saves_within(&info.path) {
                 continue;
             }
-            let is_resent_tree = self.following.edition >= 4
+            let is_resent_tree = self.following.is(Since::TreesHaveProducts)
                 && new.save_to(&info.path).is_none()
                 && new
                     .product_saved_to(&info.path)
@@ -277,45 +261,6 @@ impl Shard {
             && entry.file().is_none_or(|file| self.debt_of(file.current.id).is_none())
         {
             self.replace(self.nameless(), name, None, output);
-        }
-    }
-
-    /// A deleted file was kept under its path.
-    fn remove_in_edition_1(
-        &mut self,
-        dir: DirId,
-        name: &Name,
-        is_by_writer: bool,
-        output: &mut Output,
-    ) {
-        let entry = self.entry(dir, name).ok().filter(|_| self.following.edition > 0);
-        let owed = entry.and_then(|entry| {
-            let mut generations = entry.generations().skip(is_by_writer.into());
-            let owed = generations.find(|it| !it.is_lost() && self.debt_of(it.id).is_some())?;
-            Some((self.path_of(owed.id)?, owed.clone(), entry.clone()))
-        });
-        let Some((path, owed, entry)) = owed.filter(|_| !self.is_leaving(dir, name)) else {
-            return self.replace(dir, name, None, output);
-        };
-        // The first step releases the other generation, if there is one.
-        let kept = Entry { kind: Kind::File(File { current: owed, previous: None }), ..entry };
-        self.replace(dir, name, Some(kept.clone()), output);
-        self.put(dir, name, None, output);
-        let nameless = self.make_nameless();
-        self.replace(nameless, &path, Some(kept), output);
-    }
-
-    /// In edition 1, a commit dropped the deleted file that was kept under its path.
-    pub(super) fn supersede(&mut self, dir: DirId, name: &Name, output: &mut Output) {
-        let nameless = self.nameless();
-        if !self.keeps_debts()
-            && self.dirs.get(&nameless).is_some_and(|dir| !dir.entries.is_empty())
-            && let Ok(Entry { kind: Kind::File(file), .. }) = self.entry(dir, name)
-            && matches!(file.current.state, State::Committed(_))
-            && let Some(path) = self.path_of(file.current.id)
-            && self.entry(nameless, &path).is_ok()
-        {
-            self.replace(nameless, &path, None, output);
         }
     }
 }

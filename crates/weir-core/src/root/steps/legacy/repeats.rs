@@ -1,8 +1,12 @@
 //! How editions 0 to 2 told tasks apart, by what they wrote. Their logs are replayed so.
 
-use super::Step;
-use crate::root::successes::signed;
-use crate::{Attempt, Ending, FailedTask, Launch, Prospect};
+use std::sync::Arc;
+
+use weir_rules::Pipeline;
+
+use super::successes::signed;
+use crate::root::steps::{Step, Steps, tasks_of};
+use crate::{Attempt, Ending, FailedTask, Launch, Prospect, TaskId};
 
 /// The marks by which a task that has ended so would be another's repeat, its paths' first.
 fn marks_of(launch: &Launch, ending: &Ending) -> impl Iterator<Item = u64> {
@@ -14,7 +18,7 @@ fn marks_of(launch: &Launch, ending: &Ending) -> impl Iterator<Item = u64> {
 impl Step {
     /// Puts a task that starts in the place of the one that it repeats, where that shows already.
     /// Returns whether it is a retry.
-    pub(super) fn take_place(&mut self, launch: &Launch) -> bool {
+    pub(in crate::root::steps) fn take_place(&mut self, launch: &Launch) -> bool {
         self.overflow.forget(launch);
         let failures = &mut self.failures;
         let first = |is_like: bool, is_awaited: bool| {
@@ -51,23 +55,36 @@ impl Step {
     }
 
     /// Whether a task with this one's key has ended, and this one is no repeat of it.
-    pub(super) fn follows_a_peer(&self, (number, launch): (u64, &Launch), ending: &Ending) -> bool {
+    pub(in crate::root::steps) fn follows_a_peer(
+        &self,
+        (number, launch): (u64, &Launch),
+        ending: &Ending,
+    ) -> bool {
         let key = launch.key;
         let marks = marks_of(launch, ending);
         self.last_success == Some(key)
             && self.successes.repeated_by(Attempt { key, number, step: 0 }, marks).is_none()
     }
 
-    /// Brings `succeeded` up to date, and returns what stands for the task among the successes. A new
-    /// one may leave `room` marks, or `spare`, which edition 0 lacks.
-    pub(super) fn count(
+    /// Brings `succeeded` up to date, and returns what stands for the task among the successes.
+    pub(in crate::root::steps) fn count_by_files(
         &mut self,
-        (number, launch): (u64, &Launch),
-        succeeded: bool,
-        ending: &Ending,
-        (room, spare): (usize, Option<usize>),
+        (number, launch, succeeded, ending): (u64, &Launch, bool, &Ending),
+        doubted: Option<(u64, bool)>,
+        (name, pipeline): (&str, &Pipeline),
+        edition: u32,
         version: u64,
     ) -> Option<u64> {
+        // What it changed was another task's, as when a queue's worker removes an earlier one's file.
+        if let Some((success, true)) = doubted.filter(|_| succeeded) {
+            self.set_outcome(success, true);
+        }
+        // A script may give each task a step of its own, and those steps are many.
+        let room = match tasks_of(name, pipeline) {
+            None if !pipeline.step_names().contains(name) => 0,
+            tasks => self.successes.room(tasks, self.succeeded),
+        };
+        let spare = (edition > 0).then(|| self.successes.spare_room());
         let (key, has_id) = (launch.key, launch.id.is_some());
         let (attempt, room) =
             (Attempt { key, number, step: 0 }, if room > 0 { room } else { spare.unwrap_or(0) });
@@ -116,5 +133,26 @@ impl Step {
             }
         });
         success
+    }
+
+    /// Says how the task that `success` stands for has now ended. Returns whether it had succeeded.
+    pub(in crate::root::steps) fn set_outcome(&mut self, success: u64, succeeded: bool) -> bool {
+        let had_succeeded = self.successes.replace(success, succeeded);
+        self.succeeded = self.succeeded + u64::from(succeeded) - u64::from(had_succeeded);
+        had_succeeded
+    }
+}
+
+impl Steps {
+    /// See [`RootOp::Repeat`](crate::RootOp::Repeat). Returns the task's step.
+    pub fn repeat(&mut self, task: TaskId, earlier: u64) -> Option<Arc<str>> {
+        let (name, (number, launch)) = self.running.get(&task).zip(self.launches.get(&task))?;
+        let step = self.steps.get_mut(name)?;
+        let success = step.successes.task_of(signed(launch.key, earlier))?;
+        if success < *number && !self.repeats.contains_key(&task) {
+            let had_succeeded = step.set_outcome(success, false);
+            self.repeats.insert(task, (success, had_succeeded));
+        }
+        Some(name.clone())
     }
 }

@@ -17,7 +17,7 @@ const MARK_BYTES: usize = 28;
 /// A task with an id leaves its key as a mark. Any other leaves one for each of some of its files,
 /// made of its key and the path, and one for its files' signature: see [`signed`].
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Successes {
+pub(in crate::root::steps) struct Successes {
     /// Each with the version at which its task first succeeded, which stands for that task.
     marks: BTreeMap<u64, u64>,
     /// The tasks whose last repeat failed.
@@ -25,7 +25,7 @@ pub(super) struct Successes {
 }
 
 /// The mark of the files that the attempt with this key and number committed.
-pub(super) fn signed(key: u64, number: u64) -> u64 {
+pub(in crate::root::steps) fn signed(key: u64, number: u64) -> u64 {
     crate::digest(key, [&number.to_le_bytes()[..]])
 }
 

@@ -1,6 +1,6 @@
 //! The failures that a cluster brings from edition 0, which kept only the last attempt of each task.
 
-use super::Steps;
+use crate::root::steps::{Step, Steps};
 use crate::{Attempt, Refusal};
 
 impl Steps {
@@ -21,7 +21,7 @@ impl Steps {
         {
             // Otherwise it may be a queue's worker, whose forerunners did other work.
             let is_one_task =
-                |step: &&super::Step| launch.id.is_some() || step.last_success != Some(launch.key);
+                |step: &&Step| launch.id.is_some() || step.last_success != Some(launch.key);
             if let Some(step) = self.steps.get(name).filter(is_one_task) {
                 self.inherited.insert(launch.key, step.reset_at..number);
             }

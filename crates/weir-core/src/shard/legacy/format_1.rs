@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer};
 
-use super::{Dir, Shard};
+use crate::shard::{Dir, Shard};
 use crate::{DirId, DirInfo, Entries, Entry, Following, Name, Rules, ShardId};
 
 #[derive(Deserialize)]

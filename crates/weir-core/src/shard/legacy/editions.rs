@@ -1,0 +1,73 @@
+//! When each of a shard's rules came in.
+
+use crate::Following;
+
+/// The edition that a leader of this release logs.
+pub(in crate::shard) const EDITION: u32 = 6;
+
+/// A rule that the entries of an earlier edition were applied without.
+#[derive(Clone, Copy)]
+pub(in crate::shard) enum Since {
+    /// A rename may cross shards, and marks both of its directories.
+    RenamesCrossShards,
+    /// A rename keeps what it replaces until the commit.
+    RenameKeepsTarget,
+    /// A failed file may have any number of holders.
+    AnyoneHoldsRemains,
+    /// A deleted file is still saved.
+    DeletedFilesAreSaved,
+    /// Shards know what is owed to `save_to`, where holders used to save their own files.
+    ShardsKeepDebts,
+    /// A rename keeps the versions at both of its ends, with their attributes.
+    RenameKeepsAll,
+    /// A commit notes its task.
+    CommitsAreSigned,
+    /// A directory remembers its members, and keeps its state through a rename under one rule.
+    FiringsLast,
+    /// A transfer's outcome is kept until its renamer has it.
+    RenamersAreAnswered,
+    /// A growing file goes on behind another task's that is renamed over it.
+    FilesGrowBehind,
+    /// A freed file's saved copy is protected, and noted if it is missing.
+    FreedCopiesAreFollowed,
+    /// What new rules bring under `"exit"` or `any_version` is told apart from what comes later.
+    NewRulesDateFiles,
+    /// A rule for a whole tree makes each directory in it a product.
+    TreesHaveProducts,
+    /// No version that a rename has brought along is saved under its new name.
+    BroughtIsNotSaved,
+    /// An upgrade does not save a failed task's links and empty directories.
+    FailedMakersAreNotSaved,
+    /// A retry sees its failed files as everyone does.
+    RetriesSeeFailures,
+    /// A rename sets `ctime`, and a committed file remembers the paths that it has left.
+    RenamesAreTraced,
+    /// An output remembers every input that it was made from.
+    AllInputsAreKept,
+    /// Only a task's files say which night a directory is of.
+    OnlyTasksDateDirectories,
+    /// What is removed from a store is known to the remover's node, and not to the log.
+    RemoversKeepNames,
+    /// A shard remembers what has left it, in case the other shard loses that.
+    TransfersHaveReceipts,
+}
+
+impl Following {
+    pub(in crate::shard) fn is(&self, rule: Since) -> bool {
+        use Since::*;
+        let first = match rule {
+            RenamesCrossShards | RenameKeepsTarget | AnyoneHoldsRemains | DeletedFilesAreSaved => 1,
+            ShardsKeepDebts | RenameKeepsAll | CommitsAreSigned | FiringsLast
+            | RenamersAreAnswered => 2,
+            FilesGrowBehind | FreedCopiesAreFollowed | NewRulesDateFiles => 3,
+            TreesHaveProducts | BroughtIsNotSaved | FailedMakersAreNotSaved => 4,
+            RetriesSeeFailures
+            | RenamesAreTraced
+            | AllInputsAreKept
+            | OnlyTasksDateDirectories
+            | RemoversKeepNames => 5,
+            TransfersHaveReceipts => 6,
+        };
+        self.edition >= first
+    }
+}
