@@ -702,31 +702,21 @@ pub struct ShardStats {
     /// When it last lost most of its replicas for good, and with them perhaps its latest changes.
     pub reformed_ns: Option<i64>,
     /// Tells which incarnations it knows to be retired: see [`Roster::floors`](crate::Roster::floors).
-    #[serde(default)]
     pub floors: u64,
     /// How many committed copies each member is listed for.
-    #[serde(default)]
     pub copies: BTreeMap<Incarnation, u64>,
     /// How many files have two copies that one rack's loss could take.
-    #[serde(default)]
     pub together: u64,
     /// How many files stay although their `until` output is committed, and the first few of them.
-    #[serde(default)]
     pub unopened: u64,
-    #[serde(default)]
     pub unopened_paths: Vec<Name>,
     /// The files that were left out of directories that fired short, and are still kept: how many, the bytes
     /// that the log knows of, and the first few.
-    #[serde(default)]
     pub left_out: u64,
-    #[serde(default)]
     pub left_out_bytes: u64,
-    #[serde(default)]
     pub left_out_paths: Vec<Name>,
     /// The generations in the overflow, and their size.
-    #[serde(default)]
     pub stowed: u64,
-    #[serde(default)]
     pub stowed_bytes: u64,
 }
 
@@ -754,10 +744,8 @@ pub struct StepReport {
     /// Those whose place no repeat has taken. Lost tasks are among them.
     pub failed: u64,
     /// How many runs without an id have taken the place of a success with their command line.
-    #[serde(default)]
     pub unnamed_repeats: u64,
     /// How many workers it has, if it has had any this night.
-    #[serde(default)]
     pub workers: Option<u64>,
 }
 

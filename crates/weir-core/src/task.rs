@@ -101,10 +101,9 @@ pub struct Started {
     pub is_retry: bool,
     /// Its step's state, now that it runs.
     pub step: StepState,
-    /// Whether it has the command line of a failed task that it repeats.
+    /// Earlier releases have stored answers with this and the next. Nothing reads them.
     #[serde(default)]
     pub is_same_command: bool,
-    /// Whether it may as well be the next of several tasks with that command line and no id.
     #[serde(default)]
     pub has_peers: bool,
     /// Whether it has an id that no task of its step is known to have had.

@@ -23,7 +23,6 @@ pub struct Blocked {
     pub waits: Vec<Need>,
     /// Its growing files that cannot commit without it.
     pub outputs: Vec<Output>,
-    #[serde(default)]
     pub locks: Vec<LockSpan>,
 }
 
@@ -35,7 +34,6 @@ pub struct Need {
     pub path: Name,
     pub lacks: Lack,
     /// What `after` rules put ahead of it, and what each of those still lacks.
-    #[serde(default)]
     pub prerequisites: Vec<(Name, Lack)>,
 }
 

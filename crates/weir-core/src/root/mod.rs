@@ -78,9 +78,6 @@ impl Root {
                     number: output.version,
                     step: crate::digest(0, [step.as_bytes()]),
                 };
-                let failed = launch.as_ref().and_then(|it| self.steps.failed_like(&step, it));
-                let (is_same_command, has_peers) =
-                    (failed.is_some(), failed.is_some_and(|it| it.has_peers));
                 let is_new_id = launch.as_ref().is_some_and(|it| self.steps.is_new_id(&step, it));
                 let is_repeat = launch.as_ref().is_some_and(|it| self.steps.has_success(&step, it));
                 let earlier = launch.as_ref().map(|it| self.steps.earlier(it)).unwrap_or_default();
@@ -98,8 +95,8 @@ impl Root {
                     attempt,
                     is_retry,
                     step,
-                    is_same_command,
-                    has_peers,
+                    is_same_command: false,
+                    has_peers: false,
                     is_new_id,
                     night_began,
                     beside: if is_retry { self.steps.running_beside(task) } else { Vec::new() },

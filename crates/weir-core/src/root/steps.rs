@@ -149,12 +149,6 @@ impl Steps {
             && self.running_with(launch.key).next().is_none()
     }
 
-    /// A failed task that was started like this one, with the very same command line.
-    pub fn failed_like(&self, step: &str, launch: &Launch) -> Option<&FailedTask> {
-        let mut failed = self.steps.get(step)?.failures.tasks.iter();
-        failed.find(|it| it.launch.key == launch.key && it.launch.command == launch.command)
-    }
-
     /// Returns its step.
     pub fn end(
         &mut self,

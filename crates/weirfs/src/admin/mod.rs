@@ -132,7 +132,6 @@ pub struct Vitals {
     /// Whether nothing there shows that there has ever been a catalog.
     pub is_blank: bool,
     /// The nodes that it can reach only through another.
-    #[serde(default)]
     pub cut_links: Vec<NodeId>,
     /// Whether a writer here has had its share of this node's memory and spill.
     pub is_full: bool,
@@ -146,20 +145,15 @@ pub struct Vitals {
     /// How many files are open here that one more loss could take from their readers.
     pub exposed_files: u64,
     /// It has been told to stop, and will.
-    #[serde(default)]
     pub is_stopping: bool,
     /// How many copies here are not yet as safe as the catalog takes them to be: repaired and not on
     /// disk, or the best of a failed file and not on another node.
-    #[serde(default)]
     pub unsettled_copies: u64,
     /// A sentence on why it cannot use the overflow.
-    #[serde(default)]
     pub overflow_trouble: Option<String>,
     /// The median time of its last syncs of the catalog's log.
-    #[serde(default)]
     pub log_sync: Option<std::time::Duration>,
     /// The leaders that it has helped to replace for being slow, and how long ago.
-    #[serde(default)]
     pub replaced_as_slow: Vec<(NodeId, std::time::Duration)>,
 }
 
@@ -181,7 +175,6 @@ pub struct Usage {
     pub sent_bytes: u64,
     pub received_bytes: u64,
     /// What has been written here, and has yet to leave for a second copy.
-    #[serde(default)]
     pub unsent_bytes: u64,
     pub tasks: u64,
     /// The files being written on this node.
@@ -191,10 +184,8 @@ pub struct Usage {
     pub disk_bound: bool,
     pub waiting_readers: u64,
     /// The longest that its heartbeats have been held up. A leader is replaced after a second.
-    #[serde(default)]
     pub longest_heartbeat_wait_ms: u64,
     /// What its own copies have in the overflow.
-    #[serde(default)]
     pub overflow_part_bytes: u64,
     /// The files that it has made under grants, since the server started.
     #[serde(default)]
