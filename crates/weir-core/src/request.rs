@@ -324,6 +324,12 @@ pub struct Basis {
 }
 
 impl Create {
+    /// For an empty file with no rule, author or attributes.
+    pub fn new(dir: DirId, name: Name, generation: GenId, over: Over) -> Self {
+        let (shape, meta, moved_from, author, inode, basis) = Default::default();
+        Self { dir, name, generation, shape, meta, over, moved_from, author, inode, basis }
+    }
+
     /// The entry that it makes under a new name, if it has an `inode`.
     pub fn entry(&self) -> Entry {
         let current = crate::Generation::growing(self.generation, self.shape, self.author);
@@ -362,6 +368,26 @@ pub struct Rename {
     /// If the old name stands for something else, it is refused with [`Refusal::Changed`].
     #[serde(default, deserialize_with = "crate::added")]
     pub source: Option<RenameSource>,
+}
+
+impl Rename {
+    /// One that replaces any file at its target.
+    pub fn new(
+        (from_dir, from): (DirId, impl Into<Name>),
+        (to_dir, to): (DirId, impl Into<Name>),
+    ) -> Self {
+        let (no_replace, replaces_dir, shape, source) = Default::default();
+        Self {
+            from_dir,
+            from: from.into(),
+            to_dir,
+            to: to.into(),
+            no_replace,
+            replaces_dir,
+            shape,
+            source,
+        }
+    }
 }
 
 /// What a renamer has prepared for.

@@ -112,19 +112,7 @@ impl Cluster {
 
     fn create(&mut self, node: usize, dir: DirId, name: &str) -> Result<GenId, Refusal> {
         let generation = self.core(node).new_generation(dir).unwrap();
-        let (shape, meta) = (Shape::default(), Meta::default());
-        let create = Create {
-            dir,
-            name: name.into(),
-            generation,
-            shape,
-            meta,
-            over: Over::Anything,
-            moved_from: None,
-            author: None,
-            inode: None,
-            basis: Default::default(),
-        };
+        let create = Create::new(dir, name.into(), generation, Over::Anything);
         self.call(node, Request::Shard(dir.shard(), ShardOp::Create(create))).map(|_| generation)
     }
 

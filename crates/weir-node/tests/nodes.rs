@@ -103,20 +103,7 @@ async fn directories_are_made_moved_and_removed() {
     assert_eq!(node.mkdir(root, "a".into(), META, None).await, Err(Refusal::Exists));
     assert_eq!(node.rmdir(outer, "b".into()).await, Err(Refusal::NotEmpty));
 
-    let rename = |to_dir, to: &str| {
-        let (from, to) = ("a".into(), to.into());
-        let (no_replace, replaces_dir, shape) = (false, None, None);
-        node.rename(Rename {
-            from_dir: root,
-            from,
-            to_dir,
-            to,
-            no_replace,
-            replaces_dir,
-            shape,
-            source: None,
-        })
-    };
+    let rename = |to_dir, to: &str| node.rename(Rename::new((root, "a"), (to_dir, to)));
     rename(inner, "loop").await.unwrap_err();
     rename(root, "empty").await.unwrap();
     assert_eq!(read(&nodes[1], "empty/b/f").await, b"x");
@@ -171,20 +158,6 @@ async fn a_save_that_fails_is_reported_and_tried_again() {
     assert_eq!(std::fs::read_dir(&results).unwrap().count(), 1);
 }
 
-fn renaming(from_dir: DirId, from: &str, to_dir: DirId, to: &str) -> Rename {
-    let (from, to) = (from.into(), to.into());
-    Rename {
-        from_dir,
-        from,
-        to_dir,
-        to,
-        no_replace: false,
-        replaces_dir: None,
-        source: None,
-        shape: None,
-    }
-}
-
 /// Nobody looks at the directory after its renamer has died.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_dead_nodes_rename_of_a_directory_brings_the_new_rules_by_itself() {
@@ -197,7 +170,7 @@ async fn a_dead_nodes_rename_of_a_directory_brings_the_new_rules_by_itself() {
     let nodes = start(&cluster(&top.path().join("cluster"), 4, &rules)).await;
     let inner = mkdir(&nodes[0], mkdir(&nodes[0], DirId::ROOT, "old").await, "inner").await;
     write(&nodes[1], inner, "a", b"image").await;
-    let rename = ShardOp::Rename(renaming(DirId::ROOT, "old", DirId::ROOT, "new"));
+    let rename = ShardOp::Rename(Rename::new((DirId::ROOT, "old"), (DirId::ROOT, "new")));
     nodes[0].call(Request::Shard(DirId::ROOT.shard(), rename)).await.unwrap();
     nodes[0].shutdown(false).await.unwrap();
 
@@ -226,7 +199,8 @@ async fn a_dead_nodes_rename_onto_an_empty_directory_has_happened_or_has_not() {
         log(dir, ShardOp::BeginReplacing(replacement.into())).await.unwrap();
         let is_renamed = nth % 2 == 0;
         if is_renamed {
-            let rename = Rename { replaces_dir: Some(dir), ..renaming(here, "a", there, "b") };
+            let rename =
+                Rename { replaces_dir: Some(dir), ..Rename::new((here, "a"), (there, "b")) };
             log(here, ShardOp::Rename(rename)).await.unwrap();
         }
         let (other, name, meta) = (other.clone(), "in".into(), META);
@@ -253,7 +227,7 @@ async fn a_rename_that_is_held_leaves_its_empty_target_open_to_other_nodes() {
     mkdir(&nodes[0], DirId::ROOT, "a").await;
     let target = mkdir(&nodes[0], DirId::ROOT, "b").await;
     let (held, node) = (nodes[0].hold_changes().await, nodes[0].clone());
-    let rename = renaming(DirId::ROOT, "a", DirId::ROOT, "b");
+    let rename = Rename::new((DirId::ROOT, "a"), (DirId::ROOT, "b"));
     let renamed = tokio::spawn(async move { node.rename(rename).await });
     tokio::time::sleep(Duration::from_secs(1)).await;
     let made = tokio::time::timeout(Duration::from_secs(30), mkdir(&nodes[1], target, "in"));
@@ -269,7 +243,7 @@ async fn a_late_walk_does_not_bring_back_a_directorys_earlier_path() {
     let dir = mkdir(&nodes[0], DirId::ROOT, "first").await;
     let paths = Request::Query(Query::Paths { dir: DirId::ROOT, name: None });
     let Ok(Outcome::Paths { version, .. }) = nodes[0].call(paths).await else { panic!() };
-    nodes[1].rename(renaming(DirId::ROOT, "first", DirId::ROOT, "second")).await.unwrap();
+    nodes[1].rename(Rename::new((DirId::ROOT, "first"), (DirId::ROOT, "second"))).await.unwrap();
     let late = ShardOp::SetPath { dir, path: "first".into(), version, number: 0 };
     nodes[0].call(Request::Shard(dir.shard(), late)).await.unwrap();
     nodes[0].sync(Topic::Dir(dir)).await;
@@ -285,7 +259,7 @@ async fn a_rename_or_rmdir_that_was_cut_short_is_finished_by_the_next_user() {
     let moved = mkdir(&nodes[0], DirId::ROOT, "old").await;
     let inner = mkdir(&nodes[0], moved, "inner").await;
     let removed = mkdir(&nodes[0], DirId::ROOT, "removed").await;
-    let rename = renaming(DirId::ROOT, "old", DirId::ROOT, "new");
+    let rename = Rename::new((DirId::ROOT, "old"), (DirId::ROOT, "new"));
     log(DirId::ROOT, ShardOp::FormerRename(rename)).await.unwrap();
     log(removed, ShardOp::DropDir { dir: removed }).await.unwrap();
 
@@ -304,8 +278,8 @@ async fn two_directories_are_never_moved_into_each_other() {
         let (a, b) = (format!("a{round}"), format!("b{round}"));
         let (in_a, in_b) = (mkdir(&nodes[1], parent, &a).await, mkdir(&nodes[2], parent, &b).await);
         let (one, other) = tokio::join!(
-            nodes[1].rename(renaming(parent, &a, in_b, "x")),
-            nodes[2].rename(renaming(parent, &b, in_a, "x")),
+            nodes[1].rename(Rename::new((parent, &*a), (in_b, "x"))),
+            nodes[2].rename(Rename::new((parent, &*b), (in_a, "x"))),
         );
         assert!(one.is_ok() != other.is_ok(), "{one:?}, {other:?}");
     }
@@ -333,8 +307,8 @@ async fn two_directories_are_never_moved_below_each_other_across_shards() {
             node.sync(Topic::Dir(dir)).await;
         }
         let (one, other) = tokio::join!(
-            nodes[1].rename(renaming(DirId::ROOT, &a_name, below_b, "x")),
-            nodes[2].rename(renaming(DirId::ROOT, &b_name, below_a, "x")),
+            nodes[1].rename(Rename::new((DirId::ROOT, &*a_name), (below_b, "x"))),
+            nodes[2].rename(Rename::new((DirId::ROOT, &*b_name), (below_a, "x"))),
         );
         assert!(one.is_ok() != other.is_ok(), "{one:?}, {other:?}");
     }

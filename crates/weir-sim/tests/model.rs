@@ -57,11 +57,7 @@ fn a_folder_that_is_made_while_its_parent_is_renamed_gets_the_new_path() {
         let rename = async {
             sim.sleep(std::time::Duration::from_micros(1)).await;
             sim.world().pause(maker.pid.node);
-            let (from_dir, from, to_dir, to) =
-                (DirId::ROOT, "old".into(), DirId::ROOT, "new".into());
-            let (no_replace, replaces_dir, shape, source) = Default::default();
-            let rename =
-                Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source };
+            let rename = Rename::new((DirId::ROOT, "old"), (DirId::ROOT, "new"));
             renamer.fs().rename(rename).await.unwrap();
             sim.world().resume(maker.pid.node);
         };

@@ -323,10 +323,7 @@ fn a_restore_returns_what_a_failed_file_brought_along_to_its_old_name() {
         }
         assert_eq!(shown(b"a").await, Some(a));
         server.fail(create("a").await).await.unwrap();
-        let (from, to, no_replace) = ("a".into(), "b".into(), false);
-        let (from_dir, to_dir, replaces_dir, shape) = (dir, dir, None, None);
-        let rename =
-            Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source: None };
+        let rename = Rename::new((dir, "a"), (dir, "b"));
         server.alter(dir.shard(), ShardOp::Rename(rename)).await.unwrap();
         assert_eq!(shown(b"a").await, None);
         server.alter(dir.shard(), ShardOp::Restore { dir, name: "b".into() }).await.unwrap();
@@ -350,18 +347,7 @@ fn whoever_syncs_after_a_files_new_name_was_seen_does_not_see_its_old_one() {
             let file = watcher.create(from_dir, "a".into(), Over::Nothing, None).await.unwrap();
             watcher.commit(file).await.unwrap();
             watcher.look(to_dir, |_| ()).await;
-            let (from, to) = ("a".into(), "b".into());
-            let (no_replace, replaces_dir, shape) = (false, None, None);
-            let rename = Rename {
-                from_dir,
-                from,
-                to_dir,
-                to,
-                no_replace,
-                replaces_dir,
-                shape,
-                source: None,
-            };
+            let rename = Rename::new((from_dir, "a"), (to_dir, "b"));
             let renamer = sim.with(|world| world.pid(NodeId(7))).unwrap();
             sim.world().spawn(renamer, async move |it| {
                 drop(it.alter(from_dir.shard(), ShardOp::Rename(rename)).await)

@@ -289,16 +289,8 @@ mod tests {
 
     fn create(name: &str, number: u64) -> ShardOp {
         ShardOp::Create(Create {
-            dir: DirId::ROOT,
-            name: name.into(),
-            generation: generation(number),
             shape: Shape { streamed: true, ..Shape::default() },
-            meta: Meta::default(),
-            over: Over::Anything,
-            moved_from: None,
-            author: None,
-            inode: None,
-            basis: Default::default(),
+            ..Create::new(DirId::ROOT, name.into(), generation(number), Over::Anything)
         })
     }
 
@@ -343,16 +335,7 @@ mod tests {
         let span = LockSpan { inode: 1 << 16, is_flock: true, first: 0, last: 0, is_shared: false };
         let (dir, child) = (DirId::ROOT, DirId { serial: 1 << 16, ..DirId::ROOT });
         let link = ShardOp::LinkDir { dir, name: "a".into(), meta: Meta::default(), child };
-        let rename = ShardOp::Rename(Rename {
-            from_dir: dir,
-            from: "a".into(),
-            to_dir: dir,
-            to: "b".into(),
-            no_replace: false,
-            replaces_dir: None,
-            source: None,
-            shape: None,
-        });
+        let rename = ShardOp::Rename(Rename::new((dir, "a"), (dir, "b")));
         for (id, op) in (0..).zip([ShardOp::Lock { id: 1, span }, link, rename]) {
             ask(&mut machine, id, op, false).unwrap();
         }

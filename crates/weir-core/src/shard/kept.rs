@@ -192,20 +192,7 @@ mod tests {
         let [first, second] = [1, 2].map(|nth| GenId { home: HOME, serial: nth << 16 });
         let (dir, name) = (DirId::ROOT, Name::from("f"));
         for generation in [first, second] {
-            let (shape, meta, moved_from, author, inode, basis) = Default::default();
-            let (name, over) = (name.clone(), Over::Anything);
-            let create = Create {
-                dir,
-                name,
-                generation,
-                shape,
-                meta,
-                over,
-                moved_from,
-                author,
-                inode,
-                basis,
-            };
+            let create = Create::new(dir, name.clone(), generation, Over::Anything);
             apply(ShardOp::Create(create)).unwrap();
             let failure = Failure { cause: "killed".into(), at_ns: 0, safe_bytes: 0 };
             apply(ShardOp::Fail { generation, failure, second: None, third: None }).unwrap();

@@ -564,16 +564,7 @@ mod tests {
             meta,
             child: DirId { serial: 2 << 16, ..SET },
         };
-        let rename = ShardOp::Rename(Rename {
-            from_dir: DirId::ROOT,
-            from: "link".into(),
-            to_dir: SET,
-            to: "moved".into(),
-            no_replace: false,
-            replaces_dir: None,
-            source: None,
-            shape: None,
-        });
+        let rename = ShardOp::Rename(Rename::new((DirId::ROOT, "link"), (SET, "moved")));
         (shard, [folder, link(SET), rename])
     }
 
@@ -589,20 +580,10 @@ mod tests {
     fn of_a_link_and_a_change_that_have_not_seen_each_other_the_later_is_refused() {
         let id = |nth: u64| GenId { home: Incarnation::new(NodeId(0), 2), serial: nth << 16 };
         let create = |nth, twins| {
-            let (shape, meta, moved_from, author, inode) = Default::default();
-            let (dir, name, generation, over) = (DirId::ROOT, "f".into(), id(nth), Over::Anything);
             let basis = crate::Basis { bytes: 0, twins: Some(twins) };
             ShardOp::Create(Create {
-                dir,
-                name,
-                generation,
-                shape,
-                meta,
-                over,
-                moved_from,
-                author,
-                inode,
                 basis,
+                ..Create::new(DirId::ROOT, "f".into(), id(nth), Over::Anything)
             })
         };
         let commit = |nth| {

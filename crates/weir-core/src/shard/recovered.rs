@@ -21,9 +21,7 @@ impl Shard {
         entry.inode = trip.inode;
         each_generation(&mut entry, |it| *it = after_a_loss(it, output.at_ns));
         let rename_to = |to_dir, to| {
-            let (from_dir, from, no_replace) = (dir, spare.clone(), true);
-            let (replaces_dir, shape, source) = Default::default();
-            let it = Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source };
+            let it = Rename { no_replace: true, ..Rename::new((dir, spare.clone()), (to_dir, to)) };
             ShardOp::Rename(it)
         };
         for (to_dir, to) in [(dir, name), (DirId::ROOT, spare.clone())] {

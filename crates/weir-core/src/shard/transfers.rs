@@ -348,7 +348,7 @@ impl Shard {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Following, Meta, NodeId, Over, Shape, State};
+    use crate::{Following, Meta, NodeId, Over, State};
 
     const HOME: Incarnation = Incarnation::new(NodeId(0), 2);
     const FILE: GenId = GenId { home: HOME, serial: 1 << 16 };
@@ -370,29 +370,9 @@ mod tests {
         [&mut source, &mut target].into_iter().for_each(|shard| follow(shard, 1, HOME));
         let make = ShardOp::MakeDir { dir: THERE, path: "d".into(), made_at: 0, maker: None };
         apply(&mut target, 2, make).unwrap();
-        let create = Create {
-            dir: DirId::ROOT,
-            name: "a".into(),
-            generation: FILE,
-            shape: Shape::default(),
-            meta: Meta::default(),
-            over: Over::Nothing,
-            moved_from: None,
-            author: None,
-            inode: None,
-            basis: Default::default(),
-        };
+        let create = Create::new(DirId::ROOT, "a".into(), FILE, Over::Nothing);
         apply(&mut source, 2, ShardOp::Create(create)).unwrap();
-        let rename = Rename {
-            from_dir: DirId::ROOT,
-            from: "a".into(),
-            to_dir: THERE,
-            to: "b".into(),
-            no_replace: false,
-            replaces_dir: None,
-            source: None,
-            shape: None,
-        };
+        let rename = Rename::new((DirId::ROOT, "a"), (THERE, "b"));
         let Ok(Outcome::Leaving(transfer)) = apply(&mut source, 3, ShardOp::Rename(rename)) else {
             panic!("no transfer began")
         };

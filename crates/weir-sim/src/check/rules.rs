@@ -209,21 +209,9 @@ mod tests {
         let (mut ledger, dir, name) = (Ledger::default(), DirId::ROOT, Name::from("a"));
         for (serial, event) in (0..).zip(events.split(' ')) {
             let (generation, over) = (GenId { home: Incarnation(1), serial }, Over::Anything);
-            let ((shape, meta, moved_from, author, inode, basis), name) =
-                (Default::default(), name.clone());
+            let name = name.clone();
             let op = match event {
-                "make" => ShardOp::Create(Create {
-                    dir,
-                    name,
-                    generation,
-                    shape,
-                    meta,
-                    over,
-                    moved_from,
-                    author,
-                    inode,
-                    basis,
-                }),
+                "make" => ShardOp::Create(Create::new(dir, name, generation, over)),
                 "remove" => ShardOp::Unlink { dir, name },
                 _ => {
                     ledger.saw_unfired(dir, ledger.next());

@@ -296,18 +296,7 @@ mod tests {
     fn may_return(requests: &[&str]) -> bool {
         let (mut ledger, dir) = (Ledger::default(), DirId::ROOT);
         for &request in requests {
-            let (from, to, no_replace) = ("a".into(), "b".into(), false);
-            let (from_dir, to_dir, replaces_dir, shape) = (dir, dir, None, None);
-            let rename = Rename {
-                from_dir,
-                from,
-                to_dir,
-                to,
-                no_replace,
-                replaces_dir,
-                shape,
-                source: None,
-            };
+            let rename = Rename::new((dir, "a"), (dir, "b"));
             let op = match request.strip_prefix("restore ") {
                 Some(name) => ShardOp::Restore { dir, name: name.into() },
                 None => ShardOp::Rename(rename),

@@ -150,17 +150,7 @@ impl Task {
                 Call::Rename { from, to, no_replace, by: self.id.node },
                 [(from_dir, from), (to_dir, to)],
             );
-            let (from, to) = (from.1.into(), to.1.into());
-            let rename = Rename {
-                from_dir,
-                from,
-                to_dir,
-                to,
-                no_replace,
-                replaces_dir: None,
-                source: None,
-                shape: None,
-            };
+            let rename = Rename { no_replace, ..Rename::new((from_dir, from.1), (to_dir, to.1)) };
             self.record(call, &names, self.fs.rename(rename)).await.ok();
         }
     }

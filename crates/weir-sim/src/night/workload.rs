@@ -207,9 +207,7 @@ impl Server {
         to_dir: DirId,
         to: Name,
     ) -> Result<Entry, Refusal> {
-        let (no_replace, replaces_dir, shape) = (false, None, None);
-        let rename =
-            Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source: None };
+        let rename = Rename::new((from_dir, from), (to_dir, to));
         self.fs().rename(rename).await
     }
 

@@ -391,10 +391,7 @@ pub(super) async fn rename(
     (from_dir, from): (DirId, &str),
     (to_dir, to): (DirId, &str),
 ) {
-    let (from, to) = (from.into(), to.into());
-    let (no_replace, replaces_dir, shape) = (false, None, None);
-    let rename =
-        Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source: None };
+    let rename = Rename::new((from_dir, from), (to_dir, to));
     night.operator().alter(from_dir.shard(), ShardOp::Rename(rename)).await.unwrap();
     night.sim.sleep(ms(500)).await;
 }

@@ -145,9 +145,7 @@ async fn live(server: Server, nth: usize, dirs: Vec<DirId>, needed: Needed) {
         let to = weir_core::Name::from(&*format!("{name}+"));
         let (from_dir, from) = (dir, name);
         (dir, name) = (to_dir, to.clone());
-        let (no_replace, replaces_dir, shape) = Default::default();
-        let rename =
-            Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source: None };
+        let rename = Rename::new((from_dir, from), (to_dir, to));
         drop(server.alter(from_dir.shard(), ShardOp::Rename(rename)).await);
     }
     if nth.is_multiple_of(5) {

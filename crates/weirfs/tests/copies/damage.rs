@@ -35,14 +35,20 @@ fn restart_damaged(cluster: &Cluster) {
     });
 }
 
-#[test]
-fn an_error_that_passes_costs_no_copy() {
+/// Three nodes, with a file `f` of this size.
+fn with_all_copies_damaged(bytes: usize) -> Cluster {
     let cluster = cluster(3, "").start();
-    make_data(&cluster, 3_000_000);
+    make_data(&cluster, bytes);
     cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
     cluster.weir(&["down"]).succeeds();
     (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
     restart_damaged(&cluster);
+    cluster
+}
+
+#[test]
+fn an_error_that_passes_costs_no_copy() {
+    let cluster = with_all_copies_damaged(3_000_000);
     for node in holders(&cluster, "f") {
         cluster.task(node, "r", "cat f > /dev/null").fails_with("Input/output error");
     }
@@ -54,12 +60,7 @@ fn an_error_that_passes_costs_no_copy() {
 /// must not go on as if that had been all.
 #[test]
 fn a_read_that_has_met_damage_meets_it_again_on_the_same_handle() {
-    let cluster = cluster(3, "").start();
-    make_data(&cluster, 3_000_000);
-    cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
-    cluster.weir(&["down"]).succeeds();
-    (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
-    restart_damaged(&cluster);
+    let cluster = with_all_copies_damaged(3_000_000);
     let code = r#"
 import os
 file = os.open("f", os.O_RDONLY | os.O_DIRECT)
@@ -90,12 +91,7 @@ fn damage_that_nobody_reads_is_found_and_mended() {
 
 #[test]
 fn a_reader_soon_stops_asking_holders_that_cannot_read_their_copies() {
-    let cluster = cluster(3, "").start();
-    make_data(&cluster, 10_000);
-    cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
-    cluster.weir(&["down"]).succeeds();
-    (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
-    restart_damaged(&cluster);
+    let cluster = with_all_copies_damaged(10_000);
     let held = holders(&cluster, "f");
     let reader = (0..3).find(|node| !held.contains(node)).unwrap();
     cluster.task(reader, "r", "cat f > /dev/null").fails_with("Input/output error");
@@ -121,12 +117,7 @@ fn status_names_a_file_that_holds_up_a_drain_because_no_holder_can_read_it() {
 
 #[test]
 fn status_counts_a_copy_that_its_holder_cannot_read_until_the_file_is_gone() {
-    let cluster = cluster(3, "").start();
-    make_data(&cluster, 10_000);
-    cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
-    cluster.weir(&["down"]).succeeds();
-    (0..3).for_each(|node| flip(&cluster, node, usize::MAX));
-    restart_damaged(&cluster);
+    let cluster = with_all_copies_damaged(10_000);
     let holder = holders(&cluster, "f")[0];
     cluster.task(holder, "r", "cat f > /dev/null").fails_with("Input/output error");
     let status = || cluster.weir(&["status"]).succeeds();

@@ -143,21 +143,8 @@ impl Night {
         *tries += 1;
         assert!(*tries <= ATTEMPTS * version as usize, "{path} has had too many attempts");
         for (shard, Sealed { generation, .. }) in outputs(task).into_iter().enumerate() {
-            let (shape, meta, moved_from, author, inode, basis) = Default::default();
-            let (dir, name, over) =
-                (DIRS[shard], task.serial.to_string().as_str().into(), Over::Nothing);
-            let create = Create {
-                dir,
-                name,
-                generation,
-                shape,
-                meta,
-                over,
-                moved_from,
-                author,
-                inode,
-                basis,
-            };
+            let name = task.serial.to_string().as_str().into();
+            let create = Create::new(DIRS[shard], name, generation, Over::Nothing);
             self.log(shard, task.node, ShardOp::Create(create)).unwrap();
         }
         self.started.push(task);

@@ -103,14 +103,9 @@ async fn move_entry(
         terms.shape = growing.writer.shape();
     }
     let rename = Rename {
-        from_dir: from.dir,
-        from: from.name.clone(),
-        to_dir: to.dir,
-        to: to.name.clone(),
         no_replace,
-        replaces_dir: None,
-        source: None,
         shape: growing.map(|_| terms.shape),
+        ..Rename::new((from.dir, from.name.clone()), (to.dir, to.name.clone()))
     };
     below.may_have_moved = true;
     let renamed = call.logged(&to.path, call.fs.node.rename(rename)).await.inspect_err(|_| {
