@@ -188,7 +188,6 @@ pub struct Usage {
     /// What its own copies have in the overflow.
     pub overflow_part_bytes: u64,
     /// The files that it has made under grants, since the server started.
-    #[serde(default)]
     pub granted_creates: u64,
 }
 
