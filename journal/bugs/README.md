@@ -18,6 +18,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [drain-wipes-last-disk-copy](drain-wipes-last-disk-copy.md) | Copies on disk went while their successors were in memory | `restarts-leave-saved-files-in-memory`, `drain-leaves-saved-files-in-memory` |
 | [edit-then-rename-drops-commit](edit-then-rename-drops-commit.md) | A rename dropped a committed file | `rename-then-death-loses-committed` |
 | [fsync-after-commit-does-nothing](fsync-after-commit-does-nothing.md) | `fsync` did not put a file on disk | `synced-file-is-lost-when-all-servers-die` |
+| [fsync-misses-the-third-copy](fsync-misses-the-third-copy.md) | `fsync` gave 0 with two copies under `copies = 3` |  |
 | [hollow-copy-counts-after-a-refusing-disk](hollow-copy-counts-after-a-refusing-disk.md) | A copy that was only holes counted as one of two |  |
 | [idle-reader-gets-eio](idle-reader-gets-eio.md) | An idle reader got `EIO` for a healthy file |  |
 | [interrupted-accept-never-finishes](interrupted-accept-never-finishes.md) | An interrupted `weir accept` left copies growing for ever | `accept-fills-two-nodes` |

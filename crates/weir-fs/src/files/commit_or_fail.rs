@@ -36,9 +36,27 @@ impl<H: Host> Writer<H> {
         }
     }
 
-    /// Returns once the bytes so far have all their copies on members. A node that was cut off meanwhile may hear
-    /// from its second before it hears that it has been retired, and its files failed.
+    /// Returns once the bytes so far have all their copies on members. Only its shard knows how many that
+    /// is, since another node may have renamed a directory above it.
     pub async fn sync(&self) -> Result<(), WriteError> {
+        self.sync_to_members().await?;
+        if self.node.pipeline().most_copies() > Copies::default()
+            && let [_, None] = self.seconds()
+            && let Some(copies @ Copies::Three) = self.logged_copies().await
+        {
+            self.raise_copies(copies);
+            self.sync_to_members().await?;
+        }
+        Ok(())
+    }
+
+    async fn logged_copies(&self) -> Option<Copies> {
+        Some(Box::pin(self.node.locate(self.id())).await?.generation.shape.copies)
+    }
+
+    /// A node that was cut off meanwhile may hear from its second before it hears that it has been retired,
+    /// and its files failed.
+    async fn sync_to_members(&self) -> Result<(), WriteError> {
         loop {
             self.writing.sync().await?;
             self.node.serving().await;

@@ -74,9 +74,29 @@ fn synced_bytes_outlast_their_writers_node_and_any_other() {
         echo synced; read -r";
     let mut writer = cluster.task(0, "w", write);
     writer.wait_for_output("synced");
+    salvage_without_two(&cluster, "raw");
+}
+
+#[test]
+fn so_do_bytes_that_are_synced_after_another_node_has_renamed_their_directory_into_the_rule() {
+    let cluster = started(5, THREE);
+    let write = "mkdir d; for n in $(seq 12); do exec {fd}> d/$n; fds+=($fd); done
+        echo opened; read -r
+        for fd in ${fds[@]}; do dd if=$SCRATCH/data conv=fsync >&$fd; done
+        echo synced; read -r";
+    let mut writer = cluster.task(0, "w", write);
+    writer.wait_for_output("opened");
+    cluster.task(2, "w", "mv d raw").succeeds();
+    writer.send_line("");
+    writer.wait_for_output("synced");
+    salvage_without_two(&cluster, "raw/d");
+}
+
+/// The twelve files in `dir` were growing on the first node.
+fn salvage_without_two(cluster: &Cluster, dir: &str) {
     cluster.kill_together(&[0, 1]);
-    for path in (1..=12).map(|nth| format!("raw/{nth}")) {
-        weir_testkit::wait_until("three holders", || holders(&cluster, &path) == [2, 3, 4]);
+    for path in (1..=12).map(|nth| format!("{dir}/{nth}")) {
+        weir_testkit::wait_until("three holders", || holders(cluster, &path) == [2, 3, 4]);
         let salvage = format!("$WEIR salvage {path} $SCRATCH/it; cd $SCRATCH; cmp it data; rm it");
         cluster.shell(2, &salvage).succeeds();
     }

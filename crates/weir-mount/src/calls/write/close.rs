@@ -189,13 +189,19 @@ async fn sync_twin(call: &Call, twin: GenId) {
 
 /// Returns once the bytes so far have all their copies, and the file has not failed.
 async fn sync(call: &Call, growing: &GrowingFile) -> Result<()> {
+    let most_copies = || call.fs.node.pipeline().most_copies();
+    let known = most_copies();
+    sync_under_known_rules(call, growing).await?;
+    // That has brought the rules up to date.
+    if most_copies() > known { sync_under_known_rules(call, growing).await } else { Ok(()) }
+}
+
+async fn sync_under_known_rules(call: &Call, growing: &GrowingFile) -> Result<()> {
     let path = growing.named.path();
     let mut synced = Ok(());
     call.drain(growing).await?;
     if growing.len() > 0 && growing.failure().is_none() && !growing.named.unlinked.load(Relaxed) {
         call.serving(&path).await?;
-        // The rules may have changed since it began.
-        growing.writer.raise_copies(call.fs.node.pipeline().copies(&path));
         synced = call.wait(&path, Awaited::SecondCopy, growing.writer.sync()).await?;
     }
     if growing.failure().is_none() && !growing.is_decided() {
