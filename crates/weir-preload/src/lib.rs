@@ -41,7 +41,8 @@ pub const DEVICE_VARIABLE: &CStr = c"WEIR_DEVICE";
 pub const LOCK_DIRECTORY: u32 = 1 << 30 | 4 << 16 | (b'w' as u32) << 8 | 0xf0;
 
 /// The extended attribute, of the directory where a walk begins, that announces a `mkdir`. The path
-/// follows in its name. If it exists, that call may fail with [`POSTPONED`].
+/// follows in its name. `EEXIST` says that the directory exists. Otherwise its one byte counts the names that come
+/// after the first missing one. If there are none, that call may fail with [`POSTPONED`].
 pub const WILL_MKDIR: &[u8] = b"user.weir.mkdir2:";
 /// `EINPROGRESS`. Nothing has been made yet.
 pub const POSTPONED: i32 = 115;
@@ -49,6 +50,10 @@ pub const POSTPONED: i32 = 115;
 /// It gives that call's error, or `ENODATA` if there was no such call. If it gives none, the thread is to repeat
 /// its `mkdir`, or else to ask this again: until then the folder is hidden from it.
 pub const FINISH_MKDIR: &CStr = c"user.weir.mkdir2";
+
+/// As [`WILL_MKDIR`], for a create. Three octal digits of its mode come before the path. If it exists, the thread's
+/// next `open` makes the file even without `O_CREAT`. Should that fail, the thread must ask for this name alone.
+pub const WILL_CREATE: &[u8] = b"user.weir.create:";
 
 /// Where a program finds some of a server's memory: `/proc/PID/fd/FD`, which only its user can open.
 #[repr(C)]

@@ -57,6 +57,13 @@ pub fn family(tid: u32) -> io::Result<(u32, u32)> {
     status(tid).map(|status| (status.tgid.cast_unsigned(), status.ppid.cast_unsigned()))
 }
 
+/// None if the thread may have confined itself, as with Landlock, so that only the kernel knows what it may make.
+pub fn umask_unless_confined(tid: u32) -> Option<u16> {
+    let status = proc_file(tid, "status")?;
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+    u16::from_str_radix(field("Umask:")?, 8).ok().filter(|_| field("NoNewPrivs:") == Some("0"))
+}
+
 /// Whether there is such a thread, even if `/proc` does not show it.
 pub fn exists(tid: u32) -> bool {
     let tid = rustix::process::Pid::from_raw(tid.cast_signed());

@@ -4,6 +4,9 @@
 //! the log one at a time. There CREATE answers `ESTALE`, the second LOOKUP shows a placeholder, and the
 //! file is made in its OPEN, which holds no lock. `O_EXCL` cannot go this way: the kernel would take the
 //! name to exist.
+//!
+//! That still makes three requests under the lock. The library makes none: it announces the create, and then
+//! opens the placeholder without `O_CREAT`.
 
 use weir_core::Name;
 use weir_fs::open::Access;
@@ -13,6 +16,7 @@ use weir_node::awaiting::Place;
 use crate::calls::call::Call;
 use crate::calls::caller::{name_locks, places};
 use crate::calls::lookup::found::Found;
+use crate::calls::names::announced;
 use crate::calls::open::new_file::open_created;
 use crate::calls::open::opening::Opened;
 use crate::calls::open::steps;
@@ -34,7 +38,8 @@ pub(crate) async fn create(
 ) -> Result<(Found, Opened)> {
     let is_second_walk = call.take_second_walk().is_some();
     let place = places::new_place(call, parent, name.clone()).await?;
-    if is_crowded(call, parent, access) && !is_second_walk {
+    let suits_an_open = access.will_write() && access.0 & libc::O_EXCL == 0;
+    if is_crowded(call, parent) && suits_an_open && !is_second_walk {
         let (path, want) = (place.path, Want::Create { mode });
         return Err(call.second_walk(SecondWalk { path, want, fetched: None }));
     }
@@ -69,11 +74,29 @@ pub(crate) async fn create(
     Ok((Found { fuse_ino, attributes }, opened))
 }
 
-/// Whether this CREATE is better left to an OPEN.
-fn is_crowded(call: &Call, parent: u64, access: Access) -> bool {
+/// Whether a create is better left to an OPEN.
+fn is_crowded(call: &Call, parent: u64) -> bool {
     let parent = call.fs.inodes.get(parent);
-    let is_crowded = matches!(parent.as_deref(), Ok(Inode::Dir(dir)) if dir.crowd.join(call.tid));
-    is_crowded && access.will_write() && access.0 & libc::O_EXCL == 0
+    matches!(parent.as_deref(), Ok(Inode::Dir(dir)) if dir.crowd.join(call.tid))
+}
+
+/// Answers [`weir_preload::WILL_CREATE`].
+pub(crate) async fn announce(call: &Call, start: u64, mode_and_path: &[u8]) -> Result<()> {
+    drop(call.take_second_walk());
+    let no = || Error::plain(libc::ENODATA);
+    let (mode, path) = mode_and_path.split_at_checked(3).ok_or_else(no)?;
+    let mode = str::from_utf8(mode).ok().and_then(|it| u16::from_str_radix(it, 8).ok());
+    let (mode, target) = (mode.ok_or_else(no)?, announced::find(call, start, path).await?);
+    let is_new = target.entry.is_none()
+        && target.below == 0
+        && path.rsplit(|&it| it == b'/').next() == Some(&target.name);
+    if !is_new || !target.dir_node_id.is_some_and(|parent| is_crowded(call, parent)) {
+        return Err(no());
+    }
+    let mode = mode & !weir_process::umask_unless_confined(call.tid).ok_or_else(no)?;
+    let (path, want) = (target.path, Want::Create { mode });
+    drop(call.second_walk(SecondWalk { path, want, fetched: None }));
+    Ok(())
 }
 
 /// Answers a CREATE with the file that has the name, when the kernel will not look again.

@@ -4,8 +4,8 @@
 //!
 //! | Module | Its calls |
 //! |---|---|
-//! | [`create`], [`lock`] | `open` of a new name; `flock` and `fcntl` |
 //! | [`xattr`] | `getxattr` |
+//! | [`create`], [`lock`] | `open` of a new name; `flock` and `fcntl` |
 //! | [`open`] | `open` |
 //! | [`names`] | `mkdir`, `rename`, `unlink`, `link`, listings |
 //! | [`lookup`] | From a name to a FUSE inode |

@@ -8,9 +8,11 @@ use dashmap::DashMap;
 use weir_process::life::Life;
 use weir_process::remnants::Remnants;
 
+use crate::processes::mkdirs::Rivals;
 use crate::processes::process::{Bar, Process};
 use crate::tasks::task::TaskState;
 use crate::tasks::totals::Totals;
+use crate::weak_collections::WeakMap;
 
 const THREADS_REMEMBERED: usize = 1024;
 const ANCESTORS_SEARCHED: usize = 256;
@@ -25,12 +27,14 @@ pub(crate) struct Callers {
     /// By step. Processes outside `weir run` count under the empty name.
     pub totals: DashMap<Arc<str>, Arc<Totals>>,
     pub remnants: Remnants,
+    /// By a hash of the place where they are about to make a directory.
+    pub rivals: WeakMap<Rivals>,
 }
 
 impl Callers {
     pub fn new(mountpoint: &Path) -> Self {
-        let (threads, stranger, tasks, totals) = Default::default();
-        Self { threads, stranger, tasks, totals, remnants: Remnants::new(mountpoint) }
+        let (threads, stranger, tasks, totals, rivals) = Default::default();
+        Self { threads, stranger, tasks, totals, rivals, remnants: Remnants::new(mountpoint) }
     }
 
     pub fn process(self: &Arc<Self>, tid: u32) -> Arc<Process> {

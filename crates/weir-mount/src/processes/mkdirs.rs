@@ -16,6 +16,7 @@ pub(crate) struct Mkdir {
     pub name: Name,
     /// Shared by all who are making a directory in `dir`: since when there have been any.
     pub company: Arc<Member<std::time::Instant>>,
+    pub turn: Option<Turn>,
     pub stage: Stage,
 }
 
@@ -32,6 +33,11 @@ pub(crate) enum Stage {
         _unshown: Unshown,
     },
 }
+
+/// Shared by all who have announced one name.
+pub(crate) type Rivals = Arc<tokio::sync::Mutex<()>>;
+/// The others wait while it lives.
+pub(crate) type Turn = Arc<(tokio::sync::OwnedMutexGuard<()>, Arc<Member<Rivals>>)>;
 
 /// Shared by the calls that may yet show the kernel a new directory of one name.
 pub(crate) type Unshown = Arc<Member<()>>;

@@ -4,9 +4,11 @@
 //! never allocates, never waits for a lock, and keeps no descriptor. Whenever it is in doubt, it
 //! passes the call on.
 
+mod announcing;
 mod calls;
 mod claims;
 mod controls;
+mod creates;
 mod edits;
 mod folders;
 mod guarded;
@@ -26,7 +28,7 @@ use core::ptr::null_mut;
 use core::sync::atomic::Ordering::Relaxed;
 use core::sync::atomic::{AtomicPtr, AtomicU8, AtomicU64};
 
-use self::folders::mount;
+use self::announcing::mount;
 use crate::{DEVICE_VARIABLE, sys};
 
 /// The mount's device, or 0 while the library is off.
@@ -54,7 +56,7 @@ extern "C" fn start() {
     };
     let mount = variable(c"WEIR_MOUNT");
     polls::set_mount(mount.unwrap_or_default());
-    mount.into_iter().for_each(folders::set_mount);
+    mount.into_iter().for_each(announcing::set_mount);
     DEVICE.store(variable(DEVICE_VARIABLE).and_then(parse).unwrap_or(0), Relaxed);
     if device().is_some() && originals::is_last() {
         stdio::divert();

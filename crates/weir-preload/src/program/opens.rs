@@ -11,12 +11,13 @@ use super::taking::{self, O_CLOEXEC};
 unsafe fn open_file(
     dir_fd: c_int,
     path: *const c_char,
-    flags: c_int,
+    (flags, mode): (c_int, Option<u32>),
     ask_kernel: impl Fn(c_int) -> c_int,
 ) -> c_int {
     // SAFETY: passed on to the caller.
     unsafe { taking::take(dir_fd, path, flags) }.unwrap_or_else(|| {
-        let fd = ask_kernel(flags);
+        // SAFETY: likewise.
+        let fd = unsafe { super::creates::open((dir_fd, path), (flags, mode), ask_kernel) };
         taking::count(fd, flags);
         fd
     })
@@ -31,7 +32,7 @@ macro_rules! opens {
             let dir_fd = None $(.or(Some($fd)))? .unwrap_or(AT_FDCWD);
             // SAFETY: passed on to the caller.
             unsafe {
-                open_file(dir_fd, path, flags, |flags| original::$original($($fd,)? path, flags $(, $mode)?))
+                open_file(dir_fd, path, (flags, None $(.or(Some($mode)))?), |flags| original::$original($($fd,)? path, flags $(, $mode)?))
             }
         }
     )*};

@@ -62,6 +62,7 @@ struct Server {
     device: mountpoint::Device,
     record: Arc<Record>,
     deadlocks: deadlocks::Deadlocks,
+    latest_waits: long_waits::Latest,
     running_tasks: AtomicU64,
     /// Set once the mount is going, so that no task starts without one.
     is_leaving: AtomicBool,
@@ -167,6 +168,7 @@ async fn serve(
         device,
         record,
         deadlocks: Default::default(),
+        latest_waits: Default::default(),
         running_tasks: 0.into(),
         is_leaving: false.into(),
         is_stopping: false.into(),

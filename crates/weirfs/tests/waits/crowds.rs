@@ -122,6 +122,15 @@ os.access('top/out', 0)";
 }
 
 #[test]
+fn a_crowd_of_creates_in_the_working_directory_waits_outside_the_kernels_lock() {
+    // No import may take the task's first look there.
+    let prepare = "__import__('sys').path.remove(''), os.chdir('top/out')";
+    held_up(prepare, "open(f'{n}', 'w').close()", "top/out/", |waiting| {
+        wait_until("all to reach the server", || waiting() == 8);
+    });
+}
+
+#[test]
 fn a_crowd_of_renames_waits_for_the_log_together() {
     let prepare = "for n in range(8): os.symlink('anything', f'old{n}')";
     held_up(prepare, "os.rename(f'old{n}', f'new{n}')", "new", |waiting| {
@@ -160,4 +169,45 @@ for n in range(50):
     cluster.weir(&["wait", "set"]).succeeds();
     let late = format!("os.chdir('set'){COMPANY}\nos.mkdir('late')");
     python_task(&cluster, 1, "work", &late).fails_with("PermissionError");
+}
+
+#[test]
+fn a_mkdir_that_never_reaches_the_kernel_gets_a_disks_answer() {
+    let cluster = small("", "1GiB").start();
+    let compare = "
+def answer(path):
+    try: os.mkdir(path)
+    except OSError as error: return error.errno
+def answers(top, start):
+    os.makedirs(f'{top}/a/b'), os.chdir(top), open('a/file', 'w').close(), os.symlink('b', 'a/link')
+    paths = 'a a/ a//b/ a/b/. a/file a/file/x a/link a/link/x a/link/x/y/z a/no/x/ a/no/./x//y no/x no/.. no/../a a/new a/new'
+    return [answer(start + path) for path in paths.split()]
+tops = [os.getcwd(), os.environ['SCRATCH']]
+for here, there in [answers(f'{it}/1', '') for it in tops], [answers(f'{it}/2', f'{it}/2/') for it in tops]:
+    assert here == there, (here, there)";
+    python_task(&cluster, 0, "work", compare).succeeds();
+}
+
+#[test]
+fn a_crowd_makes_its_directories_and_files_while_a_node_dies() {
+    let cluster = small("", "1GiB").nodes(4).start();
+    let crowd = |node: usize| {
+        let script = format!(
+            "os.umask(0o027)
+def write(n):
+    for scan in range(12):
+        os.makedirs(f'raw/{{scan}}', exist_ok=True)
+        with open(f'raw/{{scan}}/{node}-{{n}}', 'w') as file: print(file.name, file=file)
+        if (scan, n) == (2, 0): print('under way', flush=True)
+with __import__('concurrent.futures').futures.ThreadPoolExecutor(16) as pool: list(pool.map(write, range(16)))"
+        );
+        python_task(&cluster, node, "work", &script)
+    };
+    let mut crowds = [0, 1].map(crowd);
+    crowds[0].wait_for_output("under way");
+    cluster.kill(2);
+    crowds.into_iter().for_each(|crowd| drop(crowd.succeeds()));
+    let read = |line| cluster.task(3, "work", line).succeeds();
+    let names = read("find raw -type f -perm 640 | sort");
+    assert_eq!((names.lines().count(), read("cat raw/*/* | sort")), (2 * 16 * 12, names.clone()));
 }

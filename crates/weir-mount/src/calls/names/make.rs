@@ -20,6 +20,7 @@ pub(crate) async fn refused(call: &Call, place: &Place, refusal: Refusal) -> Err
 
 pub(crate) async fn mkdir(call: &Call, parent: u64, name: Name, mode: u16) -> Result<Found> {
     let place = places::new_place(call, parent, name).await?;
+    let _turn = postponed::turn(call);
     let entry = match postponed::begin(call, &place, mode).await? {
         Some(made) => made,
         None => make_dir(call, &place, mode).await?,

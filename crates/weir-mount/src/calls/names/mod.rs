@@ -1,5 +1,6 @@
 //! The calls that make, change, remove and list names.
 
+pub mod announced;
 pub mod hard_links;
 pub mod listing;
 pub mod make;

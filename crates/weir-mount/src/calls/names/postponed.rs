@@ -6,6 +6,8 @@
 //!
 //! The kernel tells inotify only of a MKDIR that succeeds. So the library then repeats the call, which finds
 //! the name missing and is answered with that directory at once.
+//!
+//! Of the threads that announce one name, one at a time goes on. The others are told once it exists, and take no lock.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
@@ -17,9 +19,9 @@ use weir_preload::POSTPONED;
 
 use crate::calls::call::Call;
 use crate::calls::caller::places;
-use crate::error::{Error, Result, Why};
-use crate::ids::inode::Inode;
-use crate::processes::mkdirs::{Mkdir, Stage};
+use crate::calls::names::announced::{self, Target};
+use crate::error::{Error, Result};
+use crate::processes::mkdirs::{Mkdir, Stage, Turn};
 use crate::waits::waiters::Awaited;
 
 /// A postponed call takes the kernel's lock twice. So a queue is left to the kernel unless it has more calls
@@ -28,42 +30,44 @@ const SHORT_QUEUE: usize = 16;
 const BRIEF_QUEUE: Duration = Duration::from_millis(500);
 /// How long a `mkdir` that has lost waits for the winner's to be repeated, whose process may be stopped.
 const SHOWN_WITHIN: Duration = Duration::from_secs(2);
+/// The same for a rival that has been let go ahead.
+const MADE_WITHIN: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 
-/// Answers [`weir_preload::WILL_MKDIR`]. The task's first looks on the way take their round trips here.
-pub(crate) async fn announce(call: &Call, start: &Inode, path: &[u8]) -> Result<()> {
+/// Answers [`weir_preload::WILL_MKDIR`].
+pub(crate) async fn announce(call: &Call, start: u64, path: &[u8]) -> Result<Vec<u8>> {
     let mkdirs = &call.process().mkdirs;
     mkdirs.lock().remove(&call.tid);
-    match find(call, start, path).await {
-        Ok(Some(mkdir)) => {
-            mkdirs.lock().insert(call.tid, mkdir);
-            Ok(())
-        }
-        Err(error @ Error { why: Why::Interrupted, .. }) => Err(error),
-        // The call itself will meet any other error.
-        _ => Err(Error::plain(libc::ENODATA)),
+    let (mut target, mut turn) = (announced::find(call, start, path).await?, None);
+    if target.entry.is_none() && target.below == 0 {
+        let rivals = call.fs.callers.rivals.get_or(key(target.dir, &target.name), Arc::default);
+        let next = tokio::time::timeout(MADE_WITHIN, Arc::clone(&**rivals).lock_owned());
+        turn = call.wait(&target.path, Awaited::Cluster, next).await?.ok().map(|it| (it, rivals));
+        target = announced::find(call, start, path).await?;
     }
+    let Target { dir, dir_inode, name, path, entry, below, .. } = target;
+    if below > 0 {
+        // A reader may be shown a placeholder there, which only the kernel's walk can do.
+        let is_awaited =
+            |step: &str| !call.fs.node.pipeline().awaited_below(step, &path).is_empty();
+        let below = u8::try_from(below).ok().filter(|_| !call.is_step(is_awaited));
+        return below.map(|below| vec![below]).ok_or_else(|| Error::plain(libc::ENODATA));
+    }
+    if let Some(entry) = entry {
+        drop(turn);
+        await_shown(call, &path, dir, &name).await?;
+        let is_dir = matches!(entry.kind, Kind::Dir(_));
+        return Err(Error::plain(if is_dir { libc::EEXIST } else { libc::ENODATA }));
+    }
+    let company = call.fs.dir_makers.get_or(dir_inode, Instant::now);
+    let turn = turn.map(Arc::new);
+    mkdirs.lock().insert(call.tid, Mkdir { dir, name, company, turn, stage: Stage::Announced });
+    Ok(vec![0])
 }
 
-/// `None` unless a plain path leads to a missing name in a directory that exists.
-async fn find(call: &Call, start: &Inode, path: &[u8]) -> Result<Option<Mkdir>> {
-    let Inode::Dir(start) = start else { return Ok(None) };
-    let (mut dir, mut inode, mut walked) = (start.id, start.inode(), start.path());
-    let names = path.split(|&byte| byte == b'/').filter(|name| !matches!(*name, b"" | b"."));
-    let mut names = Vec::from_iter(names.map(Name::from)).into_iter();
-    while let Some(name) = names.next().filter(|name| **name != *b"..") {
-        walked = walked.join(&name);
-        match call.look(dir, &walked, |view| view.get(&name)).await? {
-            Some(_) if names.len() == 0 => await_shown(call, &walked, dir, &name).await?,
-            Some(entry) if let Kind::Dir(child) = entry.kind => (dir, inode) = (child, entry.inode),
-            None if names.len() == 0 => {
-                let company = call.fs.dir_makers.get_or(inode, Instant::now);
-                return Ok(Some(Mkdir { dir, name, company, stage: Stage::Announced }));
-            }
-            _ => break,
-        }
-    }
-    Ok(None)
+/// To be kept until the caller's MKDIR has the log's answer.
+pub(crate) fn turn(call: &Call) -> Option<Turn> {
+    call.process().mkdirs.lock().get(&call.tid)?.turn.clone()
 }
 
 /// Turns a MKDIR away, if it was announced and a long queue would have to wait for it. If it is such a
@@ -99,7 +103,7 @@ pub(crate) async fn finish<F: Future<Output = Result<Entry>>>(
 ) -> Result<()> {
     let mkdirs = &call.process().mkdirs;
     let mkdir = mkdirs.lock().remove(&call.tid);
-    let Some(Mkdir { dir, name, company, stage }) = mkdir else {
+    let Some(Mkdir { dir, name, company, turn, stage }) = mkdir else {
         return Err(Error::plain(libc::ENODATA));
     };
     let Stage::Postponed { mode, unshown } = stage else {
@@ -110,7 +114,7 @@ pub(crate) async fn finish<F: Future<Output = Result<Entry>>>(
     match make(place.clone(), mode).await {
         Ok(entry) => {
             let stage = Stage::Made { entry: entry.into(), _unshown: unshown };
-            mkdirs.lock().insert(call.tid, Mkdir { dir, name, company, stage });
+            mkdirs.lock().insert(call.tid, Mkdir { dir, name, company, turn, stage });
             Ok(())
         }
         Err(error) => {
