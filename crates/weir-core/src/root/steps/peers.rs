@@ -20,7 +20,7 @@ impl Steps {
 
     /// Notes that the attempt with this number has succeeded at `version`.
     pub(super) fn note_overlap(&mut self, name: &Arc<str>, number: u64, version: u64) {
-        let oldest = self.running_in(name).map(|(_, number)| number).min().unwrap_or(u64::MAX);
+        let oldest = self.running_in(name).next().map_or(u64::MAX, |(_, number)| number);
         let Some(step) = self.steps.get_mut(name) else { return };
         step.overlaps.push_back((number, version));
         while step.overlaps.len() > MOST_OVERLAPS
