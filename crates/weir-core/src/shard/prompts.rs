@@ -3,6 +3,7 @@
 //! The views say which may be due. Each is then looked at again under a [`Proof`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use itertools::Itertools;
 use weir_rules::DirCommit;
@@ -13,8 +14,17 @@ use crate::outbox::Outbox;
 use crate::view::{Moment, Proof, Views};
 use crate::{DirId, Entry, GenId, Generation, Kind, MadeFrom, Name, Upkeep};
 
+/// So many outputs that commit between two looks are the start of a burst. Freeing their inputs would take a
+/// fifth of each catalog thread from the commits that follow, so that waits.
+const BURST: usize = 32;
+const BURST_LASTS: Duration = Duration::from_millis(400);
+/// How long freeing then goes on before it gives way again.
+const FREEING_LASTS: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct Prompts {
+    /// When freeing last began again after a burst, or when it will.
+    frees_from: Duration,
     /// What seems due, since when, and for which path. That of a directory is its own.
     files: BTreeMap<GenId, (Moment, Name)>,
     dirs: BTreeMap<DirId, (Moment, Name)>,
@@ -61,8 +71,9 @@ impl Prompts {
         };
 
         let (mut earlier, mut generations) = (std::mem::take(&mut self.files), Vec::new());
-        let staying = std::cell::RefCell::new(Vec::new());
-        for (dir, waiting) in &shard.index.kept_until {
+        let (staying, is_freeing) =
+            (std::cell::RefCell::new(Vec::new()), out.now >= self.frees_from);
+        for (dir, waiting) in shard.index.kept_until.iter().filter(|_| is_freeing) {
             let seeming = std::cell::RefCell::new(Vec::new());
             prove(None, &|proof| {
                 let Some(view) = proof.resolve(dir) else { return false };
@@ -85,7 +96,13 @@ impl Prompts {
                 }
                 true
             });
-            for (name, id) in seeming.into_inner() {
+            let seeming = seeming.into_inner();
+            let outputs = seeming.iter().map(|(name, _)| name).dedup();
+            if out.now >= self.frees_from + FREEING_LASTS && outputs.count() >= BURST {
+                self.frees_from = out.now + BURST_LASTS;
+                continue;
+            }
+            for (name, id) in seeming {
                 let path = dir.join(name);
                 let since = since(earlier.remove(id), &path);
                 // The views are those in which it has just seemed due.
@@ -95,7 +112,9 @@ impl Prompts {
                 }
             }
         }
-        self.staying = staying.into_inner();
+        if is_freeing {
+            self.staying = staying.into_inner();
+        }
         self.freeing.extend(&generations);
         let mut work = Vec::new();
         work.extend(
