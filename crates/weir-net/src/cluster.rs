@@ -56,6 +56,9 @@ pub struct Settings {
     /// Whether each node has the kernel back all its memory as it starts.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub prefault: bool,
+    /// Whether listed readers map committed files straight from that memory.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub map_memory: bool,
 }
 
 /// One node. In `cluster.toml`, paths inside the folder are relative, so that it can be moved.

@@ -192,6 +192,7 @@ mod tests {
             timeout_ms: 1000,
             shards: 1,
             prefault: false,
+            map_memory: false,
         };
         let cluster = Cluster::create(dir.path(), settings, Vec::new(), String::new()).unwrap();
         let net = Net::new(&cluster, Some(NodeId(0))).unwrap();

@@ -21,6 +21,7 @@ fn cluster_in(dir: &Path, encryption: bool) -> Cluster {
         timeout_ms: 10_000,
         shards: 4,
         prefault: false,
+        map_memory: false,
     };
     let node = |id: u16| NodeSpec {
         id: NodeId(id),

@@ -103,7 +103,12 @@ impl Node {
             store.overflow().set_root(root, id);
         }
         store.cap_process();
-        if net.settings().prefault {
+        if net.settings().map_memory {
+            let explain =
+                |cause| io::Error::other(format!("--map-memory cannot be had here: {cause}"));
+            store.expose().map_err(explain)?;
+        }
+        if net.settings().prefault || net.settings().map_memory {
             store.prefault();
         }
         let (bookmarks, marked) = BookmarkFile::open(&cluster.dir, owner)?;
@@ -292,6 +297,10 @@ impl Node {
 
     pub fn usage(&self) -> Usage {
         self.0.store.usage()
+    }
+
+    pub fn windows(&self) -> &weir_store::Windows {
+        self.0.store.windows()
     }
 
     /// Counts `bytes` of other memory against the node's cap, if they can be spared now.

@@ -22,6 +22,7 @@ mod program;
 pub mod ring;
 pub mod shelf;
 mod sys;
+pub mod window;
 
 use core::ffi::CStr;
 
@@ -64,6 +65,23 @@ pub struct Address {
     /// Tells the memory from whatever that path means in another process namespace.
     pub inode: u64,
     pub bytes: u64,
+}
+
+/// The argument of an `ioctl`.
+///
+/// # Safety
+/// It must have no padding, and any bytes must make one.
+pub unsafe trait Words: Copy {
+    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        // SAFETY: the length is right.
+        (bytes.len() == size_of::<Self>())
+            .then(|| unsafe { bytes.as_ptr().cast::<Self>().read_unaligned() })
+    }
+
+    fn as_bytes(&self) -> &[u8] {
+        // SAFETY: all its bytes are set.
+        unsafe { core::slice::from_raw_parts((&raw const *self).cast(), size_of::<Self>()) }
+    }
 }
 
 #[cfg(not(preloaded))]

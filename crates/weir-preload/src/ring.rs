@@ -54,18 +54,10 @@ impl Order {
         // SAFETY: the call reads and fills in `order`, whose size is part of the command.
         let _ = unsafe { sys::call(sys::IOCTL, [1, LEND as usize, &raw mut order as usize]) };
     }
-
-    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        // SAFETY: the length is right, and any bytes make an order.
-        (bytes.len() == size_of::<Self>())
-            .then(|| unsafe { bytes.as_ptr().cast::<Self>().read_unaligned() })
-    }
-
-    pub fn to_bytes(self) -> [u8; size_of::<Self>()] {
-        // SAFETY: it is made of whole words, with no padding.
-        unsafe { core::mem::transmute(self) }
-    }
 }
+
+// SAFETY: it is made of whole words.
+unsafe impl crate::Words for Order {}
 
 /// Lets one side sleep until the other has reached some offset. It has a cache line to itself.
 #[repr(C, align(128))]

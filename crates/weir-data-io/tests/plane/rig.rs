@@ -158,6 +158,7 @@ impl Rig {
             timeout_ms: 10_000,
             shards: 1,
             prefault: false,
+            map_memory: false,
         };
         let folder = TempDir::new().unwrap();
         let cluster = Cluster::create(folder.path(), settings, Vec::new(), String::new()).unwrap();

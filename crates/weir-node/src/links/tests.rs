@@ -42,6 +42,7 @@ async fn rig() -> Rig {
         timeout_ms: 9000,
         shards: 1,
         prefault: false,
+        map_memory: false,
     };
     let cluster = Cluster::create(dir.path(), settings, Vec::new(), String::new()).unwrap();
     let ((tell, inputs), (called, calls_to_peer)) = (unbounded_channel(), unbounded_channel());

@@ -28,6 +28,7 @@ pub fn cluster(dir: &Path, nodes: u16, rules: &str) -> Cluster {
         timeout_ms: Settings::DEFAULT_TIMEOUT_MS,
         shards: 4,
         prefault: false,
+        map_memory: false,
     };
     Cluster::create(dir, settings, (0..nodes).map(node).collect(), rules.into()).unwrap()
 }

@@ -11,6 +11,7 @@ use super::originals::{is_last, original};
 use super::polls::{Question, STAT, STATX};
 use super::slots::{self, Stream};
 use super::transfer::Transfer;
+use super::windows::{Mapping, PRIVATE, SHARED};
 use super::{claims, controls, is_mounts, sizes};
 use crate::sys;
 
@@ -125,8 +126,6 @@ macro_rules! maps {
         pub unsafe extern "C" fn $name(
             at: usize, len: usize, access: c_int, flags: c_int, fd: c_int, offset: i64
         ) -> isize {
-            const SHARED: c_int = 1;
-            const PRIVATE: c_int = 2;
             // SAFETY: passed on to the caller.
             let map = |flags: c_int| unsafe {
                 // An allocator may call this before the start, and `dlsym` may allocate.
@@ -139,11 +138,18 @@ macro_rules! maps {
             if fd >= 0 && super::device().is_some() && kernel::is_marked(fd) {
                 kernel::refresh_size(fd);
             }
-            match map(flags) {
+            let mapped = match map(flags) {
                 -1 if sys::errno() == sys::ENODEV && flags & (SHARED | PRIVATE) == SHARED
                     && is_mounts(fd) && kernel::is_read_only(fd) => map(flags ^ (SHARED | PRIVATE)),
                 result => result,
+            };
+            let mapping = Mapping { at: mapped as usize, len, access, flags, fd, offset: offset as u64 };
+            // SAFETY: it has just been made.
+            if mapped != -1 && let Err(errno) = unsafe { mapping.speed_up() } {
+                sys::set_errno(errno);
+                return -1;
             }
+            mapped
         }
     )*};
 }

@@ -208,6 +208,14 @@ pub fn map_private(bytes: usize) -> Option<*mut u8> {
 pub fn map_shared(address: Address, writable: bool) -> Option<*mut u8> {
     const SHARED: usize = 1;
     const DONT_FORK: usize = 10;
+    let (fd, access) = (open_shared(address, writable)?, if writable { READ_WRITE } else { READ });
+    let base = map([0, address.bytes as usize, access, SHARED, fd as usize, 0], DONT_FORK);
+    close(fd);
+    base
+}
+
+/// The file that holds a server's memory.
+pub fn open_shared(address: Address, writable: bool) -> Option<c_int> {
     const CLOEXEC_NONBLOCK_NOCTTY: usize = 0o2_000_000 | 0o4000 | 0o400;
     let mut path = [0; 64];
     let parts = b"/proc/".iter().copied().chain(digits(address.pid));
@@ -220,11 +228,20 @@ pub fn map_shared(address: Address, writable: bool) -> Option<*mut u8> {
     // SAFETY: the call only reads `path`.
     let fd =
         unsafe { call(sys::OPENAT, [AT_FDCWD as usize, path.as_ptr() as usize, flags]) }.ok()?;
-    let access = if writable { READ_WRITE } else { READ };
-    let base = (identify(fd as c_int, c"").filter(|found| is_it(*found)))
-        .and_then(|_| map([0, address.bytes as usize, access, SHARED, fd, 0], DONT_FORK));
-    close(fd as c_int);
-    base
+    if !identify(fd as c_int, c"").is_some_and(is_it) {
+        close(fd as c_int);
+        return None;
+    }
+    Some(fd as c_int)
+}
+
+/// A shared lock, which lasts until the open file's last descriptor and mapping have gone.
+pub fn lock_byte(fd: c_int, offset: u64) -> Option<()> {
+    const F_OFD_SETLK: usize = 37;
+    // A `struct flock`, whose `F_RDLCK` and `SEEK_SET` are 0.
+    let lock = [0, offset, 1, 0];
+    // SAFETY: the call only reads `lock`.
+    unsafe { call(sys::FCNTL, [fd as usize, F_OFD_SETLK, &raw const lock as usize]) }.ok().map(drop)
 }
 
 /// For a descriptor that the program has not been given.

@@ -22,6 +22,7 @@ mod slots;
 mod stdio;
 mod taking;
 mod transfer;
+mod windows;
 
 use core::ffi::{CStr, c_int};
 use core::ptr::null_mut;

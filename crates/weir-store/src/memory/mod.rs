@@ -2,5 +2,7 @@
 
 pub mod arena;
 pub mod budget;
+pub mod exposure;
 pub mod free_list;
 pub mod process;
+pub mod windows;

@@ -9,6 +9,7 @@ mod neighbours;
 mod polling;
 mod sameness;
 mod stdio;
+mod windows;
 
 use weir_testkit::{Builder, Cluster, Running};
 

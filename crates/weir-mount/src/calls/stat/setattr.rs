@@ -10,6 +10,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::{guests, taking};
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{dir_times, getattr, other_names, queries};
+use crate::calls::windows;
 use crate::calls::write::bytes;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -50,6 +51,7 @@ pub(crate) async fn setattr(
     let mut meta = changes.meta;
     let mut resized = None;
     if let Some(size) = changes.size {
+        let _shut = inode.named().map(|named| windows::keep_shut(call, named)).transpose()?;
         resized = Some(bytes::truncate(call, fuse_ino, handle, size).await?);
         meta.mtime_ns = None;
     }
