@@ -56,7 +56,9 @@ impl Node {
         let mut conn = timeout(SILENT_AFTER, call).await??;
         let mut last = (0, Instant::now());
         while last.1.elapsed() < ANSWERS_WITHIN {
-            match timeout(SILENT_AFTER, read_frame(&mut conn, MOST_MESSAGE_BYTES)).await?? {
+            let news = timeout(SILENT_AFTER, read_frame(&mut conn, MOST_MESSAGE_BYTES)).await;
+            let news = news.map_err(|_| io::Error::other("it is silent"))?;
+            match news.map_err(|_| io::Error::other("it has hung up, and its log may say why"))? {
                 Drafting::Synced { digest } => return Ok(digest),
                 Drafting::Wrote { bytes } if bytes > last.0 => last = (bytes, Instant::now()),
                 Drafting::Wrote { .. } => {}
