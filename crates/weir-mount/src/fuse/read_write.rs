@@ -34,7 +34,8 @@ impl Edge {
         (mut read, flags): (ReadRequest, OpenFlags),
         reply: ReplyData,
     ) {
-        let _turn = self.turn(read.len);
+        // The page cache is filled by one request after another, so a thread lingers for those too.
+        let _turn = self.turn(if read.for_cache { 0 } else { read.len });
         let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let tid = request.pid();
         read.is_probe =
