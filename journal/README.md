@@ -42,6 +42,9 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | Decision | The design that lost, and its commit |
 |---|---|
 | [Second copies while every node spills](pacing-second-copies.md) |  |
+| [Several links for one file](several-links.md) |  |
+| [Fresh memory](fresh-memory.md) |  |
+| [Mapping a node's memory](mapping-memory.md) |  |
 | [Imaging a scan on many nodes](imaging-on-many-nodes.md) |  |
 | [The arena, and checksums that do not depend on how a file was written](arena-and-checksums.md) |  |
 | [How bytes move between nodes](data-plane.md) |  |
@@ -114,6 +117,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Finishing a night after a failure](finishing-a-night.md) |  |
 | [Saving what was committed](saving.md) |  |
 | [One saver](one-saver.md) | Each shard's leader saves: 965d4d2 |
+| [Saving in parallel](saving-in-parallel.md) |  |
 | [What `save_to` matches is saved as one thing](stores.md) |  |
 | [Commands and launching](commands-and-launching.md) |  |
 | [Launching over ssh and in Slurm](launching-on-many-hosts.md) |  |

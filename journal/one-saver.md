@@ -29,7 +29,7 @@ The fence needs no proof of leadership. Of two savers that each make a folder an
 
 ## What it cost
 
-- All copies go through one node, and a round waits for its largest file.
+- All copies went through one node, until [holders made the drafts](saving-in-parallel.md). A round waits for its largest file.
 - A target must be one file system, with a top that can be written and no links on the way down.
 - `mkdir` of a saved folder takes two more log entries. A change of mode or time copies the file again.
 - Programs outside `weir run` count as one writer, since the catalog cannot tell them apart.

@@ -25,3 +25,7 @@ The run of 1.41 took 12 s where the others took 3 to 5. The goals of 1.1 and 250
 
 **Not built.** Credit in messages, with memory set aside for it. It would let a link's other files pass a frame that waits. But thousands of idle pushes cannot each hold credit, and asking costs a follower a round trip.
 The bound is soft too: many files that are each less than 36 MiB ahead are not slowed.
+
+**Where the long writes come from.** Four later nights, on a disk that other work kept busy, had longest calls of 408 to 836 ms. One was traced. Single writes of spill took up to 374 ms there, and the log's syncs up to 199 ms.
+A writer that outruns its disk has no free memory left to bridge such a pause. Eight writers alone, on three nodes of 256 MiB, made 1.6 GB/s with a longest write of 45 ms, in one run.
+Holding some memory back, to deal out during a pause, would shorten the longest call. It was not built, since the writer would fall just as far behind.
