@@ -432,7 +432,8 @@ impl Group {
             if let (Some(term), GroupId::Shard(_)) = (term, self.id) {
                 let (me, group) = (around.out.me, self.id);
                 let (roster, mut told) = (around.views.roster(), self.peers());
-                if !roster.is_large() {
+                // Requests are known to be waiting for one that was found slow.
+                if !roster.is_large() || self.trials.has_just_ruled(around.out) {
                     told.extend(roster.staying().map(Incarnation::node));
                     told.sort();
                     told.dedup();

@@ -124,8 +124,12 @@ impl Trials {
         None
     }
 
+    pub fn has_just_ruled(&self, out: &Outbox) -> bool {
+        self.last.is_some_and(|last| out.since(last.at) < SHUNNED_FOR)
+    }
+
     pub fn shuns(&self, node: NodeId, out: &Outbox) -> bool {
-        self.last.is_some_and(|last| last.leader == node && out.since(last.at) < SHUNNED_FOR)
+        self.has_just_ruled(out) && self.last.is_some_and(|last| last.leader == node)
     }
 
     /// The node that was last found to be slow, and how long ago.

@@ -19,6 +19,10 @@ const KEEPALIVE_AFTER: Duration = Duration::from_millis(800);
 /// A parent that is silent for this long is left for one further up.
 const SILENT_AFTER: Duration = Duration::from_millis(1400);
 
+/// Or for this long while a program waits, but only this often, lest an overload send all to the leader.
+const HURRIED_AFTER: Duration = Duration::from_millis(60);
+const HURRIED_EVERY: Duration = Duration::from_secs(30);
+
 /// A view that the leader has not vouched for in this long answers nobody.
 pub(super) const STALE_AFTER: Duration = Duration::from_secs(3);
 
@@ -59,6 +63,9 @@ pub(super) struct Feed {
     pub vouched_at: Option<Duration>,
     pub children: BTreeSet<NodeId>,
     sent_at: Duration,
+    /// Since when a program has waited with no word from the parent.
+    awaited_at: Option<Duration>,
+    patient_until: Duration,
 }
 
 impl Feed {
@@ -71,6 +78,8 @@ impl Feed {
             vouched_at: None,
             children: BTreeSet::new(),
             sent_at: Duration::ZERO,
+            awaited_at: None,
+            patient_until: Duration::ZERO,
         }
     }
 
@@ -85,9 +94,17 @@ impl Feed {
         }
     }
 
+    /// The leader has answered with a later version than this.
+    pub fn hurry(&mut self, out: &Outbox) {
+        if self.parent().is_some() && out.now >= self.patient_until {
+            self.awaited_at.get_or_insert(out.now);
+        }
+    }
+
     /// Leaves the parent, to ask the leader for another. With `blame`, for one further up.
     pub fn seek(&mut self, blame: bool, out: &mut Outbox) {
         self.detach(out);
+        self.awaited_at = None;
         let avoid = match self.source {
             Source::Parent { node, .. } => blame.then_some(node),
             Source::Seeking { avoid, .. } => avoid,
@@ -139,7 +156,7 @@ impl Feed {
             out.send(from, Body::View(self.topic, ToView::Detach));
             return false;
         }
-        *silent_at = out.now + SILENT_AFTER;
+        (*silent_at, self.awaited_at) = (out.now + SILENT_AFTER, None);
         if self.version > Some(update.to) {
             return false;
         }
@@ -165,7 +182,8 @@ impl Feed {
             && *node == from
         {
             let extra = extra.min(ADRIFT_AFTER * 10);
-            *silent_at = out.now + SILENT_AFTER + extra;
+            (*silent_at, self.awaited_at) = (out.now + SILENT_AFTER + extra, None);
+            self.patient_until = self.patient_until.max(out.now + extra);
             if !extra.is_zero() {
                 *since = out.now + extra;
             }
@@ -210,8 +228,12 @@ impl Feed {
             &mut Source::Parent { node, since, silent_at, .. } => {
                 let is_silent = out.now >= silent_at;
                 let current_at = self.vouched_at.unwrap_or(since).max(since);
-                if is_silent || out.since(current_at) >= ADRIFT_AFTER {
-                    if client.routes.known(self.topic.group()) == Some(node) {
+                let is_leader = client.routes.known(self.topic.group()) == Some(node);
+                if !is_leader && self.awaited_at.is_some_and(|at| out.since(at) >= HURRIED_AFTER) {
+                    self.patient_until = out.now + HURRIED_EVERY;
+                    self.seek(true, out);
+                } else if is_silent || out.since(current_at) >= ADRIFT_AFTER {
+                    if is_leader {
                         client.routes.doubt(self.topic.group(), out);
                     }
                     // A parent that still speaks is not passed over: it will find its own way.

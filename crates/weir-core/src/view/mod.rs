@@ -149,6 +149,7 @@ impl Views {
         out: &mut Outbox,
     ) {
         let view = self.view(topic, out);
+        view.expect(version, out);
         view.held.push((version, request, answer));
         view.release(out);
     }
@@ -164,6 +165,7 @@ impl Views {
     ) {
         self.open_files.saw(entry.as_deref(), out);
         let view = self.view(Topic::Dir(dir), out);
+        view.expect(version, out);
         if view.feed.version < Some(version)
             && view.dir.run_ahead(&name, entry, version, out.wall_ns)
         {
@@ -390,6 +392,13 @@ impl Views {
 }
 
 impl View {
+    /// Every writer waits to see its scan's directory. The scan's own tree is new, and too busy to be disturbed.
+    fn expect(&mut self, version: u64, out: &Outbox) {
+        if self.feed.version < Some(version) && self.dir.has_had_subdirectory {
+            self.feed.hurry(out);
+        }
+    }
+
     fn release(&mut self, out: &mut Outbox) {
         for (_, request, answer) in
             self.held.extract_if(.., |(version, ..)| Some(*version) <= self.feed.version)

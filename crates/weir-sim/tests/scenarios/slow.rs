@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use weir_core::{DirId, GroupId, NodeId, Query, Request, ShardId, Topic};
 use weir_sim::ms;
 use weir_sim::night::Night;
@@ -79,6 +80,52 @@ fn a_paused_leader_that_keeps_a_request_waiting_is_soon_replaced() {
         let longest = longest_call(night, client, ms(1000)).await;
         assert!(longest < ms(300), "{longest:?}");
         night.sim.world().resume(leader);
+    });
+}
+
+#[test]
+fn a_large_cluster_soon_finds_the_successor_of_a_paused_leader() {
+    scenario(34, 0, async |night| {
+        let voters = replicas(night, SHARD);
+        let longest = async |span| {
+            let clients = night.members().into_iter().filter(|it| !voters.contains(it));
+            join_all(clients.map(|it| longest_call(night, it, span)))
+                .await
+                .into_iter()
+                .max()
+                .unwrap()
+        };
+        longest(ms(100)).await;
+        night.sim.world().pause(voters[0]);
+        let longest = longest(ms(1000)).await;
+        assert!(longest < ms(250), "{longest:?}");
+        night.sim.world().resume(voters[0]);
+    });
+}
+
+#[test]
+fn nodes_that_wait_to_see_a_new_directory_soon_pass_a_paused_relay_over() {
+    scenario(13, 0, async |night| {
+        let server = |node| night.sim.server(night.sim.with(|it| it.pid(node)).unwrap());
+        let leaders = [SHARD, GroupId::Root].map(|group| replicas(night, group)[0]);
+        let raw = server(leaders[0]).make_dirs("raw").await.unwrap();
+        let sync =
+            async |&node| server(node).call(Request::Query(Query::Sync(Topic::Dir(raw)))).await;
+        server(leaders[0]).make_dirs("raw/1").await.unwrap();
+        // The first to look feeds its neighbours.
+        let watchers =
+            Vec::from_iter(night.members().into_iter().filter(|it| !leaders.contains(it)));
+        for node in &watchers {
+            sync(node).await.unwrap();
+        }
+        night.sim.sleep_up_to(ms(1000)).await;
+        night.sim.world().pause(watchers[0]);
+        server(leaders[0]).make_dirs("raw/2").await.unwrap();
+        let began = night.sim.now();
+        join_all(watchers[1..].iter().map(sync)).await;
+        let longest = night.sim.now() - began;
+        assert!(longest < ms(250), "{longest:?}");
+        night.sim.world().resume(watchers[0]);
     });
 }
 
