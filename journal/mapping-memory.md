@@ -16,7 +16,9 @@ Files of 150 MB on 8 cores of a busy VM of EPYC family 26, built without link-ti
 | As it was | 0.63 to 0.82 | 1.1 to 1.3 | 2.3 to 5.1 |
 | The program gives `MADV_HUGEPAGE`; `MADV_SEQUENTIAL` (one run each) | 0.71; 0.79 | 1.3; 1.2 | |
 | **A thread [lingers](lingering.md) between those requests** (kept) | 0.95 to 1.20 | 1.4 to 1.7 | 4.0 to 5.4 |
-| **The library maps the arena** (kept, as `--map-memory`; two runs) | 9.0, 9.9 | 0.13, 0.16 | Two readers: 18, 20 |
+| **The library maps the arena** (kept, as `--map-memory`) | 9.0 to 9.9 | 0.13 to 0.16 | Two readers: 18 to 20 |
+
+The CPU times leave out the runs in which the servers were still taking their memory. A night of 4.8 GB that maps nothing made 1.81, 1.88 and 1.66 GB/s with `--map-memory`, and 1.36, 1.77 and 1.74 with `--prefault` alone.
 
 These were reasoned through, and not built.
 

@@ -14,7 +14,7 @@ The links count as one: if any breaks or falls silent, the fetch leaves them all
 
 | One reader, GB/s (CPU-s/GB) | One link | Four |
 |---|---|---|
-| Into memory that has been used | 1.86 (0.98), 2.19 (0.92) | 3.41 (1.27), 4.35 (1.02) |
+| Into memory that has been used | 1.86 (0.98), 2.19 (0.92), 2.03 (0.96) | 3.41 (1.27), 4.35 (1.02), 3.60 (1.05) |
 | Into [fresh memory](fresh-memory.md) | 1.24 (1.8), 1.10 (2.1) | 1.79 (2.4), 1.73 (2.4) |
 | Spilled, on nodes of 256 MiB | 1.83 (1.4), 1.42 (1.8), 1.98 (1.2) | 1.98 (1.9), 2.03 (1.6), 2.11 (1.9) |
 | Eight readers, into fresh memory | 2.43, 2.49 | 2.61, 2.65 |
