@@ -18,6 +18,7 @@ import time
 from collections.abc import Callable
 
 from promises.cluster import OLD_LEVEL, Cluster
+from promises.double_faults import DOUBLE_KINDS, DoubleFaults
 from promises.judge.checker import Checker
 from promises.load.attempts import Fence, Namesakes, Retry
 from promises.load.changes import Edit, FolderLock, Glimpse, Refusal, Remains, Scratch, Slices
@@ -38,7 +39,7 @@ from promises.load.wide import Wide
 from promises.load.work import Queue
 from promises.plant import CALM_SECONDS, missed
 from promises.record import load
-from promises.troubles import KINDS, Troubles
+from promises.troubles import KINDS
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 SCENARIOS: list[type[Round]] = [
@@ -97,10 +98,11 @@ def options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, help="for how long new faults start; without it, each kind comes once")
     parser.add_argument("--nodes", type=int, default=6, choices=[5, 6], help="one more runs while a node is replaced")
-    parser.add_argument("--faults", default=",".join(KINDS), help="some of: %(default)s; or none")
+    parser.add_argument("--faults", default=",".join(KINDS + DOUBLE_KINDS), help="some of: %(default)s; or none")
     parser.add_argument("--skip", default="", help="kinds of fault to leave out")
     parser.add_argument("--only", default="", help="scenarios to run in place of all, such as Race,Race,Ledger")
     parser.add_argument("--no-overflow", action="store_true", help="give the cluster no overflow, and leave out the faults that need one")
+    parser.add_argument("--copies", type=int, default=2, choices=[2, 3], help="of each file with a rule; 3 adds faults that kill two nodes")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
     parser.add_argument("--judge", metavar="RECORD", help="run nothing, and judge this record again")
     parser.add_argument("--show", type=int, default=6, help="how many violations of each rule to print")
@@ -113,16 +115,16 @@ def record(args: argparse.Namespace, weir: str, folder: str) -> None:
     actor, rules = f"{folder}/actor", f"{folder}/pipeline.toml"
     subprocess.run(["gcc", "-O2", "-o", actor, f"{HERE}/actor.c"], check=True)
     with open(rules, "w") as file:
-        file.write(pipeline(f"{folder}/saved"))
+        file.write(pipeline(f"{folder}/saved", args.copies))
     overflow = "" if args.no_overflow else f"{folder}/overflow"
     if overflow:
         os.mkdir(overflow)
     flags = ["--overflow", overflow] * bool(overflow)
     cluster = Cluster(weir, folder, args.nodes, rules, memory=str(MEMORY), spill="448MiB", flags=flags, held=OLD_LEVEL)
     try:
-        world = World(cluster, actor, folder, args.seed, overflow)
+        world = World(cluster, actor, folder, args.seed, overflow, args.copies)
         world.note("clock", t=time.monotonic(), wall=time.time())
-        nemesis = Troubles(world)
+        nemesis = DoubleFaults(world)
         if not nemesis.await_spare():
             return
         named = {scenario.__name__: scenario for scenario in SCENARIOS}
@@ -135,7 +137,8 @@ def record(args: argparse.Namespace, weir: str, folder: str) -> None:
         if args.faults == "none":
             time.sleep(args.seconds or 0)
         else:
-            kinds = [kind for kind in args.faults.split(",") if kind not in args.skip.split(",")]
+            skipped = args.skip.split(",") + DOUBLE_KINDS * (args.copies < 3)
+            kinds = [kind for kind in args.faults.split(",") if kind not in skipped]
             nemesis.run(args.seconds, [kind for kind in kinds if overflow or "overflow" not in kind])
         world.ending = True
         deadline = time.monotonic() + 2 * HANG_SECONDS

@@ -7,6 +7,7 @@ An episode's record says what the documents let it cost:
   told         how soon a reader that is blocked on the victim's growing file must get its error
   may_lose     whether committed files may be lost for good; `safe_before` spares older ones
   may_hide     whether committed files may give EIO while it lasts
+  spares       the endings of the names to which neither of those applies
 """
 
 import os

@@ -1,4 +1,4 @@
-"""Lies about the overflow, tasks that are ended, helpers, opening ahead and levels, each with the rule that must catch it."""
+"""Lies about the overflow, tasks that are ended, helpers, opening ahead, levels and three copies, each with the rule that must catch it."""
 
 from errno import EIO, ENOENT, ENOSPC
 
@@ -105,6 +105,23 @@ def rise_past_a_hold(entries: list[Json]) -> None:
     [each for each in entries if each["type"] == "status" and each["healthy"] and each["held"]][-1]["level"] += 1
 
 
+def two_died(entries: list[Json], **tasks: tuple[int, list[Json]]) -> None:
+    files = {"planted": {"id": 1, "len": 32}}
+    invent(entries, "Survivors", {"committed": files, "synced": files, "dead": ["h1", "h2"]}, **tasks)
+
+
+def commit_lost_with_two_nodes(entries: list[Json]) -> None:
+    two_died(entries, after=(0, [{"op": "get", "path": "planted", "err": EIO}, {"op": "exit", "status": 0}]))
+
+
+def sync_lost_with_two_nodes(entries: list[Json]) -> None:
+    two_died(entries, planted=(0, [{"op": "get", "path": "planted", "runs": [[1, 0, 16]]}]))
+
+
+def writer_failed_by_two_others(entries: list[Json]) -> None:
+    two_died(entries, writer=(1, [{"op": "write", "err": EIO}]))
+
+
 LIES = {
     moved_and_lost: "moved",
     remains_cut_by_their_move: "moved",
@@ -125,4 +142,7 @@ LIES = {
     stale_file_opened_ahead: "opened",
     fallen_level: "level",
     rise_past_a_hold: "level",
+    commit_lost_with_two_nodes: "copies",
+    sync_lost_with_two_nodes: "copies",
+    writer_failed_by_two_others: "copies",
 }

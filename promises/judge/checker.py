@@ -3,6 +3,7 @@
 from promises.judge.attempts import Attempts
 from promises.judge.changes import Changes
 from promises.judge.commands import Commands
+from promises.judge.copies import Copies
 from promises.judge.declared import Declared
 from promises.judge.endings import Endings
 from promises.judge.handles import Handles
@@ -17,7 +18,7 @@ from promises.judge.wide import Wide
 from promises.judge.work import Work
 
 
-class Checker(Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work, Short, Overflow, Stopping, Wide):
+class Checker(Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work, Short, Overflow, Stopping, Wide, Copies):
     def judge(self) -> Verdict:
         for task in self.tasks:
             if task["step"] == "saved":

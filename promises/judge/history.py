@@ -136,15 +136,18 @@ class History:
     def excused(self, task: Json, t: float | None = None) -> bool:
         return self.is_hit(task["node"], task["t0"], t or task["t1"]) or task.get("cancelled", NEVER) < (t or NEVER)
 
+    def threats(self, gen: Gen, t0: float, t1: float) -> list[Json]:
+        return [fault for fault in self.during(t0, t1) if not gen.path.endswith(tuple(fault.get("spares", ())))]
+
     def may_be_lost(self, gen: Gen, t0: float, t1: float) -> bool:
         """Whether a reader between t0 and t1 may find both holders gone."""
-        return self.may_be_gone(gen, t1) or any(fault.get("may_hide") for fault in self.during(t0, t1))
+        return self.may_be_gone(gen, t1) or any(fault.get("may_hide") for fault in self.threats(gen, t0, t1))
 
     def may_be_gone(self, gen: Gen, t: float) -> bool:
         """Whether a crash of all nodes can have come before it was on disk."""
         return any(
             fault.get("may_lose") and gen.proved > fault.get("safe_before", 0) and self.on_disk(gen) > fault["struck"]
-            for fault in self.during(gen.task["t0"], t)
+            for fault in self.threats(gen, gen.task["t0"], t)
         )
 
     def on_disk(self, gen: Gen) -> float:

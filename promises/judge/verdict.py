@@ -63,6 +63,7 @@ PROMISES = {
     "helper": "a task lasts until its helpers have ended, bar a named daemon, which can then change nothing",
     "astray": "a task that uses another node's mount is refused, and has failed",
     "opened": "the reader of a directory that is opened ahead gets each file's present version",
+    "copies": "under `copies = 3`, two nodes that die at once take no committed or synced byte, and fail no other node's writer",
     "level": "the cluster's level rises once no member holds it back, not before, and never falls",
     "stall": "a call waits no longer than the fault allows",
     "crowd": "nor does one of hundreds in one folder",

@@ -44,10 +44,11 @@ EXIT = op("exit", status=0)
 class World:
     """What scenarios and faults share."""
 
-    def __init__(self, cluster: Cluster, actor: str, folder: str, seed: int, overflow: str = "") -> None:
+    def __init__(self, cluster: Cluster, actor: str, folder: str, seed: int, overflow: str, copies: int) -> None:
         self.cluster, self.actor, self.folder, self.seed = cluster, actor, folder, seed
         self.saved = f"{folder}/saved"
         self.overflow = overflow  # Its folder, if the cluster has one.
+        self.copies = copies  # Of each file that has a rule.
         self.ids = itertools.count(1)
         self.ending = False
         self.epoch = 0  # Goes up when files may rightly have been lost, which ends each scenario's round.

@@ -24,8 +24,9 @@ RAW = {
 }
 
 
-def pipeline(saved: str, step: int | None = None) -> str:
+def pipeline(saved: str, copies: int, step: int | None = None) -> str:
     def rule(table: str, path: str, commit: str, more: str = "") -> str:
+        more += f"\ncopies = {copies}" * (table == "files" and copies != 2)
         return f'[[{table}]]\npath = "{path}"\ncommit = {commit}\n{more}\n\n'
 
     save, count = f'save_to = "{saved}"', f'{{ files = {SCAN_FILES}, matching = "*.vis" }}'

@@ -112,7 +112,7 @@ class Steps(Round):
         top, step = f"step/{self.number}", f"s{self.number}"
         rules = f"{self.world.folder}/applied.toml"
         with open(rules, "w") as file:
-            file.write(pipeline(self.world.saved, self.number))
+            file.write(pipeline(self.world.saved, self.world.copies, self.number))
 
         labelled = self.rng.random() < 0.5
 
