@@ -20,10 +20,7 @@ resource.setrlimit(resource.RLIMIT_NOFILE, (10_100, 10_100))
 noise = memoryview(open(os.environ["SCRATCH"] + "/noise", "rb").read(1 << 24))
 writes = sys.argv[1] == "write"
 flags = os.O_WRONLY | os.O_CREAT if writes else os.O_RDONLY
-files = []
-for thousand in range(10):
-    files += [os.open(f"{thousand * 1000 + n}.vis", flags) for n in range(1000)]
-    print(f"opened {thousand}", flush=True)
+files = [os.open(f"{n}.vis", flags) for n in range(10_000)]
 for turn in range(2):
     for n, file in enumerate(files):
         part = noise[n * 1001 + turn * 8192 :][:8192]
@@ -42,8 +39,6 @@ fn ten_thousand_open_files_fit_under_the_smallest_cap() {
     let mut writer = cluster.task(0, "ingest", "python3 $SCRATCH/many.py write");
     let two_turns =
         |task: &mut Running| ["turn 0", "turn 1"].map(|turn| task.wait_for_output(turn));
-    // Each create waits for the log, and so for a disk. The reader's opens do not.
-    (0..10).for_each(|thousand| drop(writer.wait_for_output(&format!("opened {thousand}"))));
     two_turns(&mut writer);
     let mut reader = cluster.task(1, "calibrate", "python3 $SCRATCH/many.py read");
     two_turns(&mut reader);
