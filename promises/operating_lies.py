@@ -105,6 +105,14 @@ def rise_past_a_hold(entries: list[Json]) -> None:
     [each for each in entries if each["type"] == "status" and each["healthy"] and each["held"]][-1]["level"] += 1
 
 
+def cancelled_without_a_signal(entries: list[Json]) -> None:
+    def is_due(story: Story) -> bool:
+        [task] = story.all("task")
+        return bool(named(task, "linger").get("termed") and task["ops"][0]["t1"] < story.facts["listed"]["t0"])
+
+    named(find(entries, "Stopped", is_due, "cancelled").all("task")[0], "linger")["termed"] = 0
+
+
 def two_died(entries: list[Json], **tasks: tuple[int, list[Json]]) -> None:
     files = {"planted": {"id": 1, "len": 32}}
     invent(entries, "Survivors", {"committed": files, "synced": files, "dead": ["h1", "h2"]}, **tasks)
@@ -131,6 +139,7 @@ LIES = {
     never_swept: "overflow",
     close_after_a_cancel: "cancel",
     folder_after_a_cancel: "cancel",
+    cancelled_without_a_signal: "cancel",
     unlisted_task: "cancel",
     exit_after_a_limit: "overdue",
     removal_after_a_limit: "overdue",

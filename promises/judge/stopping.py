@@ -50,7 +50,10 @@ class Stopping(Cases):
             self.claim(promise, fair, story, f"its limit is {TIME_LIMIT} s from {task['t0']:.2f}, its wait was {linger}, and {trouble(task)}")
         elif (listed := story.facts.get("listed")) and started < listed["t0"]:
             self.claim(promise, listed["states"] in (["running"], ["waiting"]), story, f"weir tasks listed it as {listed['states']}")
-            self.claim(promise, linger.get("termed"), story, f"no SIGTERM came, and {trouble(task)}")
+            # The fence comes before the signal, and a task that it catches on the way to its wait exits at that error.
+            [cancel] = story.all("cancel")
+            left = "t0" not in linger and any(each.get("err") == EIO and each["t1"] > cancel["t0"] for each in task["ops"])
+            self.claim(promise, linger.get("termed") or left, story, f"no SIGTERM came, and {trouble(task)}")
             self.works(promise, story, "cancel")
 
     def case_patient(self, story: Story) -> None:
