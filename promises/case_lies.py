@@ -111,7 +111,7 @@ def cancelled_success(entries: list[Json]) -> None:
 def growing_after_its_proof(entries: list[Json]) -> None:
     def is_sound(story: Story) -> bool:
         [writer] = story.all("writer")
-        return writer["rc"] == 0 and not named(writer, "outlive")["ended"] and named(writer, "write")["t1"] < writer["ops"][0]["t0"] + 0.2
+        return writer["rc"] == 0 and named(writer, "outlive").get("ended") == 0 and named(writer, "write")["t1"] < writer["ops"][0]["t0"] + 0.2
 
     named(find(entries, "Ending", is_sound, "outlived").all("writer")[0], "outlive").update(ended=1, state="growing")
 

@@ -97,6 +97,12 @@ def stale_file_opened_ahead(entries: list[Json]) -> None:
     read["runs"][0][0], read["t0"] = story.facts["writes"][read["path"]]["id"], 1e9
 
 
+def member_missing_before_its_removal(entries: list[Json]) -> None:
+    story = find(entries, "Wide", lambda story: story.all("reader")[0]["rc"] == 0 and story.all("change"))
+    read = story.all("reader")[0]["ops"][-2]
+    read["err"], story.all("change")[0]["ops"][0]["t0"] = ENOENT, read["t1"] + 0.001
+
+
 def fallen_level(entries: list[Json]) -> None:
     [each for each in entries if each["type"] == "status" and each["healthy"]][-1]["level"] -= 1
 
@@ -149,6 +155,7 @@ LIES = {
     daemon_that_overwrote: "helper",
     success_through_another_mount: "astray",
     stale_file_opened_ahead: "opened",
+    member_missing_before_its_removal: "opened",
     fallen_level: "level",
     rise_past_a_hold: "level",
     commit_lost_with_two_nodes: "copies",

@@ -1,7 +1,9 @@
 """The rule for the case of load/wide.py."""
 
+from errno import ENOENT
+
 from promises.judge.cases import Cases, Story, holds, outcome
-from promises.record import NEVER
+from promises.record import NEVER, Json
 
 
 class Wide(Cases):
@@ -13,4 +15,12 @@ class Wide(Cases):
             old, fresh = story.facts["writes"][read["path"]], story.facts["fresh"].get(read["path"])
             is_due = fresh and replaced < self.horizon(reader, read)
             fair = fresh and holds(read, fresh) or not is_due and holds(read, old) or read["err"] and not story.calm
+            fair = fair or read["err"] == ENOENT and self.fell_in_the_gap(story, reader, read)
             self.claim("opened", fair, story, f"{read['path']} gave task {reader['id']} {outcome(read)}; its first version is {old['id']}")
+
+    def fell_in_the_gap(self, story: Story, reader: Json, read: Json) -> bool:
+        """Whether a read may have come between its file's removal and the create that followed."""
+        calls = [each for task in story.all("change") for each in task["ops"] if each.get("path") == read["path"]]
+        removed = min((each.get("t0", NEVER) for each in calls if each["op"] == "unlink"), default=NEVER)
+        remade = min((each["t1"] for each in calls if each["op"] == "open" and each.get("err") == 0), default=NEVER)
+        return bool(removed < read["t1"] and self.horizon(reader, read) < remade)
