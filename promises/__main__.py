@@ -23,6 +23,7 @@ from promises.judge.checker import Checker
 from promises.load.attempts import Fence, Namesakes, Retry
 from promises.load.changes import Edit, FolderLock, Glimpse, Refusal, Remains, Scratch, Slices
 from promises.load.declared import Awaited, Mirror, Until
+from promises.load.grants import Granted
 from promises.load.handles import OldHandle
 from promises.load.keeping import Archive, Results, Trickle, Vault, inspect_results
 from promises.load.names import Moves, Remade, Shuttle
@@ -90,6 +91,7 @@ SCENARIOS: list[type[Round]] = [
     Helper,
     Astray,
     Wide,
+    Granted,
 ]
 
 

@@ -1,4 +1,4 @@
-"""Lies about the overflow, tasks that are ended, helpers, opening ahead, levels and three copies, each with the rule that must catch it."""
+"""Lies about the overflow, tasks that are ended, helpers, opening ahead, levels, grants and three copies, each with the rule that must catch it."""
 
 from errno import EIO, ENOENT, ENOSPC
 
@@ -136,6 +136,25 @@ def writer_failed_by_two_others(entries: list[Json]) -> None:
     two_died(entries, writer=(1, [{"op": "write", "err": EIO}]))
 
 
+def filled(entries: list[Json]) -> Story:
+    return find(entries, "Granted", lambda story: story.all("filler")[0]["rc"] == 0)
+
+
+def granted_name_made_twice(entries: list[Json]) -> None:
+    [filler] = filled(entries).all("filler")
+    again = {**named(filler, "open"), "flags": "wcx", "t0": filler["t1"], "t1": filler["t1"]}
+    entries.append({**filler, "id": -1, "role": "rival", "rc": 1, "ops": [again, {"op": "exit", "status": 1, "t0": filler["t1"]}]})
+
+
+def gap_before_a_granted_commit(entries: list[Json]) -> None:
+    reads: list[Json] = [{"op": "get", "path": "later", "runs": [[1, 0, 16]]}, {"op": "get", "path": "earlier", "err": ENOENT}, {"op": "exit", "status": 0}]
+    invent(entries, "Granted", {"own": {"id": 1, "len": 16}, "other": {}}, filler=(1, [{"op": "close"}]), after=(0, reads))
+
+
+def granted_file_emptied(entries: list[Json]) -> None:
+    filled(entries).all("after")[0]["ops"][1].update(n=0, runs=[])
+
+
 LIES = {
     moved_and_lost: "moved",
     remains_cut_by_their_move: "moved",
@@ -158,6 +177,9 @@ LIES = {
     member_missing_before_its_removal: "opened",
     fallen_level: "level",
     rise_past_a_hold: "level",
+    granted_name_made_twice: "granted",
+    gap_before_a_granted_commit: "granted",
+    granted_file_emptied: "granted",
     commit_lost_with_two_nodes: "copies",
     sync_lost_with_two_nodes: "copies",
     writer_failed_by_two_others: "copies",

@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from promises.cluster import Node, covered
 from promises.faults import Faults
+from promises.load.grants import Granted
 from promises.load.handles import LostLock
 from promises.load.nights import Consumers, Hoard, Lost
 from promises.load.overflow import Flood
@@ -177,6 +178,32 @@ class Troubles(Faults):
             self.cluster.start(node)
         self.episode["lifted"] = now()
         case.end(other, ready)
+
+    def with_grants(self, strike: Callable[[Node], object]) -> None:
+        """It strikes a node that is filling several directories. Rivals come to half of them just afterwards."""
+        [node] = self.choose()
+        at = now() + 3
+        leads = [self.rng.uniform(0.2, 1.5) for _ in range(8)]
+        cases = [
+            self.world.thread(Granted(self.world, f"granted/{lead}").stage, node, at - lead, lead + 0.2 if index % 2 else None)
+            for index, lead in enumerate(leads)
+        ]
+        time.sleep(max(0, at - now()))
+        self.episode["struck"] = now()
+        self.hurt([node], told=TOLD_OF_SILENCE)
+        strike(node)
+        self.episode["lifted"] = now()
+        for case in cases:
+            case.join()
+
+    def fault_kill_with_grants(self) -> None:
+        self.with_grants(self.crash)
+
+    def fault_pause_with_grants(self) -> None:
+        self.with_grants(lambda node: self.freeze(node, 13, 15))
+
+    def fault_cut_with_grants(self) -> None:
+        self.with_grants(lambda node: node.unplug(14))
 
     def fault_overflow_unmounted(self) -> None:
         """The shared disk leaves a bare mount point, and a server restarts meanwhile. Reads may wait, but get no error."""

@@ -6,6 +6,7 @@ from promises.judge.commands import Commands
 from promises.judge.copies import Copies
 from promises.judge.declared import Declared
 from promises.judge.endings import Endings
+from promises.judge.grants import Grants
 from promises.judge.handles import Handles
 from promises.judge.health import Health
 from promises.judge.history import JUDGED_APART
@@ -18,7 +19,9 @@ from promises.judge.wide import Wide
 from promises.judge.work import Work
 
 
-class Checker(Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work, Short, Overflow, Stopping, Wide, Copies):
+class Checker(
+    Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work, Short, Overflow, Stopping, Wide, Copies, Grants
+):
     def judge(self) -> Verdict:
         for task in self.tasks:
             if task["step"] == "saved":
@@ -48,6 +51,7 @@ class Checker(Reads, Endings, Commands, Health, Changes, Declared, Attempts, Han
             self.statuses,
             self.levels,
             self.swept,
+            self.count_grants,
             self.liveness,
         ):
             judge()

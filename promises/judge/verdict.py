@@ -64,6 +64,7 @@ PROMISES = {
     "astray": "a task that uses another node's mount is refused, and has failed",
     "opened": "the reader of a directory that is opened ahead gets each file's present version",
     "copies": "under `copies = 3`, two nodes that die at once take no committed or synced byte, and fail no other node's writer",
+    "granted": "in a directory that one node fills, no name is made twice, and no committed file follows a missing one",
     "level": "the cluster's level rises once no member holds it back, not before, and never falls",
     "stall": "a call waits no longer than the fault allows",
     "crowd": "nor does one of hundreds in one folder",

@@ -67,6 +67,7 @@ def pipeline(saved: str, copies: int, step: int | None = None) -> str:
     text += rule("files", "case/*/*.out", '"exit"', 'writer = "skimmer"')
     text += rule("files", "case/*/*.awaited", '"close"', 'readers = ["limited"]')
     text += rule("files", "case/*/new/*.exit", '"exit"')
+    text += rule("files", "case/*/many/*.close", '"close"')
     text += rule("files", "apart/**", '"exit"', f"{save}\nseparate = true")
     text += rule("files", "queue/*/*.in", '"exit"', 'writer = "source"\nreaders = ["worker"]')
     text += rule("files", "queue/*/*.{a,b}", '"close"', 'writer = "worker"\nreaders = ["follower"]')
