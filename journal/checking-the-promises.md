@@ -470,6 +470,46 @@ The whole check ran on f390da20 with the fresh seed 485526, at load averages of 
 
 No rule was loosened for these. The check has not been repeated on the two fixes, nor run without an overflow.
 
+## The thirteenth check
+
+These builds are at `opt-level = 2` without LTO. The whole check ran on 5c2ae534 with the fresh seed 496652, on eight cores of its own: 65 faults and 203,670 tasks. 116 of 117 lies found a place, and all were caught.
+
+| Rule | Count | What it was |
+|---|---|---|
+| `dirlock` | 132 | The known bug |
+| `queue` | 3 | One match's attempt too many, as in the twelfth check. Fixed since |
+| `cancel` | 2 | One was the twelfth check's race, fixed since. In the other the fence met a task before its wait, and it exited at that `EIO` before any signal could come |
+| `fsync` | 1 | A file moved under `weir salvage`. Fixed since |
+| `memory` | 1 | A server whose disk refused writes went from 142 to 166 MiB in 3 s. Each retry read its whole log, which b51f0172 ends. That cause is reasoned: six short repeats before the fix stayed within 121 MiB |
+
+`crowd` was not broken on these cores.
+
+The list then gained promises 103 to 108, and the check the rules `copies` and `granted`, five faults and eight lies. With the key left out of the rules, one death of two holders broke `copies` 56 times.
+Two rules were wrong, and someone else read each change. `cancel` asks no signal of a task that has exited at its fence. `opened` allows `ENOENT` between the load's own removal of a file and its create. Each has a new lie beside its excuse.
+
+### Trials of the new code
+
+| Trial, on real servers | Result |
+|---|---|
+| 20 ways into a rule with three copies, each followed at once by the death of two holders | 17 held, and two were refused. One lost synced bytes, seven times of seven: `fsync` kept two copies after another node had renamed the directory. Fixed in 18e6f1a6 |
+| 12 random series of renames, swaps and `rmdir`s, then five or six of seven disks from a backup | Every old file had exactly one name. Five of them needed `--accept-loss` |
+| Synced files with parts in the overflow, renamed, through restarts | Whole after kills in turn, and after SIGTERM to all. A crash of all took them, as it may any growing file |
+| 86 races of links, `mkdir`s, appends and renames with a node that fills a directory, most under a kill or pause | No name was made twice, and none was missing before a commit |
+| 50 saves of 40 MiB while a node was paused or killed | Every saved copy was the right version |
+
+### Changed tests, read apart from their writing
+
+| Change | As strict as before? |
+|---|---|
+| The simulator lets copies go once a file is in the overflow | Yes. Only the overflow's scenarios put one there, and they check what is listed against what is stored |
+| It need not fire a directory that was made after its step's success | Yes, that is the promise. A planted bug that calls every directory late fails 9 of 60 nights. That a late one does not fire is left to `night` |
+| The model lets a refusal come after a fence | Yes. It must still be the right refusal, and changes nothing |
+| `Ending` names half of its late children as daemons | Yes. Only a daemon can still outlive `weir run`, and the rule is the same |
+| `fill` makes the overflow read-only | Yes. Writers still stall |
+| The check's cluster has an overflow | No. Failed files leave the nodes within seconds, so fewer faults meet them there. `--no-overflow` gives the old load, and both need running |
+| The writer of 10,000 files had 60 s for each thousand | No, so it has 60 s in all again. Its calls take 21 to 22 s on two cores |
+| `a_jobs_log_does_not_keep_the_inputs_of_its_tasks` gained `2>&3` | No, but the old form demands [a loss](bugs/loop-into-one-file-frees-inputs-before-its-output.md). A new test without it passes more inputs than the cluster holds, and names the two that stay |
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.
