@@ -131,7 +131,7 @@ def write_large(folders: list[Path]) -> str:
 
 
 def each_small(folder: Path, act: Callable[[Path], object]) -> str:
-    paths, began = [folder / f"small-{nth}" for nth in range(1000)], time.monotonic()
+    paths, began = [folder / f"small-{nth}" for nth in range(300)], time.monotonic()
     for path in paths:
         act(path)
     seconds = time.monotonic() - began

@@ -43,3 +43,41 @@ Groups have five voters wherever five nodes allow it, but for one case: racks of
 that rack and any two nodes. So such a layout is refused, as four nodes are.
 
 ## What it costs
+
+`bench/three_copies.py cost` on five encrypted nodes that share 8 cores, with their disks in tmpfs. Two and three copies took turns, four times each, and every byte was checked.
+The machine's other cores were heavily loaded, so only the ratios mean much.
+
+| | Two copies | Three |
+|---|---|---|
+| One writer, 1 GiB, until its `close` returns | 1.34 to 1.86 GB/s | 1.09 to 1.69 |
+| A writer on each node, 1 GiB in all | 2.98 to 3.46 GB/s | 1.58 to 2.38 |
+| Creating, writing and closing 8 kB outside a task | 7.6 to 9.5 ms | 6.7 to 8.5 |
+| Renaming such a file into the rule | 6.4 to 8.6 ms | 9.1 to 12.5 |
+
+Each byte is stored three times in place of two, and sent twice in place of once. So where all cores are busy, a half to two thirds of the rate is to be expected, and the medians give 0.58.
+A small file's two copies travel side by side. Its figure for two copies includes [one query](bugs/fsync-misses-the-third-copy.md), which only a cluster with a rule for three makes.
+
+## What it survives
+
+| Check | Result |
+|---|---|
+| `bench/three_copies.py losses`: two servers killed at one instant under writers, and their disks wiped. Seeds 0 to 49 on five nodes, and 50 to 99 on seven | No committed file was lost |
+| The same with `--copies 2` | The first trial lost two files |
+| `weir-sim three-copies`, seeds 200 to 4,199 | No file was lost. One night showed a file under the rule with two copies |
+| Seeds 4,200 to 7,199, after that was fixed | All kept every promise |
+| The seven bugs of `plant-bugs three-copies`, in 40 nights each | Caught in 40, 40, 39, 4, 24, 19 and 4 |
+
+## What was missed at first
+
+- A rename may have a committed file grow again under its new name. If that fails, a restore shows the original there. The shard had asked for its third copy, but that job had gone to a node
+  that was cut off. Such a rename now waits as the others do, and so does one of a file that has an earlier version behind it.
+- [`fsync` went by the path that the writer's node remembered](bugs/fsync-misses-the-third-copy.md).
+
+## Two waits of 20 s
+
+Losing two of five voters meets these more often than losing one. Both cost only time, status is not healthy meanwhile, and neither is fixed.
+
+| When | Cause |
+|---|---|
+| A group gets its fifth voter back late, in a few trials of a hundred | A replica's number has six random bits. A node stays silent if it is offered one that it has had, until `LEARNER_LIMIT`. The logs showed the same number twice |
+| `weir up` takes 21.5 s, after `weir down` with two of five nodes dead. It did in three runs of about 35 | By reading: the two removed voters wake first, and the others count them as a majority that needs no help, until `ELECTION_LIMIT` |
