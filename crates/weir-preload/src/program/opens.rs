@@ -1,4 +1,4 @@
-//! The C library's functions that open a file. Each has that function's contract.
+//! The C library's functions that open a file, or end a listing. Each has that function's contract.
 
 #![allow(clippy::missing_safety_doc)]
 
@@ -83,3 +83,14 @@ macro_rules! streams {
 }
 
 streams!(fopen fopen64);
+
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn closedir(listing: isize) -> c_int {
+    // SAFETY: passed on to the caller.
+    unsafe {
+        if listing != 0 {
+            taking::count_listing(original::dirfd(listing));
+        }
+        original::closedir(listing)
+    }
+}

@@ -130,6 +130,8 @@ originals! {
     fopen64 = c"fopen64"(path: *const c_char, mode: *const c_char) -> isize;
     fdopen = c"fdopen"(fd: c_int, mode: *const c_char) -> isize;
     fileno = c"fileno"(stream: isize) -> c_int;
+    dirfd = c"dirfd"(listing: isize) -> c_int;
+    closedir = c"closedir"(listing: isize) -> c_int;
     isatty = c"isatty"(fd: c_int) -> c_int;
     close = c"close"(fd: c_int) -> c_int;
     exit = c"exit"(status: c_int) -> c_int;

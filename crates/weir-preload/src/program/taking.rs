@@ -15,7 +15,7 @@ use crate::sys::{self, call};
 pub const O_CLOEXEC: c_int = 0o2_000_000;
 const O_NOCTTY: c_int = 0o400;
 const EPERM: c_int = 1;
-/// A process asks for its task's shelf at its 2nd, 4th, 8th… file, and then this often.
+/// A process asks for its task's shelf at its 2nd, 4th, 8th… file and its 1st, 2nd, 4th… listing, and then this often.
 const ASK_EVERY: u32 = 256;
 /// How long a call waits for the server to take in a change. A request would wait for the same.
 const PATIENCE_NS: u64 = 100_000;
@@ -28,6 +28,7 @@ struct Known {
 }
 
 static KNOWN: Lazy<Known> = Lazy::new();
+static LISTINGS: AtomicU32 = AtomicU32::new(0);
 static OPENS: AtomicU32 = AtomicU32::new(0);
 
 /// Whether the holder's descriptors are what these flags ask for.
@@ -37,10 +38,19 @@ fn is_plain(flags: c_int) -> bool {
 
 /// Comes after an `open` that the kernel has answered.
 pub fn count(fd: c_int, flags: c_int) -> Option<()> {
+    is_plain(flags).then(|| look_for_shelf(fd, &OPENS, 2))?
+}
+
+/// Comes as a listing is closed. On a busy mount, two opens would take as long as a thousand from the shelf.
+pub fn count_listing(fd: c_int) -> Option<()> {
+    is_plain(0).then(|| look_for_shelf(fd, &LISTINGS, 1))?
+}
+
+fn look_for_shelf(fd: c_int, calls: &AtomicU32, first_call: u32) -> Option<()> {
     let is_settled = KNOWN.get().is_some_and(|known| known.is_settled.load(Relaxed));
-    (!is_settled && fd >= 0 && is_plain(flags) && is_mounts(fd)).then_some(())?;
-    let opens = OPENS.fetch_add(1, Relaxed).wrapping_add(1);
-    let is_due = opens > 1 && opens.is_power_of_two() || opens.is_multiple_of(ASK_EVERY);
+    (!is_settled && fd >= 0 && is_mounts(fd)).then_some(())?;
+    let calls = calls.fetch_add(1, Relaxed).wrapping_add(1);
+    let is_due = calls >= first_call && calls.is_power_of_two() || calls.is_multiple_of(ASK_EVERY);
     (is_due && !is_filtered()).then_some(())?;
     let (address, known) = (find()?, KNOWN.get_or_make()?);
     if !known.is_settled.swap(true, Relaxed) && address.bytes >= size_of::<Shelf>() as u64 {

@@ -134,6 +134,17 @@ fn files_are_opened_while_their_reader_waits_for_the_directory() {
     watcher.run("while list(holders('cal/s')): time.sleep(0.02)");
 }
 
+#[test]
+fn a_process_that_has_listed_the_directory_knows_the_shelf_before_its_first_open() {
+    let (_cluster, mut task) = stocked();
+    let child =
+        "import os; os.listdir('cal/s'); exit('weir-shelf' not in open('/proc/self/maps').read())";
+    task.run("import subprocess");
+    assert_eq!(task.ask(&format!("subprocess.call([sys.executable, '-Ic', {child:?}])")), "0");
+    assert_eq!(task.ask("libc.closedir(None)"), "-1");
+    task.exit().succeeds();
+}
+
 /// Linux drops what a LOOKUP says if it forgets any other inode meanwhile, as it always does on a busy mount.
 #[test]
 fn a_file_that_was_opened_on_a_busy_mount_is_read_to_its_end_with_no_request() {
