@@ -74,7 +74,8 @@ impl Eager {
         Shift(self)
     }
 
-    fn poll(&self, mut errand: Errand) {
+    /// As [`Eager::start`], for a future that is boxed already.
+    pub fn poll(&self, mut errand: Errand) {
         let _entered = self.0.runtime.enter();
         let sleeper = Arc::new(Sleeper { errands: self.clone(), state: State::Polling.into() });
         let waker = Waker::from(sleeper.clone());

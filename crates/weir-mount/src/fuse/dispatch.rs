@@ -6,12 +6,14 @@ use fuser::Request;
 
 use crate::calls::call::Call;
 use crate::fs::Fs;
+use crate::fuse::backlog::Backlog;
 use crate::fuse::turns::{Turn, Turns};
 use crate::library::rings::Rings;
 
 pub(crate) struct Edge {
     pub fs: Arc<Fs>,
     pub turns: Arc<Turns>,
+    pub backlog: Arc<Backlog>,
     pub rings: Arc<Rings>,
 }
 
@@ -26,6 +28,19 @@ impl Edge {
         self.fs.eager.start(handler);
     }
 
+    /// As [`Edge::run`], for a request that finds or makes a name. A directory's reader is one task
+    /// against all its writers, and does not queue with them.
+    pub fn run_in_turn<F>(&self, call: Call, handler: impl FnOnce(Call) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let _runtime = self.fs.runtime.enter();
+        match self.fs.shelves.come_before(|| call.process()) {
+            true => self.backlog.start(&self.fs.eager, Box::pin(handler(call))),
+            false => self.run(handler(call)),
+        }
+    }
+
     /// Counts this thread as busy with a request that moves `bytes`.
     pub fn turn(&self, bytes: usize) -> Option<Turn<'_>> {
         self.turns.take(&self.fs.eager, bytes)
@@ -36,12 +51,18 @@ impl Edge {
 macro_rules! serve {
     ($edge:ident, $request:ident, |$call:pat_param| $body:expr) => {{
         let _turn = $edge.turn(0);
-        let call = $edge.call($request);
-        $edge.run(async move {
+        $edge.run(serve!(|$call| $body)($edge.call($request)))
+    }};
+    ($edge:ident, $request:ident, in turn |$call:pat_param| $body:expr) => {{
+        let _turn = $edge.turn(0);
+        $edge.run_in_turn($edge.call($request), serve!(|$call| $body))
+    }};
+    (|$call:pat_param| $body:expr) => {
+        move |call| async move {
             $crate::calls::caller::stale::check(&call).await;
             let $call = call;
             $body
-        })
-    }};
+        }
+    };
 }
 pub(crate) use serve;

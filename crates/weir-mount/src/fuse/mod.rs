@@ -1,5 +1,6 @@
 //! The kernel's protocol: [`requests`] in, [`replies`] out.
 
+mod backlog;
 pub mod dispatch;
 pub mod negotiation;
 pub mod pruning;

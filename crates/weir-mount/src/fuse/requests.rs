@@ -75,7 +75,7 @@ impl Filesystem for Edge {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let name = named(name);
-        serve!(self, request, |call| {
+        serve!(self, request, in turn |call| {
             if let Some(found) = for_shelf::look_up(&call, parent.0, &name) {
                 return replies::entry(&call, reply, found);
             }
@@ -179,7 +179,7 @@ impl Filesystem for Edge {
         _: &[SecurityContext<'_>], reply: ReplyEntry,
     ) {
         let (name, mode) = (named(name), mode.bits());
-        serve!(self, request, |call| replies::entry(&call, reply, make::mkdir(&call, parent.0, name, mode).await));
+        serve!(self, request, in turn |call| replies::entry(&call, reply, make::mkdir(&call, parent.0, name, mode).await));
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -221,7 +221,7 @@ impl Filesystem for Edge {
         &self, request: &Request, ino: INodeNo, flags: OpenFlags, drops_set_ids: bool,
         reply: ReplyOpen,
     ) {
-        serve!(self, request, |call| {
+        serve!(self, request, in turn |call| {
             let opened = steps::open(&call, ino.0, Access(flags.0)).await;
             if let Some(opened) = opened.as_ref().ok().filter(|_| drops_set_ids)
                 && let Ok(handle) = call.fs.handles.get(opened.handle)
@@ -240,7 +240,7 @@ impl Filesystem for Edge {
         flags: OpenFlags, _: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate,
     ) {
         let name = named(name);
-        serve!(self, request, |call| {
+        serve!(self, request, in turn |call| {
             let created = create::create(&call, parent.0, name, mode.bits(), Access(flags.0)).await;
             replies::opened(&call, reply, created, |reply, (found, opened)| {
                 let attr = replies::file_attr(&call, found.attributes, Some(found.fuse_ino));

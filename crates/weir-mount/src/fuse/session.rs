@@ -43,7 +43,7 @@ pub(crate) fn mount(
     config.n_threads = Some(options.threads.max(1));
     config.clone_fd = true;
     let turns = Arc::new(Turns::new(options.threads.max(1)));
-    let edge = Edge { fs: fs.clone(), turns: turns.clone(), rings };
+    let edge = Edge { fs: fs.clone(), turns: turns.clone(), backlog: Arc::default(), rings };
     let session = Session::new(edge, path, &config)?;
     drop(turns.device.set(session.as_fd().try_clone_to_owned()?));
     drop(fs.kernel.set(session.notifier()));

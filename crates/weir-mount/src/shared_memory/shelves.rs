@@ -106,6 +106,15 @@ impl Shelves {
         self.find(|it| it.holder.load(SeqCst) != 0 && dir.is_none_or(|dir| dir == it.dir)).is_some()
     }
 
+    /// Whether there is a holder, and the caller is neither one nor of a task that has a session.
+    pub fn come_before<'a>(&self, caller: impl FnOnce() -> &'a Arc<Process>) -> bool {
+        self.is_held(None) && {
+            let Process { pid, task, .. } = &**caller();
+            self.find(|it| it.lister.task.key == task.key || it.holder.load(SeqCst) == *pid)
+                .is_none()
+        }
+    }
+
     /// Ends those that `suit`, and waits until their holders have closed everything.
     pub async fn recall(&self, suits: impl Fn(&Supply) -> bool) {
         let found = Vec::from_iter(self.0.read().iter().filter(|it| suits(it)).cloned());
