@@ -57,6 +57,8 @@ pub(crate) struct Fs {
 
     pub polled: Arc<Polled>,
     pub shelves: Arc<Shelves>,
+    /// Fills the shelves. At the end of a scan, thousands of requests are ahead in `runtime`.
+    pub stocker: tokio::runtime::Handle,
     pub mountpoint: PathBuf,
     /// The top of the mount has no entry in the catalog.
     pub root_meta: Mutex<Meta>,
@@ -67,11 +69,12 @@ pub(crate) struct Fs {
 }
 
 impl Fs {
-    pub fn new(node: Node, mountpoint: &Path) -> Arc<Self> {
+    pub fn new(node: Node, mountpoint: &Path) -> std::io::Result<Arc<Self>> {
         let runtime = tokio::runtime::Handle::current();
         let (eager, events) = (Eager::new(runtime.clone()), Arc::default());
         let inodes = Inodes::new();
-        Arc::new(Self {
+        Ok(Arc::new(Self {
+            stocker: node.new_thread("shelves")?,
             growing_files: GrowingFiles::new(&node, &eager, &events, &inodes.named),
             lost_holders: LostHolders::new(&node, mountpoint),
             node,
@@ -102,7 +105,7 @@ impl Fs {
             root_meta: Mutex::new(new_meta(0o755)),
             maps_direct_files: false.into(),
             owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),
-        })
+        }))
     }
 
     /// The growing file of an entry's current generation, if that grows here.

@@ -344,6 +344,11 @@ impl Node {
         &self.0.tasks.runtime
     }
 
+    /// A runtime on a new thread, for tasks that must not queue with all the others. It ends with the node.
+    pub fn new_thread(&self, name: &str) -> std::io::Result<tokio::runtime::Handle> {
+        Ok(self.0.tasks.on_one_thread(name)?.runtime)
+    }
+
     pub(crate) fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
         self.0.tasks.spawn(work);
     }

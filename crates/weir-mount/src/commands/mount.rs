@@ -42,7 +42,7 @@ impl Mount {
     /// Must be called inside the node's runtime. Calls wait until the node is serving. It is
     /// mounted `at` one path, from which the caller may move it to `mountpoint`.
     pub fn start(node: Node, at: &Path, mountpoint: &Path, options: Options) -> io::Result<Mount> {
-        let fs = Fs::new(node, mountpoint);
+        let fs = Fs::new(node, mountpoint)?;
         fs.node.observe(fs.polled.clone());
         fs.node.observe(fs.shelves.clone());
         let rings = Arc::default();

@@ -24,7 +24,7 @@ use crate::shared_memory::shelves::MOST_FILES;
 /// The subcommand by which the server's program must run [`hold_files`], with the directory after it.
 pub const HOLD_FILES: &str = "hold-files";
 /// On busy cores, an `open` spends most of its time waiting to be woken.
-const THREADS: usize = 16;
+const THREADS: usize = 64;
 /// Stands for a file that could not be opened.
 const NO_FD: u64 = u64::MAX;
 

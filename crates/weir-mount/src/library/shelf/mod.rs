@@ -37,7 +37,7 @@ const VALID_FOR: Duration = Duration::from_millis(250);
 /// A task that has the listing, and has opened nothing for this long, is not waiting for files.
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
 /// The shelf's memory, and the holder's own.
-const SESSION_BYTES: usize = 1 << 20;
+const SESSION_BYTES: usize = 2 << 20;
 
 static HOLDERS: Semaphore = Semaphore::const_new(4);
 
@@ -72,7 +72,7 @@ fn begin(call: &Call, fuse_ino: u64) -> Option<Arc<Supply>> {
     let (holder, state, stirred, gone) = Default::default();
     let supply = Arc::new(Supply { lister, session, dir, path, holder, state, stirred, gone });
     supplies.push(supply.clone());
-    fs.runtime.spawn(run(fs.clone(), supply.clone(), pipeline));
+    fs.stocker.spawn(run(fs.clone(), supply.clone(), pipeline));
     Some(supply)
 }
 
