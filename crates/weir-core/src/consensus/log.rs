@@ -67,7 +67,7 @@ impl Log {
     }
 
     pub fn after(&self, index: u64) -> impl Iterator<Item = &pb::Entry> {
-        self.entries.range(self.entries.partition_point(|entry| entry.index <= index)..)
+        self.entries.iter().filter(move |entry| entry.index > index)
     }
 
     pub fn trim(&mut self, applied: u64) {

@@ -1,6 +1,5 @@
 //! One replica in one Raft group. Only this module knows the Raft library.
 
-mod arrears;
 mod log;
 mod probes;
 mod stored;
@@ -49,7 +48,6 @@ pub(crate) struct Replica {
     appended_bytes: usize,
     /// Messages to send.
     outgoing: Vec<RaftMessage>,
-    arrears: arrears::Arrears,
     probes: probes::Probes,
     /// The entry that it proposed, as leader, after the last change of replicas.
     /// `None` while that is still to be done.
@@ -113,7 +111,6 @@ impl Replica {
             base_bytes: None,
             appended_bytes: 0,
             outgoing: Vec::new(),
-            arrears: Default::default(),
             probes: Default::default(),
             replicas_told_at: Some(0),
             confirmed_reads: Vec::new(),
@@ -335,9 +332,8 @@ impl Replica {
             self.raft.store().snapshot.replace(Some(self.snapshot(state)));
             self.raft.ping();
         }
-        let due = self.due(out);
-        while self.applying(due, out, |raft| raft.has_ready()) {
-            let mut ready = self.applying(due, out, RawNode::ready);
+        while self.past_own_disk(out, |raft| raft.has_ready()) {
+            let mut ready = self.past_own_disk(out, RawNode::ready);
             let mut prompt = ready.take_messages();
             let batch = self.store(&mut ready, state, out)?;
             for read in ready.take_read_states() {
@@ -362,8 +358,7 @@ impl Replica {
                     .map_err(|cause| format!("it cannot read entry {}: {cause}", entry.index))?;
             }
             if let Some(last) = committed.last() {
-                let stored = self.raft.raft.raft_log.persisted;
-                self.as_if_stored(last.index.max(stored), |raft| raft.advance_apply_to(last.index));
+                self.as_if_stored(last.index, |raft| raft.advance_apply_to(last.index));
             }
         }
         let applied = self.applied();
@@ -373,24 +368,18 @@ impl Replica {
     }
 
     /// A leader applies what a majority has stored, even if it is not among them, unless too much waits
-    /// in memory for its disk. Nothing past `due` is applied.
-    fn applying<R>(
-        &mut self,
-        due: u64,
-        out: &Outbox,
-        call: impl FnOnce(&mut RawNode<Log>) -> R,
-    ) -> R {
+    /// in memory for its disk.
+    fn past_own_disk<R>(&mut self, out: &Outbox, call: impl FnOnce(&mut RawNode<Log>) -> R) -> R {
         let may =
             self.raft.raft.state == StateRole::Leader && self.is_outrun() && !out.is_disk_behind();
-        let log = &self.raft.raft.raft_log;
-        self.as_if_stored(due.min(if may { log.committed } else { log.persisted }), call)
+        self.as_if_stored(if may { self.raft.raft.raft_log.committed } else { 0 }, call)
     }
 
     /// The library applies nothing past `persisted`, and these calls use that for nothing else. What this
     /// replica adds to a quorum is its `matched`, which only a finished write moves.
     fn as_if_stored<R>(&mut self, index: u64, call: impl FnOnce(&mut RawNode<Log>) -> R) -> R {
         let stored = self.raft.raft.raft_log.persisted;
-        self.raft.raft.raft_log.persisted = index;
+        self.raft.raft.raft_log.persisted = stored.max(index);
         let result = call(&mut self.raft);
         self.raft.raft.raft_log.persisted = stored;
         result

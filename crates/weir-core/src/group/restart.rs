@@ -70,9 +70,8 @@ impl Group {
     /// How far it has come, while it takes part.
     pub fn bookmark(&self) -> Option<Bookmark> {
         let takes_part = self.is_awake() && self.replica.leader().is_some();
-        let (lineage, owed) = (self.machine.lineage, self.replica.last_in_arrears());
-        let committed = owed.unwrap_or(self.replica.last_applied());
-        let (changed, is_final, is_restored) = (owed.unwrap_or(self.changed), false, false);
+        let (lineage, committed) = (self.machine.lineage, self.replica.last_applied());
+        let (changed, is_final, is_restored) = (self.changed, false, false);
         let bookmark = Bookmark { lineage, committed, changed, is_final, is_restored };
         (takes_part && lineage != 0).then_some(bookmark)
     }
