@@ -35,6 +35,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Directories that fire short, and incomplete files](short-firings.md) |  |
 | [One cut link](cut-links.md) |  |
 | [One entry for a commit, and creates outside the kernel's lock](entries-and-locks.md) |  |
+| [A scan's burst](a-scans-burst.md) | Creates that give way to commits: a3c0c348. Followers that apply late: eeb4b09d |
 | [Leaders that are slow, and not silent](slow-leaders.md) |  |
 
 ## Bytes

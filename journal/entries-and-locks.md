@@ -39,7 +39,7 @@ Each range covers a night's four scans, in seconds:
 | With | 0.62 to 1.4 | 1.9 to 5.1 |
 | Without | 0.70 to 2.6 | 1.5 to 2.9 |
 
-Imaging, which they do not touch, also took twice as long in the second night, so this shows neither a gain nor a loss. Time each by itself before bringing it back.
+Imaging, which they do not touch, also took twice as long in the second night, so this shows neither a gain nor a loss. They were [timed later](a-scans-burst.md), and all but the giving way came back.
 Even with them, a folder's first create on a node holds the lock for one entry, since there is no crowd yet.
 
 ## Where the rest goes

@@ -79,7 +79,7 @@ Real scans ran alone on a second machine, on the commit that batches requests an
 | Imaging on tmpfs, listed, ms | 77, 82, 76 | 76, 74, 76 |
 | CPU-s/GB | 302, 234, 220 | 281, 273, 276 |
 
-Batching probably costs 40 of the 64 ms, and the slower create, which here is always in the first scan. The ranges just overlap, so three runs do not prove it. On these five nodes it shows no gain.
+Batching probably costs 40 of the 64 ms, and the slower create, which here is always in the first scan. The ranges just overlap, so three runs do not prove it. On these five nodes it shows no gain. [Later runs](a-scans-burst.md#batching-was-not-the-cause) did not bear that guess out.
 The rest of the loss seems to come before it, and may be 0.9.0's, whose p50 was not recorded.
 
 The gain from the firing to the image comes after b8ff7953. Opening ahead (7d7a1f2c) is the likely cause, but it was not timed by itself here.
