@@ -35,6 +35,7 @@ That answers what [the earlier attempt](straight-into-memory.md) left unsolved:
 
 - **When may a piece be used again?** Watching `munmap` would miss forks and raw system calls, and a miss gives another file's bytes. So the program locks one byte of the arena's file, on the open file that it maps.
   The kernel drops that lock with the last mapping, in whatever process.
+- **Growing a mapping.** The kernel would grow one piece into its neighbours, so the library [refuses that](bugs/grown-mapping-shows-other-bytes.md).
 - **A dead server's memory.** A small process waits for the server to end, and empties the file.
 - **The cap.** A mapped piece counts as kept, even if it is a cache or is on disk too. An eighth of memory may be mapped, which is less than the room that each step has beyond the one before.
 

@@ -2,6 +2,8 @@
 
 use crate::Address;
 
+/// What the store calls the `memfd` that holds its memory.
+pub const MEMORY_NAME: &str = "weir-arena";
 pub const PIECE_BYTES: u64 = 512 << 10;
 pub const MOST_PIECES: usize = 256;
 /// The place of a piece that is to come through the mount.

@@ -17,6 +17,7 @@ mod opens;
 mod originals;
 mod padding;
 mod polls;
+mod remapping;
 mod sizes;
 mod slots;
 mod stdio;

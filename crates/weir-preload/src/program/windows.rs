@@ -2,7 +2,7 @@
 
 use core::ffi::c_int;
 
-use super::{is_mounts, kernel};
+use super::{is_mounts, kernel, remapping};
 use crate::sys::{self, call};
 use crate::window::{ABSENT, MOST_PIECES, PIECE_BYTES, SHOW, View};
 
@@ -47,6 +47,7 @@ impl Mapping {
         let mut view = View { memory, window: 0, first_piece: 0, pieces: 0, places };
         let memory = self.ask(&mut view).and_then(|()| kernel::open_shared(view.memory, false));
         let Some(memory) = memory else { return Ok(()) };
+        remapping::begin_checks();
         let outcome = match kernel::lock_byte(memory, view.window) {
             // SAFETY: passed on to the caller.
             Some(()) => unsafe { self.overlay(&mut view, memory) },

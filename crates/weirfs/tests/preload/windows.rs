@@ -102,6 +102,31 @@ with open('a.whole', 'r+b'):
 }
 
 #[test]
+fn a_mapping_never_grows_into_the_memory_beside_its_piece() {
+    let program = "
+import ctypes
+libc, word = ctypes.CDLL(None, use_errno=True), ctypes.c_long
+libc.mmap.restype = libc.mremap.restype = word
+def call(name, *arguments): return getattr(libc, name)(*map(word, arguments))
+MAY_MOVE, PAGE, wanted = 1, mmap.PAGESIZE, sky('a.whole')
+fd = os.open('a.whole', os.O_RDONLY)
+def first_page_of(size):
+    at = call('mmap', 0, size, mmap.PROT_READ, mmap.MAP_SHARED, fd, 0)
+    assert call('mremap', at, size, PAGE, 0) == at
+    return at
+direct = first_page_of(SIZE)
+assert direct_bytes() == PAGE
+# With no old size, it asks for a second mapping of the same place.
+for size in [PAGE, 0]:
+    assert (call('mremap', direct, size, SIZE, MAY_MOVE), ctypes.get_errno()) == (-1, errno.EFAULT)
+assert ctypes.string_at(direct, PAGE) == wanted[:PAGE]
+ordinary = call('mremap', first_page_of(PAGE), PAGE, SIZE, MAY_MOVE)
+assert ctypes.string_at(ordinary, SIZE) == wanted
+mmap.mmap(-1, PAGE, mmap.MAP_PRIVATE).resize(SIZE)";
+    run(&with_input(), "r", program).succeeds();
+}
+
+#[test]
 fn a_mapping_does_not_keep_a_dead_servers_memory() {
     let cluster = with_input();
     let reader = run(&cluster, "r", "it = mapped('a.whole'); meet(); it[SIZE // 2]");
