@@ -15,6 +15,8 @@ pub struct Scan {
     pub sim: Sim,
     /// Whether its writers die by themselves too, and not only with their nodes.
     pub is_deadly: bool,
+    /// The file whose writer exits 0 without it, if one does.
+    pub skipped: Option<&'static str>,
     attempts: RefCell<Vec<Rc<Written>>>,
     /// Whether each name has been in a whole listing, or has been said to be missing.
     members: RefCell<BTreeMap<String, bool>>,
@@ -34,8 +36,9 @@ pub struct Written {
 impl Scan {
     pub fn new(name: &'static str, sim: Sim) -> Self {
         let is_deadly = sim.world().rng.bool();
+        let skipped = (name == "short" && sim.world().rng.u32(..4) == 0).then_some(FILES[2]);
         let (attempts, members, whole_answers) = Default::default();
-        Self { name, sim, is_deadly, attempts, members, whole_answers }
+        Self { name, sim, is_deadly, skipped, attempts, members, whole_answers }
     }
 
     pub fn path_of(&self, file: &str) -> Name {

@@ -9,6 +9,9 @@ use crate::model::round::Task;
 
 /// Says whether the task has succeeded.
 pub async fn write(task: &Task, scan: &Scan, written: &Written) -> bool {
+    if scan.skipped == Some(written.file) {
+        return true;
+    }
     let terms = Terms::of(&task.fs.pipeline(), &scan.path_of(written.file), Some(&task.step));
     let is_committed = match create(task, scan, written, &terms).await {
         Ok(id) => match grow(task, scan, written, id, terms).await {
