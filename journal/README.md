@@ -131,7 +131,9 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 |---|---|
 | [The simulator, and what it found](simulator.md) |  |
 | [File semantics under the simulator](reference-model.md) |  |
+| [Readers' decisions under the simulator](readers-in-the-simulator.md) |  |
 | [Asserting the core's invariants](invariants.md) |  |
+| [Names, old formats and the tests' places](arranging-the-code.md) |  |
 | [Checking the promises from outside](checking-the-promises.md) |  |
 | [What broke on 500 machines](five-hundred-machines.md) |  |
 | [Benchmarks that do not flatter weir](benchmark-design.md) |  |

@@ -20,8 +20,14 @@ So there are two kinds.
 - The `invariants` modules run under `Config::checks_invariants`, which debug servers and the simulator set. Each change of an entry is checked: a commit has two nodes, and neither it nor a failure is taken back.
   Every 64th command, a state of up to 32 KiB is gone through. A shard is stored, read back and compared with itself, and the root's counts, fences and queues must agree with its tasks.
 
+## What they cost
+
+At first the whole state was checked after every command, up to 128 KiB. That is quadratic: an unoptimised server with 600 files was held up for 17 s, and nine tests ran out of time or were stopped. They pass at the present pace.
+
+Sixty nights, at `opt-level = 1` on eight quiet cores, took 12.5, 11.5 and 10.1 s of processor time with the checks, and 11.5, 10.3 and 10.6 s without, in turn.
+
 ## What they found
 
-With the whole state checked after every command, 500 nights, 300 runs of the reference model and the scenarios broke no invariant.
+With the whole state checked after every command, 500 nights, 300 runs of the reference model and the scenarios broke no invariant. Nor did about 270 tests of real clusters, among them the upgrades from every stored format.
 
 Writing one down did find a bug: [a re-formed shard refused a change that it had made](bugs/re-formed-shard-refuses-what-it-has-done.md). None of those runs met it.
