@@ -101,6 +101,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [What an open listing holds](open-listings.md) |  |
 | [Ordinary users on a distribution's kernel](old-kernels.md) |  |
 | [Opening a file before it is asked for](opening-ahead.md) |  |
+| [From the firing to the image](from-firing-to-image.md) |  |
 
 ## Rules and commands
 

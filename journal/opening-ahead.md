@@ -37,6 +37,6 @@ Why Python gains less was not traced. A static program only finds its pages fill
 - At the firing, only 600 to 700 files were on the shelf. They commit within a second, while all cores are busy, and four threads opened about 1,000 a second. There are now sixteen.
 
 After both changes, the imager of a sampled scan took 1,558 of its 1,600 files from the shelf. That scan still took about 1.5 s. **So the goal is missed on the night.**
-For half a second it took only 250 files a second with over 800 waiting, while the next scan's creates filled the cores. It was not traced whether it waited for a core, or for the few files that were not on the shelf.
+For half a second it took only 250 files a second with over 800 waiting, while the next scan's creates filled the cores. [The cause](from-firing-to-image.md) was found later.
 
 A view's first arrival counts as a change to every name, and ended the session of a program that had not called `stat` on the directory. The gatherer leaves out files that its node holds, so it could not be the only source of names.
