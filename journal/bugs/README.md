@@ -162,6 +162,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 
 | Bug | What happened | Also seen as |
 |---|---|---|
+| [announced-create-hides-an-input](announced-create-hides-an-input.md) | An announced create had its thread told that an input was missing |  |
 | [append-after-raced-rename-lost](append-after-raced-rename-lost.md) | A live file was taken for deleted |  |
 | [crowd-finds-a-removed-directory](crowd-finds-a-removed-directory.md) | A task in a crowd went by another's round trip |  |
 | [direct-read-of-input-is-refused](direct-read-of-input-is-refused.md) | An `O_DIRECT` read was refused as read-ahead |  |

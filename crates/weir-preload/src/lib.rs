@@ -53,7 +53,7 @@ pub const POSTPONED: i32 = 115;
 pub const FINISH_MKDIR: &CStr = c"user.weir.mkdir2";
 
 /// As [`WILL_MKDIR`], for a create. Three octal digits of its mode come before the path. If it exists, the thread's
-/// next `open` makes the file even without `O_CREAT`. Should that fail, the thread must ask for this name alone.
+/// next `open` makes the file even without `O_CREAT`. Unless that opens a file of the mount, it must ask for this name alone.
 pub const WILL_CREATE: &[u8] = b"user.weir.create:";
 
 /// Where a program finds some of a server's memory: `/proc/PID/fd/FD`, which only its user can open.

@@ -8,7 +8,7 @@ use core::sync::atomic::AtomicU64;
 use core::sync::atomic::Ordering::Relaxed;
 
 use super::announcing::{ENOENT, Path};
-use super::kernel::{AT_FDCWD, O_APPEND};
+use super::kernel::{self, AT_FDCWD, O_APPEND};
 use super::originals::is_last;
 use crate::{WILL_CREATE, sys};
 
@@ -58,9 +58,11 @@ pub unsafe fn open(
         }
     }
     let fd = ask_kernel(flags & !O_CREAT);
-    if fd >= 0 {
+    // A link or another mount may have led the kernel elsewhere, and the server then still expects the call.
+    let is_ours = |it: kernel::Statx| it.is_file() && Some(it.device()) == super::device();
+    if fd >= 0 && kernel::identify(fd, c"").is_some_and(is_ours) {
         return fd;
     }
     path.retract(WILL_CREATE);
-    if sys::errno() == ENOENT { ask_kernel(flags) } else { fd }
+    if fd < 0 && sys::errno() == ENOENT { ask_kernel(flags) } else { fd }
 }

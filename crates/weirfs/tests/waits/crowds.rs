@@ -211,3 +211,37 @@ with __import__('concurrent.futures').futures.ThreadPoolExecutor(16) as pool: li
     let names = read("find raw -type f -perm 640 | sort");
     assert_eq!((names.lines().count(), read("cat raw/*/* | sort")), (2 * 16 * 12, names.clone()));
 }
+
+/// A signal's handler may run between an announcement and its `open`.
+#[test]
+fn a_thread_that_has_announced_a_create_still_waits_for_its_input() {
+    let rules = r#"files = [{ path = "input", writer = "w", readers = ["r"] }]"#;
+    let cluster = small(rules, "1GiB").start();
+    let read = "
+def announce():
+    try: return os.getxattr('.', 'user.weir.create:644output') == b''
+    except OSError: return False
+while not announce(): (rival := threading.Thread(target=announce)).start(), rival.join()
+print(open('input').read(), end='')";
+    let mut reader = python_task(&cluster, 0, "r", read);
+    wait_ended_or_waiting(&cluster, &mut reader, "input");
+    cluster.task(1, "w", "echo sky > input").succeeds();
+    assert_eq!(reader.succeeds(), "sky\n");
+}
+
+#[test]
+fn a_create_that_ends_in_another_file_system_leaves_no_name_in_the_mount() {
+    let cluster = small("", "1GiB").start();
+    let write = "
+import ctypes
+libc, NEW_USERS_AND_MOUNTS = ctypes.CDLL(None), 0x10020000
+os.mkdir('out'), open(os.environ['SCRATCH'] + '/log', 'w').close()
+covered, MS_BIND = os.open('out', os.O_RDONLY), 0x1000
+assert libc.unshare(NEW_USERS_AND_MOUNTS) == 0
+assert libc.mount(os.environb[b'SCRATCH'], b'out', None, MS_BIND, None) == 0
+def write(): open('out/log', 'w').close()
+for _ in range(50):
+    (rival := threading.Thread(target=write)).start(), rival.join(), time.sleep(0.01), write()
+    assert libc.openat(covered, b'log', os.O_WRONLY) == -1";
+    python_task(&cluster, 0, "work", write).succeeds();
+}

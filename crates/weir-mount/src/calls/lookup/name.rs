@@ -73,7 +73,6 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         return Err(Error::plain(libc::ENOENT));
     }
     let placeholder = match (call.take_second_walk(), dir) {
-        (None, _) => placeholder::placeholder(call, path).await,
         // It is kept for the OPEN, since the kernel may ask more than once before that.
         (Some(second_walk @ SecondWalk { want: Want::Create { mode }, .. }), Ok(dir))
             if second_walk.path == path =>
@@ -81,9 +80,12 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
             drop(call.second_walk(second_walk));
             Some(Placeholder { path, is_dir: false, stat: OnStat::Creating { dir, mode } })
         }
+        // A create of another name says nothing of this call, which may be a signal handler's.
+        (None | Some(SecondWalk { want: Want::Create { .. }, .. }), _) => {
+            placeholder::placeholder(call, path).await
+        }
         (Some(second_walk), _) => {
             let placeholder = match second_walk.want {
-                Want::Create { .. } => None,
                 Want::Write | Want::Append | Want::Rewrite
                     if syscall::current(call.tid).await == Syscall::Unknown =>
                 {
