@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug of release 0.4.0, and for each that was found while those were fixed: how it showed, its cause, the fix, the test and the cost.
-A file is named like the case that first showed the bug. One marked open is fixed in part or not at all, and is among the [known issues](../../README.md#known-issues).
+A file is named like the case that first showed the bug. One marked open is fixed in part or not at all, and is among the [known issues](../../docs/known-issues.md).
 A test that has since gone with the behaviour that it tested is named as it was then.
 
 ## Copies
