@@ -4,6 +4,7 @@
 
 use core::ffi::{CStr, c_char, c_int};
 
+use super::creates;
 use super::kernel::{self, AT_FDCWD};
 use super::originals::original;
 use super::taking::{self, O_CLOEXEC};
@@ -17,7 +18,8 @@ unsafe fn open_file(
     // SAFETY: passed on to the caller.
     unsafe { taking::take(dir_fd, path, flags) }.unwrap_or_else(|| {
         // SAFETY: likewise.
-        let fd = unsafe { super::creates::open((dir_fd, path), (flags, mode), ask_kernel) };
+        let fd = unsafe { creates::open((dir_fd, path), (flags, mode), &ask_kernel) };
+        let fd = fd.unwrap_or_else(|| ask_kernel(flags));
         taking::count(fd, flags);
         fd
     })
@@ -52,17 +54,25 @@ unsafe fn open_stream(
 ) -> isize {
     // SAFETY: passed on to the caller. A stream that is not null has just been made.
     unsafe {
+        let adopt = |fd| {
+            let stream = if fd < 0 { 0 } else { original::fdopen(fd, mode) };
+            if stream == 0 && fd >= 0 {
+                kernel::close(fd);
+            }
+            stream
+        };
         let flags = match CStr::from_ptr(mode).to_bytes() {
             b"r" | b"rb" => 0,
             b"re" | b"rbe" => O_CLOEXEC,
-            _ => return theirs(),
+            letters => {
+                let ask_kernel = |flags| original::open64(path, flags, 0);
+                let create =
+                    |flags| creates::open((AT_FDCWD, path), (flags, Some(0o666)), ask_kernel);
+                return creates::stream_flags(letters).and_then(create).map_or_else(theirs, adopt);
+            }
         };
         if let Some(fd) = taking::take(AT_FDCWD, path, flags) {
-            let stream = original::fdopen(fd, mode);
-            if stream == 0 {
-                kernel::close(fd);
-            }
-            return stream;
+            return adopt(fd);
         }
         let stream = theirs();
         if stream != 0 {

@@ -131,6 +131,24 @@ fn a_crowd_of_creates_in_the_working_directory_waits_outside_the_kernels_lock() 
 }
 
 #[test]
+fn a_crowd_of_streams_is_made_outside_the_kernels_lock() {
+    let prepare = "import ctypes
+libc = ctypes.CDLL(None)
+libc.fopen.restype = ctypes.c_void_p
+def make(n):
+    mode, access = [(b'w', os.O_WRONLY), (b'wb+e', os.O_RDWR)][n % 2]
+    stream = ctypes.c_void_p(libc.fopen(b'%d' % n, mode))
+    fd, F_GETFL = libc.fileno(stream), 3
+    assert (libc.fcntl(fd, F_GETFL) & 3, os.get_inheritable(fd)) == (access, mode == b'w')
+    libc.fputs(b'whole', stream), libc.fclose(stream)
+    assert (open(str(n)).read(), os.stat(str(n)).st_mode & 0o777) == ('whole', 0o640)
+__import__('sys').path.remove(''), os.umask(0o027), os.chdir('top/out')";
+    held_up(prepare, "make(n)", "top/out/", |waiting| {
+        wait_until("all to reach the server", || waiting() == 8);
+    });
+}
+
+#[test]
 fn a_crowd_of_renames_waits_for_the_log_together() {
     let prepare = "for n in range(8): os.symlink('anything', f'old{n}')";
     held_up(prepare, "os.rename(f'old{n}', f'new{n}')", "new", |waiting| {
