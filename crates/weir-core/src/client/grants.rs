@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::{Asker, Client};
 use crate::outbox::Outbox;
-use crate::{Attempt, DirId, Request, ShardOp};
+use crate::{Attempt, DirId, Request, ShardOp, TICK};
 
 /// How many files one task makes in a row before a grant is worth its two log entries. Each recall
 /// doubles that, so a holder cannot starve those who recall it.
@@ -61,6 +61,12 @@ impl Grants {
     }
 
     pub fn tick(&mut self, client: &mut Client, out: &Outbox) {
+        // A slow log is no pause of the writer's. Its answer may come just before the next tick.
+        for pending in client.pending.values().flat_map(BTreeMap::values) {
+            if let Request::Shard(_, ShardOp::Create(create)) = &pending.request {
+                self.series.entry(create.dir).and_modify(|series| series.used_at = out.now + TICK);
+            }
+        }
         self.series.retain(|&dir, series| {
             // A return could otherwise overtake its grant.
             let is_unanswered = series.number.is_some_and(|it| client.is_asking(Asker::Grant(it)));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::{Asker, Client, Pending};
 use crate::{Create, GroupId, Query, Request, RequestId, RootOp, ShardOp};
 
-/// The most in one shard. It bounds how far a catalog that is full can be overfilled.
+/// It bounds the memory that they take while the log is away, and how far a full catalog can be overfilled.
 const MOST_UNLOGGED: usize = 1024;
 
 /// While several are unlogged, creates and commits leave this often, and share packets and log entries.
@@ -67,7 +67,7 @@ impl Client {
             let name = Some((create.dir, &create.name));
             matches!(&pending.request, Request::Shard(_, op) if op.new_name() == name)
         };
-        if self.unlogged.0.get(&group).is_some_and(|ids| ids.len() >= MOST_UNLOGGED)
+        if self.unlogged.0.values().map(BTreeSet::len).sum::<usize>() >= MOST_UNLOGGED
             || self.pending.get(&group).is_some_and(|all| all.values().any(takes_name))
         {
             return None;

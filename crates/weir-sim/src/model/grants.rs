@@ -133,8 +133,7 @@ impl Round {
         fs.look(dir, |_| ()).await;
         let first_home = server.serving().await;
         for number in 0..FILES {
-            let (shape, meta, moved_from, inode, basis) = Default::default();
-            let mut writer = fs.begin(dir, shape, 0).await;
+            let mut writer = fs.begin(dir, Default::default(), 0).await;
             // Its lease may lapse here.
             let gap_us =
                 self.sim.world().rng.u64(if number < 20 { 0..1000 } else { gaps_us.clone() });
@@ -144,18 +143,7 @@ impl Round {
             if generation.home != first_home {
                 return fs.discard(generation);
             }
-            let create = Create {
-                dir,
-                name,
-                generation,
-                shape,
-                meta,
-                over,
-                moved_from,
-                author,
-                inode,
-                basis,
-            };
+            let create = Create { author, ..Create::new(dir, name, generation, over) };
             let before = granted_creates();
             let made = writer.create_empty(create).await;
             self.next.set(number + 1);
