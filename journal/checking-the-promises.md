@@ -482,10 +482,10 @@ These builds are at `opt-level = 2` without LTO. The whole check ran on 5c2ae534
 | `fsync` | 1 | A file moved under `weir salvage`. Fixed since |
 | `memory` | 1 | A server whose disk refused writes went from 142 to 166 MiB in 3 s. Each retry read its whole log, which b51f0172 ends. That cause is reasoned: six short repeats before the fix stayed within 121 MiB |
 
-`crowd` was not broken on these cores.
+`crowd` was not broken on these cores. `scripts/rough-night` last ran on 6f83f9ef, with 66 scans and 59 faults, and every byte and image was right.
 
 The list then gained promises 103 to 108, and the check the rules `copies` and `granted`, five faults and eight lies. With the key left out of the rules, one death of two holders broke `copies` 56 times.
-Two rules were wrong, and someone else read each change. `cancel` asks no signal of a task that has exited at its fence. `opened` allows `ENOENT` between the load's own removal of a file and its create. Each has a new lie beside its excuse.
+Two rules were wrong, and each change was read apart from its writing. `cancel` asks no signal of a task that has exited at its fence. `opened` allows `ENOENT` between the load's own removal of a file and its create. Each has a new lie beside its excuse.
 
 ### Trials of the new code
 
