@@ -366,6 +366,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [lock-is-never-taken-under-a-quick-timer](lock-is-never-taken-under-a-quick-timer.md) | A free lock was never taken under a quick timer |  |
 | [lock-shows-half-of-an-unlocked-rewrite](lock-shows-half-of-an-unlocked-rewrite.md) | A lock showed half of a rewrite that was made under none |  |
 | [look-for-a-numbered-name-beside-scans-hangs](look-for-a-numbered-name-beside-scans-hangs.md) | A look at a numbered name beside the scans waits |  |
+| [input-freed-before-its-printed-output-is-safe](input-freed-before-its-printed-output-is-safe.md) | An input was freed although what its task had printed was not safe |  |
 | [loop-into-one-file-frees-inputs-before-its-output](loop-into-one-file-frees-inputs-before-its-output.md) | A loop of tasks with one output freed its inputs too soon |  |
 | [lost-rename-leaves-two-names](lost-rename-leaves-two-names.md) | A rename that half of the catalog had lost left two names |  |
 | [lost-task-takes-its-retrys-success](lost-task-takes-its-retrys-success.md) | `weir run` gave 0 for a lost task, whose files had failed |  |

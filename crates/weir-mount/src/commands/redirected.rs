@@ -1,7 +1,7 @@
 //! The files that a task uses through a descriptor that another opened, as a shell does.
 //!
 //! One that it writes may be the task's result, or the log of a job that runs all night, and both get the same
-//! calls. So the bytes are made safe in either case, and the task's inputs stay until the file commits
+//! calls. So the task's inputs always stay until those bytes are safe, and until the file commits
 //! for as long as that cannot fill the cluster.
 
 use std::collections::BTreeSet;
@@ -29,7 +29,7 @@ use crate::tasks::task::TaskState;
 const SHARE_OF_MEMORY: u64 = 8;
 /// What each counts for beside its bytes.
 const RECORD_BYTES: u64 = 4096;
-/// How long a log's second copy may take, and how often it is looked at.
+/// How long a task's end waits for a log's second copy, and how often it is looked at.
 const SYNC_LIMIT: Duration = Duration::from_secs(20);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
@@ -43,11 +43,15 @@ pub(super) struct Redirected {
     /// Those that are also its standard error.
     logs: Vec<Arc<GrowingFile>>,
     others: Vec<Arc<GrowingFile>>,
+    /// Those of the last two kinds that [`Self::sync`] has not seen safe.
+    unsynced: Vec<Arc<GrowingFile>>,
 }
 
 /// Keeps a task's inputs from being freed.
 pub(super) struct Held {
-    files: Vec<Arc<GrowingFile>>,
+    until_synced: Vec<Arc<GrowingFile>>,
+    until_committed: Vec<Arc<GrowingFile>>,
+    /// Its part of [`HELD_BYTES`].
     bytes: u64,
 }
 
@@ -101,26 +105,39 @@ impl Redirected {
     }
 
     /// Puts the rest on two nodes, where `weir salvage` finds them if they fail.
-    pub async fn sync(&self, fs: &Fs) {
-        let synced = self.logs.iter().chain(&self.others).map(async |growing| {
+    pub async fn sync(&mut self, fs: &Fs) {
+        let unsynced = self.logs.iter().chain(&self.others).map(async |growing| {
             tokio::select! {
-                _ = growing.writer.sync() => {}
-                () = has_stalled(&fs.node, &growing.writer) => {}
+                is_safe = make_safe(growing) => (!is_safe).then(|| growing.clone()),
+                () = has_stalled(&fs.node, &growing.writer) => Some(growing.clone()),
             }
         });
-        join_all(synced).await;
+        self.unsynced = join_all(unsynced).await.into_iter().flatten().collect();
     }
 
     /// For a task that has read `count` inputs, with `bytes` in all. `None` if they are to go at once.
-    pub fn hold(self, fs: &Fs, count: usize, bytes: u64) -> Option<Held> {
-        if self.others.is_empty() {
-            return None;
-        }
+    pub fn hold(self, fs: &Fs, has_no_others: bool, count: usize, bytes: u64) -> Option<Held> {
         let bytes = bytes + count as u64 * RECORD_BYTES;
         let most_bytes = fs.node.net().settings().memory_bytes / SHARE_OF_MEMORY;
-        let held = Held { files: self.others, bytes };
-        (HELD_BYTES.fetch_add(bytes, Relaxed) + bytes <= most_bytes).then_some(held)
+        let add = |held: u64| Some(held + bytes).filter(|&all| all <= most_bytes);
+        let awaits_commits = has_no_others
+            && !self.others.is_empty()
+            && HELD_BYTES.fetch_update(Relaxed, Relaxed, add).is_ok();
+        let (until_committed, bytes) =
+            if awaits_commits { (self.others, bytes) } else { Default::default() };
+        let held = Held { until_synced: self.unsynced, until_committed, bytes };
+        (awaits_commits || !held.until_synced.is_empty()).then_some(held)
     }
+}
+
+/// Waits until the bytes so far have all their copies. False if the file fails first.
+async fn make_safe(growing: &GrowingFile) -> bool {
+    growing.writer.sync().await.is_ok() || ends_well(growing).await
+}
+
+async fn ends_well(growing: &GrowingFile) -> bool {
+    growing.ended().await;
+    growing.failure().is_none() || growing.is_deleted()
 }
 
 /// The caller may be the one that is to make room, so it does not wait for any.
@@ -135,10 +152,11 @@ async fn has_stalled(node: &Node, writer: &Writer) {
 }
 
 impl Held {
-    /// Waits for their ends. False if one has failed.
-    pub async fn have_committed(self) -> bool {
-        join_all(self.files.iter().map(|growing| growing.ended())).await;
-        self.files.iter().all(|growing| growing.failure().is_none() || growing.is_deleted())
+    /// Waits until the inputs may go. False if a file has failed, so that they must stay.
+    pub async fn released(self) -> bool {
+        let synced = join_all(self.until_synced.iter().map(|it| make_safe(it))).await;
+        let committed = join_all(self.until_committed.iter().map(|it| ends_well(it))).await;
+        !synced.contains(&false) && !committed.contains(&false)
     }
 }
 

@@ -170,7 +170,8 @@ impl Task {
         self.fs.node.end_removals(|it| it.key == self.state.key).await;
         let mut report = report(&self.fs, &self.state).await;
         let (exited_well, mut read, mut read_bytes) = (end == TaskEnd::Exited(0), Vec::new(), 0);
-        if exited_well && report.failed_count == 0 && misled.is_none() {
+        let has_lost_output = report.failed_count > 0 || self.state.has_borrowed_failed();
+        if exited_well && !has_lost_output && misled.is_none() {
             (read, read_bytes) = self.state.reads.take_read_through(&self.fs.node).await;
         }
         let misled = self.state.failure();
@@ -187,8 +188,7 @@ impl Task {
         if !read.is_empty() {
             redirected.sync(&self.fs).await;
         }
-        let held =
-            has_no_others.then(|| redirected.hold(&self.fs, read.len(), read_bytes)).flatten();
+        let held = redirected.hold(&self.fs, has_no_others, read.len(), read_bytes);
         // The root group is not told of these, so they stay if this node is lost.
         let held = held.map(|held| (held, std::mem::take(&mut read)));
         let is_provisional = report.ok && !unfinished.is_empty();
@@ -245,7 +245,7 @@ impl Task {
                 self.fs.runtime.spawn(async move {
                     let has_succeeded =
                         OptionFuture::from(settled).await.is_none_or(|it| it.unwrap_or(false));
-                    if has_succeeded && held.have_committed().await {
+                    if has_succeeded && held.released().await {
                         mark(&node, id, &step, read).await;
                     }
                 });

@@ -116,6 +116,7 @@ struct Ledger {
     borrowed: HashMap<GenId, Arc<dyn Output>>,
     /// The directories of those, also once they have ended.
     lent_in: HashSet<Name>,
+    has_borrowed_failed: bool,
     /// Completes "it …".
     failure: Option<Arc<str>>,
     /// Set once it is over, with its mishap if it ended badly.
@@ -234,6 +235,11 @@ impl TaskState {
         ledger.borrowed.insert(id, growing);
     }
 
+    /// Whether a file that it has borrowed has failed, so that what it wrote there may be lost.
+    pub fn has_borrowed_failed(&self) -> bool {
+        self.ledger.lock().has_borrowed_failed
+    }
+
     /// The directories of the files that it has borrowed.
     pub fn lent_in(&self) -> HashSet<Name> {
         self.ledger.lock().lent_in.clone()
@@ -266,6 +272,7 @@ impl TaskState {
         let (is_deleted, is_shared) = (growing.is_deleted(), growing.is_shared());
         let mut ledger = self.ledger.lock();
         if ledger.borrowed.remove(&id).is_some() & ledger.growing_files.remove(&id).is_none() {
+            ledger.has_borrowed_failed |= failure.is_some() && !is_deleted;
             return;
         }
         self.made.wrote(id);

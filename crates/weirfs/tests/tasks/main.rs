@@ -6,6 +6,7 @@ mod firing;
 mod folder_times;
 mod freeing;
 mod helpers;
+mod job_logs;
 mod stale;
 mod time_limits;
 
