@@ -61,6 +61,45 @@ Two changes were timed only on eight cores, in single nights. Batches took 830 t
 Of the 156 ms, about 115 are the imager's own CPU time, and 15 the listing. The slowest scans waited up to 185 ms for the image's own create, behind the next scan's.
 Two thirds of the time from the last close now come before the firing.
 
+## The whole night
+
+The same command on 32 idle cores, with two release builds in turn. The later one also has announced creates, and other changes to a burst of commits. Each cell has three nights, in their order.
+
+| | 5c2ae534 | 08d6fed3 |
+|---|---|---|
+| Last close to the image, s: listed | 1.12, 1.11, 1.08 | 0.62, 0.63, 0.32 |
+| Sorted | 1.11, 1.08, 1.10 | 0.59, 0.57, 0.50 |
+| Shuffled | 1.41, 1.15, 1.22 | 0.48, 0.52, 0.42 |
+| Pool | 0.71, 0.76, 0.72 | 0.43, 0.56, 0.47 |
+| Last close to the firing, s: listed | 0.24, 0.30, 0.32 | 0.28, 0.30, 0.18 |
+| Sorted | 0.34, 0.35, 0.32 | 0.27, 0.33, 0.17 |
+| Shuffled | 0.37, 0.31, 0.38 | 0.32, 0.37, 0.28 |
+| Pool | 0.44, 0.60, 0.46 | 0.35, 0.50, 0.43 |
+| Firing to image, times tmpfs: listed | 11.2, 10.8, 10.1 | 4.4, 4.4, 1.8 |
+| Sorted | 11.0, 10.9, 11.5 | 4.8, 3.7, 5.0 |
+| Shuffled | 14.8, 12.8, 12.2 | 2.3, 2.3, 2.2 |
+| Pool | 19.0, 12.1, 17.5 | 6.5, 5.0, 3.2 |
+| Longest create, s | 2.51, 2.23, 2.54 | 0.67, 0.86, 0.69 |
+| Close to end-of-file, ms: p50 | 141, 120, 148 | 128, 141, 112 |
+| p99 | 271, 287, 267 | 236, 349, 275 |
+| CPU time, times staged | 12.3, 10.8, 11.6 | 7.5, 7.7, 7.8 |
+| Bytes sent for each written | 1.01, 1.01, 1.01 | 1.01, 1.02, 1.01 |
+
+**Both goals are still missed.** Four of the nine serial scans took 0.14 to 0.16 s from the firing, as above, and five took 0.24 to 0.34 s. Those were not traced.
+The likely cause is the image's own create, since the next scan's creates now reach the log sooner.
+
+## Other programs
+
+Three otherwise idle nodes on eight cores of a busy host, with 1,200 files of 1 to 201 KB read in a shuffled order and every byte checked. Times are in ms from the firing, for three runs in turn.
+
+| | tmpfs | 5c2ae534 | With these changes |
+|---|---|---|---|
+| C, with `fopen` | 49, 43, 61 | 70, 77, 69 | 71, 60, 75 |
+| Python, with relative paths | 52, 54, 71 | 107, 134, 169 | 146, 151, 159 |
+| A static program | 41, 38, 47 | 275, 328, 309 | 275, 337, 293 |
+
+An idle mount gains nothing, as expected. Python's median is worse, within the old range. It sends no request for a file, so its time goes inside its own process. That was not traced.
+
 ## What it costs
 
 Each server has one more thread, and a session borrows 2 MiB in place of one. While there is a holder, other tasks' opens use two cores of their node at most. That was not timed apart from this night.
