@@ -560,4 +560,5 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [salvage-takes-a-lost-file-for-an-empty-one](salvage-takes-a-lost-file-for-an-empty-one.md) | `weir salvage` took a file of which nothing was found for an empty one |  |
 | [status-counts-an-unreadable-copy](status-counts-an-unreadable-copy.md) | Status counted a copy that its holder could not read |  |
 | [wait-saved-through-a-link-finds-no-rule](wait-saved-through-a-link-finds-no-rule.md) | `weir wait --saved` through a link to a folder found no rule |  |
+| [create-takes-a-link-for-a-directory](create-takes-a-link-for-a-directory.md) | A create that raced with a link got `EISDIR` |  |
 | [workers-outlast-a-counted-step-that-gave-up](workers-outlast-a-counted-step-that-gave-up.md) | Workers waited for ever once a match was given up |  |

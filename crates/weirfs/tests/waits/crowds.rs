@@ -263,3 +263,26 @@ for _ in range(50):
     assert libc.openat(covered, b'log', os.O_WRONLY) == -1";
     python_task(&cluster, 0, "work", write).succeeds();
 }
+
+#[test]
+fn a_create_in_a_crowd_follows_a_link_that_has_just_taken_its_name() {
+    let cluster = small("", "1GiB").start();
+    // It does what the library would. The second announcement makes a crowd.
+    let race = "
+import errno, os, sys
+from concurrent.futures import ThreadPoolExecutor
+def announce(n):
+    try: return os.getxattr('.', f'user.weir.create:644{n}') == b''
+    except OSError as error: assert error.errno == errno.ENODATA
+with ThreadPoolExecutor(1) as other:
+    for n in range(100):
+        other.submit(announce, 'never').result()
+        if announce(n):
+            link = other.submit(os.symlink, '/dev/null', f'{sys.argv[1]}/{n}')
+            for _ in range(n % 20): os.stat('.')
+            os.close(os.open(str(n), os.O_WRONLY | os.O_TRUNC))
+            assert os.path.islink(str(n)) == (link.exception() is None)";
+    std::fs::write(cluster.scratch().join("race.py"), race).unwrap();
+    let line = format!("python3 $SCRATCH/race.py {}", cluster.mount(1).display());
+    cluster.shell(0, &line).succeeds();
+}

@@ -1,6 +1,6 @@
 //! An OPEN that makes its file, and the handle on a new file.
 
-use weir_core::Topic;
+use weir_core::{Kind, Topic};
 use weir_fs::open::Access;
 use weir_node::awaiting::Place;
 
@@ -48,7 +48,12 @@ pub(crate) async fn create_in_open(
             return Ok(Some(opened));
         }
         let Some(entry) = call.entry_at(&place).await? else { continue };
-        entry.file().ok_or_else(|| Error::plain(libc::EISDIR))?;
+        match entry.kind {
+            Kind::File(_) => {}
+            Kind::Dir(_) => return Err(Error::plain(libc::EISDIR)),
+            // Only the kernel can open these.
+            Kind::Symlink(_) | Kind::Pipe => return Err(Error::plain(libc::ESTALE)),
+        }
         let path = place.path.clone();
         inodes.replace(fuse_ino, Inode::file(inodes.named(place, &entry), Role::Private, None));
         drop(call.second_walk(SecondWalk { path, want: Want::Write, fetched: None }));
