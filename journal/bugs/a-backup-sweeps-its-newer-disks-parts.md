@@ -20,5 +20,6 @@ one that a crash left before the index named it.
 The shards already answer that for whole files. The disk's number is gone, so the parts of a disk that is lost for good now go with their files too.
 
 A catalog from a backup is another matter. To go back to one is to give up the newer files, and their bytes in the overflow go with them.
+So do their bytes in the spill. With 30 newer files in either place, the cluster waited and kept all of them until its bookmarks were deleted.
 
 **Tests.** `faults overflow::spills_from_a_backup_leave_the_newer_ones_parts_until_their_file_is_deleted`, and the store's `overflow::a_disk_from_a_backup_leaves_the_parts_of_the_newer_one`.

@@ -49,12 +49,12 @@ pub enum OverflowAnswer {
 /// What a shard says of a file in the overflow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Finding {
-    /// It is listed, or may yet be.
+    /// It is listed, or the shard cannot tell yet.
     Wanted,
     /// Its generation is gone or freed, or has a copy there that is as good.
     Unwanted,
-    /// Its writer was lost before it was listed, or a re-formed shard has forgotten it. It may be the
-    /// only copy, so it is to be checked and listed.
+    /// It has not been listed yet, or a shard that went back has forgotten it. It may be the only
+    /// copy, so once it is whole it is to be checked and listed.
     Orphaned,
     Elsewhere(ShardId),
 }
@@ -123,8 +123,7 @@ impl Shard {
             (State::Freed(_), _) => Finding::Unwanted,
             (_, Some(listed)) if *listed == *copy => Finding::Wanted,
             (_, Some(listed)) if listed.worth() >= copy.worth() => Finding::Unwanted,
-            _ if self.is_retired(copy.by) || self.reformed_ns.is_some() => Finding::Orphaned,
-            _ => Finding::Wanted,
+            _ => Finding::Orphaned,
         }
     }
 }

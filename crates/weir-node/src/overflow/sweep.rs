@@ -98,12 +98,14 @@ impl Node {
         judged
     }
 
-    /// A draft may always go: if its writer is alive after all, that fails to give it its name.
+    /// A retired server's draft may go: if that is alive after all, it fails to give it its name.
     async fn settle_stored(&self, file: Stored, finding: Finding) {
         let overflow = self.0.store.overflow();
-        if finding == Finding::Unwanted || file.is_draft {
+        let is_abandoned = file.is_draft && self.roster(|roster| roster.is_retired(file.copy.by));
+        if finding == Finding::Unwanted || is_abandoned {
             drop(overflow.remove(file).await);
-        } else if let Ok(blob) = overflow.open(file.id, file.copy).await
+        } else if !file.is_draft
+            && let Ok(blob) = overflow.open(file.id, file.copy).await
             && blob.check().await.is_ok()
             && overflow.sync_name(file).await.is_ok()
         {

@@ -86,6 +86,14 @@ fn stored(cluster: &Cluster) -> Vec<PathBuf> {
     files
 }
 
+fn on_each_disk(cluster: &Cluster, line: &str) {
+    for node in 0..3 {
+        let mut shell = cluster.command("sh");
+        shell.args(["-ec", line]).current_dir(cluster.data_dir(node));
+        cluster.spawn(shell).succeeds();
+    }
+}
+
 /// A member that its directory has fired without.
 fn write_late(cluster: &Cluster, bytes: usize) {
     cluster.task(0, "ingest", "mkdir scan && echo > scan/prompt").succeeds();
@@ -179,16 +187,9 @@ fn spills_from_a_backup_leave_the_newer_ones_parts_until_their_file_is_deleted()
     let pause = "touch $SCRATCH/half; until [ -e $SCRATCH/go ]; do sleep 0.1; done";
     let both = format!("{}; {pause}; {}; touch $SCRATCH/all; sleep 999", half("a"), half("b"));
     let writer = sky(&cluster, 0, "ingest", &format!("{{ {both}; }} > long/x"));
-    let on_each_disk = |line: &str| {
-        for node in 0..3 {
-            let mut shell = cluster.command("sh");
-            shell.args(["-ec", line]).current_dir(cluster.data_dir(node));
-            cluster.spawn(shell).succeeds();
-        }
-    };
     wait_until("half is synced", || cluster.scratch().join("half").exists());
     // A segment may go while it is copied.
-    on_each_disk("cp -a spill backup || test -d backup");
+    on_each_disk(&cluster, "cp -a spill backup || test -d backup");
     fs::write(cluster.scratch().join("go"), "").unwrap();
     wait_until("all is synced", || cluster.scratch().join("all").exists());
     let is_part = |file: &PathBuf| file.parent().unwrap().to_str().unwrap().contains("/node-");
@@ -197,7 +198,7 @@ fn spills_from_a_backup_leave_the_newer_ones_parts_until_their_file_is_deleted()
     drop(writer);
 
     let parts = Vec::from_iter(stored(&cluster).into_iter().filter(is_part));
-    on_each_disk("mv spill newer; mv backup spill");
+    on_each_disk(&cluster, "mv spill newer; mv backup spill");
     cluster.restart();
     // A sweep begins with the drafts, so the second of these goes only after a whole one.
     for _ in 0..2 {
@@ -208,13 +209,59 @@ fn spills_from_a_backup_leave_the_newer_ones_parts_until_their_file_is_deleted()
     cluster.down();
     assert!(parts.iter().all(|part| part.exists() || part.extension().is_some()));
 
-    on_each_disk("rm -r spill; mv newer spill");
+    on_each_disk(&cluster, "rm -r spill; mv newer spill");
     cluster.restart();
     let salvaged = cluster.scratch().join("x");
     cluster.weir(&["salvage", "long/x", salvaged.to_str().unwrap()]).succeeds();
     sky(&cluster, 1, "look", "(sky a 45000000; sky b 45000000) | cmp - $SCRATCH/x").succeeds();
     cluster.weir(&["rm", "long/x"]).succeeds();
     wait_until("the overflow is empty", || stored(&cluster).is_empty());
+}
+
+#[test]
+fn a_catalog_from_a_backup_finds_a_file_that_has_moved_since() {
+    let cluster = small(3).start();
+    write_late(&cluster, BYTES);
+    cluster.down();
+    on_each_disk(&cluster, "cp -a catalog backup");
+    cluster.weir(&["up", "--overflow", "shared"]).succeeds();
+    cluster.restart();
+    wait_moved(&cluster, "scan/late");
+    cluster.down();
+    on_each_disk(&cluster, "rm -r catalog spill; mv backup catalog");
+    fs::remove_dir_all(cluster.folder().join("bookmarks")).unwrap();
+    cluster.restart();
+    wait_moved(&cluster, "scan/late");
+    check_late(&cluster, 1).succeeds();
+}
+
+#[test]
+fn a_running_server_s_draft_is_not_swept_after_a_loss_has_been_accepted() {
+    let cluster = start(3);
+    cluster.down();
+    on_each_disk(&cluster, "cp -a catalog backup");
+    cluster.restart();
+    cluster.shell(0, "echo > undone").succeeds();
+    cluster.down();
+    on_each_disk(&cluster, "rm -r catalog; mv backup catalog");
+    cluster.weir(&["up", "--accept-loss"]).succeeds();
+    cluster.restart();
+    cluster.task(0, "w", "printf 12345 | dd of=kept conv=fsync; false").fails();
+    wait_moved(&cluster, "kept");
+    let [file] = wait_for("one file", || <[_; 1]>::try_from(stored(&cluster)).ok());
+    let draft_of = |bytes| {
+        let mut fields = Vec::from_iter(file.file_name().unwrap().to_str().unwrap().split('-'));
+        fields[4] = bytes;
+        let draft = file.with_file_name(fields.join("-") + ".draft");
+        fs::write(&draft, "").map(|()| draft).unwrap()
+    };
+    let better = draft_of("6");
+    // The second goes only after a whole sweep has seen the better one.
+    for _ in 0..2 {
+        let worse = draft_of("4");
+        wait_until("a sweep", || !worse.exists());
+    }
+    assert!(better.exists());
 }
 
 #[test]
