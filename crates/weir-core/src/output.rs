@@ -2,7 +2,7 @@
 
 use crate::change::Change;
 use crate::message::Reply;
-use crate::{GenId, Generation, NodeId, State, Topic};
+use crate::{GenId, Generation, Incarnation, NodeId, State, Topic};
 
 #[derive(Default)]
 pub(crate) struct Output {
@@ -13,7 +13,9 @@ pub(crate) struct Output {
     /// See [`Config::checks_invariants`](crate::Config::checks_invariants).
     pub checks_invariants: bool,
     pub changes: Vec<(Topic, Change)>,
+    /// A leader that replays its log sends these again, so the reason for each must stay true.
     pub releases: Vec<(NodeId, GenId)>,
+    pub released_remains: Vec<(Incarnation, GenId)>,
     /// The copies that their holders are to ask about again.
     pub moved: Vec<(NodeId, GenId)>,
     pub replies: Vec<(NodeId, Reply)>,

@@ -257,7 +257,7 @@ impl Copies {
         self.audit(ids);
     }
 
-    pub fn handle(&mut self, message: ToHolder, out: &mut Outbox) {
+    pub fn handle(&mut self, message: ToHolder, me: Option<Incarnation>, out: &mut Outbox) {
         match message {
             ToHolder::Release(ids) => {
                 for id in ids {
@@ -267,12 +267,16 @@ impl Copies {
                     }
                 }
             }
+            ToHolder::ReleaseRemains(holder, id) if me == Some(holder) => {
+                self.handle(ToHolder::Release(vec![id]), me, out)
+            }
+            ToHolder::ReleaseRemains(..) => {}
             ToHolder::Moved(ids) => self.audit(ids),
             // Two full nodes would pass it back and forth, and neither copy would go.
             ToHolder::TakeOver(job, _) if self.offered.contains(&job.generation) => {}
             ToHolder::TakeOver(job, giver) => {
                 self.taking_over.insert(job.generation, giver);
-                self.handle(ToHolder::Repair(job), out);
+                self.handle(ToHolder::Repair(job), me, out);
             }
             ToHolder::RepairRemains(job) => {
                 if self.fetching.insert(job.generation) {
@@ -490,6 +494,18 @@ mod tests {
         // It is deleted, and then the forward goes.
         assert!(!is_discarded(1, vec![id], vec![]));
         assert!(is_discarded(2, vec![id], vec![]));
+    }
+
+    #[test]
+    fn remains_are_released_only_by_the_incarnation_whose_copy_was_matched() {
+        let (earlier, later) = (Incarnation(1 << 16), Incarnation(2 << 16));
+        let id = GenId { home: earlier, serial: 1 << 16 };
+        let (mut copies, mut out) = (Copies::default(), Outbox::new(NodeId(0), 0, Now::default()));
+        copies.holding_remains(id);
+        for (me, count) in [(None, 1), (Some(later), 1), (Some(earlier), 0)] {
+            copies.handle(ToHolder::ReleaseRemains(earlier, id), me, &mut out);
+            assert_eq!(copies.count(), count);
+        }
     }
 
     #[test]

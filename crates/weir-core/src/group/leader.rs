@@ -304,6 +304,9 @@ impl Leader {
         };
         tell_holders(output.releases, ToHolder::Release);
         tell_holders(output.moved, ToHolder::Moved);
+        for (holder, id) in output.released_remains {
+            out.send(holder.node(), Body::Holder(ToHolder::ReleaseRemains(holder, id)));
+        }
     }
 
     fn reply(&mut self, node: NodeId, reply: Reply, out: &mut Outbox) {

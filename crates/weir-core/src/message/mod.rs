@@ -258,6 +258,8 @@ pub(crate) enum ToHolder {
     /// As a repair, for a copy that is to replace this holder's.
     TakeOver(FetchJob, Incarnation),
     RepairRemains(crate::RemainsJob),
+    /// The overflow has as much of a failed generation as this incarnation had. A later one may have more.
+    ReleaseRemains(Incarnation, GenId),
 }
 
 /// Finding out whether a group has lost its majority for good.

@@ -544,7 +544,7 @@ impl Core {
                     self.grants.recall(dir, grant.number, &mut self.client);
                 }
             }
-            Body::Holder(message) => self.copies.handle(message, out),
+            Body::Holder(message) => self.copies.handle(message, self.membership.incarnation, out),
             Body::Wanted(generation) => out.emit(Effect::Wanted(generation)),
             Body::Bypass(_) | Body::Standby(_) | Body::Gateway(_) => {}
             Body::Position(id, position) => self.on_position(from, id, *position),

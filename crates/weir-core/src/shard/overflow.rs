@@ -78,17 +78,20 @@ impl Shard {
             return Err(Refusal::Leaving);
         }
         let mut generation = self.generation(id).ok_or(Refusal::NotFound)?;
-        let releases = match generation.state {
-            State::Committed(committed) if sum == Some(committed) => true,
-            State::Failed(_) => generation.holders.iter().all(|holder| matched.contains(holder)),
+        match generation.state {
+            State::Committed(committed) if sum == Some(committed) => {
+                output.release(&generation);
+                generation.holders = Vec::new();
+            }
+            State::Failed(_) if generation.holders.iter().all(|it| matched.contains(it)) => {
+                let holders = std::mem::take(&mut generation.holders);
+                output.released_remains.extend(holders.into_iter().map(|holder| (holder, id)));
+            }
+            State::Failed(_) => {}
             State::Committed(_) | State::Growing | State::Freed(_) => return Err(Refusal::Changed),
-        };
+        }
         if generation.stowed.as_ref().is_none_or(|listed| listed.worth() < copy.worth()) {
             generation.stowed = Some(Box::new(copy));
-        }
-        if releases {
-            output.release(&generation);
-            generation.holders = Vec::new();
         }
         self.edit(id, output, |old| *old = generation);
         Ok(())
