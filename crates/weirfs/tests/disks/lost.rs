@@ -98,3 +98,23 @@ fn disks_that_were_missing_when_the_cluster_started_empty_keep_their_files() {
     up(&cluster);
     assert_eq!(cluster.task(1, "r", LOOK).succeeds(), wanted);
 }
+
+/// The node that keeps its disk has the logs of only some shards.
+#[test]
+fn every_old_file_keeps_one_name_though_some_shards_lose_its_move() {
+    let cluster = nodes(7).arg("--shards=8").start();
+    let each = |command| format!("for i in $(seq 60); do {command} || exit; done");
+    cluster.task(0, "w", &each("mkdir s$i d$i && echo $i > s$i/f")).succeeds();
+    down(&cluster);
+    let restored = [0, 1, 2, 4, 5, 6];
+    restored.into_iter().for_each(|node| back_up(&cluster, node));
+    up(&cluster);
+    cluster.task(0, "w", &each("mv s$i/f d$i && { [ $i -gt 30 ] || rmdir s$i; }")).succeeds();
+    down(&cluster);
+    restored.into_iter().for_each(|node| restore(&cluster, node));
+    cluster.weir(&["up", "--accept-loss"]).succeeds();
+    let wanted = String::from_iter((1..=60).map(|it| format!("{it}\n")));
+    cluster.wait_status("each file to be read once", |_| {
+        cluster.task(0, "r", "find . -type f -exec cat {} + | sort -n").wait().stdout == wanted
+    });
+}
