@@ -612,6 +612,8 @@ pub enum Query {
     GivenUp { after: Name },
     /// Answered with [`Outcome::Done`] once nobody has a grant of this directory.
     Recall(DirId),
+    /// As [`Query::Sync`], but without the files that have been made under a grant and are not logged yet.
+    SyncLogged(DirId),
 }
 
 /// How a request ended.
@@ -849,7 +851,7 @@ impl Request {
                 | Query::RootSettled,
             ) => GroupId::Root,
             Self::Query(Query::Sync(topic)) => topic.group(),
-            Self::Query(Query::Recall(dir)) => GroupId::Shard(dir.shard()),
+            Self::Query(Query::Recall(dir) | Query::SyncLogged(dir)) => GroupId::Shard(dir.shard()),
             Self::Query(Query::Replaced(it)) => GroupId::Shard(it.from.0.shard()),
             Self::Query(Query::Paths { dir, .. }) => GroupId::Shard(dir.shard()),
             Self::Query(Query::Locate(generation) | Query::Fate(generation)) => {

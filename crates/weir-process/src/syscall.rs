@@ -44,6 +44,14 @@ pub enum Syscall {
 }
 
 impl Raw {
+    pub fn is_rename(&self) -> bool {
+        match self.number {
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_rename => true,
+            number => [libc::SYS_renameat, libc::SYS_renameat2].contains(&number),
+        }
+    }
+
     /// `None` if the thread cannot be seen, or waits outside any call.
     pub async fn of(tid: u32) -> Option<Self> {
         for tried in 0..QUICK_TRIES + SLOW_TRIES {

@@ -371,6 +371,16 @@ impl Leader {
                 {
                     self.polls.add(node, ask.id, query.clone(), around.out)
                 }
+                (Read::Query(node, ref ask), ..)
+                    if let Request::Query(Query::SyncLogged(dir)) = ask.request =>
+                {
+                    let (answer, version) = (Ok(Outcome::Done), machine.version(Topic::Dir(dir)));
+                    self.reply(
+                        node,
+                        Reply { id: ask.id, answer, version, names: Vec::new() },
+                        around.out,
+                    )
+                }
                 (Read::Query(node, ask), ..) => {
                     let answer = self.query(&ask, replica, machine, around);
                     self.reply(

@@ -600,6 +600,9 @@ impl Core {
             (Asker::Shell, Request::Query(Query::Sync(topic))) => {
                 self.views.answer_at(topic, version, id, answer, out)
             }
+            (Asker::Shell, Request::Query(Query::SyncLogged(dir))) => {
+                self.views.answer_at(Topic::Dir(dir), version, id, answer, out)
+            }
             (Asker::Shell, Request::Root(_)) => {
                 self.views.answer_at(Topic::Roster, version, id, answer, out)
             }

@@ -77,3 +77,22 @@ assert names >= set(range(max(whole)))
 print(sorted(names))'"#;
     assert!(cluster.shell(0, check).succeeds() == cluster.shell(2, check).succeeds());
 }
+
+#[test]
+fn a_paused_holder_holds_up_neither_a_look_at_its_directory_nor_renames_elsewhere() {
+    let cluster = Cluster::builder(WEIR, "").arg("--timeout=10m").start();
+    cluster.shell(1, "mkdir a b out; ln -s x a/in; ln -s x a/by").succeeds();
+    let filler = cluster.task(2, "fill", FILL);
+    await_grant(&cluster, 2);
+    cluster.pause(2);
+    cluster.task(0, "look", "mkdir -p out; ls -l").succeeds();
+    let mut mover = cluster.task(1, "move", "mv -T a/in out/in");
+    // A filler that was slow may just have given its grant back.
+    wait_until("the move waits or is over", || {
+        !mover.is_running() || cluster.status().more["waits"].to_string().contains("move")
+    });
+    cluster.task(1, "other", "mv a/by b/by").succeeds();
+    cluster.resume(2);
+    mover.succeeds();
+    stop(&cluster, filler);
+}

@@ -2,6 +2,7 @@
 
 pub(crate) mod attempts;
 mod facts;
+pub mod grants;
 pub mod guests;
 pub mod inputs;
 pub mod name_locks;
