@@ -36,6 +36,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [One cut link](cut-links.md) |  |
 | [One entry for a commit, and creates outside the kernel's lock](entries-and-locks.md) |  |
 | [A scan's burst](a-scans-burst.md) | Creates that give way to commits: a3c0c348. Followers that apply late: eeb4b09d |
+| [Granting a directory to the node that fills it](grants.md) |  |
 | [Leaders that are slow, and not silent](slow-leaders.md) |  |
 
 ## Bytes

@@ -1,0 +1,9 @@
+# A server whose disk refused writes passed its memory limit
+
+**How it showed.** In the outside check with seed 496652 on 5c2ae534, a shard's leader rose from 142 to 166 MiB, of 160, in 3 s in which no write to a file succeeded.
+
+**Likely cause.** Each second its log was read whole, copied and encoded, before the first write of the new file failed. The arena could not make up for that, since spilling failed too. This was found by reading. Six short repeats stayed within the limit.
+
+**Fix.** The log is read only once the new file's header has been written. A disk that takes the header and then fills still costs that memory.
+
+**Tests.** None of its own. The outside check's rule `memory` looks for it.
