@@ -39,6 +39,9 @@ An imager that meets a file which is not on the shelf yet sends four requests th
 - While a node has a holder, only two threads work on other tasks' LOOKUP, OPEN, CREATE and MKDIR (mount `fuse/backlog.rs`). The rest keep the kernel's queue short. We hoped that this would hasten commits too. It did not.
 - The library asks for its shelf in `closedir`, and no longer after two opens.
 
+A view that had lapsed, as after three seconds without its leader, ended the session, and the scan's files were then opened only after the listing. Now all files are withdrawn, the way to the directory is checked again, and the shelf is filled afresh.
+This was found by reading, and was not timed.
+
 ## Each change
 
 `weir bench night --only scans --scan-rounds 1 --scan-seconds 3` on 32 idle cores, with one release build and a switch for each change, three nights each in turn. Each cell is the median and range of nine serial scans, in ms.

@@ -1,7 +1,8 @@
 //! The directories whose files are being put on tasks' shelves, and what takes them off again.
 //!
 //! A shelf says only "nothing has changed since". So any change to a file's entry withdraws the file, and
-//! any to its directory, or to a name on the way there, ends the session.
+//! any to its directory, or to a name on the way there, ends the session. A view that has lapsed may have
+//! missed either, so all files are then withdrawn, and the way is checked before any comes back.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -45,6 +46,8 @@ pub(crate) struct State {
     /// How the directory stood when the task's wait for it ended. Nothing can be taken before that.
     pub listed: Option<Standing>,
     pub way: Vec<(DirId, Name)>,
+    /// A view has been loaded afresh since the way was checked. Nothing is ordered meanwhile.
+    pub is_in_doubt: bool,
     /// The names to look at again. `None` until there is a holder.
     pub changed: Option<BTreeSet<Name>>,
     /// What the holder is opening now.
@@ -156,11 +159,10 @@ impl Observer for Shelves {
                     changed.extend((changed.len() < MOST_FILES).then(|| name.clone()));
                     supply.stirred.notify_one();
                 }
-                // The view's first coming is such a change too, and nothing rests on it yet.
-                None if supply.dir == dir
-                    && (state.changed.is_some() || state.listed.is_some()) =>
-                {
-                    supply.end();
+                None if supply.dir == dir || state.is_on_way(dir, None) => {
+                    supply.shelf().lock().withdraw_if(|_| true);
+                    state.is_in_doubt = true;
+                    supply.stirred.notify_one();
                 }
                 _ if state.is_on_way(dir, name) => supply.end(),
                 _ => {}

@@ -303,6 +303,30 @@ fn nothing_is_taken_once_a_paused_servers_lease_has_lapsed() {
 }
 
 #[test]
+fn a_shelf_is_filled_again_after_its_nodes_views_have_lapsed() {
+    let cluster = start();
+    make(&cluster, &fill("cal/s").replace("0..199", "1..199"));
+    let mut last = cluster.task(0, "make", "exec 3> cal/s/0; echo; read -r");
+    last.wait_for_output("\n");
+    let [mut task, mut watcher] = ["image", "w"].map(|step| Python::start(&cluster, 1, step));
+    task.run(TOOLS).send("os.listdir('cal/s'); take(lambda it: os.open(f'cal/s/{it}', O_RDONLY))");
+    watcher.run(TOOLS).run("await_held('cal/s', range(1, 200)); [pid] = holders('cal/s')");
+    watcher.run("held = lambda: set(os.listdir(f'/proc/{pid}/fd')); before = held()");
+    // Longer than a view is trusted without its leader's word.
+    (0..3).for_each(|node| cluster.pause(node));
+    std::thread::sleep(std::time::Duration::from_millis(3100));
+    (0..3).for_each(|node| cluster.resume(node));
+    watcher.run("while held() <= before: time.sleep(0.02)");
+    make(&cluster, "printf new > cal/s/1");
+    watcher.send("while True: list(mark('cal/s')); time.sleep(0.02)");
+    last.send_line("");
+    last.succeeds();
+    assert_eq!(task.answer(), "None");
+    assert_eq!(task.ask("get('cal/s/1')"), "new");
+    task.exit().succeeds();
+}
+
+#[test]
 fn a_holder_ends_with_its_server() {
     let (cluster, _task) = stocked();
     let mut watcher = Python::start(&cluster, 2, "w");

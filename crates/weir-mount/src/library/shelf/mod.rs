@@ -152,9 +152,11 @@ fn pause_after(idle: Duration) -> Duration {
     (idle / 2).clamp(Duration::from_millis(5), RENEW_EVERY)
 }
 
-/// Checks that the path leads to the directory, in views that are newer than the session.
+/// Checks that the path leads to the directory, in views that are newer than this call. The shelf must be empty.
 async fn watch_way(fs: &Fs, supply: &Supply) -> Option<()> {
     let mut dir = DirId::ROOT;
+    supply.state.lock().way.clear();
+    supply.state.lock().is_in_doubt = false;
     for name in supply.path.iter().as_slice().split(|&byte| byte == b'/') {
         fs.node.sync(Topic::Dir(dir)).await;
         let step = |view: &DirView| {

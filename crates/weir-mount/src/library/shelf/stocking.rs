@@ -16,7 +16,7 @@ use weir_preload::shelf::Descriptor;
 use weir_rules::{Keep, Pipeline};
 
 use super::holder::Holder;
-use super::{IDLE_LIMIT, pause_after};
+use super::{IDLE_LIMIT, pause_after, watch_way};
 use crate::calls::open::small::SMALL_BYTES;
 use crate::calls::stat::attributes::Attributes;
 use crate::files::shelved::Shelved;
@@ -87,14 +87,8 @@ impl<'a> Stocking<'a> {
         pipeline: &'a Pipeline,
         holder: &'a Holder,
     ) -> Option<Self> {
-        let view = fs.node.try_look(supply.dir, |view| {
-            supply.state.lock().changed = Some(Default::default());
-            view.snapshot()
-        })?;
-        let candidate = |(name, entry)| Candidate::of(fs, &supply.path, name, &entry);
-        let absent = view.entries().take(MOST_FILES).filter_map(candidate).collect();
         let (task, busy_at) = (&*supply.lister.task, Instant::now());
-        let (gatherer, (ready, spent, loans)) = (task.gatherer()?, Default::default());
+        let (gatherer, (absent, ready, spent, loans)) = (task.gatherer()?, Default::default());
         Some(Self {
             fs,
             supply,
@@ -117,7 +111,13 @@ impl<'a> Stocking<'a> {
             (file.is_here || gatherer.arrived(file.version).await.is_some(), file)
         };
         let mut coming = FuturesUnordered::new();
+        self.survey().await;
         while self.supply.is_on() {
+            if self.supply.state.lock().is_in_doubt {
+                watch_way(self.fs, self.supply).await?;
+                coming.clear();
+                self.survey().await;
+            }
             tokio::select! {
                 answer = self.holder.answer() => self.deliver(answer?)?,
                 Some(news) = coming.next() => self.sort(news),
@@ -145,6 +145,19 @@ impl<'a> Stocking<'a> {
             }
         }
         None
+    }
+
+    /// Starts again from what the directory has now.
+    async fn survey(&mut self) {
+        let Supply { dir, path, state, .. } = self.supply;
+        let snapshot = |view: &DirView| {
+            state.lock().changed = Some(Default::default());
+            view.snapshot()
+        };
+        let view = self.fs.node.look(*dir, snapshot).await;
+        let candidate = |(name, entry)| Candidate::of(self.fs, path, name, &entry);
+        self.absent = view.entries().take(MOST_FILES).filter_map(candidate).collect();
+        (self.ready, self.busy_at) = (Vec::new(), Instant::now());
     }
 
     fn sort(&mut self, (has_arrived, file): (bool, Candidate)) {
@@ -186,8 +199,11 @@ impl<'a> Stocking<'a> {
             let tag = supply.shelf().lock().order(supply.session, digest(&[path]), file.clone())?;
             Some((tag, entry))
         };
-        let note_all = |view: &DirView| Vec::from_iter(wanted.iter().map(|it| note(view, &it.1)));
-        let noted = wanted.first().and_then(|_| self.fs.node.try_look(supply.dir, note_all));
+        let note_all = |view: &DirView| {
+            let is_in_doubt = supply.state.lock().is_in_doubt;
+            (!is_in_doubt).then(|| Vec::from_iter(wanted.iter().map(|it| note(view, &it.1))))
+        };
+        let noted = wanted.first().and_then(|_| self.fs.node.try_look(supply.dir, note_all)?);
         let Some(noted) = noted else {
             self.absent.extend(wanted.into_iter().map(|it| it.0));
             return Vec::new();
