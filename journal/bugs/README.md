@@ -538,6 +538,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [write-during-a-folders-rename-is-overwritten](write-during-a-folders-rename-is-overwritten.md) | A write that came while a rename copied its file was overwritten by that copy |  |
 | [write-through-another-mount-is-lost-with-status-0](write-through-another-mount-is-lost-with-status-0.md) | `weir run` gave 0 though a file that it wrote through another node's mount had failed |  |
 | [error-on-another-mount-fails-no-output](error-on-another-mount-fails-no-output.md) **(open)** | An error that a task gets on another node's mount fails none of its outputs |  |
+| [time-limit-counts-a-wait-for-a-directorys-lock](time-limit-counts-a-wait-for-a-directorys-lock.md) **(open)** | A task is ended for time that it spent behind another's call |  |
 | [cancel-fails-a-task-whose-outputs-commit](cancel-fails-a-task-whose-outputs-commit.md) | `weir cancel` fails a task whose outputs commit |  |
 | [late-helper-of-a-task-loses-its-output](late-helper-of-a-task-loses-its-output.md) | A helper that opened its output after the command had exited lost it, and the task succeeded |  |
 | [mark-misses-a-member-on-another-mount](mark-misses-a-member-on-another-mount.md) | A short directory's file marks nothing if it is opened through another node's mount |  |

@@ -87,3 +87,19 @@ fn a_pause_of_the_server_does_not_count() {
     task.succeeds();
     assert_eq!(cluster.task(1, "r", "cat out").succeeds(), "whole\n");
 }
+
+/// journal/bugs/time-limit-counts-a-wait-for-a-directorys-lock.md
+#[test]
+#[should_panic = "ran longer than its step's time_limit"]
+fn a_wait_behind_another_tasks_call_in_the_same_directory_does_not_count() {
+    let cluster = Cluster::builder(WEIR, &rules("1h")).arg("--timeout=120s").start();
+    let tasks = ["a", "b"].map(|name| {
+        paused(cluster.task(0, "w", &format!("ln -s x {name}0; {PAUSE}; ln -s x {name}")))
+    });
+    apply(&cluster, &rules("2s"));
+    (1..3).for_each(|node| cluster.pause(node));
+    let tasks = tasks.map(resumed);
+    std::thread::sleep(Duration::from_secs(12));
+    (1..3).for_each(|node| cluster.resume(node));
+    tasks.into_iter().for_each(|task| drop(task.succeeds()));
+}
