@@ -56,6 +56,7 @@ fn a_scan_meets_no_cold_link_and_a_lost_rack_delays_it_by_three_seconds_at_most(
             (2, scans::SCAN_EVERY),
             ms(20),
             Some(scans::Loss::Rack),
+            false,
         )
         .unwrap();
         assert!(scans[1].create < ms(200) && scans[0].end_p99 < ms(50), "{scans:?}");
@@ -67,7 +68,7 @@ fn a_scan_meets_no_cold_link_and_a_lost_rack_delays_it_by_three_seconds_at_most(
 fn gateways_spare_a_leader_the_packets_of_a_scans_end() {
     // Without them it is 160 ms.
     let cost = Cost { per_message: ms(1) / 2, ..Cost::default() };
-    let scans = scans::measure((0, 150, cost), (2, ms(20_000)), ms(20), None).unwrap();
+    let scans = scans::measure((0, 150, cost), (2, ms(20_000)), ms(20), None, false).unwrap();
 
     assert!(scans.iter().all(|scan| scan.end_median < ms(110)), "{scans:?}");
     assert!(scans.iter().all(|scan| scan.end_p99 < ms(120)), "{scans:?}");

@@ -51,6 +51,9 @@ enum Command {
         /// What loses power during the last scan
         #[arg(long)]
         loss: Option<scans::Loss>,
+        /// Start a task to write each chunk, and one to calibrate it
+        #[arg(long)]
+        tasks: bool,
         #[arg(long, default_value_t = 0)]
         seed: u64,
         #[command(flatten)]
@@ -115,9 +118,10 @@ fn main() -> Result<(), Violation> {
         Command::Directory { watchers, files, cost } => {
             directory::measure(0, watchers, files as usize, cost.into()).map(print)
         }
-        Command::Scans { nodes, scans, every_s, spread_ms, loss, seed, cost } => {
+        Command::Scans { nodes, scans, every_s, spread_ms, loss, tasks, seed, cost } => {
             let scans = (scans, Duration::from_secs(every_s));
-            let scans = scans::measure((seed, nodes, cost.into()), scans, ms(spread_ms), loss);
+            let scans =
+                scans::measure((seed, nodes, cost.into()), scans, ms(spread_ms), loss, tasks);
             scans.map(|scans| scans.into_iter().for_each(print))
         }
         Command::Night { nodes, shards, files } => {

@@ -34,6 +34,8 @@ pub struct Scan {
     pub end_p99: Duration,
     /// From the last raw file's close to the firing of the calibrated directory.
     pub firing: Duration,
+    /// And to the end of the last task, if each chunk has its own.
+    pub last_task: Duration,
 }
 
 /// What a scan's programs share.
@@ -45,6 +47,8 @@ struct Work {
     closed_at: RefCell<Vec<Duration>>,
     ends: RefCell<Vec<Duration>>,
     create: Longest,
+    /// When tasks ended, if each chunk is written by one and calibrated by another.
+    ended_at: Option<Longest>,
 }
 
 /// Two nodes in five write, and the rest follow those files and write one each. With a `loss`, it
@@ -54,6 +58,7 @@ pub fn measure(
     (scans, every): (usize, Duration),
     spread: Duration,
     loss: Option<Loss>,
+    has_tasks: bool,
 ) -> Result<Vec<Scan>, Violation> {
     let (seed, nodes, cost) = setup_of;
     let chunks = usize::from(nodes) * 2 / 5 * WRITERS_PER_NODE;
@@ -67,7 +72,9 @@ pub fn measure(
         for nth in 1..=scans {
             sim.sleep(every.saturating_sub(WRITING_FOR)).await;
             let name = format!("scan-{:x}", sim.world().rng.u32(..));
-            all.push(scan(&night, name, chunks, spread, loss.filter(|_| nth == scans)).await);
+            all.push(
+                scan(&night, name, chunks, spread, loss.filter(|_| nth == scans), has_tasks).await,
+            );
         }
         all
     })
@@ -79,6 +86,7 @@ async fn scan(
     chunks: usize,
     spread: Duration,
     loss: Option<Loss>,
+    has_tasks: bool,
 ) -> Scan {
     let (sim, crew) = (&night.sim, Crew::default());
     let doomed = loss.map(|loss| doomed(night, &name, loss)).unwrap_or_default();
@@ -88,7 +96,8 @@ async fn scan(
     let closed_at = vec![Duration::ZERO; chunks].into();
     let (closes_at, ends, create) =
         (sim.now() + WRITING_FOR, RefCell::default(), Longest::default());
-    let work = Rc::new(Work { name, closes_at, spread, closed_at, ends, create });
+    let ended_at = has_tasks.then(Longest::default);
+    let work = Rc::new(Work { name, closes_at, spread, closed_at, ends, create, ended_at });
     let mut dealt: Vec<usize> = (0..chunks).collect();
     sim.world().rng.shuffle(&mut dealt);
     for (&node, own) in writers.iter().zip(dealt.chunks(WRITERS_PER_NODE)) {
@@ -97,7 +106,9 @@ async fn scan(
             let started = server.sim.now();
             let dir = server.scan_dir("raw", &work.name).await;
             for (chunk, work) in own.into_iter().zip(std::iter::repeat(work)) {
-                helpers.spawn(&server, async move |it| it.ingest(dir, chunk, started, &work).await);
+                helpers.spawn(&server, async move |it| {
+                    it.run(&work, it.ingest(dir, chunk, started, &work)).await
+                });
             }
         });
     }
@@ -108,7 +119,9 @@ async fn scan(
             let to = server.scan_dir("cal", &work.name).await;
             let from = server.await_dir("raw", &work.name).await;
             for (chunk, work) in own.zip(std::iter::repeat(work)) {
-                helpers.spawn(&server, async move |it| it.calibrate(from, to, chunk, &work).await);
+                helpers.spawn(&server, async move |it| {
+                    it.run(&work, it.calibrate(from, to, chunk, &work)).await
+                });
             }
         });
     }
@@ -124,11 +137,13 @@ async fn scan(
     crew.join(night).await;
     let mut ends = work.ends.take();
     ends.sort();
+    let last_close = work.closed_at.take().into_iter().max().unwrap_or_default();
     Scan {
         create: work.create.take(),
         end_median: ends[chunks / 2],
         end_p99: ends[chunks * 99 / 100],
-        firing: fired_at.take() - work.closed_at.take().into_iter().max().unwrap_or_default(),
+        firing: fired_at.take() - last_close,
+        last_task: work.ended_at.as_ref().map_or(Duration::ZERO, |at| at.take() - last_close),
     }
 }
 
@@ -146,6 +161,14 @@ fn chunk_name(chunk: usize) -> String {
 }
 
 impl Server {
+    async fn run(&self, work: &Work, program: impl Future<Output = ()>) {
+        let Some(ended_at) = &work.ended_at else { return program.await };
+        let task = self.start_task().await;
+        program.await;
+        self.end_task(task).await;
+        ended_at.note(self.sim.now());
+    }
+
     /// As a task's first use of a directory does.
     async fn first_use(&self, dir: DirId) {
         self.call(Request::Query(Query::Sync(Topic::Dir(dir)))).await.expect("it is a member");

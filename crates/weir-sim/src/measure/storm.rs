@@ -94,7 +94,7 @@ pub fn measure(
 }
 
 impl Server {
-    async fn start_task(&self) -> Option<TaskId> {
+    pub(super) async fn start_task(&self) -> Option<TaskId> {
         let task = self.core(|core, _| core.new_task())?;
         let id = Name::from(&format!("raw/scan-0123/chunk-{}-{}.vis", task.node, task.serial)[..]);
         let command = vec!["/opt/pipeline/bin/calibrate".into(), id.clone()];
@@ -103,7 +103,7 @@ impl Server {
         self.call(Request::Root(start)).await.ok().map(|_| task)
     }
 
-    async fn end_task(&self, task: Option<TaskId>) {
+    pub(super) async fn end_task(&self, task: Option<TaskId>) {
         if let Some(task) = task {
             let end = RootOp::EndTask { task, succeeded: true, ending: Default::default() };
             // Only a retired node is refused, and those are counted.
