@@ -3,21 +3,17 @@
 //! Having one keeps effects in order, and lets inputs that arrive together share a poll. It costs
 //! no hop, since it shares a thread with the links.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use weir_core::{Answer, Effect, FetchJob, GenId, Input, Now, Refusal, RemainsJob, RequestId};
 
 use crate::rank::ranks;
 use crate::shell::{Asker, Known, State, nanoseconds};
 use crate::watchers::Woken;
 use crate::{Node, clock};
-
-/// Tokio's timers stand still while the host is suspended, so none is trusted for longer.
-const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 /// What one poll leaves to be done once the mutex is free.
 #[derive(Default)]
@@ -40,20 +36,14 @@ impl Node {
         self.0.shell.input(Input::Want(generation));
     }
 
-    pub(crate) async fn drive(self) {
+    pub(crate) async fn drive(self, mut alarm: clock::Alarm) {
         let mut chores = Chores::default();
-        let mut alarm = pin!(sleep(Duration::ZERO));
         loop {
             let deadline = self.0.shell.with(|state, now| self.poll(state, now, &mut chores));
             self.carry_out(&mut chores);
-            let due = Instant::now() + deadline.saturating_sub(clock::steady()).min(LONGEST_SLEEP);
-            // An alarm that rings early costs a poll. Moving it each time would cost more.
-            if alarm.is_elapsed() || due + Duration::from_millis(1) < alarm.deadline() {
-                alarm.as_mut().reset(due);
-            }
             tokio::select! {
                 () = self.0.shell.poll_due.notified() => {}
-                () = &mut alarm => {}
+                () = alarm.until(deadline) => {}
             }
             tokio::task::coop::consume_budget().await;
         }

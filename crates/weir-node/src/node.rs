@@ -156,7 +156,7 @@ impl Node {
             }
         }));
 
-        catalog.spawn(node.clone().drive());
+        catalog.spawn(node.clone().drive(clock::Alarm::on(&catalog.runtime)?));
         node.spawn(node.clone().report_progress());
         node.spawn(node.clone().seek_relief());
         node.start_overflow();

@@ -30,7 +30,7 @@ impl StandbyThread {
             };
             Self { links: Links::new(net, Lane::Standby, tasks.clone(), hear), shell }
         });
-        tasks.spawn(thread.clone().run());
+        tasks.spawn(thread.clone().run(clock::Alarm::on(&tasks.runtime)?));
         Ok(thread)
     }
 
@@ -38,11 +38,11 @@ impl StandbyThread {
         &self.shell.standby
     }
 
-    async fn run(self: Arc<Self>) {
+    async fn run(self: Arc<Self>, mut alarm: clock::Alarm) {
         loop {
             let (effects, wake_at) = self.standby().wake(clock::steady());
             self.carry_out(effects);
-            tokio::time::sleep(wake_at.saturating_sub(clock::steady())).await;
+            alarm.until(wake_at).await;
         }
     }
 
