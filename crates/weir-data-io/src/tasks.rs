@@ -4,8 +4,6 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::task::LocalPoolHandle;
 
-const MAX_LINK_THREADS: usize = 8;
-
 #[derive(Clone)]
 pub struct Tasks {
     runtime: Handle,
@@ -15,8 +13,7 @@ pub struct Tasks {
 
 impl Tasks {
     pub fn new() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let link_threads = LocalPoolHandle::new(cores.min(MAX_LINK_THREADS));
+        let link_threads = LocalPoolHandle::new(Handle::current().metrics().num_workers());
         Self { runtime: Handle::current(), link_threads, stopped: watch::Sender::new(false) }
     }
 

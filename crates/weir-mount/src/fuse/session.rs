@@ -20,13 +20,6 @@ pub struct Options {
     pub threads: usize,
 }
 
-impl Default for Options {
-    fn default() -> Self {
-        let cores = std::thread::available_parallelism().map_or(2, usize::from);
-        Self { allow_other: false, threads: cores.clamp(2, 8) }
-    }
-}
-
 pub(crate) fn mount(
     fs: Arc<Fs>,
     rings: Arc<Rings>,

@@ -34,6 +34,7 @@ use weir_node::Node;
 use crate::{data_dir, folder, host, kernel, mountpoint, private, record_files, text};
 
 pub use options::Options;
+/// The most threads in each of a server's pools, and in those of one kind for each of a host's cores.
 const MOST_WORKERS: usize = 8;
 const MOUNT_IS_GONE: &str = "the mount was removed, so its server stops; `weir up` starts it again";
 const MOUNT_IS_CLOSED: &str = "its mount is closed, for it is stopping or a drain has begun; run `weir drain` again to finish that, or `kill` its server and run `weir up` to keep the node";
@@ -96,7 +97,9 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     )?;
     host::raise_file_limit();
     let record = Record::start(record_path).context("cannot keep a record of the night")?;
-    let workers = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_WORKERS);
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let share = (MOST_WORKERS * cores).div_ceil(on_host_of(&cluster, &spec).count());
+    let workers = share.min(cores).min(MOST_WORKERS);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     let result = runtime.block_on(serve(cluster, spec, options, record, args.kept));
@@ -105,6 +108,10 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     }
     runtime.shutdown_background();
     result
+}
+
+fn on_host_of<'c>(cluster: &'c Cluster, spec: &NodeSpec) -> impl Iterator<Item = &'c NodeSpec> {
+    cluster.nodes.iter().filter(|it| folder::host_in(&it.address) == folder::host_in(&spec.address))
 }
 
 fn this_node<'c>(cluster: &'c Cluster, name: Option<&str>) -> Result<&'c NodeSpec> {
@@ -148,14 +155,11 @@ async fn serve(
         tokio::spawn(async move { started.wait().await.answer(conn).await });
     };
     let is_beside = |mount: &Path| mount != spec.mount && mount.parent() == spec.mount.parent();
-    let is_on_this_host =
-        |other: &&NodeSpec| folder::host_in(&other.address) == folder::host_in(&spec.address);
-    let shares_parent =
-        cluster.nodes.iter().filter(is_on_this_host).any(|other| is_beside(&other.mount));
+    let shares_parent = on_host_of(&cluster, &spec).any(|other| is_beside(&other.mount));
     let node = Node::start(cluster, spec.id, options.levels()?, on_command).await?;
     tokio::spawn(crate::sentence::note_joins(node.clone()));
-    let mount_options =
-        || weir_mount::Options { allow_other: options.allow_other, ..Default::default() };
+    let threads = tokio::runtime::Handle::current().metrics().num_workers().max(2);
+    let mount_options = || weir_mount::Options { allow_other: options.allow_other, threads };
     let mount = mountpoint::take_over(&spec.mount, shares_parent, |path| {
         Mount::start(node.clone(), path, &spec.mount, mount_options())
     })?;
