@@ -152,6 +152,10 @@ impl Rolls {
         None
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.calls.is_empty()
+    }
+
     pub fn tick(&mut self, roster: &Roster, out: &mut Outbox) {
         let name = |node: NodeId| match roster.members.get(&node) {
             Some(member) => member.host.name.clone(),

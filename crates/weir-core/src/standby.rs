@@ -28,6 +28,10 @@ use crate::{Config, Incarnation, Input, LEASE_SHARE, Message, NodeId, TICK};
 /// Its sleeps, in milliseconds. They vary, so that they cannot fall into step with a limp.
 const SLEEP_MS: std::ops::Range<u64> = 20..100;
 
+/// With no replica it has only the lease to watch, and sleeps this long unless that is due. A new
+/// replica is a learner at first, whose silence or limp holds up nobody.
+const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+
 /// A thread that wakes no later than this is on time.
 const SLACK: Duration = Duration::from_millis(10);
 
@@ -63,6 +67,8 @@ pub enum StandbyEffect {
 #[derive(Default)]
 pub(crate) struct Handover {
     pub polled_at: Duration,
+    pub tick_by: Duration,
+    pub has_replicas: bool,
     /// While the node may serve.
     pub lease: Option<Lease>,
     pub root_leader: Option<NodeId>,
@@ -179,6 +185,7 @@ impl Standby {
         {
             (new.until, new.heard_at) = (new.until.max(old.until), new.heard_at.max(old.heard_at));
         }
+        state.beat_at = state.beat_at.max(core.tick_by);
         state.core = core;
     }
 
@@ -206,6 +213,14 @@ impl State {
         let late = if late > SLACK { late.min(LONGEST_LOSS) } else { Duration::ZERO };
         self.lost = self.lost.mul_f64(kept) + late;
         self.wake_at = now + Duration::from_millis(self.rng.u64(SLEEP_MS));
+        if let Some(lease) = self.core.lease.filter(|_| !self.core.has_replicas) {
+            let low_at = lease.until.saturating_sub(self.half_lease());
+            self.wake_at = low_at.clamp(self.wake_at, now + LONGEST_SLEEP);
+        }
+    }
+
+    fn half_lease(&self) -> Duration {
+        self.timeout.mul_f64(LEASE_SHARE / 2.0)
     }
 
     fn beat_if_late(&mut self, now: Duration) {
@@ -228,7 +243,7 @@ impl State {
     }
 
     fn ask_if_due(&mut self, now: Duration) {
-        let half = self.timeout.mul_f64(LEASE_SHARE / 2.0);
+        let half = self.half_lease();
         let is_low = self.core.lease.is_some_and(|lease| (now..now + half).contains(&lease.until));
         if is_low && now >= self.asked_at + half / 8 {
             self.ask(now);

@@ -213,6 +213,10 @@ impl Copies {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.undecided.is_empty() && self.surplus.is_empty() && !self.awaits_any()
+    }
+
     pub fn awaits_any(&self) -> bool {
         !(self.fetching.is_empty() && self.disowning.is_empty())
     }

@@ -74,6 +74,11 @@ impl Membership {
         *self = Self { is_removed: self.is_removed, last: self.incarnation, ..Self::default() };
     }
 
+    /// When the next heartbeat is due, or the lease lapses.
+    pub fn idle_until(&self, config: &Config) -> Option<Duration> {
+        Some(self.lease_until.min(self.beat_at? + config.timeout / HEARTBEATS))
+    }
+
     pub fn beat_now(&mut self) {
         self.beat_at = None;
     }

@@ -129,6 +129,10 @@ impl Client {
         id
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.pending.values().all(BTreeMap::is_empty) && self.routes.is_idle()
+    }
+
     pub fn is_asking(&self, asker: Asker) -> bool {
         self.asking.contains(&asker)
     }

@@ -18,6 +18,8 @@ const GREETING_TICKS: usize = 40;
 #[derive(Default)]
 pub(crate) struct Routes {
     routes: BTreeMap<GroupId, Route>,
+    /// Whether the roster named a new leader at the last tick.
+    has_news: bool,
 }
 
 #[derive(Default)]
@@ -48,6 +50,10 @@ pub(crate) enum Found {
 }
 
 impl Routes {
+    pub fn is_idle(&self) -> bool {
+        !self.has_news && self.routes.values().all(|route| route.search.is_none())
+    }
+
     pub fn known(&self, group: GroupId) -> Option<NodeId> {
         self.routes.get(&group)?.leader
     }
@@ -126,8 +132,10 @@ impl Routes {
     /// needed. All nodes start a scan at once, and its shard's leader would otherwise spend that
     /// moment on hundreds of handshakes. These are spread out, unless the leader is being sought.
     pub fn follow(&mut self, roster: &Roster, out: &mut Outbox) {
+        self.has_news = false;
         for (&group, replicas) in &roster.replicas {
             let route = self.routes.entry(group).or_default();
+            self.has_news |= route.announced.as_ref() != replicas.first();
             if let Some(&first) = replicas.first()
                 && route.announced != Some(first)
                 && (route.search.is_some() || out.rng.usize(..GREETING_TICKS) == 0)

@@ -187,6 +187,11 @@ impl Replica {
         self.raft.raft.has_pending_conf()
     }
 
+    pub fn has_just_heard_leader(&self) -> bool {
+        self.leader().is_some_and(|leader| leader != self.replica_id())
+            && self.raft.raft.election_elapsed <= HEARTBEAT_TICKS
+    }
+
     pub fn tick(&mut self, out: &mut Outbox) {
         // The library would draw its own timeout, which a seed could not replay.
         if self.raft.raft.election_elapsed == 0 {

@@ -391,6 +391,11 @@ impl Group {
         self.dormancy.is_none() && self.stopped.is_none()
     }
 
+    /// Whether it has nothing to do but follow a leader that has just spoken.
+    pub fn is_led(&self) -> bool {
+        self.is_awake() && self.doubt.is_none() && self.replica.has_just_heard_leader()
+    }
+
     /// What the standby may say for this replica.
     pub fn heartbeats(&self, around: &Around<'_>) -> Vec<(NodeId, Body)> {
         let heartbeats = self.replica.heartbeats().into_iter().filter(|_| self.is_awake());

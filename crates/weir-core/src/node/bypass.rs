@@ -50,6 +50,14 @@ impl Bypasses {
         self.peers.iter().filter(move |(_, peer)| is_cut(peer)).map(|(&node, _)| node)
     }
 
+    /// When the next ping is due, if no link is cut.
+    pub fn idle_until(&self, out: &Outbox) -> Option<Duration> {
+        self.peers.values().try_fold(Duration::MAX, |at, peer| {
+            let since = peer.silent_since.filter(|_| out.since(peer.sent_at) < PINGED_FOR);
+            peer.via.is_none().then(|| since.map_or(at, |since| at.min(since + PING_EVERY)))
+        })
+    }
+
     pub fn is_bypassed(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.via.is_some())
     }

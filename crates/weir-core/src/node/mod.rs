@@ -3,6 +3,7 @@
 mod bypass;
 mod creates;
 mod gateway;
+mod idle;
 mod keeper;
 mod level;
 mod recovery;
@@ -64,6 +65,8 @@ pub struct Core {
     gave_up_at: BTreeMap<GroupId, Duration>,
     serial: u64,
     next_tick: Duration,
+    /// When it wakes for that tick, which is later if it is [idle](Self::idle_until).
+    tick_by: Duration,
     standby: Standby,
     limps: bool,
     roster_seen: u64,
@@ -117,6 +120,7 @@ impl Core {
             // A cluster that is founded again gives the same incarnations, and may meet an old disk.
             serial: config.seed >> 17,
             next_tick: now.steady,
+            tick_by: now.steady,
             standby: Standby::new(&config, now.steady),
             limps: false,
             roster_seen: 0,
@@ -310,7 +314,7 @@ impl Core {
 
     pub fn poll(&mut self, now: Now) -> Vec<Effect> {
         self.set_time(now);
-        self.out.wake = self.next_tick;
+        self.out.wake = Duration::MAX;
         loop {
             while let Some(body) = self.out.to_self.pop_front() {
                 self.on_message(self.out.me, body);
@@ -325,7 +329,6 @@ impl Core {
         if std::mem::replace(&mut self.was_serving, is_serving) != is_serving {
             self.out.emit(Effect::RosterChanged);
         }
-        self.standby.polled(self.handover());
         let mut effects = self.out.take();
         // Hundreds of nodes wait for an entry or a push, and only one for a reply.
         effects.sort_by_key(|effect| {
@@ -338,6 +341,9 @@ impl Core {
                 _ => self.bypasses.route(effect, self.out.now),
             })
             .collect();
+        self.tick_by = self.next_tick.max(self.idle_until().unwrap_or_default());
+        self.out.wake = self.out.wake.min(self.tick_by);
+        self.standby.polled(self.handover());
         self.stamp(effects)
     }
 
@@ -351,6 +357,8 @@ impl Core {
         let incarnation = incarnation.filter(|_| self.is_ready);
         Handover {
             polled_at: self.out.now,
+            tick_by: self.tick_by,
+            has_replicas: !self.groups.is_empty(),
             lease: incarnation.map(|incarnation| Lease { incarnation, until, heard_at }),
             root_leader: self.client.routes.known(GroupId::Root),
             ..self.groups.get(&GroupId::Root).map(Group::handover).unwrap_or_default()
@@ -361,13 +369,12 @@ impl Core {
     fn set_time(&mut self, now: Now) {
         self.out.set_time(now);
         if self.out.now >= self.next_tick {
-            let waited = self.out.since(self.next_tick);
+            let waited = self.begin_tick();
             self.out.excuse_disk(waited);
             if self.is_ready && waited >= LONG_WAIT {
                 tracing::warn!("this node's part of the catalog was held up for {waited:.1?}");
             }
             self.limps = self.standby.limps();
-            self.next_tick = self.out.now + TICK;
             self.founding.tick(&self.config, &mut self.out);
             self.client.tick(&mut self.out);
             self.grants.tick(&mut self.client, &self.out);

@@ -36,7 +36,7 @@ impl Footprint {
     }
 
     /// Whether it is time to forget old freed names.
-    fn is_nearly_full(&self) -> bool {
+    pub(super) fn is_nearly_full(&self) -> bool {
         self.bytes() > self.limit_bytes / 4 * 3
     }
 }

@@ -87,6 +87,17 @@ impl Feed {
         self.vouched_at.is_some_and(|at| out.since(at) < STALE_AFTER)
     }
 
+    /// When its next tick would do something, unless its parent speaks first.
+    pub fn idle_until(&self) -> Option<Duration> {
+        let Source::Parent { silent_at, .. } = self.source else { return None };
+        let until = silent_at.min(self.vouched_at? + STALE_AFTER);
+        Some(if self.children.is_empty() {
+            until
+        } else {
+            until.min(self.sent_at + KEEPALIVE_AFTER)
+        })
+    }
+
     pub fn parent(&self) -> Option<NodeId> {
         match self.source {
             Source::Parent { node, .. } => Some(node),

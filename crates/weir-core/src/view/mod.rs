@@ -343,6 +343,12 @@ impl Views {
         }
     }
 
+    pub fn idle_until(&self) -> Option<Duration> {
+        // This is asked at every poll.
+        (self.views.len() <= MANY_VIEWS).then_some(())?;
+        self.views.values().try_fold(Duration::MAX, |at, it| Some(at.min(it.feed.idle_until()?)))
+    }
+
     pub fn tick(&mut self, timeout: Duration, client: &mut Client, out: &mut Outbox) {
         for dir in self.open_files.tick(
             |dir, id| self.views.get(&Topic::Dir(dir)).is_some_and(|view| view.dir.is_growing(id)),
