@@ -165,7 +165,7 @@ impl Data {
 
     /// Sees to it that enough other holders have as much of a failed generation as this node.
     pub fn spread_remains(&self, id: GenId) {
-        self.0.matched_by.lock().insert(id, Vec::new());
+        self.0.seek_match(id);
     }
 
     /// False only if a restart is known not to find a whole generation on any of its holders.

@@ -141,7 +141,7 @@ pub async fn take(files: &Arc<Files>, from: NodeId, id: GenId) -> Reply {
     };
     if let Some((remains, is_owed)) = copy.await {
         keep(files, remains);
-        files.matched_by.lock().insert(id, Vec::new());
+        files.seek_match(id);
         coming.came(id, is_owed);
     }
     answer(files, id, 0, 0).await

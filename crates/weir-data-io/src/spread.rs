@@ -34,6 +34,9 @@ pub fn unmatched(files: &Files) -> Vec<GenId> {
 
 pub async fn run(files: Arc<Files>) {
     loop {
+        while files.matched_by.lock().is_empty() {
+            files.match_sought.notified().await;
+        }
         sleep(EVERY).await;
         let each = async |id| match look(&files, id).await {
             Found::Match(holders) => drop(files.matched_by.lock().insert(id, holders)),

@@ -20,6 +20,9 @@ impl Node {
     pub(crate) async fn seek_relief(self) {
         let (mut stalled_since, mut rest) = (None, REST);
         loop {
+            if stalled_since.is_none() {
+                self.0.store.any_stall().await;
+            }
             sleep(rest).await;
             let began = Instant::now();
             if !self.stalled_for_room().is_empty() {

@@ -10,7 +10,7 @@ use crate::blob::Shared;
 use crate::memory::arena::Blank;
 use crate::memory::budget::{Budget, Claim};
 use crate::memory::process::{
-    program_bytes, resident_bytes, socket_bytes, trim_heap, trim_program,
+    cpu_time, program_bytes, resident_bytes, socket_bytes, trim_heap, trim_program,
 };
 use crate::{Class, OVERHEAD_BYTES, PIECE_BYTES};
 
@@ -39,6 +39,10 @@ const TRIM_EVERY: Duration = Duration::from_secs(2);
 pub const AMPLE_MEMORY_BYTES: usize = 4 << 30;
 /// The catalog can grow while nothing happens in the store.
 pub const MEASURE_EVERY: Duration = Duration::from_millis(500);
+/// A process that uses less of a core than this is idle, and its queues do not grow.
+const IDLE_SHARE: f64 = 0.02;
+/// Looking at each of its sockets would then be much of its work, so that is done only this often.
+const IDLE_SURVEY_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Overhead {
@@ -51,8 +55,38 @@ pub struct Overhead {
     trimmed_at: Option<Instant>,
     /// The most of the program that has been resident. What was trimmed can come back at any moment.
     program_bytes: usize,
-    /// What was in the sockets' queues, and when. It takes a call for each to find out.
-    sockets: Option<(usize, Instant)>,
+    /// How much of it is resident now, for as long as the whole stays at the second figure.
+    mapped: Option<(usize, Option<usize>)>,
+    survey: Survey,
+}
+
+/// What is in the sockets' queues. It takes a call for each to find out.
+#[derive(Default)]
+struct Survey {
+    queued_bytes: usize,
+    at: Option<Instant>,
+    /// When another was last considered, and the process's CPU time then.
+    considered: Option<(Instant, Duration)>,
+}
+
+impl Survey {
+    fn queued_bytes(&mut self) -> usize {
+        if self.considered.is_none_or(|(at, _)| at.elapsed() >= MEASURE_EVERY) {
+            let worked = cpu_time();
+            let is_idle =
+                self.considered.replace((Instant::now(), worked)).is_some_and(|(at, before)| {
+                    worked.saturating_sub(before) < at.elapsed().mul_f64(IDLE_SHARE)
+                });
+            if !is_idle
+                || self.queued_bytes >= PIECE_BYTES
+                || self.at.is_none_or(|at| at.elapsed() >= IDLE_SURVEY_EVERY)
+            {
+                self.queued_bytes = socket_bytes().unwrap_or(self.queued_bytes);
+                self.at = Some(Instant::now());
+            }
+        }
+        self.queued_bytes
+    }
 }
 
 impl Overhead {
@@ -60,9 +94,7 @@ impl Overhead {
         if !shared.caps_process.load(Relaxed) {
             return;
         }
-        let last = self.sockets.take_if(|(_, at)| at.elapsed() >= MEASURE_EVERY);
-        let measure = || socket_bytes().or(last.map(|(bytes, _)| bytes)).unwrap_or(0);
-        let (queued_bytes, _) = *self.sockets.get_or_insert_with(|| (measure(), Instant::now()));
+        let queued_bytes = self.survey.queued_bytes();
         let touched_bytes = shared.arena.free.lock().touched_bytes();
         let budget = &shared.budget;
         let can_spare =
@@ -70,7 +102,10 @@ impl Overhead {
         let allowed_bytes = touched_bytes - self.withheld.len() * PIECE_BYTES + ALLOWED_BYTES
             - WIDER_MARGIN_BYTES * usize::from(can_spare);
         let burst_bytes = shared.burst_bytes.load(Relaxed).saturating_sub(FREE_BURST_BYTES);
-        let mapped_bytes = program_bytes().unwrap_or(self.program_bytes);
+        let resident = resident_bytes();
+        self.mapped.take_if(|(_, then)| *then != resident);
+        let measure = || (program_bytes().unwrap_or(self.program_bytes), resident);
+        let (mapped_bytes, _) = *self.mapped.get_or_insert_with(measure);
         self.program_bytes = self.program_bytes.max(mapped_bytes);
         let unseen_bytes = queued_bytes + burst_bytes + self.program_bytes - mapped_bytes;
         let excess_bytes =

@@ -148,6 +148,11 @@ impl Store {
         self.0.shared.budget.stalls()
     }
 
+    /// Returns once a call is waiting. One task at a time may ask.
+    pub async fn any_stall(&self) {
+        self.0.shared.budget.any_stall().await
+    }
+
     /// Counts `bytes` of other memory against the cap, if they can be spared now.
     pub fn lend(&self, bytes: usize) -> Option<crate::Loan> {
         crate::Loan::take(&self.0.shared, bytes)

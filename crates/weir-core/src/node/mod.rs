@@ -29,7 +29,7 @@ use crate::standby::{Handover, Lease, Standby};
 use crate::view::Views;
 use crate::{
     Config, DirId, DirView, Effect, GenId, GroupId, Incarnation, Input, NodeId, Now, Outcome,
-    Query, Recovered, Refusal, Request, RequestId, Roster, ShardId, Standing, TICK, TaskId, Topic,
+    Query, Recovered, Refusal, Request, RequestId, Roster, ShardId, Standing, TaskId, Topic,
 };
 
 /// A tick that is this late is mentioned in the log.

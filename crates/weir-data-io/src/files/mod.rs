@@ -38,6 +38,7 @@ pub struct Files {
     pub arrivals: Arrivals,
     /// For remains that may be the best of their generation, enough other holders that have as much, or none.
     pub matched_by: Mutex<HashMap<GenId, Vec<Incarnation>>>,
+    pub match_sought: Notify,
     pub marks: Marks,
     table: Table<File>,
     timers: Timers,
@@ -56,6 +57,7 @@ impl Files {
             unreadable,
             arrivals,
             matched_by,
+            match_sought: Notify::new(),
             marks: Marks::default(),
             table,
             timers,
@@ -112,6 +114,11 @@ impl Files {
             state.decider.repair(cx, sum, from);
         });
         outcome.await.unwrap_or(Err(RepairError::Lost))
+    }
+
+    pub fn seek_match(&self, remains: GenId) {
+        self.matched_by.lock().insert(remains, Vec::new());
+        self.match_sought.notify_one();
     }
 
     pub fn growing_files(&self) -> Vec<Arc<File>> {

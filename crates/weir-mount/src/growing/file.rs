@@ -34,6 +34,7 @@ pub(crate) struct GrowingFiles {
     pub(super) events: Arc<Events>,
     pub(super) named: Arc<WeakMap<Named>>,
     pub(super) by_id: DashMap<GenId, Slot>,
+    pub(super) added: Arc<tokio::sync::Notify>,
     /// Those that may be laid to rest, and some that have ended.
     pub(super) awake: parking_lot::Mutex<VecDeque<GenId>>,
     pub(super) resting: AtomicU64,
@@ -136,6 +137,7 @@ impl GrowingFile {
     ) -> Hold {
         let growing = Self::new(table, writer, named, State::new(Growth::new(terms, start)));
         table.by_id.insert(growing.id, Slot::Awake(growing.clone()));
+        table.added.notify_one();
         growing.update(|state| growing.watch_terms(state));
         if table.node.incarnation() != Some(growing.id.home) {
             growing.fail(&Refusal::Retired.to_string());

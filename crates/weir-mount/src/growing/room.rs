@@ -95,6 +95,11 @@ pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
         let short = BTreeSet::from_iter(stalled.iter().copied().chain(unplaced));
         if short.is_empty() {
             rest = (rest * 2).min(IDLE_REST);
+            if table.by_id.is_empty() && refusals.unplaced().is_empty() {
+                let added = table.added.clone();
+                drop(table);
+                added.notified().await;
+            }
             continue;
         }
         let short = Vec::from_iter(short.into_iter().filter_map(|id| table.get(id)));

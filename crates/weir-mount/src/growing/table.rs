@@ -57,6 +57,7 @@ impl GrowingFiles {
             events: events.clone(),
             named: named.clone(),
             by_id: DashMap::new(),
+            added: Arc::default(),
             awake: Default::default(),
             resting: 0.into(),
             last_rested: None.into(),

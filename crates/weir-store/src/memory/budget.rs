@@ -115,6 +115,7 @@ pub struct Budget {
     freed: Notify,
     next_ticket: AtomicU64,
     stalls: Mutex<BTreeMap<u64, (GenId, Claim, Instant)>>,
+    stall_began: Notify,
     stalled_ns: AtomicU64,
 }
 
@@ -255,6 +256,12 @@ impl Budget {
         stalls.values().map(describe).collect()
     }
 
+    pub async fn any_stall(&self) {
+        while self.stalls.lock().is_empty() {
+            self.stall_began.notified().await;
+        }
+    }
+
     /// The time that writes have spent in waits that are over.
     pub fn stalled(&self) -> Duration {
         Duration::from_nanos(self.stalled_ns.load(Relaxed))
@@ -263,6 +270,7 @@ impl Budget {
     fn list(&self, generation: GenId, claim: Claim) -> Listed<'_> {
         let ticket = self.next_ticket.fetch_add(1, Relaxed);
         self.stalls.lock().insert(ticket, (generation, claim, Instant::now()));
+        self.stall_began.notify_one();
         Listed { budget: self, ticket }
     }
 }

@@ -90,6 +90,11 @@ fn program_ranges() -> Vec<Range<usize>> {
     ranges
 }
 
+pub fn cpu_time() -> std::time::Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.try_into().unwrap_or_default()
+}
+
 /// The part of what is resident that is mapped from files.
 pub fn program_bytes() -> Option<usize> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
