@@ -4,7 +4,8 @@ use rayon::prelude::*;
 use weir_sim::measure::death::{self, Aftermath, Mishap};
 use weir_sim::measure::{ROUND_TRIP, directory, scans, size};
 use weir_sim::ms;
-use weir_sim::world::Cost;
+use weir_sim::night::Night;
+use weir_sim::world::{Cost, Sim};
 
 fn after(mishap: Mishap, holds: fn(Aftermath) -> bool) {
     (0..24).into_par_iter().for_each(|seed| {
@@ -72,4 +73,20 @@ fn gateways_spare_a_leader_the_packets_of_a_scans_end() {
 
     assert!(scans.iter().all(|scan| scan.end_median < ms(110)), "{scans:?}");
     assert!(scans.iter().all(|scan| scan.end_p99 < ms(120)), "{scans:?}");
+}
+
+/// Ticks and the standby's looks would be 27 by themselves, if every node had them all.
+#[test]
+fn an_idle_node_has_few_events_a_second() {
+    let ended = Sim::run(weir_sim::measure::setup(0, 100, ""), async |sim| {
+        let night = Night::new(sim.clone(), 0);
+        night.start_all().await;
+        night.recover().await;
+        sim.sleep(ms(40_000)).await;
+        let before = sim.world().events;
+        sim.sleep(ms(10_000)).await;
+        (sim.world().events - before) / 1000
+    });
+    let events = ended.unwrap();
+    assert!(events < 27, "{events}");
 }
