@@ -60,6 +60,10 @@ impl Grants {
         give_back(dir, number, client);
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.series.is_empty()
+    }
+
     pub fn tick(&mut self, client: &mut Client, out: &Outbox) {
         // A slow log is no pause of the writer's. Its answer may come just before the next tick.
         for pending in client.pending.values().flat_map(BTreeMap::values) {
