@@ -126,6 +126,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Launching over ssh and in Slurm](launching-on-many-hosts.md) |  |
 | [The night's report](the-night-report.md) |  |
 | [A storm of tasks](task-storms.md) |  |
+| [What a server costs while it waits](a-cheap-node.md) |  |
 
 ## Evidence
 
