@@ -27,6 +27,8 @@ The changes were timed together. Each row has the threads that a change is for, 
 No timeout or heartbeat has changed. An idle node sets its alarm for the first moment at which a silence would mean something, and a follower makes up the ticks that time its election.
 A sleeping follower's standby stands in for it up to 0.2 s later. Sleeping followers took the catalog from 12.2 to 10.4 wake-ups a second, and one run could not tell the gain in time from noise.
 
+The price is that each new deadline which a tick checks must keep the node awake, in `node/idle.rs`. The first to be missed was the hurry past a paused relay, and its scenario caught that.
+
 Sleeping threads cost nothing but process ids. So a server alone on its host keeps them all, and pools shrink only where a host has more servers than cores.
 
 ## What is left

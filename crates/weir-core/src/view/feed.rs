@@ -89,7 +89,9 @@ impl Feed {
 
     /// When its next tick would do something, unless its parent speaks first.
     pub fn idle_until(&self) -> Option<Duration> {
-        let Source::Parent { silent_at, .. } = self.source else { return None };
+        let (Source::Parent { silent_at, .. }, None) = (self.source, self.awaited_at) else {
+            return None;
+        };
         let until = silent_at.min(self.vouched_at? + STALE_AFTER);
         Some(if self.children.is_empty() {
             until
