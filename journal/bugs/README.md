@@ -493,6 +493,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [sh-script-hangs-on-its-tasks-redirected-exit-file](sh-script-hangs-on-its-tasks-redirected-exit-file.md) | A script hung on the file that its own task had written |  |
 | [shards-cannot-change-on-several-hosts](shards-cannot-change-on-several-hosts.md) | `--shards` could not be changed on several hosts |  |
 | [short-pause-makes-drain-fail-tasks](short-pause-makes-drain-fail-tasks.md) | A short pause made a drain fail a task |  |
+| [signal-goes-to-a-reused-id](signal-goes-to-a-reused-id.md) | A signal could go to a process that had taken over an id |  |
 | [signal-lost-between-two-waits](signal-lost-between-two-waits.md) | A signal did not end a read that the library had begun |  |
 | [size-shrinks-while-an-append-copies](size-shrinks-while-an-append-copies.md) | A size shrinks while an append copies its file |  |
 | [sqlite-waits-for-a-new-journal](sqlite-waits-for-a-new-journal.md) | SQLite hung in `stat` of its journal, on one node |  |

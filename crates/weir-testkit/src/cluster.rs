@@ -4,9 +4,10 @@ use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Mutex, MutexGuard};
 
 use crate::network::{self, Namespaces};
+use crate::server::Server;
 use crate::{
     Builder, Finished, Network, NodeStatus, PATIENCE, Running, Sandbox, Status, poll, wait_until,
 };
@@ -15,7 +16,7 @@ use crate::{
 pub struct Cluster {
     settings: Builder,
     nodes: Vec<NodeStatus>,
-    pub(crate) pids: Vec<AtomicU32>,
+    servers: Vec<Mutex<Server>>,
     pub(crate) namespaces: Option<Namespaces>,
     sandbox: Sandbox,
 }
@@ -36,8 +37,8 @@ impl Cluster {
         let sandbox = Sandbox::new(settings.lifetime);
         let count = settings.nodes;
         let namespaces = settings.separate_networks.then(|| Namespaces::new(&sandbox, count));
-        let pids = (0..count).map(|_| 0.into()).collect();
-        let mut cluster = Cluster { settings, nodes: Vec::new(), pids, namespaces, sandbox };
+        let servers = (0..count).map(|_| Mutex::default()).collect();
+        let mut cluster = Cluster { settings, nodes: Vec::new(), servers, namespaces, sandbox };
         let Builder { pipeline, memory, spill, arguments, .. } = &cluster.settings;
         fs::create_dir(cluster.scratch()).expect("make the scratch folder");
         fs::write(cluster.root().join("pipeline.toml"), pipeline).expect("write the pipeline file");
@@ -69,9 +70,13 @@ impl Cluster {
     }
 
     pub(crate) fn learn_pids(&self, nodes: &[NodeStatus]) {
-        for (pid, node) in self.pids.iter().zip(nodes) {
-            pid.store(node.pid.unwrap_or(0), Ordering::Relaxed);
+        for (node, status) in (0..self.servers.len()).zip(nodes) {
+            *self.server(node) = Server::new(status.pid.unwrap_or(0));
         }
+    }
+
+    pub(crate) fn server(&self, node: usize) -> MutexGuard<'_, Server> {
+        self.servers[node].lock().unwrap_or_else(std::sync::PoisonError::into_inner)
     }
 
     pub fn node_count(&self) -> usize {
@@ -97,7 +102,7 @@ impl Cluster {
 
     /// The server's pid, or 0 after [`Cluster::kill`].
     pub fn pid(&self, node: usize) -> u32 {
-        self.pids[node].load(Ordering::Relaxed)
+        self.server(node).pid
     }
 
     /// How much memory the server has resident.

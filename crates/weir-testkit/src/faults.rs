@@ -1,12 +1,13 @@
 //! Killing, pausing, wiping and restarting a cluster's servers.
 
 use std::fs::{self, File};
+use std::mem::take;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
-use std::sync::atomic::Ordering;
 use std::thread;
 
-use crate::{Cluster, Signal, Status, signal, wait_until};
+use crate::server::Server;
+use crate::{Cluster, Signal, Status, wait_until};
 
 impl Cluster {
     /// Kills a server with SIGKILL, and returns once it is gone.
@@ -18,28 +19,28 @@ impl Cluster {
     /// Stops a server with SIGTERM, and returns once it is gone.
     #[track_caller]
     pub fn stop(&self, node: usize) {
-        let pid = self.pids[node].swap(0, Ordering::Relaxed);
-        assert!(signal(pid, Signal::TERM), "node {node} is not running");
-        wait_until("a server to stop", || has_ended(pid));
+        let server = take(&mut *self.server(node));
+        assert!(server.signal(Signal::TERM), "node {node} is not running");
+        wait_until("a server to stop", || server.has_ended());
     }
 
     /// Kills servers at one instant: all are stopped before any dies, so none sees another go.
     #[track_caller]
     pub fn kill_together(&self, nodes: &[usize]) {
-        let pids: Vec<_> = nodes.iter().map(|&n| self.pids[n].swap(0, Ordering::Relaxed)).collect();
+        let servers: Vec<_> = nodes.iter().map(|&node| take(&mut *self.server(node))).collect();
         for which in [Signal::STOP, Signal::KILL] {
-            for &pid in &pids {
-                signal(pid, which);
+            for server in &servers {
+                server.signal(which);
             }
         }
-        wait_until("killed servers to end", || pids.iter().all(|&pid| has_ended(pid)));
+        wait_until("killed servers to end", || servers.iter().all(Server::has_ended));
     }
 
     /// Returns once the server has stopped. Its threads run on until one of them takes the signal.
     #[track_caller]
     pub fn pause(&self, node: usize) {
         let pid = self.pid(node);
-        assert!(signal(pid, Signal::STOP), "node {node} is not running");
+        assert!(self.server(node).signal(Signal::STOP), "node {node} is not running");
         wait_until("a server to stop", || {
             let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
             let states: String = threads
@@ -52,7 +53,7 @@ impl Cluster {
 
     #[track_caller]
     pub fn resume(&self, node: usize) {
-        assert!(signal(self.pid(node), Signal::CONT), "node {node} is not running");
+        assert!(self.server(node).signal(Signal::CONT), "node {node} is not running");
     }
 
     /// Kills a server if it runs, and deletes its `data_dir`.
@@ -67,9 +68,9 @@ impl Cluster {
     #[track_caller]
     pub fn down(&self) {
         self.weir(&["down"]).succeeds();
-        for pid in &self.pids {
-            crate::wait_until("a stopped server to end", || has_ended(pid.load(Ordering::Relaxed)));
-            pid.store(0, Ordering::Relaxed);
+        for node in 0..self.node_count() {
+            crate::wait_until("a stopped server to end", || self.server(node).has_ended());
+            *self.server(node) = Server::default();
         }
     }
 
@@ -77,13 +78,16 @@ impl Cluster {
     #[track_caller]
     pub fn restart(&self) {
         if self.namespaces.is_some() {
-            let dead = (0..self.node_count()).filter(|&node| has_ended(self.pid(node)));
+            let dead = (0..self.node_count()).filter(|&node| self.server(node).has_ended());
             dead.for_each(|node| self.spawn_node(node, &[]));
         } else {
             self.weir(&["up"]).succeeds();
         }
         let all_run = |status: &Status| {
-            status.nodes.iter().all(|node| node.pid.is_some_and(|pid| !has_ended(pid)))
+            status
+                .nodes
+                .iter()
+                .all(|node| node.pid.is_some_and(|pid| !Server::new(pid).has_ended()))
         };
         self.learn_pids(&self.wait_status("every pid", all_run).nodes);
     }
@@ -98,7 +102,7 @@ impl Cluster {
         command.args(["node", "--name", &name]).envs(environment.iter().copied());
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0);
         let mut server = command.spawn().expect("start weir node");
-        self.pids[node].store(server.id(), Ordering::Relaxed);
+        *self.server(node) = Server::new(server.id());
         thread::spawn(move || server.wait());
     }
 
@@ -112,13 +116,7 @@ impl Cluster {
 
     /// The nodes whose servers have ended without [`Cluster::kill`].
     pub fn crashed_nodes(&self) -> Vec<usize> {
-        let has_crashed = |&node: &usize| self.pid(node) != 0 && has_ended(self.pid(node));
+        let has_crashed = |&node: &usize| self.pid(node) != 0 && self.server(node).has_ended();
         (0..self.node_count()).filter(has_crashed).collect()
     }
-}
-
-/// Whether a process has gone, or is a zombie with no thread left.
-fn has_ended(pid: u32) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/status"))
-        .map_or(true, |status| status.contains("State:\tZ") && status.contains("Threads:\t1\n"))
 }

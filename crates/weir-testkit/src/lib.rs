@@ -33,6 +33,7 @@ mod network;
 pub mod operator;
 mod process;
 mod sandbox;
+mod server;
 mod status;
 pub mod tasks;
 mod wait;

@@ -27,6 +27,8 @@ pub fn signal(pid: u32, signal: Signal) -> bool {
 #[must_use = "wait for it, with `succeeds`, `fails` or `wait`"]
 pub struct Running {
     child: Child,
+    /// Its id may then be another process's, so it gets no more signals.
+    is_reaped: bool,
     label: String,
     stdout: PathBuf,
     stderr: PathBuf,
@@ -48,7 +50,7 @@ impl Running {
             .stderr(File::create(&stderr).expect("create an output file"))
             .process_group(0);
         match command.spawn() {
-            Ok(child) => Running { child, label, stdout, stderr },
+            Ok(child) => Running { child, is_reaped: false, label, stdout, stderr },
             Err(error) => panic!("cannot start {label}: {error}"),
         }
     }
@@ -59,12 +61,16 @@ impl Running {
     }
 
     pub fn signal(&self, which: Signal) {
-        signal(self.pid(), which);
+        if !self.is_reaped {
+            signal(self.pid(), which);
+        }
     }
 
     /// Signals the program and its children together, as a terminal or a scheduler does.
     pub fn signal_group(&self, which: Signal) {
-        let _ = rustix::process::kill_process_group(Pid::from_child(&self.child), which);
+        if !self.is_reaped {
+            let _ = rustix::process::kill_process_group(Pid::from_child(&self.child), which);
+        }
     }
 
     #[track_caller]
@@ -116,6 +122,7 @@ impl Running {
 
     pub fn try_wait(&mut self) -> Option<Finished> {
         let status = self.child.try_wait().expect("wait for a child")?;
+        self.is_reaped = true;
         let (stdout, stderr) = (self.stdout(), self.stderr());
         Some(Finished { label: self.label.clone(), status, stdout, stderr })
     }

@@ -90,7 +90,9 @@ pub struct Process(OwnedFd, Pid);
 impl Process {
     pub fn of(node: &NodeSpec) -> Option<Self> {
         let pid = data_dir::holder(&node.data_dir)?;
-        Some(Self(pidfd_open(pid, PidfdFlags::empty()).ok()?, pid))
+        let pidfd = pidfd_open(pid, PidfdFlags::empty()).ok()?;
+        // The server may have ended in between, and left its id to another process.
+        (data_dir::holder(&node.data_dir) == Some(pid)).then_some(Self(pidfd, pid))
     }
 
     pub fn signal(&self, signal: Signal) {

@@ -198,9 +198,9 @@ async fn serve(
     let mut is_in_step = Ok(());
     tokio::select! {
         cause = server.node.left_behind() => is_in_step = Err(anyhow::anyhow!(cause)),
-        _ = terminate.recv(), if !is_kept => {}
-        _ = interrupt.recv(), if !is_kept => {}
-        _ = hangup.recv(), if !is_kept => {}
+        _ = terminate.recv(), if !is_kept => tracing::info!("this server was sent SIGTERM"),
+        _ = interrupt.recv(), if !is_kept => tracing::info!("this server was sent SIGINT"),
+        _ = hangup.recv(), if !is_kept => tracing::info!("this server was sent SIGHUP"),
         () = server.dismissed.notified() => {}
         () = server.mount_is_lost() => {}
     }

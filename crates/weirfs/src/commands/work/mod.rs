@@ -2,7 +2,6 @@
 
 mod command;
 
-use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -15,7 +14,6 @@ use rustix::process::{
 };
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::task::JoinSet;
 use weir_core::{Name, Verdict};
 use weir_net::{Cluster, NodeSpec};
 use weir_rules::Pattern;
@@ -59,10 +57,14 @@ struct Worker<'c> {
     enlist: Enlist,
     command: Command,
     daemons: Daemons,
-    /// The `weir run` of each claim, until it has been collected.
-    pids: BTreeMap<u64, Pid>,
-    /// Each gives its claim's number, and whether it exited 0.
-    runs: JoinSet<(u64, bool)>,
+    runs: Vec<Run>,
+}
+
+/// The `weir run` of a claim, until it has been collected. Till then no other process can get its id.
+struct Run {
+    claim: u64,
+    path: Name,
+    child: tokio::process::Child,
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
@@ -78,9 +80,8 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     let (node, socket) = run::connect(&cluster, args.node.as_deref())?;
     let enlist = Enlist { step: args.step, each, slots: args.slots };
     let program = std::env::current_exe()?;
-    let (pids, runs) = Default::default();
-    let daemons = args.daemons;
-    let worker = Worker { cluster: &cluster, node, program, enlist, command, daemons, pids, runs };
+    let (daemons, runs) = (args.daemons, Vec::new());
+    let worker = Worker { cluster: &cluster, node, program, enlist, command, daemons, runs };
     // The tasks die with the thread that started them, so there is only this one.
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -102,7 +103,12 @@ impl Worker<'_> {
                 // A server that has gone shows in what is read.
                 drop(writer.write_all(&line).await);
             }
-            let is_heeding = !signals.is_empty();
+            let (is_heeding, is_running) = (!signals.is_empty(), !self.runs.is_empty());
+            let collected = async {
+                let exits = self.runs.iter_mut().map(|run| Box::pin(run.child.wait()));
+                let (status, nth, _) = select_all(exits).await;
+                (status, self.runs.remove(nth))
+            };
             let signalled =
                 async { select_all(signals.iter_mut().map(|it| Box::pin(it.recv()))).await.1 };
             tokio::select! {
@@ -112,9 +118,11 @@ impl Worker<'_> {
                     Signal::from_named_raw(heeded[nth]).into_iter().for_each(|it| self.signal_all(it));
                     ended = Some(Ok(ExitCode::from(128 + heeded[nth] as u8)));
                 }
-                Some(run) = self.runs.join_next() => {
-                    let (claim, has_succeeded) = run?;
-                    self.pids.remove(&claim);
+                (status, Run { claim, path, .. }) = collected, if is_running => {
+                    if let Some(status) = status.as_ref().ok().filter(|status| !status.success()) {
+                        eprintln!("weir: the task for {path} has failed ({status})");
+                    }
+                    let has_succeeded = status.is_ok_and(|status| status.success());
                     next = (!has_succeeded).then(|| to_line(&FromWorker::Failed(claim))).transpose()?;
                 }
                 line = lines.next_line(), if ended.is_none() => match line.ok().flatten() {
@@ -165,21 +173,14 @@ impl Worker<'_> {
             (getppid() == Some(worker)).then_some(()).ok_or(std::io::ErrorKind::Interrupted.into())
         };
         // SAFETY: `prepare` makes two system calls, and neither allocates nor locks.
-        let mut child = unsafe { run.pre_exec(prepare) }.spawn()?;
-        self.pids.extend(child.id().and_then(|pid| Some((claim, Pid::from_raw(pid as i32)?))));
-        let path = path.clone();
-        self.runs.spawn(async move {
-            let status = child.wait().await;
-            if let Some(status) = status.as_ref().ok().filter(|status| !status.success()) {
-                eprintln!("weir: the task for {path} has failed ({status})");
-            }
-            (claim, status.is_ok_and(|status| status.success()))
-        });
+        let child = unsafe { run.pre_exec(prepare) }.spawn()?;
+        self.runs.push(Run { claim, path: path.clone(), child });
         Ok(())
     }
 
     fn signal_all(&self, signal: Signal) {
-        self.pids.values().for_each(|&pid| _ = kill_process(pid, signal));
+        let pids = self.runs.iter().filter_map(|run| Pid::from_raw(run.child.id()?.cast_signed()));
+        pids.for_each(|pid| _ = kill_process(pid, signal));
     }
 
     fn tell(&self, verdict: &Verdict) -> ExitCode {
