@@ -21,7 +21,16 @@ If the log refuses a create after all, which takes a shard that has lost its log
 
 ## Measured
 
-On 8 cores of a virtual machine whose other cores had a load of 110 to 170, in turn, three runs each. "Before" is 073ddcf5, and other changes lie between it and the grant, 1bb4f3e1.
+The change by itself, in turn on a virtual machine that ran nothing else, with `--cores 8`:
+
+| Files a second | b51f0172 | 1bb4f3e1 |
+|---|---|---|
+| `weir bench small-files` | 1,478, 1,453, 1,339 | 2,375, 1,946, 2,875 |
+| The same without the library | 1,563, 1,466, 1,550 | 2,847, 2,411, 3,264 |
+| `weir bench directory --files 8000`: one node | 3,236, 3,166, 2,928 | 5,018, 4,039, 4,984 |
+| One directory from four nodes, which is not granted | 2,739, 2,864, 2,788 | 2,872, 2,654, 2,585 |
+
+The rest ran on 8 cores of a virtual machine whose other cores had a load of 110 to 170, in turn, three runs each. "Before" is 073ddcf5, and other changes lie between it and the grant, 1bb4f3e1.
 
 | Files a second | Before | With grants | Goal |
 |---|---|---|---|
