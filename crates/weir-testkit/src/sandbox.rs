@@ -20,7 +20,7 @@ pub struct Sandbox {
 
 impl Sandbox {
     /// Ends before nextest's limit does, since a thread that hangs in a mount cannot be killed.
-    pub const TEST_LIFETIME: Duration = Duration::from_secs(600);
+    pub const TEST_LIFETIME: Duration = Duration::from_secs(400);
 
     pub fn new(lifetime: Duration) -> Sandbox {
         let folder = tempfile::Builder::new().prefix("weir-test-").tempdir();
