@@ -53,7 +53,8 @@ class Cellar(Case):
         self.number, began = next(self.world.ids), now()
         self.visit(shelf)
         self.conclude(began, {"new": None, "files": shelf})
-        self.remove(*[file["top"] for file in shelf])
+        if shelf:
+            self.remove(*[file["top"] for file in shelf])
 
     def stow(self) -> Json | None:
         failed, write = self.rng.random() < 0.4, self.write(self.size(6 * MIB))
