@@ -1,7 +1,7 @@
 //! What a scan's writers have done, and so which answers its readers may be given.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use weir_core::{GenId, Generation, Incarnation, Name};
@@ -20,6 +20,8 @@ pub struct Scan {
     attempts: RefCell<Vec<Rc<Written>>>,
     /// Whether each name has been in a whole listing, or has been said to be missing.
     members: RefCell<BTreeMap<String, bool>>,
+    /// What readers have taken for whole files.
+    read: RefCell<BTreeSet<GenId>>,
     pub whole_answers: Cell<usize>,
 }
 
@@ -27,6 +29,8 @@ pub struct Scan {
 pub struct Written {
     pub file: &'static str,
     home: Incarnation,
+    /// The create may take effect even if its answer never comes.
+    pub has_asked_to_create: Cell<bool>,
     pub generation: Cell<Option<GenId>>,
     /// Its size, from just before it does the last thing that its rule asks of it.
     pub whole_bytes: Cell<Option<u64>>,
@@ -37,8 +41,8 @@ impl Scan {
     pub fn new(name: &'static str, sim: Sim) -> Self {
         let is_deadly = sim.world().rng.bool();
         let skipped = (name == "short" && sim.world().rng.u32(..4) == 0).then_some(FILES[2]);
-        let (attempts, members, whole_answers) = Default::default();
-        Self { name, sim, is_deadly, skipped, attempts, members, whole_answers }
+        let (attempts, members, read, whole_answers) = Default::default();
+        Self { name, sim, is_deadly, skipped, attempts, members, read, whole_answers }
     }
 
     pub fn path_of(&self, file: &str) -> Name {
@@ -46,8 +50,9 @@ impl Scan {
     }
 
     pub fn begin(&self, file: &'static str, home: Incarnation) -> Rc<Written> {
-        let (generation, whole_bytes, has_died) = Default::default();
-        let attempt = Rc::new(Written { file, home, generation, whole_bytes, has_died });
+        let (has_asked_to_create, generation, whole_bytes, has_died) = Default::default();
+        let attempt =
+            Rc::new(Written { file, home, has_asked_to_create, generation, whole_bytes, has_died });
         self.attempts.borrow_mut().push(attempt.clone());
         attempt
     }
@@ -64,6 +69,13 @@ impl Scan {
 
     fn has_been_whole(&self, file: &str) -> bool {
         self.any_attempt(|it| it.file == file && it.whole_bytes.get().is_some())
+    }
+
+    /// Whether a reader has had `file` from the last attempt that may have created it.
+    fn is_as_read(&self, file: &str) -> bool {
+        let attempts = self.attempts.borrow();
+        let last = attempts.iter().rfind(|it| it.file == file && it.has_asked_to_create.get());
+        last.and_then(|it| it.generation.get()).is_some_and(|id| self.read.borrow().contains(&id))
     }
 
     /// A reader takes `generation` for a whole file of this size.
@@ -83,6 +95,7 @@ impl Scan {
         });
         let was_missing = self.members.borrow().get(file) == Some(&false);
         self.demand(!was_missing, || format!("{file} was read after it had been left out"));
+        self.read.borrow_mut().insert(generation.id);
         self.whole_answers.update(|count| count + 1);
     }
 
@@ -95,6 +108,10 @@ impl Scan {
             false => is_short || whole == FILES.len(),
         };
         self.demand(is_true, || format!("{file} was said to be missing, with {whole} files whole"));
+        let is_new = !self.members.borrow().contains_key(file);
+        self.demand(!(is_new && self.is_as_read(file)), || {
+            format!("{file} was read, and then left out though nobody wrote it again")
+        });
         self.check_agreed(file, false);
     }
 
@@ -125,8 +142,7 @@ impl Scan {
         self.demand(has_cause, || format!("no writer has failed, and a reader got {error:?}"));
     }
 
-    /// All readers see the same members. A file that was read before the firing may still be left out, if
-    /// it is being written again by then.
+    /// All readers see the same members.
     fn check_agreed(&self, file: &str, is_shown: bool) {
         let first = *self.members.borrow_mut().entry(file.into()).or_insert(is_shown);
         self.demand(first == is_shown, || {

@@ -41,6 +41,7 @@ async fn create(
     let Ok(Kind::Dir(dir)) = found.map(|(_, entry)| entry.kind) else {
         return Err(Refusal::NotFound);
     };
+    written.has_asked_to_create.set(true);
     let (writer, _) = fs
         .create(dir, written.file.into(), terms.shape, meta, Over::Anything, None, 0, author)
         .await?;
