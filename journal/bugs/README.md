@@ -567,3 +567,4 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [wait-saved-through-a-link-finds-no-rule](wait-saved-through-a-link-finds-no-rule.md) | `weir wait --saved` through a link to a folder found no rule |  |
 | [create-takes-a-link-for-a-directory](create-takes-a-link-for-a-directory.md) | A create that raced with a link got `EISDIR` |  |
 | [workers-outlast-a-counted-step-that-gave-up](workers-outlast-a-counted-step-that-gave-up.md) | Workers waited for ever once a match was given up |  |
+| [nearly-full-holder-never-says-so](nearly-full-holder-never-says-so.md) | A second copy waited for ever on a node that never said it was full |  |

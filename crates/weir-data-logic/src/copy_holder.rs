@@ -8,7 +8,7 @@ use std::time::Duration;
 use weir_core::Sum;
 
 use crate::host::{Blob, Context, Effect, Host, Link, RETRY, Timer};
-use crate::message::{Begin, Message, Purpose, ToPusher, ToReceiver};
+use crate::message::{Begin, FRAME_BYTES, Message, Purpose, ToPusher, ToReceiver};
 use crate::room::{Class, PIECE_BYTES};
 
 /// A reader this near the end of a push waits for it, rather than fetch the same bytes.
@@ -42,8 +42,8 @@ pub struct Receiving<H: Host> {
     /// None once the push has ended or its link has broken.
     link: Option<Arc<H::Link>>,
     paused_since: Option<Duration>,
-    /// The size of the frame that it waits to have room for, unless the pusher knows that it is full.
-    awaited_bytes: Option<u64>,
+    /// It has missed a frame, and the pusher has been told that spilling will make room.
+    awaits_spill: bool,
     /// How many frames of this session there was no room for.
     misses: u32,
     /// What a writer may have been told is here. It outlives the push that brought it.
@@ -82,6 +82,11 @@ impl<H: Host> Receiving<H> {
         }
     }
 
+    /// Room for less than a whole frame is none: a small one may have to wait behind a whole one.
+    fn is_full(&self, cx: &Context<H>) -> bool {
+        cx.host.room().bytes_for(self.class) < FRAME_BYTES as u64
+    }
+
     fn is_stalled(&self, cx: &Context<H>) -> bool {
         self.link.is_none() || self.paused_since.is_some_and(|since| cx.since(since) >= RETRY)
     }
@@ -101,7 +106,7 @@ impl<H: Host> Copy<H> {
             session: 0,
             link: None,
             paused_since: None,
-            awaited_bytes: None,
+            awaits_spill: false,
             misses: 0,
             synced: Some(remains),
         };
@@ -281,14 +286,14 @@ impl<H: Host> Holding<H> {
         }
         let class = begin.rank.map_or(Class::Repair, Class::of_second);
         let (streamed, link) = (begin.streamed, Some(link.clone()));
-        let (paused_since, awaited_bytes, misses, synced) = Default::default();
+        let (paused_since, awaits_spill, misses, synced) = Default::default();
         let mut fresh = Receiving {
             class,
             streamed,
             session,
             link,
             paused_since,
-            awaited_bytes,
+            awaits_spill,
             misses,
             synced,
         };
@@ -377,10 +382,10 @@ impl<H: Host> Holding<H> {
     /// There was no room for a frame. The push pauses until there is.
     pub fn missed(&mut self, cx: &mut Context<H>, range: Range<u64>) {
         let Some((receiving, blob)) = self.receiving_mut() else { return };
-        let full = cx.host.room().bytes_for(receiving.class) < range.end - range.start;
+        let full = receiving.is_full(cx);
         receiving.say(cx, ToPusher::Missed { range: range.clone(), full });
         receiving.misses += 1;
-        receiving.awaited_bytes = (!full).then_some(range.end - range.start);
+        receiving.awaits_spill = !full;
         if receiving.paused_since.is_none() {
             receiving.paused_since = Some(cx.now);
             let purpose = Purpose::Copy(receiving.session);
@@ -395,7 +400,7 @@ impl<H: Host> Holding<H> {
 
     pub fn found_room(&mut self, cx: &mut Context<H>) {
         if let Some((receiving, _)) = self.receiving_mut() {
-            (receiving.paused_since, receiving.awaited_bytes) = (None, None);
+            (receiving.paused_since, receiving.awaits_spill) = (None, false);
             receiving.say(cx, ToPusher::Room);
         }
     }
@@ -423,15 +428,12 @@ impl<H: Host> Holding<H> {
         let Some((receiving, _)) = self.receiving_mut() else { return };
         receiving.link.take_if(|link| link.is_dead());
         // Others may take the room that a spill was to make.
-        if receiving
-            .awaited_bytes
-            .take_if(|bytes| cx.host.room().bytes_for(receiving.class) < *bytes)
-            .is_some()
-        {
+        if receiving.awaits_spill && receiving.is_full(cx) {
+            receiving.awaits_spill = false;
             receiving.say(cx, ToPusher::Missed { range: 0..0, full: true });
             receiving.misses += 1;
         }
-        let may_fill = receiving.awaited_bytes.is_some() && receiving.link.is_some();
+        let may_fill = receiving.awaits_spill && receiving.link.is_some();
         if may_fill || receiving.paused_since.is_some() && !receiving.is_stalled(cx) {
             cx.set(Timer::Tick);
         }

@@ -68,6 +68,22 @@ async fn second_copies_go_to_the_emptier_nodes() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_small_sync_gets_past_a_copy_that_has_no_room() {
+    let rig = Rig::with(&[(256, 0), (32, 0)], false).await;
+    let (small, large, line) = (rig.create(0, PLAIN), rig.create(0, PLAIN), noise(16 << 10));
+    soon(small.write(0, &noise(MIB))).await.unwrap();
+    soon(large.write(0, &noise(MIB))).await.unwrap();
+    rig.sync_unraced(&small).await;
+    rig.sync_unraced(&large).await;
+    // That leaves node 1 room for the line, but not for a whole frame.
+    soon(large.write(MIB as u64, &noise(40 * MIB))).await.unwrap();
+    // A shorter stall may be a frame's own, before it is missed.
+    until(|| rig[1].store.stalls().iter().any(|it| it.waited.as_secs() > 0)).await;
+    soon(small.write(MIB as u64, &line)).await.unwrap();
+    soon(small.sync()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_copy_leaves_its_rack_even_if_a_reader_there_offers_to_keep_it() {
     let (rig, bytes) = (Rig::new(4).await, noise(MIB));
     let racks = (0..).map(NodeId).zip(["a", "a", "b", "c"].map(Some));
