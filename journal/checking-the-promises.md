@@ -487,6 +487,13 @@ These builds are at `opt-level = 2` without LTO. The whole check ran on 5c2ae534
 The list then gained promises 103 to 108, and the check the rules `copies` and `granted`, five faults and eight lies. With the key left out of the rules, one death of two holders broke `copies` 56 times.
 Two rules were wrong, and each change was read apart from its writing. `cancel` asks no signal of a task that has exited at its fence. `opened` allows `ENOENT` between the load's own removal of a file and its create. Each has a new lie beside its excuse.
 
+| Later run | Violations |
+|---|---|
+| 15a353a0, seed 297383, `--copies 3 --no-overflow`, on four cores: 65 faults and 172,601 tasks | `dirlock` 124 and `crowd` 10. With no overflow the load made two tasks with no calls, which stopped the judge. The record was judged without them |
+| 2d1db67b, seed 784206, beside the whole test suite. It ended at its fourth fault | 901. `crowd` 238, `dirlock` 13, and [a new `overdue`](bugs/time-limit-counts-a-wait-for-a-directorys-lock.md). The rest of those that were read followed one server's stop |
+
+That server was being starved, and stopped in good order, as it does for a signal. The check sent none, and the log names no sender, so **the cause is unknown**. Three more such faults on that build did not repeat it.
+
 ### Trials of the new code
 
 | Trial, on real servers | Result |
@@ -496,6 +503,7 @@ Two rules were wrong, and each change was read apart from its writing. `cancel` 
 | Synced files with parts in the overflow, renamed, through restarts | Whole after kills in turn, and after SIGTERM to all. A crash of all took them, as it may any growing file |
 | 86 races of links, `mkdir`s, appends and renames with a node that fills a directory, most under a kill or pause | No name was made twice, and none was missing before a commit |
 | 50 saves of 40 MiB while a node was paused or killed | Every saved copy was the right version |
+| Ten uses of a `--map-memory` mapping whose file is deleted, also with a retirement, a cancel or a drain | All kept their bytes |
 
 ### Changed tests, read apart from their writing
 
@@ -508,6 +516,7 @@ Two rules were wrong, and each change was read apart from its writing. `cancel` 
 | `fill` makes the overflow read-only | Yes. Writers still stall |
 | The check's cluster has an overflow | No. Failed files leave the nodes within seconds, so fewer faults meet them there. `--no-overflow` gives the old load, and both need running |
 | The writer of 10,000 files had 60 s for each thousand | No, so it has 60 s in all again. Its calls take 21 to 22 s on two cores |
+| A test's cluster could live for 600 s | No, so it has 400 s again. The slowest of 2,053 tests took 189 s on a crowded host |
 | `a_jobs_log_does_not_keep_the_inputs_of_its_tasks` gained `2>&3` | No, but the old form demands [a loss](bugs/loop-into-one-file-frees-inputs-before-its-output.md). A new test without it passes more inputs than the cluster holds, and names the two that stay |
 
 ## Wrong guesses
