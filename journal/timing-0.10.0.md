@@ -83,3 +83,21 @@ Batching probably costs 40 of the 64 ms, and the slower create, which here is al
 The rest of the loss seems to come before it, and may be 0.9.0's, whose p50 was not recorded.
 
 The gain from the firing to the image comes after b8ff7953. Opening ahead (7d7a1f2c) is the likely cause, but it was not timed by itself here.
+
+## Did the cheaper idle server slow a night?
+
+**No loss shows.** One of [its first three runs](a-cheap-node.md) had a p99 of 627 ms, so real scans ran six more times on each side of those commits.
+The host was busy from the third pair on, and the figures follow its waits on both sides. Two quiet pairs cannot rule out a small loss.
+
+| | 259c9f0f (before) | ebc5eeb3 |
+|---|---|---|
+| Waiting for the host, s | 0.9, 0.7, 476, 139, 102, 216 | 2.0, 19, 309, 138, 123, 166 |
+| CPU-s/GB | 207, 206, 490, 345, 286, 407 | 213, 206, 426, 337, 337, 369 |
+| The staged run's | 24, 24, 34, 25, 24, 29 | 24, 40, 27, 26, 26, 26 |
+| Close to end-of-file, ms: p50 | 109, 136, 1,438, 273, 204, 337 | 147, 94, 330, 282, 236, 283 |
+| p99 | 258, 278, 6,162, 1,890, 969, 1,999 | 264, 292, 2,028, 1,663, 1,745, 1,559 |
+| Longest create, s | 0.55, 0.79, 5.01, 1.16, 0.99, 1.73 | 0.70, 0.45, 1.86, 1.53, 1.20, 1.37 |
+| Last close to the image, s: listed | 0.59, 0.56, 2.14, 0.90, 0.72, 1.33 | 0.60, 0.35, 1.06, 0.86, 0.76, 1.18 |
+| Sorted | 0.56, 0.41, 3.69, 0.83, 0.72, 1.13 | 0.63, 0.46, 1.22, 1.05, 0.70, 0.95 |
+| Shuffled | 0.66, 0.51, 7.90, 1.11, 0.58, 1.95 | 0.58, 0.53, 1.84, 1.50, 1.22, 1.17 |
+| Pool | 0.54, 0.54, 4.18, 1.14, 0.59, 1.80 | 0.55, 0.61, 2.23, 1.12, 0.72, 1.02 |
