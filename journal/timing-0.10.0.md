@@ -1,14 +1,67 @@
 # What 0.10.0 gains and costs beside 0.8.0
 
-**A real scan's image comes about two fifths sooner,** or a third sooner for a pool of threads. Chunks of 150 MB move a fifth faster at the median, though the ranges almost touch.
-**The median wait from a close to end-of-file in real scans rose from 82 to 146 ms.** The longest create and plain pairs also have worse medians, with ranges that overlap. Small files and encrypted pairs are level. No run failed or hung.
+**A real scan's image comes in a fifth to a third of the time,** or in half for a pool of threads. The longest create takes under half as long, and there are two thirds more small files a second. Chunks of 150 MB and pairs move as fast as before.
 
-Each pair of commits ran in turn, three times each, as release builds, on a fresh virtual machine with 32 AMD EPYC cores of family 25. Commits after 03957e2b were not timed, among them a fix to opening ahead (8ac28aff).
+**Three things are a little worse at the median, and none was traced to a commit.** End-of-file in real scans comes 12% later. Large chunks send 4% more bytes. Encrypted pairs at 1 MiB take 8% more CPU time.
+Only for the bytes sent do the ranges not overlap. No run failed or hung.
+
+Each pair of commits ran in turn, three times each unless said, as release builds, on a fresh virtual machine with 32 AMD EPYC cores of family 25.
 Figures are in the order of the runs, and bold marks a median that is worse than the whole range beside it. The gains include whatever 0.9.0 gained.
 
 ## The release
 
 The commands are the four of [0.9.0's first series](timing-0.9.0.md#the-first-series).
+
+| | 7173be9 (0.8.0) | 984e478f |
+|---|---|---|
+| Waiting for the host, s | 1.1, 0.4, 0.8 | 1.1, 0.6, 0.5 |
+| Real scans, last close to the image, s: listed | 1.90, 1.74, 1.91 | 0.36, 0.35, 0.41 |
+| Sorted | 2.11, 1.84, 1.88 | 0.36, 0.53, 0.58 |
+| Shuffled | 2.07, 2.08, 2.14 | 0.56, 0.40, 0.48 |
+| Pool | 0.93, 1.07, 1.12 | 0.46, 0.66, 0.55 |
+| Last close to the firing, s: listed | 0.38, 0.37, 0.38 | 0.21, 0.17, 0.20 |
+| Sorted | 0.61, 0.60, 0.53 | 0.18, 0.20, 0.30 |
+| Shuffled | 0.69, 0.67, 0.77 | 0.30, 0.24, 0.33 |
+| Pool | 0.67, 0.77, 0.85 | 0.40, 0.49, 0.46 |
+| Last close to the last end-of-file, s: listed | 0.04, 0.13, 0.12 | 0.12, 0.09, 0.11 |
+| Sorted | 0.04, 0.10, 0.12 | **0.12, 0.13, 0.13** |
+| Shuffled | 0.06, 0.13, 0.11 | **0.14, 0.11, 0.18** |
+| Pool | 0.17, 0.32, 0.25 | 0.26, 0.30, 0.27 |
+| Firing to image, times tmpfs: listed | 18.5, 18.0, 15.4 | 2.0, 2.3, 2.5 |
+| Sorted | 19.9, 18.3, 17.8 | 2.5, 4.9, 3.8 |
+| Shuffled | 18.7, 19.4, 18.4 | 3.8, 2.3, 2.0 |
+| Pool | 17.4, 23.0, 19.0 | 4.0, 13.6, 6.2 |
+| Imaging on tmpfs, ms: listed | 82, 76, 99 | 77, 76, 86 |
+| Pool | 14.7, 12.7, 14.0 | 14.8, 12.8, 14.0 |
+| Longest create, s | 2.02, 1.20, 1.17 | 0.51, 0.51, 0.77 |
+| Close to end-of-file, ms: p50 | 106, 86, 86 | 92, 96, 147 |
+| p99 | 233, 255, 260 | **251, 287, 340** |
+| CPU-s/GB | 309, 257, 267 | 211, 209, 216 |
+| The same, times staged | 12.1, 10.1, 11.1 | 9.6, 9.6, 10.3 |
+| Bytes sent for each written | 1.01, 1.01, 1.01 | 1.01, 1.02, 1.01 |
+| Chunks of 150 MB, GB/s | 0.64, 1.70, 1.28 | 1.45, 1.39, 1.49 |
+| CPU-s/GB | 11.9, 4.49, 5.92 | 5.24, 5.50, 5.19 |
+| The same, times staged | 11.0, 4.6, 5.7 | 5.0, 6.0, 5.5 |
+| Last close to last image, s | 5.59, 1.29, 2.99 | 1.95, 1.32, 2.50 |
+| Longest writer stall, s | 4.54, 2.44, 3.38 | 0.17, 2.75, 1.57 |
+| Bytes sent for each written | 1.33, 1.25, 1.35 | **1.36, 1.38, 1.40** |
+| Small files a second | 1,409, 1,426, 1,445 | 2,675, 2,386, 2,351 |
+| Through the mount | 1,037, 1,459, 1,537 | 2,497, 2,689, 2,344 |
+| Four pairs, encrypted, GB/s: 4 KiB | 2.35, 2.64, 2.55 | 2.48, 2.34, 2.66 |
+| 64 KiB | 2.47, 2.39, 2.57 | 2.72, 2.93, 2.40 |
+| 1 MiB | 2.49, 2.86, 2.77 | 2.70, 2.61, 2.56 |
+| Encrypted, CPU-s/GB: 4 KiB | 2.73, 2.57, 2.61 | 2.69, 2.46, 2.62 |
+| 64 KiB | 2.26, 2.41, 2.16 | 2.25, 2.31, 2.51 |
+| 1 MiB | 2.37, 2.42, 2.14 | **2.38, 2.55, 2.74** |
+| Four pairs, plain, GB/s: 4 KiB | 3.76, 3.62, 4.29 | 3.91, 3.75, 3.72 |
+| 64 KiB | 5.12, 4.40, 5.06 | 4.87, 5.14, 4.86 |
+| 1 MiB | 4.00, 3.65, 4.38 | 4.27, 3.84, 4.36 |
+
+0.8.0's first night of large chunks was the first to touch that much of the machine's memory.
+
+## Earlier in the release
+
+The same commands ran before announced creates, grants and the later work on opening ahead. The median wait for end-of-file had then risen from 82 to 146 ms.
 
 | | 7173be9 (0.8.0) | 03957e2b |
 |---|---|---|
@@ -55,8 +108,8 @@ The commands are the four of [0.9.0's first series](timing-0.9.0.md#the-first-se
 | 64 KiB | 5.15, 4.21, 4.52 | 4.85, 4.89, 4.00 |
 | 1 MiB | 4.46, 4.02, 4.22 | **4.06, 3.84, 3.82** |
 
-The ratio to tmpfs flatters this release, because imaging on tmpfs itself took about a quarter longer. That began after b8ff7953, and its cause is not known. In seconds, one thread's firing to image took 1.4 to 1.7 before, and now takes 0.73 to 1.04.
-0.8.0's first night of large chunks was the first to touch that much of the machine's memory. The plain pairs' loss of a tenth was not traced.
+The ratio to tmpfs flatters that commit, because imaging on tmpfs itself took about a quarter longer. That began after b8ff7953, and its cause is not known. In seconds, one thread's firing to image took 1.4 to 1.7 before, and then took 0.73 to 1.04.
+0.8.0's first night of large chunks was the first to touch that much of the machine's memory. The plain pairs' loss of a tenth was not traced, and neither it nor the slower tmpfs came again in the release's runs.
 
 ## Tracing the slower end-of-file
 
