@@ -491,8 +491,9 @@ Two rules were wrong, and each change was read apart from its writing. `cancel` 
 |---|---|
 | 15a353a0, seed 297383, `--copies 3 --no-overflow`, on four cores: 65 faults and 172,601 tasks | `dirlock` 124 and `crowd` 10. With no overflow the load made two tasks with no calls, which stopped the judge. The record was judged without them |
 | 2d1db67b, seed 784206, beside the whole test suite. It ended at its fourth fault | 901. `crowd` 238, `dirlock` 13, and [a new `overdue`](bugs/time-limit-counts-a-wait-for-a-directorys-lock.md). The rest of those that were read followed one server's stop |
+| 74807c63, seed 297536, on eight cores: 68 faults and 217,060 tasks | `dirlock` 162, and [a new `memory`](bugs/quick-creates-pass-the-memory-limit.md). All 125 lies were caught |
 
-That server was being starved, and stopped in good order, as it does for a signal. The check sent none, and the log names no sender, so **the cause is unknown**. Three more such faults on that build did not repeat it.
+The server that stopped was being starved. It did so in good order, as it does for a signal. The check sent none, and the log names no sender, so **the cause is unknown**. Three more such faults on that build did not repeat it.
 
 ### Trials of the new code
 

@@ -39,6 +39,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 |---|---|---|
 | [disk-from-before-discard-takes-over](disk-from-before-discard-takes-over.md) | A disk from before a discard replaced the next night |  |
 | [drain-cannot-end-lost-majority](drain-cannot-end-lost-majority.md) | A dead node could not be drained from a catalog that waited for it |  |
+| [quick-creates-pass-the-memory-limit](quick-creates-pass-the-memory-limit.md) **(open)** | 10,000 quick creates take a server past its memory limit |  |
 | [refusing-disk-passes-its-memory](refusing-disk-passes-its-memory.md) | A server whose disk refused writes passed its memory limit |  |
 | [server-short-of-descriptors-passes-its-memory](server-short-of-descriptors-passes-its-memory.md) | A server that was short of descriptors passed its memory limit |  |
 | [full-disk-erases-saved-catalog](full-disk-erases-saved-catalog.md) | A failed write erased the catalog's log | `short-of-descriptors-erases-catalog` |

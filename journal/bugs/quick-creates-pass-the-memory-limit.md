@@ -1,0 +1,10 @@
+# Thousands of files that are opened quickly take a server past its memory limit
+
+**How it shows.** In the outside check with seed 297536 on 74807c63, a task created 10,000 files and held them open, on a busy node with `--memory 64MiB`. The server's peak rose from 128 to 177 MiB in 6 s, where 160 are promised.
+Two short repeats reached 147 and 156 MiB. Nothing was lost, and no answer was wrong.
+
+**Cause.** It is not proven. The rise kept step with some 9,000 creates under a grant, which 5c2ae534 did not have, and that build kept the limit in this fault. The heap may now grow faster than the arena can spill to make room for it.
+
+**Open.** Leave some memory free beyond the limit.
+
+**Test.** None in the suite. The outside check's rule `memory` sees it in the fault `kill_with_open_files`, but not each time.
