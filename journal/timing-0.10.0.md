@@ -3,7 +3,7 @@
 **A real scan's image comes in a fifth to a third of the time,** or in half for a pool of threads. The longest create takes under half as long, and there are two thirds more small files a second. Chunks of 150 MB and pairs move as fast as before.
 
 **Three things are a little worse at the median, and none was traced to a commit.** End-of-file in real scans comes 12% later. Large chunks send 4% more bytes. Encrypted pairs at 1 MiB take 8% more CPU time.
-Only for the bytes sent do the ranges not overlap. No run failed or hung.
+Only for the bytes sent do the ranges not overlap, and [four more runs](#workers-and-large-chunks-again) did not repeat that figure. No run failed or hung.
 
 Each pair of commits ran in turn, three times each unless said, as release builds, on a fresh virtual machine with 32 AMD EPYC cores of family 25.
 Figures are in the order of the runs, and bold marks a median that is worse than the whole range beside it. The gains include whatever 0.9.0 gained.
@@ -58,6 +58,24 @@ The commands are the four of [0.9.0's first series](timing-0.9.0.md#the-first-se
 | 1 MiB | 4.00, 3.65, 4.38 | 4.27, 3.84, 4.36 |
 
 0.8.0's first night of large chunks was the first to touch that much of the machine's memory.
+
+## Workers, and large chunks again
+
+Workers ran four times by [the manual's method](../docs/work.md#speed), with a new cluster for each figure, and a night of large chunks followed each run. Every task succeeded, and every output of `cp` was read back.
+be10edf7 is from before announced creates, grants and the cheaper idle server. No loss or gain shows.
+
+| | be10edf7 | 984e478f |
+|---|---|---|
+| Waiting for the host, s | 0.3, 0.1, 0.4, 5.9 | 0.2, 0.3, 0.4, 6.8 |
+| Tasks a second: `true` | 1,641, 1,938, 1,831, 1,360 | 1,727, 1,829, 1,727, 1,821 |
+| `cp` of two bytes | 717, 770, 717, 645 | 769, 749, 788, 593 |
+| From a create to its command's start, ms: p50 | 11.8, 11.2, 12.2, 13.9 | 12.4, 11.6, 11.7, 12.4 |
+| p99 | 14.4, 13.8, 15.4, 18.2 | 15.4, 14.4, 14.4, 19.1 |
+| The longest of 300 | 15.7, 14.7, 19.7, 19.7 | 17.2, 18.0, 15.8, 24.4 |
+| Chunks of 150 MB, GB/s | 0.65, 1.63, 1.24, 1.38 | 1.49, 1.62, 1.35, 1.39 |
+| CPU-s/GB | 11.9, 4.57, 5.86, 5.51 | 5.13, 4.63, 5.50, 5.45 |
+| The same, times staged | 10.9, 5.0, 5.1, 5.3 | 5.1, 4.6, 5.1, 5.3 |
+| Bytes sent for each written | 1.43, 1.30, 1.30, 1.29 | 1.30, 1.23, 1.32, 1.31 |
 
 ## Earlier in the release
 
