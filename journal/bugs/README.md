@@ -551,7 +551,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [file-opened-ahead-passes-a-directorys-lock](file-opened-ahead-passes-a-directorys-lock.md) | A file that was opened ahead was read in spite of a directory's lock |  |
 | [file-opened-ahead-fails-its-writer](file-opened-ahead-fails-its-writer.md) | A file that was opened ahead for one task failed another that wrote it |  |
 | [a-backup-sweeps-its-newer-disks-parts](a-backup-sweeps-its-newer-disks-parts.md) | A disk from a backup deletes the parts that its newer disk has in the overflow |  |
-| [grown-mapping-shows-other-bytes](grown-mapping-shows-other-bytes.md) | A mapping that `mremap` had grown showed other bytes of the node's memory |  |
+| [grown-mapping-shows-other-bytes](grown-mapping-shows-other-bytes.md) **(open for raw system calls)** | A mapping that `mremap` had grown showed other bytes of the node's memory |  |
 | [sweep-misjudges-after-the-catalog-goes-back](sweep-misjudges-after-the-catalog-goes-back.md) | The overflow's sweep misjudged unlisted files after the catalog had gone back |  |
 | [replayed-release-drops-better-remains](replayed-release-drops-better-remains.md) | A replayed move to the overflow had nodes drop a failed file's synced bytes |  |
 | [a-start-on-empty-disks-empties-the-overflow](a-start-on-empty-disks-empties-the-overflow.md) | A start on empty disks empties the overflow |  |
