@@ -569,3 +569,4 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [create-takes-a-link-for-a-directory](create-takes-a-link-for-a-directory.md) | A create that raced with a link got `EISDIR` |  |
 | [workers-outlast-a-counted-step-that-gave-up](workers-outlast-a-counted-step-that-gave-up.md) | Workers waited for ever once a match was given up |  |
 | [nearly-full-holder-never-says-so](nearly-full-holder-never-says-so.md) | A second copy waited for ever on a node that never said it was full |  |
+| [recovered-file-has-no-copy](recovered-file-has-no-copy.md) **(open)** | After an accepted loss, a moved file gets a name back but has no copy |  |

@@ -17,7 +17,7 @@ An old file also vanished if it was moved into a new folder, and the shard above
 
 Running the rename again at the target was the other way. The target may have lost the folder too, and a second run could replace a file that the first had not.
 
-**Tests.** The simulator's `a_file_keeps_a_name_though_the_shard_that_it_went_to_has_forgotten_it`, and `tests/scenarios/nameless.rs`. On real servers, `every_old_file_keeps_one_name_though_some_shards_lose_its_move`.
+**Tests.** The simulator's `a_file_keeps_a_name_though_the_shard_that_it_went_to_has_forgotten_it`, and `tests/scenarios/nameless.rs`. On real servers, `every_old_file_keeps_one_name_though_some_shards_lose_its_move`, which shows that [one file can still lose its bytes](recovered-file-has-no-copy.md).
 
 **Cost.** A second packed entry for as long as something that has changed shards exists. Each second, a leader asks about 1,024 of its receipts.
 
