@@ -23,7 +23,7 @@ from pathlib import Path
 
 from promises.record import Json
 
-OLD_LEVEL = 10  # The older of the two that docs/upgrading.md says this release speaks.
+OLD_LEVEL = 11  # The older of the two that docs/upgrading.md says this release speaks.
 
 
 class Node:

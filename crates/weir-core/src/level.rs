@@ -18,6 +18,8 @@ impl Level {
     pub const FIRST: Self = Self(10);
     /// Requests share a message, as do replies. Only a lost one is sent again, and a task's end is pushed.
     pub const BATCHES: Self = Self(11);
+    /// Files are freed, directories fire and copies go only on what can no longer be taken back.
+    pub const SETTLED: Self = Self(12);
 }
 
 /// A range of levels. It keeps this form in every release.
@@ -29,7 +31,7 @@ pub struct Levels {
 
 impl Levels {
     /// Those of this release.
-    pub const SPOKEN: Self = Self { oldest: Level::FIRST, newest: Level::BATCHES };
+    pub const SPOKEN: Self = Self { oldest: Level::BATCHES, newest: Level::SETTLED };
 
     /// Those of a node that the operator holds at `most`.
     pub fn up_to(most: Level) -> Result<Self, String> {

@@ -441,7 +441,8 @@ pub struct Following {
     pub at_ns: i64,
     /// Which rules the later entries of the log go by, so that the earlier ones replay as they ran.
     /// `shard/legacy/editions.rs` says what each has changed.
-    /// Edition 2 came with format 5 of the log, edition 3 with format 6, edition 5 with format 9, and edition 6 with format 10.
+    /// Edition 2 came with format 5 of the log, edition 3 with format 6, edition 5 with format 9,
+    /// edition 6 with format 10, and edition 7 with format 12.
     #[serde(default, deserialize_with = "crate::added")]
     pub edition: u32,
     #[serde(default, deserialize_with = "crate::added")]

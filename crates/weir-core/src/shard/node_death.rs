@@ -5,7 +5,7 @@ use std::sync::Arc;
 use weir_rules::{Copies, DirCommit, Pipeline};
 
 use super::commit_or_fail::Holders;
-use super::legacy::{EDITION, Since};
+use super::legacy::{Since, edition_at};
 use super::{Dir, Shard};
 use crate::output::Output;
 use crate::{
@@ -187,7 +187,7 @@ impl Following {
             rules_version: roster.rules.version,
             rules: roster.rules.text.clone(),
             at_ns,
-            edition: EDITION,
+            edition: edition_at(roster.level),
             racks: roster.racks(),
             sealed: roster.sealed.values().flatten().cloned().collect(),
         }

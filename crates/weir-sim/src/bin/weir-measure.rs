@@ -38,7 +38,7 @@ enum Command {
     },
     /// Scans that all writers start and end together, 144 s apart
     Scans {
-        #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u16).range(10..))]
+        #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u16).range(i64::from(Levels::SPOKEN.oldest.0)..))]
         nodes: u16,
         #[arg(long, default_value_t = 3)]
         scans: usize,
@@ -76,7 +76,7 @@ enum Command {
         /// In place of that, so many tasks come each second for ten seconds
         #[arg(long)]
         flood: Option<u32>,
-        #[arg(long, default_value_t = Levels::SPOKEN.newest.0, value_parser = clap::value_parser!(u32).range(10..))]
+        #[arg(long, default_value_t = Levels::SPOKEN.newest.0, value_parser = clap::value_parser!(u32).range(i64::from(Levels::SPOKEN.oldest.0)..))]
         level: u32,
         #[command(flatten)]
         cost: CostArgs,

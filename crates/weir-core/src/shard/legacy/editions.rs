@@ -1,9 +1,11 @@
 //! When each of a shard's rules came in.
 
-use crate::Following;
+use crate::{Following, Level};
 
-/// The edition that a leader of this release logs.
-pub(in crate::shard) const EDITION: u32 = 6;
+/// The edition that a leader logs in a cluster that has reached `level`.
+pub(in crate::shard) fn edition_at(level: Level) -> u32 {
+    if level >= Level::SETTLED { 7 } else { 6 }
+}
 
 /// A rule that the entries of an earlier edition were applied without.
 #[derive(Clone, Copy)]

@@ -9,5 +9,5 @@ mod editions;
 mod format_1;
 
 pub(super) use edition_4::as_meant;
-pub(super) use editions::{EDITION, Since};
+pub(super) use editions::{Since, edition_at};
 pub(crate) use format_1::UnpackedShard;
