@@ -50,6 +50,7 @@ mod roster;
 mod shard;
 mod short;
 mod standby;
+mod standing;
 mod task;
 mod view;
 
@@ -81,6 +82,7 @@ pub use shard::{
 };
 pub use short::{Mark, Quorum, Shortfall};
 pub use standby::{Standby, StandbyEffect};
+pub use standing::{Commit, GenStanding};
 pub use task::*;
 pub use view::DirView;
 pub use weir_rules::Copies;

@@ -12,7 +12,7 @@ use super::{NAMED_IN_STATS, Shard};
 use crate::client::Client;
 use crate::outbox::Outbox;
 use crate::view::{Moment, Proof, Views};
-use crate::{DirId, Entry, GenId, Generation, Kind, MadeFrom, Name, Upkeep};
+use crate::{Commit, DirId, Entry, GenId, GenStanding, Generation, Kind, MadeFrom, Name, Upkeep};
 
 /// So many outputs that commit between two looks are the start of a burst. Freeing their inputs would take a
 /// fifth of each catalog thread from the commits that follow, so that waits.
@@ -144,11 +144,25 @@ impl Prompts {
 /// `made_from` is sorted.
 fn frees(shard: &Shard, output: &Entry, at: &Name, kept: GenId) -> bool {
     let (Some(file), Some(path)) = (output.file(), shard.path_of(kept)) else { return false };
+    let GenStanding::Committed(Commit {
+        sum: _,
+        // Its own rule has let it go, so what was made from it is safe.
+        is_freed: _,
+        is_lost: false,
+        restored_for,
+        is_marked,
+        is_cut_short,
+        // A member that was left out is kept.
+        is_left_out: _,
+    }) = file.current.standing()
+    else {
+        return false;
+    };
     let came_later = |kept: Generation| {
         // A condensed entry has lost its generation's id.
         let may_be_outdated = output.is_condensed() && !kept.outdated.is_empty();
         // Nothing says that these went into it.
-        let may_be_unused = file.current.incomplete.is_some() || kept.is_left_out;
+        let may_be_unused = is_marked || is_cut_short || restored_for.is_some() || kept.is_left_out;
         !(kept.predates_keep
             || may_be_outdated
             || may_be_unused
