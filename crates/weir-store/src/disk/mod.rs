@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use memmap2::MmapMut;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl, statvfs};
 use weir_core::GenId;
 
@@ -44,6 +44,8 @@ pub struct Disk {
     released: Mutex<Released>,
     /// Once set, the folder is left as it is.
     closed: AtomicBool,
+    /// Shared by the writes that are under way, so that closing can wait for them.
+    writing: RwLock<()>,
     pub written_bytes: AtomicU64,
     pub read_bytes: AtomicU64,
 }
@@ -67,6 +69,7 @@ impl Disk {
             heads: Mutex::default(),
             released: Mutex::default(),
             closed: AtomicBool::new(false),
+            writing: RwLock::default(),
             written_bytes: AtomicU64::new(0),
             read_bytes: AtomicU64::new(0),
         })
@@ -79,6 +82,10 @@ impl Disk {
 
     /// Writes page-aligned buffers one after another, and says where they start.
     pub fn write(self: &Arc<Self>, pages: &mut [IoSlice]) -> io::Result<(Arc<Segment>, u64)> {
+        let _writing = self.writing.read();
+        if self.is_closed() {
+            return Err(io::Error::other("the store has been closed"));
+        }
         let len = pages.iter().map(|page| page.len() as u64).sum();
         let vacancy = self.released.lock().vacancies.take(len);
         let (segment, start) = match vacancy {
@@ -180,8 +187,10 @@ impl Disk {
         self.budget.freed();
     }
 
+    /// Once this returns, nothing more is written, so another store may take the folder.
     pub fn close(&self) {
         self.closed.store(true, Relaxed);
+        drop(self.writing.write());
         drop(self.take_released());
     }
 
@@ -411,4 +420,19 @@ pub fn shown(path: &Path) -> PathBuf {
     let real =
         link.and_then(|link| Some(link.read_link().ok()?.join(path.strip_prefix(link).ok()?)));
     real.unwrap_or_else(|| path.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spill_that_comes_after_the_close_leaves_the_folder_alone() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = Disk::new(dir.path(), 1 << 20, Arc::new(Budget::new(1 << 20)));
+        disk.close();
+        let page = MmapMut::map_anon(PAGE_BYTES).unwrap();
+        assert!(disk.write(&mut [IoSlice::new(&page)]).is_err());
+        assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+    }
 }
