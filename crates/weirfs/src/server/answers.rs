@@ -44,8 +44,16 @@ impl Server {
         else {
             return;
         };
+        let is_stop = matches!(ask, Ask::Stop { .. });
+        if is_stop {
+            let sender = conn.tcp().peer_addr().map(|address| format!(" at {address}"));
+            tracing::info!(
+                "this server was told to stop by a command{}",
+                sender.unwrap_or_default()
+            );
+        }
         let (mut hangup, reply) = tokio::io::split(conn);
-        let (mut reply, is_stop) = (Reply(reply), matches!(ask, Ask::Stop { .. }));
+        let mut reply = Reply(reply);
         let outcome = tokio::select! {
             outcome = self.carry_out(ask, &mut reply) => outcome,
             _ = hangup.read_u8(), if !is_stop => return,

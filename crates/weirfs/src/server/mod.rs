@@ -13,6 +13,7 @@ mod options;
 mod own_folder;
 pub mod record;
 pub mod saved;
+mod signals;
 mod tasks;
 mod trees;
 mod unusable;
@@ -25,7 +26,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use record::{Event, Record};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, OnceCell, SetOnce};
 use weir_mount::Mount;
 use weir_net::{Cluster, NodeSpec};
@@ -135,9 +135,7 @@ async fn serve(
     record: Arc<Record>,
     is_kept: bool,
 ) -> Result<()> {
-    let (mut terminate, mut interrupt) =
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let mut hangup = signal(SignalKind::hangup())?;
+    let mut signals = signals::StopSignals::listen()?;
     let metrics = match options.metrics {
         Some(address) => Some(metrics_port::bind(address, &cluster, &spec).await?),
         None => None,
@@ -198,9 +196,7 @@ async fn serve(
     let mut is_in_step = Ok(());
     tokio::select! {
         cause = server.node.left_behind() => is_in_step = Err(anyhow::anyhow!(cause)),
-        _ = terminate.recv(), if !is_kept => tracing::info!("this server was sent SIGTERM"),
-        _ = interrupt.recv(), if !is_kept => tracing::info!("this server was sent SIGINT"),
-        _ = hangup.recv(), if !is_kept => tracing::info!("this server was sent SIGHUP"),
+        () = signals.next(), if !is_kept => {}
         () = server.dismissed.notified() => {}
         () = server.mount_is_lost() => {}
     }

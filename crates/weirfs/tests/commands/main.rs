@@ -17,6 +17,7 @@ mod scans;
 mod servers;
 mod starting;
 mod steering;
+mod stop_causes;
 mod strangers;
 mod up_and_down;
 mod upgrade;
