@@ -103,7 +103,7 @@ def options() -> argparse.Namespace:
     parser.add_argument("--faults", default=",".join(KINDS + DOUBLE_KINDS), help="some of: %(default)s; or none")
     parser.add_argument("--skip", default="", help="kinds of fault to leave out")
     parser.add_argument("--only", default="", help="scenarios to run in place of all, such as Race,Race,Ledger")
-    parser.add_argument("--no-overflow", action="store_true", help="give the cluster no overflow, and leave out the faults that need one")
+    parser.add_argument("--overflow", action="store_true", help="give the cluster an overflow, and add the faults that need one")
     parser.add_argument("--copies", type=int, default=2, choices=[2, 3], help="of each file with a rule; 3 adds faults that kill two nodes")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
     parser.add_argument("--judge", metavar="RECORD", help="run nothing, and judge this record again")
@@ -118,7 +118,7 @@ def record(args: argparse.Namespace, weir: str, folder: str) -> None:
     subprocess.run(["gcc", "-O2", "-o", actor, f"{HERE}/actor.c"], check=True)
     with open(rules, "w") as file:
         file.write(pipeline(f"{folder}/saved", args.copies))
-    overflow = "" if args.no_overflow else f"{folder}/overflow"
+    overflow = f"{folder}/overflow" if args.overflow else ""
     if overflow:
         os.mkdir(overflow)
     flags = ["--overflow", overflow] * bool(overflow)
