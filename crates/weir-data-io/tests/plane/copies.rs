@@ -65,6 +65,7 @@ async fn any_write_pattern_reaches_whichever_second_wins_a_race() {
 
 async fn scribble_through_broken_links(rig: &Rig) {
     for round in 0..12 {
+        fastrand::seed(round as u64);
         let (writing, mut model) = (rig.create(0, PLAIN), Vec::new());
         for step in 0..300 {
             scribble(&writing, &mut model, [2 * MIB, 60 * MIB][round % 2]).await;

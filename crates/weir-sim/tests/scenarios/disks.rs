@@ -47,9 +47,18 @@ fn an_old_disk_and_a_node_that_lags_wait_for_the_third_however_long() {
     });
 }
 
-/// A restored node and one that lags start without the third. The first has missed a commit by its
-/// disk. If its bookmark `trails`, that is later than the backup, and has missed the commit too.
-async fn restore_a_disk_that_has_missed_a_commit(night: &Night, trails: bool) {
+/// What a restored node's bookmark says.
+#[derive(PartialEq)]
+enum Bookmark {
+    HasTheCommit,
+    /// It is later than the backup, and has missed the commit too.
+    Trails,
+    /// It was not written between the backup and the node's end.
+    MatchesTheBackup,
+}
+
+/// A restored node and one that lags start without the third. The first has missed a commit by its disk.
+async fn restore_a_disk_that_has_missed_a_commit(night: &Night, bookmark: Bookmark) {
     let [old, lagging, current] = shuffled(night);
     let server = night.sim.server(night.sim.with(|world| world.pid(current)).unwrap());
     let make = async |name: &str| {
@@ -59,19 +68,19 @@ async fn restore_a_disk_that_has_missed_a_commit(night: &Night, trails: bool) {
         server.create(DirId::ROOT, name.into(), Over::Nothing, None).await.unwrap()
     };
     let image = back_up(night, old);
-    if trails {
+    if bookmark == Bookmark::Trails {
         server.commit(make("early").await).await.unwrap();
         night.sim.sleep(ms(1000)).await;
     }
     let bookmarks = night.sim.with(|world| world.machine(old).bookmarks.clone());
     stop(night, &[lagging], Stop::Crash);
     server.commit(make("late").await).await.unwrap();
-    if !trails {
+    if bookmark == Bookmark::HasTheCommit {
         night.sim.sleep(ms(1000)).await;
     }
     stop(night, &[current], Stop::PowerCut);
     restore(night, old, image);
-    if trails {
+    if bookmark != Bookmark::HasTheCommit {
         night.sim.world().machine_mut(old).bookmarks = bookmarks;
     }
     [old, lagging].into_iter().for_each(|node| night.start(node));
@@ -83,12 +92,25 @@ async fn restore_a_disk_that_has_missed_a_commit(night: &Night, trails: bool) {
 
 #[test]
 fn a_disk_that_is_known_to_be_old_does_not_trust_a_bookmark_that_may_trail() {
-    scenario(3, 0, async |night| restore_a_disk_that_has_missed_a_commit(night, true).await);
+    scenario(3, 0, async |night| {
+        restore_a_disk_that_has_missed_a_commit(night, Bookmark::Trails).await
+    });
 }
 
 #[test]
 fn a_restored_disk_waits_once_its_bookmark_has_the_commit() {
-    scenario(3, 0, async |night| restore_a_disk_that_has_missed_a_commit(night, false).await);
+    scenario(3, 0, async |night| {
+        restore_a_disk_that_has_missed_a_commit(night, Bookmark::HasTheCommit).await
+    });
+}
+
+/// The open bug `backup-with-its-bookmarks-undoes-commits`.
+#[test]
+#[should_panic = "it serves without a commit"]
+fn a_restored_disk_waits_though_its_bookmark_matches_the_backup() {
+    scenario(3, 0, async |night| {
+        restore_a_disk_that_has_missed_a_commit(night, Bookmark::MatchesTheBackup).await
+    });
 }
 
 #[test]

@@ -230,11 +230,15 @@ fn only_a_variable_with_two_values_tells_tasks_apart() {
 #[test]
 fn thousands_of_failures_with_one_command_line_do_not_slow_the_next_start() {
     const FAILURES: usize = 2000;
-    let mut night = Night::of(1 << 20);
-    night.steps.edition = 2;
-    for job in 0..FAILURES {
-        night.run(set_up(&format!("JOB={job} ")), false);
-        night.run(set_up(&format!("JOB=other{job} ")), true);
+    for edition in [2, crate::ROOT_EDITION] {
+        let mut night = Night::of(1 << 20);
+        night.steps.edition = edition;
+        for job in 0..FAILURES {
+            night.run(set_up(&format!("JOB={job} ")), false);
+            night.run(set_up(&format!("JOB=other{job} ")), true);
+        }
+        // By name, each success is the repeat of the failure before it.
+        let left = if edition < BY_NAME { FAILURES } else { 0 };
+        assert_eq!(night.steps.steps["s"].failures.tasks.len(), left);
     }
-    assert_eq!(night.steps.steps["s"].failures.tasks.len(), FAILURES);
 }
