@@ -24,6 +24,8 @@ With the library, that leaves `preadv`, asynchronous reads, and reads that race 
 That window is known from reading the kernel, and has not been seen: a copier at idle priority that shared one core with its writer and server made 2.7 million
 copies beside 13,000 writes, and got no zeros. That kernel ran with `preempt=none`, so only one that preempts itself, or a host that stops a virtual core, is likely to open it.
 
+No test can force that order, since the reader must be stopped between two instructions of the kernel. So what is left has no marked test. The two tests that race for it allow two spoilt copies, where the fixed causes gave eight or more.
+
 The copier sends no request for a cached page, and the kernel drops that page before the write reaches the server, which so cannot mend it. The server can only keep the padded page from being made.
 Each way to do that breaks a correct program:
 

@@ -6,4 +6,4 @@
 
 **Open.** No fix was tried. Use `git clone --no-hardlinks`.
 
-**Test.** `programs small_things::git_clones_a_repository_of_the_mount`, which is expected to fail.
+**Test.** `programs small_things::git_clones_a_repository_of_the_mount`, which makes git's comparison of inodes itself, since older gits do not. That part is expected to fail.

@@ -13,4 +13,7 @@ in under a minute, so every place that sends a signal was read. None of those be
 
 **Fix.** The worker keeps its children themselves, and forgets each as it collects it. The lock's holder is asked for again once the pidfd is open. The test kit holds a pidfd for each server.
 
-**Test.** None shows it: the ids would have to wrap between two steps of one thread. `weirfs::work` and `weirfs::commands up_and_down` cover the signals that must arrive.
+An audit of the tests later found one more: the test kit's janitor sent SIGKILL to ids from a search that could be 5 s old. It now holds a pidfd before it reads a process's mark.
+A server's log now names the sender of the signal, or the address of the command, that stops it (`commands stop_causes`).
+
+**Test.** None shows it: a process would have to end, and the counter pass its id, between two steps of one thread. `weirfs::work` and `weirfs::commands up_and_down` cover the signals that must arrive.

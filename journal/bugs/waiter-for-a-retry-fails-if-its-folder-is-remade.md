@@ -6,4 +6,4 @@
 
 **To avoid it,** run the reader again after the retry, or leave the folder in place.
 
-**Test.** `waits paths::a_reader_waits_for_a_retry_that_makes_its_folder_afresh`, which may fail.
+**Test.** `waits paths::a_reader_waits_for_a_retry_that_makes_its_folder_afresh`, which keeps the folder away until the reader has met that, and is expected to fail.

@@ -9,7 +9,8 @@ use std::sync::{Mutex, MutexGuard};
 use crate::network::{self, Namespaces};
 use crate::server::Server;
 use crate::{
-    Builder, Finished, Network, NodeStatus, PATIENCE, Running, Sandbox, Status, poll, wait_until,
+    Builder, Finished, Network, NodeStatus, PATIENCE, Reserved, Running, Sandbox, Status, poll,
+    wait_until,
 };
 
 /// Nodes are numbered from 0, in the order of `weir status`.
@@ -19,6 +20,8 @@ pub struct Cluster {
     servers: Vec<Mutex<Server>>,
     pub(crate) namespaces: Option<Namespaces>,
     sandbox: Sandbox,
+    /// They stay its own while every server is down.
+    ports: Vec<Reserved>,
 }
 
 impl Cluster {
@@ -38,7 +41,14 @@ impl Cluster {
         let count = settings.nodes;
         let namespaces = settings.separate_networks.then(|| Namespaces::new(&sandbox, count));
         let servers = (0..count).map(|_| Mutex::default()).collect();
-        let mut cluster = Cluster { settings, nodes: Vec::new(), servers, namespaces, sandbox };
+        let mut cluster = Cluster {
+            settings,
+            nodes: Vec::new(),
+            servers,
+            namespaces,
+            sandbox,
+            ports: Vec::new(),
+        };
         let Builder { pipeline, memory, spill, arguments, .. } = &cluster.settings;
         fs::create_dir(cluster.scratch()).expect("make the scratch folder");
         fs::write(cluster.root().join("pipeline.toml"), pipeline).expect("write the pipeline file");
@@ -66,6 +76,8 @@ impl Cluster {
         }
         cluster.nodes = cluster.wait_healthy().nodes;
         cluster.learn_pids(&cluster.nodes);
+        let addresses = cluster.nodes.iter().filter_map(|node| node.more["address"].as_str());
+        cluster.ports.extend(addresses.filter_map(|address| Reserved::new(address.parse().ok()?)));
         cluster
     }
 

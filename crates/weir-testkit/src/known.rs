@@ -1,20 +1,49 @@
 //! Tests of bugs that are still open. Each is named like its file in `journal/bugs/`.
+//!
+//! Such a test forces its order of events, and passes only on the very answer that its bug gives.
+//! A right answer fails it, so that a fix is noticed, and so does any other fault.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::fmt::Debug;
 
-/// Runs a test that is expected to fail, and panics if it passes.
+use crate::Finished;
+
+/// What a test should find, and what it finds while its bug is open.
+pub struct Answers<T> {
+    pub right: T,
+    pub wrong: T,
+}
+
+/// Asserts that `found` is the wrong answer of the bug `name`.
 #[track_caller]
-pub fn known_bug(name: &str, test: impl FnOnce()) {
-    assert!(shows(name, test), "the bug {name} did not show: if it is fixed, unmark its test");
+pub fn known_bug<T: PartialEq + Debug>(name: &str, found: T, answers: Answers<T>) {
+    assert_ne!(
+        found, answers.right,
+        "the bug {name} did not show: if it is fixed, unmark its test"
+    );
+    assert_eq!(found, answers.wrong, "this is wrong, and it is not the known bug {name}");
 }
 
-/// Runs a test that is expected to fail, but that may miss the race that it needs.
-pub fn racing_bug(name: &str, test: impl FnOnce()) {
-    shows(name, test);
+/// Asserts that a program that should succeed has failed with `error`, for the bug `name`.
+#[track_caller]
+pub fn known_error(name: &str, finished: &Finished, error: &str) {
+    let found = match finished.status.success() {
+        true => Ok(()),
+        false if finished.stderr.contains(error) => Err(error),
+        false => Err(finished.stderr.as_str()),
+    };
+    known_bug(name, found, Answers { right: Ok(()), wrong: Err(error) });
 }
 
-fn shows(name: &str, test: impl FnOnce()) -> bool {
-    let failed = catch_unwind(AssertUnwindSafe(test)).is_err();
-    eprintln!("the known bug {name} {}", if failed { "showed" } else { "did not show" });
-    failed
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_bugs_own_answer_passes() {
+        let passes = |found: u8| {
+            let check = || known_bug("some-bug", found, Answers { right: 1, wrong: 2 });
+            std::panic::catch_unwind(check).is_ok()
+        };
+        assert_eq!([1, 2, 3].map(passes), [false, true, false]);
+    }
 }

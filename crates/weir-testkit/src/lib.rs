@@ -28,9 +28,11 @@
 mod builder;
 mod cluster;
 mod faults;
+mod janitor;
 mod known;
 mod network;
 pub mod operator;
+mod ports;
 mod process;
 mod sandbox;
 mod server;
@@ -40,8 +42,9 @@ mod wait;
 
 pub use builder::Builder;
 pub use cluster::Cluster;
-pub use known::{known_bug, racing_bug};
+pub use known::{Answers, known_bug, known_error};
 pub use network::Network;
+pub use ports::Reserved;
 pub use process::{Finished, Running, signal};
 pub use rustix::process::Signal;
 pub use sandbox::Sandbox;

@@ -2,13 +2,12 @@
 
 use std::ffi::OsStr;
 use std::fs;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 use std::time::Duration;
 
-/// Marks every process of a sandbox, however it detaches itself. `janitor.sh` looks for it.
-const MARK: &str = "WEIR_SANDBOX";
+use crate::janitor::{self, MARK};
+
 const LOG_TAIL_LINES: usize = 60;
 
 /// A folder whose processes, mounts and files go when this is dropped, when the test's process
@@ -26,16 +25,8 @@ impl Sandbox {
         let folder = tempfile::Builder::new().prefix("weir-test-").tempdir();
         let root = folder.expect("make a temporary folder").keep();
         let root = root.canonicalize().expect("resolve the temporary folder");
-        let janitor = Command::new("bash")
-            .args(["-c", include_str!("janitor.sh"), "janitor"])
-            .arg(&root)
-            .arg(crate::wait::stretched(lifetime).as_secs().to_string())
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .stderr(Stdio::null())
-            .process_group(0)
-            .spawn()
-            .expect("start bash");
+        let janitor =
+            janitor::start(&root, crate::wait::stretched(lifetime)).expect("start a janitor");
         Sandbox { root, janitor }
     }
 
@@ -52,12 +43,7 @@ impl Sandbox {
 
     /// What is mounted under this folder now.
     pub fn mounts(&self) -> Vec<PathBuf> {
-        let table = fs::read("/proc/self/mountinfo").expect("read the mount table");
-        String::from_utf8_lossy(&table)
-            .lines()
-            .filter_map(|line| line.split(' ').nth(4).map(PathBuf::from))
-            .filter(|mount| mount.starts_with(&self.root))
-            .collect()
+        janitor::mounts_under(&self.root)
     }
 
     /// Every ordinary file under `folder`. Mounts are not entered, since they may hang.
@@ -101,5 +87,39 @@ impl Drop for Sandbox {
         }
         // This closes the janitor's input, which sets it to work.
         let _ = self.janitor.wait();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::server::Server;
+    use crate::{Running, wait_until};
+
+    fn detached(sandbox: &Sandbox) -> Server {
+        let mut command = sandbox.command("sh");
+        command.args(["-c", "setsid sh -c 'echo $$ > pid; kill -STOP $$' &"]);
+        Running::spawn(sandbox, command).succeeds();
+        Server::new(crate::wait_for("its id", || {
+            fs::read_to_string(sandbox.root().join("pid")).ok()?.trim().parse().ok()
+        }))
+    }
+
+    #[test]
+    fn it_takes_its_own_processes_and_files_with_it_and_no_others() {
+        let [ours, other] = [(); 2].map(|()| Sandbox::new(Sandbox::TEST_LIFETIME));
+        let (inside, outside, root) = (detached(&ours), detached(&other), ours.root.clone());
+        drop(ours);
+        wait_until("its process to end", || inside.has_ended());
+        assert!(!root.exists() && !outside.has_ended());
+    }
+
+    #[test]
+    fn one_that_is_overdue_ends_its_processes_and_keeps_its_files() {
+        let sandbox = Sandbox::new(Duration::from_secs(5));
+        let mut command = sandbox.command("sleep");
+        command.arg("400");
+        Running::spawn(&sandbox, command).fails();
+        assert!(sandbox.root().exists());
     }
 }

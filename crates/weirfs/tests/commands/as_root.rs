@@ -179,7 +179,8 @@ fn without_namespaces_a_stopping_mount_is_never_a_bare_folder() {
 fn a_mount_whose_neighbours_are_on_other_hosts_is_never_a_bare_folder() {
     let net = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(..));
     // A host's name makes it a cluster of several hosts.
-    let unused = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let reserved = weir_testkit::Reserved::unused();
+    let unused = reserved.address.port();
     let first = format!(
         "$WEIR init --host {net}.1,{net}.2,localhost:{unused} --mount-dir $PWD/place --memory 64MiB; weir up --node n1"
     );

@@ -173,8 +173,7 @@ fn a_task_fails_if_a_read_through_another_nodes_mount_has_failed() {
     let mut task = started(&cluster, 0, "w", &line);
     cluster.kill(1);
     task.send_line("");
-    let status = task.wait().status;
-    weir_testkit::known_bug("error-on-another-mount-fails-no-output", || {
-        assert!(!status.success());
-    });
+    let succeeds = weir_testkit::Answers { right: false, wrong: true };
+    let bug = "error-on-another-mount-fails-no-output";
+    weir_testkit::known_bug(bug, task.wait().status.success(), succeeds);
 }

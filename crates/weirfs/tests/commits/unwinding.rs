@@ -188,7 +188,7 @@ fn a_job_that_catches_its_exception_commits_while_its_pools_owner_runs() {
     let has_ended = || (!reader.is_running()).then_some(());
     let ended = weir_testkit::poll(std::time::Duration::from_secs(15), has_ended);
     let bug = "pool-jobs-caught-stopiteration-holds-a-good-file";
-    weir_testkit::known_bug(bug, || assert!(ended.is_some()));
+    weir_testkit::known_bug(bug, ended, weir_testkit::Answers { right: Some(()), wrong: None });
     finish(owner);
     assert_eq!(reader.succeeds(), "whole");
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -71,11 +71,11 @@ fn strangers_are_refused_in_bounded_memory() {
 fn another_clusters_node_and_commands_are_refused() {
     let trial = busy_trial(nodes(3), 42);
     let (cluster, ours) = (&trial.cluster, folder(&trial.cluster).nodes);
-    let free = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let free = weir_testkit::Reserved::unused();
     let hosts = [
         format!("--host=n1={}", ours[0].address),
         format!("--host=n2={}", ours[1].address),
-        format!("--host=n3={free}"),
+        format!("--host=n3={}", free.address),
     ];
     let mut init =
         vec!["init", "--cluster", "other", "--pipeline", "pipeline.toml", "--memory", "32MiB"];

@@ -223,7 +223,8 @@ fn the_position_after_an_append_that_another_has_overtaken_is_the_end_without_th
     let position = task.run("f.write(b'12345')").ask("f.tell()");
     task.exit().succeeds();
     assert_eq!(look(&cluster, "cat log"), "older12345");
-    weir_testkit::known_bug("position-wrong-after-a-cut", || assert_eq!(position, "10"));
+    let answers = weir_testkit::Answers { right: "10", wrong: "8" };
+    weir_testkit::known_bug("position-wrong-after-a-cut", &*position, answers);
 }
 
 #[test]

@@ -228,7 +228,8 @@ fn a_directorys_lock_is_refused_at_once_without_the_library() {
     let mut holder = cluster.shell(0, "flock d sh -c 'ls -d d; read _'");
     holder.wait_for_output("d");
     let said = cluster.shell(1, "flock -n d echo held || echo refused").succeeds();
-    weir_testkit::known_bug("directory-flock-has-two-holders", || assert_eq!(said, "refused\n"));
+    let answers = weir_testkit::Answers { right: "refused\n", wrong: "held\n" };
+    weir_testkit::known_bug("directory-flock-has-two-holders", &*said, answers);
 }
 
 /// Three tasks open a file, and two of them lock it after an update. Returns what those read.

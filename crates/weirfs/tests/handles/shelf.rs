@@ -39,7 +39,7 @@ commit = { files = 200, matching = "*" }
 "#;
 
 /// `stock` returns once the holder has files 0 to 9, and one of the others has been taken. It marks the
-/// holder's open files, so that `is_taken` can tell them from the mount's.
+/// holder's open files, so that `is_taken` can tell them from the mount's, and adds those that had no mark to `fresh`.
 const TOOLS: &str = r#"
 import ctypes, glob, time
 libc = ctypes.CDLL(None)
@@ -50,13 +50,16 @@ def holders(folder):
         try:
             if get(path) == wanted: yield int(path.split("/")[2])
         except OSError: pass
+fresh = set()
 def mark(folder):
     for pid in holders(folder):
-        holder = os.pidfd_open(pid)
-        for number in map(int, os.listdir(f"/proc/{pid}/fd")):
+        try: numbers, holder = os.listdir(f"/proc/{pid}/fd"), os.pidfd_open(pid)
+        except (FileNotFoundError, ProcessLookupError): continue
+        for number in map(int, numbers):
             if number > 2 and (fd := libc.syscall(438, holder, number, 0)) >= 0:
                 name = os.readlink(f"/proc/self/fd/{fd}")
-                if folder in name: fcntl(fd, F_SETFL, os.O_NONBLOCK)
+                if folder in name and not is_taken(fd):
+                    fresh.add(name), fcntl(fd, F_SETFL, os.O_NONBLOCK)
                 os.close(fd)
                 yield os.path.basename(name)
         os.close(holder)
@@ -310,13 +313,12 @@ fn a_shelf_is_filled_again_after_its_nodes_views_have_lapsed() {
     last.wait_for_output("\n");
     let [mut task, mut watcher] = ["image", "w"].map(|step| Python::start(&cluster, 1, step));
     task.run(TOOLS).send("os.listdir('cal/s'); take(lambda it: os.open(f'cal/s/{it}', O_RDONLY))");
-    watcher.run(TOOLS).run("await_held('cal/s', range(1, 200)); [pid] = holders('cal/s')");
-    watcher.run("held = lambda: set(os.listdir(f'/proc/{pid}/fd')); before = held()");
+    watcher.run(TOOLS).run("await_held('cal/s', range(1, 200)); fresh.clear()");
     // Longer than a view is trusted without its leader's word.
     (0..3).for_each(|node| cluster.pause(node));
     std::thread::sleep(std::time::Duration::from_millis(3100));
     (0..3).for_each(|node| cluster.resume(node));
-    watcher.run("while held() <= before: time.sleep(0.02)");
+    watcher.run("while not fresh: list(mark('cal/s')); time.sleep(0.02)");
     make(&cluster, "printf new > cal/s/1");
     watcher.send("while True: list(mark('cal/s')); time.sleep(0.02)");
     last.send_line("");

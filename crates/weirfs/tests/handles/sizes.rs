@@ -110,7 +110,6 @@ fn sendfile_beside_its_tasks_writes_gives_no_zeros_without_the_library() {
     let spoilt = copies_with_zeros(&["--no-preload"]);
     // Before a write dropped its page, at least one copy in seven had zeros. That part is fixed.
     assert!(spoilt <= 2, "{spoilt} of 60 copies had zeros");
-    weir_testkit::racing_bug("copy-of-own-file-gets-zeros", || assert_eq!(spoilt, 0));
 }
 
 /// One thread appends, while another keeps asking for the size of the file that a third reads.
@@ -169,7 +168,6 @@ int main(int count, char **names) {
     let spoilt: u32 = cluster.task(0, "w", &format!("{program} *")).succeeds().parse().unwrap();
     // Before a size waited for the padded page to go, about half had zeros. That part is fixed.
     assert!(spoilt <= 2, "{spoilt} of 30 copies had zeros");
-    weir_testkit::racing_bug("copy-of-own-file-gets-zeros", || assert_eq!(spoilt, 0));
 }
 
 /// The kernel places both at one offset, and each of the two FUSE inodes counts only its own.

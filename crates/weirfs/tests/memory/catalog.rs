@@ -134,8 +134,11 @@ fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one(
             "open F, '>', join('', 'night{night}/', (map {{ chr 97 + rand 26 }} 1..240), '.vis') or die $!; \
              print F 'x' x rand 500; close F or die $!"
         );
-        std::fs::write(cluster.scratch().join("w.pl"), format!("for (1..{FILES}) {{ {each} }}"))
-            .unwrap();
+        std::fs::write(
+            cluster.scratch().join("w.pl"),
+            format!("srand {night} + 1; for (1..{FILES}) {{ {each} }}"),
+        )
+        .unwrap();
         cluster.task(0, "w", &format!("mkdir night{night}; perl $SCRATCH/w.pl")).succeeds();
         shell(&cluster, 0, "echo > done").succeeds();
     };

@@ -209,6 +209,9 @@ print(min(libc.read(fd, buffer, 8 << 20), 1)); errno_of(out.close)"#
         );
         let mut reader = cluster.task(1, "r", &python(&code));
         let pid = reader.wait_for_output("\n");
+        wait_until("its read to wait", || {
+            cluster.weir(&["why", "a.stream"]).stdout.contains(" has waited ")
+        });
         reader.assert_blocked();
         cluster.shell(0, &format!("kill -{signal} {pid}")).succeeds();
         let ended = reader.wait();

@@ -93,9 +93,9 @@ fn git_clones_a_repository_of_the_mount() {
     cluster.task(0, "w", make).succeeds();
     let copied = cluster.task(1, "w", "git clone -q --no-hardlinks first copied; cat copied/a");
     assert_eq!(copied.succeeds(), "1\n");
-    // Only a git from May 2024 or later compares the inodes.
-    weir_testkit::racing_bug("local-git-clone-fails", || {
-        let linked = cluster.task(1, "w", "git clone -q first linked; cat linked/a");
-        assert_eq!(linked.wait_within(std::time::Duration::from_secs(10)).succeeds(), "1\n");
-    });
+    // A git from May 2024 or later makes this comparison as it clones with links.
+    let compare = "ln first/a linked; test first/a -ef linked && echo same || echo other";
+    let inode = cluster.task(1, "w", compare).succeeds();
+    let answers = weir_testkit::Answers { right: "same\n", wrong: "other\n" };
+    weir_testkit::known_bug("local-git-clone-fails", &*inode, answers);
 }

@@ -70,9 +70,9 @@ print(int.from_bytes(left, sys.byteorder))"#;
     wait_ended_or_waiting(&cluster, &mut reader, "a.stream");
     finish(writer);
     let told = reader.succeeds();
-    let check = || assert_eq!(told, "4\n");
+    let answers = weir_testkit::Answers { right: "4\n", wrong: "2147479552\n" };
     match std::env::var_os("WEIR_NO_PRELOAD") {
-        Some(_) => weir_testkit::known_bug("fionread-tells-a-false-size", check),
-        None => check(),
+        Some(_) => weir_testkit::known_bug("fionread-tells-a-false-size", &*told, answers),
+        None => assert_eq!(told, answers.right),
     }
 }

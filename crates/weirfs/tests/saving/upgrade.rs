@@ -55,9 +55,11 @@ fn a_freed_file_that_was_touched_after_an_earlier_release_had_saved_it_still_cou
 #[test]
 fn so_it_does_if_the_archive_has_been_copied_since() {
     let waited = upgraded("touched").weir(&["wait", "--saved"]);
-    weir_testkit::known_bug("upgrade-doubts-a-freed-file-that-was-touched", || {
-        drop(waited.succeeds())
-    });
+    weir_testkit::known_error(
+        "upgrade-doubts-a-freed-file-that-was-touched",
+        &waited,
+        "has another version of k,",
+    );
 }
 
 #[test]

@@ -153,7 +153,10 @@ fn a_crowd_of_renames_waits_for_the_log_together() {
     let prepare = "for n in range(8): os.symlink('anything', f'old{n}')";
     held_up(prepare, "os.rename(f'old{n}', f'new{n}')", "new", |waiting| {
         wait_until("the first to reach the server", || waiting() > 0);
-        weir_testkit::known_bug("slowed-node-queues-mkdirs", || assert_eq!(waiting(), 8));
+        let answers = weir_testkit::Answers { right: 8, wrong: 1 };
+        let all_wait = || (waiting() == answers.right).then_some(());
+        weir_testkit::poll(std::time::Duration::from_millis(500), all_wait);
+        weir_testkit::known_bug("slowed-node-queues-mkdirs", waiting(), answers);
     });
 }
 

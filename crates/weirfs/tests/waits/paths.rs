@@ -198,11 +198,13 @@ fn a_reader_waits_for_a_retry_that_makes_its_folder_afresh() {
     wait_until("it to end or to wait", || {
         !reader.is_running() || cluster.weir(&["why", "cal/7/a"]).stdout.contains(" has waited ")
     });
-    touch(&cluster, "mended");
-    named(&cluster, 2, "w", "a", job).succeeds();
-    let read = reader.wait();
-    assert!(read.status.success() || read.stderr.contains("Stale file handle"), "{}", read.stderr);
-    weir_testkit::racing_bug("waiter-for-a-retry-fails-if-its-folder-is-remade", || {
-        assert_eq!(read.stdout, "1\n")
-    });
+    let slow_job = "rm -rf cal/7; echo removed; read -r; mkdir -p cal/7; echo 1 > cal/7/a";
+    let mut retry = named(&cluster, 2, "w", "a", slow_job);
+    retry.wait_for_output("removed");
+    wait_until("the reader's node to miss the folder", || !cluster.path(1, "cal/7").exists());
+    reader.assert_blocked();
+    retry.send_line("");
+    retry.succeeds();
+    let bug = "waiter-for-a-retry-fails-if-its-folder-is-remade";
+    weir_testkit::known_error(bug, &reader.wait(), "Stale file handle");
 }

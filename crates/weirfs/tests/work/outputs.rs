@@ -140,7 +140,6 @@ fn a_reader_whose_first_read_of_a_stream_has_not_returned_gets_its_retry() {
     ["fail", "go"].into_iter().for_each(|name| release(&cluster, name));
     let ended = reader.wait();
     assert!(!ended.stdout.contains('x'), "{ended}");
-    weir_testkit::known_bug("first-read-of-a-stream-misses-its-retry", || {
-        assert_eq!(ended.stdout, "ready\na\nb\n")
-    });
+    let bug = "first-read-of-a-stream-misses-its-retry";
+    weir_testkit::known_error(bug, &ended, "Input/output error");
 }

@@ -1,6 +1,6 @@
 //! Under `retry = "clean"`, a retry gives what a first run does, or an error.
 
-use weir_testkit::known_bug;
+use weir_testkit::known_error;
 
 use super::{MARKS, PARTS, after_stop, resuming};
 use crate::*;
@@ -285,7 +285,20 @@ fn a_restore_ends_no_listing_of_a_step_that_has_been_finished() {
     for path in ["plain/b", "ruled/b"] {
         cluster.task(2, "r", &format!("cat {path}")).fails_with(EIO);
     }
+    let globs = ["plain", "ruled"].map(|folder| {
+        let mut glob = cluster.task(2, "r", &format!("cat {folder}/*"));
+        wait_until("it to end or to wait", || {
+            !glob.is_running() || cluster.weir(&["why", folder]).stdout.contains(" has waited ")
+        });
+        glob
+    });
     resumed(retry).succeeds();
+    for glob in globs.map(Running::wait) {
+        match glob.status.success() {
+            true => assert_eq!(glob.stdout, "a\nb\n"),
+            false => assert!(glob.stderr.contains(EIO), "{glob}"),
+        }
+    }
     assert_eq!(cluster.task(2, "r", "cat plain/* ruled/*").succeeds(), "a\nb\na\nb\n");
 }
 
@@ -395,7 +408,7 @@ fn a_retry_makes_its_pipe_again() {
     let cluster = start("");
     named(&cluster, 0, "w", "a", "mkfifo pipe; exit 1").fails();
     let retry = named(&cluster, 1, "w", "a", "mkfifo pipe");
-    known_bug("clean-retry-meets-its-pipe", || drop(retry.succeeds()));
+    known_error("clean-retry-meets-its-pipe", &retry.wait(), "File exists");
 }
 
 #[test]
@@ -407,10 +420,8 @@ fn a_retry_appends_its_standard_output_to_a_new_file() {
     };
     assert_eq!(attempt("echo half; exit 7").wait().status.code(), Some(7));
     wait_until("it to fail", || cluster.state(0, "out").as_deref() == Some("failed"));
-    known_bug("clean-retry-cannot-append-its-output", || {
-        attempt("echo whole").succeeds();
-        assert_eq!(cluster.task(2, "r", "cat out").succeeds(), "whole\n");
-    });
+    let retry = attempt("echo whole").wait();
+    known_error("clean-retry-cannot-append-its-output", &retry, "echo: I/O error");
 }
 
 #[test]
