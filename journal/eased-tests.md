@@ -1,0 +1,27 @@
+# The tests that had been eased
+
+An independent audit of 0.8.0 to 0.10.0 found fourteen tests and checks that had become less strict. Each was then restored, or read beside its predecessor by a developer who had written neither.
+
+| Test | What had changed | Outcome |
+|---|---|---|
+| `every_old_file_keeps_one_name_though_some_shards_lose_its_move` | It was ignored, because it showed a real loss | Turned on again with that loss's fix |
+| Three tests of a close on a program's way out | Expected failures became demands that `"close"` commits the part | The successors stay. The old tests passed only while the part was committed, and on any panic. The new ones compare the bytes with a plain folder's, and demand `EIO` under `"exit"`. The rule says that a close commits |
+| A mapping's forked worker; a lock beside a writer that takes none | The same | The same: each successor runs its programs on a plain folder too |
+| A look at a header through a large buffer | The same | The successor stays. The kernel has given the program every byte, and that is what `"until-read"` counts. It also demands that a larger file is kept |
+| `nor_does_a_disk_that_is_restored_with_its_bookmarks` | Its successor waited a second, so that the bookmark had the commit | Restored, as `a_restored_disk_waits_though_its_bookmark_matches_the_backup`. It fails, so it marks [an open bug](bugs/backup-with-its-bookmarks-undoes-commits.md) |
+| `each_match_has_one_success_whose_outputs_all_commit_or_is_given_up` | 300 seeds became 100 | It runs 400, among which is seed 355, which failed |
+| `a_restore_ends_no_listing_of_a_step_that_has_been_finished` | It no longer listed anything during the retry | It starts both globs during the retry again, and demands `EIO` or both files |
+| `any_write_pattern_reaches_the_second_through_broken_links` | No second may be replaced only where no rival exists | It stays. A rival that overtakes a second with a broken link is the documented race, and a twin test checks every byte there. Each round is now seeded |
+| `only_the_last_copy_on_a_disk_is_repaired_beyond_the_allowance` | "Exactly one disk" became "at most one added" | It stays, since it demands the same from the usual start. The other start costs [a spare copy](a-holder-that-starts-last.md) beyond the allowance, which is an open bug |
+| `a_leader_that_limps_hands_over_and_one_that_pauses_once_does_not` | A busy leader's one pause went from 540 to 99 ms | **It is less strict, and stays so.** The `slow` scenarios demand the opposite of the old case: that a leader which keeps requests waiting that long is replaced. Both cannot hold, and neither changes an answer |
+| Two listings in a full cluster; the tests of seals | They followed the new rule on listings | They stay, with that rule |
+| `thousands_of_failures_with_one_command_line_do_not_slow_the_next_start` | It ran only an old edition | It runs that and the present one |
+| The outside check | It had an overflow by default | Its defaults are weir's, and `--overflow` adds one |
+
+## Marked tests
+
+`known_bug` took a closure and passed on any panic in it, a time-out included. `racing_bug` passed whatever happened.
+A marked test now names the right answer and the bug's, and passes only on the second.
+
+Two of the four racing tests could be given a fixed order. The retry keeps its folder away until the reader's node has missed it, and the test of `git clone` makes git's comparison itself.
+The other two race inside the kernel, where [no order can be forced](bugs/copy-of-own-file-gets-zeros.md). They lost only the assertion that could not fail.
