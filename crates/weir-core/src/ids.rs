@@ -100,12 +100,6 @@ impl GenId {
     pub const fn shard(self) -> ShardId {
         ShardId(self.serial as u16)
     }
-
-    /// An inode for its file that needs no word from the log: a mark, the home, and the end of the
-    /// serial, which holds the shard. Each process starts its serials at random among 2^29.
-    pub const fn inode(self) -> u64 {
-        1 << 61 | (self.home.0 & 0xffff) << 45 | self.serial & ((1 << 45) - 1)
-    }
 }
 
 impl Topic {

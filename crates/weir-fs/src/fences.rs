@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use weir_core::{Query, Refusal, Request, Roster, TaskId, Topic};
+use weir_core::{Outcome, Query, Refusal, Request, Roster, TaskId, Topic};
 
 use crate::{Fs, Host};
 
@@ -36,6 +36,31 @@ impl<H: Host> Fs<H> {
             }
         }))
         .await;
+    }
+
+    /// Returns once every shard refuses the nodes that have been retired so far.
+    ///
+    /// A shard frees such a node's locks when it hears of the retirement. Another shard may hear later, and
+    /// would meanwhile take a change that the node had sent under one of those locks.
+    pub(crate) async fn outlast_retired(&self) {
+        self.sync(Topic::Roster).await;
+        let (floors, shards) =
+            self.roster(|roster| (roster.floors(), Vec::from_iter(roster.shards())));
+        let mut followed = self.0.followed_floors.lock().await;
+        if *followed == floors {
+            return;
+        }
+        let follows = async |shard| {
+            let stats = self.call(Request::Query(Query::Stats(shard))).await;
+            matches!(stats, Ok(Outcome::Stats(stats)) if stats.floors >= floors)
+        };
+        join_all(shards.into_iter().map(async |shard| {
+            while !follows(shard).await {
+                self.sleep(ASK_EVERY).await;
+            }
+        }))
+        .await;
+        *followed = floors;
     }
 
     async fn await_roster<T>(&self, find: impl Fn(&Roster) -> Option<T>) -> T {

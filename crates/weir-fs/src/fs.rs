@@ -10,6 +10,7 @@ use tokio::sync::RwLock;
 use weir_core::{Answer, Core, DirId, Incarnation, Name, Request, ShardId};
 
 use crate::Host;
+use crate::abandoned::Abandoned;
 use crate::errands::may_bring_debt;
 use crate::locks::LockRequests;
 use crate::names::PinQueues;
@@ -23,6 +24,9 @@ pub(crate) struct Shared<H> {
     host: H,
     /// Each request that may add to what `save_to` is owed holds this for reading.
     pub gate: Arc<RwLock<()>>,
+    pub abandoned: Abandoned,
+    /// The last [`weir_core::Roster::floors`] that every shard has been seen to follow.
+    pub followed_floors: tokio::sync::Mutex<u64>,
     pub replacing: Replacing,
     pub removers: Removers,
     pub lock_requests: LockRequests,
@@ -38,6 +42,8 @@ impl<H: Host> Fs<H> {
         Self(Arc::new(Shared {
             host,
             gate: Arc::default(),
+            abandoned: Abandoned::default(),
+            followed_floors: Default::default(),
             replacing: Replacing::default(),
             removers: Removers::default(),
             lock_requests: LockRequests::default(),
@@ -53,7 +59,24 @@ impl<H: Host> Fs<H> {
             true => Some(self.0.gate.read().await),
             false => None,
         };
-        self.ask(request).await
+        if let Request::Query(_) = request {
+            return self.ask(request).await;
+        }
+        let node = self.clone();
+        self.see_through(async move { node.ask(request).await }).await
+    }
+
+    /// Awaits a change. If this future is dropped, the change goes on, and counts as abandoned.
+    pub(crate) fn see_through<T: 'static>(
+        &self,
+        change: impl Future<Output = T> + Send + 'static,
+    ) -> impl Future<Output = T> {
+        self.0.abandoned.see_through(Box::pin(change), |rest| self.spawn(rest))
+    }
+
+    /// Returns once each change whose caller has left so far has taken effect, or never will.
+    pub async fn outlast_abandoned(&self) {
+        self.0.abandoned.outlast().await
     }
 
     /// Returns once this node's `incarnation` is over.

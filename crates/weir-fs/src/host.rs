@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
 use weir_core::{
-    Answer, Copies, Core, Create, DirId, DirView, Entry, Fate, GenId, Incarnation, Located, Name,
-    Progress, Request, Roster, Seconds, Shape, Sum, Topic,
+    Answer, Copies, Core, DirId, DirView, Fate, GenId, Incarnation, Located, Name, Progress,
+    Request, Roster, Seconds, Shape, Sum, Topic,
 };
 use weir_data_logic::WriteError;
 use weir_rules::Pipeline;
@@ -25,8 +25,6 @@ pub trait Host: Send + Sync + 'static {
     fn ask(&self, request: Request) -> impl Future<Output = Answer> + Send;
     /// Submits a change at once. It runs to its end whether or not the answer is awaited.
     fn submit(&self, request: Request) -> oneshot::Receiver<Answer>;
-    /// The same for a create, which [may be made at once](Core::submit_create).
-    fn submit_create(&self, create: Create) -> (oneshot::Receiver<Answer>, Option<Entry>);
     /// Returns once this node's view has everything that was logged before the call.
     fn sync(&self, topic: Topic) -> impl Future<Output = ()> + Send;
     /// None only if the catalog has no such generation.

@@ -3,6 +3,7 @@
 //! The server and the simulator run this same code. So it has no I/O, clock, thread or randomness of
 //! its own, and each `select!` in it is `biased`: a seed must replay exactly.
 
+mod abandoned;
 pub mod awaiting;
 mod caller;
 pub mod commit_rules;

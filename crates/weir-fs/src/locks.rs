@@ -111,6 +111,7 @@ impl<H: Host> Fs<H> {
         };
         let _counted = self.0.lock_requests.held.clone();
         let lock = NodeLock { node: self, span, id, holder, grant, was_held: false, _counted };
+        Box::pin(lock.node.outlast_retired()).await;
         if lock.node.incarnation() == holder { Ok(lock) } else { Err(Refusal::Retired) }
     }
 }

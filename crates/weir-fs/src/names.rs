@@ -1,7 +1,7 @@
 //! Changes of names that span two shards: a directory's entries are in one, its name in another.
 //!
-//! Each runs in a task of its own, so that a caller who leaves does not leave it half done. A
-//! rename that a dying node leaves half done is finished by the shard's leader, and anything else by
+//! Each runs in a task of its own, so that a caller who leaves does not leave it half done. One that
+//! has changed nothing by then is given up. A rename that a dying node leaves half done is finished by the shard's leader, and anything else by
 //! whoever next uses the directory.
 
 mod pins;
@@ -17,6 +17,7 @@ use weir_rules::DirCommit;
 
 use self::pins::Pin;
 pub(crate) use self::pins::PinQueues;
+use crate::abandoned::CallersWait;
 use crate::{Fs, Host};
 
 /// Held while a directory changes its parent. Two nodes that each moved one below the other's would
@@ -35,10 +36,10 @@ impl<H: Host> Fs<H> {
         maker: Option<weir_core::Attempt>,
     ) -> Result<Entry, Refusal> {
         let node = self.clone();
-        self.to_the_end(async move {
-            let path = node.path_of(parent, &name).await;
-            let child = node.when_serving(|core| core.new_dir(parent, &path)).await;
-            let made_at = node.made_at(&path).await;
+        self.for_caller(move |wait| async move {
+            let path = wait.prepare(node.path_of(parent, &name)).await?;
+            let child = wait.prepare(node.when_serving(|core| core.new_dir(parent, &path))).await?;
+            let made_at = wait.prepare(node.made_at(&path)).await?;
             node.alter(child, ShardOp::MakeDir { dir: child, path: path.clone(), made_at, maker })
                 .await?;
             let link = ShardOp::LinkDir { dir: parent, name: name.clone(), meta, child };
@@ -78,8 +79,8 @@ impl<H: Host> Fs<H> {
 
     pub async fn rmdir(&self, parent: DirId, name: Name) -> Result<(), Refusal> {
         let node = self.clone();
-        self.to_the_end(async move {
-            let ([child], _pins) = node.pin_dirs([(parent, &name)]).await;
+        self.for_caller(move |wait| async move {
+            let ([child], _pins) = wait.prepare(node.pin_dirs([(parent, &name)])).await?;
             node.remove_dir(parent, name, child?).await
         })
         .await
@@ -168,11 +169,11 @@ impl<H: Host> Fs<H> {
     /// Renames anything. `replaces_dir` and `source` are filled in here.
     pub async fn rename(&self, rename: Rename) -> Result<Entry, Refusal> {
         let node = self.clone();
-        self.to_the_end(async move {
+        self.for_caller(move |wait| async move {
             let (dir, name) = (rename.to_dir, rename.to.clone());
             let mut rested = Duration::ZERO;
             let entry = loop {
-                match node.try_rename(rename.clone()).await {
+                match node.try_rename(rename.clone(), &wait).await {
                     // By then another's rename has been finished, even if its node was lost.
                     Err(Refusal::Changed) if rested < 2 * node.node_timeout() => {}
                     renamed => break renamed?,
@@ -190,12 +191,15 @@ impl<H: Host> Fs<H> {
     }
 
     /// [`Refusal::Changed`] means that another change of directories has come between its steps.
-    async fn try_rename(&self, mut rename: Rename) -> Result<Entry, Refusal> {
+    async fn try_rename(&self, mut rename: Rename, wait: &CallersWait) -> Result<Entry, Refusal> {
         (rename.replaces_dir, rename.source) = (None, Some(RenameSource::NoDir));
-        Box::pin(self.copy_for_rename(&rename)).await?;
-        let is_dir = self.subdir(rename.from_dir, &rename.from).await.is_ok();
-        let _pins = if is_dir { self.prepare_move(&mut rename).await? } else { Vec::new() };
-        self.outlast_target(&rename).await?;
+        let steps = async {
+            Box::pin(self.copy_for_rename(&rename)).await?;
+            let is_dir = self.subdir(rename.from_dir, &rename.from).await.is_ok();
+            let pins = if is_dir { self.prepare_move(&mut rename).await? } else { Vec::new() };
+            self.outlast_target(&rename).await.map(|()| pins)
+        };
+        let _pins = wait.prepare(Box::pin(steps)).await??;
         let has_seen_target = rename.replaces_dir.is_some();
         match self.log_rename(rename).await {
             Err(Refusal::NotEmpty) if !has_seen_target => Err(Refusal::Changed),
@@ -358,6 +362,19 @@ impl<H: Host> Fs<H> {
 
     async fn alter(&self, dir: DirId, op: ShardOp) -> Result<Outcome, Refusal> {
         self.call(Request::Shard(dir.shard(), op)).await
+    }
+
+    /// As [`Self::to_the_end`], for a change that counts as abandoned if its caller leaves.
+    async fn for_caller<T: Send + 'static, F>(
+        &self,
+        change: impl FnOnce(CallersWait) -> F,
+    ) -> Result<T, Refusal>
+    where
+        F: Future<Output = Result<T, Refusal>> + Send + 'static,
+    {
+        let (wait, _waiting) = tokio::sync::watch::channel(());
+        let (node, change) = (self.clone(), Box::pin(change(CallersWait(wait))));
+        self.see_through(async move { node.to_the_end(change).await }).await
     }
 
     pub(crate) async fn to_the_end<T: Send + 'static>(

@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use tokio::sync::{oneshot, watch};
 use weir_core::{
-    Answer, Core, Create, DirId, DirView, Entry, Fate, GenId, Incarnation, Input, Located, Name,
-    Request, Roster, Shape, Topic,
+    Answer, Core, DirId, DirView, Fate, GenId, Incarnation, Input, Located, Name, Request, Roster,
+    Shape, Topic,
 };
 use weir_rules::Pipeline;
 
@@ -34,15 +34,6 @@ impl weir_fs::Host for Parts {
 
     fn submit(&self, request: Request) -> oneshot::Receiver<Answer> {
         self.shell.submit(request).1
-    }
-
-    fn submit_create(&self, create: Create) -> (oneshot::Receiver<Answer>, Option<Entry>) {
-        let (asker, answer) = oneshot::channel();
-        self.shell.change(|state, now| {
-            let (request, entry) = state.core.submit_create(now, create);
-            state.askers.insert(request, crate::shell::Asker::One(asker));
-            (answer, entry)
-        })
     }
 
     fn sync(&self, topic: Topic) -> impl Future<Output = ()> + Send {

@@ -238,11 +238,6 @@ impl Node {
         self.0.shell.state.lock().core.cut_links()
     }
 
-    /// See [`weir_core::Core::granted_creates`].
-    pub fn granted_creates(&self) -> u64 {
-        self.0.shell.state.lock().core.granted_creates()
-    }
-
     /// Whether the last copy to some `save_to` folder failed.
     pub fn cannot_save(&self) -> bool {
         !self.0.saves.problems().is_empty()

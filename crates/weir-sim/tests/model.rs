@@ -19,13 +19,9 @@ fn no_program_can_tell_that_a_directory_was_granted() {
         |seed| model::grants::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     let runs: Vec<_> = (0..200).into_par_iter().map(|seed| run(seed).1).collect();
     let sum = |count: fn(&model::grants::Coverage) -> u64| runs.iter().map(count).sum::<u64>();
-    let covered = [
-        sum(|it| it.granted_creates),
-        sum(|it| it.rivals_under_a_grant),
-        sum(|it| it.names_lost_with_a_node),
-    ];
+    let covered = [sum(|it| it.granted_creates), sum(|it| it.rivals_under_a_grant)];
     println!("{covered:?}");
-    assert!(covered[0] > 10_000 && covered[1] > 100 && covered[2] > 100);
+    assert!(covered[0] > 10_000 && covered[1] > 100);
 }
 
 #[test]

@@ -4,18 +4,15 @@ mod complaints;
 mod copies;
 mod follow_up;
 mod genesis;
-mod grants;
 mod membership;
 mod routes;
 mod sizes;
-mod unlogged;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub(crate) use self::copies::Copies;
 pub(crate) use self::genesis::Founding;
-pub(crate) use self::grants::Grants;
 pub(crate) use self::membership::Membership;
 pub(crate) use self::routes::Found;
 use self::routes::Routes;
@@ -48,9 +45,6 @@ pub(crate) enum Asker {
     /// An audit, or the claim that follows it.
     Audit(ShardId),
     Disown(GenId),
-    /// For the grant with this number, as is the next.
-    Grant(u64),
-    GiveBack(u64),
     /// The root's leader, that tells the shards what a task of a dead node had read.
     Marks(crate::TaskId),
     /// A shard's leader that is about to act on this view.
@@ -93,7 +87,6 @@ pub(crate) struct Client {
     /// See [`MOST_ROOT_CHANGES`]. Some may have been answered.
     root_changes: BTreeSet<RequestId>,
     complaints: complaints::Complaints,
-    pub unlogged: unlogged::Unlogged,
     next_id: u64,
     warned_at: Duration,
 }
@@ -108,7 +101,6 @@ impl Client {
             last_sent: BTreeMap::new(),
             root_changes: BTreeSet::new(),
             complaints: Default::default(),
-            unlogged: Default::default(),
             warned_at: Duration::ZERO,
             // So that an answer meant for this node's last process matches nothing.
             next_id: out.rng.u64(..1 << 62),
@@ -232,7 +224,6 @@ impl Client {
     }
 
     pub fn advance(&mut self, sender: Option<Incarnation>, is_large: bool, out: &mut Outbox) {
-        let can_wait = self.can_wait();
         self.unsent.retain(|&group, ids| {
             let Some(leader) = self.routes.leader(group, out) else { return true };
             let requests = self.pending.entry(group).or_default();
@@ -243,17 +234,9 @@ impl Client {
             {
                 return true;
             }
-            if let Some((_, at)) = self.last_sent.get(&group)
-                && can_wait
-                && self.unlogged.has_several(group)
-                && !out.is_due(*at + unlogged::BATCH_FOR)
-            {
-                return true;
-            }
             self.root_changes.retain(|id| group != GroupId::Root || requests.contains_key(id));
             ids.retain(|&id| match requests.get_mut(&id) {
                 Some(pending) if sender.is_none() && pending.needs_incarnation() => true,
-                Some(pending) if self.unlogged.holds_back(group, id, pending) => true,
                 Some(pending) => {
                     if let (Asker::Shell, Request::Root(_)) = (pending.asker, &pending.request) {
                         if self.root_changes.len() < MOST_ROOT_CHANGES {

@@ -25,11 +25,6 @@ impl Sizes {
         self.reported.retain(|id, _| GroupId::Shard(id.shard()) != group);
     }
 
-    /// Its shard has only now heard of it.
-    pub fn forget_one(&mut self, generation: GenId) {
-        self.reported.remove(&generation);
-    }
-
     pub fn report(
         &mut self,
         growing: Vec<(GenId, Progress)>,

@@ -18,7 +18,6 @@ impl Core {
             && self.groups.values().all(|group| group.is_led())
             && self.client.is_idle()
             && self.copies.is_idle()
-            && self.grants.is_idle()
             && self.rolls.is_idle()
             && !self.footprint.is_nearly_full();
         is_idle.then_some(())?;

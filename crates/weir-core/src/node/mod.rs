@@ -1,7 +1,6 @@
 //! One node's core: routes inputs to its parts, and keeps them moving.
 
 mod bypass;
-mod creates;
 mod gateway;
 mod idle;
 mod keeper;
@@ -19,7 +18,7 @@ use self::gateway::Gateways;
 use self::keeper::Keeper;
 use self::restarts::{check_founding, marked_lineage, no_replica};
 pub use self::room::Footprint;
-use crate::client::{Asker, Client, Copies, Found, Founding, Grants, Membership, Pending, Sizes};
+use crate::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
 use crate::group::{Around, Group};
 use crate::lost_majority::Rolls;
 use crate::message::{Body, Reply, ToVoter};
@@ -49,8 +48,6 @@ pub struct Core {
     views: Views,
     copies: Copies,
     sizes: Sizes,
-    grants: Grants,
-    granted_creates: u64,
     groups: BTreeMap<GroupId, Group>,
     /// The replicas that this process has taken. One that it has given up must never start afresh.
     taken: BTreeSet<(GroupId, ReplicaId)>,
@@ -104,8 +101,6 @@ impl Core {
             views: Views::new(&out),
             copies: Copies::new(disk.copies),
             sizes: Sizes::default(),
-            grants: Grants::default(),
-            granted_creates: 0,
             groups,
             taken: BTreeSet::new(),
             rolls: Rolls::default(),
@@ -377,7 +372,6 @@ impl Core {
             self.limps = self.standby.limps();
             self.founding.tick(&self.config, &mut self.out);
             self.client.tick(&mut self.out);
-            self.grants.tick(&mut self.client, &self.out);
             self.client.routes.follow(self.views.roster(), &mut self.out);
             self.views.tick(self.config.timeout, &mut self.client, &mut self.out);
             let has_lease = self.out.now < self.membership.lease_until;
@@ -479,10 +473,9 @@ impl Core {
         self.membership.retire();
         self.is_ready = false;
         self.out.emit(Effect::Retired);
-        for (request, pending) in
+        for (request, _) in
             self.client.abandon().into_iter().filter(|(_, pending)| pending.asker == Asker::Shell)
         {
-            self.end_unlogged(request, &pending);
             self.out.emit(Effect::Answer { request, answer: Err(Refusal::Retired) });
         }
         self.copies.audit_all();
@@ -536,7 +529,6 @@ impl Core {
             Body::Lacks(group, ids) => self.client.resend_some(group, ids),
             Body::Reply(reply) => {
                 if let Some(pending) = self.client.answered(reply.id) {
-                    self.end_unlogged(reply.id, &pending);
                     self.on_reply(pending, *reply);
                 }
             }
@@ -546,11 +538,8 @@ impl Core {
                 }
             }
             Body::View(topic, message) => self.views.handle(from, topic, message, out),
-            Body::Recall(dir, grant) => {
-                if self.membership.incarnation == Some(grant.holder) {
-                    self.grants.recall(dir, grant.number, &mut self.client);
-                }
-            }
+            // Only a node of 0.10.0 holds a grant.
+            Body::Recall(..) => {}
             Body::Holder(message) => self.copies.handle(message, self.membership.incarnation, out),
             Body::Wanted(generation) => out.emit(Effect::Wanted(generation)),
             Body::Bypass(_) | Body::Standby(_) | Body::Gateway(_) => {}
@@ -654,8 +643,6 @@ impl Core {
             (
                 Asker::Replicas(_)
                 | Asker::Saver
-                | Asker::Grant(_)
-                | Asker::GiveBack(_)
                 | Asker::Marks(_)
                 | Asker::Transfer(..)
                 | Asker::Forwards { .. }

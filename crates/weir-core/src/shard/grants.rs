@@ -1,6 +1,7 @@
 //! Granting a directory to the one node that fills it, and keeping all else away from its free names.
 //!
-//! Only its holder's word or retirement ends a grant. `client/grants.rs` is the holder's side.
+//! Only its holder's word or retirement ends a grant. Only a node of 0.10.0 asks for one, so this serves
+//! a cluster that is being upgraded, and replays that release's logs.
 
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,7 @@ pub(super) enum Creators {
 
 impl ShardOp {
     /// The name that it adds if that is free.
-    pub(crate) fn new_name(&self) -> Option<(DirId, &Name)> {
+    fn new_name(&self) -> Option<(DirId, &Name)> {
         match self {
             Self::Create(Create { dir, name, .. })
             | Self::LinkDir { dir, name, .. }

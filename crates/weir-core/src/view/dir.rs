@@ -218,14 +218,6 @@ impl DirView {
         is_news
     }
 
-    /// No pushed change replaces such an entry, since its version is not known yet.
-    pub(super) fn show_unlogged(&mut self, name: &Name, entry: Option<Arc<Entry>>, wall_ns: i64) {
-        match entry {
-            Some(_) => _ = self.run_ahead(name, entry, u64::MAX, wall_ns),
-            None => _ = self.ahead.remove(name),
-        }
-    }
-
     pub(super) fn contents(&self) -> Vec<Change> {
         contents(&self.info, &self.entries, self.size_changes())
     }

@@ -175,34 +175,6 @@ impl Views {
         }
     }
 
-    /// Shows a file that has been made under a grant, or with `None` leaves its name to the log again.
-    pub fn show_unlogged(
-        &mut self,
-        dir: DirId,
-        name: Name,
-        entry: Option<Arc<Entry>>,
-        out: &mut Outbox,
-    ) {
-        self.view(Topic::Dir(dir), out).dir.show_unlogged(&name, entry, out.wall_ns);
-        self.changes += 1;
-        out.emit(Effect::NameChanged { dir, name });
-        out.emit(Effect::DirChanged { dir, wholly: false });
-    }
-
-    /// How far its view has come, or 0.
-    pub fn version(&self, dir: DirId) -> u64 {
-        self.views.get(&Topic::Dir(dir)).and_then(|view| view.feed.version).unwrap_or(0)
-    }
-
-    /// Not if it has a rule, or may be on the way to others' files, where they would wait for a silent holder.
-    pub fn suits_grant(&self, dir: DirId) -> bool {
-        self.views.get(&Topic::Dir(dir)).is_some_and(|View { dir: view, .. }| {
-            dir != DirId::ROOT
-                && !view.has_had_subdirectory
-                && self.roster.rules.pipeline.dir_rule(&view.info().path).is_none()
-        })
-    }
-
     pub fn track(&mut self, dir: DirId, generation: GenId, out: &Outbox) {
         let is_shown = self.view(Topic::Dir(dir), out).dir.is_growing(generation);
         self.open_files.track(dir, generation, is_shown);

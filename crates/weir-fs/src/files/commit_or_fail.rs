@@ -60,7 +60,7 @@ impl<H: Host> Writer<H> {
         loop {
             self.writing.sync().await?;
             self.node.serving().await;
-            if self.node.incarnation() != Some(self.id().home) || self.refusal().is_some() {
+            if self.node.incarnation() != Some(self.id().home) {
                 return Err(WriteError::Abandoned);
             }
             match self.seconds().into_iter().flatten().find(|&it| self.node.is_retired(it)) {
@@ -167,11 +167,6 @@ impl<H: Host> Writer<H> {
     async fn cannot_seal(&self, cause: WriteError) -> Refusal {
         if self.node.incarnation() != Some(self.id().home) {
             return Refusal::Retired;
-        }
-        match self.refusal() {
-            Some(Refusal::Retired) => return Refusal::Retired,
-            Some(refusal) => return Refusal::Invalid(format!("its name was lost: {refusal}")),
-            None => {}
         }
         if matches!(cause, WriteError::Deleted) {
             return Refusal::NotFound;

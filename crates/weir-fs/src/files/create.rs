@@ -46,7 +46,7 @@ impl<H: Host> Fs<H> {
     pub async fn begin(&self, dir: DirId, shape: Shape, rank: u8) -> Writer<H> {
         let generation = self.when_serving(|core| core.new_generation(dir)).await;
         let writing = self.start_writing(generation, shape, rank);
-        Writer { node: self.clone(), writing, start_bytes: None, refusal: None }
+        Writer { node: self.clone(), writing, start_bytes: None }
     }
 
     /// Starts a generation that is deleted from the first: scratch space for its writer alone.
@@ -62,30 +62,8 @@ impl<H: Host> Writer<H> {
     pub async fn log_create(&mut self, create: Create) -> Result<Entry, Refusal> {
         self.start_bytes = (create.basis.bytes > 0).then(|| Arc::new(create.basis.bytes.into()));
         let request = Request::Shard(create.dir.shard(), ShardOp::Create(create));
-        self.await_create(self.node.submit(request)).await
-    }
-
-    /// As [`Self::log_create`] for a new name, but under a grant it returns at once. Should this node then
-    /// be lost, the name is free again. So it is not for a caller that takes a name as a lock.
-    pub async fn create_empty(&mut self, create: Create) -> Result<Entry, Refusal> {
-        let (answer, made) = self.node.submit_create(create);
-        let Some(entry) = made else { return self.await_create(answer).await };
-        let (refusal, writer) = (self.refusal.insert(Arc::default()).clone(), self.clone());
-        self.node.spawn(async move {
-            match answer.await.unwrap_or(Err(Refusal::Retired)) {
-                Ok(_) => writer.has_been_logged(),
-                Err(cause) => {
-                    drop(refusal.set(cause));
-                    writer.abandon();
-                    writer.discard();
-                }
-            }
-        });
-        Ok(entry)
-    }
-
-    async fn await_create(&self, answer: oneshot::Receiver<Answer>) -> Result<Entry, Refusal> {
-        let mut creating = Creating { writer: self.clone(), answer: Some(answer) };
+        let mut creating =
+            Creating { writer: self.clone(), answer: Some(self.node.submit(request)) };
         creating.finish().await.inspect_err(|_| self.discard())
     }
 
@@ -95,7 +73,7 @@ impl<H: Host> Writer<H> {
     }
 
     /// Frees its bytes once it is closed. The log must not know of it.
-    fn discard(&self) {
+    pub fn discard(&self) {
         self.node.discard(self.id());
     }
 }
@@ -117,13 +95,13 @@ impl<H: Host> Drop for Creating<H> {
     fn drop(&mut self) {
         let Some(answer) = self.answer.take() else { return };
         let writer = self.writer.clone();
-        self.writer.node.spawn(async move {
+        self.writer.node.spawn(self.writer.node.0.abandoned.count(async move {
             let mut creating = Self { writer, answer: Some(answer) };
             match creating.finish().await {
                 // A refusal means that it has been deleted or has failed already.
                 Ok(_) => drop(creating.writer.fail("its creation was interrupted".into()).await),
                 Err(_) => creating.writer.discard(),
             }
-        });
+        }));
     }
 }

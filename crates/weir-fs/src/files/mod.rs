@@ -5,11 +5,11 @@ mod create;
 mod until;
 
 use std::ops::Deref;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
-use weir_core::{Refusal, Request, ShardOp};
+use weir_core::{Request, ShardOp};
 use weir_data_logic::WriteError;
 
 use crate::{Fs, Host, Writing};
@@ -20,8 +20,6 @@ pub struct Writer<H: Host> {
     writing: H::Writing,
     /// Set if it starts as a copy.
     start_bytes: Option<Arc<AtomicU64>>,
-    /// Set if it was made under a grant, and filled if the log refuses it after all.
-    refusal: Option<Arc<OnceLock<Refusal>>>,
 }
 
 /// What is left of a [`Writer`] while its file is closed.
@@ -36,10 +34,6 @@ impl<H: Host> Writer<H> {
     /// See [`weir_core::Generation::start_bytes`].
     pub fn start_bytes(&self) -> u64 {
         self.start_bytes.as_ref().map_or(0, |bytes| bytes.load(Relaxed))
-    }
-
-    fn refusal(&self) -> Option<&Refusal> {
-        self.refusal.as_ref()?.get()
     }
 
     /// Cuts the file, or extends it with a hole. No node goes on showing a size that has been cut off.
@@ -64,20 +58,14 @@ impl<H: Host> RestingWriter<H> {
             node: node.clone(),
             writing: H::Writing::wake(&self.0),
             start_bytes: self.1.clone(),
-            refusal: None,
         }
     }
 }
 
 impl<H: Host> Clone for Writer<H> {
     fn clone(&self) -> Self {
-        let Self { node, writing, start_bytes, refusal } = self;
-        Self {
-            node: node.clone(),
-            writing: writing.clone(),
-            start_bytes: start_bytes.clone(),
-            refusal: refusal.clone(),
-        }
+        let Self { node, writing, start_bytes } = self;
+        Self { node: node.clone(), writing: writing.clone(), start_bytes: start_bytes.clone() }
     }
 }
 

@@ -19,6 +19,7 @@ use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::processes::process::{Bar, Process};
 use crate::processes::second_walk::{SecondWalk, Want};
+use crate::tasks::gate::ChangePass;
 use crate::waits::resumed::Interrupted;
 use crate::waits::waiters::{Awaited, Patience, Waiter};
 
@@ -83,7 +84,8 @@ impl Call {
         self.wait_with(Patience::LockAttempt, path, Awaited::Lock(span), attempt).await
     }
 
-    /// Awaits the catalog's answer to a change, which runs to its end even if its caller is killed.
+    /// Awaits the catalog's answer to a change. If its caller is killed, the change is given up unless it has
+    /// been sent, and then the task's end and the node's locks wait for it.
     pub fn logged<T>(
         &self,
         path: &Name,
@@ -91,12 +93,12 @@ impl Call {
     ) -> impl Future<Output = Result<T>> {
         // Once its task is lost, it must not go on under the node's next incarnation.
         let change = Box::pin(async move {
-            let _pass = self.pass(path)?;
+            let pass = self.pass_for_change(path)?;
             let lost = self.identity().task.map(|task| self.fs.node.retired(task.node));
             tokio::select! {
                 biased;
                 Some(()) = futures_util::future::OptionFuture::from(lost) => Err(Why::Remnant.at(path)),
-                answer = change => Ok(answer),
+                answer = change => Ok(pass.answered(answer)),
             }
         });
         let answer = self.wait_with(Patience::Change, path, Awaited::Cluster, change);
@@ -106,6 +108,12 @@ impl Call {
     /// To be kept while a change is on its way to the log.
     pub fn pass(&self, path: &Name) -> Result<impl Send + use<>> {
         self.process().task.gate.pass().ok_or_else(|| Why::Remnant.at(path))
+    }
+
+    /// As [`Call::pass`]. It must be dropped after the change's future.
+    pub fn pass_for_change(&self, path: &Name) -> Result<ChangePass<'_>> {
+        let pass = self.process().task.gate.pass_for_change(&self.fs.node);
+        pass.ok_or_else(|| Why::Remnant.at(path))
     }
 
     async fn wait_with<T>(
@@ -169,13 +177,23 @@ impl Call {
 
     /// Every use of a name passes here.
     pub async fn admit(&self, path: &Name) -> Result<()> {
-        match self.process().bar {
-            Some(Bar::Remnant) => return Err(Why::Remnant.at(path)),
-            Some(Bar::Unidentified) => return Err(Why::Unidentified.at(path)),
-            None if self.process().task.gate.is_shut() => return Err(Why::Remnant.at(path)),
-            None => {}
-        }
+        self.check_unbarred(path)?;
         self.serving(path).await?;
+        self.check_standing(path)
+    }
+
+    fn check_unbarred(&self, path: &Name) -> Result<()> {
+        match self.process().bar {
+            Some(Bar::Remnant) => Err(Why::Remnant.at(path)),
+            Some(Bar::Unidentified) => Err(Why::Unidentified.at(path)),
+            None if self.process().task.gate.is_shut() => Err(Why::Remnant.at(path)),
+            None => Ok(()),
+        }
+    }
+
+    /// Refuses a caller that may no longer use names. Its node must be serving.
+    pub fn check_standing(&self, path: &Name) -> Result<()> {
+        self.check_unbarred(path)?;
         self.check_locks(path)?;
         // Its retry may have run elsewhere meanwhile.
         if self.identity().task.is_some_and(|task| self.fs.node.incarnation() != Some(task.node)) {

@@ -43,7 +43,7 @@ pub(crate) async fn create(
         let (path, want) = (place.path, Want::Create { mode });
         return Err(call.second_walk(SecondWalk { path, want, fetched: None }));
     }
-    let origin = Origin::New { mode, is_exclusive: access.0 & libc::O_EXCL != 0 };
+    let origin = Origin::New { mode };
     let started = new_generation::start(call, &place, &place, origin).await;
     call.fs.inodes.get(parent).iter().for_each(|parent| parent.note_slow_call(call.tid));
     let hold = match started {

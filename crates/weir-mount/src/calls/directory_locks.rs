@@ -12,7 +12,7 @@ use weir_process::descriptors::flocks::Flocks;
 
 use crate::calls::call::Call;
 use crate::calls::lock::{ancestry, await_commit, await_free, claim, guard};
-use crate::calls::renewal::{Renewal, dirs_to_renew, forget_views, renew};
+use crate::calls::renewal::{Renewal, renew, renew_views};
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Lock, Locks};
 use crate::handles::listing::Flock;
@@ -63,8 +63,7 @@ async fn renew_holder(
     is_exclusive: bool,
 ) -> Result<()> {
     let handles = call.fs.sharing.handles_of(holder.task.key);
-    forget_views(call, holder);
-    call.sync_now(dirs_to_renew(call, &handles), path).await?;
+    renew_views(call, holder, &handles, path).await?;
     for handle in handles {
         while let Renewal::Behind(place, growing) =
             renew(call, &handle, false, is_exclusive).await?

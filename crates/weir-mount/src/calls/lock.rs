@@ -13,6 +13,7 @@ use weir_node::NodeLock;
 use weir_node::awaiting::{Place, await_settled, wanting};
 
 use crate::calls::call::Call;
+use crate::calls::killed::LateUnlock;
 use crate::calls::renewal::{Renewal, renew_all};
 use crate::calls::write::current_entry::{self, BUSY_GRACE};
 use crate::error::{Error, Result, Why};
@@ -175,7 +176,18 @@ pub(crate) fn guard(
     }));
     let LockSpan { inode, is_flock, is_shared, .. } = taken.span();
     let is_exclusive = !is_shared;
-    Ok(Arc::new(Claim { taken, inode, dir, path, is_flock, is_exclusive, _watch, _mark }))
+    let _late_unlock = Box::new(LateUnlock(Arc::downgrade(&call.fs), taken.clone()));
+    Ok(Arc::new(Claim {
+        taken,
+        inode,
+        dir,
+        path,
+        is_flock,
+        is_exclusive,
+        _watch,
+        _mark,
+        _late_unlock,
+    }))
 }
 
 /// Marks the caller, the file's opener, and those between them, such as a subshell that runs `flock 9`.

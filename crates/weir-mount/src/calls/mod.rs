@@ -21,6 +21,7 @@ pub mod caller;
 pub mod create;
 pub mod directory_locks;
 pub mod give_error;
+pub mod killed;
 pub mod lock;
 pub mod lookup;
 pub mod names;

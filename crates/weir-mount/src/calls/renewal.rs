@@ -11,7 +11,7 @@ use weir_node::awaiting::Place;
 use crate::calls::call::Call;
 use crate::calls::caller::{sharing, whereabouts};
 use crate::calls::open::opening::Opening;
-use crate::calls::pages;
+use crate::calls::{killed, pages};
 use crate::error::{Result, Why};
 use crate::files::named::NamedFile;
 use crate::handles::handle::{Content, Handle, OpenFile};
@@ -27,7 +27,19 @@ pub(crate) enum Renewal {
     Behind(Place, GenId),
 }
 
-pub(crate) fn dirs_to_renew(call: &Call, handles: &[Arc<Handle>]) -> Vec<DirId> {
+/// Has a lock's new holder see all that the last holder did, even if that one was killed in a change.
+pub(crate) async fn renew_views(
+    call: &Call,
+    holder: &Process,
+    handles: &[Arc<Handle>],
+    path: &weir_core::Name,
+) -> Result<()> {
+    call.wait(path, Awaited::Cluster, killed::outlast_changes(&call.fs)).await?;
+    forget_views(call, holder);
+    call.sync_now(dirs_to_renew(call, handles), path).await
+}
+
+fn dirs_to_renew(call: &Call, handles: &[Arc<Handle>]) -> Vec<DirId> {
     let named = handles.iter().map(|handle| &handle.file.named);
     named.filter(|named| !sharing::is_listed_for(call, named)).map(|named| named.dir()).collect()
 }
@@ -54,8 +66,7 @@ pub(crate) async fn renew_all(
 ) -> Result<Renewal> {
     let mut others = if is_news { locked.task_handles() } else { locked.neighbours() };
     if is_news {
-        forget_views(call, &locked.opener);
-        call.sync_now(dirs_to_renew(call, &others), &locked.file.named.path()).await?;
+        renew_views(call, &locked.opener, &others, &locked.file.named.path()).await?;
     }
     others.retain(|other| !Arc::ptr_eq(&other.file, &locked.file));
     let own = renew(call, locked, true, is_exclusive).await?;

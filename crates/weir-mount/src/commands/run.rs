@@ -125,6 +125,7 @@ impl Task {
 
     async fn log_end(self, end: TaskEnd, has_left_input: bool) -> TaskReport {
         let is_logged = self.fence.is_logged.clone().lock_owned().await;
+        self.state.gate.outlast_abandoned().await;
         if end == TaskEnd::Exited(0) {
             self.await_closes().await;
             self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));

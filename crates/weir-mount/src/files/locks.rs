@@ -38,6 +38,8 @@ pub(crate) struct Claim {
     pub _watch: AbortOnDropHandle<()>,
     /// Tells the next server of its holder, should this one crash.
     pub _mark: Box<dyn Send + Sync>,
+    /// Keeps other nodes out for longer, if the holder is killed in a change.
+    pub _late_unlock: Box<dyn Send + Sync>,
 }
 
 impl Claim {

@@ -125,6 +125,7 @@ impl Callers {
             second_walks,
             removals: Default::default(),
             mkdirs: Default::default(),
+            last_lookups: Default::default(),
         })
     }
 

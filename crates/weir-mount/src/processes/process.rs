@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use weir_process::life::Life;
 use weir_process::submissions::Rings;
 
+use crate::processes::last_lookups::LastLookups;
 use crate::processes::mkdirs::Mkdirs;
 use crate::processes::removals::Removals;
 use crate::processes::second_walk::{Following, SecondWalk};
@@ -50,6 +51,7 @@ pub(crate) struct Process {
     pub following: Following,
     pub removals: Removals,
     pub mkdirs: Mkdirs,
+    pub last_lookups: LastLookups,
     /// The threads that have been sent to look a path up again.
     pub second_walks: Mutex<Vec<(u32, SecondWalk)>>,
 }

@@ -8,8 +8,8 @@ use std::time::Duration;
 use send_wrapper::SendWrapper;
 use tokio::sync::{oneshot, watch};
 use weir_core::{
-    Answer, Core, Create, DirId, DirView, Entry, Fate, GenId, Incarnation, Input, Located, Name,
-    Outcome, Query, Refusal, Request, Roster, Shape, ShardOp, Topic,
+    Answer, Core, DirId, DirView, Fate, GenId, Incarnation, Input, Located, Name, Outcome, Query,
+    Refusal, Request, Roster, Shape, Topic,
 };
 
 pub use self::writing::Writing;
@@ -51,17 +51,6 @@ impl weir_fs::Host for Host {
 
     fn submit(&self, request: Request) -> oneshot::Receiver<Answer> {
         self.server.detach(self.server.submit(request))
-    }
-
-    fn submit_create(&self, create: Create) -> (oneshot::Receiver<Answer>, Option<Entry>) {
-        let mut made = None;
-        let request = Request::Shard(create.dir.shard(), ShardOp::Create(create.clone()));
-        let answer = self.server.submit_by(request, &mut |core, now, _| {
-            let id;
-            (id, made) = core.submit_create(now, create.clone());
-            id
-        });
-        (self.server.detach(answer), made)
     }
 
     async fn sync(&self, topic: Topic) {

@@ -1,7 +1,7 @@
-//! One task fills a directory, so that its node is granted that. Rivals interfere, and one fault strikes.
+//! One task fills a directory, and asks for its grant as a node of 0.10.0 would. Rivals interfere, and one
+//! fault strikes.
 //!
-//! No program may be able to tell that a create was answered before it was logged, unless its node is lost.
-//! Even then, no file is committed without those that were made before it was closed.
+//! No rival on another node may get past a grant, and no file that was made may be missing.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::{
-    Attempt, Author, Core, Create, DirId, GenId, GroupId, Kind, Meta, Name, Over, Refusal, Rename,
+    Attempt, Author, Create, DirId, GenId, GroupId, Kind, Meta, Name, Over, Refusal, Rename,
     Request, RootOp, ShardOp, State, Topic,
 };
 use weir_fs::{Host as _, Writing as _};
@@ -20,6 +20,7 @@ use crate::{Violation, ms};
 
 const ROUNDS: u32 = 4;
 const FILES: u32 = 120;
+const FILES_PER_GRANT: u32 = 10;
 const FILLER: Attempt = Attempt { key: 1, number: 1, step: 1 };
 
 /// What a run has put to the test.
@@ -28,7 +29,6 @@ pub struct Coverage {
     commits: usize,
     pub granted_creates: u64,
     pub rivals_under_a_grant: u64,
-    pub names_lost_with_a_node: u64,
 }
 
 struct Round {
@@ -38,8 +38,8 @@ struct Round {
     /// The number of the filler's next file.
     next: Cell<u32>,
     made: RefCell<BTreeMap<u32, GenId>>,
-    /// For each file whose commit was asked for, `next` at that moment.
-    closed_at: RefCell<BTreeMap<u32, u32>>,
+    /// The grant that the filler has been given, until it begins to give that back.
+    held: Cell<Option<weir_core::DirGrant>>,
     won_by_rivals: RefCell<BTreeSet<u32>>,
     /// Those that a rival has begun to remove.
     removed: RefCell<BTreeSet<u32>>,
@@ -55,10 +55,10 @@ pub fn run(seed: u64) -> Result<(Report, Coverage), Violation> {
             let (path, fs) = (Name::from(&format!("d{number}")[..]), night.operator().fs());
             let made = fs.mkdir(DirId::ROOT, path.clone(), Meta::default(), None).await;
             let Ok(Kind::Dir(dir)) = made.map(|it| it.kind) else { continue };
-            let (next, made, closed_at, won_by_rivals, removed) = Default::default();
+            let (next, made, held, won_by_rivals, removed) = Default::default();
             let (sim, coverage) = (sim.clone(), Rc::clone(&coverage));
             let round =
-                Round { sim, path, dir, next, made, closed_at, won_by_rivals, removed, coverage };
+                Round { sim, path, dir, next, made, held, won_by_rivals, removed, coverage };
             Rc::new(round).play(&night).await;
         }
         let (world, commits) = (sim.world(), coverage.borrow().commits);
@@ -129,7 +129,7 @@ impl Round {
         let (fs, dir) = (server.fs(), self.dir);
         let gaps_us =
             [0..100, 0..1000, 0..20_000, 80_000..99_000, 0..190_000][self.roll(5) as usize].clone();
-        let granted_creates = || server.read_core(Core::granted_creates);
+        let call = async |op| fs.call(Request::Shard(dir.shard(), op)).await;
         fs.look(dir, |_| ()).await;
         let first_home = server.serving().await;
         for number in 0..FILES {
@@ -144,17 +144,22 @@ impl Round {
                 return fs.discard(generation);
             }
             let create = Create { author, ..Create::new(dir, name, generation, over) };
-            let before = granted_creates();
-            let made = writer.create_empty(create).await;
+            if number % FILES_PER_GRANT == 1
+                && call(ShardOp::Grant { dir, number: number.into() }).await.is_ok()
+                && let Some(holder) = fs.incarnation()
+            {
+                self.held.set(Some(weir_core::DirGrant { holder, number: number.into() }));
+            }
+            let made = writer.log_create(create).await;
+            self.coverage.borrow_mut().granted_creates += u64::from(self.held.get().is_some());
+            if (made.is_err() || (number + 1) % FILES_PER_GRANT == 0)
+                && let Some(grant) = self.held.take()
+            {
+                call(ShardOp::GiveBack { dir, number: grant.number }).await.ok();
+            }
             self.next.set(number + 1);
             if made.is_err() {
                 continue;
-            }
-            if granted_creates() > before {
-                self.coverage.borrow_mut().granted_creates += 1;
-                if self.sim.world().serving_as(server.pid.node) != Some(first_home) {
-                    self.broken(format!("{number} was made with no lease"));
-                }
             }
             self.made.borrow_mut().insert(number, generation);
             if self.won_by_rivals.borrow().contains(&number) && self.stands(number) {
@@ -168,7 +173,6 @@ impl Round {
     async fn finish(&self, server: Server, number: u32, id: GenId) {
         server.write_at(id, 0..10).await.ok();
         self.sim.sleep_up_to(ms(10)).await;
-        self.closed_at.borrow_mut().insert(number, self.next.get());
         match server.commit(id).await {
             Ok(()) => self.coverage.borrow_mut().commits += 1,
             Err(Refusal::Retired) => {}
@@ -192,6 +196,15 @@ impl Round {
         self.coverage.borrow_mut().rivals_under_a_grant += u64::from(is_granted);
         let next = self.next.get();
         let near = (next + self.roll(6)).saturating_sub(3);
+        let held = self.held.get().filter(|grant| grant.holder.node() != server.pid.node);
+        let check_recalled = |what: &str| {
+            let is_serving = |holder: weir_core::Incarnation| {
+                self.sim.world().serving_as(holder.node()) == Some(holder)
+            };
+            if held == self.held.get() && held.is_some_and(|grant| is_serving(grant.holder)) {
+                self.broken(format!("a rival {what} under another node's grant"));
+            }
+        };
         let won = match action {
             0 | 1 => {
                 let (to_dir, to, no_replace) = (dir, name(near), true);
@@ -209,13 +222,19 @@ impl Round {
             6 => return self.remove(&server, next.saturating_sub(1)).await,
             7 => {
                 self.removed.borrow_mut().extend(0..=FILES + 3);
-                call(dir, ShardOp::Clear { dir }).await.ok();
+                if call(dir, ShardOp::Clear { dir }).await.is_ok() {
+                    check_recalled("cleared the directory");
+                }
                 return drop(fs.rmdir(DirId::ROOT, self.path.clone()).await);
             }
             8 => return self.add_rule(&server).await,
-            _ => return self.look(&server, next).await,
+            _ => {
+                self.look(&server, next).await;
+                return check_recalled("had its first look");
+            }
         };
         if won.is_ok() {
+            check_recalled("took a free name");
             self.won_by_rivals.borrow_mut().insert(near);
             if self.stands(near) {
                 self.broken(format!("a rival made {near} after the filler had"));
@@ -274,26 +293,15 @@ impl Round {
             grant.map_or(Ok(()), |grant| Err(format!("{grant:?} stands")))
         };
         night.demand("end of the grant", is_returned).await;
-        let (view, mut first_lost) = (look().await, None);
+        let view = look().await;
         for (&number, &id) in self.made.borrow().iter() {
             let state = view.get(&name(number)).and_then(|it| Some(it.record(id)?.state.clone()));
             match state {
                 None if !self.removed.borrow().contains(&number) => {
-                    first_lost = first_lost.or(Some(number));
-                    self.coverage.borrow_mut().names_lost_with_a_node += 1;
-                    if self.stands(number) {
-                        self.broken(format!("{number} is missing, and its node was not lost"));
-                    }
+                    self.broken(format!("{number} was made, and is missing"));
                 }
                 Some(State::Growing) => self.broken(format!("{number} still grows")),
                 _ => {}
-            }
-        }
-        for (&number, &made_before) in self.closed_at.borrow().iter() {
-            let id = self.made.borrow()[&number];
-            let sum = view.get(&name(number)).and_then(|it| it.record(id)?.state.sum());
-            if let Some(lost) = first_lost.filter(|&lost| lost < made_before && sum.is_some()) {
-                self.broken(format!("{number} is committed, and the earlier {lost} is missing"));
             }
         }
     }

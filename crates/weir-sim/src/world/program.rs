@@ -296,19 +296,11 @@ impl Server {
 
     /// Submits at once.
     pub(crate) fn submit(&self, request: Request) -> impl Future<Output = Answer> + use<> {
-        self.submit_by(request, &mut Core::submit)
-    }
-
-    pub(crate) fn submit_by(
-        &self,
-        request: Request,
-        submit: &mut dyn FnMut(&mut Core, Now, Request) -> weir_core::RequestId,
-    ) -> impl Future<Output = Answer> + use<> {
         tracing::debug!(t = ?self.sim.now(), node = self.pid.node.0, "asks {request:?}");
         let ticket = self.sim.with(|world| {
             world.setup.is_checked.then(|| (world.ledger.asked(&request), request.clone()))
         });
-        let id = self.core(|core, now| submit(core, now, request));
+        let id = self.core(|core, now| core.submit(now, request));
         self.sim.with(|world| world.process_mut(self.pid).map(|own| own.answers.insert(id, None)));
         let own = self.clone();
         async move {

@@ -5,13 +5,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use weir_core::{
-    Attempt, Author, Create, DirId, GroupId, NodeId, Over, Query, Request, ShardId, Topic,
-};
-use weir_fs::Writing as _;
+use weir_core::{DirId, GroupId, NodeId, Query, Request, ShardId, Topic};
 use weir_sim::ms;
 use weir_sim::night::Night;
-use weir_sim::world::{Setup, Sim, Stop, Weather};
+use weir_sim::world::Stop;
 
 use crate::{replicas, scenario, stop};
 
@@ -130,28 +127,6 @@ fn nodes_that_wait_to_see_a_new_directory_soon_pass_a_paused_relay_over() {
         assert!(longest < ms(250), "{longest:?}");
         night.sim.world().resume(watchers[0]);
     });
-}
-
-#[test]
-fn a_writer_whose_every_create_waits_long_for_the_log_is_granted_its_directory() {
-    let weather = Weather { latency: ms(150), ..Weather::default() };
-    let setup = Setup { timeout: ms(10_000), weather, ..weir_sim::model::plan(0) };
-    let granted = Sim::run(setup, async |sim| {
-        let night = Night::new(sim, 0);
-        night.start_all().await;
-        night.recover().await;
-        let server = night.operator();
-        let (fs, dir) = (server.fs(), server.make_dirs("own").await.unwrap());
-        for number in 0..30 {
-            let mut writer = fs.begin(dir, Default::default(), 0).await;
-            let create =
-                Create::new(dir, number.to_string()[..].into(), writer.id(), Over::Nothing);
-            let author = Some(Author::Task(Attempt { key: 1, number: 1, step: 1 }));
-            writer.create_empty(Create { author, ..create }).await.unwrap();
-        }
-        server.core(|core, _| core.granted_creates())
-    });
-    assert!(granted.unwrap() >= 10);
 }
 
 #[test]

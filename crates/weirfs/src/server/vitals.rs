@@ -34,7 +34,7 @@ impl Server {
             memory_limit_bytes: store.memory_cap_bytes,
             spill_bytes: store.spill_bytes,
             overflow_part_bytes: self.node.overflow_part_bytes(),
-            granted_creates: self.node.granted_creates(),
+            granted_creates: 0,
             spill_limit_bytes: store.spill_limit_bytes,
             catalog_bytes: catalog.bytes() as u64,
             catalog_limit_bytes: catalog.limit_bytes as u64,

@@ -1,4 +1,4 @@
-//! A directory that is granted to the node that fills it.
+//! A directory that one node fills. A node of 0.10.0 would be granted it.
 
 use std::collections::BTreeSet;
 
@@ -20,13 +20,9 @@ for n in itertools.count():
     print(n)
 '"#;
 
-fn granted_creates(cluster: &Cluster, node: usize) -> u64 {
-    cluster.status().nodes[node].more["granted_creates"].as_u64().unwrap_or(0)
-}
-
-fn await_grant(cluster: &Cluster, node: usize) {
-    let before = granted_creates(cluster, node);
-    wait_until("a create under a grant", || granted_creates(cluster, node) > before);
+fn await_more_files(filler: &Running) {
+    let before = filler.stdout().lines().count();
+    wait_until("more files", || filler.stdout().lines().count() > before + 100);
 }
 
 fn stop(cluster: &Cluster, filler: Running) -> String {
@@ -38,12 +34,12 @@ fn stop(cluster: &Cluster, filler: Running) -> String {
 fn another_node_sees_every_closed_file_and_wins_no_name_that_is_taken() {
     let cluster = Cluster::start(WEIR, "[[files]]\npath = 'out/*'\ncommit = 'close'");
     let filler = cluster.task(0, "fill", FILL);
-    await_grant(&cluster, 0);
+    await_more_files(&filler);
     let closed = filler.stdout();
     let listed = cluster.shell(1, "ls -U out").succeeds();
     assert!(BTreeSet::from_iter(listed.lines()).is_superset(&closed.lines().collect()));
 
-    await_grant(&cluster, 0);
+    await_more_files(&filler);
     let race = r#"python3 -c '
 import itertools, os
 for n in itertools.count(0, 50):
@@ -58,10 +54,10 @@ print(n)'"#;
 }
 
 #[test]
-fn a_paused_holder_loses_its_grant_and_its_task_and_leaves_no_gap_before_a_committed_file() {
+fn a_paused_filler_loses_its_task_and_leaves_no_gap_before_a_committed_file() {
     let cluster = Cluster::start(WEIR, "[[files]]\npath = 'out/*'\ncommit = 'close'");
     let filler = cluster.task(0, "fill", FILL);
-    await_grant(&cluster, 0);
+    await_more_files(&filler);
     cluster.pause(0);
     cluster.task(1, "rival", "echo rival > out/other").succeeds();
     wait_until("its retirement", || cluster.logs().contains("retiring a node"));
@@ -79,20 +75,15 @@ print(sorted(names))'"#;
 }
 
 #[test]
-fn a_paused_holder_holds_up_neither_a_look_at_its_directory_nor_renames_elsewhere() {
+fn a_paused_filler_holds_up_neither_a_look_at_its_directory_nor_renames_elsewhere() {
     let cluster = Cluster::builder(WEIR, "").arg("--timeout=10m").start();
     cluster.shell(1, "mkdir a b out; ln -s x a/in; ln -s x a/by").succeeds();
     let filler = cluster.task(2, "fill", FILL);
-    await_grant(&cluster, 2);
+    await_more_files(&filler);
     cluster.pause(2);
     cluster.task(0, "look", "mkdir -p out; ls -l").succeeds();
-    let mut mover = cluster.task(1, "move", "mv -T a/in out/in");
-    // A filler that was slow may just have given its grant back.
-    wait_until("the move waits or is over", || {
-        !mover.is_running() || cluster.status().more["waits"].to_string().contains("move")
-    });
+    cluster.task(1, "move", "mv -T a/in out/in").succeeds();
     cluster.task(1, "other", "mv a/by b/by").succeeds();
     cluster.resume(2);
-    mover.succeeds();
     stop(&cluster, filler);
 }

@@ -1,4 +1,4 @@
-//! Calls that meet a directory which is granted to another node. That one may be silent for seconds.
+//! Calls that meet a directory which is granted to a node of 0.10.0. That node may be silent for seconds.
 
 use weir_core::{DirId, DirView, Name, Topic};
 use weir_process::syscall::Raw;

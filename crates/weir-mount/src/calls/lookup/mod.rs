@@ -5,3 +5,4 @@ pub mod found;
 pub mod links;
 pub mod name;
 pub mod placeholder;
+mod renamed;

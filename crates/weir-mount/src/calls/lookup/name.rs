@@ -9,7 +9,7 @@ use weir_process::syscall::{self, Syscall};
 use crate::calls::call::Call;
 use crate::calls::caller::{grants, guests, inputs, places};
 use crate::calls::lookup::found::{self, Found};
-use crate::calls::lookup::placeholder;
+use crate::calls::lookup::{placeholder, renamed};
 use crate::calls::stat::attributes::Attributes;
 use crate::error::{Error, Result};
 use crate::ids::inode::{Inode, Key, OnStat, Placeholder};
@@ -32,6 +32,7 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
         return Err(Error::plain(libc::ENAMETOOLONG));
     }
     let parent = call.fs.inodes.get(parent_id)?;
+    let last_lookup = call.process().last_lookups.take(call.tid);
     let dir = match &*parent {
         Inode::Dir(dir) => Ok(dir.id),
         Inode::Placeholder(placeholder) => {
@@ -58,7 +59,10 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
                     inputs::note_way(call, &place, &entry);
                 }
                 let own_id = found::id_for_follower(call, &place, &entry).await;
-                return Ok(own_id.unwrap_or_else(|| found::found(call, place, &entry, parent_id)));
+                return match own_id {
+                    Some(own_id) => Ok(own_id),
+                    None => renamed::found_after(call, last_lookup, place, &entry, parent_id).await,
+                };
             }
             (place, None) => {
                 short::check_found(call, &place, None).await?;

@@ -51,7 +51,7 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
             let what = "hard link to a file that is open for writing, or that another task writes";
             return Err(Why::Unsupported(what).at(&from.path));
         }
-        Some(_) => Origin::New { mode, is_exclusive: true },
+        Some(_) => Origin::New { mode },
         None => {
             let bytes = committed_bytes(original).map_err(|why| why.at(&from.path))?;
             Origin::Linked { of: original, bytes, mode }
@@ -70,7 +70,7 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
                 }
                 Ok(())
             };
-            while_locked(&call.fs.node, twin, copy).await?;
+            while_locked(&call.fs.node, &twin.writer, copy).await?;
             twin.log_mark_of(&call.fs.node, growing.id).await?;
             twin.writer.stand_in_for_growing(&growing.writer).await?;
         } else {

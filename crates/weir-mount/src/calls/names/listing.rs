@@ -11,7 +11,7 @@ use weir_rules::DirRule;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{guests, places};
-use crate::calls::names::{remove, unruled};
+use crate::calls::names::unruled;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::handles::listing::{Listing, Names};
@@ -46,7 +46,6 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
     if rule.is_some() {
         retry::await_retry(call, &path).await?;
     }
-    remove::will_list(call, dir.id, &path).await?;
     let state = |view: &DirView| (view.info().fired, view.info().forgotten.is_some());
     let (has_fired, has_forgotten) = call.look(dir.id, &path, state).await?;
     if rule.is_some() && has_forgotten {

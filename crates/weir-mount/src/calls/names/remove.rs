@@ -1,41 +1,21 @@
 //! `unlink` and `rmdir`.
-//!
-//! `rm -r` tells nobody that a file is gone until it has removed the file's directory too. So its
-//! unlinks return at once, many share a round trip, and its `rmdir` waits for them. One that was refused
-//! leaves the directory not empty, which `rm` reports.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
-use weir_core::{DirId, Entry, Kind, Name, Outcome, Query, Request, ShardOp};
+use weir_core::{Entry, Name, Outcome, Query, Request, ShardOp};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{notes, places, programs, taking};
+use crate::calls::caller::{notes, places, taking};
 use crate::calls::names::{saving, thinning};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
-use crate::waits::waiters::Awaited;
-
-/// Comes before a listing, which must not show what the caller has unlinked.
-pub(crate) async fn will_list(call: &Call, dir: DirId, path: &Name) -> Result<()> {
-    let removals = &call.process().removals;
-    if removals.is_emptying(dir) {
-        call.logged(path, removals.all_logged()).await?;
-    } else if programs::is_remover(call).await {
-        removals.begin_emptying(dir);
-    }
-    Ok(())
-}
 
 pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
     let place = places::new_place(call, parent, name).await?;
-    let (entry, removals) = (call.entry_at(&place).await?, &call.process().removals);
-    if let Some(Entry { kind: Kind::Dir(dir), .. }) = entry {
-        removals.end_emptying(dir);
-    }
-    call.logged(&place.path, removals.all_logged()).await?;
+    let entry = call.entry_at(&place).await?;
     notes::will_remove(call, &place).await?;
     Box::pin(taking::will_remove(call, &place)).await?;
     let removal = Box::pin(thinning::begin(call, &place, entry.as_ref(), false)).await?;
@@ -58,32 +38,10 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
         true => ShardOp::Retract { dir: place.dir, name },
         false => ShardOp::Unlink { dir: place.dir, name },
     };
-    let has_sequel = |entry: &Entry| {
-        entry.generations().any(|generation| !generation.twins.is_empty())
-            || saving::may_withdraw(call, &place, entry)
-    };
     let removal = Box::pin(thinning::begin(call, &place, entry.as_ref(), hold.is_some())).await?;
-    match entry {
-        Some(entry) if process.removals.is_emptying(place.dir) && !has_sequel(&entry) => {
-            let turn = call.wait(&place.path, Awaited::Cluster, process.removals.place()).await?;
-            let (fs, pass) = (call.fs.clone(), call.pass(&place.path)?);
-            call.fs.runtime.spawn(async move {
-                match fs.node.call(Request::Shard(place.dir.shard(), unlink)).await {
-                    Ok(_) if is_gone(&fs, &place, &entry).await => unlinked(&fs, &place, &entry),
-                    Ok(_) => {}
-                    Err(refusal) => tracing::info!("cannot remove {}: {refusal}", place.path),
-                }
-                thinning::took(removal, &place, Some(&entry)).await;
-                drop((hold, turn, pass));
-            });
-            Ok(())
-        }
-        entry => {
-            call.change(&place, unlink).await?;
-            call.logged(&place.path, thinning::took(removal, &place, entry.as_ref())).await?;
-            deleted(call, &place, entry).await
-        }
-    }
+    call.change(&place, unlink).await?;
+    call.logged(&place.path, thinning::took(removal, &place, entry.as_ref())).await?;
+    deleted(call, &place, entry).await
 }
 
 async fn deleted(call: &Call, place: &Place, entry: Option<Entry>) -> Result<()> {

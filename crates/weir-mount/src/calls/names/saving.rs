@@ -156,11 +156,6 @@ fn to_withdraw(call: &Call, path: &Name, entry: &Entry) -> Vec<Errand> {
     actions.into_iter().map(|action| Errand::new(path.clone(), 0, action)).collect()
 }
 
-/// Whether `unmade` has anything to tell the shards.
-pub(crate) fn may_withdraw(call: &Call, place: &Place, entry: &Entry) -> bool {
-    !to_withdraw(call, &place.path, entry).is_empty() || is_lost_unsaved(call, place, entry)
-}
-
 /// A commit may be in the log a moment before its task hears of it.
 fn has_written(fs: &Fs, task: &TaskState, file: &Generation) -> bool {
     fs.growing_files.get(file.id).is_some_and(|it| it.has_task(|writer| writer.key == task.key))

@@ -69,7 +69,7 @@ pub(crate) async fn create_on(
     mode: u16,
     access: Access,
 ) -> Result<Option<Opened>> {
-    let origin = Origin::New { mode, is_exclusive: false };
+    let origin = Origin::New { mode };
     let hold = match new_generation::start(call, place, place, origin).await {
         Err(Error { why: Why::Plain(libc::EEXIST), .. }) => {
             let synced = call.fs.node.sync(Topic::Dir(place.dir));

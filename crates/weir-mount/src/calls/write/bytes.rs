@@ -160,7 +160,7 @@ pub(crate) async fn write(
     let refuse_mappers = |error: &Error| {
         // The page may have any of their changes.
         for mapper in handle.file.mappable_handles().iter().filter(|_| write.from_cache) {
-            first_write::refuse_update(call, mapper, error.clone());
+            first_write::fail_writer(call, mapper, error.clone());
         }
     };
     let write_handle = write_handle.inspect_err(refuse_mappers)?;
@@ -175,7 +175,7 @@ pub(crate) async fn write(
         }
         let offset = write.offset.unwrap_or_default();
         let written = call.wait(&path, Awaited::Room, write_back(handle, growing, offset, bytes));
-        written.await?.inspect_err(refuse_mappers)?;
+        written.await.flatten().inspect_err(refuse_mappers)?;
         // A dying process gives up its mappings after its last `close`, so this is the only sign.
         if let exit @ Exit::With(_) = handle.opener.life.now() {
             growing.judge(&handle.opener, exit);

@@ -1,9 +1,10 @@
 //! Filling a new generation with an old one's bytes.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use weir_node::{Node, Reading};
+use weir_node::{Node, Reading, Writer};
 
 use crate::error::Why;
 use crate::growing::file::GrowingFile;
@@ -19,32 +20,34 @@ const LOCKED_SECONDS: u32 = 10;
 /// node could delete a file there to make room. It is therefore refused if it stalls.
 pub(crate) async fn while_locked(
     node: &Node,
-    to: &GrowingFile,
+    to: &Writer,
     copy: impl Future<Output = Result<(), Why>>,
 ) -> Result<(), Why> {
     let (mut copy, mut stalled_seconds) = (std::pin::pin!(copy), 0);
     loop {
-        let len = to.len();
+        let len = to.progress().written_bytes;
         if let Ok(copied) = tokio::time::timeout(Duration::from_secs(1), &mut copy).await {
             return copied;
         }
-        let is_stalled = len == to.len() && node.stalled_for_room().contains(&to.id);
+        let is_stalled =
+            len == to.progress().written_bytes && node.stalled_for_room().contains(&to.id());
         stalled_seconds = if is_stalled { stalled_seconds + 1 } else { 0 };
         if stalled_seconds == LOCKED_SECONDS {
-            to.writer.stop_waiting_for_room();
+            to.stop_waiting_for_room();
         }
     }
 }
 
 /// Unless the copy is streamed, a sparse file stays so. With `shares`, the copy takes no memory of
-/// its own where it can do without.
+/// its own where it can do without. `zeros_end` is told where the last hole ends.
 pub(crate) async fn copy(
     from: &Reading,
-    to: &GrowingFile,
+    to: &Writer,
+    zeros_end: &AtomicU64,
     bytes: u64,
     shares: bool,
 ) -> std::result::Result<(), Why> {
-    let is_streamed = to.writer.shape().streamed;
+    let is_streamed = to.shape().streamed;
     let (mut offset, mut is_sparse) = (0, false);
     while offset < bytes {
         // Bytes that are at hand never make it wait, and its caller must stay killable.
@@ -52,7 +55,7 @@ pub(crate) async fn copy(
         if is_sparse {
             let hole_end = from.hole_end(offset).await.min(bytes - 1);
             offset = offset.max(hole_end - hole_end % COPY_PIECE_BYTES as u64);
-            to.zeros_end.store(offset, Relaxed);
+            zeros_end.store(offset, Relaxed);
         }
         let start = offset;
         let len = (bytes - offset).min(COPY_PIECE_BYTES as u64) as usize;
@@ -60,7 +63,7 @@ pub(crate) async fn copy(
         for slice in from.read_slices(offset, len).await? {
             let is_hole = !is_streamed
                 && slice.chunks(ZEROS.len()).all(|block| *block == ZEROS[..block.len()]);
-            if rest.is_empty() && shares && !is_hole && to.writer.share(offset, &slice).is_ok() {
+            if rest.is_empty() && shares && !is_hole && to.share(offset, &slice).is_ok() {
                 offset += slice.len() as u64;
             } else {
                 // A write that waits for room must not hold memory that could be spilled.
@@ -70,16 +73,18 @@ pub(crate) async fn copy(
         for block in rest.chunks(if is_streamed { len } else { ZEROS.len() }) {
             let end = offset + block.len() as u64;
             match !is_streamed && *block == ZEROS {
-                true => to.zeros_end.store(end, Relaxed),
-                false => to.writer.write(offset, block).await?,
+                true => zeros_end.store(end, Relaxed),
+                false => to.write(offset, block).await?,
             }
             offset = end;
         }
-        is_sparse = !is_streamed && to.len() <= start && to.zeros_end.load(Relaxed) == offset;
+        is_sparse = !is_streamed
+            && to.progress().written_bytes <= start
+            && zeros_end.load(Relaxed) == offset;
         offset = start + len as u64;
     }
-    if to.zeros_end.load(Relaxed) > to.len() {
-        to.writer.truncate(to.zeros_end.load(Relaxed)).await?;
+    if zeros_end.load(Relaxed) > to.progress().written_bytes {
+        to.truncate(zeros_end.load(Relaxed)).await?;
     }
     Ok(())
 }

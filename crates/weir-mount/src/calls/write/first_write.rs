@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Generation, State, Topic};
+use weir_core::{Entry, Generation, State, Topic};
 use weir_fs::inputs::unfinished;
 use weir_fs::stat::committed_bytes;
 use weir_node::awaiting::{Source, await_settled};
@@ -71,6 +71,11 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
     if !appends && handle.any_in_task(OpenFile::has_outdated_pages) {
         return Err(refuse_update(call, handle, Why::Outdated.at(&path)));
     }
+    // Its other name has a copy, which would not show the write.
+    let has_twins = |entry: Entry| entry.file().is_some_and(|it| !it.current.twins.is_empty());
+    if file.named.unlinked.load(Relaxed) && has_twins(file.named.last_entry()) {
+        return Err(fail_writer(call, handle, Why::Linked.at(&path)));
+    }
     let joined = match file.content() {
         Content::Growing(growing) if growing.failure().is_some() => {
             return Err(growing.refuse(Why::Gone));
@@ -101,8 +106,16 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
 /// Fails a task whose write is refused because of another's, as its own file would have failed:
 /// stdio and mappings hide the error.
 pub(crate) fn refuse_update(call: &Call, handle: &Handle, error: Error) -> Error {
+    match error.why {
+        Why::Busy | Why::Outdated => fail_writer(call, handle, error),
+        _ => error,
+    }
+}
+
+/// Fails the task that opened `handle`, whichever thread has brought the bytes that are refused.
+pub(crate) fn fail_writer(call: &Call, handle: &Handle, error: Error) -> Error {
     let task = &handle.opener.task;
-    if matches!(error.why, Why::Busy | Why::Outdated) && !call.fs.policy(task).handles_errors {
+    if !call.fs.policy(task).handles_errors {
         task.fail(&format!("could not write {} ({error})", error.path));
     }
     error

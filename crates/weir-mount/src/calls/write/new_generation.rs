@@ -1,8 +1,10 @@
 //! Starting a generation: empty, or as a copy of a committed one.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Author, Basis, Create, Entry, Generation, Name, Over};
+use weir_core::{Author, Basis, Create, Entry, Generation, Name, Over, Refusal, Topic};
 use weir_fs::stat::committed_bytes;
 use weir_node::Writer;
 use weir_node::awaiting::Place;
@@ -22,8 +24,8 @@ use crate::waits::waiters::Awaited;
 
 /// What a new generation starts from.
 pub(crate) enum Origin<'a> {
-    /// A name that must be new. With `is_exclusive` the caller is told that, and may take it as a lock.
-    New { mode: u16, is_exclusive: bool },
+    /// A name that must be new.
+    New { mode: u16 },
     /// Whatever is under the name now, emptied. If it has gone, that is `ENOENT` unless the caller `creates`.
     Emptied { creates: bool },
     /// The first `bytes` of the committed generation under the name. `appends` says that the
@@ -59,8 +61,7 @@ pub(crate) async fn start(
     let mut meta = new_meta(0o644);
     // Two names of a link both stay, and each needs room of its own.
     let shares = !matches!(origin, Origin::Linked { .. });
-    let may_use_grant = matches!(origin, Origin::New { is_exclusive: false, .. });
-    let is_locked = matches!(origin, Origin::Linked { .. } | Origin::Moved { .. });
+    let is_for_name = !matches!(origin, Origin::Copy { .. });
     // The room that such a copy takes here comes back when its source goes. A task that links its
     // own file is likely to remove the old name next.
     let moves_here = match origin {
@@ -96,7 +97,7 @@ pub(crate) async fn start(
         Origin::New { .. } | Origin::Linked { .. } => None,
     };
     let (over, moved_from, source) = match origin {
-        Origin::New { mode, .. } => {
+        Origin::New { mode } => {
             meta.mode = mode;
             (Over::Nothing, None, None)
         }
@@ -120,7 +121,8 @@ pub(crate) async fn start(
             (over, Some(of.id), Some((of, committed_bytes(of).map_err(|why| why.at(path))?)))
         }
     };
-    let source = match source {
+    let bytes = source.map_or(0, |(_, bytes)| bytes);
+    let mut source = match source {
         Some((_, bytes)) if terms.shape.declared_bytes.is_some_and(|most| bytes > most) => {
             return Err(Why::TooBig.at(path));
         }
@@ -138,6 +140,18 @@ pub(crate) async fn start(
         let copied = call.wait(path, Awaited::SecondCopy, copied).await?;
         copied.map_err(|refusal| Why::from(refusal).at(path))?;
     }
+    // A change of names that is refused must have changed nothing, so its copy is whole before it is logged.
+    let (mut draft, zeros_end) = (Draft(None), AtomicU64::new(0));
+    if let Some((reading, bytes)) = source.take_if(|_| is_for_name) {
+        let writer = node.begin(place.dir, terms.shape, rank);
+        let writer = &*draft.0.insert(call.wait(path, Awaited::Cluster, writer).await?);
+        let copied =
+            while_locked(node, writer, Box::pin(copy(&reading, writer, &zeros_end, bytes, shares)));
+        call.wait(path, Awaited::Copy, copied).await?.map_err(|why| why.at(path))?;
+        if let Some(source) = moved_from {
+            Box::pin(check_unmoved(call, from, source)).await?;
+        }
+    }
     attempts::will_write_over(call, place);
     notes::will_add(call, place).await?;
     // Otherwise that is looked up after the create, so that nothing can come between the two. But
@@ -147,17 +161,17 @@ pub(crate) async fn start(
         None => None,
     };
     let name = place.name.clone();
-    let basis = Basis { bytes: source.as_ref().map_or(0, |&(_, bytes)| bytes), twins };
+    let basis = Basis { bytes, twins };
     let created = async {
         let (dir, shape, inode) = (place.dir, terms.shape, None);
-        let mut writer = node.begin(dir, shape, rank).await;
+        let mut writer = match draft.0.take() {
+            Some(filled) => filled,
+            None => node.begin(dir, shape, rank).await,
+        };
         let generation = writer.id();
         let create =
             Create { dir, name, generation, shape, meta, over, moved_from, author, inode, basis };
-        let entry = match may_use_grant {
-            true => writer.create_empty(create).await,
-            false => writer.log_create(create).await,
-        };
+        let entry = writer.log_create(create).await;
         entry.map(|entry| (writer, entry))
     };
     let pass = call.pass(path)?;
@@ -165,6 +179,7 @@ pub(crate) async fn start(
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     taking::writes_over(call, place, &entry);
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
+    hold.growing().zeros_end.store(zeros_end.into_inner(), Relaxed);
     keep_until_adopted(call, hold.growing(), pass);
     let noted = async {
         let mark = merged([mark, call.process().task.gaps.mark.lock().clone()]);
@@ -188,10 +203,8 @@ pub(crate) async fn start(
         return Err(error);
     }
     if let Some((reading, bytes)) = source {
-        let copied = async {
-            let copied = Box::pin(copy(&reading, hold.growing(), bytes, shares));
-            if is_locked { while_locked(node, hold.growing(), copied).await } else { copied.await }
-        };
+        let copied =
+            copy(&reading, &hold.growing().writer, &hold.growing().zeros_end, bytes, shares);
         let copied = call.wait(path, Awaited::Copy, copied);
         if let Err(why) = copied.await.unwrap_or_else(|error| Err(error.why)) {
             hold.growing().fail(&format!("its old bytes could not be copied: {why}"));
@@ -199,6 +212,26 @@ pub(crate) async fn start(
         }
     }
     Ok(hold)
+}
+
+/// A copy that the log has not been told of. It is discarded unless it is taken out.
+struct Draft(Option<Writer>);
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        self.0.iter().for_each(Writer::discard);
+    }
+}
+
+/// Refuses a rename whose source has been moved or rewritten by another node while it was copied.
+async fn check_unmoved(call: &Call, from: &Place, source: weir_core::GenId) -> Result<()> {
+    call.wait(&from.path, Awaited::Cluster, call.fs.node.sync(Topic::Dir(from.dir))).await?;
+    let refusal = match call.entry_at(from).await? {
+        Some(entry) if entry.file().is_some_and(|file| file.current.id == source) => return Ok(()),
+        Some(_) => Refusal::Changed,
+        None => Refusal::NotFound,
+    };
+    Err(Why::from(refusal).at(&from.path))
 }
 
 /// A fence waits for the files that its task knows of. Until it knows of this one, `pass` stands for it.
@@ -257,7 +290,8 @@ pub(crate) async fn start_unlinked(call: &Call, file: &OpenFile, empties: bool) 
         match file.content() {
             _ if empties => Ok(()),
             Content::Reader(old) => {
-                copy(&old.reading, hold.growing(), old.size().await?, true).await
+                let GrowingFile { writer, zeros_end, .. } = &**hold.growing();
+                copy(&old.reading, writer, zeros_end, old.size().await?, true).await
             }
             Content::Growing(old) => copy_growing(&old, hold.growing()).await,
             Content::Unreadable(why) => Err(why),
