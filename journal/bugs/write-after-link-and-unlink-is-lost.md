@@ -1,0 +1,11 @@
+# A synced write after `link` and `unlink` was in no file
+
+**How it showed.** A task opened a log to append, gave it a new name with `ln` and `rm`, and then wrote and synced. Every call gave 0, and the new name lacked the line. Found by independent testing of the client.
+
+**Cause.** A hard link is a copy. The handle stayed with the original, and its first write took that for a deleted file, which is only scratch space.
+
+**Fix.** The first write to a removed file that had another name gets `EPERM`, and fails its task.
+
+**Tests.** `calls writes::a_write_after_link_and_unlink_fails_its_task`.
+
+**Reproducers.** `client/write-after-link-and-unlink-is-lost.sh`.
