@@ -58,6 +58,31 @@ impl Pipeline {
         self.inflows(Vec::from_iter(rule.map(Rule::from)), dir, |_| None)
     }
 
+    /// The folder that `path` is a part of for `step`, with its rule. A name with no rule belongs to the nearest
+    /// folder above it that a file rule matches, as the chunks of a zarr store do.
+    pub fn input_around<'a>(&self, step: &str, path: &'a [u8]) -> Option<(&'a [u8], &FileRule)> {
+        let upwards = std::iter::successors(Some(path), |path| Some(split(path).0));
+        let mut upwards = upwards.take_while(|path| !path.is_empty());
+        let (top, rule) = upwards.find_map(|top| Some((top, self.file_rule(top)?)))?;
+        let is_part = top != path && self.dir_rule(path).is_none() && rule.is_awaited_by(step);
+        is_part.then_some((top, rule))
+    }
+
+    /// What may yet bring a missing `path` that is [a part](Self::input_around) of an input of `step`.
+    pub fn inflows_to_part(&self, step: &str, path: &[u8]) -> Vec<Inflow> {
+        let rules = Vec::from_iter(self.input_around(step, path).map(|(_, rule)| rule.into()));
+        let (dir, mut all) = (split(path).0, self.inflows_to_missing(step, path));
+        for mut inflow in self.inflows(rules, dir, |_| Some(path.into())) {
+            // With no rule of its own, nothing says that the name is to come after its folder's count is met.
+            if self.dir_rule(dir).is_some() && !inflow.directories.iter().any(|known| known == dir)
+            {
+                inflow.directories.push(dir.into());
+            }
+            all.push(inflow);
+        }
+        all
+    }
+
     /// What may yet make a missing `path` a folder of inputs of `step`.
     pub fn inflows_to_missing(&self, step: &str, path: &[u8]) -> Vec<Inflow> {
         let mut all = self.inflows(self.inputs_if_folder(step, path), path, |_| Some(path.into()));

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use futures_util::TryFutureExt;
-use weir_core::{Entry, Name};
+use weir_core::{Entry, Kind, Name};
 use weir_rules::{Inflow, Pipeline};
 
 use crate::awaiting::Why::NeverWritten;
 use crate::awaiting::{Place, Walk, await_inflows, gone_quiet, walk};
 use crate::error::{Error, Result, Why};
 use crate::inputs::retry;
+use crate::inputs::unfinished::is_writer;
 use crate::{Awaited, Caller, Host};
 
 /// Waits for a missing name. False if a directory on the way has come as a link, or if another has taken
@@ -29,12 +30,29 @@ pub async fn await_name(call: &impl Caller, path: &Name) -> Result<bool> {
     Ok(place.path == *path && first_dir.is_none_or(|dir| dir == place.dir))
 }
 
-/// Waits until `path` exists, or can come neither by its own rule nor as a directory of the caller's inputs.
+/// Whether `path` has no rule, and is in a folder that its writer step has made as an input of the caller.
+pub async fn is_part_of_input(call: &impl Caller, path: &Name) -> bool {
+    let (node, pipeline) = (call.node(), call.node().pipeline());
+    let around = call.step().and_then(|step| pipeline.input_around(step, path));
+    let Some((top, rule)) = around else { return false };
+    let Ok(Walk::Found(_, Entry { kind: Kind::Dir(top), .. })) =
+        walk(node, &top.into(), false).await
+    else {
+        return false;
+    };
+    let maker = node.look(top, |view| view.info().maker).await;
+    maker.is_some_and(|maker| is_writer(call, rule, maker))
+}
+
+/// Waits until `path` exists, or cannot come: by its own rule, as a directory of the caller's inputs, or as a
+/// part of one input.
 pub async fn await_file_or_dir(call: &impl Caller, path: &Name) -> Result<(Place, Entry)> {
     let (node, step) = (call.node(), call.step().unwrap_or_default());
     // A look goes by `await_folders`, and a listing does not. New rules may change the first.
     let is_look = node.pipeline().awaits_name(step, path);
+    let is_part = Box::pin(is_part_of_input(call, path)).await;
     let inflows = |pipeline: &Pipeline| match is_look && !pipeline.awaits_name(step, path) {
+        _ if is_part => pipeline.inflows_to_part(step, path),
         true => Vec::new(),
         false => pipeline.inflows_to_missing(step, path),
     };

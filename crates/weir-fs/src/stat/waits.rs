@@ -20,7 +20,10 @@ pub async fn await_final(call: &impl Caller, path: &Name) -> Result<Error> {
     loop {
         let walked = call.wait(path, Awaited::Cluster, walk(call.node(), path, false)).await??;
         match walked {
-            Walk::Missing(_) if call.is_step(|step| pipeline.awaits_name(step, path)) => {
+            Walk::Missing(_)
+                if call.is_step(|step| pipeline.awaits_name(step, path))
+                    || Box::pin(missing::is_part_of_input(call, path)).await =>
+            {
                 missing::await_name(call, path).await?;
             }
             Walk::Found(place, Entry { kind: Kind::File(File { current, .. }), .. })

@@ -210,6 +210,9 @@ async fn move_on(
                 Content::Reader(Arc::new(opening.reader(reading, shape, Pace::FullCount, rule)))
             }
         };
+        for task in file.reading_tasks().iter().filter(|_| !is_current) {
+            Box::pin(call.fs.growing_files.note_input(task, named, current.id)).await;
+        }
         file.move_to(content);
         // Those who open it next are to have the same pages.
         let key = Key::Writers(current.id);

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use weir_core::{GenId, Mark};
 
 #[derive(Default)]
@@ -13,4 +14,8 @@ pub(crate) struct Gaps {
     /// The inputs that were growing when it opened them, and may yet be marked. One leaves only after
     /// its last mark has been added.
     pub followed: Mutex<BTreeSet<GenId>>,
+    /// Those of them that grow on other nodes, so that only the log is sure to have their marks.
+    pub followed_elsewhere: Mutex<BTreeSet<GenId>>,
+    /// When the last answered round of questions about those began. It is locked during a round.
+    pub asked_at: tokio::sync::Mutex<Option<Instant>>,
 }

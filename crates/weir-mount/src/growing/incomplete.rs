@@ -11,7 +11,9 @@
 use std::collections::HashSet;
 use std::sync::{Arc, Weak};
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
 use weir_core::{
     Entry, GenId, Mark, Name, Outcome, Query, Refusal, Request, ShardOp, State, Topic,
 };
@@ -21,6 +23,9 @@ use weir_node::awaiting::Place;
 use crate::files::named::NamedFile;
 use crate::growing::file::{GrowingFile, GrowingFiles};
 use crate::tasks::task::TaskState;
+
+/// The most questions about its inputs' marks that one task has under way.
+const ASKED_AT_ONCE: usize = 64;
 
 impl GrowingFiles {
     pub(super) fn listen_for_marks(self: &Arc<Self>) {
@@ -86,7 +91,7 @@ impl GrowingFiles {
         Ok(())
     }
 
-    /// Notes that `task` has opened generation `id` of `named` for reading.
+    /// Notes that `task` is given generation `id` of `named` to read, by an `open` or by a lock.
     pub async fn note_input(self: &Arc<Self>, task: &Arc<TaskState>, named: &NamedFile, id: GenId) {
         self.note_entry(task, named.place(), &named.last_entry(), id).await;
     }
@@ -125,9 +130,12 @@ impl GrowingFiles {
         if !followed.insert(id) {
             return;
         }
+        if self.node.incarnation() != Some(id.home) {
+            task.gaps.followed_elsewhere.lock().insert(id);
+        }
         let (files, task, place) = (self.clone(), Arc::downgrade(task), place.clone());
         files.followers.entry(id).or_default().push(task.clone());
-        tokio::spawn(async move {
+        self.runtime.spawn(async move {
             files.follow(&task, place, id).await;
             files.followers.remove_if_mut(&id, |_, tasks| {
                 let at = tasks.iter().position(|it| it.ptr_eq(&task));
@@ -139,9 +147,9 @@ impl GrowingFiles {
 
     /// A file of a short directory marks whoever opens it, since another task may have listed it for them.
     async fn mark_of_directory(&self, task: &TaskState, place: &Place) -> Option<Mark> {
-        let (step, pipeline) = (task.step.as_deref()?, self.node.pipeline());
+        let pipeline = self.node.pipeline();
         let writer = pipeline.dir_rule(place.path.split().0).and_then(|it| it.writer.as_deref());
-        if writer == Some(step) || pipeline.directories.iter().all(|it| it.short.is_none()) {
+        if writer.is_some() && writer == task.step.as_deref() {
             return None;
         }
         self.node.look(place.dir, |view| Some(view.info().short.as_ref()?.mark.clone())).await
@@ -175,6 +183,7 @@ impl GrowingFiles {
                 Box::pin(self.mark_task(&task, mark)).await;
             }
             let Some(now) = grows_at else {
+                task.gaps.followed_elsewhere.lock().remove(&id);
                 task.gaps.followed.lock().remove(&id);
                 return;
             };
@@ -197,7 +206,34 @@ async fn ask(node: &Node, id: GenId) -> Result<(Option<Mark>, Option<Place>), Re
     })
 }
 
+/// Gives `task` the marks that the log has by now for the inputs that it follows on other nodes. Its files may
+/// commit by the thousand, so those that are waiting when a round of questions begins share that round.
+async fn catch_up(node: &Node, task: &TaskState) -> Result<(), Refusal> {
+    let (gaps, needed_at) = (&task.gaps, Instant::now());
+    let mut asked_at = gaps.asked_at.lock().await;
+    if *asked_at > Some(needed_at) {
+        return Ok(());
+    }
+    let (began, followed) = (Instant::now(), gaps.followed_elsewhere.lock().clone());
+    let mut answers =
+        stream::iter(followed).map(|id| ask(node, id)).buffer_unordered(ASKED_AT_ONCE);
+    while let Some((mark, _)) = answers.try_next().await? {
+        mark.inspect(|mark| _ = Mark::add(&mut gaps.mark.lock(), mark));
+    }
+    *asked_at = Some(began);
+    Ok(())
+}
+
 impl GrowingFile {
+    /// Notes that a handle through which `task` reads has been moved here from an earlier generation.
+    pub fn note_reader(&self, task: &Arc<TaskState>) {
+        let Some(table) = self.table.upgrade() else { return };
+        table.start_following(task, &self.named.place(), self.id);
+        let logged = self.state.borrow().logged_mark.clone();
+        let mark = merged([logged, table.node.marks().get(self.id)]);
+        mark.inspect(|mark| _ = Mark::add(&mut task.gaps.mark.lock(), mark));
+    }
+
     /// With those that write through a descriptor which they were handed.
     pub(super) fn writing_tasks(&self) -> Vec<Arc<TaskState>> {
         let state = self.state.borrow();
@@ -225,10 +261,10 @@ impl GrowingFile {
         node: &Node,
         tasks: &[Arc<TaskState>],
     ) -> Result<(), Refusal> {
-        let followed = tasks.iter().flat_map(|task| task.gaps.followed.lock().clone());
-        let asks = Vec::from_iter(followed.filter(|&id| id != self.id).map(|id| ask(node, id)));
-        let marks = try_join_all(asks).await?.into_iter().map(|(mark, _)| mark);
-        self.log_mark(node, merged(marks.chain([known_mark(tasks)]))).await
+        for task in tasks {
+            catch_up(node, task).await?;
+        }
+        self.log_mark(node, known_mark(tasks)).await
     }
 
     /// Gives it the mark of the unfinished file that it is a copy of.

@@ -14,6 +14,7 @@ use crate::files::sharers::GUARDS_REMEMBERED;
 use crate::growing::file::GrowingFile;
 use crate::handles::handle::{Content, Handle, OpenFile, Openers, Sharing};
 use crate::handles::mappers::still_open;
+use crate::tasks::task::TaskState;
 use crate::weak_collections::{Member, push_pruning};
 
 impl Sharing {
@@ -43,9 +44,18 @@ impl OpenFile {
             && self.content().generation().is_some_and(|id| id != current)
     }
 
+    pub fn reading_tasks(&self) -> Vec<Arc<TaskState>> {
+        let readers = self.handles().into_iter().filter(|handle| handle.may_read);
+        readers.map(|handle| handle.opener.task.clone()).collect()
+    }
+
     pub fn move_to(self: &Arc<Self>, content: Content) {
-        if let Content::Reader(_) = content {
-            self.outdate_pages();
+        match &content {
+            Content::Reader(_) => self.outdate_pages(),
+            Content::Growing(growing) => {
+                self.reading_tasks().iter().for_each(|task| growing.note_reader(task))
+            }
+            Content::Unreadable(_) => {}
         }
         self.seen
             .is_left_behind

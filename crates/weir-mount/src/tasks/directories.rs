@@ -1,34 +1,49 @@
 //! What `weir wait` needs to know of a process outside `weir run`, whose end is not logged.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
 use parking_lot::Mutex;
-use weir_core::Name;
+use weir_core::{Name, digest};
 
-/// Those that it makes first are the ones further up.
+/// Any more are known only by a short digest.
 const MOST_PATHS: usize = 4096;
 
 /// The directories that a process outside `weir run` has made, and whether it has written a file below each.
 #[derive(Default)]
-pub(crate) struct Directories(Mutex<BTreeMap<Name, bool>>);
+pub(crate) struct Directories(Mutex<Made>);
+
+#[derive(Default)]
+struct Made {
+    first: HashMap<Name, bool>,
+    /// Paths that share a digest pass for each other, which can only make a wait longer.
+    later: HashMap<u16, bool>,
+}
+
+fn short_digest(path: &Name) -> u16 {
+    digest(0, [&path[..]]) as u16
+}
 
 impl Directories {
     pub fn will_make(&self, path: &Name) {
-        let mut directories = self.0.lock();
-        if directories.len() < MOST_PATHS {
-            directories.insert(path.clone(), false);
+        let Made { first, later } = &mut *self.0.lock();
+        if first.len() < MOST_PATHS {
+            first.insert(path.clone(), false);
+        } else {
+            later.entry(short_digest(path)).or_default();
         }
     }
 
     pub fn will_write(&self, path: &Name) {
-        let (mut directories, mut above) = (self.0.lock(), path.clone());
-        while !directories.is_empty() && !above.is_empty() {
+        let (Made { first, later }, mut above) = (&mut *self.0.lock(), path.clone());
+        while !first.is_empty() && !above.is_empty() {
             above = above.split().0.into();
-            directories.entry(above.clone()).and_modify(|is_filling| *is_filling = true);
+            let made = first.get_mut(&above).or_else(|| later.get_mut(&short_digest(&above)));
+            made.into_iter().for_each(|is_filling| *is_filling = true);
         }
     }
 
     pub fn has_written_in(&self, path: &Name) -> Option<bool> {
-        self.0.lock().get(path).copied()
+        let Made { first, later } = &*self.0.lock();
+        first.get(path).or_else(|| later.get(&short_digest(path))).copied()
     }
 }

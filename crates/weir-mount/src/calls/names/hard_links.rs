@@ -13,7 +13,7 @@ use weir_fs::stat::committed_bytes;
 use crate::calls::call::Call;
 use crate::calls::caller::places;
 use crate::calls::lookup::found::{self, Found};
-use crate::calls::names::{make, remove};
+use crate::calls::names::{make, remove, restored};
 use crate::calls::write::copy::while_locked;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
@@ -40,6 +40,7 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
         Kind::Symlink(link) => return make::symlink(call, parent, name, link.target.clone()).await,
         _ => return Err(Error::plain(libc::EPERM)),
     };
+    Box::pin(restored::refuse(call, &from.path, &entry)).await?;
     let twins = current_entry::named_twins(call, &from.path, &original.twins).await?;
     if twins.len() >= MAX_TWINS {
         return Err(Error::plain(libc::EMLINK));

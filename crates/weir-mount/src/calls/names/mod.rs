@@ -8,6 +8,7 @@ pub mod new_rule;
 pub mod postponed;
 pub mod remove;
 pub mod rename;
+pub mod restored;
 pub mod saving;
 pub mod thinning;
 pub mod unruled;

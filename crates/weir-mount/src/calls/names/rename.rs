@@ -9,7 +9,7 @@ use weir_tasks::Terms;
 use crate::calls::call::Call;
 use crate::calls::caller::{attempts, notes, places, taking};
 use crate::calls::names::new_rule::{self, HeldBelow, may_change_rule, must_grow_again};
-use crate::calls::names::{hard_links, make, remove, saving, thinning};
+use crate::calls::names::{hard_links, make, remove, restored, saving, thinning};
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
@@ -34,6 +34,7 @@ pub(crate) async fn rename(
     if hold.as_ref().is_some_and(|hold| !may_change_rule(call, hold.growing(), &from.path)) {
         return Err(Why::OfOtherStep.at(&from.path));
     }
+    Box::pin(restored::refuse(call, &from.path, &entry)).await?;
     notes::will_rename(call, &from, &to, &entry).await?;
     Box::pin(attempts::will_move(call, &entry, &to.path)).await?;
     let replaced = replaced.filter(|_| !no_replace);

@@ -98,12 +98,12 @@ async fn refills_pythons_buffer(tid: u32, len: usize) -> std::result::Result<boo
     }
 }
 
-/// Refuses the `close` of a process that has stopped exactly at a size that was not final.
+/// Refuses the `close` of a process that has stopped exactly at a size that was not final, or may have.
 pub(crate) fn check_close(call: &Call, handle: &Handle) -> Result<()> {
     let Some(reader) = handle.file.reader() else { return Ok(()) };
-    let Some(told_bytes) = reader.guards.told_bytes else { return Ok(()) };
     let (process, id) = (call.process(), reader.reading.id());
-    let has_stopped = reader.guards.reached.load(Relaxed) == told_bytes
-        && process.task.told_sizes.get(process.pid, id) == Some(told_bytes);
+    let (told, reached) = (&process.task.told_sizes, Some(reader.guards.reached.load(Relaxed)));
+    let has_stopped = reader.guards.told_bytes == reached && told.get(process.pid, id) == reached
+        || told.has_forgotten(process.pid, id);
     if has_stopped { Err(Why::ReadShort.at(&handle.file.named.path())) } else { Ok(()) }
 }

@@ -1,0 +1,69 @@
+//! Whatever is made from a short scan is marked, however its bytes were come by.
+
+use crate::*;
+
+/// A cluster whose directory `scan` has fired with one file of two.
+fn with_short_scan() -> Cluster {
+    let rules = r#"[[directories]]
+        path = "scan"
+        writer = "w"
+        readers = ["r"]
+        commit = { files = 2 }
+        at_least = 1
+        deadline = "1s""#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir scan; echo short > scan/1; echo whole > gains").succeeds();
+    cluster.weir(&["wait", "scan"]).succeeds();
+    cluster
+}
+
+#[track_caller]
+fn assert_marked(cluster: &Cluster, path: &str) {
+    cluster.wait_state(2, path, "committed");
+    assert_eq!(std::fs::read_to_string(cluster.path(2, path)).unwrap(), "short\n");
+    let mark = cluster.attribute(2, path, "user.weir.incomplete").expect("a mark");
+    assert_says(&mark, &["fired with 1 of 2 files"]);
+}
+
+#[test]
+fn a_lock_that_moves_a_handle_to_a_marked_version_passes_the_mark_on() {
+    let cluster = with_short_scan();
+    let line = format!("exec 3< gains; {PAUSE}; flock -s 3; cat <&3 > image");
+    let imager = paused(cluster.task(1, "image", &line));
+    cluster.task(0, "r", "exec 3< gains; flock 3; cat scan/* > gains").succeeds();
+    resumed(imager).succeeds();
+    assert_marked(&cluster, "image");
+}
+
+#[test]
+fn an_open_database_passes_on_the_mark_of_a_later_version() {
+    let cluster = with_short_scan();
+    let sql = |code: &str| python(&format!("import sqlite3; db = sqlite3.connect(\"db\")\n{code}"));
+    cluster.task(0, "prepare", &sql(r#"db.executescript("create table t(x)")"#)).succeeds();
+    let report = r#"rows = lambda: [row[0] for row in db.execute("select x from t")]
+rows(); print("paused"); input()
+text = "".join(rows())
+with open("report", "w") as report: report.write(text)"#;
+    let reporter = paused(cluster.task(1, "report", &sql(report)));
+    let insert = r#"db.execute("insert into t values(?)", [open("scan/1").read()]); db.commit()"#;
+    cluster.task(0, "r", &sql(insert)).succeeds();
+    resumed(reporter).succeeds();
+    assert_marked(&cluster, "report");
+}
+
+#[test]
+fn a_short_scan_marks_what_a_program_outside_a_task_makes_from_it() {
+    let cluster = with_short_scan();
+    let copy = r#"text = open("scan/1").read()
+with open("image", "w") as image: image.write(text)"#;
+    cluster.shell(1, &python(copy)).succeeds();
+    assert_marked(&cluster, "image");
+}
+
+#[test]
+fn a_scan_stays_short_under_rules_that_allow_no_short_ones() {
+    let cluster = with_short_scan();
+    apply(&cluster, r#"directories = [{ path = "scan", writer = "w", commit.files = 2 }]"#);
+    cluster.task(1, "other", "cat scan/1 > image").succeeds();
+    assert_marked(&cluster, "image");
+}

@@ -1,0 +1,29 @@
+//! A rule that matches a folder covers the names in it that have no rule.
+
+use crate::*;
+
+const RULES: &str = r#"steps.w.tasks = 1
+files = [{ path = "*.zarr", writer = "w", readers = ["r"] }]"#;
+
+#[test]
+fn a_reader_of_a_store_waits_for_chunks_that_can_still_come() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let write = format!(
+        "mkdir a.zarr; cd a.zarr; echo draft > head; {PAUSE}; mkdir c; echo 1 > c/1; echo 0 > head"
+    );
+    let writer = paused(cluster.task(0, "w", &write));
+    let readers = [
+        waiting_reader(&cluster, "a.zarr/c", "cat a.zarr/c/1"),
+        waiting_reader(&cluster, "a.zarr/head", "cat a.zarr/head"),
+        waiting_reader(&cluster, "a.zarr/none", "test -e a.zarr/none || echo missing"),
+    ];
+    resumed(writer).succeeds();
+    assert_eq!(readers.map(|reader| reader.succeeds()), ["1\n", "0\n", "missing\n"]);
+}
+
+#[test]
+fn a_reader_does_not_wait_in_its_own_folder_or_for_a_name_that_it_makes() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let _writer = paused(cluster.task(0, "w", &format!("mkdir a.zarr; {PAUSE}")));
+    cluster.task(1, "r", "mkdir own.zarr; test ! -e own.zarr/x; echo >> a.zarr/lock").succeeds();
+}
