@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::fs::FileExt;
 
 use serde::{Deserialize, Serialize};
@@ -120,29 +120,43 @@ pub fn encode(record: &Record) -> io::Result<Vec<u8>> {
     Ok([&(body.len() as u32).to_le_bytes()[..], &crc(&body).to_le_bytes(), &body].concat())
 }
 
-pub fn read_index(file: File) -> io::Result<BTreeMap<GenId, Found>> {
+/// The record at the start of `bytes` and what follows it, if its length and checksum are right.
+fn decode(bytes: &[u8]) -> Option<(Record, &[u8])> {
+    let (len, rest) = bytes.split_first_chunk()?;
+    let (expected, rest) = rest.split_first_chunk()?;
+    let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
+    // Nonsense fails to parse long before its checksum could be computed.
+    let (record, []) = postcard::take_from_bytes(body).ok()? else { return None };
+    (crc(body) == u32::from_le_bytes(*expected)).then_some((record, rest))
+}
+
+pub fn read_index(mut file: File) -> io::Result<BTreeMap<GenId, Found>> {
     if !has_header(&file)? {
         // Each record has a checksum of its own.
         tracing::warn!("the spill index's header is damaged");
     }
-    let mut file = BufReader::new(file);
-    file.seek_relative(HEADER_BYTES as i64)?;
-    let mut copies = BTreeMap::new();
-    loop {
-        let (mut frame, mut body) = (Vec::new(), Vec::new());
-        (&mut file).take(8).read_to_end(&mut frame)?;
-        let ([len, expected], []) = frame.as_chunks() else { return Ok(copies) };
-        (&mut file).take(u32::from_le_bytes(*len).into()).read_to_end(&mut body)?;
-        let is_intact = crc(&body) == u32::from_le_bytes(*expected);
-        match postcard::from_bytes(&body).ok().filter(|_| is_intact) {
-            Some(Record::Copy(id, sum, extents)) => {
+    let (mut bytes, mut copies, mut skipped) = (Vec::new(), BTreeMap::new(), 0);
+    file.read_to_end(&mut bytes)?;
+    let mut rest = bytes.get(HEADER_BYTES..).unwrap_or_default();
+    while !rest.is_empty() {
+        // A damaged record's length cannot be trusted, so the next one is sought byte by byte.
+        let Some((record, after)) = decode(rest) else {
+            (rest, skipped) = (&rest[1..], skipped + 1);
+            continue;
+        };
+        rest = after;
+        match record {
+            Record::Copy(id, sum, extents) => {
                 copies.insert(id, Found { sum, extents, vouched: None });
             }
-            Some(Record::Remains(id, sum, extents, vouched)) => {
+            Record::Remains(id, sum, extents, vouched) => {
                 copies.insert(id, Found { sum, extents, vouched: Some(vouched) });
             }
-            Some(Record::Gone(id)) => drop(copies.remove(&id)),
-            None => tracing::warn!("skipping a damaged record in the spill index"),
+            Record::Gone(id) => drop(copies.remove(&id)),
         }
     }
+    if skipped > 0 {
+        tracing::warn!("skipped {skipped} bytes of damaged records in the spill index");
+    }
+    Ok(copies)
 }

@@ -222,3 +222,11 @@ async fn the_index_does_not_grow_with_the_copies_that_have_gone() {
     assert!(dir.path().join("index").metadata().unwrap().len() < 100_000);
     assert_eq!(reopen(&dir).unwrap().1, [(id(0), sum)]);
 }
+
+#[tokio::test]
+async fn a_bad_bit_in_a_records_length_costs_only_that_record() {
+    let (dir, copies) = saved().await;
+    let (index, first_length) = (dir.path().join("index"), 12);
+    patch(&index, first_length, &[fs::read(&index).unwrap()[first_length as usize] ^ 1]);
+    assert_eq!(reopen(&dir).unwrap().1, copies[1..]);
+}
