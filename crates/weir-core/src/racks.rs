@@ -116,10 +116,14 @@ impl Racks {
     }
 
     /// The `members` that may hold the next copy of a file that `holders` have: those apart from all of
-    /// them. Only if there is none may those apart from fewer, and repair moves that copy later.
+    /// them. Only if there is none may those on other hosts or apart from fewer, and repair moves that copy later.
     pub fn next_holders(&self, holders: &[NodeId], members: &[Incarnation]) -> Vec<Incarnation> {
         let others = members.iter().copied().filter(|member| !holders.contains(&member.node()));
-        others.min_set_by_key(|member| self.crowding(member.node(), holders))
+        let host = |node: NodeId| self.spots.get(usize::from(node.0))?.host;
+        let shared_hosts = |node| {
+            holders.iter().filter(|&&it| host(it).is_some() && host(it) == host(node)).count()
+        };
+        others.min_set_by_key(|it| (shared_hosts(it.node()), self.crowding(it.node(), holders)))
     }
 
     /// The most of `holders` that are all apart from each other, up to `copies`.
@@ -262,6 +266,14 @@ mod tests {
         }
         let racks = Racks::new((0..13).map(|id| (NodeId(id), None)), |node| node == NodeId(1));
         assert!(!racks.are_apart(NodeId(0), NodeId(2)) && racks.are_apart(NodeId(0), NodeId(3)));
+    }
+
+    #[test]
+    fn a_neighbour_on_another_host_comes_before_any_node_of_the_same_host() {
+        let (racks, nodes) = unnamed(7);
+        let racks = racks.at(nodes.iter().map(|&it| (it, if it.0 < 6 { "a:1" } else { "b:1" })));
+        let members = nodes.iter().map(|&node| Incarnation::new(node, 2)).collect_vec();
+        assert_eq!(racks.next_holders(&[NodeId(5)], &members), [members[6]]);
     }
 
     #[test]
