@@ -163,9 +163,21 @@ impl Data {
         remains::fetch(&self.0, id, holders).await
     }
 
-    /// Sees to it that enough other holders have as much of a failed generation as this node.
+    /// Sees to it from now on that enough other holders have a failed generation's synced bytes. On its
+    /// home, the seconds that have confirmed them are enough for as long as they stay.
     pub fn spread_remains(&self, id: GenId) {
-        self.0.seek_match(id);
+        let written = self
+            .0
+            .awake(id)
+            .and_then(|file| file.look(|it| it.shape().map(|_| (it.seconds(), it.second_lags()))));
+        match written {
+            Some((_, true)) => self.0.seek_match(id),
+            Some(([None, None], false)) => {}
+            Some((seconds, false)) => {
+                self.0.watch_match(id, seconds.into_iter().flatten().collect())
+            }
+            None => self.0.watch_match(id, Vec::new()),
+        }
     }
 
     /// False only if a restart is known not to find a whole generation on any of its holders.

@@ -99,14 +99,18 @@ pub async fn put_on_disk_here(
 /// Makes sure that this node's copy of `of` can go: that listed holders which are staying have as
 /// much, and on disk if it is here. They may go `spare_bytes` beyond their allowances for that.
 ///
-/// A committed generation needs one for each copy. Of a failed one this node may have more than the listed
+/// A committed generation needs one for each copy, or a file in the overflow that reads back whole. Of a failed one this node may have more than the listed
 /// holders, so it is passed on here, and the answer is no until a node has been listed for it.
 pub async fn is_outlasted(files: &Arc<Files>, of: &Generation, spare_bytes: u64) -> bool {
     let (id, staying) = (of.id, files.host.members());
     let Some(ours) = answer(files, id, 0, 0).await.remains() else { return true };
     let copies = of.shape.copies;
     let (needed, is_as_good): (_, &(dyn Fn(&Remains) -> bool + Sync)) = match of.state {
-        State::Committed(_) if of.stowed.is_some() => return true,
+        State::Committed(sum) if let Some(copy) = &of.stowed => {
+            let ours = files.host.store.get(id).filter(|_| ours.sum == Some(sum));
+            let Some(blob) = ours else { return true };
+            return files.host.store.overflow().make_sure_of(&blob, **copy).await;
+        }
         State::Committed(sum) if ours.sum == Some(sum) => {
             (copies.count(), &move |it| it.sum == Some(sum))
         }

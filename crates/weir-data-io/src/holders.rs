@@ -57,8 +57,12 @@ pub async fn verify(files: &Arc<Files>, node: NodeId, id: GenId) -> Reply {
 pub async fn verify_here(files: &Arc<Files>, id: GenId) -> Reply {
     let Some(file) = files.get(id) else { return Reply::Absent };
     let Some(remains) = file.look(|file| file.remains()) else { return Reply::Absent };
+    if remains.blob.check().await.is_err() {
+        file.start_scrub(remains.blob);
+        return Reply::Unreadable;
+    }
     // Two holders that each vouched for a copy in doubt could both give theirs up.
-    if remains.blob.check().await.is_err() || file.is_in_doubt() {
+    if file.is_in_doubt() {
         return Reply::Unreadable;
     }
     answer(files, id, 0, 0).await

@@ -196,6 +196,17 @@ impl Reading {
         timeout(file.files.host.net.settings().timeout(), answer).await.unwrap_or(false)
     }
 
+    /// Opens the file of a generation that is in the overflow, which then outlasts its deletion. False
+    /// if that is missing or damaged.
+    pub async fn keep_in_overflow(&self, of: &weir_core::Generation) -> bool {
+        let is_here =
+            || self.0.file.look(|file| file.blob().is_some_and(|it| it.sum() == of.state.sum()));
+        if !is_here() {
+            self.0.file.read_from_overflow(of).await;
+        }
+        is_here()
+    }
+
     /// Waits until a holder of a growing file has heard of this handle. False if it has stopped
     /// growing by then.
     pub async fn held_while_growing(&self) -> bool {

@@ -30,12 +30,15 @@ pub fn seal(files: &Arc<Files>, id: GenId, is_over: bool) {
         return;
     };
     file.look(|file| {
-        if let Some(Remains { blob, len: len @ 1.., recency }) = file.remains()
+        if let Some(Remains { blob, len: len @ 1.., recency }) = file.remains_to_save(&files.host)
             && file.is_kept()
             && file.kept_sum().is_none()
             && (is_over || file.blob().is_some_and(|current| Arc::ptr_eq(current, &blob)))
         {
-            store.keep_remains(&blob, Vouched { len, recency });
+            // A home's record that no write has undone need not be struck and made again.
+            let is_home = files.host.net.me() == Some(id.home.node());
+            let standing = blob.vouched().filter(|it| is_home && it.len == len);
+            store.keep_remains(&blob, standing.unwrap_or(Vouched { len, recency }));
         }
     });
 }

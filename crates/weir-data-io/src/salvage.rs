@@ -111,9 +111,13 @@ impl Salvage {
         offset: u64,
         len: u32,
     ) -> Result<Remains, ReadError> {
-        let node = self.survivor(files, id).await.node.ok_or(ReadError::Lost)?;
-        match ask(files, node, id, offset, len).await {
-            Reply::Has(remains) => Ok(remains),
+        let chosen = self.survivor(files, id).await;
+        // The node's copy may have been replaced by a better one, of another version.
+        let is_chosen =
+            |it: &Remains| it.recency == chosen.recency && it.extent_bytes >= chosen.bytes;
+        match ask(files, chosen.node.ok_or(ReadError::Lost)?, id, offset, len).await {
+            Reply::Has(remains) if is_chosen(&remains) => Ok(remains),
+            Reply::Has(_) => Err(ReadError::Replaced),
             Reply::Unreadable => Err(ReadError::Damaged),
             Reply::Absent | Reply::Silent => Err(ReadError::Lost),
         }
@@ -136,21 +140,24 @@ impl Salvage {
             };
             let is_awaited = !is_certain
                 && self.holders.iter().filter(is_silent).any(|&it| !files.host.is_retired(it));
-            let mut chosen = 0;
-            for (nth, (holder, _)) in copies.iter().enumerate().filter(|_| copies.len() > 1) {
-                if verify(files, holder.node(), id).await.remains().is_some() {
+            let listed = self.stowed_now(files, id, &matched).await;
+            let stowed = listed.map(|it| it.worth());
+            let has_choice = copies.len() + usize::from(stowed.is_some()) > 1;
+            let mut chosen = if stowed.is_some() { copies.len() } else { 0 };
+            for (nth, (holder, it)) in copies.iter().enumerate().filter(|_| has_choice) {
+                if Some(it.worth()) <= stowed
+                    || verify(files, holder.node(), id).await.remains().is_some()
+                {
                     chosen = nth;
                     break;
                 }
             }
-            // What only the home has was never synced.
-            let is_spared = |(holder, remains): &(Incarnation, Remains)| {
-                *holder == id.home && chosen == 1 || remains.worth() == copies[chosen].1.worth()
-            };
-            let listed = self.stowed_now(files, id, &matched).await;
-            let stowed = listed.map(|it| it.worth());
             let on_node = copies.get(chosen).filter(|(_, it)| Some(it.worth()) > stowed);
             let (recency, bytes) = on_node.map(|(_, it)| it.worth()).or(stowed).unwrap_or_default();
+            // What only the home has was never synced.
+            let is_spared = |(holder, remains): &(Incarnation, Remains)| {
+                *holder == id.home && chosen == 1 || remains.worth() <= (recency, bytes)
+            };
             let no_better = copies.iter().filter(|(_, it)| it.worth() <= (recency, bytes));
             matched.extend(no_better.map(|(holder, _)| holder));
             Survivor {
@@ -208,7 +215,8 @@ impl Salvage {
         let mut copies = Vec::from_iter(copies);
         copies.sort_by_key(|(holder, it)| Reverse((it.worth(), *holder == id.home, *holder)));
         copies.dedup_by_key(|(holder, _)| *holder);
-        let has_home = copies.iter().any(|(holder, _)| *holder == id.home);
+        let has_home =
+            copies.iter().any(|(holder, it)| *holder == id.home && it.recency == u64::MAX);
         (copies, are_all_heard || has_home, without)
     }
 }

@@ -28,11 +28,10 @@ pub async fn run(files: Arc<Files>) {
 
 /// It does not keep the blob while it rests, since a copy that is dropped must give its room back.
 async fn check(files: &Arc<Files>, id: weir_core::GenId) {
-    let whole =
-        || files.host.store.get(id).filter(|it| it.sum().is_some() && it.vouched().is_none());
+    let kept = || files.host.store.get(id);
     tokio::task::coop::consume_budget().await;
-    for start in whole().map(|blob| blob.pieces_on_disk()).unwrap_or_default() {
-        let (began, Some(blob)) = (Instant::now(), whole()) else { return };
+    for start in kept().map(|blob| blob.pieces_on_disk()).unwrap_or_default() {
+        let (began, Some(blob)) = (Instant::now(), kept()) else { return };
         let Ok(bytes) = blob.check_piece(start).await else {
             if let Some(file) = files.get(id) {
                 file.scrub(&blob).await;

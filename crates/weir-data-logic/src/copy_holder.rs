@@ -38,6 +38,8 @@ pub enum Role<H: Host> {
 pub struct Receiving<H: Host> {
     class: Class,
     streamed: bool,
+    /// See [`Begin::ranks_by_checks`].
+    ranks_by_length: bool,
     session: u64,
     /// None once the push has ended or its link has broken.
     link: Option<Arc<H::Link>>,
@@ -48,6 +50,8 @@ pub struct Receiving<H: Host> {
     misses: u32,
     /// What a writer may have been told is here. It outlives the push that brought it.
     synced: Option<Remains<H>>,
+    /// The length that the writer has cut it to, until the spilled bytes there have been loaded.
+    uncut: Option<u64>,
 }
 
 /// What a node can vouch for of a generation that may have failed.
@@ -103,12 +107,14 @@ impl<H: Host> Copy<H> {
         let receiving = Receiving {
             class: Class::Second { rank: 0 },
             streamed: false,
+            ranks_by_length: false,
             session: 0,
             link: None,
             paused_since: None,
             awaits_spill: false,
             misses: 0,
             synced: Some(remains),
+            uncut: None,
         };
         Self::new(blob, Role::Receiving(Box::new(receiving)))
     }
@@ -126,27 +132,33 @@ impl<H: Host> Copy<H> {
     pub fn remains(&self) -> Remains<H> {
         let of = |blob: &Arc<H::Blob>, len, recency| Remains { blob: blob.clone(), len, recency };
         let receiving = match &self.role {
-            Role::Written { streamed: true } => {
-                return of(&self.blob, self.blob.prefix(), u64::MAX);
-            }
             Role::Written { .. } => return of(&self.blob, written_end(&*self.blob), u64::MAX),
             Role::Whole(sum) => return of(&self.blob, sum.bytes, u64::MAX),
             Role::Receiving(receiving) => receiving,
         };
         match &receiving.synced {
-            Some(Remains { blob, len, recency }) if !receiving.streamed => {
-                let after = blob.present(*len..blob.size()).into_iter().next();
-                of(
-                    blob,
-                    after.filter(|run| run.start == *len).map_or(*len, |run| run.end),
-                    *recency,
-                )
+            Some(Remains { blob, len, recency }) if !receiving.ranks_by_length => {
+                let end = receiving.uncut.unwrap_or(blob.size()).max(*len);
+                let after = blob.present(*len..end).into_iter().next();
+                let len = after.filter(|run| run.start == *len).map_or(*len, |run| run.end);
+                of(blob, len, *recency)
             }
-            // Final bytes only grow in number, so the longest copy is the latest.
             Some(Remains { blob, .. }) if blob.prefix() > self.blob.prefix() => {
                 of(blob, blob.prefix(), u64::MAX)
             }
-            _ => of(&self.blob, self.blob.prefix(), if receiving.streamed { u64::MAX } else { 0 }),
+            _ if receiving.ranks_by_length => of(&self.blob, self.blob.prefix(), u64::MAX),
+            _ => of(&self.blob, self.blob.prefix(), 0),
+        }
+    }
+
+    /// As [`remains`](Self::remains), for a record on disk. That may outlive later writes, so a home's
+    /// ranks above the checks so far and below any later one.
+    pub fn remains_to_save(&self, host: &H) -> Remains<H> {
+        match self.role {
+            Role::Written { streamed } if !streamed || host.ranks_streams_by_checks() => {
+                Remains { recency: host.node().token(), ..self.remains() }
+            }
+            _ => self.remains(),
         }
     }
 
@@ -286,10 +298,12 @@ impl<H: Host> Holding<H> {
         }
         let class = begin.rank.map_or(Class::Repair, Class::of_second);
         let (streamed, link) = (begin.streamed, Some(link.clone()));
-        let (paused_since, awaits_spill, misses, synced) = Default::default();
+        let (paused_since, awaits_spill, misses, synced, uncut) = Default::default();
         let mut fresh = Receiving {
             class,
             streamed,
+            ranks_by_length: streamed && !begin.ranks_by_checks,
+            uncut,
             session,
             link,
             paused_since,
@@ -334,21 +348,17 @@ impl<H: Host> Holding<H> {
         true
     }
 
+    /// A cut inside spilled bytes pauses the push until they are loaded, since those before it may be synced.
     fn cut(&mut self, cx: &mut Context<H>, len: u64) {
         let Some((receiving, blob)) = self.receiving_mut() else { return };
-        let piece_start = len - len % PIECE_BYTES as u64;
-        let is_cut = len >= blob.size() || blob.resize(len);
         if let Some(synced) = receiving.synced.as_mut().filter(|it| Arc::ptr_eq(&it.blob, blob)) {
-            synced.len = synced.len.min(if is_cut { len } else { piece_start });
+            synced.len = synced.len.min(len);
         }
-        if is_cut {
-            return;
-        }
-        // The cut is inside a spilled piece. Having that sent again is quicker than loading it.
-        if blob.resize(piece_start) {
-            self.missed(cx, piece_start..len);
-        } else {
-            self.decline(cx, true);
+        if let Some(uncut) = &mut receiving.uncut {
+            *uncut = len.min(*uncut);
+        } else if len < blob.size() && !blob.resize(len) {
+            receiving.uncut = Some(len);
+            self.missed(cx, len..len);
         }
     }
 
@@ -399,10 +409,19 @@ impl<H: Host> Holding<H> {
     }
 
     pub fn found_room(&mut self, cx: &mut Context<H>) {
-        if let Some((receiving, _)) = self.receiving_mut() {
-            (receiving.paused_since, receiving.awaits_spill) = (None, false);
-            receiving.say(cx, ToPusher::Room);
+        let Some((receiving, blob)) = self.receiving_mut() else { return };
+        (receiving.paused_since, receiving.awaits_spill) = (None, false);
+        if let Some(len) = receiving.uncut {
+            // Frames that were on their way have landed beyond the cut.
+            let range = len..blob.size();
+            if !blob.resize(len) {
+                return self.missed(cx, len..len);
+            }
+            receiving.uncut = None;
+            receiving.say(cx, ToPusher::Missed { range, full: false });
+            receiving.misses += 1;
         }
+        receiving.say(cx, ToPusher::Room);
     }
 
     /// The catalog no longer counts it.

@@ -14,6 +14,8 @@ pub enum ReadError {
     Lost,
     #[error("every copy of these bytes is damaged")]
     Damaged,
+    #[error("a later version of what survives has been found meanwhile; try again")]
+    Replaced,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

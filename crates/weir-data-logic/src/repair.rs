@@ -147,6 +147,7 @@ impl<H: Host> Sending<H> {
             };
             let (to, expected_bytes) = (self.to, copy.blob.prefix());
             let begin = Begin {
+                ranks_by_checks: false,
                 to,
                 rank: None,
                 streamed: true,

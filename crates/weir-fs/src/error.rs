@@ -288,7 +288,7 @@ impl From<ReadError> for Why {
         match error {
             ReadError::Failed(failure) => Self::Failed(failure.cause.as_str().into()),
             ReadError::Gone => Self::Gone,
-            ReadError::Lost => Self::Lost,
+            ReadError::Lost | ReadError::Replaced => Self::Lost,
             ReadError::Damaged => Self::Damaged,
         }
     }

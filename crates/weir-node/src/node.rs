@@ -217,6 +217,7 @@ impl Node {
     /// How many copies the catalog counts here that this node knows to be damaged.
     pub fn bad_copies(&self) -> u64 {
         self.0.data.bad_copies(|id| self.0.shell.with(|state, _| state.core.is_disowning(id)))
+            + self.0.store.overflow().damaged().len() as u64
     }
 
     /// The median time of the last syncs of the catalog's log.

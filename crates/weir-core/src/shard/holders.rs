@@ -38,8 +38,9 @@ impl Shard {
             _ if generation.holders.contains(&holder) => Verdict::Keep,
             State::Growing => Verdict::Keep,
             State::Freed(_) => Verdict::Discard,
-            State::Committed(_) if generation.stowed.is_some() => Verdict::Discard,
             State::Committed(sum) if held != Some(sum) => Verdict::Discard,
+            // The overflow may have lost it since.
+            State::Committed(_) if generation.stowed.is_some() => Verdict::Surplus,
             // Any of them may be the one with the most.
             State::Failed(_) if self.following.is(Since::AnyoneHoldsRemains) => Verdict::Claim,
             _ if is_replaced || (is_needed() && !self.following.draining.contains(&holder)) => {
@@ -81,7 +82,9 @@ impl Shard {
         let has_failed = |id: &GenId| {
             self.generation(*id).is_some_and(|it| matches!(it.state, State::Failed(_)))
         };
-        let failed = claim.iter().copied().filter(has_failed).collect();
+        // The holders that a failure names never claim. Its home watches over their copies until it is lost.
+        let orphans = copies.iter().map(|&(id, _)| id).filter(|id| self.is_retired(id.home));
+        let failed = claim.iter().copied().chain(orphans).filter(has_failed).unique().collect();
         Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors, elsewhere, failed })
     }
 

@@ -16,7 +16,7 @@ use weir_data_logic::{Blob as _, Effect, ReadError, RepairError, Timer};
 use weir_store::{Blob, Buffer, Class, Damaged, MAX_CALL_BYTES, PIECE_BYTES, Slices};
 
 use super::Files;
-use super::mend::{is_sound_elsewhere, mend};
+use super::mend::{is_sound_elsewhere, mend, mend_unfinished};
 use crate::host::Server;
 use crate::link::{Batch, Binding, Link, Receiver, Sender};
 use crate::wire::{Bytes, Message};
@@ -237,18 +237,48 @@ impl File {
         }
     }
 
+    /// Counts a copy as damaged and scrubs it, unless that is known already.
+    pub fn start_scrub(self: Arc<Self>, blob: Arc<Blob>) {
+        if !self.files.unreadable.lock().contains_key(&self.id) {
+            self.note_bad(&blob, None);
+            self.files.clone().tasks.spawn(async move { self.scrub(&blob).await });
+        }
+    }
+
     /// None if the piece is still damaged, or the copy has been given up.
     async fn mend(self: &Arc<Self>, blob: &Arc<Blob>, start: u64) -> Option<()> {
-        let (sum, is_worn_out) = self.lock().decider.may_mend(blob, start)?;
+        self.look(|file| file.blob().filter(|kept| Arc::ptr_eq(kept, blob)).map(drop))?;
         self.note_bad(blob, None);
+        let host = &self.files.host;
+        let mended = match host.catalog.locate(self.id).await.filter(|it| it.state.sum().is_none())
+        {
+            Some(unfinished)
+                if unfinished.state != weir_core::State::Growing
+                    || self.look(Decider::kept_sum).is_none() =>
+            {
+                let is_whole = || self.look(Decider::kept_sum).is_some();
+                let mended = mend_unfinished(host, blob, &unfinished, start, is_whole).await;
+                if mended.is_none() {
+                    self.note_bad(blob, host.catalog.path_of(self.id).await);
+                }
+                mended
+            }
+            _ => self.mend_whole(blob, start).await,
+        };
+        if mended.is_some() {
+            self.files.unreadable.lock().retain(|&id, bad| id != self.id || bad.path.is_some());
+        }
+        mended
+    }
+
+    async fn mend_whole(self: &Arc<Self>, blob: &Arc<Blob>, start: u64) -> Option<()> {
+        let (sum, is_worn_out) = self.lock().decider.may_mend(blob, start)?;
         if is_worn_out && self.give_up(blob, sum).await {
             return None;
         }
         let mended = mend(&self.files.host, blob, sum, start).await;
         if mended.is_none() {
             self.give_up(blob, sum).await;
-        } else {
-            self.files.unreadable.lock().retain(|&id, bad| id != self.id || bad.path.is_some());
         }
         mended
     }

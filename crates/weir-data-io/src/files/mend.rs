@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use weir_core::{GenId, Incarnation, NodeId, State, Sum};
+use weir_core::{GenId, Generation, Incarnation, NodeId, State, Sum};
 use weir_data_logic::Host;
 use weir_store::{Blob, PIECE_BYTES};
 
@@ -38,9 +38,57 @@ pub async fn mend(host: &Server, blob: &Arc<Blob>, sum: Sum, start: u64) -> Opti
         tracing::warn!("cannot put generation {id} on disk: {error}");
     }
     written.ok()?.ok()?;
+    note_mended(host, id, start);
+    is_right.then_some(())
+}
+
+/// The same for a generation that has failed, or is a growing stream. Another node may have another
+/// version of it, so only bytes that have this copy's own checksums are taken.
+pub async fn mend_unfinished(
+    host: &Server,
+    blob: &Arc<Blob>,
+    of: &Generation,
+    start: u64,
+    is_whole: impl Fn() -> bool,
+) -> Option<()> {
+    let (id, was_saved, vouched) = (of.id, blob.is_saved(), blob.vouched());
+    let holders = match of.state {
+        State::Failed(_) => &of.holders[..],
+        State::Growing if of.shape.streamed => std::slice::from_ref(&of.id.home),
+        // A write could come between the check of the bytes and their use.
+        _ => return None,
+    };
+    for node in holders.iter().map(|it| it.node()).filter(|&it| Some(it) != host.net.me()) {
+        let theirs = host.link_to(node).salvage(id, start, PIECE_BYTES as u32).await.remains();
+        let Some(runs) = theirs.as_ref().and_then(|it| blob.same_as_spilled(start, &it.bytes))
+        else {
+            continue;
+        };
+        if was_saved {
+            put_on_disk_at(host, node, id).await;
+        }
+        let mut is_written = true;
+        for (offset, bytes) in runs {
+            is_written = is_written
+                && matches!(timeout(ROOM_LIMIT, blob.write_all(offset, bytes)).await, Ok(Ok(())));
+        }
+        let is_kept = host.store.get(id).is_some_and(|kept| Arc::ptr_eq(&kept, blob));
+        match vouched {
+            _ if is_whole() => drop(blob.seal()),
+            Some(vouched) if is_kept => host.store.keep_remains(blob, vouched),
+            _ => {}
+        }
+        if was_saved && let Err(error) = host.store.save(id, PIECE_BYTES as u64).await {
+            tracing::warn!("cannot put generation {id} on disk: {error}");
+        }
+        return is_written.then(|| note_mended(host, id, start));
+    }
+    None
+}
+
+fn note_mended(host: &Server, id: GenId, start: u64) {
     host.node.damaged.fetch_add(1, Relaxed);
     tracing::warn!("mended generation {id} at byte {start} from its other holder");
-    is_right.then_some(())
 }
 
 /// Whether another holder has read all of its copy back, and has it on disk if this one was.

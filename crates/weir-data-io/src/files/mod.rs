@@ -121,6 +121,12 @@ impl Files {
         self.match_sought.notify_one();
     }
 
+    /// As [`seek_match`](Self::seek_match), but keeps any match that is known, and else takes `by` for one.
+    pub fn watch_match(&self, remains: GenId, by: Vec<Incarnation>) {
+        self.matched_by.lock().entry(remains).or_insert(by);
+        self.match_sought.notify_one();
+    }
+
     pub fn growing_files(&self) -> Vec<Arc<File>> {
         self.growing.lock().values().cloned().collect()
     }

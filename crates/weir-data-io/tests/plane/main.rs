@@ -4,6 +4,7 @@ mod copies;
 mod faults;
 mod keeping;
 mod reads;
+mod remains;
 mod rig;
 mod stalls;
 mod wiretap;

@@ -145,6 +145,11 @@ impl<H: Host> File<H> {
         self.sources.holding.0.as_ref().map(Copy::remains)
     }
 
+    /// The same, as a record on disk may claim it.
+    pub fn remains_to_save(&self, host: &H) -> Option<Remains<H>> {
+        self.sources.holding.0.as_ref().map(|copy| copy.remains_to_save(host))
+    }
+
     /// The sum of this node's copy, if that is whole and has not been discarded.
     pub fn kept_sum(&self) -> Option<Sum> {
         self.sources.holding.kept_sum()

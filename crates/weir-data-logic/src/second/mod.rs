@@ -83,6 +83,8 @@ pub struct Second<H: Host> {
     retry_at: Duration,
     /// The nodes that have, or are getting, the file's other copy, if it has three.
     pub beside: Vec<NodeId>,
+    /// See [`Begin::ranks_by_checks`]. The first push of a stream decides for all.
+    ranks_by_checks: Option<bool>,
 }
 
 impl<H: Host> Second<H> {
@@ -113,6 +115,7 @@ impl<H: Host> Second<H> {
             avoided: Vec::new(),
             retry_at: Duration::ZERO,
             beside: Vec::new(),
+            ranks_by_checks: None,
         }
     }
 
@@ -129,6 +132,7 @@ impl<H: Host> Second<H> {
             syncs: self.syncs,
             waited_since: self.waited_since,
             wanted: self.wanted,
+            ranks_by_checks: self.ranks_by_checks,
             ..Self::new(self.blob.clone(), self.shape, self.rank)
         }
     }
@@ -170,9 +174,16 @@ impl<H: Host> Second<H> {
         self.attempts.iter_mut().filter_map(|attempt| attempt.push.as_mut())
     }
 
-    fn begin(blob: &H::Blob, shape: Shape, rank: u8, to: Incarnation) -> Begin {
-        let (rank, expected_bytes) = (Some(rank), blob.prefix());
-        Begin { to, rank, streamed: shape.streamed, expected_bytes, resumes: None, most_used: None }
+    fn begin(&self, to: Incarnation) -> Begin {
+        Begin {
+            to,
+            rank: Some(self.rank),
+            streamed: self.shape.streamed,
+            expected_bytes: self.blob.prefix(),
+            resumes: None,
+            most_used: None,
+            ranks_by_checks: self.ranks_by_checks == Some(true),
+        }
     }
 
     fn start(
@@ -182,7 +193,10 @@ impl<H: Host> Second<H> {
         to: Incarnation,
         most_used: Option<Used>,
     ) {
-        let begin = Begin { most_used, ..Self::begin(&self.blob, self.shape, self.rank, to) };
+        if self.shape.streamed {
+            self.ranks_by_checks.get_or_insert_with(|| cx.host.ranks_streams_by_checks());
+        }
+        let begin = Begin { most_used, ..self.begin(to) };
         // A `Vec` would make room for four, in each of thousands of open files.
         self.attempts.reserve_exact(1);
         self.rested_on = None;
@@ -484,9 +498,9 @@ impl<H: Host> Second<H> {
     /// `series` is its series, if nobody has opened it yet.
     pub fn tend(&mut self, cx: &mut Context<H>, series: Option<u64>, is_sealed: bool) {
         for index in (0..self.attempts.len()).rev() {
+            let begin = self.begin(self.attempts[index].node);
             let attempt = &mut self.attempts[index];
-            let to = attempt.node;
-            let why = attempt.keep_up(cx, || Self::begin(&self.blob, self.shape, self.rank, to));
+            let why = attempt.keep_up(cx, || begin);
             // Two parts of a copy could take the room in which one would have been finished.
             if let Some(why) = why.or((index > 0 && attempt.is_full()).then_some("has no room")) {
                 self.give_up(cx, index, why);

@@ -154,9 +154,7 @@ impl<H: Host> Writer<H> {
     /// Has the failure logged. `cause` is a clause such as "its writer was killed by signal 9".
     pub async fn fail(&self, cause: String) -> Result<(), Refusal> {
         let [second, third] = self.seconds();
-        if self.second_lags() {
-            self.node.spread_remains(self.id());
-        }
+        self.node.spread_remains(self.id());
         self.node.0.replacing.take(self.id());
         self.abandon();
         let failure =

@@ -92,6 +92,8 @@ impl Node {
         let generation = found.map(|it| it.generation).filter(is_committed).ok_or(id)?;
         if generation.stowed.is_none() {
             self.stow(folder, &generation).await.ok_or(id)?;
+        } else if !self.0.data.is_outlasted(&generation, 0).await {
+            return Err(id);
         }
         // The shard says so too, but not to a node with a spare copy, and perhaps after the next round.
         self.0.data.discard(id);

@@ -23,10 +23,12 @@ type Strays = BTreeMap<u64, Option<Vec<GenId>>>;
 impl Node {
     pub(super) async fn sweep_overflow(self) {
         let (overflow, mut strays) = (self.0.store.overflow(), Strays::new());
+        let mut is_cleared = false;
         loop {
             let (folder, began) = (self.overflow_folder().await, Instant::now());
             // An error is reported by `overflow_trouble`, and the next sweep tries again.
             drop(self.sweep_parts(folder, &mut strays).await);
+            is_cleared = is_cleared || overflow.sweep_scratch(folder).await.is_ok();
             let mut judged = Vec::new();
             for shard in self.shards_in_care() {
                 let files = overflow.list(folder, shard).await.unwrap_or_default();

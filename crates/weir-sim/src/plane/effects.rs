@@ -181,6 +181,7 @@ impl World {
             let Some(plane) = world.plane(pid) else { return };
             if plane.look(id, |file| file.awaits_room(purpose, &blob)) != Some(true) {
             } else if plane.store.make_room(blob.class.get(), range.end - range.start) {
+                blob.unspill(range.start);
                 world.update(pid, id, |file, cx| file.found_room(cx, purpose, &blob));
             } else {
                 world.await_room(pid, id, purpose, blob, range);

@@ -107,7 +107,12 @@ impl World {
         let written = self.written.get(&id).cloned().unwrap_or_default();
         let (offset, is_committed) = (request.offset, self.ledger.is_committed(id));
         let (promise, detail) = match got {
-            Err(error @ (ReadError::Gone | ReadError::Lost | ReadError::Damaged)) => {
+            Err(
+                error @ (ReadError::Gone
+                | ReadError::Lost
+                | ReadError::Damaged
+                | ReadError::Replaced),
+            ) => {
                 if !self.ledger.may_be_lost(id) && self.ledger.needed().any(|needed| needed.0 == id)
                 {
                     self.ledger

@@ -218,6 +218,14 @@ impl Blob {
         has_room
     }
 
+    /// Brings the piece with `offset` back into memory, as a wait for room does.
+    pub fn unspill(self: &Arc<Self>, offset: u64) {
+        if self.state.borrow().spilled.contains(&(offset / PIECE * PIECE)) {
+            self.change(|state| _ = state.spilled.remove(&(offset / PIECE * PIECE)));
+            self.store.resident.borrow_mut().insert(self.serial, Arc::downgrade(self));
+        }
+    }
+
     pub fn truncate(&self, len: u64) {
         self.change(|state| {
             state.is_sealed &= len == state.content.len;

@@ -3,16 +3,18 @@
 //! Every call runs on a thread that nothing else needs, and holds no lock meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::fs::File;
+use std::fs::{self, DirBuilder, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use weir_core::{GenId, NodeId};
 
 use crate::workers::Workers;
@@ -26,6 +28,9 @@ const HUNG_AFTER: Duration = Duration::from_secs(5);
 const ERROR_LASTS: Duration = Duration::from_secs(3);
 /// Set in the number of a part, and in that of no segment.
 const PART_BIT: u64 = 1 << 63;
+/// Open files of the overflow take at most one in this many of the server's descriptors.
+const DESCRIPTOR_SHARE: u64 = 4;
+const SCRATCH: &str = "scratch-";
 
 /// Who this store is on the shared disk.
 pub struct Tenant {
@@ -51,6 +56,16 @@ pub struct SharedDisk {
     calls: Mutex<BTreeMap<u64, Instant>>,
     next_call: AtomicU64,
     error: Mutex<Option<(Instant, String)>>,
+    /// Each [`Kept::Open`] has a clone.
+    descriptors: Arc<()>,
+    /// Begins the names that [`Self::scratch_path`] gives.
+    scratch_prefix: String,
+}
+
+/// How a generation's file outlasts its deletion.
+enum Kept {
+    Open { file: Arc<File>, _counted: Arc<()> },
+    Linked(tempfile::TempPath),
 }
 
 /// A file on the shared disk, which never changes.
@@ -58,13 +73,13 @@ pub struct Remote {
     disk: Arc<SharedDisk>,
     folder: u32,
     pub kind: Kind,
-    file: Mutex<Option<Arc<File>>>,
+    file: Mutex<Option<Kept>>,
     /// What it adds to [`SharedDisk::part_bytes`].
     part_bytes: AtomicU64,
 }
 
 pub enum Kind {
-    /// A generation's own, at this path in the folder. It stays open, so that it outlasts its deletion.
+    /// A generation's own, at this path in the folder. It is [`Kept`], so that it outlasts its deletion.
     Whole(GenId, PathBuf),
     /// Extents of any of this node's blobs. The index names it by this number, as it does a segment.
     Part(u64),
@@ -76,6 +91,18 @@ pub fn part_number(folder: u32, nth: u32) -> u64 {
 
 pub fn is_part(number: u64) -> bool {
     number & PART_BIT != 0
+}
+
+/// It makes no folder above, so nothing is ever written below a bare mount point.
+pub fn make_folder(path: &Path) -> io::Result<()> {
+    match DirBuilder::new().mode(0o700).create(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        made => made.and_then(|()| sync_parent(path)),
+    }
+}
+
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.parent().unwrap_or(path))?.sync_all()
 }
 
 impl SharedDisk {
@@ -92,6 +119,8 @@ impl SharedDisk {
             calls: Mutex::default(),
             next_call: 0.into(),
             error: Mutex::default(),
+            descriptors: Arc::default(),
+            scratch_prefix: format!("{SCRATCH}{:x}-", RandomState::new().hash_one(())),
         })
     }
 
@@ -115,6 +144,17 @@ impl SharedDisk {
 
     pub fn part_path(&self, number: u64) -> io::Result<PathBuf> {
         Ok(self.parts_folder(number as u32)?.join(format!("{number:x}")))
+    }
+
+    /// A new name in this node's folder, which its next server deletes.
+    pub fn scratch_path(&self, folder: u32) -> io::Result<PathBuf> {
+        let (folder, number) = (self.parts_folder(folder)?, self.next_call.fetch_add(1, Relaxed));
+        make_folder(&folder)?;
+        Ok(folder.join(format!("{}{number}", self.scratch_prefix)))
+    }
+
+    pub fn is_old_scratch(&self, name: &str) -> bool {
+        name.starts_with(SCRATCH) && !name.starts_with(&self.scratch_prefix)
     }
 
     /// The part with this number, whether or not its file is there.
@@ -199,12 +239,13 @@ impl Remote {
                 Ok(value) => return Ok(value),
                 Err(error) => error,
             };
-            let stale = self.file.lock().take();
-            disk.watched(|| drop(stale));
             let is_damage = matches!(
                 error.kind(),
                 ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData
             ) && has_folder();
+            // A descriptor may have gone stale, and a damaged file may be restored.
+            let stale = self.file.lock().take_if(|it| is_damage || matches!(it, Kept::Open { .. }));
+            disk.watched(|| drop(stale));
             match (std::mem::replace(&mut had_folder, is_damage), is_damage) {
                 (true, true) => return Err(self.damaged(&error)),
                 (false, true) => {}
@@ -216,14 +257,31 @@ impl Remote {
     }
 
     fn open(&self) -> io::Result<Arc<File>> {
-        if let Some(file) = self.file.lock().clone() {
-            return Ok(file);
+        let link = match &*self.file.lock() {
+            Some(Kept::Open { file, .. }) => return Ok(file.clone()),
+            Some(Kept::Linked(link)) => Some(link.to_path_buf()),
+            None => None,
+        };
+        if let Some(link) = link {
+            return File::open(link).map(Arc::new);
         }
         let file = Arc::new(File::open(self.path()?)?);
         if let Kind::Whole(..) = self.kind {
-            self.file.lock().get_or_insert_with(|| file.clone());
+            let kept = self.keep(&file)?;
+            let earlier = self.file.lock().replace(kept);
+            drop(earlier);
         }
         Ok(file)
+    }
+
+    fn keep(&self, file: &Arc<File>) -> io::Result<Kept> {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTOR_SHARE;
+        if Arc::strong_count(&self.disk.descriptors) as u64 <= limit {
+            return Ok(Kept::Open { file: file.clone(), _counted: self.disk.descriptors.clone() });
+        }
+        let link = self.disk.scratch_path(self.folder)?;
+        fs::hard_link(self.path()?, &link)?;
+        Ok(Kept::Linked(tempfile::TempPath::try_from_path(link)?))
     }
 
     fn damaged(&self, error: &io::Error) -> Damaged {

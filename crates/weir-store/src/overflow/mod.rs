@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `LINEAGE.number` | The number of the folder that this catalog uses. A bare mount point, or another disk, has none or another |
 //! | `NUMBER/shard-N/` | Whole generations, which any node reads: see `whole` |
-//! | `NUMBER/node-N/` | Parts of one node's copies: see `parts` |
+//! | `NUMBER/node-N/` | Parts of one node's copies: see `parts`. Also its `scratch-…` names, which mean nothing once their server has ended |
 //!
 //! A sweep deletes what a catalog does not know, so each catalog has a folder of its own. An empty one may
 //! be standing in for one that will be put back.
@@ -13,7 +13,7 @@ mod parts;
 mod table;
 mod whole;
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -26,7 +26,7 @@ use weir_core::{GenId, NodeId};
 
 pub use self::whole::{Draft, Stored};
 use crate::blob::Shared;
-use crate::disk::remote::{SharedDisk, Tenant};
+use crate::disk::remote::{SharedDisk, Tenant, make_folder, sync_parent};
 
 /// Ends the name of a file that is not synced yet.
 const DRAFT: &str = ".draft";
@@ -78,6 +78,16 @@ impl Overflow {
         self.0.overflow.damaged.lock().remove(&id);
     }
 
+    /// Deletes the scratch names that this node's earlier servers have left.
+    pub async fn sweep_scratch(&self, folder: u32) -> io::Result<()> {
+        self.call(move |disk| {
+            let folder = disk.parts_folder(folder)?;
+            let mut names = names_in(&folder)?.into_iter().filter(|it| disk.is_old_scratch(it));
+            names.try_for_each(|name| remove(&folder.join(name)))
+        })
+        .await
+    }
+
     /// The size of this node's parts.
     pub fn part_bytes(&self) -> u64 {
         self.0.overflow.part_bytes.load(Relaxed)
@@ -126,18 +136,6 @@ fn write_number(path: &Path, number: u32) -> io::Result<()> {
 fn read_number(path: &Path) -> io::Result<u32> {
     let damaged = |_| io::Error::other(format!("{path:?} is damaged"));
     u32::from_str_radix(fs::read_to_string(path)?.trim(), 16).map_err(damaged)
-}
-
-/// It makes no folder above, so nothing is ever written below a bare mount point.
-fn make_folder(path: &Path) -> io::Result<()> {
-    match DirBuilder::new().mode(0o700).create(path) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-        made => made.and_then(|()| sync_parent(path)),
-    }
-}
-
-fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(path.parent().unwrap_or(path))?.sync_all()
 }
 
 /// The names in a folder that may not have been made yet.

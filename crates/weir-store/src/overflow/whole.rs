@@ -40,6 +40,7 @@ struct Table {
 pub struct Draft {
     overflow: Overflow,
     name: Stored,
+    path: PathBuf,
     file: Option<Arc<File>>,
     table: Table,
 }
@@ -75,13 +76,18 @@ impl Stored {
 
 impl Overflow {
     pub async fn draft(&self, id: GenId, copy: Stowed) -> io::Result<Draft> {
-        let name = Stored { id, copy, is_draft: true };
-        let table = Table { id, sum: Sum { bytes: 0, crc: 0 }, pieces: Vec::new() };
-        let create = self.call(move |disk| {
+        let path = self.call(move |disk| {
             make_folder(&disk.folder(copy.folder)?.join(shard_folder(id.shard())))?;
-            private().create_new(true).open(name.path(disk)?)
+            Stored { id, copy, is_draft: true }.path(disk)
         });
-        Ok(Draft { overflow: self.clone(), name, file: Some(create.await?.into()), table })
+        self.draft_at(path.await?, id, copy).await
+    }
+
+    async fn draft_at(&self, path: PathBuf, id: GenId, copy: Stowed) -> io::Result<Draft> {
+        let (name, made) = (Stored { id, copy, is_draft: true }, path.clone());
+        let table = Table { id, sum: Sum { bytes: 0, crc: 0 }, pieces: Vec::new() };
+        let file = self.call(move |_| private().create_new(true).open(made)).await?;
+        Ok(Draft { overflow: self.clone(), name, path, file: Some(file.into()), table })
     }
 
     /// A blob that is read from the file, and takes no room. It waits while the disk cannot be reached.
@@ -109,6 +115,41 @@ impl Overflow {
         drop(state);
         blob.seal();
         Ok(blob)
+    }
+
+    /// Reads back the file that is listed for a whole `blob`, and writes it again from that if it is
+    /// damaged or missing. Says whether it is sound now.
+    pub async fn make_sure_of(&self, blob: &Arc<Blob>, copy: Stowed) -> bool {
+        let id = blob.id();
+        // A read would keep a thread for as long as the folder is away.
+        if self.call(move |disk| Ok(disk.folder(copy.folder)?.is_dir())).await.ok() != Some(true) {
+            return false;
+        } else if async { self.open(id, copy).await?.check().await }.await.is_ok() {
+            return true;
+        }
+        let written = self.write_again(blob, copy).await;
+        match &written {
+            Ok(()) => {
+                tracing::warn!("mended generation {id} in the overflow from this node's copy")
+            }
+            Err(error) => tracing::warn!("cannot mend generation {id} in the overflow: {error}"),
+        }
+        written.is_ok()
+    }
+
+    async fn write_again(&self, blob: &Arc<Blob>, copy: Stowed) -> io::Result<()> {
+        // A sweep would take a draft beside the listed file for needless.
+        let path = self.call(move |disk| disk.scratch_path(copy.folder)).await?;
+        let (mut draft, mut offset) = (self.draft_at(path, blob.id(), copy).await?, 0);
+        while offset < copy.bytes {
+            let slices = blob.read(offset, PIECE as usize).await.map_err(io::Error::other)?;
+            draft.write(offset, slices.iter().flat_map(|it| it.iter().copied()).collect()).await?;
+            offset = (blob.hole_end(offset + PIECE) / PIECE * PIECE).max(offset + PIECE);
+        }
+        if Some(draft.sum()) != blob.sum() {
+            return Err(io::Error::other("it was read with a wrong checksum"));
+        }
+        draft.finish().await
     }
 
     /// The files of the generations that `shard` made.
@@ -154,12 +195,12 @@ impl Draft {
     pub async fn finish(mut self) -> io::Result<()> {
         self.table.sum = self.sum();
         let end = table::encode(&self.table)?;
-        let (file, name) = (self.file(), self.name);
+        let (file, name, draft) = (self.file(), self.name, self.path.clone());
         let finish = move |disk: &Arc<SharedDisk>| {
             (&*file).write_all(&end)?;
             file.sync_all()?;
             let path = Stored { is_draft: false, ..name }.path(disk)?;
-            fs::rename(name.path(disk)?, &path)?;
+            fs::rename(draft, &path)?;
             sync_parent(&path)
         };
         self.overflow.call(finish).await?;
@@ -174,12 +215,13 @@ impl Draft {
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        let (disk, file, name) = (self.overflow.0.overflow.clone(), self.file.take(), self.name);
+        let (file, name) = (self.file.take(), self.name);
+        let path = std::mem::take(&mut self.path);
         self.overflow.0.overflow.writers.run(false, move || {
             drop(file);
             if name.is_draft {
                 // A sweep finds what this leaves.
-                drop(name.path(&disk).and_then(|path| remove(&path)));
+                drop(remove(&path));
             }
         });
     }

@@ -29,6 +29,19 @@ impl Blob {
         outcome.await.unwrap_or_else(|_| Err(Damaged("the store has closed".into())))
     }
 
+    /// Each extent that the piece at `start` has on disk, with its part of `bytes`, which begin there.
+    /// None unless all those parts have their extents' checksums.
+    pub fn same_as_spilled<'a>(&self, start: u64, bytes: &'a [u8]) -> Option<Vec<(u64, &'a [u8])>> {
+        let state = self.state.lock();
+        let spilled = state.extents.within(start..start + PIECE).filter(|it| it.disk.is_some());
+        let parts = spilled.map(|extent| {
+            let part =
+                bytes.get((extent.start - start) as usize..(extent.end() - start) as usize)?;
+            (crate::crc(part) == extent.crc).then_some((extent.start, part))
+        });
+        parts.collect()
+    }
+
     /// Reads back all that it has on disk.
     pub async fn check(&self) -> Result<(), Damaged> {
         for start in self.pieces_on_disk() {

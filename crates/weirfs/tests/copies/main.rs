@@ -1,9 +1,11 @@
 //! When a copy may go: only once its user has removed the file, or its successor is as safe.
 
+mod confirmed;
 mod damage;
 mod draining;
 mod kept;
 mod on_disk;
+mod overflow;
 mod readers;
 mod remains;
 mod stopping;

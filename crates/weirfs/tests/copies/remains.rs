@@ -18,7 +18,9 @@ pub fn sync_and_die(cluster: &Cluster) -> usize {
 pub fn is_salvaged(cluster: &Cluster) -> bool {
     let mut compare = cluster.command("bash");
     compare.args(["-c", "$WEIR salvage f - | cmp - $SCRATCH/data"]);
-    cluster.spawn(compare).wait().status.success()
+    let compared = cluster.spawn(compare).wait();
+    eprint!("{}{}", compared.stdout, compared.stderr);
+    compared.status.success()
 }
 
 #[test]
@@ -52,7 +54,7 @@ fn synced_bytes_outlast_nodes_that_are_lost_in_turn() {
 
 /// Has node 0 sync half of `$SCRATCH/data` as `f` to one node, and then all of it to another, which is
 /// returned with the writer. The first keeps its half.
-fn sync_to_two_nodes_in_turn(cluster: &Cluster) -> (Running, usize) {
+pub fn sync_to_two_nodes_in_turn(cluster: &Cluster) -> (Running, usize) {
     make_data(cluster, 6_000_000);
     let line = "exec 3> f; head -c 3000000 $SCRATCH/data >&3; sync f; echo half; read -r
         tail -c 3000000 $SCRATCH/data >&3; sync f; echo whole; read -r";

@@ -177,14 +177,20 @@ impl Opening<'_> {
         {
             return Ok(Some(reading));
         }
+        // No holder keeps a file of the overflow for this handle, and a cache may be dropped.
+        let is_kept = generation.stowed.is_none()
+            || call
+                .wait(&place.path, Awaited::Cluster, Box::pin(reading.keep_in_overflow(generation)))
+                .await?;
         // Its holders are still told of the handle, in case these bytes are dropped.
-        if generation.state.sum().is_some_and(|sum| reading.cached_bytes() == sum.bytes) {
+        if is_kept && generation.state.sum().is_some_and(|sum| reading.cached_bytes() == sum.bytes)
+        {
             return Ok(Some(reading));
         }
         // The first byte alone proves nothing, since it may come from this node's cache.
         let is_in_doubt = async {
             match reading.read_vec(0, 1, false).await {
-                Ok(_) => !reading.held().await,
+                Ok(_) => !(is_kept && reading.held().await),
                 Err(error) => error == ReadError::Gone,
             }
         };

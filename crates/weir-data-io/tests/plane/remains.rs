@@ -1,0 +1,47 @@
+//! What each node vouches for of a file whose writer is lost.
+
+use weir_core::GenId;
+use weir_data_io::{ReadError, Reading, Source, Writer};
+
+use crate::rig::*;
+
+fn second_of(writing: &Writer) -> usize {
+    writing.seconds()[0].unwrap().node().0.into()
+}
+
+fn salvage(rig: &Rig, id: GenId, nodes: &[usize]) -> Reading {
+    let holders = nodes.iter().map(|&node| rig[node].me).collect();
+    rig[nodes[0]].data.open(id, PLAIN, Source::Failed { holders, stowed: None })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_salvage_does_not_go_on_in_another_version() {
+    let rig = Rig::new(3).await;
+    let writing = rig.create(0, PLAIN);
+    writing.write(0, b"old old").await.unwrap();
+    rig.sync_unraced(&writing).await;
+    let (id, second) = (writing.id(), second_of(&writing));
+    let other = rig.bystander(second);
+    assert!(rig[other].data.fetch_remains(id, &[rig[second].me]).await);
+    let reading = salvage(&rig, id, &[other]);
+    assert_eq!(reading.read_vec(0, 4, false).await.unwrap(), b"old ");
+    writing.write(0, b"new new").await.unwrap();
+    assert!(rig[other].data.fetch_remains(id, &[rig[0].me]).await);
+    assert_eq!(reading.read_vec(4, 3, false).await, Err(ReadError::Replaced));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_homes_record_on_disk_ranks_between_the_syncs_before_and_after_it() {
+    let rig = Rig::new(3).await;
+    let writing = rig.create(0, PLAIN);
+    let sync = async |offset| {
+        writing.write(offset, b"sky").await.unwrap();
+        rig.sync_unraced(&writing).await;
+        salvage(&rig, writing.id(), &[second_of(&writing)]).survivor().await.unwrap().recency
+    };
+    let before = sync(0).await;
+    rig[0].data.seal_remains();
+    let recorded = rig[0].store.get(writing.id()).unwrap().vouched().unwrap().recency;
+    let after = sync(3).await;
+    assert!(before < recorded && recorded < after, "{before}, {recorded}, {after}");
+}

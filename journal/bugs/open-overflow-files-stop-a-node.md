@@ -1,0 +1,11 @@
+# Thousands of open files of the overflow stopped a server
+
+**Found by** independent testing of the overflow. Reproducer: `open-overflow-files-stop-a-node`.
+
+**How it showed.** With 5,000 open under a limit of 4,096 descriptors, the programs waited for ever, and the server answered no command.
+
+**Cause.** Each kept a descriptor, so that it would outlast its deletion.
+
+**Fix.** Those take a quarter of the limit at most. Any further file is kept by a hard link in the node's own folder there, and opened for each read. The next server deletes links that a crash has left. `ENFILE` would have been simpler, but programs are to see no difference; a mapping would turn the shared disk's errors into `SIGBUS`.
+
+**Test.** `copies overflow::more_files_can_be_open_there_than_the_server_has_descriptors`.

@@ -1,0 +1,11 @@
+# A stale part counted as a copy of a file that its own writer had failed
+
+**Found by** independent testing of the data plane. Reproducer: `stale-remains-count-as-a-copy`.
+
+**How it showed.** A restarted node was listed for its first MiB of a failed file. Status was healthy after the home's loss, and the next loss took 7 of 8 synced MiB.
+
+**Cause.** The shard only counts holders, and leaves it to each holder that claims a part to have that matched. The holders that the failure itself names never claim, so nobody watched over the best copies.
+
+**Fix.** The home watches from the failure on. It takes the seconds that have confirmed for its matches, so it copies nothing until one of them leaves. Once the home is retired, each audit tells every holder to watch (core `shard/holders.rs`).
+
+**Test.** `copies confirmed::a_stale_part_is_no_copy_of_a_file_that_its_own_writer_failed`, which loses the two in either order.
