@@ -17,6 +17,10 @@ const ASK_EVERY: Duration = Duration::from_millis(20);
 /// Whether it waits while [`Fs::hold_changes`] is in force.
 pub(crate) fn may_bring_debt(request: &Request) -> bool {
     use ShardOp::{Commit, Rename, Restore, Saving, SetMeta, Undo};
+    // These mend a copy for a wait, such as that of `weir down`, which goes on until they are done.
+    if let Request::Shard(_, Saving(SavingOp::Add(errands))) = request {
+        return errands.iter().any(|errand| errand.only_with.is_none());
+    }
     matches!(
         request,
         Request::Shard(
@@ -26,7 +30,7 @@ pub(crate) fn may_bring_debt(request: &Request) -> bool {
                 | SetMeta { .. }
                 | Restore { .. }
                 | Undo { .. }
-                | Saving(SavingOp::Add(_) | SavingOp::BeginRemovals { .. })
+                | Saving(SavingOp::BeginRemovals { .. })
         )
     )
 }

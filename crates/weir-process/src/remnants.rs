@@ -28,20 +28,44 @@ pub fn slurm_step(variable: impl Fn(&str) -> Option<String>) -> Option<String> {
     Some(format!("{}.{}", variable("SLURM_JOB_ID")?, variable("SLURM_STEP_ID").unwrap_or_default()))
 }
 
-/// Whether a task has started it with `srun`, which leaves it no `weir run` above it and no tag.
-fn is_from_srun(pid: u32) -> bool {
+/// `weir run` gives its command this variable, with [`launch_mark`]. Open MPI passes the variables with its
+/// prefix on to the ranks, and other launchers pass all.
+pub const LAUNCH_VARIABLE: &str = "OMPI_WEIR_TASK";
+/// The programs that start MPI's ranks on other hosts.
+const MPI_DAEMONS: [&str; 6] =
+    ["orted", "prted", "hydra_pmi_proxy", "pmi_proxy", "mpispawn", "palsd"];
+
+/// Names the batch job that a process is in, since one that a task submits inherits its variables too.
+pub fn launch_mark(variable: impl Fn(&str) -> Option<String>) -> String {
+    let job = ["SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID"].into_iter().find_map(variable);
+    format!("job{}", job.unwrap_or_default())
+}
+
+/// The launcher with which a task has started this process, leaving it no `weir run` above it and no tag.
+fn launcher_of(pid: u32) -> Option<&'static str> {
     let parent = |&pid: &u32| crate::family(pid).ok().map(|it| it.1).filter(|&parent| parent > 1);
-    let mut ancestors = std::iter::successors(parent(&pid), parent).take(ANCESTORS_SEARCHED);
-    if !ancestors.any(|ancestor| crate::program(ancestor) == "slurmstepd") {
-        return false;
+    let ancestors = std::iter::successors(parent(&pid), parent).take(ANCESTORS_SEARCHED);
+    let programs = Vec::from_iter(ancestors.map(crate::program));
+    let is_in_step = programs.iter().any(|program| program == "slurmstepd");
+    let is_rank = programs.iter().any(|program| MPI_DAEMONS.contains(&&**program));
+    if !is_in_step && !is_rank {
+        return None;
     }
     let all = crate::proc_file(pid, "environ").unwrap_or_default();
     let variable = |name: &str| {
         all.split('\0').find_map(|it| Some(it.strip_prefix(name)?.strip_prefix('=')?.to_owned()))
     };
+    // A rank that was started over ssh knows of no job.
+    let own = launch_mark(variable);
+    if is_rank
+        && variable(LAUNCH_VARIABLE)
+            .is_some_and(|tasks| own == tasks || own == launch_mark(|_| None))
+    {
+        return Some("mpirun");
+    }
     let job = |step: &str| step.split('.').next().map(str::to_owned);
-    let steps = variable(SLURM_STEP_VARIABLE).zip(slurm_step(variable));
-    steps.is_some_and(|(tasks, own)| tasks != own && job(&tasks) == job(&own))
+    let (tasks, own) = variable(SLURM_STEP_VARIABLE).zip(slurm_step(variable))?;
+    (is_in_step && tasks != own && job(&tasks) == job(&own)).then_some("srun")
 }
 
 fn lowest_tag(mountpoint: &Path) -> u64 {
@@ -105,10 +129,10 @@ impl Remnants {
 
     /// For a process that is in no running task.
     pub fn contains(&self, pid: u32) -> bool {
-        if is_from_srun(pid) {
+        if let Some(launcher) = launcher_of(pid) {
             tracing::warn!(
-                "process {pid} is refused: a task started it with srun, so it is in no step; \
-                 put srun first: srun … weir run --step NAME -- CMD"
+                "process {pid} is refused: a task started it with {launcher}, so it is in no step; \
+                 put {launcher} first: {launcher} … weir run --step NAME -- CMD"
             );
             return true;
         }

@@ -19,11 +19,36 @@ pub fn unserved(save_to: &str) -> Option<String> {
 
 impl Pipeline {
     /// The path of the store that `path` is inside: the topmost folder above it that is saved as one thing,
-    /// and to the same place.
+    /// and to the same place. A rule makes it `separate` from a store only by standing before the store's.
     pub fn store_of<'p>(&self, path: &'p [u8]) -> Option<&'p [u8]> {
-        let save_to = self.saving_rule(path).filter(|rule| !rule.separate)?.save_to.as_deref()?;
+        let save_to = self.save_to(path)?;
         let mut above = (0..path.len()).filter(|&end| path[end] == b'/').map(|end| &path[..end]);
-        above.find(|folder| self.product_saved_to(folder) == Some(save_to))
+        let is_separate = self.saving_rule(path)?.separate;
+        let store = above.find(|folder| self.product_saved_to(folder) == Some(save_to))?;
+        (!is_separate || self.is_ruled_after(path, store)).then_some(store)
+    }
+
+    /// The store above `path`, if a later rule than the store's keeps `path` from being saved. Only an earlier
+    /// one declares an exception: a later one may be meant for other files.
+    pub fn store_lacking<'p>(&self, path: &'p [u8]) -> Option<&'p [u8]> {
+        let mut above = (0..path.len()).filter(|&end| path[end] == b'/').map(|end| &path[..end]);
+        let store = above.find(|folder| self.product_saved_to(folder).is_some())?;
+        (self.save_to(path).is_none() && self.is_ruled_after(path, store)).then_some(store)
+    }
+
+    /// Whether `folder` is in a store, or is one, by a rule that says so. Under a rule with `**` that an earlier
+    /// release has stored, its copy may hold the files of several nights.
+    pub fn is_declared_store(&self, folder: &[u8]) -> bool {
+        let rule = self.saving_rule(self.store_of(folder).unwrap_or(folder));
+        rule.is_some_and(|rule| rule.save_to.is_some() && !rule.separate && !rule.path.as_str().contains("**"))
+    }
+
+    fn is_ruled_after(&self, path: &[u8], other: &[u8]) -> bool {
+        let position = |path| {
+            let rule = self.saving_rule(path)?;
+            self.files.iter().position(|each| std::ptr::eq(each, rule))
+        };
+        position(path).zip(position(other)).is_some_and(|(own, others)| own > others)
     }
 
     /// Why `path`, or something below it, cannot be saved: a stored rule sends it to a URL.

@@ -18,6 +18,8 @@ pub const LEAST_NODES: usize = 3;
 /// A file in the cluster's folder, from when a server goes by rules that save anything until `weir down`
 /// has found all saved.
 pub const MAY_LACK_RESULTS: &str = "may-lack-results";
+/// Another, while the hosts of a Slurm job keep its cluster's files because `save_to` may lack some.
+pub const KEEPS_RESULTS: &str = "keeps-results";
 
 /// How a wait for `save_to` says that a file has no copy there, and no bytes left to make one from.
 pub const FREED_UNSAVED: &str = "was freed before it was saved";

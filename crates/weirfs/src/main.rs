@@ -144,6 +144,9 @@ fn main() -> ExitCode {
 }
 
 fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
+    if launch::remote::slurm::Job::current().is_some() {
+        check_job(dir, &command)?;
+    }
     match command {
         Command::Run(args) => return run::run(dir, args),
         Command::Work(args) => return work::run(dir, args),
@@ -181,6 +184,18 @@ fn dispatch(dir: &Path, command: Command) -> Result<ExitCode> {
         Command::Man(args) => manual::man(args, Cli::command()),
     }
     .map(|()| ExitCode::SUCCESS)
+}
+
+/// Another Slurm job may look at a job's cluster, but not change it.
+fn check_job(dir: &Path, command: &Command) -> Result<()> {
+    use Command::*;
+    use launch::remote::ownership::{refuse_other_jobs, refuse_other_runs};
+    match command {
+        Down(_) | Rm(_) | Reset(_) => refuse_other_runs(dir),
+        Run(_) | Work(_) | Apply(_) | Expect(_) | Finish(_) | Cancel(_) | WriteOff(_)
+        | Accept(_) | Salvage(_) | Add(_) | Drain(_) => refuse_other_jobs(dir),
+        _ => Ok(()),
+    }
 }
 
 /// Runs a command that talks to servers, perhaps a thousand at once, and prints what they say.

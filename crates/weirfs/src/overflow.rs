@@ -1,12 +1,16 @@
 //! What commands do with `--overflow`. The shared disk may hang, so they give each call a limit.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use rustix::fs::{AtFlags, CWD, Dir, unlinkat};
 use weir_net::Cluster;
+use weir_net::trust::open_own_folder;
 
 use crate::text;
 
@@ -18,41 +22,96 @@ pub fn parse(text: &str) -> Result<PathBuf> {
     Ok(path.components().collect())
 }
 
-/// Makes the folder if need be, and refuses one that cannot be written.
+/// Refuses a folder that cannot be written, or made. It makes nothing, since it comes before other checks.
 pub fn check(dir: &Path) -> Result<()> {
+    use_folder(dir, |path| {
+        let nearest = path.ancestors().find(|above| above.symlink_metadata().is_ok());
+        Ok(rustix::fs::access(nearest.unwrap_or(path).join("."), rustix::fs::Access::WRITE_OK)?)
+    })
+}
+
+/// Makes the folder if need be. The cluster's own must exist by now, in case it is one of those above.
+pub fn make(dir: &Path) -> Result<()> {
+    use_folder(dir, |path| std::fs::create_dir_all(path))
+}
+
+fn use_folder(dir: &Path, work: fn(&Path) -> io::Result<()>) -> Result<()> {
     let path = dir.to_owned();
-    let checked = with_limit(move |_| {
-        std::fs::create_dir_all(&path)?;
-        Ok(rustix::fs::access(&path, rustix::fs::Access::WRITE_OK)?)
-    });
-    checked.with_context(|| format!("cannot use {} as the overflow", text::path(dir)))
+    with_limit(move |_| work(&path))
+        .with_context(|| format!("cannot use {} as the overflow", text::path(dir)))
 }
 
 /// Deletes all that a stopped cluster has there. If that fails, its servers do once they next run.
 pub fn discard(cluster: &Cluster) {
     let Some(root) = cluster.overflow_root() else { return };
     let path = root.clone();
-    if let Err(error) = with_limit(move |got_on| remove_tree(&path, got_on)) {
-        eprintln!("weir: cannot empty the overflow, so delete {}: {error}", text::path(&root));
+    if let Err(error) = with_limit(move |got_on| remove_root(&path, got_on)) {
+        eprintln!(
+            "weir: cannot empty the overflow, so see what is left in {}: {error}",
+            text::path(&root)
+        );
     }
 }
 
-fn remove_tree(dir: &Path, got_on: &dyn Fn()) -> std::io::Result<()> {
-    let unless_gone = |removed: std::io::Result<()>| match removed {
+/// The levels of the cluster's folder in the overflow, as `weir_store` lays it out.
+#[derive(Clone, Copy)]
+enum Kept {
+    Root,
+    Catalog,
+    /// A shard's files, or a node's.
+    Files,
+    File,
+}
+
+impl Kept {
+    /// What weir keeps under `name` in such a folder, if anything.
+    fn child(self, name: &str) -> Option<Self> {
+        let is_hex = |text: &str, digits| {
+            text.len() == digits && text.bytes().all(|it| it.is_ascii_hexdigit())
+        };
+        let is_numbered =
+            |prefix| name.strip_prefix(prefix).is_some_and(|it| it.parse::<u32>().is_ok());
+        match self {
+            Self::Root if is_hex(name, 8) => Some(Self::Catalog),
+            Self::Root if name.starts_with(".tmp") => Some(Self::File),
+            Self::Root => is_hex(name.strip_suffix(".number")?, 16).then_some(Self::File),
+            Self::Catalog => (is_numbered("shard-") || is_numbered("node-")).then_some(Self::Files),
+            Self::Files => Some(Self::File),
+            Self::File => None,
+        }
+    }
+}
+
+/// Another user may have put a link there, or renamed one of this user's folders. So it follows no link,
+/// and takes only weir's names.
+fn remove_root(root: &Path, got_on: &dyn Fn()) -> io::Result<()> {
+    let emptied = open_own_folder(CWD, root.as_os_str().as_bytes())
+        .and_then(|folder| empty(&folder, Kept::Root, got_on));
+    unless_gone(emptied.and_then(|()| std::fs::remove_dir(root)))
+}
+
+fn empty(folder: &OwnedFd, kept: Kept, got_on: &dyn Fn()) -> io::Result<()> {
+    for entry in Dir::read_from(folder)? {
+        let name = entry?.file_name().to_owned();
+        let unlink = |flags| Ok(unlinkat(folder, &name, flags)?);
+        unless_gone(match kept.child(&name.to_string_lossy()) {
+            _ if matches!(name.as_bytes(), b"." | b"..") => Ok(()),
+            None => Ok(()),
+            Some(Kept::File) => unlink(AtFlags::empty()),
+            Some(child) => open_own_folder(folder, name.as_bytes())
+                .and_then(|below| empty(&below, child, got_on))
+                .and_then(|()| unlink(AtFlags::REMOVEDIR)),
+        })?;
+        got_on();
+    }
+    Ok(())
+}
+
+fn unless_gone(removed: io::Result<()>) -> io::Result<()> {
+    match removed {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed,
-    };
-    unless_gone(dir.read_dir().and_then(|entries| {
-        for entry in entries {
-            let entry = entry?;
-            match entry.file_type()?.is_dir() {
-                true => remove_tree(&entry.path(), got_on)?,
-                false => unless_gone(std::fs::remove_file(entry.path()))?,
-            }
-            got_on();
-        }
-        std::fs::remove_dir(dir)
-    }))
+    }
 }
 
 /// Gives up on `work` once it has not said for a while that it has got on.

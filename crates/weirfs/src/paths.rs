@@ -38,22 +38,26 @@ pub fn inside(cluster: &Cluster, path: &Path) -> Result<Name> {
         Some((_, relative)) => normalize(&relative),
         None => {
             ensure!(!has_inner_dots, "{shown} leads out of the mount");
+            ensure!(
+                path.is_absolute() || !is_in_unknown_mount(cluster),
+                "the current directory is in another cluster's mount, or a bind mount; start the path with / for the top of this cluster"
+            );
             normalize(path)
         }
     }
 }
 
-/// Refuses a current directory in a mount whose name has passed to another, as the kernel may not know,
-/// and one in a mount that is not at this cluster's paths.
+fn is_in_unknown_mount(cluster: &Cluster) -> bool {
+    std::env::current_dir().is_ok_and(|dir| cluster.mount_of(&dir).is_none())
+        && mountpoint::is_weirs(".".as_ref())
+}
+
+/// Refuses a current directory in a mount whose name has passed to another, as the kernel may not know.
 pub fn check_current_dir(cluster: &Cluster) -> Result<()> {
     let Ok(name) = std::env::current_dir() else { return Ok(()) };
     let identity = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
     let is_named_so = || identity(&name).is_some_and(|it| Some(it) == identity(".".as_ref()));
     if cluster.mount_of(&name).is_none() {
-        ensure!(
-            !mountpoint::is_weirs(".".as_ref()),
-            "the current directory is in another cluster's mount, or a bind mount; start the path with / for the top of this cluster"
-        );
         return Ok(());
     }
     ensure!(
@@ -85,6 +89,16 @@ pub fn as_path(path: &Name) -> &Path {
 /// How to show a path inside the mount.
 pub fn show(path: &Name) -> String {
     if path.is_empty() { ".".into() } else { path.to_string() }
+}
+
+/// Where an absolute path leads, or will once its missing folders are made.
+pub fn real(path: &Path) -> PathBuf {
+    let resolved =
+        |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
+    path.ancestors()
+        .find_map(resolved)
+        .and_then(|real| without_dots(&real))
+        .unwrap_or_else(|| path.into())
 }
 
 fn without_dots(path: &Path) -> Option<PathBuf> {

@@ -11,7 +11,6 @@ use weir_net::trust;
 use crate::text;
 
 const OTHERS_WRITE: u32 = 0o022;
-const STICKY: u32 = 0o1000;
 
 /// Whether `folder` is one that weir has named, in a place that other users can write to.
 pub fn is_scratch(folder: &Path) -> bool {
@@ -40,27 +39,15 @@ pub fn check(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-/// What another user could do to a path.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Exposure {
-    Nothing,
-    /// Make it first, on a host that lacks it, as in `/tmp`.
-    Make,
-    Replace,
-}
-
-/// Judges `dir` as far as it exists. It must be absolute, with no links in it.
-pub fn exposure(dir: &Path) -> Exposure {
-    let of_folder = |folder: &Path| match folder.symlink_metadata() {
-        Err(error) if error.kind() == ErrorKind::NotFound => Exposure::Nothing,
-        Ok(found) if found.is_dir() && trust::is_trusted(found.uid()) => match found.mode() {
-            mode if mode & OTHERS_WRITE == 0 => Exposure::Nothing,
-            mode if mode & STICKY != 0 && folder != dir => Exposure::Make,
-            _ => Exposure::Replace,
-        },
-        _ => Exposure::Replace,
-    };
-    dir.ancestors().map(of_folder).max().unwrap_or(Exposure::Replace)
+/// Whether no other user could replace `dir`, or make it first on a host that lacks it, as in `/tmp`.
+/// It must be absolute, with no links in it, and is judged as far as it exists.
+pub fn is_out_of_reach(dir: &Path) -> bool {
+    dir.ancestors().all(|folder| match folder.symlink_metadata() {
+        Ok(found) => {
+            found.is_dir() && trust::is_trusted(found.uid()) && found.mode() & OTHERS_WRITE == 0
+        }
+        Err(error) => error.kind() == ErrorKind::NotFound,
+    })
 }
 
 /// Lets all users pass through, but not list, the folders that weir has made above `mount`.

@@ -1,5 +1,6 @@
 //! Reading a pipeline file, for every command.
 
+use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -8,14 +9,18 @@ use weir_core::Racks;
 use weir_net::NodeSpec;
 use weir_rules::Pipeline;
 
-use crate::paths::Mounts;
+use crate::paths::{self, Mounts};
 use crate::text;
 
 /// The rules in `file` as servers take them: TOML, with each `save_to` made absolute.
+///
+/// Each folder gets one spelling, since the saver keeps order only among the debts that have the same.
 pub fn for_servers(file: &Path, mounts: &Mounts) -> Result<String> {
     let mut pipeline = read(file, mounts)?;
+    let mut spellings = HashMap::new();
     for save_to in pipeline.files.iter_mut().filter_map(|rule| rule.save_to.as_mut()) {
         let absolute = std::path::absolute(&save_to).context("cannot tell where save_to is")?;
+        let absolute = spellings.entry(paths::real(&absolute)).or_insert(absolute);
         *save_to = absolute.to_str().context("the path of save_to must be UTF-8")?.to_owned();
     }
     Ok(pipeline.to_toml())

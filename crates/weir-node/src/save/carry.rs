@@ -8,7 +8,7 @@ use std::os::fd::OwnedFd;
 use rustix::fs::{self, AtFlags, FileType};
 use weir_core::{Action, Debts, Departure, Likeness, Name, Rank, ShardId};
 
-use super::fence::{ASIDE, list, open_file};
+use super::fence::{ASIDE, list, open_file, personal_aside};
 use super::likeness::{Match, compare};
 use super::order::Debt;
 use super::target::{Flaws, Target, descend, place_aside};
@@ -86,7 +86,7 @@ impl Target {
             return Ok(true);
         }
         let top = OwnedFd::from(File::open(&from.save_to)?);
-        let shelter = Name::from(ASIDE).join(&place_aside(&from.path, from.at_ns));
+        let shelter = self.aside().join(&place_aside(&from.path, from.at_ns));
         let fetch = |source| self.fetch(&top, source, file, from.is_protected);
         let mut draft = fetch(&shelter)?;
         if draft.is_none() {
@@ -148,8 +148,11 @@ pub(super) fn find_like(
 /// Where a file at `path` may have been set aside, alone or with a folder that it was in.
 fn places_aside(top: &OwnedFd, path: &Name) -> io::Result<Vec<Name>> {
     let mut places = Vec::new();
-    for above in path.ancestors().filter(|above| !above.is_empty()) {
-        let versions = Name::from(ASIDE).join(above);
+    let folders = path.ancestors().filter(|above| !above.is_empty());
+    for (aside, above) in
+        folders.flat_map(|above| [(ASIDE.into(), above), (personal_aside(), above)])
+    {
+        let versions = Name::from(aside.as_bytes()).join(above);
         let Some(dir) = descend(top.try_clone()?, &versions)? else { continue };
         for time in list(dir)? {
             places

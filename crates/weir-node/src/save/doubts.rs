@@ -7,7 +7,8 @@ use std::os::fd::OwnedFd;
 use rustix::fs::{self, AtFlags};
 use tokio::task::spawn_blocking;
 use weir_core::{
-    DirView, Entry, Likeness, Name, Outcome, Query, Refusal, Request, SavingQuery, Sum, Topic,
+    DirId, DirView, Entry, Likeness, Name, Outcome, Query, Refusal, Request, SavingQuery, ShardId,
+    Sum, Topic,
 };
 
 use super::carry::find_like;
@@ -29,18 +30,9 @@ impl Node {
     /// back comes first.
     pub async fn find_uncopied(&self, top: &Name) -> Result<Option<(Name, Doubt)>, Refusal> {
         self.serving().await;
-        let joined = self.roster(|roster| roster.members.get(&self.spec().id).cloned());
-        let (started_at, started_ns) =
-            joined.map_or((u64::MAX, i64::MAX), |it| (it.incarnation.ordinal(), it.since_ns));
         let mut freed = None;
         for shard in self.shards() {
-            let query =
-                Query::Saving(shard, SavingQuery::Doubtful { top: top.clone(), started_at });
-            let Outcome::Doubtful { dirs, reformed_ns } = self.call(Request::Query(query)).await?
-            else {
-                return Err(Refusal::Invalid("the catalog gave no directories".into()));
-            };
-            let since_ns = reformed_ns.map_or(started_ns, |it| it.max(started_ns));
+            let (dirs, since_ns) = self.doubtful(shard, top).await?;
             for dir in dirs {
                 self.sync(Topic::Dir(dir)).await;
                 let list = |view: &DirView| {
@@ -76,6 +68,24 @@ impl Node {
             }
         }
         Ok(freed)
+    }
+
+    /// A shard's directories at or below `top` that may have such files, and the time since which it has
+    /// lost no commit.
+    pub(super) async fn doubtful(
+        &self,
+        shard: ShardId,
+        top: &Name,
+    ) -> Result<(Vec<DirId>, i64), Refusal> {
+        let joined = self.roster(|roster| roster.members.get(&self.spec().id).cloned());
+        let (started_at, started_ns) =
+            joined.map_or((u64::MAX, i64::MAX), |it| (it.incarnation.ordinal(), it.since_ns));
+        let query = Query::Saving(shard, SavingQuery::Doubtful { top: top.clone(), started_at });
+        let Outcome::Doubtful { dirs, reformed_ns } = self.call(Request::Query(query)).await?
+        else {
+            return Err(Refusal::Invalid("the catalog gave no directories".into()));
+        };
+        Ok((dirs, reformed_ns.map_or(started_ns, |it| it.max(started_ns))))
     }
 }
 

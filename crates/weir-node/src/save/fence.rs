@@ -14,10 +14,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags};
 use rustix::io::Errno;
+use weir_net::trust::open_own_folder;
 
 use crate::wall_ns;
 
-/// Where things are set aside, in a `save_to` folder.
+/// Where things are set aside, in a `save_to` folder. Only its owner can enter it, since what is moved there
+/// loses the protection of the folders that it was in.
 pub(super) const ASIDE: &str = ".weir-replaced";
 /// Starts the name of a folder of one cluster's work folders.
 pub(super) const WORK: &str = ".weir-saving-";
@@ -32,6 +34,8 @@ pub(super) struct Fence {
     /// The `save_to` folder.
     pub top: OwnedFd,
     pub work: OwnedFd,
+    /// [`ASIDE`], with this user's id if that name is another user's.
+    pub aside: String,
     all_work: OwnedFd,
     names: [String; 2],
     last_item: AtomicU64,
@@ -40,13 +44,15 @@ pub(super) struct Fence {
 impl Fence {
     pub fn raise(top: OwnedFd, cluster: u64) -> io::Result<Self> {
         let names = [format!("{WORK}{cluster:016x}"), format!("{:016x}", crate::random::random())];
-        unless(Errno::EXIST, fs::mkdirat(&top, &names[0], Mode::RWXU))?;
-        let all_work = open_dir(&top, names[0].as_bytes())?;
+        let aside = claim_aside(&top)?;
+        let all_work = enter_own(&top, &names[0])?;
         fs::mkdirat(&all_work, &names[1], Mode::RWXU)?;
         let work = open_dir(&all_work, names[1].as_bytes())?;
-        let fence = Self { top, work, all_work, names, last_item: AtomicU64::new(0) };
+        let fence = Self { top, work, aside, all_work, names, last_item: AtomicU64::new(0) };
         for other in list(&fence.all_work)? {
-            if other.as_bytes() != fence.names[1].as_bytes() {
+            let is_folder =
+                kind_of(&fence.all_work, other.as_bytes())? == Some(FileType::Directory);
+            if is_folder && other.as_bytes() != fence.names[1].as_bytes() {
                 fence.remove_work(other.as_bytes())?;
             }
         }
@@ -101,7 +107,7 @@ impl Fence {
     pub fn way_aside<'a>(&self, place: &'a [u8]) -> io::Result<(OwnedFd, &'a [u8])> {
         let mut names = place.split(|&byte| byte == b'/');
         let last = names.next_back().unwrap_or_default();
-        let aside = enter(&self.top, ASIDE.as_bytes())?;
+        let aside = enter_own(&self.top, &self.aside)?;
         Ok((names.try_fold(aside, enter)?, last))
     }
 
@@ -141,13 +147,45 @@ impl Fence {
     }
 }
 
+/// Opens one of weir's own folders, which is made if need be.
+fn enter_own(top: &OwnedFd, name: &str) -> io::Result<OwnedFd> {
+    unless(Errno::EXIST, fs::mkdirat(top, name, Mode::RWXU))?;
+    open_own_folder(top, name.as_bytes())
+        .map_err(|cause| io::Error::new(cause.kind(), format!("cannot use {name} there: {cause}")))
+}
+
+pub(super) fn personal_aside() -> String {
+    format!("{ASIDE}-{}", rustix::process::geteuid().as_raw())
+}
+
+/// The name of this user's folder of things set aside. One that 0.10.0 left open to others is closed.
+fn claim_aside(top: &OwnedFd) -> io::Result<String> {
+    let personal = personal_aside();
+    match kind_of(top, ASIDE.as_bytes())? {
+        _ if open_own_folder(top, personal.as_bytes()).is_ok() => return Ok(personal),
+        None => return Ok(ASIDE.into()),
+        Some(FileType::Directory) => {}
+        Some(_) => return Ok(personal),
+    }
+    let aside = match open_own_folder(top, ASIDE.as_bytes()) {
+        Err(cause) if cause.kind() == ErrorKind::PermissionDenied => return Ok(personal),
+        aside => aside?,
+    };
+    let mode = Mode::from_raw_mode(fs::fstat(&aside)?.st_mode);
+    if mode.intersects(Mode::RWXG | Mode::RWXO) {
+        // Storage that refuses its owner a mode has no private folders either.
+        unless(Errno::PERM, fs::fchmod(aside, mode - Mode::RWXG - Mode::RWXO))?;
+    }
+    Ok(ASIDE.into())
+}
+
 /// Makes a draft in another node's work folder.
 pub(super) fn create_in(top: &Path, path: &[String; 3]) -> io::Result<File> {
     let [all_work, work, name] = path;
     if !all_work.starts_with(WORK) || path.iter().any(|name| name.contains('/')) {
         return Err(io::Error::other("that is no work folder"));
     }
-    let all_work = open_dir(File::open(top)?, all_work.as_bytes())?;
+    let all_work = open_own_folder(File::open(top)?, all_work.as_bytes())?;
     create_private(open_dir(all_work, work.as_bytes())?, name)
 }
 

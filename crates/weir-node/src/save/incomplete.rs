@@ -23,6 +23,7 @@ impl Target {
         path: &Name,
         file: Likeness,
         mark: &Mark,
+        mode: u32,
         is_aside: bool,
     ) -> io::Result<()> {
         let note = incomplete_note_of(path);
@@ -30,12 +31,10 @@ impl Target {
             self.spare(path)?;
             if self.incomplete_note(path)?.is_none() {
                 self.retire(&note)?;
-                if !self.holds(path, file)? {
-                    self.retire(path)?;
-                }
+                self.retire_unless(path, file)?;
             }
         }
-        let draft = self.draft_note(format!("{FIRST_LINE}{mark}\n").as_bytes())?;
+        let draft = self.draft_note(format!("{FIRST_LINE}{mark}\n").as_bytes(), mode)?;
         self.install(&draft, &note, is_aside)?;
         self.sync()
     }
@@ -52,7 +51,7 @@ impl Target {
     /// Comes before the copy at `path` is set aside at `place`.
     pub fn copy_incomplete_note(&self, path: &Name, place: &[u8]) -> io::Result<()> {
         let Some(text) = self.incomplete_note(path)? else { return Ok(()) };
-        let (draft, place) = (self.draft_note(&text)?, incomplete_note_of(&place.into()));
+        let (draft, place) = (self.draft_note(&text, 0)?, incomplete_note_of(&place.into()));
         let (aside, name) = self.fence.way_aside(&place)?;
         self.note_aside(&place);
         deliver(&self.fence.work, draft.as_bytes(), &aside, name)?;
@@ -75,11 +74,13 @@ impl Target {
         Ok(text.starts_with(FIRST_LINE.as_bytes()).then_some(text))
     }
 
-    pub fn draft_note(&self, text: &[u8]) -> io::Result<String> {
+    /// Others can read it only if they could read a file with `mode`.
+    pub fn draft_note(&self, text: &[u8], mode: u32) -> io::Result<String> {
         let draft = self.fence.new_name();
         let mut file = self.fence.create(&draft)?;
         file.write_all(text)?;
-        finish_draft(&file, Meta { mode: 0o644, mtime_ns: wall_ns(), ..Meta::default() })?;
+        let mode = (0o600 | mode & 0o044) as u16;
+        finish_draft(&file, Meta { mode, mtime_ns: wall_ns(), ..Meta::default() })?;
         Ok(draft)
     }
 }

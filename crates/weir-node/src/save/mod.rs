@@ -14,6 +14,7 @@ mod inherited;
 mod likeness;
 mod marks;
 mod order;
+mod proof;
 mod round;
 mod site;
 mod target;

@@ -31,10 +31,22 @@ pub(super) fn reach(save_to: &Path, known: Option<&Site>) -> io::Result<Option<S
         )));
     }
     // A disk that has been mounted there since is to be missed too.
-    Ok((!Path::new(was).starts_with(&found.mount_point)).then_some(found))
+    let is_on_new_disk = !Path::new(was).starts_with(&found.mount_point);
+    let was_awaited = found.inodes.iter().skip(1).any(|above| known.inodes.first() == Some(above));
+    Ok((is_on_new_disk || was_awaited).then_some(found))
 }
 
-pub(super) fn site_of(folder: &Path) -> io::Result<Site> {
+/// The site of the folder or, if that is yet to be made, of the nearest one above it. `/` proves nothing.
+pub(super) fn first_site(save_to: &Path) -> io::Result<Option<Site>> {
+    let site = site_of(nearest(save_to).ok_or(ErrorKind::NotFound)?)?;
+    Ok((!site.inodes.is_empty()).then_some(site))
+}
+
+fn nearest(path: &Path) -> Option<&Path> {
+    path.ancestors().find(|path| path.symlink_metadata().is_ok())
+}
+
+fn site_of(folder: &Path) -> io::Result<Site> {
     let real = folder.canonicalize()?;
     let found = real.metadata()?;
     if !found.is_dir() {
@@ -54,8 +66,7 @@ pub(super) fn site_of(folder: &Path) -> io::Result<Site> {
 /// Whether the nearest name on the way to a missing folder is one that it was below. A link that leads
 /// nowhere is not.
 fn was_removed(save_to: &Path, known: &Site) -> bool {
-    let nearest = save_to.ancestors().find(|path| path.symlink_metadata().is_ok());
-    let site = nearest.and_then(|path| site_of(path).ok());
+    let site = nearest(save_to).and_then(|path| site_of(path).ok());
     site.is_some_and(|site| site.inodes.first().is_some_and(|it| known.inodes.contains(it)))
 }
 

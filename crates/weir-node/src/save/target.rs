@@ -45,7 +45,9 @@ pub(super) struct Flaws {
 
 /// Whether a path begins with one of the names that the saver keeps for itself.
 pub(super) fn is_reserved(path: &Name) -> bool {
-    path.is_within(ASIDE.as_bytes()) || path.starts_with(WORK.as_bytes())
+    path.is_within(ASIDE.as_bytes())
+        || path.strip_prefix(ASIDE.as_bytes()).is_some_and(|rest| rest.starts_with(b"-"))
+        || path.starts_with(WORK.as_bytes())
 }
 
 /// How a name below a new folder is known in the list of its earlier version.
@@ -65,17 +67,24 @@ pub(super) fn link_key(below: &[u8], target: &[u8]) -> u64 {
 
 /// Where it is said that the copy at `path` is cut short.
 pub(super) fn note_of(path: &Name) -> Name {
-    let (dir, name) = path.split();
-    let name = &name[..name.len().min(MOST_NAME_BYTES - CUT_SHORT.len())];
-    Name::from(dir).join(&[name, CUT_SHORT.as_bytes()].concat())
+    beside(path, CUT_SHORT)
 }
 
-/// The same for one that is incomplete. A long name is shortened, and ends in its digest.
+/// The same for one that is incomplete.
 pub(super) fn incomplete_note_of(path: &Name) -> Name {
+    beside(path, INCOMPLETE)
+}
+
+pub(super) fn is_named_like_note(path: &Name) -> bool {
+    [CUT_SHORT, INCOMPLETE].iter().any(|ending| path.ends_with(ending.as_bytes()))
+}
+
+/// A long name is shortened, and ends in its digest.
+fn beside(path: &Name, ending: &str) -> Name {
     let (dir, name) = path.split();
-    let suffix = match name.len() + INCOMPLETE.len() > MOST_NAME_BYTES {
-        true => format!("-{:016x}{INCOMPLETE}", digest(0, [name])),
-        false => INCOMPLETE.into(),
+    let suffix = match name.len() + ending.len() > MOST_NAME_BYTES {
+        true => format!("-{:016x}{ending}", digest(0, [name])),
+        false => ending.into(),
     };
     let name = &name[..name.len().min(MOST_NAME_BYTES - suffix.len())];
     Name::from(dir).join(&[name, suffix.as_bytes()].concat())
@@ -90,6 +99,11 @@ pub(super) fn finish_draft(draft: &File, meta: Meta) -> io::Result<()> {
 }
 
 impl Target {
+    /// The folder of things set aside.
+    pub fn aside(&self) -> Name {
+        Name::from(self.fence.aside.as_bytes())
+    }
+
     /// Puts a file or link of the work folder in place.
     pub fn install(&self, draft: &str, path: &Name, is_aside: bool) -> io::Result<()> {
         let kind = kind_of(&self.fence.work, draft.as_bytes())?.ok_or_else(taken_over)?;
@@ -119,22 +133,24 @@ impl Target {
         flaws: &Flaws,
         is_aside: bool,
     ) -> io::Result<()> {
+        // A note names inputs, so it is for those who may read its file.
+        let mode = fs::statat(&self.fence.work, draft, AtFlags::SYMLINK_NOFOLLOW)?.st_mode;
         if flaws.is_cut_short {
-            if !is_aside && !self.holds(path, file)? {
-                self.retire(path)?;
+            if !is_aside {
+                self.retire_unless(path, file)?;
             }
-            self.note_cut_short(path, is_aside)?;
+            self.note_cut_short(path, mode, is_aside)?;
         }
         if let Some(mark) = &flaws.incomplete {
-            self.note_incomplete(path, file, mark, is_aside)?;
+            self.note_incomplete(path, file, mark, mode, is_aside)?;
         }
         self.install(draft, path, is_aside)
     }
 
-    fn note_cut_short(&self, path: &Name, is_aside: bool) -> io::Result<()> {
+    fn note_cut_short(&self, path: &Name, mode: u32, is_aside: bool) -> io::Result<()> {
         let note = note_of(path);
         if is_aside || self.find(&note)?.is_none() {
-            self.install(&self.draft_note(CUT_SHORT_TEXT)?, &note, is_aside)?;
+            self.install(&self.draft_note(CUT_SHORT_TEXT, mode)?, &note, is_aside)?;
             self.sync()?;
         }
         Ok(())
@@ -156,7 +172,13 @@ impl Target {
         if is_reserved(path) { Ok(()) } else { self.make_way(path).map(drop) }
     }
 
-    /// Removes the file at `path` if it has this sum. Any other is set aside.
+    /// Sets aside the file at `path`, unless it is a copy of `file`.
+    pub fn retire_unless(&self, path: &Name, file: Likeness) -> io::Result<()> {
+        if self.holds(path, file)? { Ok(()) } else { self.retire(path) }
+    }
+
+    /// For a file that is saved under another name. Removes the one at `path` if it has this sum, and sets
+    /// any other aside.
     pub fn withdraw(&self, path: &Name, sum: Sum) -> io::Result<()> {
         match self.find(path)? {
             Some((_, FileType::RegularFile)) if self.holds(path, sum.into())? => {
@@ -293,7 +315,7 @@ impl Target {
 
     /// Any folder on the way to `place` may be new.
     pub fn note_aside(&self, place: &[u8]) {
-        let path = Name::from(ASIDE).join(place);
+        let path = self.aside().join(place);
         let above = path.ancestors().map(|path| Name::from(Name::from(path).split().0));
         self.changed.lock().extend(above);
     }
@@ -314,7 +336,7 @@ impl Target {
     /// The folder that has `place`, among what has been set aside.
     pub fn find_aside(&self, place: &Name) -> io::Result<Option<OwnedFd>> {
         let (above, name) = place.split();
-        let dir = descend(self.fence.top.try_clone()?, &Name::from(ASIDE).join(above))?;
+        let dir = descend(self.fence.top.try_clone()?, &self.aside().join(above))?;
         let Some(dir) = dir else { return Ok(None) };
         Ok(kind_of(&dir, name)?.map(|_| dir))
     }

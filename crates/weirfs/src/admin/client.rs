@@ -28,6 +28,17 @@ pub struct Client {
 }
 
 impl Client {
+    /// Returns once `node` has found every result in `save_to`, by the check of `weir wait --saved`. A freed
+    /// file with no copy is passed over, since it has nothing to lose.
+    pub async fn confirm_saved(&self, node: NodeId) -> Result<()> {
+        let (path, ancestors) = Default::default();
+        let ask = Ask::Wait { path, saved: true, pid: None, ancestors };
+        match self.while_alive(node, self.ask(node, &ask)).await {
+            Err(error) if error.to_string().contains(crate::folder::FREED_UNSAVED) => Ok(()),
+            answer => answer,
+        }
+    }
+
     pub fn new(cluster: Cluster) -> Result<Self> {
         Ok(Self { net: Net::new(&cluster, None)?, cluster, route: Mutex::default() })
     }

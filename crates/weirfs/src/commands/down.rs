@@ -60,12 +60,17 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         eprintln!("weir: the cluster's folder stays out of date: {error:#}");
     }
     let mut account = Account::of(&survey, &[]);
-    if !args.discard {
+    if !discard {
         let failures = tell(&client, &running, &Ask::Persist).await;
         if let Some((node, error)) = failures.iter().find(|(_, error)| error.is::<Refused>()) {
+            let first = if results.are_saved() {
+                ""
+            } else {
+                ", once `weir apply` has dropped their save_to"
+            };
             bail!(
                 "{} cannot save its files: {error}. Nothing was stopped: make room on its disk or delete files, \
-                 or give them all up with `weir down --discard`. If that disk is broken, `kill -9` its server \
+                 or give them all up with `weir down --discard`{first}. If that disk is broken, `kill -9` its server \
                  and run this again, which saves the other copies",
                 node.name
             );
@@ -98,7 +103,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         "{} may still be saving, and were left running; run this again, or give their files up with `kill -9`",
         text::some_of(saving)
     );
-    let ends_with_job = results.conclude(&client.cluster, args.discard)?;
+    let is_left_on_hosts = results.conclude(&client.cluster, args.discard)?;
     let absent = survey.nodes.iter().filter(|node| node.vitals.is_err() || has_failed(&node.spec));
     let absent = absent.map(|node| &node.spec).collect();
     let stopped = running.len() + unheard.len() + stopped_elsewhere;
@@ -141,8 +146,8 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         "not every file was saved"
     );
     ensure!(
-        !ends_with_job,
-        "what save_to lacks goes when this job ends: mend save_to, and run `weir up` and this again before then"
+        !is_left_on_hosts,
+        "what save_to lacks is left on the hosts when this job ends: mend save_to, and run `weir up` and this again before then"
     );
     ensure!(is_whole, "files were lost, or may have been");
     Ok(())

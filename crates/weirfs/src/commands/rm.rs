@@ -1,9 +1,10 @@
 //! `weir rm`.
 
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use weir_core::{Kind, Name, NodeId};
 
 use super::wait::{node_of_task, own_pid};
@@ -27,12 +28,28 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     }
     let paths = args.paths.iter().map(|path| paths::inside(&client.cluster, path));
     let paths = paths.collect::<Result<Vec<_>>>()?;
+    // The server refuses the top of the mount in its own words, but only when its turn comes.
+    if paths != [Name::default()] {
+        args.paths.iter().try_for_each(|path| refuse_dots(path))?;
+    }
     let (node, mut count) = (client.serving_node().await?, 0);
     for path in paths {
         let removed = remove(&client, node, &path, args.recursive).await;
         count += removed.with_context(|| format!("cannot remove {}", paths::show(&path)))?;
     }
     println!("Removed {}.", text::count(count, "name"));
+    Ok(())
+}
+
+/// As `rm` does, since some shells expand `.*` to these too.
+fn refuse_dots(path: &Path) -> Result<()> {
+    let last =
+        path.as_os_str().as_bytes().rsplit(|&byte| byte == b'/').find(|name| !name.is_empty());
+    ensure!(
+        !matches!(last, Some(b"." | b"..")),
+        "nothing was removed, since {} ends in `.` or `..`; give a folder by its name",
+        text::path(path)
+    );
     Ok(())
 }
 

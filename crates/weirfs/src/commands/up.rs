@@ -12,10 +12,9 @@ use crate::admin::{Ask, Client, Survey, Vitals, loss};
 use crate::commands::steer;
 use crate::folder::{self, LEAST_NODES, Place, Recipe, is_local};
 use crate::launch::ports::{self, Ports};
-use crate::launch::remote::slurm::Job;
 use crate::launch::remote::{self, Launcher, Means};
 use crate::launch::{self, local};
-use crate::{data_dir, mountpoint, record_files, server, text};
+use crate::{data_dir, mountpoint, server, text};
 
 const OTHERS_ASKED: usize = 3;
 
@@ -46,7 +45,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let rules = args.recipe.rules(dir)?;
     args.recipe.overflow.as_deref().map_or(Ok(()), crate::overflow::check)?;
     let lock = folder::lock(dir)?;
-    forget_if_its_job_is_over(dir).await?;
+    remote::ownership::succeed_last_job(dir, rules.is_some()).await?;
     let mut ports = Ports::default();
     let is_new = !Cluster::exists(dir) && args.only.is_empty();
     let levels = args.server.levels()?;
@@ -55,6 +54,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         Client::load(dir)?.check_hold(levels).await?;
     }
     let cluster = prepare(dir, &args, is_new, rules.as_ref(), &mut ports).await?;
+    args.recipe.overflow.as_deref().map_or(Ok(()), crate::overflow::make)?;
     args.server.remember(&cluster.dir)?;
     let (client, launcher) = (Client::new(cluster)?, Launcher::load(dir)?);
     let nodes = chosen(&client.cluster, &args.only, launcher.is_some())?;
@@ -128,28 +128,6 @@ async fn prepare(
     args.recipe.create(dir, places.collect::<Result<_>>()?, rules.cloned(), None)
 }
 
-/// Job after job may be submitted from one folder.
-async fn forget_if_its_job_is_over(dir: &Path) -> Result<()> {
-    let Some(Launcher { by: Means::Slurm(job), .. }) = Launcher::load(dir)? else { return Ok(()) };
-    let current = Job::current();
-    if current.as_ref() == Some(&job) {
-        return Ok(());
-    }
-    if !job.is_over().await? || is_any_running(&Client::load(dir)?).await {
-        ensure!(
-            current.is_none(),
-            "the cluster in {} belongs to job {}; give this job its own with --cluster",
-            text::path(dir),
-            job.id
-        );
-    } else {
-        Cluster::load(dir).iter().for_each(crate::overflow::discard);
-        remote::forget(dir)?;
-        record_files::delete_all(dir);
-    }
-    Ok(())
-}
-
 async fn is_any_running(client: &Client) -> bool {
     Survey::take(client).await.answering().next().is_some()
 }
@@ -204,6 +182,8 @@ async fn revise(
     let is_blank = is_local(&cluster) && !has_catalog;
     args.recipe.check_folders(&cluster)?;
     args.recipe.amend(&mut cluster.settings);
+    let is_inside = args.recipe.overflow.as_ref().is_some_and(|it| cluster.mount_of(it).is_some());
+    ensure!(!is_inside, "the overflow needs a full path outside the mounts");
     cluster.overflow = args.recipe.overflow.clone().or(cluster.overflow);
     // Only a new catalog takes its rules from the folder.
     cluster.rules = rules.filter(|_| !has_catalog).unwrap_or(&cluster.rules).clone();

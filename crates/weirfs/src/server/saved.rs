@@ -1,20 +1,20 @@
 //! `weir wait --saved`, and the mark by which `weir down` knows that results may be unsaved.
 
+mod deleted;
 mod leftovers;
+mod parts;
 
 use std::collections::hash_map::Entry as Slot;
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::path::Path;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use weir_core::{Action, Attempt, Errand, Kind, Name, Outcome, Query, Request, StepState};
+use weir_core::{Action, Attempt, Errand, Kind, Name, Query, Request};
 use weir_node::{Doubt, Walked};
-use weir_rules::{FileRule, Pipeline};
 
 use super::Server;
 use crate::folder::MAY_LACK_RESULTS;
-use crate::{paths, text};
+use crate::text;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const NO_RULE: &str = "no rule gives it a save_to folder";
@@ -43,6 +43,8 @@ impl Server {
     }
 
     /// The top of the mount stands for all that is committed by now.
+    ///
+    /// The proof is made last: whatever a wait has let change is judged afresh.
     pub(super) async fn wait_saved(&self, path: &Name, caller: Option<Attempt>) -> Result<()> {
         ensure!(self.node.pipeline().saves_within(path), NO_RULE);
         if let Some(why) = self.node.pipeline().unserved_within(path) {
@@ -52,12 +54,39 @@ impl Server {
             // What is on its way may be in the copy by then.
             drop(self.node.await_saved(path).await);
             Box::pin(self.check_leftovers()).await?;
-        } else if !self.is_deleted_for_saving(path, caller).await? {
-            Box::pin(self.wait(path, false, caller)).await?;
-            self.prepare(path).await?;
+            self.await_saved(path).await?;
+            return self.check_copies(path).await.map(drop);
         }
+        loop {
+            if self.node.resolve(path, true).await.is_err() {
+                self.await_saved(path).await?;
+                if self.is_saved_and_deleted(path, caller).await? {
+                    return self.await_saved(path).await;
+                }
+            }
+            Box::pin(self.wait(path, false, caller)).await?;
+            let whole = self.node.resolve(path, true).await.ok().map(|(_, entry)| entry);
+            if self.are_parts_committed(path, caller).await? {
+                self.prepare(path).await?;
+                self.await_saved(path).await?;
+                let is_copied = self.check_copies(path).await?;
+                let is_unchanged = match (whole, self.node.resolve(path, true).await) {
+                    (Some(whole), Ok((_, now))) => whole.inode == now.inode,
+                    // It was committed tonight, so the copy is no earlier night's.
+                    (Some(whole), Err(_)) if whole.file().is_some() => self.has_copy(path).await,
+                    _ => false,
+                };
+                if is_copied && is_unchanged && self.are_parts_committed(path, caller).await? {
+                    return Ok(());
+                }
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    async fn await_saved(&self, path: &Name) -> Result<()> {
         match self.node.await_saved(path).await {
-            Ok(()) => self.check_copies(path).await,
+            Ok(()) => Ok(()),
             Err((lost, false)) => {
                 bail!("the nodes that held {lost} were lost before they had saved it")
             }
@@ -69,7 +98,60 @@ impl Server {
         }
     }
 
-    async fn check_copies(&self, top: &Name) -> Result<()> {
+    /// Looks at the copies, and has their names mended. False if a file has been committed since all was saved.
+    async fn check_copies(&self, top: &Name) -> Result<bool> {
+        self.check_doubtful(top).await?;
+        let first = self.node.compare_copies(top).await?;
+        if let Some(path) = first.unruled {
+            bail!(
+                "{path} is part of a saved store, but its own rule has no save_to; give that rule the store's, \
+                 or put it before the store's rule to leave such files out"
+            );
+        }
+        if first.lacking.is_empty() && first.errands.is_empty() {
+            return Ok(!first.is_behind);
+        }
+        // A difference that a running change explains is gone once that is saved.
+        self.await_saved(top).await?;
+        let second = self.node.compare_copies(top).await?;
+        if let Some(path) = first.lacking.intersection(&second.lacking).next() {
+            bail!(
+                "{:?} has a copy of its store, but that lacks {path} or has another version of it; \
+                 move that copy away, or `touch` the mount's file to save it again",
+                self.node.save_to(path).unwrap_or_default()
+            );
+        }
+        let lasting =
+            HashSet::<_>::from_iter(first.errands.into_iter().map(|(dir, it)| (dir, it.path)));
+        let (mut errands, mut has_succeeded) = (Vec::new(), HashMap::new());
+        for (dir, errand) in second.errands {
+            if lasting.contains(&(dir, errand.path.clone()))
+                && self.has_maker_succeeded(errand.unless_failed, &mut has_succeeded).await
+            {
+                errands.push(errand);
+            }
+        }
+        self.node.add_errands(&errands).await?;
+        self.await_saved(top).await?;
+        Ok(!second.is_behind)
+    }
+
+    /// True for no `maker` too. `known` has the answers so far.
+    async fn has_maker_succeeded(
+        &self,
+        maker: Option<Attempt>,
+        known: &mut HashMap<u64, bool>,
+    ) -> bool {
+        let Some(Attempt { number, .. }) = maker else { return true };
+        match known.entry(number) {
+            Slot::Occupied(slot) => *slot.get(),
+            Slot::Vacant(slot) => {
+                *slot.insert(self.node.call(Request::Query(Query::Attempt(number))).await.is_ok())
+            }
+        }
+    }
+
+    async fn check_doubtful(&self, top: &Name) -> Result<()> {
         let Some((path, doubt)) = self.node.find_uncopied(top).await? else { return Ok(()) };
         let folder = self.node.save_to(&path).unwrap_or_default();
         match doubt {
@@ -116,7 +198,7 @@ impl Server {
         }
         ensure!(has_saved || !has_files, NO_RULE);
 
-        let (mut errands, mut is_unfinished) = (Vec::new(), HashMap::new());
+        let (mut errands, mut has_succeeded) = (Vec::new(), HashMap::new());
         for Walked { dir, path, entry } in others {
             let at = matches!(entry.kind, Kind::Symlink(_)).then_some(entry.version);
             let (dir, maker, action) = match entry.kind {
@@ -126,76 +208,11 @@ impl Server {
                 }
                 _ => continue,
             };
-            let Some(Attempt { number, .. }) = maker else { continue };
-            if let Slot::Vacant(slot) = is_unfinished.entry(number) {
-                slot.insert(self.node.call(Request::Query(Query::Attempt(number))).await.is_err());
-            }
-            if is_unfinished[&number] {
+            if !self.has_maker_succeeded(maker, &mut has_succeeded).await {
                 let errand = Errand::new(path, self.node.number_of(dir).await, action);
-                errands.push(Errand { at, ..errand });
+                errands.push(Errand { at, only_with: Some(errand.path.clone()), ..errand });
             }
         }
         Ok(self.node.add_errands(&errands).await?)
     }
-
-    /// Whether what was at `path` has been deleted, and is or will be in its `save_to` folder. A copy
-    /// that is there may be an earlier night's. So it counts only if its folder in the mount has lost a
-    /// name, and once no writer may bring another.
-    async fn is_deleted_for_saving(&self, path: &Name, caller: Option<Attempt>) -> Result<bool> {
-        loop {
-            let pipeline = self.node.pipeline();
-            let Err(missing) = self.node.resolve(path, true).await else { return Ok(false) };
-            if self.node.unsaved(path).await.iter().any(|it| it.is_owed || it.lost.is_some()) {
-                // It may have come just now.
-                return Ok(self.node.resolve(path, true).await.is_err());
-            }
-            if self.node.look(missing.dir, |view| view.info().removed_at == 0).await {
-                return Ok(false);
-            }
-            let rules = rules_saving(&pipeline, path);
-            let mut is_there = false;
-            for folder in BTreeSet::from_iter(rules.iter().filter_map(|it| it.save_to.as_ref())) {
-                let saved = Path::new(folder).join(paths::as_path(path));
-                is_there = is_there || tokio::fs::symlink_metadata(saved).await.is_ok();
-            }
-            if !is_there {
-                return Ok(false);
-            }
-            let Outcome::Steps(steps) = self.node.call(Request::Query(Query::Steps)).await? else {
-                bail!("the catalog did not say which steps run")
-            };
-            let mut may_come = false;
-            for rule in rules {
-                let is_callers = |step: &str| caller.is_some_and(|caller| caller.is_of(step));
-                let Some(writer) = rule.writer.as_deref() else {
-                    let running: u64 = steps.values().map(|step| step.running).sum();
-                    may_come |= running > u64::from(caller.is_some());
-                    continue;
-                };
-                may_come |= match steps.get(writer) {
-                    Some(step) if step.state == StepState::Failed => return Ok(false),
-                    Some(step) if step.state == StepState::Succeeded => step.running > 0,
-                    Some(step) if is_callers(writer) => step.running > 1,
-                    Some(step) => {
-                        let is_counted =
-                            pipeline.steps.get(writer).is_some_and(|it| it.tasks.is_some());
-                        is_counted || step.running + step.failed > 0 || step.succeeded == 0
-                    }
-                    None => true,
-                };
-            }
-            if !may_come {
-                // A writer may have come and gone since the first look.
-                return Ok(self.node.resolve(path, true).await.is_err());
-            }
-            tokio::time::sleep(LOOK_EVERY).await;
-        }
-    }
-}
-
-/// The rules that save `path`, or may save something below it.
-fn rules_saving<'a>(pipeline: &'a Pipeline, path: &Name) -> Vec<&'a FileRule> {
-    let below = pipeline.files.iter().filter(|rule| rule.path.can_match_below(path));
-    let rules = pipeline.saving_rule(path).into_iter().chain(below);
-    rules.filter(|rule| rule.save_to.is_some()).collect()
 }

@@ -1,9 +1,10 @@
-//! A task's standard output, where that is a file of the mount. Other tasks may print into it too.
+//! Who else has a task's standard streams. Other tasks may print into its output file too.
 
 use std::fs;
+use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{OFlags, SeekFrom};
+use rustix::fs::{FileType, OFlags, SeekFrom};
 use rustix::stdio::stdout;
 
 /// Whether it adds to what the file already has.
@@ -21,17 +22,61 @@ pub enum Sharing {
     AtOnce,
 }
 
-/// A wrapper such as `timeout` is taken for a part of the command.
-pub fn sharing(path: &Path) -> Sharing {
+/// This process or its outermost wrapper, such as `timeout`, which is taken for a part of the command.
+fn command() -> u32 {
     let words = |pid| fs::read(of(pid, "cmdline")).unwrap_or_default();
-    let is_file = |link: PathBuf| fs::read_link(link).is_ok_and(|target| target == path);
-    let has_it = |pid| {
-        fs::read_dir(of(pid, "fd")).into_iter().flatten().flatten().any(|it| is_file(it.path()))
-    };
     let mut top = std::process::id();
     while !words(top).is_empty() && words(parent(top)).ends_with(&words(top)) {
         top = parent(top);
     }
+    top
+}
+
+fn stream(pid: u32, descriptor: u8) -> Option<PathBuf> {
+    fs::read_link(of(pid, &format!("fd/{descriptor}"))).ok()
+}
+
+fn own_stream(descriptor: u8) -> Option<PathBuf> {
+    stream(std::process::id(), descriptor)
+}
+
+/// Whether its caller has the same. One that cannot be looked into is a daemon, which has not.
+fn is_inherited(descriptor: u8) -> bool {
+    stream(parent(command()), descriptor) == own_stream(descriptor)
+}
+
+fn is_pipe(stream: BorrowedFd<'_>) -> bool {
+    let kind = rustix::fs::fstat(stream).map(|found| FileType::from_raw_mode(found.st_mode));
+    matches!(kind, Ok(FileType::Fifo | FileType::Socket))
+}
+
+/// Whether its standard output and error are one file of its caller's, as a job's log is.
+pub fn is_callers_log() -> bool {
+    own_stream(1) == own_stream(2) && is_inherited(1)
+}
+
+/// Whether its caller has given its standard output a pipe. A launcher, which only shows what it reads, gives
+/// standard error one too.
+pub fn is_piped() -> bool {
+    is_pipe(stdout()) && !is_inherited(1) && (!is_pipe(rustix::stdio::stderr()) || is_inherited(2))
+}
+
+/// Whether an earlier command of a shell's pipeline may still write to its standard input.
+pub fn is_fed() -> bool {
+    let (input, mut top) = (own_stream(0), std::process::id());
+    while input.is_some() && stream(parent(top), 0) == input {
+        top = parent(top);
+    }
+    let mut others = super::helpers::children(parent(top)).into_iter().flatten();
+    input.is_some() && others.any(|other| other != top && stream(other, 1) == input)
+}
+
+pub fn sharing(path: &Path) -> Sharing {
+    let is_file = |link: PathBuf| fs::read_link(link).is_ok_and(|target| target == path);
+    let has_it = |pid| {
+        fs::read_dir(of(pid, "fd")).into_iter().flatten().flatten().any(|it| is_file(it.path()))
+    };
+    let top = command();
     let caller = parent(top);
     // A caller that closes the file has started all who share it, so they are looked for second.
     let is_callers = has_it(caller);

@@ -11,7 +11,7 @@ use rustix::fs::{Access, AtFlags, CWD, StatxFlags};
 use weir_net::{Cluster, NodeSpec};
 use weir_preload::{DEVICE_VARIABLE, LIBRARY};
 
-use crate::private::{self, Exposure};
+use crate::private;
 
 const PREFIX: &str = "libweir-";
 /// The dynamic linker splits `LD_PRELOAD` at these, and has no way to escape them.
@@ -51,22 +51,17 @@ pub fn arrange(command: &mut Command, cluster: &Cluster, node: Option<&NodeSpec>
 /// Puts the library where no other user can put another. A job that a task submits inherits its path,
 /// and may run on another host, or after the `data_dir` has gone.
 pub fn install(cluster: &Cluster, node: &NodeSpec) -> io::Result<PathBuf> {
-    let cache = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
-    let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
-    let cache = cache.and_then(|cache| {
-        let home = || Ok::<_, io::Error>(cache.with_file_name("").canonicalize()?.join(".cache"));
-        Some(cache.canonicalize().or_else(|_| home()).ok()?.join("weir"))
-    });
-    let places = [
-        (node.data_dir.canonicalize().ok(), Exposure::Nothing),
-        (cache, Exposure::Nothing),
-        // weir never removes this one.
-        (Some(cluster.dir.clone()), Exposure::Make),
+    let home = std::env::home_dir().and_then(|home| Some(home.canonicalize().ok()?.join(".cache")));
+    let caches = [
+        std::env::var_os("XDG_CACHE_HOME").and_then(|cache| Path::new(&cache).canonicalize().ok()),
+        home.map(|cache| cache.canonicalize().unwrap_or(cache)),
     ];
+    let caches = caches.into_iter().flatten().map(|cache| cache.join("weir"));
+    let places =
+        node.data_dir.canonicalize().into_iter().chain(caches).chain([cluster.dir.clone()]);
     let mut installed = Err(io::Error::other("other users could replace it"));
-    for (dir, allowed) in places {
-        if let Some(dir) = dir.filter(|dir| installed.is_err() && private::exposure(dir) <= allowed)
-        {
+    for dir in places {
+        if installed.is_err() && private::is_out_of_reach(&dir) {
             installed = install_in(&dir);
         }
     }

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use rustix::fs::SeekFrom;
+use rustix::fs::{FileType, SeekFrom};
 use rustix::stdio::stdin;
 use weir_core::{Name, Setting, Stdin, digest};
 use weir_net::{Cluster, NodeSpec};
@@ -21,13 +21,61 @@ const OUTPUT: &str = "stdout";
 const MOST_VARIABLE_BYTES: usize = 4096;
 
 /// Variables that describe a host, a login or a job, and so differ between the runs of one task.
-const INCIDENTAL: &str = "COLORTERM COLUMNS CUDA_VISIBLE_DEVICES DISPLAY ENVIRONMENT GPU_DEVICE_ORDINAL \
-    HOST HOSTNAME INVOCATION_ID JOURNAL_STREAM KRB5CCNAME LD_PRELOAD LINES LOGNAME LS_COLORS MAIL \
+const INCIDENTAL: &str = "_ COLORTERM COLUMNS CUDA_VISIBLE_DEVICES DISPLAY GPU_DEVICE_ORDINAL HOST HOSTNAME \
+    INVOCATION_ID JOB_COMPLETION_INDEX JOURNAL_STREAM KRB5CCNAME LD_PRELOAD LOGNAME LS_COLORS MAIL \
     MAKEFLAGS MAKELEVEL MFLAGS MOTD_SHOWN OLDPWD PATH PS1 PWD ROCR_VISIBLE_DEVICES SHELL SHLVL STY \
-    TMPDIR USER WINDOW WINDOWID ZE_AFFINITY_MASK";
-const INCIDENTAL_PREFIXES: &str = "_ AWS_BATCH_ BASH_ DBUS_ FLUX_ HYDRA_ I_MPI_ JOB_ KUBERNETES_ LSB_ \
-    LSF_ OMPI_ PALS_ PARALLEL_ PBS_ PMI SALLOC_ SBATCH_ SGE_ SLURM SRUN_ SSH_ SUDO_ SYSTEMD_ TERM TMUX \
-    WEIR_ XDG_";
+    TERM TERMCAP TERMINFO TERMINFO_DIRS TERM_PROGRAM TERM_PROGRAM_VERSION TERM_SESSION_ID TMPDIR TMUX USER \
+    WINDOWID ZE_AFFINITY_MASK";
+const INCIDENTAL_PREFIXES: &str = "__ _CE_ _CONDA_ _LMFILES_ _ModuleTable AWS_BATCH_ BASH_ DBUS_ HYDRA_ I_MPI_ \
+    KUBERNETES_ LSB_ LSF_ OMPI_ PALS_ PBS_ PMI_ PMIX_ SALLOC_ SBATCH_ SGE_ SLURM SRUN_ SSH_ SUDO_ SYSTEMD_ \
+    TMUX_ WEIR_ XDG_";
+/// Users choose names that start like these too. So each counts only beside a variable that shows its program.
+const INCIDENTAL_BESIDE: [(&str, &str); 6] = [
+    ("FLUX_", "FLUX_URI"),
+    ("JOB_", "SGE_ROOT"),
+    ("LINES", "COLUMNS"),
+    ("PARALLEL_", "PARALLEL_PID"),
+    ("WINDOW", "STY"),
+    ("_SLURM", "SLURM_JOB_ID"),
+];
+/// Starts the name of the one word for all variables that do not fit. The length of their shortest name follows.
+const LONG_NAMES: &str = "names-from-";
+
+/// A word for each of this process's variables that is not incidental, with the length of its name, shortest
+/// first.
+fn variable_words() -> Vec<(usize, String)> {
+    let is_incidental = |name: &str, value: &OsStr| {
+        INCIDENTAL.split(' ').any(|other| other == name)
+            || name == "ENVIRONMENT" && value == "BATCH"
+            || INCIDENTAL_PREFIXES.split(' ').any(|prefix| name.starts_with(prefix))
+            || INCIDENTAL_BESIDE
+                .iter()
+                .any(|(prefix, sign)| name.starts_with(prefix) && std::env::var_os(sign).is_some())
+            || !name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
+    };
+    let mut words = Vec::from_iter(std::env::vars_os().filter_map(|(name, value)| {
+        let name = name.to_str().filter(|name| !is_incidental(name, &value))?;
+        Some((name.len(), format!("{name}={} ", digest_of(&value))))
+    }));
+    words.sort();
+    words
+}
+
+fn digest_of_long_names(least_bytes: usize) -> String {
+    let long = variable_words().into_iter().filter(|(bytes, _)| *bytes >= least_bytes);
+    digest_of(String::from_iter(long.map(|(_, word)| word)).as_ref())
+}
+
+fn variables() -> String {
+    let mut all = String::new();
+    for (name_bytes, word) in variable_words() {
+        if all.len() >= MOST_VARIABLE_BYTES {
+            return format!("{all}{LONG_NAMES}{name_bytes}={} ", digest_of_long_names(name_bytes));
+        }
+        all.push_str(&word);
+    }
+    all
+}
 
 fn name(path: &Path) -> Name {
     path.as_os_str().as_bytes().into()
@@ -43,10 +91,10 @@ fn path_of(descriptor: u8) -> Option<PathBuf> {
     (path.is_absolute() && !is_deleted).then_some(path)
 }
 
-/// Changes when standard input is read.
+/// Changes when standard input is read. An empty pipe has none, since it is just as empty after a read.
 pub fn input_position() -> Option<u64> {
     let offset = rustix::fs::seek(stdin(), SeekFrom::Current(0));
-    offset.or_else(|_| rustix::io::ioctl_fionread(stdin())).ok()
+    offset.ok().or_else(|| rustix::io::ioctl_fionread(stdin()).ok().filter(|&bytes| bytes > 0))
 }
 
 fn input() -> Stdin {
@@ -55,7 +103,7 @@ fn input() -> Stdin {
             Stdin::Empty
         }
         (Some(path), Ok(0)) => Stdin::File(name(&path)),
-        (_, Err(_)) if input_position().unwrap_or(0) == 0 => Stdin::Empty,
+        (_, Err(_)) if input_position().is_none() && !output::is_fed() => Stdin::Empty,
         _ => Stdin::Spent,
     }
 }
@@ -92,27 +140,20 @@ fn in_mount(cluster: &Cluster, descriptor: u8) -> Option<PathBuf> {
         .filter(|path| cluster.nodes.iter().any(|node| path.starts_with(&node.mount)))
 }
 
+/// Its standard output, if that is a file on another disk and no job's log, and whether a repeat is to add
+/// to it. That is so wherever others may have printed there.
+fn output_elsewhere() -> Option<(PathBuf, bool)> {
+    let kind = FileType::from_raw_mode(rustix::fs::fstat(rustix::stdio::stdout()).ok()?.st_mode);
+    let path = path_of(1).filter(|_| kind == FileType::RegularFile && !output::is_callers_log())?;
+    let appends = output::appends() || output::sharing(&path) != Sharing::Nobody;
+    Some((path, appends))
+}
+
 /// This process's, with none of its launchers' variables.
 pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
     let inside = |path: &Path| {
         cluster.nodes.iter().find_map(|node| path.strip_prefix(&node.mount).ok()).map(name)
     };
-    let is_incidental = |name: &str| {
-        INCIDENTAL.split(' ').any(|other| other == name)
-            || INCIDENTAL_PREFIXES.split(' ').any(|prefix| name.starts_with(prefix))
-            || !name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
-    };
-    let mut variables = String::new();
-    // A shell puts those that are set for one command first or last, so the longest names go instead.
-    let mut all = Vec::from_iter(std::env::vars_os());
-    all.sort_by_key(|(name, _)| name.len());
-    for (name, value) in all {
-        if let Some(name) = name.to_str().filter(|name| !is_incidental(name))
-            && variables.len() < MOST_VARIABLE_BYTES
-        {
-            variables.push_str(&format!("{name}={} ", digest_of(&value)));
-        }
-    }
     let printed = output(cluster).map(|path| (path, output::appends()));
     let from_start = printed.as_ref().filter(|(_, appends)| !appends);
     let sharing = from_start.map_or(Sharing::Nobody, |(path, _)| output::sharing(path));
@@ -121,11 +162,11 @@ pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
         place: digest(0, [&in_mount.clone().unwrap_or_else(|| name(dir))[..]]),
         in_mount,
         launcher: Vec::new(),
-        variables,
+        variables: variables(),
         input: input(),
-        shares_output: sharing != Sharing::Nobody,
+        shares_output: sharing != Sharing::Nobody || output::is_piped(),
         shares_at_once: sharing == Sharing::AtOnce,
-        output: printed.map(|(path, appends)| (name(&path), appends)),
+        output: printed.or_else(output_elsewhere).map(|(path, appends)| (name(&path), appends)),
     }
 }
 
@@ -140,6 +181,11 @@ pub fn lacking(setting: &Setting) -> Vec<String> {
 /// Refuses unless this process has what a word of `--needs` stands for.
 pub fn check(need: &str) -> Result<()> {
     match need.split_once('=') {
+        Some((name, digest)) if let Some(bytes) = name.strip_prefix(LONG_NAMES) => ensure!(
+            bytes.parse().is_ok_and(|bytes| digest_of_long_names(bytes) == digest),
+            "the failed task had other variables among those whose names have {bytes} letters or more; \
+             set those, or leave out `--needs {need}`"
+        ),
         Some((name, digest)) => ensure!(
             std::env::var_os(name).is_some_and(|value| digest_of(&value) == digest),
             "the failed task had another value of {name}; set that, or leave out `--needs {need}`"
@@ -150,8 +196,8 @@ pub fn check(need: &str) -> Result<()> {
              redirect it from a file, or leave out `--needs {INPUT}`"
         ),
         None if need == OUTPUT => bail!(
-            "the failed task's standard output was a file that other tasks may have printed into; \
-             send it there with `>>` to add to that or `>` to replace it, and leave out `--needs {OUTPUT}`. \
+            "the failed task's standard output was a pipe, or a file that other tasks may have printed into; \
+             send it there, with `>>` to add to a file or `>` to replace it, and leave out `--needs {OUTPUT}`. \
              To add to a failed file, `weir salvage --restore` or `weir accept` it first"
         ),
         None => bail!("--needs takes the words that `weir retries` prints, not {need:?}"),

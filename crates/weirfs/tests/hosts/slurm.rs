@@ -114,8 +114,50 @@ fn down_fails_in_a_job_whose_results_are_not_saved() {
          weir down || echo refused
          echo ready";
     let job = submit(&site, "--nodes 3", script);
-    assert_says(&wait_until_ready(&site, &job), &["goes when this job ends", "refused"]);
+    assert_says(&wait_until_ready(&site, &job), &["left on the hosts", "refused"]);
+    assert_next_job_saves_the_image(&site, &job);
+}
+
+#[test]
+fn a_job_that_ends_without_its_results_says_so_and_keeps_them() {
+    let site = Site::new(3).with_slurm();
+    site.write("night.toml", "[[files]]\npath = '*'\nsave_to = 'results'\n");
+    site.write("results", "in the way");
+    let script = "weir up --pipeline night.toml --memory 64MiB
+         weir run --step any -- bash -c 'echo sky > $WEIR_MOUNT/image'
+         echo ready";
+    let job = submit(&site, "--nodes 3", script);
+    wait_until_ready(&site, &job);
+    assert_next_job_saves_the_image(&site, &job);
+    assert_says(&site.read(&format!("slurm-{job}.out")), &["save_to may lack results"]);
+}
+
+fn assert_next_job_saves_the_image(site: &Site, job: &str) {
+    wait_until("the job's end", || has_ended(site, job));
+    site.wait_until_nothing_remains(&HOSTS);
+    let script = "weir up --pipeline night.toml 2>&1 || echo refused
+         rm results; weir up; weir down --discard; echo ready";
+    let next = submit(site, "--nodes 3", script);
+    assert_says(&wait_until_ready(site, &next), &["--nodelist h1,h2,h3", "refused"]);
+    assert_eq!(site.read("results/image"), "sky\n");
+    assert_leaves_nothing(site, &next);
+}
+
+#[test]
+fn another_job_changes_nothing_in_a_jobs_cluster() {
+    let site = Site::new(3).with_slurm();
+    let script = "weir up --memory 64MiB --overflow shared
+         weir run --step any -- sh -c 'echo sky > $WEIR_MOUNT/raw'
+         until [ -d shared/weir-* ]; do sleep 0.1; done; echo ready; sleep 300";
+    let job = submit(&site, "--nodes 3", script);
+    wait_until_ready(&site, &job);
+    let script = "for line in 'run --step any -- true' 'rm raw' reset 'down --discard'; do weir $line || true; done
+         echo ready";
+    let printed = wait_until_ready(&site, &submit(&site, "--nodes 3", script));
+    assert_eq!(printed.matches(&format!("belongs to job {job}")).count(), 4, "{printed}");
+    site.on(LOGIN, &format!("weir wait raw; scancel {job}")).succeeds();
     assert_leaves_nothing(&site, &job);
+    assert_eq!(site.on(LOGIN, "ls shared").succeeds(), "");
 }
 
 #[test]

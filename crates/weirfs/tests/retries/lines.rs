@@ -10,11 +10,12 @@ const REPEATABLE: &str = r#"files = [{ path = "input", readers = ["w"] }]"#;
 fn a_line_has_every_variable_of_the_tasks_launcher() {
     let cluster = Cluster::start(WEIR, REPEATABLE);
     let mut rank =
-        run(&cluster, 0, "w", &[], &format!("{BROKEN}; echo $SLURM_PROCID/$SLURM_NTASKS"));
+        run(&cluster, 0, "w", &[], &format!("{BROKEN}; echo $SLURM_PROCID/$SLURM_NTASKS >$SCRATCH/rank"));
     rank.envs([("PMI_RANK", "2"), ("SLURM_PROCID", "2"), ("SLURM_NTASKS", "3")]);
     cluster.spawn(rank).fails();
     touch(&cluster, "mended");
-    assert_eq!(retry_all(&cluster, "export SLURM_PROCID=0").succeeds(), "2/3\n");
+    retry_all(&cluster, "export SLURM_PROCID=0").succeeds();
+    assert_eq!(std::fs::read_to_string(cluster.scratch().join("rank")).unwrap(), "2/3\n");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A round's copies of files. Each is drafted in the work folder, and put in place if it is still owed.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry as Slot;
 use std::io;
 use std::time::Duration;
 
@@ -37,6 +38,13 @@ impl Round<'_> {
         }
         let drafts = self.draft_all(&chosen).await;
 
+        let mut unbroken_since_ns = HashMap::new();
+        for (debt, file, _) in &chosen {
+            if let Slot::Vacant(slot) = unbroken_since_ns.entry(debt.shard) {
+                let doubtful = self.saver.node.doubtful(debt.shard, &file.path).await;
+                slot.insert(doubtful.map_err(io::Error::other)?.1);
+            }
+        }
         let answers = self.saver.ask().await?;
         let owed =
             answers.iter().flat_map(|(shard, it)| it.files.iter().map(move |it| (*shard, it)));
@@ -45,7 +53,10 @@ impl Round<'_> {
         for ((debt, file, drafter), draft) in chosen.into_iter().zip(drafts) {
             let now = owed.get(&(debt.shard, file.generation.id)).filter(|now| is_alike(now, file));
             match (now, draft) {
-                (Some(now), Ok(draft)) => installs.push((debt, install(now, draft))),
+                (Some(now), Ok(draft)) => {
+                    let may_be_outdated = now.meta.ctime_ns <= unbroken_since_ns[&debt.shard];
+                    installs.push((debt, install(now, draft, may_be_outdated)))
+                }
                 (_, Err(cause)) if drafter != self.saver.node.spec().id => {
                     tracing::warn!(
                         "node {} has not copied {}, so the saver will: {cause}",
@@ -168,10 +179,12 @@ fn is_alike(one: &OwedFile, other: &OwedFile) -> bool {
 }
 
 /// It gives the entry's version and the copy's fingerprint, and the notes that tell of a flaw which
-/// the file does not have.
+/// the file does not have. A file `may_be_outdated` if the catalog could have lost a later version, whose
+/// copy is then in its place. See [`Doubt::WentBack`](crate::Doubt::WentBack).
 fn install(
     file: &OwedFile,
     (draft, digest): (String, u64),
+    may_be_outdated: bool,
 ) -> Change<((u64, Fingerprint), Vec<Name>)> {
     let (path, version, is_aside) = (file.path.clone(), file.version, file.is_overtaken);
     let flaws = Flaws {
@@ -182,6 +195,9 @@ fn install(
     let copy = (version, Fingerprint { digest, mtime_ns: file.meta.mtime_ns });
     Box::new(move |target| {
         let file = Likeness { digest: Some(digest), ..sum.into() };
+        if may_be_outdated && !is_aside {
+            target.retire_unless(&path, file)?;
+        }
         target.install_file(&draft, &path, file, &flaws, is_aside)?;
         let mut stale = Vec::new();
         if !is_aside && !flaws.is_cut_short && target.has_note(&note_of(&path))? {

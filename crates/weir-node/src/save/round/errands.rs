@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use weir_core::{Action, GenId, Kind, Likeness, Query, Refusal, Request, SavingOp, State};
+use weir_core::{
+    Action, GenId, Kind, Likeness, Name, Outcome, Query, Refusal, Request, SavingOp, State, Sum,
+};
 
 use super::{Change, Round, Settled};
 use crate::save::order::{Debt, Order, contested_names};
@@ -143,42 +145,50 @@ impl Round<'_> {
                 Box::new(move |it| mirror.apply(it))
             }
             _ if self.has_name(&path).await => return Step::Drop,
-            Action::Withdraw { generation, sum } => match self.why_keep(generation).await {
-                Some(step) => return step,
-                None => Box::new(move |it| it.withdraw(&path, sum)),
-            },
+            Action::Withdraw { generation, sum } => {
+                return self.withdrawal(path, generation, sum).await;
+            }
             Action::WithdrawFile { bytes, mtime_ns } => {
                 Box::new(move |it| it.withdraw_dated(&path, bytes, mtime_ns))
             }
             Action::WithdrawLink { target } => Box::new(move |it| it.withdraw_link(&path, &target)),
             Action::WithdrawFolder => Box::new(move |it| it.withdraw_folder(&path)),
-            Action::SetAside => {
-                let note = note_of(&path);
-                let is_own_file = self.has_name(&note).await;
-                Box::new(move |it| {
-                    it.retire(&path)?;
-                    if !is_own_file && it.has_note(&note)? { it.retire(&note) } else { Ok(()) }
-                })
-            }
+            Action::SetAside => return self.set_aside(path).await,
         })
     }
 
+    async fn set_aside(&self, path: Name) -> Step {
+        let note = note_of(&path);
+        let is_own_file = self.has_name(&note).await;
+        Step::Make(Box::new(move |it| {
+            it.retire(&path)?;
+            if !is_own_file && it.has_note(&note)? { it.retire(&note) } else { Ok(()) }
+        }))
+    }
+
     /// The copy of a renamed file stays until there is one under its new name, or for good if none can
-    /// be made.
-    async fn why_keep(&self, id: GenId) -> Option<Step> {
+    /// be made. Only then is it deleted. Any other may have been confirmed, or have replaced one that was,
+    /// and is set aside.
+    async fn withdrawal(&self, path: Name, id: GenId, sum: Sum) -> Step {
         let node = &self.saver.node;
-        let located = node.0.shell.locate(id).await?;
+        let located = match node.call(Request::Query(Query::Locate(id))).await {
+            Ok(Outcome::Located(Some(located))) => located,
+            Ok(Outcome::Located(None)) => return self.set_aside(path).await,
+            _ => return Step::Wait,
+        };
         let (file, is_saved_there) = (located.generation, node.save_to(&located.path).is_some());
         let is_owed_elsewhere =
             file.owed_at.as_ref().is_some_and(|it| node.save_to(&it.path).is_some());
         match file.state {
-            State::Committed(_) if is_owed_elsewhere && !file.is_lost() => Some(Step::Wait),
-            _ if is_owed_elsewhere => Some(Step::Drop),
-            _ if is_saved_there && file.saved && located.is_current => None,
-            State::Committed(_) if !file.is_lost() => {
-                (is_saved_there && !file.saved).then_some(Step::Wait)
+            State::Committed(_) if is_owed_elsewhere && !file.is_lost() => Step::Wait,
+            _ if is_owed_elsewhere => Step::Drop,
+            _ if is_saved_there && file.saved && located.is_current => {
+                Step::Make(Box::new(move |it| it.withdraw(&path, sum)))
             }
-            _ => Some(Step::Drop),
+            State::Committed(_) if file.is_lost() => Step::Drop,
+            State::Committed(_) if is_saved_there && !file.saved => Step::Wait,
+            State::Committed(_) => self.set_aside(path).await,
+            _ => Step::Drop,
         }
     }
 }

@@ -17,6 +17,8 @@ pub(super) struct Mirror {
     folders: HashSet<Name>,
     /// Whatever file has one of these names stays.
     files: HashSet<Name>,
+    /// So does any file in these folders, which have forgotten the names of freed files.
+    forgetful: HashSet<Name>,
     /// So does what has one of these as its [`Target::copy_key`].
     copies: HashSet<u64>,
 }
@@ -24,9 +26,20 @@ pub(super) struct Mirror {
 impl Round<'_> {
     /// With `is_resent`, the folder may have another version under any name.
     pub(super) async fn mirror(&self, top: &Name, store: DirId, is_resent: bool) -> Mirror {
-        let (folders, files, copies) = Default::default();
-        let mut mirror = Mirror { top: top.clone(), folders, files, copies };
-        self.saver.node.walk(store, |found| mirror.add(found, is_resent)).await;
+        let (folders, files, forgetful, copies) = Default::default();
+        let mut mirror = Mirror { top: top.clone(), folders, files, forgetful, copies };
+        let (node, mut dirs) = (&self.saver.node, vec![(store, Name::default())]);
+        let visit = |found: Walked| {
+            if let Kind::Dir(dir) = found.entry.kind {
+                dirs.push((dir, found.path.clone()));
+            }
+            mirror.add(found, is_resent)
+        };
+        node.walk(store, visit).await;
+        for (dir, path) in dirs {
+            let has_forgotten = node.look(dir, |view| view.info().forgotten.is_some()).await;
+            mirror.forgetful.extend(has_forgotten.then_some(path));
+        }
         mirror
     }
 }
@@ -66,6 +79,9 @@ impl Mirror {
             let stays = match kind {
                 FileType::Directory => self.folders.contains(&below),
                 _ if self.files.contains(&below) => true,
+                FileType::RegularFile if self.forgetful.contains(&Name::from(below.split().0)) => {
+                    true
+                }
                 _ => {
                     target.copy_key(&self.top, &below)?.is_some_and(|it| self.copies.contains(&it))
                 }

@@ -22,7 +22,7 @@ use weir_core::{
 use super::carry::{Departures, awaiting_copies};
 use super::fence::Fence;
 use super::order::{Debt, Key, merge, order};
-use super::site::{reach, site_of};
+use super::site::{first_site, reach};
 use super::target::Target;
 use crate::Node;
 
@@ -99,7 +99,7 @@ impl Saver {
         let Some(first) = debts.iter().find(|debt| !is_idle(debt)) else {
             // So that a disk which goes before the first copy is missed.
             if !std::mem::replace(&mut self.has_looked, true) && known.is_none() {
-                drop(self.locate(|save_to| site_of(save_to).map(Some)).await);
+                drop(self.locate(first_site).await);
             }
             return Report::default();
         };

@@ -2,17 +2,19 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
-use weir_core::{Member, Name, NodeId};
+use weir_core::{Author, File, Member, Name, NodeId, State};
 use weir_net::{Cluster, Conn, NodeSpec};
 use weir_rules::Pipeline;
 
-use crate::admin::{Ask, Client, NodeState, Overview, Survey, SurveyedNode, Vitals, next_frame};
-use crate::folder::{FREED_UNSAVED, MAY_LACK_RESULTS};
+use crate::admin::{
+    Ask, Client, Listed, NodeState, Overview, Survey, SurveyedNode, Vitals, next_frame,
+};
+use crate::folder::{KEEPS_RESULTS, MAY_LACK_RESULTS};
 use crate::launch::remote::{Launcher, Means};
-use crate::{folder, text};
+use crate::{folder, private, text};
 
 /// How long `save_to` copies are waited for while none of them finishes.
 const SAVE_PATIENCE: Duration = Duration::from_secs(600);
@@ -67,7 +69,8 @@ impl Results {
         };
         let unsaved = survey.files().unsaved;
         let saves = survey.overview.iter().any(|it| !it.rules.pipeline.targets().is_empty());
-        let is_due = asks_discard && saves && unsaved == 0 && doubt.is_none();
+        // A plain stop looks too, since a later discard goes by its word.
+        let is_due = saves && unsaved == 0 && doubt.is_none();
         let doubt = if is_due { check_copies(client, &survey).await } else { doubt };
         Ok((survey, Self { unsaved, doubt, _holds: holds }))
     }
@@ -76,7 +79,7 @@ impl Results {
         self.unsaved == 0 && self.doubt.is_none()
     }
 
-    /// Says what is missing, once the servers have stopped, and whether a job's end will take that.
+    /// Says what is missing, once the servers have stopped, and whether that is on the hosts of a job.
     /// Whoever has been refused a discard is not refused again.
     pub fn conclude(&self, cluster: &Cluster, asks_discard: bool) -> Result<bool> {
         if self.unsaved > 0 {
@@ -98,23 +101,60 @@ impl Results {
             }
         }
         let launcher = Launcher::load(&cluster.dir)?;
-        Ok(!self.are_saved() && launcher.is_some_and(|it| matches!(it.by, Means::Slurm(_))))
+        let is_kept =
+            !self.are_saved() && launcher.is_some_and(|it| matches!(it.by, Means::Slurm(_)));
+        let kept = cluster.dir.join(KEEPS_RESULTS);
+        if is_kept {
+            private::write(&kept, "")?;
+        } else if kept.exists() {
+            std::fs::remove_file(&kept)
+                .with_context(|| format!("cannot remove {}", text::path(&kept)))?;
+        }
+        Ok(is_kept)
     }
 }
 
-/// Has a server look at the copies that a lost catalog may have overwritten. A freed file has nothing to lose.
+/// Has a server look at the copies that a lost catalog may have overwritten.
 async fn check_copies(client: &Client, survey: &Survey) -> Option<&'static str> {
-    let (node, _) = survey.answering().find(|(_, vitals)| vitals.serving)?;
-    let ask =
-        Ask::Wait { path: Name::default(), saved: true, pid: None, ancestors: Default::default() };
-    match timeout(CHECK_LIMIT, client.while_alive(node.id, client.ask(node.id, &ask))).await {
+    let Some((node, _)) = survey.answering().find(|(_, vitals)| vitals.serving) else {
+        return Some("no node could look at the copies");
+    };
+    let checks = async {
+        client.confirm_saved(node.id).await?;
+        refuse_growing(client, node.id, survey).await
+    };
+    match timeout(CHECK_LIMIT, checks).await {
         Ok(Ok(())) => None,
-        Ok(Err(error)) if error.to_string().contains(FREED_UNSAVED) => None,
         Ok(Err(error)) => {
             eprintln!("weir: {error:#}");
             Some("not every copy is known to be the present version")
         }
         Err(_) => Some("the copies could not be looked at in time"),
+    }
+}
+
+/// A running task will be told that its files have failed. Any other writer may have had its 0 already.
+async fn refuse_growing(client: &Client, node: NodeId, survey: &Survey) -> Result<()> {
+    let Some(overview) = survey.overview.as_ref().filter(|it| it.files().growing > 0) else {
+        return Ok(());
+    };
+    let has_tasks =
+        overview.steps.iter().flat_map(|steps| steps.values()).any(|step| step.running > 0);
+    let mut unfinished = None;
+    let note = |path: Name, listed: &Listed| {
+        let Some(File { current, .. }) = listed.entry.file() else { return };
+        let is_tasks = has_tasks && matches!(current.author, Some(Author::Task(_)));
+        if current.state == State::Growing
+            && !is_tasks
+            && overview.rules.pipeline.save_to(&path).is_some()
+        {
+            unfinished = Some(path);
+        }
+    };
+    client.walk(node, &Name::default(), true, note).await?;
+    match unfinished {
+        Some(path) => bail!("{path} is to be saved, and has not been committed"),
+        None => Ok(()),
     }
 }
 

@@ -4,26 +4,20 @@ use std::fs;
 use std::io::{self, BufRead, Write};
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::try_join_all;
 use serde_json::Value;
-use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::time::{sleep, timeout};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 use weir_net::{Cluster, NodeSpec, trust};
 
-use super::slurm::Job;
+use super::job_end::Stay;
 use super::{Envelope, Facts, Nodes, Order, Reply, release};
-use crate::admin::{Ask, Client, Vitals};
+use crate::admin::Client;
 use crate::folder::{self, LEAST_NODES};
 use crate::launch::{self, local, ports};
-use crate::{data_dir, kernel, mountpoint, private, record_files, text};
-
-/// Slurm's default gives a job that has ended 30 s before it kills it.
-const LAST_SAVES: Duration = Duration::from_secs(20);
-/// How seldom Slurm is asked about a job that has outlived a SIGTERM. Every host asks.
-const SLOWEST_ASKING: Duration = Duration::from_secs(10);
+use crate::{kernel, private, record_files, text};
 
 pub async fn run() -> Result<()> {
     let mut line = Vec::new();
@@ -170,75 +164,5 @@ impl Nodes {
         let names = self.hosts.iter().filter(|(_, other)| other == host);
         let nodes = names.map(|(name, _)| folder::node_named(&cluster, name).cloned());
         nodes.collect::<Result<_>>().map(|nodes| (cluster, nodes))
-    }
-}
-
-/// The agent stays in a job's step beside this host's servers, and clears up after them, dead or alive.
-struct Stay {
-    client: Client,
-    nodes: Vec<NodeSpec>,
-    job: Job,
-    terminate: Signal,
-}
-
-impl Stay {
-    async fn until_job_ends(mut self) -> Result<()> {
-        let discarded = async {
-            while self.nodes.iter().any(|node| node.data_dir.exists()) {
-                sleep(Duration::from_secs(1)).await;
-            }
-        };
-        let has_job_ended = tokio::select! {
-            () = discarded => false,
-            () = job_ends(&self.job, &mut self.terminate) => true,
-        };
-        if has_job_ended {
-            // The servers do not heed the job's SIGTERM, so that results can still be copied out.
-            let _ = timeout(LAST_SAVES, self.finish_save_to()).await;
-            local::clear_here(&self.client.cluster, &Vec::from_iter(&self.nodes), true).await?;
-        }
-        self.nodes.iter().for_each(remove_folders);
-        Ok(())
-    }
-
-    /// A silent shard may be electing a leader. But the whole catalog falls silent once other hosts
-    /// have seen that nothing is left to save, and then this node's lease lapses.
-    async fn finish_save_to(&self) {
-        let serves = async |id| {
-            self.client.ask_soon(id, &Ask::Vitals).await.is_ok_and(|vitals: Vitals| vitals.serving)
-        };
-        while let Some(node) =
-            self.nodes.iter().find(|node| data_dir::holder(&node.data_dir).is_some())
-            && let Ok(overview) = self.client.overview(node.id).await
-            && (overview.files().unsaved > 0
-                || overview.may_hide_unsaved() && serves(node.id).await)
-        {
-            sleep(Duration::from_millis(200)).await;
-        }
-    }
-}
-
-/// SIGTERM is also a warning, and the start of a preempted job's grace time. Only Slurm can tell.
-async fn job_ends(job: &Job, terminate: &mut Signal) {
-    terminate.recv().await;
-    let mut pause = Duration::from_millis(500);
-    while !job.is_over().await.unwrap_or(false) {
-        let _ = timeout(pause, terminate.recv()).await;
-        pause = (pause * 2).min(SLOWEST_ASKING);
-    }
-}
-
-/// Takes away the stopped mount's link, and the folders that weir made for the job.
-fn remove_folders(node: &NodeSpec) {
-    if mountpoint::is_served(&node.mount).is_ok_and(|is_served| !is_served) {
-        let _ = mountpoint::clear(&node.mount);
-        let _ = mountpoint::short_name(&node.mount).map(|(link, _)| fs::remove_file(link));
-    }
-    for path in [&node.data_dir, &node.mount] {
-        let made = path
-            .ancestors()
-            .skip(1)
-            .take_while(|folder| folder.ancestors().any(private::is_scratch));
-        made.for_each(|folder| _ = fs::remove_dir(folder));
     }
 }

@@ -4,6 +4,8 @@
 
 pub mod agent;
 pub mod hosts;
+mod job_end;
+pub mod ownership;
 pub mod slurm;
 mod ssh;
 
@@ -199,7 +201,9 @@ impl Launcher {
 /// Makes `dir` a folder without a cluster. Its logs stay.
 pub fn forget(dir: &Path) -> Result<()> {
     Cluster::remove(dir)?;
-    for name in DELIVERED.iter().chain([&FILE_NAME]) {
+    for name in
+        DELIVERED.iter().chain([&FILE_NAME, &folder::MAY_LACK_RESULTS, &folder::KEEPS_RESULTS])
+    {
         let _ = std::fs::remove_file(dir.join(name));
     }
     Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::env;
 use std::io::{Read, Seek, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -102,6 +102,24 @@ impl Job {
         let parts =
             parts.with_context(|| format!("cannot tell whether job {} is over", self.id))?;
         Ok(parts.iter().filter(|part| part.id == self.id).all(|part| OVER.contains(&&*part.state)))
+    }
+
+    /// Whether this process is in another job. Each part of a heterogeneous job has an id of its own.
+    pub fn is_foreign(&self) -> bool {
+        let is_named = |variable| env::var(variable).is_ok_and(|id| id.parse() == Ok(self.id));
+        Self::current().is_some()
+            && !["SLURM_JOB_ID", "SLURM_HET_JOB_ID", "SLURM_JOB_ID_HET_GROUP_0"]
+                .into_iter()
+                .any(is_named)
+    }
+
+    /// Where a batch job's standard error goes.
+    pub(super) async fn error_file(&self) -> Result<PathBuf> {
+        let shown = output("scontrol", &["show", "job", &self.id.to_string()]).await?;
+        let own =
+            shown.lines().skip_while(|line| !line.starts_with(&format!("JobId={} ", self.id)));
+        let mut paths = own.filter_map(|line| line.trim_start().strip_prefix("StdErr="));
+        Ok(paths.next().context("the job has no output file")?.into())
     }
 
     /// The job as Slurm has it now. A heterogeneous one has several parts, and a forgotten one none.

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::{Result, bail};
-use weir_core::{Attempt, DirId, Kind, Name, Query, Refusal, Request};
+use weir_core::{Action, Attempt, DirId, Kind, Name, Query, Refusal, Request};
 use weir_node::Walked;
 
 use crate::server::Server;
@@ -28,7 +28,13 @@ impl Server {
                 }
                 let save_to = self.node.save_to(&leaf.path).unwrap_or_default();
                 let copy = Path::new(&save_to).join(paths::as_path(&leaf.path));
-                if !looks_finished[&top] || tokio::fs::symlink_metadata(copy).await.is_ok() {
+                let is_saved = match &leaf.action {
+                    Action::MakeLink { target } => tokio::fs::read_link(copy)
+                        .await
+                        .is_ok_and(|it| it.as_os_str() == paths::as_path(target)),
+                    _ => tokio::fs::symlink_metadata(copy).await.is_ok_and(|it| it.is_dir()),
+                };
+                if !looks_finished[&top] || is_saved {
                     continue;
                 }
                 if !is_accepted {

@@ -1,0 +1,151 @@
+//! The end of a Slurm job. Its cluster's files go only once `save_to` is known to have every result.
+//!
+//! Whichever host first has that proof tells all servers, which take the marks out of their copies of the
+//! cluster's folder. A host that still finds a mark keeps its files.
+
+use std::fs;
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use tokio::signal::unix::Signal;
+use tokio::time::{sleep, timeout};
+use weir_net::NodeSpec;
+
+use super::slurm::Job;
+use crate::admin::{Ask, Client};
+use crate::folder::{KEEPS_RESULTS, MAY_LACK_RESULTS};
+use crate::launch::local;
+use crate::{mountpoint, overflow, private, text};
+
+/// Slurm's default gives a job that has ended 30 s before it kills it.
+const LAST_SAVES: Duration = Duration::from_secs(20);
+/// If the copies take longer than this, the servers write their memory to disk meanwhile.
+const PERSIST_AFTER: Duration = Duration::from_secs(5);
+/// Each node's host begins to look for the proof this much later than the one before, in case that is dead.
+const TURN: Duration = Duration::from_secs(1);
+/// How long the servers have to take the news.
+const TELL_WITHIN: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// How seldom Slurm is asked about a job that has outlived a SIGTERM. Every host asks.
+const SLOWEST_ASKING: Duration = Duration::from_secs(10);
+const MARKS: [&str; 2] = [MAY_LACK_RESULTS, KEEPS_RESULTS];
+
+/// The agent stays in a job's step beside this host's servers, and clears up after them, dead or alive.
+pub(super) struct Stay {
+    pub client: Client,
+    pub nodes: Vec<NodeSpec>,
+    pub job: Job,
+    pub terminate: Signal,
+}
+
+impl Stay {
+    pub async fn until_job_ends(mut self) -> Result<()> {
+        let discarded = async {
+            while self.nodes.iter().any(|node| node.data_dir.exists()) {
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let has_job_ended = tokio::select! {
+            () = discarded => false,
+            () = job_ends(&self.job, &mut self.terminate) => true,
+        };
+        if has_job_ended {
+            let (cluster, nodes) = (&self.client.cluster, Vec::from_iter(&self.nodes));
+            if !nodes.iter().any(|node| node.data_dir.exists()) || self.are_results_saved().await {
+                local::clear_here(cluster, &nodes, true).await?;
+                overflow::discard(cluster);
+            } else {
+                let (noted, stopped) =
+                    tokio::join!(self.note_kept(), local::clear_here(cluster, &nodes, false));
+                stopped.and(noted)?;
+            }
+        }
+        self.nodes.iter().for_each(remove_folders);
+        Ok(())
+    }
+
+    /// The servers do not heed the job's SIGTERM, so that results can still be copied out.
+    async fn are_results_saved(&self) -> bool {
+        let (client, cluster) = (&self.client, &self.client.cluster);
+        let marks = MARKS.map(|name| cluster.dir.join(name));
+        let unmarked = async {
+            while marks.iter().any(|mark| mark.try_exists().unwrap_or(true)) {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        let persist = async {
+            sleep(PERSIST_AFTER).await;
+            // The stop tries again, and says what fails.
+            join_all(self.nodes.iter().map(|node| client.ask::<()>(node.id, &Ask::Persist))).await;
+            std::future::pending::<()>().await
+        };
+        tokio::select! {
+            biased;
+            () = unmarked => return true,
+            () = self.prove_saved() => {}
+            _ = timeout(LAST_SAVES, persist) => return false,
+        }
+        // A mark that stays, here or on a host that is not told, only keeps files that could go.
+        marks.iter().for_each(|mark| drop(fs::remove_file(mark)));
+        let stop = Ask::Stop { discard: true, is_all_saved: true };
+        let told = join_all(cluster.nodes.iter().map(|node| client.ask::<()>(node.id, &stop)));
+        drop(timeout(TELL_WITHIN, told).await);
+        true
+    }
+
+    async fn prove_saved(&self) {
+        let before = self.client.cluster.nodes.iter().take_while(|node| !self.nodes.contains(node));
+        sleep(TURN * before.count() as u32).await;
+        loop {
+            for node in &self.nodes {
+                if self.client.confirm_saved(node.id).await.is_ok() {
+                    return;
+                }
+            }
+            sleep(TURN).await;
+        }
+    }
+
+    /// Keeps the next job from forgetting the cluster. The first host to do so says it in the job's output.
+    async fn note_kept(&self) -> Result<()> {
+        let dir = &self.client.cluster.dir;
+        match private::file().write(true).create_new(true).open(dir.join(KEEPS_RESULTS)) {
+            Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => return Ok(()),
+            mark => mark?.sync_all()?,
+        }
+        let mut output = fs::File::options().append(true).open(self.job.error_file().await?)?;
+        let notice = format!(
+            "weir: save_to may lack results of this job, so its hosts keep their files; \
+             `weir up --cluster {}` says how to save them\n",
+            text::path(dir)
+        );
+        Ok(output.write_all(notice.as_bytes())?)
+    }
+}
+
+/// SIGTERM is also a warning, and the start of a preempted job's grace time. Only Slurm can tell.
+async fn job_ends(job: &Job, terminate: &mut Signal) {
+    terminate.recv().await;
+    let mut pause = Duration::from_millis(500);
+    while !job.is_over().await.unwrap_or(false) {
+        let _ = timeout(pause, terminate.recv()).await;
+        pause = (pause * 2).min(SLOWEST_ASKING);
+    }
+}
+
+/// Takes away the stopped mount's link, and the folders that weir made for the job.
+fn remove_folders(node: &NodeSpec) {
+    if mountpoint::is_served(&node.mount).is_ok_and(|is_served| !is_served) {
+        let _ = mountpoint::clear(&node.mount);
+        let _ = mountpoint::short_name(&node.mount).map(|(link, _)| fs::remove_file(link));
+    }
+    for path in [&node.data_dir, &node.mount] {
+        let made = path
+            .ancestors()
+            .skip(1)
+            .take_while(|folder| folder.ancestors().any(private::is_scratch));
+        made.for_each(|folder| _ = fs::remove_dir(folder));
+    }
+}

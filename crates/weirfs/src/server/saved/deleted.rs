@@ -1,0 +1,90 @@
+//! A wait for a name that the mount does not have. Its copy may be tonight's, or an earlier night's.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use weir_core::{Attempt, Name, Outcome, Query, Request, StepReport, StepState};
+use weir_rules::{FileRule, Pipeline};
+
+use super::LOOK_EVERY;
+use crate::paths;
+use crate::server::Server;
+
+impl Server {
+    /// Whether what was at `path` has been saved and deleted. A copy counts only if its folder in the mount
+    /// has lost a name, and once no writer may bring another.
+    pub(super) async fn is_saved_and_deleted(
+        &self,
+        path: &Name,
+        caller: Option<Attempt>,
+    ) -> Result<bool> {
+        loop {
+            let pipeline = self.node.pipeline();
+            let Err(missing) = self.node.resolve(path, true).await else { return Ok(false) };
+            if self.node.look(missing.dir, |view| view.info().removed_at == 0).await
+                || !self.has_copy(path).await
+            {
+                return Ok(false);
+            }
+            let Outcome::Steps(steps) = self.node.call(Request::Query(Query::Steps)).await? else {
+                bail!("the catalog did not say which steps run")
+            };
+            let is_callers = |step: &str| caller.is_some_and(|caller| caller.is_of(step));
+            let mut may_come = false;
+            for rule in rules_saving(&pipeline, path) {
+                let Some(writer) = rule.writer.as_deref() else {
+                    let running: u64 = steps.values().map(|step| step.running).sum();
+                    may_come |= running > u64::from(caller.is_some())
+                        || caller.is_none() && steps.values().any(has_open_queue);
+                    continue;
+                };
+                may_come |= match steps.get(writer) {
+                    Some(step) if step.state == StepState::Failed => return Ok(false),
+                    Some(step) if step.state == StepState::Succeeded => step.running > 0,
+                    Some(step) if is_callers(writer) => step.running > 1,
+                    Some(step) => {
+                        let is_counted =
+                            pipeline.steps.get(writer).is_some_and(|it| it.tasks.is_some());
+                        is_counted
+                            || has_open_queue(step)
+                            || step.running + step.failed > 0
+                            || step.succeeded == 0
+                    }
+                    None => true,
+                };
+            }
+            if !may_come {
+                // A writer may have come and gone since the first look.
+                return Ok(self.node.resolve(path, true).await.is_err());
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    pub(super) async fn has_copy(&self, path: &Name) -> bool {
+        let pipeline = self.node.pipeline();
+        let rules = rules_saving(&pipeline, path);
+        for folder in BTreeSet::from_iter(rules.iter().filter_map(|it| it.save_to.as_ref())) {
+            if tokio::fs::symlink_metadata(Path::new(folder).join(paths::as_path(path)))
+                .await
+                .is_ok()
+            {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+/// Workers run nothing between two matches.
+fn has_open_queue(step: &StepReport) -> bool {
+    step.workers.is_some() && matches!(step.state, StepState::Open | StepState::Troubled)
+}
+
+/// The rules that save `path`, or may save something below it.
+fn rules_saving<'a>(pipeline: &'a Pipeline, path: &Name) -> Vec<&'a FileRule> {
+    let below = pipeline.files.iter().filter(|rule| rule.path.can_match_below(path));
+    let rules = pipeline.saving_rule(path).into_iter().chain(below);
+    rules.filter(|rule| rule.save_to.is_some()).collect()
+}
