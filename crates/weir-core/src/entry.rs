@@ -89,7 +89,7 @@ pub struct Generation {
     pub state: State,
     /// The live members that hold its bytes. Empty while it grows: ask its home.
     pub holders: Vec<Incarnation>,
-    /// The reading steps that are done with it, under `keep = "until-read"`.
+    /// A [reader](crate::Launch::reader) for each step that is done with it, under `keep = "until-read"`.
     pub read_by: Vec<Arc<str>>,
     /// Whether its `save_to` copy is in place or, once it is freed, on its way there.
     pub saved: bool,
@@ -166,6 +166,13 @@ pub struct Generation {
     /// Its copy in the overflow. A committed one then has no holders.
     #[serde(default, deserialize_with = "crate::added")]
     pub stowed: Option<Box<Stowed>>,
+    /// Known only where some rule has `any_version`, from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    #[serde(
+        default,
+        deserialize_with = "crate::added",
+        skip_serializing_if = "crate::Dates::is_unknown"
+    )]
+    pub dates: crate::Dates,
 }
 
 /// A generation's file in the overflow.
@@ -425,6 +432,11 @@ impl Entry {
         })
     }
 
+    /// Whether it has a generation beside the current one that has committed, or still may.
+    pub fn keeps_other_versions(&self) -> bool {
+        self.generations().skip(1).any(|it| !matches!(it.state, State::Failed(_)))
+    }
+
     /// What it was before the generation that failed, if it was anything.
     pub fn rolled_back(self) -> Option<Self> {
         let Kind::File(File { previous, .. }) = self.kind else { return None };
@@ -504,6 +516,7 @@ impl Generation {
             is_left_out: false,
             restored_for: None,
             stowed: None,
+            dates: Default::default(),
             made_from: Vec::new(),
             has_moved: false,
             touch: None,

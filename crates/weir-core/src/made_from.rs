@@ -22,4 +22,10 @@ impl MadeFrom {
         let version = [version.home.0, version.serial].map(u64::to_le_bytes).concat();
         Self { until: key(until), path: key(path), version: key(&version) }
     }
+
+    /// For an input that was still growing, and of which only the first `bytes` were read. It stands for
+    /// that version only if that has committed with no more.
+    pub fn up_to(self, bytes: u64) -> Self {
+        Self { version: digest(self.version.into(), [&bytes.to_le_bytes()[..]]) as u32, ..self }
+    }
 }

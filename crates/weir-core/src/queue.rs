@@ -45,6 +45,19 @@ pub struct AttemptEnd {
     pub opened: Option<Version>,
     /// Another step's file or directory, whose failure it met.
     pub failed_input: Option<Name>,
+    /// Set if its command was not started, since it would have destroyed what was made from the freed
+    /// bytes. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub freed: Option<Freed>,
+}
+
+/// What a `keep` rule has freed of a match, or is about to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Freed {
+    /// The match itself, which is a file.
+    Match,
+    /// A file below it, or one that it links to.
+    Input,
 }
 
 /// What the scout has seen at a path that matches.

@@ -266,6 +266,11 @@ pub enum ShardOp {
         dir: DirId,
         number: u64,
     },
+    /// Adds to a generation's [`Generation::dates`]. Like the next, only from
+    /// [`Level::SETTLED`](crate::Level::SETTLED) on.
+    Date(GenId, crate::Dates),
+    /// Takes this [reader](crate::Launch::reader) out of every [`Generation::read_by`], for its repeat.
+    Unread(Arc<str>),
 }
 
 /// What a lock covers.
@@ -459,7 +464,8 @@ pub enum RootOp {
     Apply {
         rules: Arc<str>,
     },
-    /// Answered with [`Outcome::Started`].
+    /// Answered with [`Outcome::Started`]. Refused with [`Refusal::Changed`] while the shards are being told
+    /// what an earlier run of the task has read.
     StartTask {
         task: TaskId,
         step: Arc<str>,
@@ -525,6 +531,9 @@ pub enum RootOp {
     },
     /// Changes the queue of this step.
     Queue(Arc<str>, crate::QueueOp),
+    /// Answered with [`Outcome::Numbers`]: one that is greater than every earlier answer. Only from
+    /// [`Level::SETTLED`](crate::Level::SETTLED) on.
+    Tick,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

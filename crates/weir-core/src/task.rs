@@ -122,6 +122,10 @@ pub struct Started {
     /// Its earlier attempts that may still be changing something. It must not begin until none does.
     #[serde(default)]
     pub earlier: Vec<TaskId>,
+    /// The pattern of its step's workers, if it has no claim and its id is one of their matches. It is
+    /// then an attempt like theirs. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub each: Option<Arc<str>>,
 }
 
 /// What a task's node says of it at its end.

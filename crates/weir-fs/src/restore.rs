@@ -12,7 +12,7 @@ use weir_core::{
     Attempt, DirId, File, Kind, LeftoverOp, LeftoverPage, LeftoverQuery, Name, Outcome, Query,
     Refusal, Request, ShardId, ShardOp, StepState, Taken, Topic,
 };
-use weir_rules::DirCommit;
+use weir_rules::{DirCommit, FileCommit, FileRule};
 
 use crate::awaiting::are_committed;
 use crate::{Fs, Host, Walked};
@@ -180,6 +180,16 @@ impl<H: Host> Fs<H> {
             return false;
         }
         let pipeline = self.pipeline();
+        // Nor has what the failed attempt itself had committed, in a folder that it then moved here.
+        let signature = file.previous.as_ref().and_then(|it| it.signature);
+        let is_own = signature.is_some()
+            && signature == file.current.failed_attempt().map(Attempt::signature);
+        let needs_more = |rule: &FileRule| {
+            !matches!(rule.commit, FileCommit::Close | FileCommit::Closes(1) | FileCommit::Bytes(_))
+        };
+        if is_own && pipeline.file_rule(&found.path).is_some_and(needs_more) {
+            return false;
+        }
         let rule = pipeline.dir_rule(directory).filter(|rule| rule.counts(name));
         // Once its step has succeeded, a listing ends and a missing input is not awaited.
         let of_file = pipeline.file_rule(&found.path).filter(|it| !it.readers.is_empty());

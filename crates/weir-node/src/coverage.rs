@@ -94,30 +94,29 @@ impl Reads {
         self.0.lock().iter().filter(|(_, it)| is_read(it)).map(|(&id, _)| id).collect()
     }
 
-    /// Takes the files that the task has read through, with their size in all.
-    pub async fn take_read_through(&self, node: &Node) -> (Vec<GenId>, u64) {
-        let (files, mut read, mut bytes) = (std::mem::take(&mut *self.0.lock()), Vec::new(), 0);
+    /// Takes the files that the task has read through.
+    pub async fn take_read_through(&self, node: &Node) -> Vec<GenId> {
+        let (files, mut read) = (std::mem::take(&mut *self.0.lock()), Vec::new());
         for (generation, coverage) in files {
             let size = coverage.0.lock().size;
             let size = if size.is_some() { size } else { committed_size(node, generation).await };
-            if let Some(size) = size.filter(|&size| coverage.is_read_through(size)) {
+            if size.is_some_and(|size| coverage.is_read_through(size)) {
                 read.push(generation);
-                bytes += size;
             }
         }
-        (read, bytes)
+        read
     }
 }
 
-/// Frees, for `step`'s part, what `task` has read through. Its success must be in the log: a task
+/// Frees, for the part of its [`reader`](weir_core::Launch::reader), what `task` has read through. Its success must be in the log: a task
 /// that counts as failed is run again, and needs its inputs.
 ///
 /// Only a retired node is refused, and the root's leader then does the rest.
-pub async fn mark(node: &Node, task: TaskId, step: &Arc<str>, mut read: Vec<GenId>) {
+pub async fn mark(node: &Node, task: TaskId, reader: &Arc<str>, mut read: Vec<GenId>) {
     read.sort_unstable_by_key(|generation| generation.shard());
     let of_shards = read.chunk_by(|one, other| one.shard() == other.shard());
     for batch in of_shards.flat_map(|files| files.chunks(MARKED_AT_ONCE)).collect::<Vec<_>>() {
-        if mark_read(node, batch[0].shard(), batch, step).await.is_err() {
+        if mark_read(node, batch[0].shard(), batch, reader).await.is_err() {
             return;
         }
     }

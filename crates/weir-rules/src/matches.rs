@@ -14,9 +14,10 @@ impl Pipeline {
         self.steps.get(step).and_then(|step| step.attempts).unwrap_or(ATTEMPTS)
     }
 
-    /// The other steps that write what `each` matches or, if no rule names one, what is below that.
+    /// The other steps that write what `each` matches, or fill it if it may be a folder. Not among them is
+    /// one that works on this step's own results, unless it writes for this step.
     /// An error says why `step` cannot work on those matches.
-    pub fn sources(&self, step: &str, each: &Pattern) -> Result<BTreeSet<&str>, String> {
+    pub fn sources<'p>(&'p self, step: &str, each: &Pattern) -> Result<BTreeSet<&'p str>, String> {
         let is_shared =
             |it: &FileCommit| matches!(it, FileCommit::After(_) | FileCommit::Closes(2..));
         let mut outputs = self.files.iter().filter(|rule| rule.writer.as_deref() == Some(step));
@@ -33,10 +34,9 @@ impl Pipeline {
         let too_complex = || format!("{each} is too complex to compare with the rules");
         let files = Vec::from_iter(self.files.iter().map(|rule| &rule.path));
         let dirs = Vec::from_iter(self.directories.iter().map(|rule| &rule.path));
-        let mut inputs =
-            each.takers(&files).ok_or_else(too_complex)?.into_iter().map(|it| &self.files[it]);
+        let inputs = each.takers(&files).ok_or_else(too_complex)?;
         let is_foreign = |writer: &Option<String>| writer.as_deref() != Some(step);
-        if let Some(rule) = inputs.find(|it| {
+        if let Some(rule) = inputs.iter().map(|&it| &self.files[it]).find(|it| {
             it.keep != Keep::UntilDeleted && is_foreign(&it.writer) && !it.is_reader(step)
         }) {
             return Err(format!(
@@ -44,18 +44,47 @@ impl Pipeline {
                 rule.path
             ));
         }
-        let writers = |pattern: &Pattern| {
-            let files = pattern.takers(&files)?.into_iter().map(|it| &self.files[it].writer);
-            let dirs = pattern.takers(&dirs)?.into_iter().map(|it| &self.directories[it].writer);
-            Some(BTreeSet::from_iter(
-                files.chain(dirs).filter(|it| is_foreign(it)).filter_map(|it| it.as_deref()),
-            ))
-        };
-        let own = writers(each).ok_or_else(too_complex)?;
-        match Pattern::new(&format!("{}/**", each.as_str())) {
-            Ok(below) if own.is_empty() => writers(&below).ok_or_else(too_complex),
-            _ => Ok(own),
+        for &index in inputs.iter().filter(|&&it| is_foreign(&self.files[it].writer)) {
+            let is_beside = |other: &&str| *other != step && !self.leads_to(step, other);
+            if let Some(other) = self.freeing_step(index).filter(is_beside) {
+                return Err(format!(
+                    "the rule for {} frees a match once step {other:?} is done with it, which may be \
+                     before step {step:?} has run; write keep = \"until-read\" there",
+                    self.files[index].path
+                ));
+            }
         }
+        let writers = |pattern: &Pattern| {
+            let files = pattern.takers(&files)?.into_iter().map(|it| &self.files[it]);
+            let dirs = pattern.takers(&dirs)?.into_iter().map(|it| &self.directories[it]);
+            let files = files.map(|rule| (rule.writer.as_deref(), rule.is_reader(step)));
+            let dirs = dirs.map(|rule| (rule.writer.as_deref(), rule.is_reader(step)));
+            Some(Vec::from_iter(files.chain(dirs)))
+        };
+        let mut all = writers(each).ok_or_else(too_complex)?;
+        let all_have = |rules: &[&Pattern]| matches!(each.example(rules), Example::Taken(_));
+        // A rule that ends in `**` matches folders' names too, so it does not show that the matches are files.
+        let of_files = Vec::from_iter(files.iter().copied().filter(|it| it.last_name() != "**"));
+        if let Ok(below) = Pattern::new(&format!("{}/**", each.as_str())) {
+            let has_writer = all.iter().any(|(writer, _)| writer.is_some_and(|it| it != step));
+            let (are_ruled_dirs, are_files) =
+                (has_writer && all_have(&dirs), has_writer && all_have(&of_files));
+            if are_ruled_dirs || !are_files {
+                let below = writers(&below).ok_or_else(too_complex)?;
+                all.extend(below.into_iter().filter(|&(_, is_input)| is_input || !are_ruled_dirs));
+            }
+        }
+        let source = |(writer, is_input): (Option<&'p str>, bool)| {
+            writer.filter(|&it| it != step && (is_input || !self.leads_to(step, it)))
+        };
+        Ok(all.into_iter().filter_map(source).collect())
+    }
+
+    /// The writer of the file that those of the rule at `index` are kept until.
+    fn freeing_step(&self, index: usize) -> Option<&str> {
+        let earlier = Vec::from_iter(self.files[..index].iter().map(|rule| &rule.path));
+        let Example::Found(path) = self.files[index].path.example(&earlier) else { return None };
+        self.file_rule(&self.kept_until(&path)?)?.writer.as_deref()
     }
 }
 
@@ -96,6 +125,33 @@ mod tests {
         assert_eq!(sources(rules, "image", "cal/[0-9]").unwrap(), "cal");
         assert_eq!(sources(rules, "cal", "raw/[0-9]").unwrap(), "east other west");
         assert_eq!(sources("", "cal", "raw/*").unwrap(), "");
+    }
+
+    #[test]
+    fn a_rule_for_any_folder_hides_no_source_and_adds_no_later_step() {
+        let rules = r#"
+            files = [
+                { path = "raw/*/*.vis", writer = "ingest", readers = ["image"] },
+                { path = "images/*.txt", writer = "image", readers = ["plot"] },
+                { path = "**/*.json", writer = "plan" }, { path = "**/*.png", writer = "plot" },
+            ]
+        "#;
+        assert_eq!(sources(rules, "image", "raw/scan*").unwrap(), "ingest plan");
+        assert_eq!(sources(rules, "image", "raw/*/*.vis").unwrap(), "ingest");
+        assert_eq!(sources(rules, "plot", "images/*.txt").unwrap(), "image");
+    }
+
+    #[test]
+    fn matches_that_a_step_beside_this_one_frees_are_refused() {
+        let rules = r#"
+            files = [
+                { path = "raw/*", writer = "in", readers = ["cal", "flag"], keep = { until = "cal/{1}" } },
+                { path = "cal/*", writer = "cal" }, { path = "flags/*", writer = "flag", readers = ["plot"] },
+            ]
+        "#;
+        assert_eq!(sources(rules, "cal", "raw/*").unwrap(), "in");
+        assert!(sources(rules, "flag", "raw/*").unwrap_err().contains("once step \"cal\" is done"));
+        assert_eq!(sources(&rules.replace("plot", "cal"), "flag", "raw/*").unwrap(), "in");
     }
 
     #[test]

@@ -3,11 +3,19 @@
 use crate::Pipeline;
 
 impl Pipeline {
-    /// Whether `path` is in another step's directory, which `step` reads, and no rule makes it an output.
-    pub fn only_reads_beside(&self, step: &str, path: &[u8]) -> bool {
+    /// Whether `path` is a lock file in another step's directory, which `step` reads, and no rule makes it
+    /// an output. Open MPI's ranks try to make `FILE-JOB.lock` and `FILE.locktest.RANK` beside what they read.
+    pub fn is_readers_lock(&self, step: &str, path: &[u8]) -> bool {
         let is_other = |writer: &Option<String>| writer.as_deref().is_some_and(|it| it != step);
         let dir = &path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)];
-        self.dir_rule(dir).is_some_and(|it| it.is_reader(step) && is_other(&it.writer))
+        let mut suffixes = path[dir.len()..].rsplit(|&byte| byte == b'.');
+        let is_lock = match [suffixes.next(), suffixes.next()] {
+            [Some(b"lock"), Some(_)] => true,
+            [Some(rank), Some(b"locktest")] => rank.iter().all(u8::is_ascii_digit),
+            _ => false,
+        };
+        is_lock
+            && self.dir_rule(dir).is_some_and(|it| it.is_reader(step) && is_other(&it.writer))
             && self.file_rule(path).is_none_or(|it| it.is_reader(step) && is_other(&it.writer))
     }
 }

@@ -40,7 +40,9 @@ impl Pipeline {
     /// release has stored, its copy may hold the files of several nights.
     pub fn is_declared_store(&self, folder: &[u8]) -> bool {
         let rule = self.saving_rule(self.store_of(folder).unwrap_or(folder));
-        rule.is_some_and(|rule| rule.save_to.is_some() && !rule.separate && !rule.path.as_str().contains("**"))
+        rule.is_some_and(|rule| {
+            rule.save_to.is_some() && !rule.separate && !rule.path.as_str().contains("**")
+        })
     }
 
     fn is_ruled_after(&self, path: &[u8], other: &[u8]) -> bool {

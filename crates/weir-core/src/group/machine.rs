@@ -194,6 +194,7 @@ impl Machine {
                 _,
                 ShardOp::Upkeep(_)
                     | ShardOp::MarkRead { .. }
+                    | ShardOp::Unread(_)
                     | ShardOp::SetPath { .. }
                     | ShardOp::FormerSetPath { .. }
             )

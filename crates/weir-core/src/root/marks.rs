@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::client::{Asker, Client};
 use crate::{GenId, Request, Roster, ShardId, ShardOp, TaskId};
 
-/// With each task's step.
+/// With each task's [`Launch::reader`](crate::Launch::reader).
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Marks(BTreeMap<TaskId, (Arc<str>, ByShard)>);
 
@@ -23,6 +23,11 @@ impl Marks {
             let (_, shards) = self.0.entry(task).or_insert_with(|| (step.clone(), ByShard::new()));
             shards.entry(id.shard()).or_default().push(id);
         }
+    }
+
+    /// Whether a shard may have yet to hear what this reader has read.
+    pub fn has(&self, reader: &str) -> bool {
+        self.0.values().any(|(other, _)| **other == *reader)
     }
 
     /// See [`RootOp::Marked`](crate::RootOp::Marked).

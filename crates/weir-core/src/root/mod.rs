@@ -20,9 +20,9 @@ use crate::change::Change;
 use crate::night::{ALL_STEPS, Nights};
 use crate::output::Output;
 use crate::{
-    Answer, Attempt, Config, FailedTask, GroupId, Host, Incarnation, MIN_NODES, Member, Membership,
-    NodeId, Outcome, Refusal, RootOp, Roster, Rules, ShardId, Standing, Started, StepReport,
-    StepState, TaskId, Topic,
+    Answer, Attempt, Config, Ending, FailedTask, GroupId, Host, Incarnation, Level, MIN_NODES,
+    Member, Membership, NodeId, Outcome, Refusal, RootOp, Roster, Rules, ShardId, Standing,
+    Started, StepReport, StepState, TaskId, Topic,
 };
 
 #[derive(Default, Serialize, Deserialize)]
@@ -58,6 +58,7 @@ impl<'de> Deserialize<'de> for Root {
 
 impl Root {
     pub fn apply(&mut self, mut op: RootOp, output: &mut Output) -> Answer {
+        self.queues.speak(self.roster.level);
         let event = self.admit(&mut op)?;
         let outcome = self.carry_out(op, output)?;
         self.follow_event(event, output);
@@ -71,7 +72,15 @@ impl Root {
             RootOp::StartTask { task, .. } if self.roster.is_retired(task.node) => {
                 return Err(Refusal::Retired);
             }
+            // A repeat takes back what the earlier run has read, so the shards must have heard of that.
+            RootOp::StartTask { step, launch: Some(launch), .. }
+                if self.roster.level >= Level::SETTLED
+                    && self.marks.has(&launch.reader(&step, self.roster.level)) =>
+            {
+                return Err(Refusal::Changed);
+            }
             RootOp::StartTask { task, step, launch } => {
+                let each = launch.as_ref().and_then(|it| self.queues.pattern_of(&step, it));
                 let key = launch.as_ref().map_or(0, |launch| launch.key);
                 let attempt = Attempt {
                     key,
@@ -102,6 +111,7 @@ impl Root {
                     beside: if is_retry { self.steps.running_beside(task) } else { Vec::new() },
                     is_repeat,
                     earlier,
+                    each,
                 }));
             }
             RootOp::Fence { task, cause } => {
@@ -117,10 +127,17 @@ impl Root {
                     self.change(Change::Fenced(task, None), output);
                 }
                 let read = std::mem::take(&mut ending.read);
+                let has_sealed = ending.attempt.as_ref().is_some_and(|it| !it.sealed.is_empty());
+                let awaits_commits =
+                    has_sealed && !ending.is_provisional && self.roster.level >= Level::SETTLED;
+                ending.is_provisional |= awaits_commits;
+                let reader = self.steps.reader(task, self.roster.level);
                 let pipeline = &self.roster.rules.pipeline;
                 let step = self.steps.end(task, succeeded, ending, pipeline, output.version)?;
-                if succeeded {
-                    self.marks.add(task, step.clone(), read);
+                if awaits_commits {
+                    self.steps.note_sealed(task, read);
+                } else if succeeded {
+                    self.marks.add(task, reader.unwrap_or(step.clone()), read);
                 }
                 self.publish_step(step, output);
                 return Ok(outcome);
@@ -132,18 +149,16 @@ impl Root {
                     .for_each(|it| self.publish_step(it, output));
                 return Ok(outcome);
             }
-            RootOp::Settle { task, succeeded, mut ending } => {
-                let read = std::mem::take(&mut ending.read);
-                let step = self.steps.settle(task, succeeded, ending).ok_or(Refusal::Changed)?;
-                self.marks.add(task, step.clone(), read);
-                self.publish_step(step, output);
-                return Ok(outcome);
+            RootOp::Settle { task, succeeded, ending } => {
+                let was_provisional = self.settle(task, succeeded, ending, output);
+                return if was_provisional { Ok(outcome) } else { Err(Refusal::Changed) };
             }
             RootOp::Marked { task, shard, moved } => {
                 self.marks.done(task, shard, moved);
                 return Ok(outcome);
             }
             RootOp::Queue(step, op) => return self.apply_queue(step, op, output).map(|()| outcome),
+            RootOp::Tick => return Ok(Outcome::Numbers(vec![output.version])),
             RootOp::ForgetIdleSteps => {
                 for step in self.steps.idle(&self.roster.rules.pipeline) {
                     self.steps.forget(&step);
@@ -195,6 +210,25 @@ impl Root {
         }
         self.publish_steps(output);
         Ok(outcome)
+    }
+
+    /// Makes a provisional success final, which lets its inputs go, or takes it back. False if a repeat
+    /// has taken its place.
+    fn settle(
+        &mut self,
+        task: TaskId,
+        succeeded: bool,
+        mut ending: Ending,
+        output: &mut Output,
+    ) -> bool {
+        let (read, reader) =
+            (std::mem::take(&mut ending.read), self.steps.reader(task, self.roster.level));
+        let Some(step) = self.steps.settle(task, succeeded, ending) else { return false };
+        if let Some(reader) = reader.filter(|_| succeeded) {
+            self.marks.add(task, reader, read);
+        }
+        self.publish_step(step, output);
+        true
     }
 
     fn fence(&mut self, task: TaskId, cause: Arc<str>, output: &mut Output) {

@@ -202,7 +202,7 @@ impl Steps {
         }
         if succeeded && ending.is_provisional {
             let (step, success) = (name.clone(), success.unwrap_or(version));
-            self.pledges.insert(task, Pledge { step, number, launch, success });
+            self.pledges.insert(task, Pledge { step, number, launch, success, sealed: None });
         } else if !succeeded && (is_tonights || self.edition == 0) {
             let Ending { cause, input, at_ns, has_peers, .. } = ending;
             let running = self.launches.values().map(|(_, other)| other);
@@ -311,7 +311,8 @@ impl Steps {
             let ending = Ending { cause, at_ns: member.since_ns, ..Ending::default() };
             drop(self.end(task, false, ending, pipeline, version));
         }
-        let lost = self.pledges.keys().filter(|task| task.node.node() == node && task.node < floor);
+        let lost =
+            self.unsealed_pledges().filter(|task| task.node.node() == node && task.node < floor);
         for task in lost.copied().collect::<Vec<_>>() {
             let cause =
                 format!("its node {} was lost before its files committed", member.host.name);

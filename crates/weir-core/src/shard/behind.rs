@@ -9,7 +9,7 @@ use super::kept::Kept;
 use super::legacy::Since;
 use crate::output::Output;
 use crate::{
-    Answer, Author, DirId, Entry, File, Former, GenId, Generation, Kind, Name, Refusal, State,
+    Answer, Author, DirId, Entry, File, Former, GenId, Generation, Kind, Meta, Name, Refusal, State,
 };
 
 const MOST_BEHIND: usize = 64;
@@ -19,8 +19,8 @@ impl Shard {
     /// sees the last committed version. Not if that may lack the bytes of a task that succeeds. So
     /// another task's growing file is added to what is `kept`.
     pub(super) fn may_go_back(&self, author: Author, old: Option<&Entry>, kept: &mut Kept) -> bool {
-        let (Author::Task(_), Some(File { current: old, .. })) =
-            (author, old.and_then(Entry::file))
+        let (Author::Task(_), Some(&Entry { meta, .. }), Some(File { current: old, .. })) =
+            (author, old, old.and_then(Entry::file))
         else {
             return true;
         };
@@ -34,7 +34,10 @@ impl Shard {
         // Tasks that take turns would pile them up. A task's later version stands for its earlier.
         kept.unfinished.retain(|it| it.author.is_none() || !is_only_by(it, old.author));
         let has_room = kept.unfinished.len() < MOST_BEHIND;
-        let displaced = Generation { brought: Vec::new(), behind: Vec::new(), ..old.clone() };
+        let mut displaced = Generation { brought: Vec::new(), behind: Vec::new(), ..old.clone() };
+        if self.following.is(Since::VersionsBehindAreKept) {
+            displaced.former = Some(Former::at(None, meta).into());
+        }
         kept.unfinished.extend(has_room.then_some(displaced));
         has_room
     }
@@ -92,6 +95,7 @@ impl Shard {
         (dir, name): (DirId, Name),
         mut entry: Entry,
         committed: Generation,
+        mtime_ns: Option<i64>,
         output: &mut Output,
     ) {
         if committed.saved {
@@ -102,7 +106,15 @@ impl Shard {
         if let Kind::File(File { current, previous }) = &mut entry.kind {
             let place = current.behind.iter().position(|it| it.id == committed.id);
             current.behind.drain(..place.map_or(0, |place| place + 1));
-            let former = Former::at(Some((dir, name.clone())), entry.meta);
+            let own = committed
+                .former
+                .as_ref()
+                .filter(|_| self.following.is(Since::VersionsBehindAreKept));
+            let meta = own.map_or(entry.meta, |own| {
+                let mtime_ns = mtime_ns.unwrap_or(own.meta.mtime_ns);
+                Meta { mtime_ns, ctime_ns: own.meta.ctime_ns.max(mtime_ns), ..own.meta }
+            });
+            let former = Former::at(Some((dir, name.clone())), meta);
             *previous = Some(Generation { former: Some(former.into()), ..committed }.into());
         }
         self.replace(dir, &name, Some(entry), output);

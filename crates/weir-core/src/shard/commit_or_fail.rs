@@ -19,7 +19,8 @@ const MOST_JOINERS: usize = 64;
 pub(super) enum Holders {
     /// This node asks for it, and can find others.
     Asked(Incarnation, Seconds),
-    /// Its home was lost after its attempt's success. One other is enough, and repair makes the rest.
+    /// Its home was lost after its attempt's success. Repair makes up for the holders that are retired.
+    /// If all are, as after `weir down`, it is lost until they bring it back on their disks.
     Sealed(Seconds),
 }
 
@@ -37,6 +38,7 @@ impl Shard {
         of.holders = [home].into_iter().chain(others).collect();
         match holders {
             Holders::Sealed(_) if of.holders != [home] => Ok(()),
+            Holders::Sealed(_) if self.following.is(Since::SealedOutputsCommit) => Ok(()),
             _ if !is_member(second) => Err(Refusal::SecondRetired),
             _ if of.lacks_holders() => Err(Refusal::ThirdNeeded),
             _ => Ok(()),
@@ -81,7 +83,7 @@ impl Shard {
                 (self.following.is(Since::CommitsAreSigned)).then(|| task.signature());
         }
         if entry.file().is_some_and(|file| file.current.id != id) {
-            self.commit_behind((dir, name), entry, committed, output);
+            self.commit_behind((dir, name), entry, committed, mtime_ns, output);
             return Ok(());
         }
         if let Some(mtime_ns) = mtime_ns {
@@ -108,6 +110,13 @@ impl Shard {
         output: &mut Output,
     ) -> Result<(), Refusal> {
         let (dir, name, entry) = self.place(failed).ok_or(Refusal::Changed)?;
+        if self.following.is(Since::VersionsBehindAreKept) {
+            if entry.keeps_other_versions() || entry.file().is_none_or(|it| it.current.id != failed)
+            {
+                return Err(Refusal::Changed);
+            }
+            remains.current.predates_keep = entry.generations().any(|it| it.predates_keep);
+        }
         remains.current.outdated = entry.generations().flat_map(|it| it.outdated.clone()).collect();
         remains.current.incomplete = entry.record(failed).and_then(|it| it.incomplete.clone());
         self.put(from.0, &from.1, None, output);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::index::Judged;
 use super::legacy::Since;
 use super::{Dir, Shard};
+use crate::keep::step_of;
 use crate::output::Output;
 use crate::{DirId, GenId, Generation, Kind, MadeFrom, State};
 
@@ -23,10 +24,16 @@ impl Shard {
         for &id in generations {
             if self.generation(id).is_some_and(|generation| {
                 matches!(generation.state, State::Committed(_))
-                    && !generation.read_by.contains(step)
+                    && !generation.is_read_by(step_of(step))
             }) {
                 self.edit(id, output, |generation| generation.read_by.push(step.clone()));
             }
+        }
+    }
+
+    pub(super) fn unread(&mut self, reader: &str, output: &mut Output) {
+        for id in self.index.read_by(reader) {
+            self.edit(id, output, |generation| generation.read_by.retain(|it| **it != *reader));
         }
     }
 

@@ -39,6 +39,8 @@ pub(super) struct Index {
     pub lately_freed: BTreeSet<(u64, GenId)>,
     /// Files under `keep = { until = … }`, by the directory and the name that they wait for.
     pub kept_until: BTreeMap<Name, BTreeSet<(Name, GenId)>>,
+    /// The generations that have a [`Generation::read_by`], by the digest of each reader.
+    read: BTreeSet<(u64, GenId)>,
     /// Directories whose `exit` or `after` rule has not fired.
     pub unfired: BTreeSet<DirId>,
     /// Directories that have `at_least` members, and wait for the rest.
@@ -243,7 +245,17 @@ impl Index {
         }
     }
 
+    /// The generations that `reader` has read through, and that are still kept.
+    pub fn read_by(&self, reader: &str) -> Vec<GenId> {
+        let (key, first) =
+            (crate::digest(0, [reader.as_bytes()]), GenId { home: Incarnation(0), serial: 0 });
+        self.read.range((key, first)..).take_while(|it| it.0 == key).map(|it| it.1).collect()
+    }
+
     fn account_generation(&mut self, judged: &Judged<'_>, generation: &Generation, add: bool) {
+        for reader in &generation.read_by {
+            mark(&mut self.read, (crate::digest(0, [reader.as_bytes()]), generation.id), add);
+        }
         self.judge_holders(judged.following, generation, add);
         if matches!(generation.state, State::Failed(_)) && !generation.holders.is_empty() {
             mark(&mut self.unusable, generation.id, add);

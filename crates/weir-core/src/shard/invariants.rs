@@ -73,10 +73,15 @@ pub(super) fn check_change(old: Option<&Entry>, new: &Entry) {
     }
 }
 
-/// A commit takes two nodes, and neither it nor a failure is ever taken back.
+/// A commit takes two nodes, and neither it nor a failure is ever taken back. A sealed output lists only
+/// its home if the others have been retired since they confirmed it.
 fn may_become(old: &Generation, new: &Generation) -> bool {
     match (&old.state, &new.state) {
-        (State::Growing, State::Committed(_)) => new.holders.len() >= 2,
+        (State::Growing, State::Committed(_)) => {
+            new.holders.len() >= 2
+                || matches!(old.author, Some(crate::Author::Task(_) | crate::Author::CopiedRemains))
+                    && new.holders == [new.id.home]
+        }
         (State::Growing, State::Growing)
         | (State::Growing | State::Failed(_), State::Failed(_)) => true,
         (State::Committed(old), State::Committed(new) | State::Freed(new))

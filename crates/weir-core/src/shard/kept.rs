@@ -104,6 +104,11 @@ impl Shard {
             .ok_or_else(|| Refusal::Invalid("it has no earlier generation".into()))?;
         if let Kind::File(File { current, .. }) = &mut entry.kind {
             current.restored_for = retry.map(Box::new);
+            // It may be a draft that was moved here, and that has never met this name's rule.
+            if self.following.is(Since::RestoredVersionsFreeNothing) {
+                current.made_from = Vec::new();
+                current.dates.written_at = current.dates.written_at.min(1);
+            }
         }
         if let Some(former) =
             former.filter(|it| it.was_changed && it.place != Some((dir, name.clone())))

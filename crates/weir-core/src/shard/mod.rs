@@ -355,6 +355,10 @@ impl Shard {
             ShardOp::Outdate(generation, earlier) => {
                 self.edit(generation, output, |generation| generation.outdated.extend(earlier))
             }
+            ShardOp::Date(id, dates) => {
+                self.edit(id, output, |generation| generation.dates.add(dates))
+            }
+            ShardOp::Unread(reader) => self.unread(&reader, output),
             ShardOp::MarkRead { generations, step } => {
                 self.mark_read(&generations, &step, output);
                 return Ok(self.all_but_moved(generations.into_iter()));
@@ -434,10 +438,7 @@ impl Shard {
             && matches!(rule.keep, Keep::UntilRead)
             && judged.debt(&file.current).is_none()
             && !rule.readers.is_empty()
-            && rule
-                .readers
-                .iter()
-                .all(|reader| file.current.read_by.iter().any(|step| **step == **reader))
+            && rule.readers.iter().all(|reader| file.current.is_read_by(reader))
         {
             freeing::free(&mut file.current, output);
         }

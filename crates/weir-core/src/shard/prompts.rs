@@ -12,7 +12,7 @@ use super::{NAMED_IN_STATS, Shard};
 use crate::client::Client;
 use crate::outbox::Outbox;
 use crate::view::{Moment, Proof, Views};
-use crate::{Commit, DirId, Entry, GenId, GenStanding, Generation, Kind, MadeFrom, Name, Upkeep};
+use crate::{Awaited, DirId, GenId, Name, Upkeep};
 
 /// So many outputs that commit between two looks are the start of a burst. Freeing their inputs would take a
 /// fifth of each catalog thread from the commits that follow, so that waits.
@@ -80,15 +80,10 @@ impl Prompts {
                 let unproposed = waiting.iter().filter(|(_, id)| !self.freeing.contains(id));
                 // Thousands may wait for one file, whose entry then lists them all.
                 for (name, kept) in &unproposed.chunk_by(|&(name, _)| name) {
-                    let Some(mut awaited) = view.get(name) else { continue };
-                    let Kind::File(file) = &mut awaited.kind else { continue };
-                    if file.current.state.sum().is_none() {
-                        continue;
-                    }
-                    file.current.made_from.sort_unstable();
-                    let at = dir.join(name);
+                    let awaited = view.get(name).and_then(|it| Awaited::new(dir.join(name), it));
+                    let Some(awaited) = awaited else { continue };
                     for kept @ (_, id) in kept {
-                        match frees(shard, &awaited, &at, *id) {
+                        match frees(shard, &awaited, *id) {
                             true => seeming.borrow_mut().push(kept),
                             false => staying.borrow_mut().push(*id),
                         }
@@ -140,37 +135,9 @@ impl Prompts {
     }
 }
 
-/// Whether `output`, which is committed `at` the path that `kept` is kept until, lets it go. Its
-/// `made_from` is sorted.
-fn frees(shard: &Shard, output: &Entry, at: &Name, kept: GenId) -> bool {
-    let (Some(file), Some(path)) = (output.file(), shard.path_of(kept)) else { return false };
-    let GenStanding::Committed(Commit {
-        sum: _,
-        // Its own rule has let it go, so what was made from it is safe.
-        is_freed: _,
-        is_lost: false,
-        restored_for,
-        is_marked,
-        is_cut_short,
-        // A member that was left out is kept.
-        is_left_out: _,
-    }) = file.current.standing()
-    else {
-        return false;
-    };
-    let came_later = |kept: Generation| {
-        // A condensed entry has lost its generation's id.
-        let may_be_outdated = output.is_condensed() && !kept.outdated.is_empty();
-        // Nothing says that these went into it.
-        let may_be_unused = is_marked || is_cut_short || restored_for.is_some() || kept.is_left_out;
-        !(kept.predates_keep
-            || may_be_outdated
-            || may_be_unused
-            || kept.outdated.contains(&file.current.id))
-    };
-    file.current.made_from.binary_search(&MadeFrom::new(at, &path, kept)).is_ok()
-        || shard.rules.pipeline.file_rule(&path).is_some_and(|rule| rule.any_version)
-            && shard.generation(kept).is_some_and(came_later)
+fn frees(shard: &Shard, output: &Awaited, kept: GenId) -> bool {
+    let Some((kept, path)) = shard.generation(kept).zip(shard.path_of(kept)) else { return false };
+    shard.rules.pipeline.file_rule(&path).is_some_and(|rule| output.frees(&kept, &path, rule))
 }
 
 /// Whether a directory's `exit` or `after` rule is met.

@@ -187,6 +187,7 @@ impl Shard {
             | ShardOp::Share(generation)
             | ShardOp::Join(generation, _)
             | ShardOp::Outdate(generation, _)
+            | ShardOp::Date(generation, _)
             | ShardOp::LoseInput(generation, _)
             | ShardOp::Touch(generation, _)
             | ShardOp::KeepTouch(generation, _)

@@ -120,6 +120,7 @@ impl Catalog for View {
                 stowed: book.stowed.get(&id).copied().map(Box::new),
                 made_from: Vec::new(),
                 has_moved: false,
+                dates: Default::default(),
                 touch: None,
                 behind: Vec::new(),
                 predates_keep: false,

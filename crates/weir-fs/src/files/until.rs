@@ -1,6 +1,8 @@
 //! What the log is told for `keep = { until = … }`.
 
-use weir_core::{GenId, MadeFrom, Name, Refusal, Request, ShardOp};
+use weir_core::{
+    Dates, GenId, Generation, Level, MadeFrom, Name, Outcome, Refusal, Request, RootOp, ShardOp,
+};
 
 use crate::awaiting::{Walk, walk};
 use crate::{Fs, Host};
@@ -14,6 +16,48 @@ impl<H: Host> Fs<H> {
             return Vec::new();
         };
         entry.generations().filter(|it| it.state.sum().is_some()).map(|it| it.id).collect()
+    }
+
+    /// Under `any_version`, keeps all that has been written so far from freeing `kept`, which is at `path`
+    /// or is about to be.
+    pub async fn date_name(&self, kept: GenId, path: &Name) -> Result<(), Refusal> {
+        if !self.dates_files() || self.pipeline().any_version_kept_until(path).is_none() {
+            return Ok(());
+        }
+        self.log_dates(kept, Dates { named_at: self.tick().await?, written_at: 0 }).await
+    }
+
+    /// Comes before a commit. Any file may be renamed later to a path that others are kept until.
+    pub async fn date_bytes(&self, file: GenId) -> Result<(), Refusal> {
+        if !self.dates_files() {
+            return Ok(());
+        }
+        self.log_dates(file, Dates { named_at: 0, written_at: self.tick().await? }).await
+    }
+
+    /// A `copy` that a rename or a link makes of `original` is no newer than that.
+    pub async fn date_copy(&self, copy: GenId, original: &Generation) -> Result<(), Refusal> {
+        if !self.dates_files() {
+            return Ok(());
+        }
+        let written_at = original.dates.written_at.max(1);
+        self.log_dates(copy, Dates { written_at, ..original.dates }).await
+    }
+
+    fn dates_files(&self) -> bool {
+        self.pipeline().files.iter().any(|rule| rule.any_version)
+            && self.roster(|roster| roster.level >= Level::SETTLED)
+    }
+
+    async fn tick(&self) -> Result<u64, Refusal> {
+        match self.call(Request::Root(RootOp::Tick)).await? {
+            Outcome::Numbers(numbers) if numbers.len() == 1 => Ok(numbers[0]),
+            _ => Err(Refusal::Invalid("the catalog did not give a number".into())),
+        }
+    }
+
+    async fn log_dates(&self, file: GenId, dates: Dates) -> Result<(), Refusal> {
+        self.call(Request::Shard(file.shard(), ShardOp::Date(file, dates))).await.map(drop)
     }
 
     /// Has `output` free these `inputs` once it is committed at the path that they are kept until.

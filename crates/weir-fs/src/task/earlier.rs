@@ -5,15 +5,15 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Attempt, Name, Refusal, Started, Symlink, Taken};
+use weir_core::{Attempt, Name, Refusal, Started, Symlink, Taken, digest};
 
 use crate::awaiting::Place;
 use crate::{Fs, Host};
 
 /// Past this many moves, nobody is expected to move them all back.
 const MOST_MOVES: usize = 8;
-/// Past this many places, it may have written over any.
-const MOST_OVERWRITTEN: usize = 1 << 16;
+/// Past this many places, it may have read or written over any.
+const MOST_DIGESTS: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Earlier {
@@ -30,7 +30,27 @@ pub struct Earlier {
     /// Whether the log has anything that it or an earlier attempt has taken.
     has_taken: AtomicBool,
     /// The [places](Symlink::place) where it has written over what was there before it.
-    overwritten: parking_lot::Mutex<HashSet<u64>>,
+    overwritten: Digests,
+    /// The paths that it has opened for reading.
+    read: Digests,
+    /// The places that it had opened so before it wrote over them.
+    read_and_overwritten: Digests,
+}
+
+/// A set that has everything once it is full.
+#[derive(Default)]
+struct Digests(parking_lot::Mutex<HashSet<u64>>);
+
+impl Digests {
+    fn add(&self, digest: u64) {
+        let all = &mut *self.0.lock();
+        all.extend((all.len() < MOST_DIGESTS).then_some(digest));
+    }
+
+    fn may_have(&self, digest: u64) -> bool {
+        let all = self.0.lock();
+        all.len() == MOST_DIGESTS || all.contains(&digest)
+    }
 }
 
 impl Earlier {
@@ -49,17 +69,25 @@ impl Earlier {
         Ok(())
     }
 
+    pub fn reads(&self, path: &Name) {
+        self.read.add(digest(0, [&path[..]]));
+    }
+
     pub fn overwrites(&self, place: &Place) {
-        let places = &mut *self.overwritten.lock();
-        places.extend(
-            (places.len() < MOST_OVERWRITTEN).then(|| Symlink::place(place.dir, &place.name)),
-        );
+        self.overwritten.add(Symlink::place(place.dir, &place.name));
+        if self.read.may_have(digest(0, [&place.path[..]])) {
+            self.read_and_overwritten.add(Symlink::place(place.dir, &place.name));
+        }
+    }
+
+    /// Whether its other files may hold bytes of the version that its own replaces at `place`.
+    pub fn has_read_older(&self, place: &Place) -> bool {
+        self.read_and_overwritten.may_have(Symlink::place(place.dir, &place.name))
     }
 
     /// Once its own version has committed there, that may be all that is left of the older one.
     pub fn may_have_overwritten(&self, place: &Place) -> bool {
-        let places = self.overwritten.lock();
-        places.len() == MOST_OVERWRITTEN || places.contains(&Symlink::place(place.dir, &place.name))
+        self.overwritten.may_have(Symlink::place(place.dir, &place.name))
     }
 
     /// Whether [`Self::will_take`] could have anything to log.

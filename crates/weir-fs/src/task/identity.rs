@@ -1,14 +1,20 @@
 //! Which task a `weir run` is: whose retry or repeat.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use rustc_hash::FxHashSet;
 use weir_core::{
-    Attempt, Core, File, Launch, Outcome, Refusal, Request, RootOp, Started, StepState, TaskId,
-    Topic,
+    Attempt, Core, File, Launch, Level, Outcome, Refusal, Request, RootOp, ShardOp, Started,
+    StepState, TaskId, Topic,
 };
+use weir_rules::{FileRule, Keep};
 
 use crate::{Fs, Host};
+
+/// How often a repeat asks whether the shards have been told what its earlier run has read.
+const BETWEEN_STARTS: Duration = Duration::from_millis(50);
 
 /// What the root group decided as it logged a task's start. It never changes.
 #[derive(Default)]
@@ -41,13 +47,32 @@ impl<H: Host> Fs<H> {
         }
         let task = self.when_serving(Core::new_task).await;
         let start = RootOp::StartTask { task, step: step.clone(), launch: Some(launch.clone()) };
-        let Outcome::Started(started) = self.call(Request::Root(start)).await? else {
+        let answer = loop {
+            match self.call(Request::Root(start.clone())).await {
+                Err(Refusal::Changed) => self.sleep(BETWEEN_STARTS).await,
+                answer => break answer?,
+            }
+        };
+        let Outcome::Started(started) = answer else {
             return Err(Refusal::Invalid("the catalog did not say which task it is".into()));
         };
         if self.roster(|roster| roster.night_began(step)) < started.night_began {
             self.sync(Topic::Roster).await;
         }
         Ok((task, started))
+    }
+
+    /// Comes before the command of a repeat. What the earlier run has read, and is still there, then stays
+    /// until the task has succeeded again.
+    pub async fn take_back_reads(&self, step: &str, launch: &Launch) -> Result<(), Refusal> {
+        let (level, pipeline) = (self.roster(|roster| roster.level), self.pipeline());
+        let awaits_it = |rule: &FileRule| rule.keep == Keep::UntilRead && rule.is_reader(step);
+        if level >= Level::SETTLED && pipeline.files.iter().any(awaits_it) {
+            let unread = ShardOp::Unread(launch.reader(step, level));
+            let tell = |shard| self.call(Request::Shard(shard, unread.clone()));
+            try_join_all(self.shards().into_iter().map(tell)).await?;
+        }
+        Ok(())
     }
 }
 

@@ -46,6 +46,7 @@ fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
     if let Some(work) = process.task.work() {
         use weir_node::awaiting::Why::{NeverFired, StepFailed, StepTroubled};
         if let Why::Failed(_)
+        | Why::Lost
         | Why::MemberFailed
         | Why::Unmet(StepFailed(_) | StepTroubled(_) | NeverFired(_)) = error.why
         {
@@ -54,10 +55,10 @@ fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
     }
     let fails = match harm {
         Harm::None => false,
-        // A read-only disk would refuse a reader's side file too.
+        // A read-only disk would refuse a reader's lock file too.
         Harm::LostChange if matches!(error.why, Why::Refused(Refusal::Fired)) => {
             let step = process.task.step.as_deref();
-            step.is_some_and(|step| !fs.node.pipeline().only_reads_beside(step, path))
+            step.is_some_and(|step| !fs.node.pipeline().is_readers_lock(step, path))
         }
         // Outside `weir run` there is no step to say that its programs notice these.
         Harm::Rival | Harm::LostChange => process.task.step.is_some(),

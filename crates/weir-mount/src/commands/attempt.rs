@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use futures_util::future::{join_all, try_join_all};
-use weir_core::{AttemptEnd, Kind, Name, QueueOp, Refusal, Version};
-use weir_node::awaiting::{Walk, walk};
+use weir_core::{AttemptEnd, Kind, Level, Name, QueueOp, Refusal, Version};
+use weir_node::awaiting::{Place, Walk, walk};
 
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
@@ -16,6 +16,28 @@ pub(super) struct Outputs<'t> {
     fs: &'t Fs,
     work: &'t Work,
     files: Vec<Arc<GrowingFile>>,
+}
+
+/// Notes which folder an attempt has read, if its match is one. That may have been made again since the start.
+async fn note_folder(fs: &Fs, work: &Work) {
+    let Some(look) = work.look.get().filter(|it| !it.is_file && work.opened.lock().is_none())
+    else {
+        return;
+    };
+    let (mut opened, below) =
+        (look.version.map(|it| (it, false)), work.opened_below.lock().clone());
+    let is_still_there = async |place: &Place| {
+        let found = fs.node.resolve(place.path.split().0, true).await;
+        found.is_ok_and(|(_, entry)| entry.kind == Kind::Dir(place.dir))
+    };
+    if let Some([first, last]) = below
+        && let Ok((_, entry)) = fs.node.resolve(&work.path, true).await
+        && Some(Version::of(&entry)) != look.version
+        && is_still_there(&last).await
+    {
+        opened = Some((Version::of(&entry), !is_still_there(&first).await));
+    }
+    *work.opened.lock() = opened;
 }
 
 impl<'t> Outputs<'t> {
@@ -30,6 +52,10 @@ impl<'t> Outputs<'t> {
     ) -> Self {
         files.retain(|growing| !growing.is_deleted());
         let outputs = Self { fs, work, files };
+        tokio::select! {
+            () = note_folder(fs, work) => {}
+            () = fs.node.retired(work.task.node) => {}
+        }
         if let Some(mishap) = state.failure().as_deref().or(mishap.as_deref()) {
             outputs.abort(mishap).await;
         } else if let Err(cause) = outputs.try_to_seal().await {
@@ -82,15 +108,21 @@ impl<'t> Outputs<'t> {
     /// What to log with the task's end. If it has failed, for `cause`, so do its outputs first.
     pub async fn ending(&self, has_succeeded: bool, cause: &str) -> AttemptEnd {
         let opened = self.work.opened.lock().map(|(version, _)| version);
+        let look = self.work.look.get();
+        // With no claim, the queue may not know which version is there.
+        let opened = opened.or(look.and_then(|it| it.version).filter(|_| self.work.is_by_hand));
         if !has_succeeded {
             self.abort(cause.strip_prefix("it ").unwrap_or("has failed")).await;
             let failed_input = self.failed_input().await;
-            return AttemptEnd { sealed: Vec::new(), opened, failed_input };
+            let is_understood = self.fs.node.roster(|it| it.level >= Level::SETTLED);
+            let freed = look.and_then(|it| Some(it.freed.as_ref()?.0)).filter(|_| is_understood);
+            return AttemptEnd { sealed: Vec::new(), opened, failed_input, freed };
         }
         AttemptEnd {
             sealed: self.work.sealed.borrow().values().cloned().collect(),
             opened,
             failed_input: None,
+            freed: None,
         }
     }
 

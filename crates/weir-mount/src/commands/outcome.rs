@@ -12,7 +12,7 @@ use weir_tasks::by_dir;
 use crate::commands::retry;
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
-use crate::tasks::task::{PATHS_REPORTED, TaskReport, TaskState};
+use crate::tasks::task::{FailedFile, PATHS_REPORTED, TaskReport, TaskState};
 
 /// Each step of a chain of failures quotes the one before.
 const CAUSE_BYTES: usize = 400;
@@ -22,23 +22,50 @@ pub(super) fn shortened(mut cause: String) -> String {
     cause
 }
 
+/// Whether a task that has exited 0 is going to fail for one of its files. `growing` have not ended yet.
+pub(super) async fn has_failed_file(
+    fs: &Fs,
+    state: &TaskState,
+    growing: Vec<Arc<GrowingFile>>,
+) -> bool {
+    for growing in growing.iter().filter(|it| !it.is_deleted()) {
+        if growing.failure().is_some() {
+            growing.ended().await;
+        } else if growing.fails_with_its_last_task() {
+            return true;
+        }
+    }
+    for failure in state.failed_files() {
+        if !is_made_good(fs, state, &failure).await {
+            return true;
+        }
+    }
+    false
+}
+
+/// Whether a failed file has been deleted or written again.
+async fn is_made_good(fs: &Fs, state: &TaskState, failure: &FailedFile) -> bool {
+    let (named, generation, _, is_shared) = failure;
+    let place = named.place();
+    let is_made_good = fs.node.look(place.dir, |view| {
+        let entry = view.get(&place.name);
+        let current = entry.as_ref().and_then(|entry| Some((entry, entry.file()?)));
+        current.map_or(named.unlinked.load(Relaxed), |(entry, file)| {
+            // Another writer's retry knows nothing of this task's part.
+            file.current.id != *generation && (!is_shared || state.made.has(entry))
+        })
+    });
+    fs.node.is_serving() && is_made_good.await
+}
+
 /// Takes the ends of the task's files that have been logged since the last call.
 pub(super) async fn report(fs: &Fs, state: &TaskState) -> TaskReport {
     let (mut report, failures) = state.take_settled();
     let mut failed = Vec::new();
-    for (named, generation, cause, is_shared) in failures {
-        let place = named.place();
-        let is_made_good = fs.node.look(place.dir, |view| {
-            let entry = view.get(&place.name);
-            let current = entry.as_ref().and_then(|entry| Some((entry, entry.file()?)));
-            current.map_or(named.unlinked.load(Relaxed), |(entry, file)| {
-                // Another writer's retry knows nothing of this task's part.
-                file.current.id != generation && (!is_shared || state.made.has(entry))
-            })
-        });
-        if !fs.node.is_serving() || !is_made_good.await {
+    for failure @ (named, _, cause, _) in &failures {
+        if !is_made_good(fs, state, failure).await {
             report.failed_count += 1;
-            failed.push((place.path, cause.to_string()));
+            failed.push((named.path(), cause.to_string()));
         }
     }
     report.failed = by_dir(failed);
@@ -53,7 +80,7 @@ pub(super) async fn settle_success(
     state: Arc<TaskState>,
     task: TaskId,
     unfinished: Vec<Arc<GrowingFile>>,
-    read: Vec<GenId>,
+    mut read: Vec<GenId>,
 ) -> bool {
     let ends = unfinished.iter().map(|growing| growing.ended().map(move |()| growing));
     let mut ends = FuturesUnordered::from_iter(ends);
@@ -62,6 +89,11 @@ pub(super) async fn settle_success(
         && let Some(ended) = ends.next().await
     {
         failed = report(&fs, &state).await.failed.first().map(ToString::to_string);
+        // Nothing has taken the inputs' place.
+        if ended.is_deleted() && !std::mem::take(&mut read).is_empty() {
+            let path = ended.named.path();
+            tracing::warn!("{path} was removed before it committed, so its task's inputs stay");
+        }
         // The report has only the files that the task has opened itself.
         if !ended.has_task(|it| it.key == state.key) && !ended.is_deleted() {
             failed = failed.or(ended.failure().map(|why| why.at(&ended.named.path()).to_string()));
@@ -77,8 +109,8 @@ pub(super) async fn settle_success(
     };
     let settled = fs.node.call(Request::Root(RootOp::Settle { task, succeeded, ending })).await;
     let stands = succeeded && settled.is_ok();
-    if let Some(step) = state.step.as_ref().filter(|_| stands) {
-        mark(&fs.node, task, step, read).await;
+    if let Some(run) = state.run.as_ref().filter(|_| stands) {
+        mark(&fs.node, task, &run.reader, read).await;
         retry::succeeded(&fs, &state).await;
     }
     stands

@@ -1,16 +1,14 @@
 //! The files that a task uses through a descriptor that another opened, as a shell does.
 //!
 //! One that it writes may be the task's result, or the log of a job that runs all night, and both get the same
-//! calls. So the task's inputs always stay until those bytes are safe, and until the file commits
-//! for as long as that cannot fill the cluster.
+//! calls. So the task's inputs always stay until those bytes are safe. If the task has no other output, and
+//! the file is not its standard error, they stay until the file commits.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -20,21 +18,15 @@ use weir_node::{Node, Writer};
 use weir_process::descriptors::{is_standard_error, is_standard_input, open_for_reading};
 use weir_rules::{DirCommit, DirRule, FileRule, Keep};
 
+use crate::calls::caller::until::note_source;
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::handles::handle::Handle;
 use crate::tasks::task::TaskState;
 
-/// The inputs that a node's tasks hold may take its memory divided by this, with each of their copies.
-const SHARE_OF_MEMORY: u64 = 8;
-/// What each counts for beside its bytes.
-const RECORD_BYTES: u64 = 4096;
 /// How long a task's end waits for a log's second copy, and how often it is looked at.
 const SYNC_LIMIT: Duration = Duration::from_secs(20);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
-
-/// A server has one mount.
-static HELD_BYTES: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
 pub(super) struct Redirected {
@@ -51,8 +43,6 @@ pub(super) struct Redirected {
 pub(super) struct Held {
     until_synced: Vec<Arc<GrowingFile>>,
     until_committed: Vec<Arc<GrowingFile>>,
-    /// Its part of [`HELD_BYTES`].
-    bytes: u64,
 }
 
 impl Redirected {
@@ -115,29 +105,22 @@ impl Redirected {
         self.unsynced = join_all(unsynced).await.into_iter().flatten().collect();
     }
 
-    /// For a task that has read `count` inputs, with `bytes` in all. `None` if they are to go at once.
-    pub fn hold(self, fs: &Fs, has_no_others: bool, count: usize, bytes: u64) -> Option<Held> {
-        let bytes = bytes + count as u64 * RECORD_BYTES;
-        let most_bytes = fs.node.net().settings().memory_bytes / SHARE_OF_MEMORY;
-        let add = |held: u64| Some(held + bytes).filter(|&all| all <= most_bytes);
-        let awaits_commits = has_no_others
-            && !self.others.is_empty()
-            && HELD_BYTES.fetch_update(Relaxed, Relaxed, add).is_ok();
-        let (until_committed, bytes) =
-            if awaits_commits { (self.others, bytes) } else { Default::default() };
-        let held = Held { until_synced: self.unsynced, until_committed, bytes };
-        (awaits_commits || !held.until_synced.is_empty()).then_some(held)
+    /// `None` if the task's inputs are to go at once.
+    pub fn hold(self, has_no_others: bool) -> Option<Held> {
+        let until_committed = if has_no_others { self.others } else { Vec::new() };
+        let is_held = !until_committed.is_empty() || !self.unsynced.is_empty();
+        is_held.then_some(Held { until_synced: self.unsynced, until_committed })
     }
 }
 
 /// Waits until the bytes so far have all their copies. False if the file fails first.
 async fn make_safe(growing: &GrowingFile) -> bool {
-    growing.writer.sync().await.is_ok() || ends_well(growing).await
+    growing.writer.sync().await.is_ok() || commits(growing).await || growing.is_deleted()
 }
 
-async fn ends_well(growing: &GrowingFile) -> bool {
+async fn commits(growing: &GrowingFile) -> bool {
     growing.ended().await;
-    growing.failure().is_none() || growing.is_deleted()
+    growing.failure().is_none() && !growing.is_deleted()
 }
 
 /// The caller may be the one that is to make room, so it does not wait for any.
@@ -152,17 +135,11 @@ async fn has_stalled(node: &Node, writer: &Writer) {
 }
 
 impl Held {
-    /// Waits until the inputs may go. False if a file has failed, so that they must stay.
+    /// Waits until the inputs may go. False if a file has failed or been removed, so that they must stay.
     pub async fn released(self) -> bool {
         let synced = join_all(self.until_synced.iter().map(|it| make_safe(it))).await;
-        let committed = join_all(self.until_committed.iter().map(|it| ends_well(it))).await;
+        let committed = join_all(self.until_committed.iter().map(|it| commits(it))).await;
         !synced.contains(&false) && !committed.contains(&false)
-    }
-}
-
-impl Drop for Held {
-    fn drop(&mut self) {
-        HELD_BYTES.fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -191,6 +168,7 @@ pub(super) async fn date_dirs(fs: &Fs, task: &TaskState, printed: Option<&Name>)
 /// standard input as opened by it, and what is read of that towards `"until-read"`.
 pub(super) async fn count_input(fs: &Arc<Fs>, task: &Arc<TaskState>, pid: u32) {
     for path in open_for_reading(pid).iter().filter_map(|path| in_mounts(fs, path)) {
+        task.earlier().inspect(|earlier| earlier.reads(&path));
         Box::pin(fs.growing_files.note_handed(task, path)).await;
     }
     let (pipeline, Some(step)) = (fs.node.pipeline(), task.step.as_deref()) else { return };
@@ -213,8 +191,7 @@ pub(super) async fn count_input(fs: &Arc<Fs>, task: &Arc<TaskState>, pid: u32) {
     let [handle] = &handles[..] else { return };
     let path = handle.file.named.path();
     if pipeline.kept_until(&path).is_some() {
-        let version = handle.file.content().generation();
-        version.inspect(|&version| task.sources.opened(&pipeline, path, version));
+        note_source(fs, task, handle);
     } else if let Some(reader) = handle.file.reader().filter(|it| it.coverage.get().is_none())
         && let Some(Ok(size)) = reader.try_size()
         && let Some(coverage) = task.reads.open(reader.reading.id(), Some(size))

@@ -9,11 +9,12 @@ use weir_core::{Ending, Launch, Name, Refusal, Request, RootOp, ShardOp, Started
 use weir_fs::Identity;
 use weir_node::awaiting::WANTED_FOR;
 use weir_node::coverage::mark;
+use weir_node::scout::look_at_match;
 
 use crate::calls::names::saving;
 use crate::commands::attempt::Outputs;
 use crate::commands::fence::{self, Fence};
-use crate::commands::outcome::{report, settle_success, shortened};
+use crate::commands::outcome::{has_failed_file, report, settle_success, shortened};
 use crate::commands::redirected::{Redirected, count_input, date_dirs, printed_in_mount};
 use crate::commands::retry;
 use crate::fs::Fs;
@@ -82,6 +83,19 @@ impl Task {
         let task = Self { printed, fs, pid, tag, state, run, fence, started };
         let alone = task.fs.node.await_fenced(&task.started.earlier);
         task.while_member(alone.map(Ok)).await?;
+        if let Some(freed) = task.while_member(Box::pin(task.keep_inputs(&launch))).await? {
+            let cause = format!("was not started, since its input {freed} has been freed");
+            // The repeat has changed nothing, so the success whose place it took stands.
+            let stands = task.started.is_repeat && launch.claim.is_none() && task.printed.is_none();
+            if !stands {
+                task.state.fail(&cause);
+            }
+            Box::pin(
+                task.log_end(if stands { TaskEnd::Exited(0) } else { TaskEnd::Vanished }, true),
+            )
+            .await;
+            return Err(Refusal::Invalid(format!("its input {freed} has been freed")));
+        }
         if let Err(refusal) =
             task.while_member(Box::pin(retry::restore(&task.fs, &task.state, &step))).await
         {
@@ -92,6 +106,23 @@ impl Task {
         }
         task.run.has_programs.store(true, Relaxed);
         Ok(task)
+    }
+
+    /// Keeps an earlier success of this task from freeing its inputs under it. For an attempt, gives one
+    /// for which that is too late.
+    async fn keep_inputs(&self, launch: &Launch) -> Result<Option<Name>, Refusal> {
+        let (node, step) = (&self.fs.node, &*self.run.step);
+        if self.started.is_repeat {
+            node.take_back_reads(step, launch).await?;
+        }
+        let Some(work) = self.state.work() else { return Ok(None) };
+        let mut look = look_at_match(node, step, &work.path).await;
+        // A reset has made its step forget that success.
+        if look.is_read && !self.started.is_repeat {
+            node.take_back_reads(step, launch).await?;
+            look = look_at_match(node, step, &work.path).await;
+        }
+        Ok(work.look.get_or_init(|| look).freed.clone().map(|(_, path)| path))
     }
 
     /// Returns once it has been fenced and its programs are to be ended. The cause completes "it …".
@@ -151,29 +182,39 @@ impl Task {
             self.state.fail(&format!("could not have its output marked as incomplete: {refusal}"));
         }
         let mut redirected = Redirected::of(&self.fs, &self.state, self.pid);
-        if let Some(mishap) = end.mishap() {
-            redirected.own.iter().for_each(|growing| growing.fail(&format!("its task {mishap}")));
-        } else {
+        let own = redirected.own.clone();
+        let fail_own =
+            |mishap: &str| own.iter().for_each(|it| it.fail(&format!("its task {mishap}")));
+        if end == TaskEnd::Exited(0) {
             redirected.await_filled(&self.state).await;
         }
         let misled = self.state.failure();
-        self.state.conclude(|| end.mishap().or(misled.as_deref().map(Into::into)));
+        let mut mishap = end.mishap().or(misled.as_deref().map(Into::into));
+        // Its other files must not commit first, since it will be run again. An attempt's never do.
+        if mishap.is_none()
+            && self.state.work().is_none()
+            && Box::pin(has_failed_file(&self.fs, &self.state, self.growing_files())).await
+        {
+            mishap = Some("wrote another file that failed".into());
+        }
+        mishap.as_deref().inspect(|mishap| fail_own(mishap));
+        self.state.conclude(|| mishap.clone());
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
         let (files, work) = (self.growing_files(), self.state.work());
         let sealed =
             work.map(|it| Outputs::seal(&self.fs, &self.state, it, files.clone(), end.mishap()));
         let outputs = OptionFuture::from(sealed.map(Box::pin)).await;
         let mut unfinished = if outputs.is_some() { Vec::new() } else { self.settle(files).await };
-        if end == TaskEnd::Exited(0) && misled.is_none() {
+        if mishap.is_none() {
             join_all(unfinished.iter().map(|it| self.leave(it))).await;
         }
         unfinished.retain(|growing| !growing.is_deleted());
         self.fs.node.end_removals(|it| it.key == self.state.key).await;
         let mut report = report(&self.fs, &self.state).await;
-        let (exited_well, mut read, mut read_bytes) = (end == TaskEnd::Exited(0), Vec::new(), 0);
+        let (exited_well, mut read) = (end == TaskEnd::Exited(0), Vec::new());
         let has_lost_output = report.failed_count > 0 || self.state.has_borrowed_failed();
         if exited_well && !has_lost_output && misled.is_none() {
-            (read, read_bytes) = self.state.reads.take_read_through(&self.fs.node).await;
+            read = self.state.reads.take_read_through(&self.fs.node).await;
         }
         let misled = self.state.failure();
         report.ok = exited_well && report.failed_count == 0 && misled.is_none();
@@ -189,7 +230,7 @@ impl Task {
         if !read.is_empty() {
             redirected.sync(&self.fs).await;
         }
-        let held = redirected.hold(&self.fs, has_no_others, read.len(), read_bytes);
+        let held = redirected.hold(has_no_others);
         // The root group is not told of these, so they stay if this node is lost.
         let held = held.map(|held| (held, std::mem::take(&mut read)));
         let is_provisional = report.ok && !unfinished.is_empty();
@@ -236,22 +277,23 @@ impl Task {
                     Some(self.fs.runtime.spawn(settle_success(fs, state, id, unfinished, read)))
                 }
                 false => {
-                    mark(&self.fs.node, id, &self.run.step, read).await;
+                    mark(&self.fs.node, id, &self.run.reader, read).await;
                     retry::succeeded(&fs, &state).await;
                     None
                 }
             };
             if let Some((held, read)) = held {
-                let (node, step) = (self.fs.node.clone(), self.run.step.clone());
+                let (node, reader) = (self.fs.node.clone(), self.run.reader.clone());
                 self.fs.runtime.spawn(async move {
                     let has_succeeded =
                         OptionFuture::from(settled).await.is_none_or(|it| it.unwrap_or(false));
                     if has_succeeded && held.released().await {
-                        mark(&node, id, &step, read).await;
+                        mark(&node, id, &reader, read).await;
                     }
                 });
             }
         } else {
+            fail_own("was not counted as a success");
             let advice = retry::advice(&self.fs, &self.state, &self.run.step).map(Ok);
             report.advice = self.while_member(Box::pin(advice)).await.ok().flatten();
         }

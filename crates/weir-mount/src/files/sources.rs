@@ -16,7 +16,15 @@ use crate::files::shelved::{Shelf, Shelved};
 const REMEMBERED: usize = 32_768;
 
 /// The version that was opened last, by the path that frees the file and the file's own.
-type Opened = BTreeMap<(Name, Name), GenId>;
+type Opened = BTreeMap<(Name, Name), Source>;
+
+struct Source {
+    version: GenId,
+    /// [`Known::clock`] when this version was first opened.
+    opened_at: u64,
+    /// If it was still growing, how far the handle that was opened last has read.
+    reached: Option<Arc<AtomicU64>>,
+}
 
 #[derive(Default)]
 pub(crate) struct Sources {
@@ -32,16 +40,32 @@ struct Known {
     /// The older half, which is forgotten when the newer is full, and the newer.
     halves: [Opened; 2],
     newly_taken: Vec<Arc<Shelved>>,
+    /// Counts the versions that have been opened.
+    clock: u64,
+    /// What that said when each of the task's outputs was last closed, in two halves likewise.
+    closed_at: [BTreeMap<GenId, u64>; 2],
+}
+
+fn insert<K: Ord, V>([older, newer]: &mut [BTreeMap<K, V>; 2], key: K, value: V) {
+    older.remove(&key);
+    newer.insert(key, value);
+    if newer.len() >= REMEMBERED {
+        *older = std::mem::take(newer);
+    }
 }
 
 impl Known {
-    fn add(&mut self, key: (Name, Name), version: GenId) {
-        let [older, newer] = &mut self.halves;
-        older.remove(&key);
-        newer.insert(key, version);
-        if newer.len() >= REMEMBERED {
-            *older = std::mem::take(newer);
-        }
+    fn add(&mut self, key: (Name, Name), version: GenId, mut reached: Option<Arc<AtomicU64>>) {
+        self.clock += 1;
+        let same =
+            self.halves.iter().find_map(|half| half.get(&key)).filter(|it| it.version == version);
+        let opened_at = same.map_or(self.clock, |it| it.opened_at);
+        // An output that was closed meanwhile has had only the part that was there then.
+        let has_more =
+            same.is_some_and(|it| it.reached.as_ref().is_some_and(|it| it.load(SeqCst) < u64::MAX));
+        reached.take_if(|_| same.is_some() && !has_more);
+        let opened_at = if has_more { self.clock } else { opened_at };
+        insert(&mut self.halves, key, Source { version, opened_at, reached });
     }
 }
 
@@ -52,18 +76,25 @@ impl Sources {
         let taken = self.shelf.lock().taken();
         for file in taken {
             if let Some(until) = file.until.clone() {
-                known.add((until, file.place.path.clone()), file.version);
+                known.add((until, file.place.path.clone()), file.version, None);
             }
             known.newly_taken.push(file);
         }
         known
     }
 
-    pub fn opened(&self, pipeline: &Pipeline, path: Name, version: GenId) {
+    /// `reached` says how far a file that is still growing has been read.
+    pub fn opened(
+        &self,
+        pipeline: &Pipeline,
+        path: Name,
+        version: GenId,
+        reached: Option<Arc<AtomicU64>>,
+    ) {
         self.opens.fetch_add(1, SeqCst);
         self.shelf.lock().withdraw(digest(&[&path]));
         if let Some(key) = key(pipeline, path) {
-            self.known().add(key, version);
+            self.known().add(key, version, reached);
         }
     }
 
@@ -79,14 +110,32 @@ impl Sources {
         }
     }
 
-    /// Those that are kept until a commit at `output`.
-    pub fn inputs_of(&self, output: &Name) -> Vec<MadeFrom> {
-        let halves = &self.known().halves;
+    /// One of the task's outputs has been closed, so what it opens from now on cannot go into that.
+    pub fn closed(&self, output: GenId) {
+        let known = &mut *self.known();
+        if known.clock > 0 {
+            insert(&mut known.closed_at, output, known.clock);
+        }
+    }
+
+    /// Those that are kept until a commit at `path`, and the path of the first. If the output has been
+    /// `closed`, only those that were opened before that.
+    pub fn inputs_of(&self, path: &Name, closed: Option<GenId>) -> (Vec<MadeFrom>, Option<Name>) {
+        let Known { halves, clock, closed_at, .. } = &*self.known();
+        let closed_at = |id| closed_at.iter().find_map(|half| half.get(&id).copied()).unwrap_or(0);
+        let latest = closed.map_or(*clock, closed_at);
         let inputs = halves.iter().flat_map(|half| {
-            let rest = half.range((output.clone(), Name::default())..);
-            rest.take_while(|((until, _), _)| until == output)
+            let rest = half.range((path.clone(), Name::default())..);
+            rest.take_while(|((until, _), _)| until == path)
         });
-        inputs.map(|((until, path), &version)| MadeFrom::new(until, path, version)).collect()
+        let mut inputs = inputs.filter(|(_, source)| source.opened_at <= latest).peekable();
+        let first = inputs.peek().map(|((_, path), _)| path.clone());
+        let made_from = |((until, path), source): (&(Name, Name), &Source)| {
+            let whole = MadeFrom::new(until, path, source.version);
+            let reached = source.reached.as_ref().map(|it| it.load(SeqCst));
+            reached.filter(|&it| it < u64::MAX).map_or(whole, |bytes| whole.up_to(bytes))
+        };
+        (inputs.map(made_from).collect(), first)
     }
 }
 
@@ -107,12 +156,12 @@ mod tests {
         let version = |serial| GenId { home: Incarnation::new(NodeId(0), 2), serial };
         let name = |dir: &str, nth: u64| Name::from(format!("{dir}/{nth}").as_str());
         let last = 2 * REMEMBERED as u64;
-        (0..=last).for_each(|nth| sources.opened(&pipeline, name("raw", nth), version(nth)));
-        sources.opened(&pipeline, name("raw", last - 1), version(0));
+        (0..=last).for_each(|nth| sources.opened(&pipeline, name("raw", nth), version(nth), None));
+        sources.opened(&pipeline, name("raw", last - 1), version(0), None);
         let input =
             |nth, serial| MadeFrom::new(&name("cal", nth), &name("raw", nth), version(serial));
-        assert_eq!(sources.inputs_of(&name("cal", 0)), []);
-        assert_eq!(sources.inputs_of(&name("cal", last - 1)), [input(last - 1, 0)]);
-        assert_eq!(sources.inputs_of(&name("cal", last)), [input(last, last)]);
+        assert_eq!(sources.inputs_of(&name("cal", 0), None).0, []);
+        assert_eq!(sources.inputs_of(&name("cal", last - 1), None).0, [input(last - 1, 0)]);
+        assert_eq!(sources.inputs_of(&name("cal", last), None).0, [input(last, last)]);
     }
 }

@@ -31,6 +31,7 @@ impl GrowingFile {
     }
 
     pub fn release(&self, write_handle: &WriteHandle) {
+        self.writing_tasks().iter().for_each(|task| task.sources.closed(self.id));
         self.update(|state| {
             state.flushed_handles -= u32::from(write_handle.flushed.swap(false, Relaxed));
             state.tell(Event::Released);

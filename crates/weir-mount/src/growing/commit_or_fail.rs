@@ -5,9 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{OptionFuture, join_all};
 use tokio::sync::Semaphore;
-use weir_core::{Attempt, MadeFrom, Name, Refusal, Request, ShardOp, Topic};
+use weir_core::{Attempt, MadeFrom, Refusal, Request, ShardOp, Taken, Topic};
 use weir_node::Node;
-use weir_node::awaiting::denied_by;
+use weir_node::awaiting::{Place, denied_by};
 use weir_tasks::{Ending, Event};
 
 use crate::error::describe_rule;
@@ -83,7 +83,8 @@ impl GrowingFile {
         }
         let mut inputs = Vec::new();
         if !self.is_deleted() {
-            inputs = self.inputs_at(&place.path);
+            inputs = Box::pin(self.will_displace(node, &place)).await?;
+            Box::pin(node.date_bytes(self.id)).await?;
             Box::pin(self.log_final_mark(node)).await?;
         }
         let (mtime_ns, attempt) = (Some(self.mtime_ns.load(Relaxed)), self.attempt());
@@ -97,9 +98,30 @@ impl GrowingFile {
         }
     }
 
-    /// What its tasks have opened of the files that are kept until a commit at `path`.
-    fn inputs_at(&self, path: &Name) -> Vec<MadeFrom> {
-        self.writing_tasks().iter().flat_map(|task| task.sources.inputs_of(path)).collect()
+    /// Gives what its tasks have put into it of the files that are kept until a commit at `place`.
+    ///
+    /// The commit destroys those, and the version that it replaces. What a task has made from them may be
+    /// in a file that then fails, so the log is told first that no clean retry may drop that.
+    async fn will_displace(&self, node: &Node, place: &Place) -> Result<Vec<MadeFrom>, Refusal> {
+        let closed = (self.state.borrow().growth.handles() == 0).then_some(self.id);
+        let mut all = Vec::new();
+        for task in self.writing_tasks() {
+            let (inputs, first) = task.sources.inputs_of(&place.path, closed);
+            all.extend(inputs);
+            // An attempt's files commit all or none, and an ended task's last file leaves none to fail.
+            let is_last = task.is_over()
+                && task.growing_files(2) == [self.id]
+                && task.resting_files().is_empty()
+                && task.borrowed_files().is_empty()
+                && task.failed_files().is_empty();
+            if let Some(earlier) = task.earlier().filter(|_| task.work().is_none() && !is_last)
+                && let Some(path) =
+                    first.or(earlier.has_read_older(place).then(|| place.path.clone()))
+            {
+                earlier.will_take(node, Taken { path, inode: None }).await?;
+            }
+        }
+        Ok(all)
     }
 
     /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no

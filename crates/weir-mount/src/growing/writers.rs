@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_tasks::Event;
+use weir_tasks::{Event, Phase};
 
 use crate::files::named::NamedFile;
 use crate::growing::file::{GrowingFile, Hold, State};
@@ -25,6 +25,17 @@ impl GrowingFile {
     /// The attempt of `weir work` whose success it waits for.
     pub fn attempt(&self) -> Option<Arc<TaskState>> {
         self.first_task().filter(|task| task.work().is_some() && !self.is_deleted())
+    }
+
+    /// Whether it will fail even if the task that it waits for ends well, as one does that is short of its `bytes`.
+    pub fn fails_with_its_last_task(&self) -> bool {
+        self.update(|state| {
+            let mut growth = state.growth.clone();
+            if growth.has_running_task() {
+                growth.handle(Event::TaskEnded(None), state.seen);
+            }
+            matches!(growth.phase(), Phase::Decided(Err(_)))
+        })
     }
 
     /// Whether several tasks write it.

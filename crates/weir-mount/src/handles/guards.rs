@@ -12,6 +12,9 @@ pub(crate) struct Guards {
     pub told_bytes: Option<u64>,
     /// Where the furthest read has ended, under `told_bytes`.
     pub reached: AtomicU64,
+    /// The end of the furthest read while the file grew, or the greatest number once the handle has seen
+    /// the commit. An output frees the file only if it has no more than that.
+    pub followed_to: std::sync::Arc<AtomicU64>,
     /// Where a read has last found no sound copy. Its program may have got only a short count.
     pub unreadable_at: Mutex<Option<u64>>,
 }

@@ -1,5 +1,6 @@
 //! One `open`, and what it sees.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
@@ -216,6 +217,14 @@ impl Reader {
     /// The committed size or the reason that there will be none, once either is known.
     pub fn try_size(&self) -> Option<std::result::Result<u64, Why>> {
         self.reading.try_fate().map(size_of_fate)
+    }
+
+    /// Keeps [`Guards::followed_to`], for a read that ends at `end`. True once it has seen the commit.
+    pub fn reach(&self, end: u64) -> bool {
+        let is_whole = self.guards.followed_to.load(Relaxed) == u64::MAX
+            || matches!(self.try_size(), Some(Ok(_)));
+        self.guards.followed_to.fetch_max(if is_whole { u64::MAX } else { end }, Relaxed);
+        is_whole
     }
 
     pub async fn size(&self) -> std::result::Result<u64, Why> {

@@ -61,11 +61,9 @@ impl Inlet {
         let content = handle.file.content();
         let is_steady = match &content {
             Content::Growing(growing) => growing.failure().is_none(),
-            // What is read ahead would count towards `until-read`.
+            // What is read ahead would count towards `until-read`. The file must have committed.
             Content::Reader(reader) => {
-                reader.is_direct
-                    && reader.coverage.get().is_none()
-                    && matches!(reader.try_size(), Some(Ok(_)))
+                reader.is_direct && reader.coverage.get().is_none() && reader.reach(0)
             }
             Content::Unreadable(_) => false,
         };

@@ -19,6 +19,8 @@ pub(crate) struct Made {
 #[derive(Default)]
 pub(crate) struct Names {
     pub files: HashSet<GenId>,
+    /// Those of them that other tasks have written too.
+    shared: HashSet<GenId>,
     /// Directories and links, by inode, where the pipeline saves anything.
     pub others: HashMap<u64, Arc<NamedFile>>,
     /// Whether it has made one while the pipeline saved nothing.
@@ -26,9 +28,17 @@ pub(crate) struct Names {
 }
 
 impl Made {
-    pub fn wrote(&self, generation: GenId) {
-        let files = &mut self.names.lock().files;
-        files.extend((files.len() < REMEMBERED).then_some(generation));
+    pub fn wrote(&self, generation: GenId, is_shared: bool) {
+        let Names { files, shared, .. } = &mut *self.names.lock();
+        if files.len() < REMEMBERED {
+            files.insert(generation);
+            shared.extend(is_shared.then_some(generation));
+        }
+    }
+
+    pub fn wrote_alone(&self, generation: GenId) -> bool {
+        let names = self.names.lock();
+        names.files.contains(&generation) && !names.shared.contains(&generation)
     }
 
     pub fn wrote_already(&self, generation: GenId) -> bool {

@@ -24,6 +24,8 @@ pub(crate) enum First {
 pub(crate) struct Run {
     pub task: TaskId,
     pub step: Arc<str>,
+    /// See [`Launch::reader`].
+    pub reader: Arc<str>,
     /// As in [`Launch`], like the next.
     pub id: Option<Name>,
     pub command: Vec<Name>,
@@ -52,13 +54,15 @@ impl Run {
         started: &Started,
     ) -> Self {
         let gatherer = node.gatherer(step.clone());
-        let work = launch.claim.clone().zip(launch.id.clone()).map(|(claim, path)| {
+        let each = launch.claim.clone().map(|claim| claim.each).or(started.each.clone());
+        let work = each.zip(launch.id.clone()).map(|(each, path)| {
             gatherer.is_for(path.clone());
-            Box::new(Work::new(task, step.clone(), path, claim.each))
+            Box::new(Work::new(task, step.clone(), path, each, launch.claim.is_none()))
         });
         let (has_programs, counted, first, stopped) = Default::default();
         Self {
             task,
+            reader: launch.reader(&step, node.roster(|roster| roster.level)),
             step,
             id: launch.id.clone(),
             command: launch.command.clone(),

@@ -102,7 +102,7 @@ pub(crate) struct TaskState {
 /// Completes "it …".
 type Mishap = Option<Arc<str>>;
 /// A file that has failed, with its cause, and whether other tasks wrote it too.
-type FailedFile = (Arc<NamedFile>, GenId, Arc<str>, bool);
+pub(crate) type FailedFile = (Arc<NamedFile>, GenId, Arc<str>, bool);
 
 /// A task's files and its end, which change under one lock.
 #[derive(Default)]
@@ -275,7 +275,7 @@ impl TaskState {
             ledger.has_borrowed_failed |= failure.is_some() && !is_deleted;
             return;
         }
-        self.made.wrote(id);
+        self.made.wrote(id, is_shared);
         match failure {
             _ if self.step.is_none() || is_deleted => {}
             Some(cause) if ledger.failures.len() < FAILURES_REMEMBERED => {
@@ -289,6 +289,11 @@ impl TaskState {
                 }
             }
         }
+    }
+
+    /// The failures that [`Self::take_settled`] has yet to take.
+    pub fn failed_files(&self) -> Vec<FailedFile> {
+        self.ledger.lock().failures.clone()
     }
 
     /// Takes the commits and failures that have been [settled](Self::settled) since the last call.

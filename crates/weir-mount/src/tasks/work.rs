@@ -12,6 +12,8 @@ use weir_core::{
     GenId, Name, Query, QueueOp, QueueQuery, Refusal, Request, Sealed, TaskId, Version,
 };
 use weir_node::Node;
+use weir_node::awaiting::Place;
+use weir_node::scout::Look;
 use weir_rules::Pattern;
 
 /// A wait for a directory that has fired is over by then.
@@ -24,10 +26,16 @@ pub(crate) struct Work {
     pub step: Arc<str>,
     /// Its match.
     pub path: Name,
+    /// Whether somebody has started it with `weir run --task`.
+    pub is_by_hand: bool,
     each: Arc<str>,
     pattern: OnceLock<Option<Pattern>>,
     /// The first version of its match that it opened, and whether it has opened another since.
     pub opened: Mutex<Option<(Version, bool)>>,
+    /// How its match stood before its command started.
+    pub look: OnceLock<Look>,
+    /// The first and the last file that it opened below its match.
+    pub opened_below: Mutex<Option<[Place; 2]>>,
     /// The first path for which it was given the error of a failed file or step.
     pub failed_input: OnceLock<Name>,
     /// Whether it is known to hold a slot.
@@ -37,9 +45,24 @@ pub(crate) struct Work {
 }
 
 impl Work {
-    pub fn new(task: TaskId, step: Arc<str>, path: Name, each: Arc<str>) -> Self {
+    pub fn new(task: TaskId, step: Arc<str>, path: Name, each: Arc<str>, is_by_hand: bool) -> Self {
         let (pattern, opened, failed_input, has_slot, sealed, decision) = Default::default();
-        Self { task, step, path, each, pattern, opened, failed_input, has_slot, sealed, decision }
+        let (look, opened_below) = Default::default();
+        Self {
+            task,
+            step,
+            path,
+            is_by_hand,
+            each,
+            pattern,
+            opened,
+            look,
+            opened_below,
+            failed_input,
+            has_slot,
+            sealed,
+            decision,
+        }
     }
 
     /// Whether its step would take something at `path` for a match.
@@ -48,8 +71,11 @@ impl Work {
         pattern.as_ref().is_some_and(|pattern| pattern.matches(path))
     }
 
-    pub fn note_opened(&self, path: &Name, generation: GenId) {
-        if *path == self.path {
+    pub fn note_opened(&self, place: Place, generation: GenId) {
+        if place.path.starts_with(&self.path.join(b"")) {
+            self.opened_below.lock().get_or_insert_with(|| [place.clone(), place.clone()])[1] =
+                place.clone();
+        } else if place.path == self.path {
             let (version, mut opened) = (Version::of_file(generation), self.opened.lock());
             let (first, has_mixed) = opened.get_or_insert((version, false));
             *has_mixed |= *first != version;

@@ -117,7 +117,9 @@ impl Node {
         };
         let filled =
             BTreeSet::from_iter(tree.entries.keys().map(|path| Name::from(path.split().0)));
-        let is_left_out = |(path, entry): &(&Name, &Entry)| entry.file().is_some() && pipeline.store_lacking(path).is_some();
+        let is_left_out = |(path, entry): &(&Name, &Entry)| {
+            entry.file().is_some() && pipeline.store_lacking(path).is_some()
+        };
         if let Some((path, _)) = tree.entries.iter().find(is_left_out) {
             found.unruled = Some(path.clone());
         }
@@ -128,8 +130,8 @@ impl Node {
             return Ok(());
         }
         if !pipeline.is_declared_store(top) {
- return Ok(());
-}
+            return Ok(());
+        }
         let path = top.clone();
         let Some(copies) = in_copy(save_to, top, move |dir| copies_below(dir, path)).await? else {
             return Ok(());

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{
-    Attempt, Author, Condition, DirId, DirView, Entry, Kind, Name, NodeId, QueueOp, Report,
-    Sighting, State, Topic, Version,
+    Attempt, Author, Commit, Condition, DirId, DirView, Entry, File, GenStanding, Generation, Kind,
+    Name, NodeId, QueueOp, Report, Sighting, State, Topic, Version,
 };
-use weir_rules::Pattern;
+use weir_rules::{DirRule, Pattern};
 
 use crate::Node;
 
@@ -133,16 +133,31 @@ impl Scout {
                 self.sight(&path, Version::of(&entry), Condition::Ready, Vec::new(), made_ns)
             }
             Kind::File(file) if is_match => {
-                // An attempt that rewrites its match in place is still working on the version before.
-                let generation = match file.current.author {
-                    Some(Author::Task(task)) if self.is_own(Some(task)) => file.previous.as_deref(),
-                    _ => Some(&file.current),
+                let Some(generation) = matched_generation(&self.step, file) else {
+                    return self.end(&path, Condition::Gone);
                 };
-                let Some(generation) = generation else { return self.end(&path, Condition::Gone) };
-                let condition = match generation.state {
-                    State::Freed(_) => return self.end(&path, Condition::Freed),
-                    State::Failed(_) => Condition::Failed,
-                    State::Growing | State::Committed(_) => Condition::Ready,
+                let is_listed = |rule: &DirRule| rule.is_reader(&self.step);
+                if file.current.is_left_out
+                    && self.node.pipeline().dir_rule(path.split().0).is_some_and(is_listed)
+                {
+                    return self.end(&path, Condition::Gone);
+                }
+                let condition = match generation.standing() {
+                    GenStanding::Committed(Commit { is_freed: true, .. }) => {
+                        return self.end(&path, Condition::Freed);
+                    }
+                    GenStanding::Failed(_) => Condition::Failed,
+                    // Its attempt waits for a restored or lost one, or is blocked by it.
+                    GenStanding::Growing
+                    | GenStanding::Committed(Commit {
+                        is_freed: false,
+                        sum: _,
+                        is_lost: _,
+                        restored_for: _,
+                        is_marked: _,
+                        is_cut_short: _,
+                        is_left_out: _,
+                    }) => Condition::Ready,
                 };
                 let home = (generation.state == State::Growing).then_some(&generation.id.home);
                 let near = generation.holders.iter().chain(home).map(|it| it.node()).collect();
@@ -175,6 +190,17 @@ impl Scout {
             let sighting = Sighting { path: path.clone(), version, condition, near: Vec::new() };
             self.news.insert(path.clone(), (0, sighting));
         }
+    }
+}
+
+/// The generation of `file` that is a match for `step`, if any is.
+pub(super) fn matched_generation<'f>(step: &str, file: &'f File) -> Option<&'f Generation> {
+    match file.current.author {
+        // An attempt that rewrites its match in place is still working on the version before.
+        Some(Author::Task(task)) if task.is_of(step) => file.previous.as_deref(),
+        // A draft of `weir accept`, whose commit moves it to the failed file's name.
+        Some(Author::Remains(_)) if file.current.state.sum().is_none() => None,
+        _ => Some(&file.current),
     }
 }
 

@@ -1,21 +1,27 @@
 //! The eyes of a step's queue: one worker's node looks at the catalog, and tells the root group.
 
+mod freed;
 mod matches;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use tokio::time::Instant;
 use weir_core::{
-    Answer, GenId, InputState, Kind, Name, Outcome, Query, QueueOp, Report, Request, RootOp,
-    Scouting, State, TaskId, Topic,
+    Answer, Commit, GenId, GenStanding, Generation, InputState, Kind, Name, Outcome, Query,
+    QueueOp, Report, Request, RootOp, Scouting, Standing, State, TaskId, Topic,
 };
+use weir_fs::inputs::restored::others_retry;
 
+pub use self::freed::{Look, look_at_match};
 pub use self::matches::report_matches;
 use crate::Node;
-use crate::awaiting::{Source, Walk, walk};
+use crate::awaiting::{Source, TROUBLE_LIMIT, Walk, walk};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// How long a sealed output that has no holder is given to come back on their disks.
+const RETURN_LIMIT: Duration = Duration::from_secs(60);
 
 impl Node {
     /// Changes the queue of `step`.
@@ -29,12 +35,13 @@ pub async fn report_inputs(node: Node, step: Arc<str>, sources: Vec<Arc<str>>, s
     let Scouting { round, inputs, orphans } = scouting;
     let inputs = inputs.into_iter().map(async |(path, known)| {
         // A view may be behind the attempt that met the failure.
-        while input_state(&node, &path, &sources, false).await == known
-            || input_state(&node, &path, &sources, true).await == known
+        while input_state(&node, &step, &path, &sources, false).await == known
+            || input_state(&node, &step, &path, &sources, true).await == known
         {
             tokio::time::sleep(LOOK_EVERY).await;
         }
-        let report = Report::Input(path.clone(), input_state(&node, &path, &sources, true).await);
+        let report =
+            Report::Input(path.clone(), input_state(&node, &step, &path, &sources, true).await);
         drop(node.tell_queue(&step, QueueOp::Report(round, report)).await);
     });
     let orphans = orphans.into_iter().map(|(task, outputs)| see_off(&node, &step, task, outputs));
@@ -42,7 +49,13 @@ pub async fn report_inputs(node: Node, step: Arc<str>, sources: Vec<Arc<str>>, s
 }
 
 /// An input whose rule names no writer is hoped for until the step's `sources` have ended.
-async fn input_state(node: &Node, path: &Name, sources: &[Arc<str>], sync: bool) -> InputState {
+async fn input_state(
+    node: &Node,
+    step: &str,
+    path: &Name,
+    sources: &[Arc<str>],
+    sync: bool,
+) -> InputState {
     if sync {
         node.sync(Topic::Roster).await;
     }
@@ -53,7 +66,10 @@ async fn input_state(node: &Node, path: &Name, sources: &[Arc<str>], sync: bool)
     };
     let is_sound = match walk(node, path, sync).await {
         Ok(Walk::Found(_, entry)) => match entry.kind {
-            Kind::File(file) => !matches!(file.current.state, State::Failed(_)),
+            Kind::File(file) if file.current.is_lost() && may_come_back(node) => {
+                return InputState::Awaited;
+            }
+            Kind::File(file) => gives_no_error(node, step, path, &file.current).await,
             Kind::Dir(dir) => {
                 if sync {
                     node.sync(Topic::Dir(dir)).await;
@@ -71,10 +87,50 @@ async fn input_state(node: &Node, path: &Name, sources: &[Arc<str>], sync: bool)
     }
 }
 
+/// Whether a task of `step` that opened `file` now would not be told that it has failed.
+async fn gives_no_error(node: &Node, step: &str, path: &Name, file: &Generation) -> bool {
+    // Its directory has fired without it, so its readers do not see it.
+    if file.is_left_out
+        && node.pipeline().dir_rule(path.split().0).is_some_and(|it| it.is_reader(step))
+    {
+        return true;
+    }
+    match file.standing() {
+        GenStanding::Growing => true,
+        GenStanding::Failed(_) => false,
+        GenStanding::Committed(Commit {
+            is_lost,
+            restored_for,
+            // The next attempt finds that out, and is counted.
+            is_freed: _,
+            sum: _,
+            is_marked: _,
+            is_cut_short: _,
+            is_left_out: _,
+        }) => match restored_for.and(others_retry(node, file, None)) {
+            _ if is_lost => false,
+            Some(retry) => node.call(Request::Query(Query::Attempt(retry.number))).await.is_ok(),
+            None => true,
+        },
+    }
+}
+
+/// Whether a node that may have a lost file on its disk has left lately, or has only just come back.
+fn may_come_back(node: &Node) -> bool {
+    let now_ns = crate::wall_ns();
+    node.roster(|roster| {
+        roster.members.values().any(|member| {
+            let limit =
+                if member.standing == Standing::Retired { TROUBLE_LIMIT } else { RETURN_LIMIT };
+            i128::from(now_ns.saturating_sub(member.since_ns)) < limit.as_nanos().cast_signed()
+        })
+    })
+}
+
 /// Waits until the shards have committed a lost node's sealed outputs, and says so in its place.
 async fn see_off(node: &Node, step: &Arc<str>, task: TaskId, outputs: Vec<GenId>) {
     tracing::info!(%step, outputs = outputs.len(), "a lost node had a success to commit");
-    let mut failure = None;
+    let (mut failure, deadline) = (None, Instant::now() + RETURN_LIMIT);
     for id in outputs {
         loop {
             match node.call(Request::Query(Query::Locate(id))).await {
@@ -82,6 +138,11 @@ async fn see_off(node: &Node, step: &Arc<str>, task: TaskId, outputs: Vec<GenId>
                     State::Growing => {}
                     State::Failed(it) => {
                         break failure = Some(format!("{}: {}", found.path, it.cause));
+                    }
+                    State::Committed(_) if found.generation.is_lost() => {
+                        if Instant::now() > deadline {
+                            break failure = Some(format!("{}: its holders were lost", found.path));
+                        }
                     }
                     State::Committed(_) | State::Freed(_) => break,
                 },

@@ -88,6 +88,13 @@ impl Pattern {
         self.as_str().rsplit('/').next().unwrap_or_default()
     }
 
+    /// The pattern that matches `text` alone.
+    pub fn escape(text: &str) -> String {
+        let escaped =
+            |char: char| "*?[]{}\\$~!".contains(char).then_some('\\').into_iter().chain([char]);
+        text.chars().flat_map(escaped).collect()
+    }
+
     pub(crate) fn is_root(&self) -> bool {
         self.0.text == "."
     }

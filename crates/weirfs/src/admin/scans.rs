@@ -45,6 +45,7 @@ impl Overview {
                 ));
             }
         }
+        holdups.extend(self.awaited_by_workers());
         let scans = self.unfired();
         let stuck = Vec::from_iter(scans.iter().filter_map(|it| Some((it, self.holdup_of(it)?))));
         if let Some(((scan, cause), later)) = stuck.split_first() {
@@ -54,6 +55,28 @@ impl Overview {
             holdups.push(format!("{scan}, and {cause}{later}; see `weir why {path}`"));
         }
         holdups.into_iter().map(|holdup| format!("the night cannot go on: {holdup}")).collect()
+    }
+
+    /// A troubled step that runs nothing may never reach its `tasks`: those that a lost node had yet to begin
+    /// are not counted. Nothing tells that from a pause, so only `weir finish` ends the workers' wait.
+    fn awaited_by_workers(&self) -> Option<String> {
+        let (steps, pipeline) = (self.steps.as_ref()?, &self.rules.pipeline);
+        let is_idle =
+            |it: &StepReport| it.workers > Some(0) && it.running == 0 && !it.state.has_ended();
+        let has_stopped = |it: &StepReport| {
+            it.workers.is_none() && it.running == 0 && it.state == StepState::Troubled
+        };
+        steps.iter().filter(|(_, report)| has_stopped(report)).find_map(|(source, _)| {
+            let mut idle = steps.iter().filter(|(_, report)| is_idle(report));
+            let (step, _) = idle.find(|(step, _)| weir_node::may_feed(pipeline, source, step))?;
+            Some(format!(
+                "the workers of step {} wait for step {}, which has a failed task and runs none; \
+                 if no more will come, end it: weir finish {}",
+                text::safe(&**step),
+                text::safe(&**source),
+                text::quoted(source.as_bytes())
+            ))
+        })
     }
 
     fn holdup_of(&self, scan: &Scan) -> Option<String> {

@@ -134,8 +134,18 @@ pub(super) fn patterns(cluster: &Cluster, typed: &[PathBuf]) -> Result<Vec<Strin
     );
     let checked = |path: &PathBuf| {
         let inside = paths::inside(cluster, path)?;
-        let text = if inside.is_empty() { "." } else { str::from_utf8(&inside)? };
-        anyhow::Ok(weir_rules::Pattern::new(text)?.as_str().to_owned())
+        let names = Vec::from_iter(str::from_utf8(&inside)?.split('/'));
+        // The names that come from the current directory, or from resolving `..`, are no patterns.
+        let typed =
+            path.components().rev().take_while(|it| matches!(it, std::path::Component::Normal(_)));
+        let (found, typed) = names.split_at(names.len().saturating_sub(typed.count()));
+        let found = found.iter().map(|name| weir_rules::Pattern::escape(name));
+        let text = Vec::from_iter(found.chain(typed.iter().map(|&name| name.into()))).join("/");
+        anyhow::Ok(
+            weir_rules::Pattern::new(if text.is_empty() { "." } else { &text })?
+                .as_str()
+                .to_owned(),
+        )
     };
     let named = |path| checked(path).with_context(|| format!("{} is no pattern", text::path(path)));
     typed.iter().map(named).collect()
@@ -143,8 +153,9 @@ pub(super) fn patterns(cluster: &Cluster, typed: &[PathBuf]) -> Result<Vec<Strin
 
 pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     ensure!((1..=255).contains(&args.step.len()), "a step's name has from 1 to 255 bytes");
-    let is_fit = |id: &OsString| (1..=255).contains(&id.len()) || args.claim.is_some();
-    ensure!(args.task.as_ref().is_none_or(is_fit), "a task's ID has from 1 to 255 bytes");
+    let is_fit =
+        |id: &OsString| (1..libc::PATH_MAX as usize).contains(&id.len()) || args.claim.is_some();
+    ensure!(args.task.as_ref().is_none_or(is_fit), "a task's ID has from 1 to 4095 bytes");
     args.needs.iter().try_for_each(|need| setting::check(need))?;
     let cluster = Cluster::load(dir)?;
     refuse_launchers(&cluster, &args.command[0])?;

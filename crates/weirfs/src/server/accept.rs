@@ -49,6 +49,7 @@ impl Server {
 
     async fn accept_one(&self, path: &Name, force: bool) -> Result<u64> {
         let (dir, entry) = self.node.resolve(path, true).await?;
+        let keeps_other_versions = entry.keeps_other_versions();
         let file = match entry.kind {
             Kind::File(file) => file,
             Kind::Dir(dir) => return self.accept_folders(dir).await,
@@ -58,6 +59,10 @@ impl Server {
         ensure!(
             file.previous.is_none(),
             "that would destroy its last committed version; `weir salvage --restore` puts that back"
+        );
+        ensure!(
+            !keeps_other_versions,
+            "that would destroy a version that it has replaced, which a task may still be writing; see `weir why`"
         );
         let from = self.node.salvage(&file.current);
         let survivor = from.survivor().await?;
@@ -77,7 +82,12 @@ impl Server {
             writer.stand_in_for(&file.current);
         }
         let mut draft = Draft { node: self.node.clone(), dir, name, writer: Some(writer.clone()) };
-        let copied = copy_remains(&from, survivor.bytes, &writer).await;
+        let copied = async {
+            // Nobody could read it while it was failed, so no output so far was made from it.
+            self.node.date_name(writer.id(), path).await?;
+            copy_remains(&from, survivor.bytes, &writer).await
+        };
+        let copied = copied.await;
         match &copied {
             Ok(_) => draft.writer = None,
             Err(error) => draft.remove(error.to_string()).await,

@@ -32,6 +32,15 @@ const OWN: [Signal; 12] = {
 };
 const REAPED_REMEMBERED: usize = 1024;
 
+/// The signals that a process which starts `weir run` is to pass on to it.
+pub fn passed_on() -> impl Iterator<Item = i32> {
+    let is_other = |it: &Signal| {
+        !OWN.contains(it) && !matches!(it, Signal::SIGKILL | Signal::SIGSTOP | Signal::SIGCHLD)
+    };
+    let named = Signal::iterator().filter(is_other).map(|it| it as i32);
+    named.chain(libc::SIGRTMIN()..=libc::SIGRTMAX()).filter(|&it| !is_ignored(it))
+}
+
 pub struct Supervised {
     pub command: Ending,
     /// The first terminating signal that reached the task through this process.

@@ -1,4 +1,4 @@
-//! A refusal that a read-only disk would give fails no reader.
+//! The refusal of a lock file, which a read-only disk would give too, fails no reader.
 
 use weir_testkit::Cluster;
 
@@ -38,7 +38,7 @@ fn a_reader_does_without_a_name_that_a_fired_directory_refuses() {
         "(set -C; echo > scan/a.vis.lock)",
         "ln -s host scan/a.vis.lock",
         "mkdir all/a.vis.lock",
-        "echo > index; mv index scan/a.vis.index",
+        "echo > index; mv index scan/a.vis.locktest.0",
     ] {
         let ended = cluster.task(1, "r", &format!("{attempt} || cp scan/a.vis product")).wait();
         assert!(ended.stderr.contains("Operation not permitted"), "{ended}");
@@ -54,6 +54,7 @@ fn a_refused_name_that_may_be_an_output_fails_its_task() {
     for (step, path) in [
         ("r", "scan/a.out"),
         ("r", "scan/a.log"),
+        ("r", "scan/a.vis.index"),
         ("r", "anyones/b"),
         ("w", "scan/b"),
         ("w", "own/b"),

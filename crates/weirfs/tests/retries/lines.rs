@@ -9,8 +9,13 @@ const REPEATABLE: &str = r#"files = [{ path = "input", readers = ["w"] }]"#;
 #[test]
 fn a_line_has_every_variable_of_the_tasks_launcher() {
     let cluster = Cluster::start(WEIR, REPEATABLE);
-    let mut rank =
-        run(&cluster, 0, "w", &[], &format!("{BROKEN}; echo $SLURM_PROCID/$SLURM_NTASKS >$SCRATCH/rank"));
+    let mut rank = run(
+        &cluster,
+        0,
+        "w",
+        &[],
+        &format!("{BROKEN}; echo $SLURM_PROCID/$SLURM_NTASKS >$SCRATCH/rank"),
+    );
     rank.envs([("PMI_RANK", "2"), ("SLURM_PROCID", "2"), ("SLURM_NTASKS", "3")]);
     cluster.spawn(rank).fails();
     touch(&cluster, "mended");

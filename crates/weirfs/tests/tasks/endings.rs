@@ -254,18 +254,18 @@ fn a_jobs_log_does_not_keep_the_inputs_of_its_tasks() {
     wait_until("the first to be freed", || is_freed(&cluster, "raw1"));
 }
 
-/// Such a log gets the same calls as a loop's one output, so it does keep the first few.
+/// The first task's success is provisional, since the file may have been opened for it alone.
 #[test]
-fn a_jobs_log_of_standard_output_lets_more_inputs_through_than_the_cluster_holds() {
+fn a_jobs_log_lets_more_inputs_through_than_the_cluster_holds() {
     let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
     let cluster = Cluster::builder(WEIR, rules).memory("32MiB").spill("0").start();
     let run = |step| format!("$WEIR run --step {step} --node {} --", cluster.name(1));
     let write = format!("{} dd if=/dev/urandom of=raw$n bs=1M count=3 status=none", run("w"));
-    let each = format!("{write} && {} wc -l raw$n >&3 || exit", run("r"));
+    let each = format!("{write} && {} wc -l raw$n >&3 2>&3 || exit", run("r"));
     let line = format!("exec 3> log; for n in $(seq 40); do {each}; done; {PAUSE}");
     let job = paused(cluster.shell(1, &line));
     let kept = || Vec::from_iter((1..=40).filter(|n| !is_freed(&cluster, &format!("raw{n}"))));
-    assert_eq!(kept(), [1, 2]);
+    assert_eq!(kept(), [1]);
     resumed(job).succeeds();
     wait_until("the rest to be freed", || kept().is_empty());
 }

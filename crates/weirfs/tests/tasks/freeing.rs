@@ -338,21 +338,6 @@ fn a_loop_of_tasks_keeps_its_inputs_until_their_one_output_commits() {
 }
 
 #[test]
-fn a_loop_frees_what_it_cannot_hold_once_its_output_is_on_two_nodes() {
-    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
-    let cluster = Cluster::builder(WEIR, rules).memory("32MiB").start();
-    cluster.task(0, "w", "head -c 3M /dev/urandom | tee raw{1,2} > raw3").succeeds();
-    let task = format!("$WEIR run --step r --node {} -- wc -l raw$n", cluster.name(1));
-    let line = format!("exec 3> all; for n in 1 2 3; do {task} >&3; done; {PAUSE}");
-    let _job = paused(cluster.shell(1, &line));
-    assert_eq!(["raw1", "raw2", "raw3"].map(|it| is_freed(&cluster, it)), [false, false, true]);
-    cluster.kill(1);
-    cluster.wait_state(2, "all", "failed");
-    cluster.weir(&["salvage", "all", "saved"]).succeeds();
-    assert!(std::fs::read_to_string(cluster.root().join("saved")).unwrap().ends_with(" raw3\n"));
-}
-
-#[test]
 fn a_tasks_standard_input_is_freed_if_it_is_read_through() {
     let cluster = Cluster::start(WEIR, UNTIL_READ);
     let task = format!("$WEIR run --step r --node {} --", cluster.name(1));

@@ -23,7 +23,7 @@ pub(super) struct Claimed {
     pub is_stalled: bool,
     /// Its outputs, once it has succeeded.
     pub sealed: Option<Vec<Sealed>>,
-    /// The version that it opened, if it has succeeded.
+    /// The version that it opened, if it has succeeded. Until then, the one that a reset took from it.
     pub opened: Option<Version>,
 }
 
@@ -42,6 +42,8 @@ pub(super) struct Claims {
     all: BTreeMap<Key, Claimed>,
     by_task: BTreeMap<TaskId, Key>,
     by_worker: BTreeSet<(WorkerId, Key)>,
+    /// The version that each was claimed for.
+    by_version: BTreeSet<(Version, Key)>,
     /// All that want a slot, and some that do not.
     may_want: BTreeSet<Key>,
     /// The workers whose loads are to be counted again.
@@ -53,6 +55,7 @@ impl Claims {
         self.remove(&key);
         self.by_task.extend(claim.task.map(|(task, _)| (task, key)));
         self.by_worker.extend(claim.worker.map(|worker| (worker, key)));
+        self.by_version.extend(claim.version.map(|version| (version, key)));
         self.changed.extend(claim.worker);
         self.may_want.insert(key);
         self.all.insert(key, claim);
@@ -62,8 +65,13 @@ impl Claims {
         let claim = self.all.remove(key)?;
         claim.task.inspect(|(task, _)| _ = self.by_task.remove(task));
         claim.worker.inspect(|&worker| _ = self.by_worker.remove(&(worker, *key)));
+        claim.version.inspect(|&version| _ = self.by_version.remove(&(version, *key)));
         self.changed.extend(claim.worker);
         Some(claim)
+    }
+
+    pub fn has_version(&self, version: Version) -> bool {
+        self.by_version.range((version, Key::MIN)..=(version, Key::MAX)).next().is_some()
     }
 
     pub fn start(&mut self, key: Key, task: TaskId, number: u64) {
@@ -72,7 +80,7 @@ impl Claims {
         }
     }
 
-    /// Its worker and its task must stay as they are.
+    /// Its worker, its task and its version must stay as they are.
     pub fn get_mut(&mut self, key: &Key) -> Option<&mut Claimed> {
         let claim = self.all.get_mut(key)?;
         self.changed.extend(claim.worker);

@@ -3,6 +3,7 @@
 //! An attempt's outputs commit all or none. Its node has two copies of each sealed, and logs them here
 //! with its success. It then commits them. If it is lost first, the entry that retires it puts them in
 //! the roster, and each shard commits them in the entry in which it would have failed them.
+//! Until they have all committed, the success is provisional, and frees nothing.
 
 mod claims;
 mod dispatch;
@@ -10,11 +11,13 @@ mod given_up;
 mod invariants;
 mod load;
 mod queue;
+mod successes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use weir_rules::Pattern;
 
 use self::claims::Slot;
 use self::queue::{Queue, Stage, Worker};
@@ -22,8 +25,9 @@ use super::Root;
 use crate::change::Change;
 use crate::output::Output;
 use crate::{
-    Answer, Attempt, AttemptEnd, Launch, Member, Orders, Outcome, QueueOp, QueueQuery, Refusal,
-    Report, RootOp, Scouting, StepReport, StepState, TaskId, Verdict, WorkerId,
+    Answer, Attempt, AttemptEnd, Condition, Ending, Launch, Level, Member, Name, Orders, Outcome,
+    QueueOp, QueueQuery, Refusal, Report, RootOp, Scouting, StepReport, StepState, TaskId, Verdict,
+    WorkerId,
 };
 
 /// How many of the matches that were given up a worker is told of.
@@ -38,15 +42,28 @@ pub(super) struct Queues(BTreeMap<Arc<str>, Queue>);
 /// What a request means for the queues, if it is not refused.
 pub(super) enum Event {
     Starts(Arc<str>, u64, TaskId, bool),
+    /// A task that no worker has started is an attempt of this match.
+    StartsByHand(ByHand),
+    /// The provisional success of this match has been taken back, for this cause.
+    TakenBack(ByHand, String),
     Ends(TaskId, Result<(), String>, AttemptEnd),
     Reset(Vec<Arc<str>>),
     Other,
 }
 
+pub(super) struct ByHand {
+    step: Arc<str>,
+    key: u64,
+    path: Name,
+    task: TaskId,
+    is_repeat: bool,
+}
+
 impl Queues {
     pub fn heap_bytes(&self) -> usize {
-        let bytes =
-            |it: &Queue| it.open.len() * OPEN_BYTES + (it.done.len() + it.own.len()) * DONE_BYTES;
+        let versions =
+            |it: &Queue| 2 * it.done.len() + it.own.len() + it.remembered.done_before.len();
+        let bytes = |it: &Queue| it.open.len() * OPEN_BYTES + versions(it) * DONE_BYTES;
         self.0.values().map(bytes).sum()
     }
 
@@ -57,6 +74,26 @@ impl Queues {
 
     pub fn is_working(&self, step: &str) -> bool {
         self.0.get(step).is_some_and(Queue::is_in_use)
+    }
+
+    /// Comes before each entry is applied.
+    pub fn speak(&mut self, level: Level) {
+        self.0.values_mut().for_each(|queue| queue.is_settled = level >= Level::SETTLED);
+    }
+
+    /// See [`Started::each`](crate::Started::each).
+    pub fn pattern_of(&self, step: &str, launch: &Launch) -> Option<Arc<str>> {
+        let queue = self.0.get(step).filter(|it| it.is_settled && it.is_in_use())?;
+        let id = launch.id.as_ref().filter(|_| launch.claim.is_none())?;
+        Pattern::new(&queue.each).ok()?.matches(id).then(|| queue.each.clone())
+    }
+
+    fn claim_by_hand(&mut self, by_hand: ByHand, number: u64) -> Option<&mut Queue> {
+        let ByHand { step, key, path, task, is_repeat } = by_hand;
+        let queue = self.0.get_mut(&step)?;
+        queue.claim_by_hand(key, path, is_repeat);
+        queue.claims.start(key, task, number);
+        Some(queue)
     }
 
     fn of_task(&mut self, task: TaskId) -> Option<(&mut Queue, u64)> {
@@ -70,7 +107,28 @@ impl Root {
         Ok(match op {
             RootOp::StartTask { task, step, launch: Some(launch) } if launch.id.is_some() => {
                 self.check_claim(step, launch, *task)?;
-                Event::Starts(step.clone(), launch.key, *task, launch.claim.is_some())
+                let (step, key, task) = (step.clone(), launch.key, *task);
+                match self.queues.pattern_of(&step, launch).and(launch.id.clone()) {
+                    Some(path) => {
+                        let is_repeat = self.steps.has_success(&step, launch);
+                        Event::StartsByHand(ByHand { step, key, path, task, is_repeat })
+                    }
+                    None => Event::Starts(step, key, task, launch.claim.is_some()),
+                }
+            }
+            RootOp::Settle { task, succeeded: false, ending } => {
+                let done = self.steps.pledged(*task).and_then(|(step, launch)| {
+                    let (queue, key) = (self.queues.0.get(step)?, launch.key);
+                    let (step, path) = (step.clone(), launch.id.clone()?);
+                    (queue.is_settled && queue.done.contains_key(&key)).then_some(ByHand {
+                        step,
+                        key,
+                        path,
+                        task: *task,
+                        is_repeat: true,
+                    })
+                });
+                done.map_or(Event::Other, |done| Event::TakenBack(done, ending.cause.clone()))
             }
             RootOp::EndTask { task, succeeded, ending } => {
                 let result = if *succeeded { Ok(()) } else { Err(ending.cause.clone()) };
@@ -126,10 +184,21 @@ impl Root {
                     queue.claims.start(key, task, output.version);
                 }
             }
+            Event::StartsByHand(by_hand) => _ = self.queues.claim_by_hand(by_hand, output.version),
+            Event::TakenBack(by_hand, cause) => {
+                let (key, attempts) = (by_hand.key, pipeline.attempts(&by_hand.step));
+                if let Some(queue) = self.queues.claim_by_hand(by_hand, output.version) {
+                    queue.fail(key, cause, AttemptEnd::default(), attempts);
+                }
+            }
             Event::Ends(task, result, end) => match (self.queues.of_task(task), result) {
                 (Some((queue, key)), Ok(())) => queue.succeed(key, end),
                 (Some((queue, key)), Err(cause)) => {
-                    queue.fail(key, cause, end, pipeline.attempts(&queue.step))
+                    let is_freed = end.freed.is_some();
+                    queue.fail(key, cause, end, pipeline.attempts(&queue.step));
+                    if is_freed && !queue.open.contains_key(&key) {
+                        self.steps.excuse(&queue.step, key);
+                    }
                 }
                 (None, _) => {}
             },
@@ -184,6 +253,8 @@ impl Root {
             return counted;
         };
         let is_counted_out = queue.sources.is_empty() && counted.has_ended();
+        let has_awaited =
+            || queue.spent > 0 && (!queue.is_settled || queue.spent > self.steps.written_off(step));
         if self.steps.finished(step).is_some() {
             counted
         } else if queue.is_idle()
@@ -194,7 +265,7 @@ impl Root {
                 && self.failed_source(queue).is_none()
                 && !(is_counted_out && counted == StepState::Failed);
             if is_whole { StepState::Succeeded } else { StepState::Failed }
-        } else if queue.spent > 0 || queue.workers.is_empty() && counted == StepState::Troubled {
+        } else if has_awaited() || queue.workers.is_empty() && counted == StepState::Troubled {
             StepState::Troubled
         } else {
             StepState::Open
@@ -283,13 +354,20 @@ impl Root {
             QueueOp::Committed(task, failure) => {
                 let key = queue.key_of(task).filter(|key| queue.claims[key].sealed.is_some());
                 let attempts = self.roster.rules.pipeline.attempts(&step);
-                match (key.ok_or(Refusal::NotFound)?, failure) {
+                match (key.ok_or(Refusal::NotFound)?, failure.clone()) {
                     (key, None) => queue.committed(key),
                     (key, Some(cause)) => queue.fail(key, cause, AttemptEnd::default(), attempts),
                 }
                 if self.roster.sealed.contains_key(&task) {
                     queue.tell(queue.scout);
                     self.change(Change::Sealed(task, Vec::new()), output);
+                }
+                let read = self.steps.take_sealed(task);
+                if read.is_some() || failure.is_some() && self.roster.level >= Level::SETTLED {
+                    let (succeeded, read) = (failure.is_none(), read.unwrap_or_default());
+                    let ending =
+                        Ending { cause: failure.unwrap_or_default(), read, ..Ending::default() };
+                    self.settle(task, succeeded, ending, output);
                 }
             }
         }
@@ -304,6 +382,10 @@ impl Root {
         slots: u32,
         sources: Vec<Arc<str>>,
     ) -> Result<(), Refusal> {
+        // A node sends what it could not send before its retirement under its next incarnation.
+        if self.roster.level >= Level::SETTLED && self.roster.is_retired(worker.0.node) {
+            return Err(Refusal::Retired);
+        }
         let queue = self.queues.0.entry(step.clone()).or_default();
         if queue.each != each && (!queue.workers.is_empty() || !queue.open.is_empty()) {
             return Err(Refusal::Invalid(format!(
@@ -314,6 +396,10 @@ impl Root {
         if queue.each != each || queue.sources != sources {
             (queue.step, queue.each, queue.sources, queue.is_closed) = (step, each, sources, false);
             queue.begin_round();
+        }
+        // What was given up may have been mended since. The next step's workers must wait for that look.
+        if queue.is_settled && queue.workers.is_empty() && !queue.open.is_empty() {
+            queue.is_closed = false;
         }
         let news = queue.tick();
         queue.workers.insert(worker, Worker { slots, news });
@@ -378,6 +464,16 @@ impl Root {
     fn verdict(&self, queue: &Queue) -> Verdict {
         let causes = queue.open.values().take(CAUSES_TOLD).map(|found| {
             let cause = match &found.stage {
+                Stage::Spent
+                    if found.seen.condition == Condition::Freed && found.cause.is_empty() =>
+                {
+                    "its `keep` rule freed it before any attempt had succeeded".into()
+                }
+                Stage::Spent
+                    if found.seen.condition != Condition::Gone && found.failed_on.is_empty() =>
+                {
+                    found.cause.clone()
+                }
                 Stage::Spent if found.failed_on.is_empty() => {
                     format!(
                         "it has gone, or been restored, since an attempt failed: {}",
@@ -388,7 +484,7 @@ impl Root {
                     format!("attempt {} failed: {}", found.failed_on.len(), found.cause)
                 }
                 Stage::Blocked(input) => format!("its input {input} has failed, or will not come"),
-                _ if found.seen.condition == crate::Condition::Failed => "it has failed".into(),
+                _ if found.seen.condition == Condition::Failed => "it has failed".into(),
                 _ => "`weir finish` ended the step first".into(),
             };
             (found.seen.path.clone(), cause)

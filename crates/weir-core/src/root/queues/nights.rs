@@ -3,13 +3,13 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::tests::{Bench, sighting};
+use super::tests::{Bench, sighting, version_of};
 use super::*;
 use crate::encoding::{load, store};
 use crate::shard::Shard;
 use crate::{
     Condition, Create, DirId, Failure, Following, GenId, Incarnation, Name, NodeId, Over, Sealed,
-    ShardId, ShardOp, State, Sum, Upkeep, Version,
+    ShardId, ShardOp, State, Sum, Upkeep,
 };
 
 const SLOTS: u32 = 2;
@@ -159,8 +159,8 @@ impl Night {
             None => {
                 let end = AttemptEnd {
                     sealed: sealed.to_vec(),
-                    opened: Some(Version(run.of.2)),
-                    failed_input: None,
+                    opened: Some(version_of(&run.of.1, run.of.2)),
+                    ..AttemptEnd::default()
                 };
                 if may_fail && self.rng.bool() || self.bench.end(task, true, end).is_err() {
                     for (shard, Sealed { generation, .. }) in sealed.into_iter().enumerate() {
@@ -244,7 +244,7 @@ impl Night {
 
 #[test]
 fn each_match_has_one_success_whose_outputs_all_commit_or_is_given_up() {
-    for seed in 0..100 {
+    for seed in 0..400 {
         println!("seed {seed}");
         let mut night = Night::new(seed);
         (0..1000).for_each(|_| night.step(true));

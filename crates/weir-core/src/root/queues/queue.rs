@@ -7,6 +7,8 @@
 //! | `Claimed` | its attempt has failed, or its worker has left before that started | `Waiting`, `Blocked` or `Spent` |
 //! | `Blocked` | the input is sound again | `Waiting` |
 //! | any but `Claimed` | it has a new version, or the step is reset | `Waiting`, as a new match |
+//! | any but `Claimed` | its `keep` rule frees it | `Spent` |
+//! | the successes | a task with its id starts, or its success is taken back | `Claimed` |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,9 +17,15 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::{Claimed, Claims, Key, Slot};
 use super::load::{Age, Loads};
+use super::successes::Successes;
 use crate::{
-    AttemptEnd, Condition, InputState, Name, NodeId, Sighting, TaskId, Version, WorkerId, task_key,
+    AttemptEnd, Condition, Freed, InputState, Name, NodeId, Sighting, TaskId, Version, WorkerId,
+    task_key,
 };
+
+/// So many attempts in a row that meet the same failed input are not counted. Any more are, so that the
+/// retries end even if that input seems sound each time.
+const MOST_BLOCKS: u32 = 16;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Queue {
@@ -40,7 +48,7 @@ pub(super) struct Queue {
     pub claims: Claims,
     pub blocked: BTreeMap<Name, (InputState, BTreeSet<Key>)>,
     /// The version of each path that has succeeded, until that is freed.
-    pub done: BTreeMap<Key, Version>,
+    pub done: Successes,
     pub succeeded: u64,
     /// How many of `open` are `Spent`.
     pub spent: u64,
@@ -53,6 +61,26 @@ pub(super) struct Queue {
     /// Each worker's, but for those in [`Claims::changed`].
     #[serde(skip)]
     pub loads: Loads,
+    /// Whether the entry that is being applied came at [`Level::SETTLED`](crate::Level::SETTLED) or above.
+    #[serde(skip)]
+    pub is_settled: bool,
+    #[serde(default, skip_serializing_if = "Remembered::is_empty")]
+    pub remembered: Remembered,
+}
+
+/// Versions that are neither open matches nor successes.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Remembered {
+    /// The successes that the last reset took away. Their inputs may yet be freed for them.
+    pub done_before: BTreeMap<Key, Version>,
+    /// Those that were seen under a new name while they were claimed under the old one.
+    pub renamed: BTreeSet<Version>,
+}
+
+impl Remembered {
+    fn is_empty(&self) -> bool {
+        self.done_before.is_empty() && self.renamed.is_empty()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +102,9 @@ pub(super) struct Match {
     /// the outputs of an earlier version's success.
     pub was_tried: bool,
     pub cause: String,
+    /// The failed input that its latest attempts have met, and how many of them have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub blocks: Option<(Name, u32)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,9 +118,21 @@ pub(super) enum Stage {
 }
 
 impl Match {
+    /// Whether an attempt may have changed its outputs, and has not succeeded.
+    fn has_failed(&self) -> bool {
+        !self.failed_on.is_empty() || self.was_tried
+    }
+
+    /// Notes that an attempt has met the failure of `input`. False if that has happened too often.
+    fn may_block_on(&mut self, input: &Name) -> bool {
+        let count = self.blocks.take().filter(|it| it.0 == *input).map_or(0, |it| it.1) + 1;
+        self.blocks = Some((input.clone(), count));
+        count <= MOST_BLOCKS
+    }
+
     /// With none of its attempts held against it.
     fn afresh(self) -> Self {
-        Self { failed_on: Vec::new(), was_tried: false, ..self }
+        Self { failed_on: Vec::new(), was_tried: false, blocks: None, ..self }
     }
 
     /// Its place in [`Queue::waiting`], if it has one.
@@ -144,6 +187,13 @@ impl Queue {
 
     pub fn see(&mut self, seen: Sighting) {
         let (key, round) = (task_key(&self.step, &seen.path), self.round);
+        if self.is_settled && seen.condition != Condition::Gone && !self.open.contains_key(&key) {
+            self.done.follow_rename(key, seen.version);
+            if self.claims.has_version(seen.version) {
+                self.remembered.renamed.insert(seen.version);
+                return;
+            }
+        }
         let (is_done, version) = (self.done.get(&key) == Some(&seen.version), seen.version);
         if seen.condition == Condition::Freed {
             self.own.remove(&seen.version);
@@ -154,11 +204,7 @@ impl Queue {
             && !matches!(seen.condition, Condition::Freed | Condition::Gone);
         let Some(mut found) = self.take(key) else {
             if is_new {
-                let now = self.tick();
-                let age = (self.scans.get(seen.path.split().0).map_or(now, |scan| scan.0), now);
-                let (stage, failed_on, cause) = (Stage::Waiting, Vec::new(), String::new());
-                let was_tried = false;
-                self.put(key, Match { seen, round, age, stage, failed_on, was_tried, cause });
+                self.add(key, seen);
             }
             return;
         };
@@ -178,6 +224,11 @@ impl Queue {
         found.round = round;
         if is_new || is_same && !is_done {
             found.seen = seen;
+        } else if self.is_settled && !is_done && Self::awaits_rewrite(&found) {
+            found.seen.condition = Condition::Failed;
+            if found.stage != Stage::Claimed {
+                found.stage = Stage::Waiting;
+            }
         } else {
             found.seen.condition = Condition::Gone;
         }
@@ -192,10 +243,29 @@ impl Queue {
         }
     }
 
-    /// A match that has gone is forgotten, unless an attempt of it has failed and may have removed it.
+    /// Whether an attempt has met the match's own failure. Its writer's retry may remove it before
+    /// writing it again, so it is given up only if it is still away when its sources have ended.
+    fn awaits_rewrite(found: &Match) -> bool {
+        let is_blocked = matches!(&found.stage, Stage::Blocked(input) if *input == found.seen.path);
+        let has_failed = is_blocked || found.seen.condition == Condition::Failed;
+        found.was_tried && found.stage != Stage::Spent && has_failed
+    }
+
+    fn add(&mut self, key: Key, seen: Sighting) {
+        let (now, round) = (self.tick(), self.round);
+        let age = (self.scans.get(seen.path.split().0).map_or(now, |scan| scan.0), now);
+        let (stage, (failed_on, was_tried, cause, blocks)) = (Stage::Waiting, Default::default());
+        self.put(key, Match { seen, round, age, stage, failed_on, was_tried, cause, blocks });
+    }
+
+    /// A match that has gone is forgotten, unless an attempt of it has failed and may have removed it. One
+    /// that has been freed is given up, unless that was for its own success before a reset.
     fn put_back(&mut self, key: Key, mut found: Match) {
-        if found.seen.condition == Condition::Gone {
-            if found.failed_on.is_empty() && !found.was_tried {
+        let is_freed = self.is_settled && found.seen.condition == Condition::Freed;
+        found.was_tried |=
+            is_freed && self.remembered.done_before.get(&key) != Some(&found.seen.version);
+        if is_freed || found.seen.condition == Condition::Gone {
+            if !found.has_failed() {
                 return;
             }
             found.stage = Stage::Spent;
@@ -203,11 +273,27 @@ impl Queue {
         self.put(key, found);
     }
 
+    /// Claims the match at `path` for a task that no worker has started, in place of any success. If the
+    /// task `is_repeat` there was one, even if it has been forgotten with its freed input.
+    pub fn claim_by_hand(&mut self, key: Key, path: Name, is_repeat: bool) {
+        let done = self.done.remove(&key);
+        if !self.open.contains_key(&key) {
+            self.succeeded = self.succeeded.saturating_sub((is_repeat || done.is_some()).into());
+            // The task's end says which version it found.
+            let version = done.unwrap_or(Version(key));
+            let (condition, near) = (Condition::Ready, Vec::new());
+            self.add(key, Sighting { path, version, condition, near });
+        }
+        self.claim(key, None, Slot::Held);
+    }
+
     /// What the scout has not seen in this round has gone while nobody looked.
     pub fn surveyed(&mut self) {
         let unseen = self.open.values().filter(|it| it.round != self.round);
+        let unseen = unseen.filter(|it| !self.is_settled || it.seen.condition != Condition::Freed);
         let gone = unseen.map(|it| Sighting { condition: Condition::Gone, ..it.seen.clone() });
         Vec::from_iter(gone).into_iter().for_each(|gone| self.see(gone));
+        self.remembered.done_before.retain(|key, _| self.open.contains_key(key));
         (self.is_surveyed, self.is_closed) = (true, self.have_sources_ended);
     }
 
@@ -260,7 +346,7 @@ impl Queue {
     /// An attempt's success has been logged. It counts for the version that the attempt read.
     pub fn succeed(&mut self, key: Key, end: AttemptEnd) {
         let Some(claim) = self.claims.get_mut(&key) else { return };
-        claim.opened = end.opened;
+        claim.opened = end.opened.or(claim.opened);
         let has_outputs = !end.sealed.is_empty();
         claim.sealed = Some(end.sealed);
         if !has_outputs {
@@ -278,10 +364,18 @@ impl Queue {
                 self.done.insert(key, version);
             }
         }
+        if let Some(opened) = claim.opened.filter(|_| self.is_settled && version.is_none()) {
+            self.remembered.done_before.insert(key, opened);
+        }
+        // Versions have no order. One that the scout saw after the claimed one may still be older than
+        // the opened one.
+        let is_third = |it: Version| Some(it) != claim.version && it != found.seen.version;
+        let may_trail = claim.version == Some(found.seen.version)
+            || self.is_settled && claim.opened.is_some_and(is_third);
         match is_same {
             true => {}
-            // The scout is behind the attempt, so what it last saw must not be run.
-            false if claim.version == Some(found.seen.version) => {
+            // The scout may be behind the attempt, so what it last saw must not be run.
+            false if may_trail => {
                 self.is_closed = false;
                 self.begin_round();
             }
@@ -294,6 +388,14 @@ impl Queue {
     pub fn fail(&mut self, key: Key, cause: String, end: AttemptEnd, attempts: u32) {
         let Some((claim, mut found)) = self.claims.remove(&key).zip(self.take(key)) else { return };
         found.cause = cause;
+        if let Some(freed) = end.freed {
+            // A version that the scout has seen since may be whole.
+            if claim.version == Some(found.seen.version) {
+                found.seen.condition = Condition::Freed;
+                found.was_tried |= freed == Freed::Input;
+            }
+            return self.put_back(key, Match { stage: Stage::Waiting, ..found });
+        }
         let opened = end.opened.or(claim.opened).filter(|_| end.failed_input.is_none());
         let read = claim.version.map(|claimed| opened.unwrap_or(claimed));
         if let Some(version) = read.filter(|&read| read != found.seen.version)
@@ -305,7 +407,15 @@ impl Queue {
             self.begin_round();
         }
         found.was_tried |= claim.version.is_some() && self.done.contains_key(&key);
-        found.stage = match end.failed_input {
+        let has_met_itself = end.failed_input.as_ref() == Some(&found.seen.path);
+        if self.is_settled && claim.version.is_some() {
+            if has_met_itself && found.seen.condition == Condition::Gone {
+                found.seen.condition = Condition::Failed;
+            }
+            found.was_tried = true;
+        }
+        let input = end.failed_input.filter(|it| !self.is_settled || found.may_block_on(it));
+        found.stage = match input {
             _ if read != Some(found.seen.version) => {
                 // It may have waited in `open` for this very version.
                 found.was_tried |= claim.version.is_some();
@@ -328,16 +438,21 @@ impl Queue {
         self.put_back(key, found);
     }
 
-    /// Every match is new. One whose attempt is running is run again after that.
+    /// Every match is new. One whose attempt is running is run again after that, unless that frees it.
     pub fn reset(&mut self) {
         self.recall(|_| true);
+        let done = std::mem::take(&mut self.done);
+        if self.is_settled {
+            self.remembered.done_before.extend(done.iter());
+        }
         for key in Vec::from_iter(self.open.keys().copied()) {
-            if let Some((mut found, claim)) = self.take(key).zip(self.claims.get_mut(&key)) {
-                (claim.version, found.seen.condition) = (None, Condition::Gone);
+            if let Some((mut found, claim)) = self.take(key).zip(self.claims.remove(&key)) {
+                let opened = claim.opened.or(claim.version.filter(|_| self.is_settled));
+                self.claims.insert(key, Claimed { version: None, opened, ..claim });
+                found.seen.condition = Condition::Gone;
                 self.put(key, found.afresh());
             }
         }
-        self.done.clear();
         (self.succeeded, self.is_closed) = (0, false);
         self.begin_round();
     }
@@ -347,9 +462,11 @@ impl Queue {
         self.tell(self.scout);
     }
 
-    /// Keeps a scout, and has it start afresh when the sources end or are reopened.
+    /// Keeps a scout, and has it start afresh when the sources end or are reopened, or when a version
+    /// that it saw under a new name is no longer claimed.
     pub fn follow(&mut self, have_sources_ended: bool) {
-        let has_news = self.have_sources_ended != have_sources_ended;
+        let released = self.remembered.renamed.extract_if(.., |&it| !self.claims.has_version(it));
+        let has_news = released.count() > 0 || self.have_sources_ended != have_sources_ended;
         (self.have_sources_ended, self.is_closed) =
             (have_sources_ended, self.is_closed && !has_news);
         let scout = self.scout.filter(|scout| self.workers.contains_key(scout));

@@ -13,8 +13,18 @@ pub(super) struct Bench {
     version: u64,
 }
 
+/// No two paths share one.
+pub(super) fn version_of(path: &[u8], nth: u64) -> Version {
+    Version(crate::digest(nth, [path]))
+}
+
 pub(super) fn sighting(path: &str, version: u64, condition: Condition) -> Sighting {
-    Sighting { path: path.into(), version: Version(version), condition, near: Vec::new() }
+    Sighting {
+        path: path.into(),
+        version: version_of(path.as_bytes(), version),
+        condition,
+        near: Vec::new(),
+    }
 }
 
 impl Bench {
@@ -47,7 +57,8 @@ impl Bench {
     pub fn worker(&mut self, node: u16, slots: u32) -> WorkerId {
         let (node, nonce, edition) = (NodeId(node), self.version, crate::ROOT_EDITION);
         let after = self.root.roster.members.get(&node).map(|it| it.incarnation);
-        let host = Host { name: format!("n{}", node.0), ..Host::default() };
+        let host =
+            Host { name: format!("n{}", node.0), levels: crate::Levels::SPOKEN, ..Host::default() };
         let join = Membership::Join { node, nonce, after, host, at_ns: 0, edition };
         let Ok(Outcome::Joined(node)) = self.apply(RootOp::Membership(join)) else { panic!() };
         let worker = WorkerId(TaskId { node, serial: 0 });
@@ -202,7 +213,11 @@ fn a_success_counts_for_the_version_that_it_read() {
     bench.see(Condition::Ready, &["1/a"]);
     let (task, _) = bench.run(worker, "1/a");
     bench
-        .end(task, true, AttemptEnd { opened: Some(Version(2)), ..AttemptEnd::default() })
+        .end(
+            task,
+            true,
+            AttemptEnd { opened: Some(version_of(b"1/a", 2)), ..AttemptEnd::default() },
+        )
         .unwrap();
     assert!(bench.offered(worker).is_empty());
     bench.report(Report::Seen(vec![sighting("1/a", 2, Condition::Ready)]));
@@ -222,7 +237,7 @@ fn a_failure_counts_for_the_version_that_it_read_whenever_the_scout_sees_that() 
         if is_scout_first {
             bench.report(rewritten());
         }
-        let end = AttemptEnd { opened: Some(Version(2)), ..AttemptEnd::default() };
+        let end = AttemptEnd { opened: Some(version_of(b"1/a", 2)), ..AttemptEnd::default() };
         bench.end(task, false, end).unwrap();
         bench.report(rewritten());
         (0..2).for_each(|_| bench.run_to_end(worker, "1/a", false));
@@ -238,4 +253,68 @@ fn a_step_whose_source_has_failed_does_not_succeed() {
     bench.report(Report::Surveyed);
     assert_eq!(bench.root.roster.step("s"), StepState::Failed);
     assert_eq!(bench.orders(worker).unwrap().verdict.unwrap().failed_source, Some("in".into()));
+}
+
+#[test]
+fn a_version_that_the_scout_saw_between_the_claimed_and_the_opened_one_is_not_run() {
+    let mut bench = Bench::new();
+    let worker = bench.worker(0, 1);
+    bench.see(Condition::Ready, &["1/a"]);
+    let (task, _) = bench.run(worker, "1/a");
+    bench.report(Report::Seen(vec![sighting("1/a", 2, Condition::Ready)]));
+    let end = AttemptEnd { opened: Some(version_of(b"1/a", 3)), ..AttemptEnd::default() };
+    bench.end(task, true, end).unwrap();
+    assert!(bench.offered(worker).is_empty());
+}
+
+#[test]
+fn a_version_that_is_renamed_under_its_attempt_runs_again_only_if_that_fails() {
+    for succeeds in [true, false] {
+        let mut bench = Bench::new();
+        let worker = bench.worker(0, 2);
+        bench.see(Condition::Ready, &["1/a"]);
+        let (task, _) = bench.run(worker, "1/a");
+        let moved = Sighting { path: "2/a".into(), ..sighting("1/a", 1, Condition::Ready) };
+        bench.report(Report::Seen(vec![sighting("1/a", 1, Condition::Gone), moved.clone()]));
+        assert!(bench.offered(worker).is_empty());
+        let round = bench.root.queues.0["s"].round;
+        bench.end(task, succeeds, AttemptEnd::default()).unwrap();
+        assert_ne!(bench.root.queues.0["s"].round, round);
+        bench.report(Report::Seen(vec![moved]));
+        assert_eq!(bench.offered(worker).is_empty(), succeeds);
+    }
+}
+
+#[test]
+fn a_worker_of_a_retired_incarnation_cannot_join() {
+    let mut bench = Bench::new();
+    let [ghost, worker] = [0, 0].map(|node| bench.worker(node, 1));
+    let (each, sources) = ("*/*".into(), vec!["in".into()]);
+    let join = QueueOp::Join { worker: ghost, each, slots: 1, sources };
+    assert_eq!(bench.tell(join), Err(Refusal::Retired));
+    bench.see(Condition::Ready, &["1/a"]);
+    bench.run(worker, "1/a");
+}
+
+#[test]
+fn a_lost_attempts_success_frees_its_inputs_only_if_all_its_outputs_commit() {
+    for failure in [None, Some("an output has failed".to_owned())] {
+        let mut bench = Bench::new();
+        let [worker, other] = [0, 1].map(|node| bench.worker(node, 1));
+        bench.see(Condition::Ready, &["1/a"]);
+        let (task, _) = bench.run(worker, "1/a");
+        let reader = bench.root.steps.reader(task, Level::SETTLED).unwrap();
+        let [input, generation] =
+            [1 << 16, 2 << 16].map(|serial| crate::GenId { home: task.node, serial });
+        let (sum, second) = (crate::Sum { bytes: 1, crc: 1 }, other.0.node);
+        let sealed = vec![crate::Sealed { generation, sum, second, mtime_ns: None, third: None }];
+        let attempt = Some(AttemptEnd { sealed, ..AttemptEnd::default() }.into());
+        let ending = Ending { read: vec![input], attempt, ..Ending::default() };
+        bench.apply(RootOp::EndTask { task, succeeded: true, ending }).unwrap();
+        bench.retire(task.node);
+        assert!(!bench.root.marks.has(&reader));
+        bench.tell(QueueOp::Committed(task, failure.clone())).unwrap();
+        assert_eq!(bench.root.marks.has(&reader), failure.is_none());
+        assert_eq!(bench.root.failed_tasks(0).is_empty(), failure.is_none());
+    }
 }

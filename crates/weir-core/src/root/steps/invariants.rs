@@ -13,7 +13,7 @@ impl Steps {
             let count = running.get(name).map_or(0, |&count| count as u64);
             assert_eq!(step.running, count, "the running tasks of {name} are miscounted");
         }
-        for task in self.running.keys().chain(self.pledges.keys()) {
+        for task in self.running.keys().chain(self.unsealed_pledges()) {
             assert!(!roster.is_retired(task.node), "{task:?} has outlived its node");
         }
         for &task in self.launches.keys() {

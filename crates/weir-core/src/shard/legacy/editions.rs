@@ -52,6 +52,12 @@ pub(in crate::shard) enum Since {
     RemoversKeepNames,
     /// A shard remembers what has left it, in case the other shard loses that.
     TransfersHaveReceipts,
+    /// An attempt's sealed output commits even if all its holders are retired.
+    SealedOutputsCommit,
+    /// A generation behind another keeps its own attributes, and no accepted file takes its place.
+    VersionsBehindAreKept,
+    /// A version that is put back forgets what it was made from.
+    RestoredVersionsFreeNothing,
 }
 
 impl Following {
@@ -69,6 +75,7 @@ impl Following {
             | OnlyTasksDateDirectories
             | RemoversKeepNames => 5,
             TransfersHaveReceipts => 6,
+            SealedOutputsCommit | VersionsBehindAreKept | RestoredVersionsFreeNothing => 7,
         };
         self.edition >= first
     }

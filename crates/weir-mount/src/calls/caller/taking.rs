@@ -1,10 +1,13 @@
 //! What is noted before a task takes away something that was there before it. No restore can put that back.
 
+use std::sync::Arc;
+
 use weir_core::{Entry, Generation, Kind, MetaChange, State, Taken};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
+use crate::growing::file::GrowingFile;
 
 /// Comes before a name is removed.
 pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
@@ -18,6 +21,11 @@ pub(crate) fn writes_over(call: &Call, place: &Place, entry: &Entry) {
     if let Some(earlier) = call.process().task.earlier()
         && entry.generations().any(is_older)
     {
+        // The library opens a listed reader's files with no request.
+        let step = call.process().task.step.as_deref().unwrap_or_default();
+        if call.fs.node.pipeline().file_rule(&place.path).is_some_and(|it| it.is_reader(step)) {
+            earlier.reads(&place.path);
+        }
         earlier.overwrites(place);
     }
 }
@@ -87,10 +95,12 @@ async fn is_new(call: &Call, place: &Place, entry: &Entry) -> Result<bool> {
     })
 }
 
+/// Whether the caller's task has written it, and no other has.
 fn is_written(call: &Call, generation: &Generation) -> bool {
+    let is_its_alone = |it: Arc<GrowingFile>| it.is_written_by(call.process()) && !it.is_shared();
     // In this order, since it may end meanwhile.
-    call.fs.growing_files.get(generation.id).is_some_and(|it| it.is_written_by(call.process()))
-        || call.process().task.made.wrote_already(generation.id)
+    call.fs.growing_files.get(generation.id).is_some_and(is_its_alone)
+        || call.process().task.made.wrote_alone(generation.id)
 }
 
 /// What is at `place`, under `weir run`. A link that the caller makes there is not new, unless that was.

@@ -1,11 +1,34 @@
-//! What the log is told under `keep = { until = … }` when a file gets a name.
+//! What is noted under `keep = { until = … }` when a file is opened or gets a name.
 
-use weir_core::{Entry, GenId, Kind, Name, Request, ShardOp, State};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use weir_core::{Entry, GenId, Kind, Name, Request, ShardOp, State, Taken};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
+use crate::fs::Fs;
+use crate::handles::handle::{Content, Handle};
+use crate::tasks::task::TaskState;
 use crate::waits::waiters::Awaited;
+
+/// Notes that `task` has opened a file for reading, so that its outputs may be made from that.
+pub(crate) fn note_source(fs: &Fs, task: &TaskState, Handle { file, .. }: &Handle) {
+    let (version, reached) = match file.content() {
+        Content::Reader(reader) => {
+            task.work().inspect(|work| work.note_opened(file.named.place(), reader.reading.id()));
+            (reader.reading.id(), (!reader.reach(0)).then(|| reader.guards.followed_to.clone()))
+        }
+        Content::Growing(growing) => {
+            let is_own = !growing.is_shared() && growing.has_task(|it| it.key == task.key);
+            (growing.id, (!is_own).then(|| Arc::new(AtomicU64::new(growing.len()))))
+        }
+        Content::Unreadable(_) => return,
+    };
+    task.earlier().inspect(|earlier| earlier.reads(&file.named.path()));
+    task.sources.opened(&fs.node.pipeline(), file.named.path(), version, reached);
+}
 
 /// Under `any_version`, what is committed already at the path that a file at `path` would be kept
 /// until. Nothing, if it awaits that at `from` too.
@@ -60,10 +83,21 @@ pub(super) async fn will_rename(
     }
     for (id, from, path) in files {
         outdate(call, to, id, outdated(call, &path, Some(&from)).await?).await?;
+        let awaited = |path: &Name| node.pipeline().any_version_kept_until(path);
+        if awaited(&path) != awaited(&from) {
+            let dated = call.logged(&to.path, node.date_name(id, &path)).await?;
+            dated.map_err(|refusal| Why::from(refusal).at(&to.path))?;
+        }
         // The caller's own output may have been closed, and so have committed, under another name.
         if task.made.wrote_already(id) {
-            let inputs = task.sources.inputs_of(&path);
-            let logged = call.logged(&to.path, node.log_inputs(id, &inputs)).await?;
+            let (inputs, first) = task.sources.inputs_of(&path, Some(id));
+            let log = async {
+                if let Some((earlier, path)) = task.earlier().zip(first) {
+                    earlier.will_take(node, Taken { path, inode: None }).await?;
+                }
+                node.log_inputs(id, &inputs).await
+            };
+            let logged = call.logged(&to.path, log).await?;
             logged.map_err(|refusal| Why::from(refusal).at(&to.path))?;
         }
     }

@@ -8,6 +8,7 @@ use weir_fs::open::Access;
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
+use crate::calls::caller::until;
 use crate::calls::caller::{guests, sharing};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{for_shelf, new_file, small};
@@ -110,7 +111,7 @@ pub(crate) async fn open_node(
             Content::Growing(growing) if access.truncates() => {
                 call.process().task.sources.emptied(&call.fs.node.pipeline(), growing.named.path());
             }
-            _ if access.reads() => note_source(call, &handle),
+            _ if access.reads() => until::note_source(&call.fs, &call.process().task, &handle),
             _ => {}
         }
         let content = handle.file.content();
@@ -120,15 +121,6 @@ pub(crate) async fn open_node(
         }
     }
     Ok(opened)
-}
-
-fn note_source(call: &Call, Handle { file, .. }: &Handle) {
-    if let (Some(work), Content::Reader(reader)) = (call.process().task.work(), file.content()) {
-        work.note_opened(&file.named.path(), reader.reading.id());
-    }
-    if let Some(version) = file.content().generation() {
-        call.process().task.sources.opened(&call.fs.node.pipeline(), file.named.path(), version);
-    }
 }
 
 impl Opening<'_> {

@@ -86,6 +86,7 @@ impl Handle {
                 if !read.for_cache && !read.is_probe {
                     totals.note_read_call(read.len as u64);
                 }
+                reader.reach(end);
                 if let Some(coverage) = reader.coverage.get() {
                     match read.for_cache {
                         true => coverage.touched(read.offset, end),

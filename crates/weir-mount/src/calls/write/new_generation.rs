@@ -82,6 +82,10 @@ pub(crate) async fn start(
         Origin::Copy { of, .. } | Origin::Same { of, .. } => &of.outdated[..],
         _ => &[],
     };
+    let original = match origin {
+        Origin::Same { of, .. } | Origin::Moved { of, .. } | Origin::Linked { of, .. } => Some(of),
+        Origin::New { .. } | Origin::Emptied { .. } | Origin::Copy { .. } => None,
+    };
     let mark = match origin {
         Origin::Copy { of, .. } => of.mark(path),
         Origin::Same { of, .. } | Origin::Moved { of, .. } | Origin::Linked { of, .. } => {
@@ -190,6 +194,13 @@ pub(crate) async fn start(
         if !shares {
             Box::pin(name_locks::taken(call, place)).await?;
         }
+        let dated = async {
+            if let Some(original) = original {
+                node.date_copy(hold.growing().id, original).await?;
+            }
+            node.date_name(hold.growing().id, path).await
+        };
+        call.logged(path, Box::pin(dated)).await?.map_err(|refusal| Why::from(refusal).at(path))?;
         let mut outdated = match outdated {
             Some(outdated) => outdated,
             None => until::outdated(call, path, None).await?,

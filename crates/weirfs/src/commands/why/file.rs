@@ -104,10 +104,7 @@ impl Case<'_> {
         match &rule.keep {
             Keep::UntilDeleted => {}
             Keep::UntilRead => {
-                let left = rule
-                    .readers
-                    .iter()
-                    .filter(|step| generation.read_by.iter().all(|done| **done != ***step));
+                let left = rule.readers.iter().filter(|step| !generation.is_read_by(step));
                 let left = text::some_of(left.map(text::safe));
                 self.lines.extend((!left.is_empty()).then(|| {
                     format!("it is kept until a task of {left} has read it all and exited 0")

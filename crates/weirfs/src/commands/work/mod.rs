@@ -9,9 +9,7 @@ use std::process::{ExitCode, Stdio};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::select_all;
-use rustix::process::{
-    Pid, Signal, getpid, getppid, kill_process, set_parent_process_death_signal,
-};
+use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::signal::unix::{SignalKind, signal};
 use weir_core::{Name, Verdict};
@@ -22,10 +20,15 @@ use self::command::Command;
 use super::run;
 use crate::task::helpers::Daemons;
 use crate::task::opening::Opening;
-use crate::task::supervise::{TERMINATING, is_ignored};
+use crate::task::supervise::{TERMINATING, passed_on};
 use crate::task::worker::{Enlist, FromWorker, ToWorker};
 use crate::task::{setting, to_line};
 use crate::text;
+
+/// A worker gives up once so many tasks in a row, a second apart, have not come to their start.
+const MOST_FAILED_STARTS: u32 = 10;
+/// The status of a `weir run` that has failed for a cause of weir's.
+const OWN_FAILURE: i32 = 125;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -94,10 +97,11 @@ impl Worker<'_> {
         socket.set_nonblocking(true)?;
         let (reader, mut writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
         let mut lines = BufReader::new(reader).lines();
-        let heeded = Vec::from_iter(TERMINATING.into_iter().filter(|&it| !is_ignored(it)));
+        let heeded = Vec::from_iter(passed_on());
         let signals = heeded.iter().map(|&it| signal(SignalKind::from_raw(it)));
         let mut signals = signals.collect::<std::io::Result<Vec<_>>>()?;
         let (mut next, mut ended) = (Some(to_line(&Opening::new(&self.enlist))?), None);
+        let mut failed_starts = 0;
         while ended.is_none() || !self.runs.is_empty() {
             if let Some(line) = next.take() {
                 // A server that has gone shows in what is read.
@@ -114,20 +118,25 @@ impl Worker<'_> {
             tokio::select! {
                 biased;
                 nth = signalled, if is_heeding => {
-                    drop(writer.shutdown().await);
-                    Signal::from_named_raw(heeded[nth]).into_iter().for_each(|it| self.signal_all(it));
-                    ended = Some(Ok(ExitCode::from(128 + heeded[nth] as u8)));
+                    if TERMINATING.contains(&heeded[nth]) {
+                        drop(writer.shutdown().await);
+                        ended = Some(Ok(ExitCode::from(128 + heeded[nth] as u8)));
+                    }
+                    self.signal_all(heeded[nth]);
                 }
                 (status, Run { claim, path, .. }) = collected, if is_running => {
                     if let Some(status) = status.as_ref().ok().filter(|status| !status.success()) {
                         eprintln!("weir: the task for {path} has failed ({status})");
+                    }
+                    if status.as_ref().is_ok_and(|status| status.code() != Some(OWN_FAILURE)) {
+                        failed_starts = 0;
                     }
                     let has_succeeded = status.is_ok_and(|status| status.success());
                     next = (!has_succeeded).then(|| to_line(&FromWorker::Failed(claim))).transpose()?;
                 }
                 line = lines.next_line(), if ended.is_none() => match line.ok().flatten() {
                     None => {
-                        self.signal_all(Signal::KILL);
+                        self.signal_all(libc::SIGKILL);
                         ended = Some(Err(anyhow!("the server of node {} has stopped", self.node.name)));
                     }
                     Some(line) => match serde_json::from_str(&line).context("the server is from another release of weir; restart it")? {
@@ -141,8 +150,16 @@ impl Worker<'_> {
                             text::safe(&self.enlist.step)
                         ),
                         ToWorker::Err(refusal) => ended = Some(Err(anyhow!(refusal))),
-                        ToWorker::Lost => self.signal_all(Signal::KILL),
-                        ToWorker::Ping => next = Some(to_line(&FromWorker::Pong)?),
+                        ToWorker::Lost => self.signal_all(libc::SIGKILL),
+                        ToWorker::Ping if failed_starts == MOST_FAILED_STARTS => {
+                            drop(writer.shutdown().await);
+                            ended = Some(Err(anyhow!("this worker's tasks cannot start")));
+                        }
+                        ToWorker::Ping => {
+                            // The end of a task that runs may be all that the next one needs.
+                            failed_starts += u32::from(self.runs.is_empty());
+                            next = Some(to_line(&FromWorker::Pong)?);
+                        }
                         ToWorker::Ended(verdict) => {
                             ended = Some(verdict.map(|it| self.tell(&it)).map_err(|why| anyhow!(why)));
                         }
@@ -178,9 +195,11 @@ impl Worker<'_> {
         Ok(())
     }
 
-    fn signal_all(&self, signal: Signal) {
-        let pids = self.runs.iter().filter_map(|run| Pid::from_raw(run.child.id()?.cast_signed()));
-        pids.for_each(|pid| _ = kill_process(pid, signal));
+    fn signal_all(&self, signal: i32) {
+        for pid in self.runs.iter().filter_map(|run| run.child.id()) {
+            // SAFETY: it takes no pointer, and the child has not been collected.
+            unsafe { libc::kill(pid.cast_signed(), signal) };
+        }
     }
 
     fn tell(&self, verdict: &Verdict) -> ExitCode {

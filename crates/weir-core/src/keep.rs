@@ -1,0 +1,115 @@
+//! The two decisions of `keep`: whether a file's readers are done with it, and whether an output frees it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use weir_rules::FileRule;
+
+use crate::{Commit, Entry, GenStanding, Generation, Launch, Level, MadeFrom, Name};
+
+/// Stands between the step and the task in a [`Launch::reader`]. No step that a rule names has one.
+const SEPARATOR: char = ',';
+
+/// Numbers from [`RootOp::Tick`](crate::RootOp::Tick), which put events of different shards in order for
+/// `any_version`. Each is 0 if it is not known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dates {
+    /// When it got the name under which it is kept.
+    pub named_at: u64,
+    /// When its bytes first met a commit rule. Renames, links and their copies leave this as it is.
+    pub written_at: u64,
+}
+
+impl Dates {
+    pub fn is_unknown(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Keeps the later name and the earlier bytes.
+    pub(crate) fn add(&mut self, other: Self) {
+        self.named_at = self.named_at.max(other.named_at);
+        if self.written_at == 0 {
+            self.written_at = other.written_at;
+        }
+    }
+}
+
+impl Launch {
+    /// What [`Generation::read_by`] notes for this task of `step`. It names the task too, so that a repeat
+    /// can take it back.
+    pub fn reader(&self, step: &str, level: Level) -> Arc<str> {
+        match level >= Level::SETTLED {
+            true => format!("{step}{SEPARATOR}{:x}", self.name()).into(),
+            false => step.into(),
+        }
+    }
+}
+
+/// The step of a [`Launch::reader`]. What starts with the separator is no reader, and stands for itself.
+pub(crate) fn step_of(reader: &str) -> &str {
+    reader.split(SEPARATOR).next().filter(|step| !step.is_empty()).unwrap_or(reader)
+}
+
+impl Generation {
+    /// Whether a task of `step` has read it through, and that task's success stands.
+    pub fn is_read_by(&self, step: &str) -> bool {
+        self.read_by.iter().any(|reader| step_of(reader) == step)
+    }
+}
+
+/// The file at a path that others are kept until.
+pub struct Awaited {
+    path: Name,
+    /// Its `made_from` is sorted, since thousands may be kept until one file.
+    output: Generation,
+    is_condensed: bool,
+}
+
+impl Awaited {
+    /// `None` unless `entry`, which is at `path`, is a file that has committed.
+    pub fn new(path: Name, entry: Entry) -> Option<Self> {
+        let is_condensed = entry.is_condensed();
+        let crate::Kind::File(crate::File { current: mut output, .. }) = entry.kind else {
+            return None;
+        };
+        output.state.sum()?;
+        output.made_from.sort_unstable();
+        Some(Self { path, output, is_condensed })
+    }
+
+    /// Whether it lets `kept` go, which is at `path` under `rule`.
+    pub fn frees(&self, kept: &Generation, path: &Name, rule: &FileRule) -> bool {
+        let GenStanding::Committed(Commit {
+            sum: _,
+            // Its own rule has let it go, so what was made from it is safe.
+            is_freed: _,
+            is_lost: false,
+            restored_for: None,
+            is_marked,
+            is_cut_short,
+            // A member that was left out is kept.
+            is_left_out: _,
+        }) = self.output.standing()
+        else {
+            return false;
+        };
+        let has = |input: MadeFrom| self.output.made_from.binary_search(&input).is_ok();
+        let whole = MadeFrom::new(&self.path, path, kept.id);
+        if has(whole) || kept.state.sum().is_some_and(|sum| has(whole.up_to(sum.bytes))) {
+            return true;
+        }
+        // Nothing says that `kept` went into it.
+        let may_be_unused = is_marked || is_cut_short || kept.is_left_out;
+        rule.any_version && !may_be_unused && self.came_after(kept)
+    }
+
+    /// Whether it was written, and came to its path, after `kept` got its name.
+    fn came_after(&self, kept: &Generation) -> bool {
+        // A condensed entry has lost its generation's id.
+        let was_there = kept.outdated.contains(&self.output.id)
+            || self.is_condensed && !kept.outdated.is_empty();
+        // A file that was named below `Level::SETTLED` has no date, so nothing is older.
+        let is_older = self.output.dates.written_at < kept.dates.named_at;
+        !(kept.predates_keep || was_there || is_older)
+    }
+}

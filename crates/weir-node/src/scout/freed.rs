@@ -1,0 +1,93 @@
+//! The look at its match that an attempt takes before its command starts.
+//!
+//! Many commands begin by clearing their outputs. One that then found its input freed would have destroyed
+//! all that is left of it. The scout's reports may trail, so each attempt looks for itself.
+
+use std::collections::BTreeMap;
+
+use weir_core::{Awaited, Commit, Entry, Freed, GenStanding, Kind, Name, Version};
+use weir_rules::{FileRule, Keep};
+
+use super::matches::matched_generation;
+use crate::Node;
+use crate::awaiting::past_links;
+
+/// How a match stands, by views that are up to date.
+#[derive(Default)]
+pub struct Look {
+    /// `None` if it is not there.
+    pub version: Option<Version>,
+    pub is_file: bool,
+    /// One of the step's inputs in it that has been freed, or that a committed output is about to free.
+    pub freed: Option<(Freed, Name)>,
+    /// Whether an earlier success of the step still counts towards freeing one of those inputs.
+    pub is_read: bool,
+}
+
+pub async fn look_at_match(node: &Node, step: &str, path: &Name) -> Look {
+    let Ok((_, entry)) = node.resolve(path, true).await else { return Look::default() };
+    let version = match entry.file() {
+        Some(file) => matched_generation(step, file).map(|it| Version::of_file(it.id)),
+        None => Some(Version::of(&entry)),
+    };
+    let mut look = Look { version, is_file: entry.file().is_some(), ..Look::default() };
+    let pipeline = node.pipeline();
+    let may_free = |rule: &FileRule| {
+        rule.keep != Keep::UntilDeleted && (rule.is_reader(step) || rule.readers.is_empty())
+    };
+    if !pipeline.files.iter().any(may_free) {
+        return look;
+    }
+    let mut outputs = BTreeMap::<Name, Option<Awaited>>::new();
+    for (at, entry) in reached_from(node, path.clone(), entry).await {
+        let is_freed = match (&entry.kind, pipeline.file_rule(&at).filter(|it| may_free(it))) {
+            (Kind::Dir(dir), _) => node.look(*dir, |view| view.info().forgotten.is_some()).await,
+            (Kind::File(file), Some(rule)) => match file.current.standing() {
+                GenStanding::Growing | GenStanding::Failed(_) => false,
+                // For each of the others, the command waits or gets an error, and can be run again.
+                GenStanding::Committed(Commit {
+                    is_freed,
+                    sum: _,
+                    is_lost: _,
+                    restored_for: _,
+                    is_marked: _,
+                    is_cut_short: _,
+                    is_left_out: _,
+                }) => {
+                    look.is_read |= file.current.is_read_by(step);
+                    let until = pipeline.kept_until(&at).map(|it| Name::from(&it[..]));
+                    if let Some(until) = until.clone().filter(|it| !outputs.contains_key(it)) {
+                        let found = node.resolve(&until, true).await.ok();
+                        outputs
+                            .insert(until.clone(), found.and_then(|it| Awaited::new(until, it.1)));
+                    }
+                    let output = until.and_then(|until| outputs[&until].as_ref());
+                    is_freed || output.is_some_and(|it| it.frees(&file.current, &at, rule))
+                }
+            },
+            _ => false,
+        };
+        if is_freed {
+            look.freed = Some((if look.is_file { Freed::Match } else { Freed::Input }, at));
+            break;
+        }
+    }
+    look
+}
+
+/// What `entry` is or links to, and all that is below that.
+async fn reached_from(node: &Node, mut path: Name, mut entry: Entry) -> Vec<(Name, Entry)> {
+    // Only the links before a path's last name are followed, so it is given one more.
+    if let Kind::Symlink(_) = entry.kind
+        && let Some(below) = past_links(node, &path.join(b"_")).await
+        && let Ok((_, target)) = node.resolve(below.split().0, true).await
+    {
+        (path, entry) = (below.split().0.into(), target);
+    }
+    let mut all = Vec::new();
+    if let Kind::Dir(top) = entry.kind {
+        node.walk(top, |found| all.push((path.join(&found.path), found.entry))).await;
+    }
+    all.push((path, entry));
+    all
+}

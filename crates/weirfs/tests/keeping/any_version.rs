@@ -1,0 +1,75 @@
+//! `any_version` needs a whole output that really came later.
+
+use crate::*;
+
+#[test]
+fn an_accepted_output_frees_nothing_that_its_task_did_not_open() {
+    let cluster = start(ANY_VERSION, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    cluster.task(1, "cal", "echo hdr > cal/a; exit 1").fails();
+    cluster.weir(&["accept", "cal/a"]).succeeds();
+    assert!(stays(&cluster, "raw/a"));
+}
+
+#[test]
+fn an_old_output_that_comes_back_frees_no_later_input() {
+    for commit in ["", ", commit = 'close'"] {
+        let cluster = start(ANY_VERSION, commit, "");
+        cluster.task(1, "cal", "echo old | tee cal/{a,b,c}").succeeds();
+        cluster.shell(2, "mv cal/a cal/a.old; mv cal/{b,c} .").succeeds();
+        cluster.task(0, "ingest", "echo sky | tee raw/{a,b,c}").succeeds();
+        cluster.task(2, "cal", "mv cal/a.old cal/a; mv b cal/b; ln c cal/c").succeeds();
+        for path in ["raw/a", "raw/b", "raw/c"] {
+            assert!(stays(&cluster, path), "{path}{commit}");
+        }
+    }
+}
+
+#[test]
+fn a_later_output_that_another_task_moves_into_place_frees_its_input() {
+    let cluster = start(ANY_VERSION, "", "");
+    let imager = paused(cluster.task(1, "cal", &format!("{PAUSE}; echo new > staged")));
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    resumed(imager).succeeds();
+    cluster.task(2, "cal", "mv staged cal/a").succeeds();
+    wait_freed(&cluster, "raw/a");
+}
+
+#[test]
+fn a_refused_move_does_not_make_an_old_output_new() {
+    let rules = r#"
+        files = [
+            { path = "raw/*", keep = { until = "cal/{1}", any_version = true } },
+            { path = "cal/*", commit = "close" },
+            { path = "public/*/*", writer = "publish" },
+        ]
+        directories = [{ path = "public", writer = "publish", commit = "exit" }]
+        steps.publish.tasks = 1"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(2, "publish", "mkdir public raw cal; echo old > cal/a").succeeds();
+    cluster.weir(&["wait", "public"]).succeeds();
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    cluster.task(2, "publish", "mv cal public/").fails();
+    cluster.wait_state(2, "cal/a", "committed");
+    assert!(stays(&cluster, "raw/a"));
+}
+
+#[test]
+fn an_accepted_input_is_not_freed_by_an_output_that_was_made_while_it_was_failed() {
+    let cluster = start(ANY_VERSION, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a; exit 1").fails();
+    cluster.task(1, "cal", "echo without > cal/a").succeeds();
+    cluster.weir(&["accept", "raw/a"]).succeeds();
+    assert!(stays(&cluster, "raw/a"));
+}
+
+#[test]
+fn nor_is_one_that_is_older_than_its_rule() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "ingest", "mkdir raw cal").succeeds();
+    cluster.task(0, "ingest", "echo sky > raw/a; exit 1").fails();
+    cluster.task(1, "cal", "echo without > cal/a").succeeds();
+    apply(&cluster, &format!("files = [{{ path = 'raw/*', keep = {ANY_VERSION} }}]"));
+    cluster.weir(&["accept", "raw/a"]).succeeds();
+    assert!(stays(&cluster, "raw/a"));
+}

@@ -1,0 +1,105 @@
+//! A worker never starts a match whose input has been freed.
+
+use crate::*;
+
+#[test]
+fn outputs_that_are_sealed_when_every_server_stops_all_commit() {
+    let rules = r#"files = [
+        { path = "raw/*", writer = "ingest", readers = ["cal"], keep = "until-read" },
+        { path = "cal/*", writer = "cal" }, { path = "image", save_to = "results" },
+    ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster
+        .task(0, "ingest", "mkdir raw cal; for n in {1..90}; do echo sky > raw/$n; done")
+        .succeeds();
+    let line = r#"tee cal/$2.{a,b} < "$1" > /dev/null"#;
+    let workers = || Vec::from_iter((0..12).map(|nth| worker(&cluster, nth % 3, "raw/*", line)));
+    // `weir down` holds commits back, so each attempt that ends meanwhile is left sealed.
+    let (first, _) = (workers(), wait_until("some to have run", || runs(&cluster) >= 12));
+    cluster.down();
+    first.into_iter().for_each(|worker| drop(worker.wait()));
+    cluster.restart();
+    workers().into_iter().for_each(|worker| drop(ends(&cluster, worker, 0)));
+    assert_eq!(read(&cluster, "cal/{1..90}.{a,b}"), "sky\n".repeat(180));
+    wait_until("all to be freed", || cluster.status().files.more["freed"] == 90);
+}
+
+#[test]
+fn an_attempt_that_runs_across_a_reset_is_not_run_again_on_what_it_has_freed() {
+    for keep in [UNTIL_READ, UNTIL] {
+        let cluster = start(keep, "", "");
+        cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+        let line = format!("{CLEAR_AND_COPY}; [ $2 = b ] || await go");
+        let first = worker(&cluster, 1, "raw/*", &line);
+        wait_until("its start", || runs(&cluster) == 1);
+        cluster.weir(&["reset", "cal"]).succeeds();
+        // Once this has been run, the scout has reported the first match anew.
+        cluster.task(0, "ingest", "echo sky > raw/b").succeeds();
+        let _second = worker(&cluster, 2, "raw/*", &line);
+        wait_freed(&cluster, "raw/b");
+        touch(&cluster, "go");
+        ends(&cluster, first, 0);
+        assert_eq!(
+            (read(&cluster, "cal/a"), runs(&cluster), awaited(&cluster)),
+            ("sky\n".into(), 2, 0)
+        );
+    }
+}
+
+#[test]
+fn a_repeat_by_hand_is_refused_and_leaves_the_success() {
+    let cluster = start(UNTIL_READ, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    let worker = worker(&cluster, 1, "raw/*", CLEAR_AND_COPY);
+    wait_freed(&cluster, "raw/a");
+    named(&cluster, 2, "cal", "raw/a", "rm cal/a; cat raw/a > cal/a").fails_with("freed");
+    assert_eq!(read(&cluster, "cal/a"), "sky\n");
+    assert_says(&ends(&cluster, worker, 0), &["1 task succeeded"]);
+}
+
+const SCANS: &str = r#"files = [
+    { path = "*/raw/*/*", writer = "ingest", readers = ["cal"], keep = "until-read" },
+    { path = "*/image", writer = "cal" },
+]"#;
+const IMAGE: &str = r#"rm -f $2/image; cat "$1"/a > $2/image"#;
+
+#[test]
+fn a_folder_that_is_renamed_or_reset_after_its_success_keeps_its_image() {
+    let cluster = Cluster::start(WEIR, SCANS);
+    cluster.task(0, "ingest", "mkdir -p tonight/raw/7; echo sky > tonight/raw/7/a").succeeds();
+    let first = worker(&cluster, 1, "*/raw/*", IMAGE);
+    wait_freed(&cluster, "tonight/raw/7/a");
+    cluster.shell(0, "mv tonight monday").succeeds();
+    ends(&cluster, first, 0);
+    cluster.weir(&["reset"]).succeeds();
+    let said = ends(&cluster, worker(&cluster, 1, "*/raw/*", IMAGE), 1);
+    assert_says(
+        &said,
+        &["gave up monday/raw/7: it was not started", "monday/raw/7/a has been freed"],
+    );
+    assert_eq!((read(&cluster, "monday/image"), runs(&cluster)), ("sky\n".into(), 1));
+}
+
+#[test]
+fn a_success_counts_for_the_folder_that_it_read() {
+    let cluster = Cluster::start(WEIR, SCANS);
+    cluster.task(0, "ingest", "mkdir -p night/raw/7").succeeds();
+    let worker = worker(&cluster, 1, "*/raw/*", &format!("await go; {IMAGE}"));
+    wait_until("its start", || runs(&cluster) == 1);
+    cluster.task(1, "ingest", "cd night/raw; rmdir 7; mkdir 7; echo sky > 7/a").succeeds();
+    touch(&cluster, "go");
+    ends(&cluster, worker, 0);
+    assert_eq!((read(&cluster, "night/image"), runs(&cluster)), ("sky\n".into(), 1));
+}
+
+#[test]
+fn a_match_that_is_freed_while_it_waits_is_given_up() {
+    let cluster = start(UNTIL_READ, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a; echo sky > raw/b").succeeds();
+    let worker = worker(&cluster, 1, "raw/*", &format!("{CLEAR_AND_COPY}; await go"));
+    wait_until("its start", || runs(&cluster) == 1);
+    cluster.task(2, "cal", "cat raw/b > cal/b").succeeds();
+    touch(&cluster, "go");
+    assert_says(&ends(&cluster, worker, 1), &["gave up raw/b", "freed"]);
+    assert_eq!((read(&cluster, "cal/b"), runs(&cluster)), ("sky\n".into(), 1));
+}

@@ -1,0 +1,90 @@
+//! A restore is made only where it is exact, and `weir accept` destroys no other version.
+
+use crate::*;
+
+const CLEAN: &str = "steps.cal.retry = 'clean'";
+
+fn salvaged(cluster: &Cluster, path: &str) -> String {
+    cluster.weir(&["salvage", path, "saved"]).succeeds();
+    std::fs::read_to_string(cluster.root().join("saved")).unwrap()
+}
+
+#[test]
+fn a_failed_file_stays_once_a_commit_of_its_attempt_has_freed_the_input() {
+    let cluster = start(UNTIL, ", commit = 'close'", CLEAN);
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    let pack = "cat raw/a > cal/a; $WEIR wait cal/a; cat cal/a > packed; sync packed; rm cal/a";
+    named(&cluster, 1, "cal", "a", &format!("{pack}; exit 1")).fails();
+    wait_freed(&cluster, "raw/a");
+    named(&cluster, 1, "cal", "a", pack).fails();
+    assert_eq!(salvaged(&cluster, "packed"), "sky\n");
+}
+
+#[test]
+fn so_does_one_whose_attempt_has_emptied_what_it_read() {
+    let cluster = start(UNTIL, ", commit = 'close'", CLEAN);
+    cluster.task(0, "record", "echo event > cal/log").succeeds();
+    let rotate = "cat cal/log >> kept; sync kept; : > cal/log; $WEIR wait cal/log";
+    named(&cluster, 1, "cal", "a", &format!("{rotate}; exit 1")).fails();
+    named(&cluster, 1, "cal", "a", rotate).fails_with("kept was not restored");
+    assert_eq!(salvaged(&cluster, "kept"), "event\n");
+}
+
+/// As SQLite's last connection does with its `-wal` file.
+#[test]
+fn so_does_one_into_which_a_shared_file_was_moved() {
+    let cluster = Cluster::start(WEIR, CLEAN);
+    let line = format!("exec 3>> wal; echo a >&3; {PAUSE}; cat wal >> db; rm wal; exit 1");
+    let first = paused(named(&cluster, 0, "cal", "a", &line));
+    named(&cluster, 0, "cal", "b", "echo b >> wal").succeeds();
+    resumed(first).fails();
+    named(&cluster, 0, "cal", "a", "echo a >> db").fails();
+    assert_eq!(salvaged(&cluster, "db"), "a\nb\n");
+}
+
+#[test]
+fn a_draft_that_was_moved_into_place_is_not_taken_for_the_output() {
+    let rules = r#"
+        files = [
+            { path = "raw/*", keep = { until = "cal/{1}" } },
+            { path = "stage/*", commit = "close" }, { path = "cal/*" },
+        ]
+        steps.move.retry = "clean""#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "ingest", "mkdir raw; seq 9 | tee raw/{a,b}").succeeds();
+    let draft =
+        |name| format!("mkdir stage; head -1 raw/{name} > stage/{name}; $WEIR wait stage/{name}");
+    named(&cluster, 1, "move", "a", &format!("{}; mv stage cal; exit 1", draft("a"))).fails();
+    named(&cluster, 1, "move", "a", "exit 1").fails();
+    assert_eq!(cluster.state(1, "cal/a").as_deref(), Some("failed"));
+    named(&cluster, 1, "move", "b", &format!("{}; mv stage/b cal; exit 1", draft("b"))).fails();
+    cluster.weir(&["salvage", "--restore", "cal/b"]).succeeds();
+    assert!(stays(&cluster, "raw/a") && stays(&cluster, "raw/b"));
+}
+
+/// A task that has written `table`, over which another has renamed a file that has failed.
+fn displaced(cluster: &Cluster) -> Running {
+    let line = format!("umask 077; echo whole > table; touch -d @1000000000 table; {PAUSE}");
+    let writer = paused(cluster.task(0, "cal", &line));
+    cluster.task(0, "cal", "umask 022; echo half > new; mv new table; exit 1").fails();
+    writer
+}
+
+#[test]
+fn accept_leaves_a_version_that_grows_behind_the_failed_one() {
+    let cluster = Cluster::start(WEIR, "");
+    let writer = displaced(&cluster);
+    let accepted = cluster.weir(&["accept", "table"]);
+    resumed(writer).succeeds();
+    accepted.fails();
+    cluster.weir(&["salvage", "--restore", "table"]).succeeds();
+    assert_eq!(read(&cluster, "table"), "whole\n");
+}
+
+#[test]
+fn a_version_that_committed_behind_another_comes_back_with_its_own_mode_and_time() {
+    let cluster = Cluster::start(WEIR, "");
+    resumed(displaced(&cluster)).succeeds();
+    cluster.weir(&["salvage", "--restore", "table"]).succeeds();
+    assert_eq!(cluster.task(1, "check", "stat -c '%a %Y' table").succeeds(), "600 1000000000\n");
+}

@@ -1,0 +1,93 @@
+//! `"until-read"` needs a success that stands, and a task that fails commits nothing at its end.
+
+use crate::*;
+
+#[test]
+fn an_output_that_is_removed_before_its_commit_frees_nothing() {
+    let cluster = start(UNTIL_READ, ", commit = { after = ['checked'] }", "");
+    cluster.task(0, "ingest", "echo sky | tee raw/{a,b}").succeeds();
+    cluster.task(1, "cal", "cat raw/a > cal/a").succeeds();
+    cluster.task(1, "cal", "cat raw/b > cal/b").succeeds();
+    cluster.shell(1, "rm cal/a").succeeds();
+    cluster.task(2, "check", "touch checked").succeeds();
+    wait_freed(&cluster, "raw/b");
+    assert!(stays(&cluster, "raw/a"));
+}
+
+#[test]
+fn a_failed_repeat_takes_back_what_its_success_had_read() {
+    let rules = "files = [{ path = 'raw', readers = ['cal', 'monitor'], keep = 'until-read' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    for flags in [&["--task", "a"][..], &[]] {
+        let job = || {
+            task_with(
+                &cluster,
+                1,
+                "cal",
+                flags,
+                "rm -f out; ! rm $SCRATCH/die || exit 1; cat raw > out",
+            )
+        };
+        cluster.task(0, "ingest", "echo sky > raw").succeeds();
+        job().succeeds();
+        touch(&cluster, "die");
+        job().fails();
+        cluster.task(2, "monitor", "cat raw").succeeds();
+        assert!(!is_freed(&cluster, "raw"));
+        job().succeeds();
+        assert!(is_freed(&cluster, "raw"));
+    }
+}
+
+#[test]
+fn a_loop_keeps_all_its_inputs_however_much_room_they_take() {
+    let rules = "files = [{ path = 'raw*', readers = ['r'], keep = 'until-read' }]";
+    let cluster = Cluster::builder(WEIR, rules).memory("32MiB").start();
+    cluster.task(0, "w", "head -c 3M /dev/urandom | tee raw{1,2} > raw3").succeeds();
+    let task = format!("$WEIR run --step r --node {} -- wc -l raw$n", cluster.name(1));
+    let line = format!("exec 3> all; for n in 1 2 3; do {task} >&3; done");
+    cluster.shell(1, &format!("{line}; kill -9 $$")).fails();
+    cluster.wait_state(2, "all", "failed");
+    assert_eq!(["raw1", "raw2", "raw3"].map(|it| is_freed(&cluster, it)), [false; 3]);
+    cluster.shell(1, &line).succeeds();
+    wait_until("all to be freed", || cluster.status().files.more["freed"] == 3);
+}
+
+#[test]
+fn a_reader_whose_result_is_refused_fails_and_keeps_its_inputs() {
+    let fires = "directories = [{ path = 'raw', writer = 'ingest', readers = ['cal'], commit = { files = 1 } }]";
+    let cluster = start(UNTIL_READ, "", fires);
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    let line = "sky=$(cat raw/*); echo $sky > raw/a.fits || true";
+    cluster.task(1, "cal", line).fails_with("was given an error for raw/a.fits");
+    assert_eq!(read(&cluster, "raw/a"), "sky\n");
+}
+
+/// Each leaves a file that fails, and exits 0.
+const FAILING_FILES: [&str; 2] =
+    ["(exec > side; echo half; kill -9 $BASHPID) || true", "echo short > side.sized"];
+
+#[test]
+fn a_task_that_fails_for_one_file_commits_no_other_at_its_end() {
+    let rules = r#"
+        files = [{ path = "rows", writer = "find" }, { path = "*.sized", commit = { bytes = 100 } }]
+        steps.find.retry = "clean""#;
+    let cluster = Cluster::start(WEIR, rules);
+    for (id, failing) in ["1", "2"].into_iter().zip(FAILING_FILES) {
+        named(&cluster, 0, "find", id, &format!("echo {id} >> rows; {failing}")).fails();
+        named(&cluster, 0, "find", id, &format!("echo {id} >> rows")).succeeds();
+    }
+    assert_eq!(read(&cluster, "rows"), "1\n2\n");
+}
+
+#[test]
+fn nor_the_output_that_its_shell_has_opened() {
+    let cluster = start(UNTIL, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    let (node, failing) = (cluster.name(1), FAILING_FILES[0]);
+    let task = format!("$WEIR run --step cal --node {node} -- bash -c 'cat raw/a; {failing}'");
+    cluster.shell(1, &format!("{{ echo heading; ! {task}; }} > cal/a")).wait();
+    wait_until("its end", || cluster.state(1, "cal/a").as_deref() != Some("growing"));
+    assert_eq!(cluster.state(1, "cal/a").as_deref(), Some("failed"));
+    assert!(stays(&cluster, "raw/a"));
+}

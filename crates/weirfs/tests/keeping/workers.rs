@@ -1,0 +1,117 @@
+//! Every match ends in one way that the user can see, whoever starts its task.
+
+use crate::*;
+
+const KEPT: &str = "'until-deleted'";
+
+#[test]
+fn a_failed_repeat_by_hand_takes_the_matchs_success_back() {
+    let cluster = start(KEPT, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a; echo sky > raw/b").succeeds();
+    let worker = worker(&cluster, 1, "raw/*", CLEAR_AND_COPY);
+    cluster.weir(&["wait", "cal/a", "cal/b"]).succeeds();
+    named(&cluster, 2, "cal", "raw/a", "rm cal/a; touch $SCRATCH/removed; exit 1").fails();
+    wait_touched(&cluster, "removed");
+    assert_says(&ends(&cluster, worker, 0), &["2 tasks succeeded"]);
+    assert_eq!(read(&cluster, "cal/a"), "sky\n");
+}
+
+#[test]
+fn a_line_of_weir_retries_that_edits_its_match_makes_no_new_one() {
+    let cluster = start(KEPT, "", "steps.cal.attempts = 1");
+    cluster.task(0, "ingest", "echo 21 > raw/a").succeeds();
+    let line = r#"test -e $SCRATCH/mended; value=$(< "$1"); echo $((2 * value)) > "$1""#;
+    let worker = worker(&cluster, 1, "raw/*", line);
+    wait_until("it to be given up", || {
+        runs(&cluster) == 1 && step(&cluster, "cal").0 == "troubled"
+    });
+    touch(&cluster, "mended");
+    retry_all(&cluster, "").succeeds();
+    ends(&cluster, worker, 0);
+    assert_eq!(read(&cluster, "raw/a"), "42\n");
+}
+
+#[test]
+fn a_match_waits_for_a_restored_input_whose_retry_has_failed() {
+    let rules = r#"
+        files = [{ path = "raw*", writer = "ingest" }, { path = "gains", writer = "solve", readers = ["cal"] }]
+        steps.solve.retry = "clean""#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "ingest", "echo old > gains; touch raw1").succeeds();
+    named(&cluster, 0, "solve", "1", "echo half > gains; exit 1").fails();
+    named(&cluster, 0, "solve", "1", "exit 1").fails();
+    cluster.weir(&["finish", "--failed", "solve"]).succeeds();
+    let said = ends(&cluster, worker(&cluster, 1, "raw*", "cat gains"), 1);
+    assert_says(&said, &["its input gains has failed"]);
+    assert_eq!(runs(&cluster), 1);
+}
+
+#[test]
+fn status_names_a_troubled_step_that_idle_workers_wait_for() {
+    let cluster = start(KEPT, "", "steps.ingest.tasks = 3");
+    named(&cluster, 0, "ingest", "a", "echo sky > raw/a").succeeds();
+    let worker = worker(&cluster, 1, "raw/*", CLEAR_AND_COPY);
+    cluster.weir(&["wait", "cal/a"]).succeeds();
+    assert!(!cluster.weir(&["status"]).stdout.contains("cannot go on"));
+    named(&cluster, 0, "ingest", "b", "exit 1").fails();
+    assert_says(&cluster.weir(&["status"]).stdout, &["cannot go on", "weir finish ingest"]);
+    ends(&cluster, worker, 0);
+}
+
+#[test]
+fn a_warning_signal_reaches_the_attempts_and_ends_nothing() {
+    let cluster = start(KEPT, "", "");
+    cluster.task(0, "ingest", "touch raw/a").succeeds();
+    let line = "trap 'touch $SCRATCH/warned' USR1; touch $SCRATCH/ready; await warned";
+    let worker = worker(&cluster, 1, "raw/*", line);
+    wait_touched(&cluster, "ready");
+    worker.signal(weir_testkit::Signal::USR1);
+    ends(&cluster, worker, 0);
+}
+
+#[test]
+fn a_worker_whose_tasks_cannot_start_exits() {
+    let cluster = start(KEPT, "", "");
+    cluster.task(0, "ingest", "touch raw/a gain").succeeds();
+    // `weir run` refuses a descriptor of another node's mount.
+    let line =
+        format!("$WEIR work --node {} --step cal --each 'raw/*' -- true 3< gain", cluster.name(1));
+    cluster.shell(0, &line).fails_with("tasks cannot start");
+}
+
+#[test]
+fn a_match_that_is_written_off_troubles_its_step_no_more() {
+    let cluster = start(KEPT, "", "steps.cal.attempts = 1");
+    cluster.task(0, "ingest", "touch raw/a").succeeds();
+    let worker = worker(&cluster, 1, "raw/*", "false");
+    wait_until("it to be given up", || {
+        runs(&cluster) == 1 && step(&cluster, "cal").0 == "troubled"
+    });
+    cluster.weir(&["write-off", "--step", "cal"]).succeeds();
+    assert_eq!(step(&cluster, "cal").0, "open");
+    ends(&cluster, worker, 1);
+}
+
+#[test]
+fn a_failed_match_that_is_removed_after_an_attempt_is_given_up() {
+    let cluster = start("'until-deleted', stream = true", "", "");
+    let ingest = paused(cluster.task(0, "ingest", &format!("echo sky > raw/a; {PAUSE}; exit 1")));
+    let worker = worker(&cluster, 1, "raw/*", r#"exec < "$1" > cal/$2; touch $SCRATCH/open; cat"#);
+    wait_touched(&cluster, "open");
+    resumed(ingest).fails();
+    cluster.wait_state(1, "cal/a", "failed");
+    cluster.shell(0, "rm raw/a").succeeds();
+    assert_says(&ends(&cluster, worker, 1), &["gave up raw/a"]);
+}
+
+#[test]
+fn the_folder_that_a_worker_starts_in_is_no_pattern() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = '*/*.vis', writer = 'ingest' }]");
+    cluster
+        .task(0, "ingest", "mkdir 'M31[OIII]' M31O; touch 'M31[OIII]'/a.vis M31O/b.vis")
+        .succeeds();
+    end_step(&cluster, "ingest");
+    let work =
+        format!("$WEIR work --node {} --step cal --each '*.vis' -- echo {{1}}", cluster.name(0));
+    assert_eq!(cluster.shell(0, &format!("cd 'M31[OIII]'; {work}")).succeeds(), "a\n");
+}
