@@ -134,8 +134,9 @@ fn list(items: impl IntoIterator<Item = impl AsRef<str>>) -> String {
 }
 
 fn key(name: &str) -> String {
-    let bare = name.chars().all(|char| char.is_ascii_alphanumeric() || matches!(char, '_' | '-'));
-    if bare { name.into() } else { string(name) }
+    // A value may be written in a form that no key can have.
+    let line = toml::Table::from_iter([(name.to_owned(), true.into())]).to_string();
+    line.trim_end().trim_end_matches(" = true").to_owned()
 }
 
 fn string(text: &str) -> String {

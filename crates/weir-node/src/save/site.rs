@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use weir_core::Site;
 
 /// Finds the folder, or makes it, and gives its site if that is news. One that is `known` is made again
@@ -56,11 +57,19 @@ fn site_of(folder: &Path) -> io::Result<Site> {
         let above = path.metadata().ok().filter(|it| it.dev() == found.dev())?;
         Some((path.to_string_lossy().into_owned(), above.ino()))
     };
-    let mut inodes = Vec::from_iter(real.ancestors().map_while(inode_of));
+    // A folder may be bound from elsewhere on the same disk.
+    let top = real.ancestors().find(|path| is_mount_root(path)).unwrap_or(Path::new("/"));
+    let on_mount = real.ancestors().take_while(|path| path.starts_with(top));
+    let mut inodes = Vec::from_iter(on_mount.map_while(inode_of));
     let mount_point = inodes.last().ok_or(ErrorKind::NotFound)?.0.clone();
     // Its inode is the same on hosts that share nothing.
     inodes.retain(|(path, _)| path != "/");
     Ok(Site { mount_point, inodes })
+}
+
+fn is_mount_root(folder: &Path) -> bool {
+    let found = statx(CWD, folder, AtFlags::empty(), StatxFlags::empty());
+    found.is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 /// Whether the nearest name on the way to a missing folder is one that it was below. A link that leads

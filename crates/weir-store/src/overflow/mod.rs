@@ -54,7 +54,9 @@ impl Overflow {
                 DirBuilder::new().recursive(true).mode(0o700).create(root)?;
                 sync_parent(root)?;
             }
-            root.metadata().map_or(Ok(()), |found| check_owner(&found))?;
+            // Another user's link may lead to a folder of this one's.
+            let owners = [root.symlink_metadata(), root.metadata()];
+            owners.iter().flatten().try_for_each(check_owner)?;
             let path = root.join(format!("{lineage:016x}.number"));
             match read_number(&path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => found(disk, &path),

@@ -200,6 +200,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         .env("WEIR_CLUSTER", &cluster.dir);
     let slurm_step = remnants::slurm_step(|name| std::env::var(name).ok());
     command.envs(slurm_step.map(|step| (remnants::SLURM_STEP_VARIABLE, step)));
+    command.env(remnants::LAUNCH_VARIABLE, remnants::launch_mark(|name| std::env::var(name).ok()));
     preload::arrange(&mut command, &cluster, Some(node).filter(|_| !args.no_preload));
     let in_slurm = std::env::var_os("SLURM_JOB_ID").map(|_| SLURM_GRACE);
     let grace = args.stop_grace.or(in_slurm).unwrap_or_default();

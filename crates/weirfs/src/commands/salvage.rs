@@ -127,7 +127,11 @@ impl Salvage<'_> {
     async fn file(&self, path: &Name, dest: &Path) -> Result<(Salvaged, u64)> {
         let copy = async |node| {
             let (mut conn, salvaged) = self.open(node, path).await?;
-            Ok((salvaged, receive_file(&mut conn, dest, self.force).await?))
+            let mode = match self.client.ask_catalog(node, &Ask::Inspect(path.clone())).await? {
+                crate::admin::Facts::Leaf(listed) => listed.entry.meta.mode,
+                _ => 0,
+            };
+            Ok((salvaged, receive_file(&mut conn, dest, mode, self.force).await?))
         };
         self.client.through_any(copy).await
     }
@@ -151,7 +155,10 @@ impl Salvage<'_> {
                         pending.push((path, dest));
                     }
                     Kind::Dir(_) => pending.push((path, dest)),
-                    Kind::Symlink(_) if dest.is_symlink() => {}
+                    Kind::Symlink(link) if dest.is_symlink() => {
+                        std::fs::remove_file(&dest)?;
+                        symlink(paths::as_path(&link.target), dest)?
+                    }
                     Kind::Symlink(link) => symlink(paths::as_path(&link.target), dest)?,
                     _ if entry.file().is_none() => {}
                     _ => match self.file(&path, &dest).await {
@@ -180,8 +187,8 @@ impl Salvage<'_> {
     }
 }
 
-/// `dest` appears only once all that survives is in it.
-async fn receive_file(conn: &mut Conn, dest: &Path, force: bool) -> Result<u64> {
+/// `dest` appears only once all that survives is in it. It is no more open to others than `mode`.
+async fn receive_file(conn: &mut Conn, dest: &Path, mode: u16, force: bool) -> Result<u64> {
     let shown = text::path(dest);
     if let Ok(found) = dest.metadata() {
         ensure!(
@@ -193,7 +200,7 @@ async fn receive_file(conn: &mut Conn, dest: &Path, force: bool) -> Result<u64> 
     let folder = std::path::absolute(dest)?.with_file_name("");
     let made = tempfile::Builder::new()
         .prefix(".salvage")
-        .permissions(Permissions::from_mode(0o666))
+        .permissions(Permissions::from_mode(0o600 | u32::from(mode) & 0o066))
         .tempfile_in(folder);
     let mut file = made.with_context(|| format!("cannot write {shown}"))?;
     let bytes = receive(conn, &mut file).await?;

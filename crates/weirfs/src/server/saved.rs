@@ -13,7 +13,7 @@ use weir_core::{Action, Attempt, Errand, Kind, Name, Query, Request};
 use weir_node::{Doubt, Walked};
 
 use super::Server;
-use crate::folder::MAY_LACK_RESULTS;
+use crate::folder::{KEEPS_RESULTS, MAY_LACK_RESULTS};
 use crate::text;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -35,8 +35,8 @@ pub(super) async fn leave_mark(node: weir_node::Node) {
 impl Server {
     /// The command may have another copy of the folder than this host's.
     pub(super) async fn remove_mark_if(&self, is_all_saved: bool) {
-        if is_all_saved {
-            let mark = tokio::fs::remove_file(self.node.cluster().dir.join(MAY_LACK_RESULTS));
+        for name in [MAY_LACK_RESULTS, KEEPS_RESULTS].into_iter().filter(|_| is_all_saved) {
+            let mark = tokio::fs::remove_file(self.node.cluster().dir.join(name));
             // One that stays only has a discard refused once.
             let _ = tokio::time::timeout(std::time::Duration::from_secs(1), mark).await;
         }

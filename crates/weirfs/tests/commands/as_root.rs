@@ -71,6 +71,43 @@ fn no_other_user_can_make_the_librarys_path() {
 }
 
 #[test]
+fn no_library_is_preloaded_from_where_another_host_may_have_another_users() {
+    let line = "export HOME=$PWD/none; unset XDG_CACHE_HOME LD_PRELOAD; up; weir run --step s -- sh -c 'echo $LD_PRELOAD'";
+    assert_eq!(with_other(&sandbox(), line).succeeds(), "\n");
+}
+
+#[test]
+fn a_discard_takes_only_weirs_own_from_the_overflow() {
+    let line = r#"mkdir -m 777 shared; mkdir -p archive/20270109; echo sky | tee archive/a archive/20270109/a >&2
+        up --overflow shared; until [ -d shared/weir-* ]; do sleep 0.1; done; name=$(echo shared/*)
+        weir down --discard >&2; other ln -s "$PWD/archive" $name
+        up; until (weir status || true) | grep 'belongs to another user' >&2; do sleep 0.1; done
+        weir down --discard >&2; rm $name; mv archive $name
+        weir down --discard >&2; cd $name; find . -type f | sort"#;
+    assert_eq!(with_other(&sandbox(), line).succeeds(), "./20270109/a\n./a\n");
+}
+
+#[test]
+fn an_overflow_opens_no_clusters_folder_and_lies_in_no_mount() {
+    let sandbox = sandbox();
+    assert_eq!(
+        bash(&sandbox, "umask 002; up --overflow .weir/more; stat -c %a .weir").succeeds(),
+        "700\n"
+    );
+    bash(&sandbox, "weir down; ln -s .weir/mnt way; up --overflow way/n1/more").fails();
+    bash(&sandbox, "! grep way/ .weir/cluster.toml").succeeds();
+}
+
+#[test]
+fn a_command_in_a_bind_mount_does_not_take_it_for_the_top() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "s", "mkdir raw cal; echo half | tee raw/a cal/a; false").fails();
+    let line = "mkdir $SCRATCH/scan; unshare --mount sh -ec 'mount --bind raw $SCRATCH/scan; cd $SCRATCH/scan; $WEIR accept .'";
+    cluster.shell(0, line).fails_with("a bind mount");
+    assert_eq!(cluster.state(1, "cal/a").as_deref(), Some("failed"));
+}
+
+#[test]
 fn logs_are_private_in_a_folder_that_is_not() {
     let line = "mkdir -p .weir/logs; up; for log in .weir/logs/*; do other test ! -r $log; echo $log; done";
     assert_says(&with_other(&sandbox(), line).succeeds(), &["n1.log"]);

@@ -6,6 +6,18 @@ const TWO_FOLDERS: &str =
     "mkdir -p cal scratch/cal scratch/deep; echo top >cal/a; echo old >scratch/cal/a";
 
 #[test]
+fn rm_refuses_the_dots_that_a_shell_expands() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "s", "mkdir -p night/cal; touch night/raw night/cal/.tmp").succeeds();
+    for words in [". .. .tmp", "../", "../cal/."] {
+        cluster
+            .shell(0, &format!("cd night/cal; $WEIR rm -r {words}"))
+            .fails_with("nothing was removed");
+    }
+    cluster.shell(1, "ls night/raw night/cal/.tmp").succeeds();
+}
+
+#[test]
 fn rm_removes_nothing_from_a_current_directory_that_is_gone() {
     let cluster = Cluster::start(WEIR, "");
     cluster.task(1, "s", TWO_FOLDERS).succeeds();

@@ -24,6 +24,34 @@ fn a_line_has_every_variable_of_the_tasks_launcher() {
 }
 
 #[test]
+fn a_line_prints_into_the_same_file_on_another_disk() {
+    let cluster = Cluster::start(WEIR, REPEATABLE);
+    cluster.shell(0, &format!("$WEIR run --step w -- sh -ec 'echo half; {BROKEN}; echo sky' > $SCRATCH/image; true")).fails();
+    touch(&cluster, "mended");
+    retry_all(&cluster, "").succeeds();
+    assert_eq!(std::fs::read_to_string(cluster.scratch().join("image")).unwrap(), "half\nsky\n");
+}
+
+#[test]
+fn a_line_refuses_to_run_without_its_pipes_or_any_variable() {
+    let many = "export $(printf 'MODULE_VARIABLE_%d=1 ' {1..300})";
+    for (before, start, end, refusal) in [
+        ("", "", "| cat", "--needs stdout"),
+        ("", "until [ -e $SCRATCH/began ]; do sleep 0.05; done |", "", "--needs stdin"),
+        ("", "TERMS=3", "", "another value of TERMS"),
+        (many, "THE_NUMBER_OF_TAYLOR_TERMS=3", "", "letters or more"),
+    ] {
+        let cluster = Cluster::start(WEIR, REPEATABLE);
+        let line = format!(
+            "{before}\n{start} $WEIR run --step w -- sh -ec 'touch $SCRATCH/began; {BROKEN}' {end}"
+        );
+        cluster.shell(0, &line).fails();
+        touch(&cluster, "mended");
+        retry_all(&cluster, before).fails_with(refusal);
+    }
+}
+
+#[test]
 fn a_line_runs_on_the_node_whose_mount_it_names() {
     let cluster = Cluster::start(WEIR, REPEATABLE);
     cluster.task(0, "first", "echo half > raw; exit 1").fails();

@@ -1,14 +1,17 @@
 //! What `save_to` has confirmed is in the archive.
 
+mod as_root;
 mod contents;
 mod discarding;
 mod edits;
 mod faults;
 mod folders;
+mod keeping;
 mod large;
 mod model;
 mod names;
 mod parked;
+mod proofs;
 mod successors;
 mod targets;
 mod upgrade;

@@ -134,6 +134,18 @@ fn a_failed_tasks_child_commits_nothing_under_a_limit_on_locks() {
 }
 
 #[test]
+fn what_a_task_starts_with_mpirun_on_another_host_is_refused() {
+    let cluster = Cluster::start(WEIR, RULES);
+    cluster.task(0, "w", "declare -px | grep ' OMPI_' > $SCRATCH/env || true").succeeds();
+    let as_rank = |program: &str| {
+        let rank = format!(". ./env; {program} mkdir {:?}; exit $?", cluster.path(0, "made"));
+        cluster.shell(0, &format!("cd $SCRATCH; cp $BASH orted; ./orted -c '{rank}'"))
+    };
+    as_rank("").fails_with("not connected");
+    as_rank("$WEIR run --step x --").succeeds();
+}
+
+#[test]
 fn what_a_task_starts_with_srun_is_refused() {
     let cluster = Cluster::start(WEIR, RULES);
     let mut command =

@@ -34,7 +34,7 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     // Readers that have it open are owed the commit of a file that was closed before this.
     let (entry, hold) = current_entry::held_entry(call, &place, false).await?;
     let is_own = entry.as_ref().is_some_and(|entry| process.task.made.has(entry));
-    let unlink = match is_own && !process.removals.keeps_copies.load(Relaxed) {
+    let unlink = match is_own && saving::takes_copy(call, &place.path).await? {
         true => ShardOp::Retract { dir: place.dir, name },
         false => ShardOp::Unlink { dir: place.dir, name },
     };

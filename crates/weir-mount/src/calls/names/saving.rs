@@ -52,7 +52,58 @@ pub(crate) async fn unmade(call: &Call, place: &Place, entry: &Entry) -> Result<
         let excused = call.logged(&place.path, call.fs.node.excuse_lost(&place.path)).await?;
         excused.map_err(|refusal| Why::from(refusal).at(&place.path))?;
     }
-    add_errands(call, &place.path, to_withdraw(call, &place.path, entry)).await
+    let withdrawals = to_withdraw(call, &place.path, entry);
+    if withdrawals.is_empty() || !takes_copy(call, &place.path).await? {
+        return Ok(());
+    }
+    add_errands(call, &place.path, withdrawals).await
+}
+
+/// Whether a name of the caller's own takes its copy along when it leaves `path`. In a store that is more than
+/// the caller's scratch, the remover's end decides, since the whole store may go and must then keep its copy.
+pub(crate) async fn takes_copy(call: &Call, path: &Name) -> Result<bool> {
+    let node = &call.fs.node;
+    if call.process().removals.keeps_copies.load(Relaxed) {
+        return Ok(false);
+    }
+    let Some(store) = node.pipeline().store_of(path).map(Name::from) else { return Ok(true) };
+    let is_scratch = async {
+        match node.resolve(&store, false).await {
+            Ok((_, entry)) => is_scratch(call, &entry).await,
+            Err(_) => false,
+        }
+    };
+    call.logged(path, Box::pin(is_scratch)).await
+}
+
+/// Whether the caller's task has made this store, in this attempt or an earlier one that failed.
+async fn is_scratch(call: &Call, store: &Entry) -> bool {
+    let (task, &Kind::Dir(dir)) = (&call.process().task, &store.kind) else { return false };
+    let maker = call.fs.node.look(dir, |view| view.info().maker).await;
+    let is_same_task =
+        maker.zip(task.identity.attempt).is_some_and(|(maker, own)| maker.key == own.key);
+    task.made.has(store) || task.identity.is_retry && is_same_task
+}
+
+/// Those of the `moved` names that take their copies along if they are the caller's own. The first has gone to `to`.
+async fn taking_copies<'a>(call: &Call, moved: &'a [Walked], to: &Name) -> Result<Vec<&'a Walked>> {
+    let (pipeline, from) = (call.fs.node.pipeline(), &moved[0].path);
+    let stays_in_store = pipeline.store_of(from).is_some_and(|store| to.is_within(store));
+    if !stays_in_store && !takes_copy(call, from).await? {
+        return Ok(Vec::new());
+    }
+    let mut lasting = HashSet::new();
+    for Walked { path, entry, .. } in
+        moved.iter().filter(|it| matches!(it.entry.kind, Kind::Dir(_)))
+    {
+        if pipeline.store_of(path).is_none() && !call.logged(to, is_scratch(call, entry)).await? {
+            lasting.insert(&path[..]);
+        }
+    }
+    Ok(moved
+        .iter()
+        .filter(|it| pipeline.store_of(&it.path).is_none_or(|store| !lasting.contains(store)))
+        .collect())
 }
 
 fn is_lost_unsaved(call: &Call, place: &Place, entry: &Entry) -> bool {
@@ -85,7 +136,8 @@ pub(crate) async fn moved(
         // Only now, since files may have committed under their old paths until the rename was over.
         let tree = tree(node, from.dir, &from.path, entry);
         let tree = call.wait(&to.path, Awaited::Cluster, tree).await?;
-        let withdrawals = call.logged(&to.path, dated_withdrawals(call, &tree)).await?;
+        let taking = Box::pin(taking_copies(call, &tree, &to.path)).await?;
+        let withdrawals = call.logged(&to.path, dated_withdrawals(call, taking)).await?;
         errands.extend(withdrawals.map_err(|refusal| Why::from(refusal).at_output(&to.path))?);
         if let Some(removal) = removal {
             call.logged(&to.path, removal.took(&tree)).await?;
@@ -98,7 +150,7 @@ pub(crate) async fn moved(
 /// A renamed file may come back and leave again, which its withdrawal must not speak for.
 async fn dated_withdrawals(
     call: &Call,
-    moved: &[Walked],
+    moved: Vec<&Walked>,
 ) -> std::result::Result<Vec<Errand>, Refusal> {
     let (mut versions, mut errands) = (HashMap::new(), Vec::new());
     for Walked { dir, path, entry } in moved {
@@ -146,7 +198,6 @@ fn to_withdraw(call: &Call, path: &Name, entry: &Entry) -> Vec<Errand> {
     };
     let actions = match &entry.kind {
         _ if call.fs.node.save_to(path).is_none() => Vec::new(),
-        _ if call.process().removals.keeps_copies.load(Relaxed) => Vec::new(),
         Kind::File(_) => entry.generations().filter_map(of_file).collect(),
         _ if !task.made.has(entry) => Vec::new(),
         Kind::Dir(_) => vec![Action::WithdrawFolder],

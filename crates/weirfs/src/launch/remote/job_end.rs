@@ -4,7 +4,7 @@
 //! cluster's folder. A host that still finds a mark keeps its files.
 
 use std::fs;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -21,7 +21,7 @@ use crate::{mountpoint, overflow, private, text};
 
 /// Slurm's default gives a job that has ended 30 s before it kills it.
 const LAST_SAVES: Duration = Duration::from_secs(20);
-/// If the copies take longer than this, the servers write their memory to disk meanwhile.
+/// If the copies take longer than this, the hosts get ready to keep their files, in case they are killed.
 const PERSIST_AFTER: Duration = Duration::from_secs(5);
 /// Each node's host begins to look for the proof this much later than the one before, in case that is dead.
 const TURN: Duration = Duration::from_secs(1);
@@ -57,9 +57,8 @@ impl Stay {
                 local::clear_here(cluster, &nodes, true).await?;
                 overflow::discard(cluster);
             } else {
-                let (noted, stopped) =
-                    tokio::join!(self.note_kept(), local::clear_here(cluster, &nodes, false));
-                stopped.and(noted)?;
+                self.tell(&self.nodes, &Ask::Stop { discard: false, is_all_saved: false }).await;
+                local::clear_here(cluster, &nodes, false).await?;
             }
         }
         self.nodes.iter().for_each(remove_folders);
@@ -68,7 +67,7 @@ impl Stay {
 
     /// The servers do not heed the job's SIGTERM, so that results can still be copied out.
     async fn are_results_saved(&self) -> bool {
-        let (client, cluster) = (&self.client, &self.client.cluster);
+        let cluster = &self.client.cluster;
         let marks = MARKS.map(|name| cluster.dir.join(name));
         let unmarked = async {
             while marks.iter().any(|mark| mark.try_exists().unwrap_or(true)) {
@@ -77,8 +76,7 @@ impl Stay {
         };
         let persist = async {
             sleep(PERSIST_AFTER).await;
-            // The stop tries again, and says what fails.
-            join_all(self.nodes.iter().map(|node| client.ask::<()>(node.id, &Ask::Persist))).await;
+            tokio::join!(self.note_kept(), self.tell(&self.nodes, &Ask::Persist));
             std::future::pending::<()>().await
         };
         tokio::select! {
@@ -87,12 +85,20 @@ impl Stay {
             () = self.prove_saved() => {}
             _ = timeout(LAST_SAVES, persist) => return false,
         }
+        let was_kept = cluster.dir.join(KEEPS_RESULTS).exists();
         // A mark that stays, here or on a host that is not told, only keeps files that could go.
         marks.iter().for_each(|mark| drop(fs::remove_file(mark)));
         let stop = Ask::Stop { discard: true, is_all_saved: true };
-        let told = join_all(cluster.nodes.iter().map(|node| client.ask::<()>(node.id, &stop)));
-        drop(timeout(TELL_WITHIN, told).await);
+        drop(timeout(TELL_WITHIN, self.tell(&cluster.nodes, &stop)).await);
+        if was_kept {
+            self.print("save_to has every result of this job after all").await;
+        }
         true
+    }
+
+    /// A server that fails says so in its log, and nobody reads this process's output.
+    async fn tell(&self, nodes: &[NodeSpec], ask: &Ask) {
+        join_all(nodes.iter().map(|node| self.client.ask::<()>(node.id, ask))).await;
     }
 
     async fn prove_saved(&self) {
@@ -109,19 +115,29 @@ impl Stay {
     }
 
     /// Keeps the next job from forgetting the cluster. The first host to do so says it in the job's output.
-    async fn note_kept(&self) -> Result<()> {
+    async fn note_kept(&self) {
         let dir = &self.client.cluster.dir;
-        match private::file().write(true).create_new(true).open(dir.join(KEEPS_RESULTS)) {
-            Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => return Ok(()),
-            mark => mark?.sync_all()?,
+        let mark = private::file().write(true).create_new(true).open(dir.join(KEEPS_RESULTS));
+        if !mark
+            .and_then(|mark| mark.sync_all())
+            .is_err_and(|it| it.kind() == ErrorKind::AlreadyExists)
+        {
+            let notice = format!(
+                "save_to may lack results of this job, so its hosts keep their files; \
+                 `weir up --cluster {}` says how to save them",
+                text::path(dir)
+            );
+            self.print(&notice).await;
         }
-        let mut output = fs::File::options().append(true).open(self.job.error_file().await?)?;
-        let notice = format!(
-            "weir: save_to may lack results of this job, so its hosts keep their files; \
-             `weir up --cluster {}` says how to save them\n",
-            text::path(dir)
-        );
-        Ok(output.write_all(notice.as_bytes())?)
+    }
+
+    /// Adds a line to the job's output. An interactive job has none.
+    async fn print(&self, notice: &str) {
+        if let Ok(path) = self.job.error_file().await
+            && let Ok(mut output) = fs::File::options().append(true).open(path)
+        {
+            drop(output.write_all(format!("weir: {notice}\n").as_bytes()));
+        }
     }
 }
 

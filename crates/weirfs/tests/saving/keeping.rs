@@ -1,0 +1,98 @@
+//! A copy that weir cannot make again stays, or is set aside.
+
+use super::*;
+
+#[test]
+fn a_store_keeps_its_whole_copy_when_a_task_that_wrote_in_it_takes_it_away() {
+    let cluster = cluster();
+    for (store, taking) in [("closed/y", "rm -r $s"), ("closed/z", "mv $s other")] {
+        cluster
+            .task(0, "image", &format!("mkdir {store}; echo 1 | tee {store}/{{a,b}}"))
+            .succeeds();
+        let line =
+            format!("s={store}; echo 2 > $s/a; $WEIR wait --saved $s/a; echo 2 > $s/c; {taking}");
+        cluster.task(1, "flag", &line).succeeds();
+        assert_eq!(saved(&cluster, store), ["a: 2", "b: 1", "c: 2"]);
+    }
+}
+
+#[test]
+fn a_confirmed_copy_that_its_writer_removes_is_set_aside() {
+    let cluster = cluster();
+    cluster.task(0, "image", "echo 1 > closed/a").succeeds();
+    cluster
+        .task(1, "flag", "echo 2 >> closed/a; $WEIR wait --saved closed/a; rm closed/a")
+        .succeeds();
+    assert!(saved(&cluster, "closed").is_empty());
+    assert_eq!(set_aside(&cluster, "closed/a"), [": 1\n2"]);
+}
+
+/// Runs a line for the `$disk` of each stopped node, and a place for its `$backup`.
+fn on_disks(cluster: &Cluster, line: &str) {
+    for node in 0..cluster.node_count() {
+        let mut bash = cluster.command("bash");
+        bash.env("disk", cluster.data_dir(node))
+            .env("backup", cluster.scratch().join(node.to_string()));
+        bash.args(["-ec", line]);
+        cluster.spawn(bash).succeeds();
+    }
+}
+
+/// The mount has version 1 of `out/a` again, after version 2 has been saved.
+fn restored(was_saved: bool) -> Cluster {
+    let cluster = cluster();
+    if !was_saved {
+        begin_outage(&cluster);
+    }
+    cluster.task(0, "image", "echo 1 > out/a").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    on_disks(&cluster, "cp -a --sparse=always $disk $backup");
+    if !was_saved {
+        end_outage(&cluster);
+    }
+    cluster.restart();
+    cluster.task(0, "image", "echo 2 > out/a").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    on_disks(&cluster, "rm -rf $disk $WEIR_CLUSTER/bookmarks; mv $backup $disk");
+    cluster.restart();
+    cluster
+}
+
+#[test]
+fn a_backups_debt_sets_a_newer_copy_aside() {
+    let cluster = restored(false);
+    assert_eq!(saved(&cluster, "out"), ["a: 1"]);
+    assert_eq!(set_aside(&cluster, "out/a"), [": 2"]);
+}
+
+#[test]
+fn a_plain_stop_does_not_clear_the_way_for_a_discard() {
+    let cluster = restored(true);
+    assert_says(&cluster.weir(&["down"]).stderr, "another version of out/a");
+    assert_says(&cluster.weir(&["down", "--discard"]).fails(), "nothing was discarded");
+}
+
+#[test]
+fn two_names_of_one_folder_save_a_store_in_order() {
+    let rules = "[[files]]\npath = 'out/*'\nsave_to = 'results'\n\
+                 [[files]]\npath = 'out/*/a'\ncommit = 'close'\nsave_to = 'results/'";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    for version in [1, 2] {
+        let line = format!(
+            "rm -rf out/z; mkdir out/z; echo {version} > out/z/a; $WEIR wait --saved out/z/a; echo {version} > out/z/b"
+        );
+        cluster.task(0, "image", &line).succeeds();
+        assert_eq!(saved(&cluster, "out/z"), [format!("a: {version}"), format!("b: {version}")]);
+    }
+    assert_eq!(set_aside(&cluster, "out/z"), ["a: 1", "b: 1"]);
+}
+
+#[test]
+fn a_cut_short_file_keeps_its_note_beside_a_like_long_name() {
+    let (cluster, stem) = (cluster(), format!("out/{}", "x".repeat(245)));
+    cluster.task(0, "image", &format!("echo half > {stem}1; false")).fails();
+    cluster.weir(&["accept", &format!("{stem}1")]).succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.task(0, "image", &format!("echo whole > {stem}2")).succeeds();
+    assert!(saved(&cluster, "out").iter().any(|name| name.contains(".weir-cut-short")));
+}

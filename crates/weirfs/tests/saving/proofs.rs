@@ -1,0 +1,118 @@
+//! A wait judges its path afresh once all is saved, and looks at the copy.
+
+use super::*;
+
+fn assert_times_out(cluster: &Cluster, path: &str) {
+    assert_says(&cluster.weir(&["wait", "--saved", path, "--timeout", "2s"]).fails(), "timed out");
+}
+
+#[test]
+fn idle_workers_may_still_bring_tonights_result() {
+    let rules = "[[files]]\npath = 'other/*'\nwriter = 'ingest'\nreaders = ['image']\n\
+                 [[files]]\npath = 'out/*'\nwriter = 'image'\nsave_to = 'results'";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    cluster.task(0, "earlier", "echo monday > out/2").succeeds();
+    cluster.weir(&["rm", "out/2"]).succeeds();
+    let work =
+        ["work", "--step", "image", "--each", "other/*", "--", "cp", "{}", "{mount}/out/{1}"];
+    let _worker = cluster.spawn_weir(&work);
+    cluster.task(0, "ingest", "echo tuesday > other/1").succeeds();
+    cluster.weir(&["wait", "--saved", "out/1"]).succeeds();
+    assert_times_out(&cluster, "out/2");
+    cluster.task(0, "ingest", "echo tuesday > other/2").succeeds();
+    cluster.weir(&["wait", "--saved", "out/2"]).succeeds();
+    assert_eq!(contents(&archive(&cluster).join("out")), ["1: tuesday", "2: tuesday"]);
+}
+
+#[test]
+fn a_fired_store_is_not_saved_while_a_part_grows_or_has_failed() {
+    let rule = "[[directories]]\npath = 'closed/*'\nreaders = ['r']\ncommit = { after = ['closed/{1}/done'] }";
+    let cluster = start(Cluster::builder(WEIR, &format!("{PIPELINE}{rule}")));
+    let line = "mkdir -p closed/z/sub; exec 3> closed/z/sub/a; echo > closed/z/done; echo half; read -r; kill -9 $$";
+    let mut task = cluster.task(0, "image", line);
+    task.wait_for_output("half");
+    cluster.weir(&["wait", "--saved", "closed/z/done"]).succeeds();
+    assert_times_out(&cluster, "closed/z");
+    task.send_line("");
+    task.fails();
+    assert_says(&cluster.weir(&["wait", "--saved", "closed/z"]).fails(), "failed");
+}
+
+#[test]
+fn a_store_that_a_task_fails_to_make_again_is_not_saved() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir out/z; echo monday > out/z/0").succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["0: monday"]);
+    let line = "rm -r out/z; echo removed; read -r; mkdir out/z; echo tuesday > out/z/0; false";
+    let mut task = cluster.task(1, "image", line);
+    task.wait_for_output("removed");
+    let mut wait = cluster.spawn_weir(&["wait", "--saved", "out/z"]);
+    wait.assert_blocked();
+    task.send_line("");
+    task.fails();
+    wait.fails_with("out/z");
+}
+
+#[test]
+fn a_wait_mends_the_names_in_a_stores_copy() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir -p out/z/E; echo 1 > out/z/a; ln -s a out/z/link").succeeds();
+    let whole = saved(&cluster, "out/z");
+    let spoil = format!(
+        "cd {:?}/out/z; rmdir E; ln -sfn b link; mkdir d; echo 0 | tee b d/c",
+        archive(&cluster)
+    );
+    cluster.shell(0, &spoil).succeeds();
+    assert_eq!(saved(&cluster, "out/z"), whole);
+    assert_eq!(set_aside(&cluster, "out/z/d/c"), [": 0"]);
+    cluster.shell(0, &spoil).succeeds();
+    cluster.weir(&["down", "--discard"]).succeeds();
+    assert_eq!(contents(&archive(&cluster).join("out/z")), whole);
+}
+
+#[test]
+fn a_stores_copy_that_lacks_a_file_is_not_confirmed() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir out/z; echo 1 | tee out/z/{a,b}").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    fs::rename(archive(&cluster).join("out/z/b"), archive(&cluster).join("out/z/c")).unwrap();
+    assert_says(&cluster.weir(&["wait", "--saved", "out/z"]).fails(), "lacks out/z/b");
+    assert_eq!(contents(&archive(&cluster).join("out/z")), ["a: 1", "c: 1"]);
+    cluster.shell(0, "touch out/z/b").succeeds();
+    assert_eq!(saved(&cluster, "out/z"), ["a: 1", "b: 1"]);
+}
+
+#[test]
+fn a_later_rule_takes_no_file_out_of_a_store() {
+    let rules = "[[files]]\npath = 'out/*.z'\nsave_to = 'results'\n\
+                 [[files]]\npath = '**/index'\ncommit = 'close'\n\
+                 [[files]]\npath = 'out/**'\nsave_to = 'results'\nseparate = true";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    cluster.task(0, "image", "mkdir out/a.z; echo 1 | tee out/a.z/{0,1}").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.task(0, "flag", "rm out/a.z/1").succeeds();
+    assert_eq!(saved(&cluster, "out/a.z"), ["0: 1"]);
+    cluster.task(0, "index", "echo 1 > out/a.z/index").succeeds();
+    assert_says(
+        &cluster.weir(&["wait", "--saved", "out/a.z"]).fails(),
+        "its own rule has no save_to",
+    );
+    assert_says(&cluster.weir(&["down", "--discard"]).fails(), "nothing was discarded");
+}
+
+#[test]
+fn a_discard_is_refused_while_its_scripts_own_result_has_yet_to_commit() {
+    let rules = "[[files]]\npath = 'out/*'\ncommit = 'exit'\nsave_to = 'results'";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    let script = "echo sky > out/a; cd /; $WEIR wait --saved; $WEIR down --discard; true";
+    cluster.shell(0, script).fails_with("out/a is to be saved, and has not been committed");
+}
+
+#[test]
+fn a_discard_saves_the_links_of_an_accepted_store() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir out/z; echo 1 > out/z/a; ln -s a out/z/link; false").fails();
+    cluster.weir(&["accept", "out/z"]).succeeds();
+    cluster.weir(&["down", "--discard"]).succeeds();
+    assert!(archive(&cluster).join("out/z/link").is_symlink());
+}

@@ -1,0 +1,13 @@
+# A restored backup overwrote a newer result
+
+**Found by** independent testing of the operator's tools: `restored-backup-overwrites-a-newer-result`.
+
+**How it showed.** A backup still owed a file to `save_to`. After the restore, the old version took the place of a newer, confirmed copy, and nothing was set aside.
+
+**Cause.** Only files that the catalog had as saved were doubted after a start. A debt was installed over whatever was there.
+
+**Fix.** A file from before the saver's start, or before its shard was re-formed, overwrites only a copy with its own bytes. Any other is set aside. The archive's clock is not asked.
+
+**Cost.** Nothing shows whether a start was a restore. So a debt that outlives any restart of the saver sets an older version aside too, after reading it. Each round asks one more question of each shard that it saves for.
+
+**Tests.** `saving keeping::a_backups_debt_sets_a_newer_copy_aside`.

@@ -1,0 +1,13 @@
+# Results were saved below a bare mount point
+
+**Found by** independent testing of the operator's tools: `first-result-is-saved-below-a-bare-mount-point`, `unmounted-bind-mount-takes-the-results`.
+
+**How it showed.** The archive's disk was unmounted before the first result. weir made the folder on the disk beneath, and the wait and the discard gave 0. A bind mount from the same disk was never missed at all.
+
+**Cause.** The saver's first look noted nothing if the folder did not exist yet, and mount points were told by their device numbers.
+
+**Fix.** The first look notes the nearest folder above, and the missing ones are made only in that very folder. `statx` says where a mount begins.
+
+**Limit.** A disk that is not mounted when the rules arrive looks like an ordinary empty folder.
+
+**Tests.** `saving as_root::a_disk_is_missed_before_its_folder_has_been_made` and `a_bound_folder_of_the_same_disk_is_missed_once_it_is_unmounted`.

@@ -1,0 +1,15 @@
+# A line from `weir retries` ran without its task's streams or variables
+
+**Found by** independent testing of the operator's tools: `retries-line-drops-its-output-and-frees-its-input`, `retries-line-runs-without-a-variable`, `retries-line-drops-a-users-variable`, `retries-line-runs-without-its-pipe`.
+
+**How it showed.** A result that had gone to another disk, or into a pipe, went to the operator's terminal, and its input was freed. Other lines read `/dev/null` in place of a slow pipe, or ran without `TERMS=3`, and counted as the success.
+
+**Cause.** Only an output in the mount was kept. An empty pipe passed for no input. Variables beyond 4 KiB were dropped, and so were those that merely began like a login's.
+
+**Fix.** A line redirects to the same file on any disk, and adds to one that others may have printed into. It refuses without a pipe that the caller had made, or that another command was feeding. One digest stands for the variables that do not fit, and common words count as a login's only beside a sign of their program.
+
+**Cost.** A retry prints where its task did, and more lines refuse.
+
+**Limit.** A caller that reads both of a task's outputs from pipes looks just like `srun` or `sshd`, and so its line prints to the terminal.
+
+**Tests.** `retries lines::a_line_prints_into_the_same_file_on_another_disk` and `a_line_refuses_to_run_without_its_pipes_or_any_variable`.
