@@ -102,7 +102,7 @@ impl Queues {
 }
 
 impl Root {
-    /// Refuses a start under a claim that is void, and takes out of `op` what is for the queues.
+    /// Refuses a start under a claim that is void, and says what `op` means for the queues.
     pub(super) fn admit(&self, op: &mut RootOp) -> Result<Event, Refusal> {
         Ok(match op {
             RootOp::StartTask { task, step, launch: Some(launch) } if launch.id.is_some() => {
@@ -132,7 +132,7 @@ impl Root {
             }
             RootOp::EndTask { task, succeeded, ending } => {
                 let result = if *succeeded { Ok(()) } else { Err(ending.cause.clone()) };
-                let end = ending.attempt.take();
+                let end = ending.attempt.clone();
                 if result.is_ok() && end.is_some() && !self.may_succeed(*task, end.as_deref()) {
                     return Err(Refusal::Invalid(
                         "worked on a match that another task has taken".into(),
