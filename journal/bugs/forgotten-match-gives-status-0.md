@@ -1,0 +1,11 @@
+# Matches were forgotten, and the worker gave 0
+
+A worker ran one of six matches, since another step's `until` had freed the rest. A failed match that was removed left a failed output in a step that succeeded, and ended its readers' waits during a clean retry.
+
+**Found by** independent testing of workers. Reproducers: `freed-match-is-skipped-with-status-0`, `removed-match-hides-its-failed-attempt`, `clean-retry-fails-readers-two-steps-on`.
+
+**Cause.** A match that was freed or removed counted as gone, and was forgotten unless a counted attempt had failed.
+
+**Fix.** A freed match that has had no success is given up. One that goes after an attempt has met its failure is awaited until its sources end, and is then given up. A worker refuses to start if a step beside its own can free its matches.
+
+**Test.** `keeping matches::a_match_that_is_freed_while_it_waits_is_given_up`, `workers::a_failed_match_that_is_removed_after_an_attempt_is_given_up`, and the rules' `matches_that_a_step_beside_this_one_frees_are_refused`.
