@@ -239,6 +239,13 @@ impl<H: Host> Fs<H> {
         }
         let ends = [(rename.from_dir, &rename.from), (rename.to_dir, &rename.to)];
         let ([moved, replaced], mut locks) = self.pin_dirs(ends).await;
+        for ((dir, name), pinned) in ends.into_iter().zip([&moved, &replaced]) {
+            if let Ok(child) = *pinned
+                && self.finish_removal(dir, name.clone(), child).await?
+            {
+                return Err(Refusal::Changed);
+            }
+        }
         // The log says what has become of it.
         let Ok(moved) = moved else { return Ok(locks) };
         rename.source = Some(RenameSource::Pinned(moved));
@@ -338,14 +345,21 @@ impl<H: Host> Fs<H> {
         self.sync(Topic::Dir(dir)).await;
         while let Some((name, entry)) = self.look(dir, |view| view.entries().next()).await {
             let Kind::Dir(child) = entry.kind else { return answer };
-            self.sync(Topic::Dir(child)).await;
-            if self.look(child, |view| view.info().exists).await {
+            if !self.finish_removal(dir, name, child).await? {
                 return answer;
             }
-            self.unlink_dir(dir, name, child).await?;
             self.sync(Topic::Dir(dir)).await;
         }
         self.alter(dir, op).await
+    }
+
+    /// Takes `child`'s name away if an `rmdir` whose node died has left only that. Says whether it had.
+    async fn finish_removal(&self, dir: DirId, name: Name, child: DirId) -> Result<bool, Refusal> {
+        self.sync(Topic::Dir(child)).await;
+        if self.look(child, |view| view.info().exists).await {
+            return Ok(false);
+        }
+        self.unlink_dir(dir, name, child).await.map(|()| true)
     }
 
     async fn subdir(&self, parent: DirId, name: &[u8]) -> Result<DirId, Refusal> {

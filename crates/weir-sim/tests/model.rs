@@ -1,7 +1,7 @@
 //! Programs of real file calls, against the reference model.
 
 use rayon::prelude::*;
-use weir_core::{DirId, Rename};
+use weir_core::{DirId, Refusal, Rename, Request, ShardOp};
 use weir_sim::night::Night;
 use weir_sim::world::{Setup, Sim};
 use weir_sim::{model, ms};
@@ -61,6 +61,24 @@ fn a_folder_that_is_made_while_its_parent_is_renamed_gets_the_new_path() {
         sim.sleep(ms(30_000)).await;
         let path = renamer.look(inner.unwrap(), |view| view.info().path.clone()).await;
         assert!(*path == *b"new/inner", "it is judged as {path}");
+    });
+    ended.unwrap();
+}
+
+#[test]
+fn a_folder_whose_remover_died_halfway_cannot_be_renamed() {
+    let setup = Setup { weather: Default::default(), ..model::plan(0) };
+    let ended = Sim::run(setup, async |sim| {
+        let night = Night::new(sim.clone(), 0);
+        night.start_all().await;
+        night.recover().await;
+        let server = night.operator();
+        let dir = server.make_dirs("removed").await.unwrap();
+        let target = server.make_dirs("target").await.unwrap();
+        night.ask(Request::Shard(dir.shard(), ShardOp::DropDir { dir })).await.unwrap();
+        let rename = Rename::new((DirId::ROOT, "removed"), (DirId::ROOT, "target"));
+        assert_eq!(server.fs().rename(rename).await.err(), Some(Refusal::NotFound));
+        assert_eq!(server.make_dirs("target").await.unwrap(), target);
     });
     ended.unwrap();
 }

@@ -147,9 +147,9 @@ impl World {
     /// Whatever a rule calls for has been done.
     fn check_rules(&self, pid: Pid, dir: DirId, listing: &Listing, tree: &Tree) -> Unsettled {
         let (info, path) = (&listing.info, &listing.info.path);
-        let has_come = |other_area, name: &[u8]| {
-            let entry = resolve(tree, &sibling(path, other_area).join(name));
-            entry.and_then(|entry| entry.file()?.current.state.sum()).is_some()
+        let commit_at = |other_area, name: &[u8]| {
+            let file = resolve(tree, &sibling(path, other_area).join(name))?.file()?;
+            file.current.state.sum().map(|_| &file.current)
         };
         let members = (listing.entries.iter().filter(|(name, _)| is_member(path, name)))
             .filter_map(|(name, entry)| Some((name, &entry.file()?.current)));
@@ -160,7 +160,9 @@ impl World {
             let is_owed = match area(path).0 {
                 b"raw" => RAW_READERS.iter().all(|&step| file.read_by.contains(&step.into())),
                 b"mid" if !name.ends_with(b".vis") => false,
-                b"mid" if file.saved => has_come("cal", name),
+                b"mid" if file.saved => {
+                    commit_at("cal", name).is_some_and(|output| !output.is_lost())
+                }
                 b"mid" => !file.is_lost(),
                 _ => false,
             };
@@ -170,7 +172,7 @@ impl World {
         let step = self.process(pid).map(|own| own.core.roster().step("ingest"));
         let is_met = match area(path).0 {
             b"raw" => committed >= info.expected_files.unwrap_or(RAW_FILES),
-            b"mid" => has_come("raw", b"0.vis"),
+            b"mid" => commit_at("raw", b"0.vis").is_some(),
             // One that the step has not made may be another night's, whatever is in it.
             b"end" => {
                 step == Some(StepState::Succeeded)
