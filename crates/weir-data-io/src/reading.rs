@@ -228,6 +228,17 @@ impl Reading {
         salvage.as_ref().ok_or(ReadError::Lost)?.surviving_bytes(&file.files, file.id).await
     }
 
+    /// A growing file's size by its home's word. Unlike what would survive, it includes a hole at the end.
+    pub async fn size_at_home(&self) -> Result<u64, ReadError> {
+        let (files, id) = (&self.0.file.files, self.0.file.id);
+        let ask = async |offset| {
+            let reply = crate::holders::ask(files, id.home.node(), id, offset, 0).await;
+            reply.remains().ok_or(ReadError::Lost)
+        };
+        let written_end = ask(0).await?.extent_bytes;
+        Ok(ask(written_end).await?.hole_end)
+    }
+
     /// Where the hole at `offset` ends. That is `offset` if no holder tells at once.
     pub async fn hole_end(&self, offset: u64) -> u64 {
         let Handle { file, salvage, .. } = &*self.0;

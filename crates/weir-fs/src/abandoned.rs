@@ -81,3 +81,29 @@ impl CallersWait {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn only_a_change_whose_caller_has_left_is_waited_for_and_only_until_its_answer() {
+        let (abandoned, rest) = (Abandoned::default(), Cell::new(None));
+        let (answer, answered) = tokio::sync::oneshot::channel::<()>();
+        let mut call =
+            Box::pin(abandoned.see_through(answered.boxed(), |left| rest.set(Some(left))));
+        assert!((&mut call).now_or_never().is_none());
+        assert!(abandoned.outlast().now_or_never().is_some());
+        drop(call);
+        let mut successor = Box::pin(abandoned.outlast());
+        assert!((&mut successor).now_or_never().is_none());
+        let _later = abandoned.count(std::future::pending::<()>());
+        answer.send(()).unwrap();
+        rest.take().unwrap().now_or_never().unwrap();
+        assert!(successor.now_or_never().is_some());
+    }
+}

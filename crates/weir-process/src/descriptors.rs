@@ -22,6 +22,11 @@ pub fn is_spare(new: impl AsFd) -> bool {
     is_within(new, 2)
 }
 
+/// Whether to keep one without which a writer's exit status may be missed.
+pub fn has_room_for_writer(new: impl AsFd) -> bool {
+    is_within(new, 6)
+}
+
 /// Whether a task may start, whose `weir run` holds this one until it ends.
 pub fn has_room_for_task(socket: impl AsFd) -> bool {
     is_within(socket, 7)

@@ -75,10 +75,9 @@ fn is_private(tid: u32) -> bool {
         .is_err_and(|error| error.kind() == std::io::ErrorKind::PermissionDenied)
 }
 
-/// A pidfd, which becomes readable when the process has exited. `None` if it cannot be spared.
+/// A pidfd, which becomes readable when the process has exited.
 pub fn watch(pid: u32) -> Option<AsyncFd<OwnedFd>> {
-    let pidfd = pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty());
-    let pidfd = pidfd.ok().filter(|pidfd| descriptors::is_spare(pidfd))?;
+    let pidfd = pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty()).ok()?;
     // SAFETY: the `AsyncFd` owns the descriptor, and nothing replaces it.
     unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE) }.ok()
 }

@@ -11,6 +11,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
 
+use super::descriptors;
 use super::exit::{self, Exit, Memory};
 use super::reports::Report;
 
@@ -34,8 +35,17 @@ pub struct Life {
 impl Life {
     pub fn of(pid: u32) -> Self {
         let (memory, seems_killed, recorded) = Default::default();
-        let pidfd = exit::watch(pid).map(Arc::new).into();
+        let pidfd = exit::watch(pid).filter(|new| descriptors::is_spare(new)).map(Arc::new).into();
         Self { pid, pidfd, memory, report: Report::on(pid), seems_killed, recorded }
+    }
+
+    /// A file's fate will depend on its status, so it is watched even if descriptors are getting short.
+    pub fn will_need_status(&self) {
+        let pidfd = &mut *self.pidfd.lock();
+        if pidfd.is_none() && !self.recorded.initialized() {
+            let new = exit::watch(self.pid).filter(|new| descriptors::has_room_for_writer(new));
+            *pidfd = new.map(Arc::new);
+        }
     }
 
     /// For a thread that is waiting for this mount.

@@ -62,9 +62,12 @@ pub async fn is_below(tid: u32, known: &[(&str, &str)], depth: usize) -> bool {
     Box::pin(functions(tid, depth)).await.iter().flatten().any(is_known)
 }
 
-/// Whether the thread is Python's, and is of a build whose functions weir cannot make out.
+/// Whether the thread is Python's, and weir cannot make out its functions: it is hidden, or of an unfamiliar build.
 pub async fn is_unreadable(tid: u32) -> bool {
-    interpreter::of(tid).await == Some(Python::Unreadable)
+    match interpreter::of(tid).await {
+        Some(Python::Readable) => syscall::Raw::of(tid).await.is_none(),
+        python => python.is_some(),
+    }
 }
 
 /// `None` if the thread is not Python's, cannot be seen, or is of a build that is laid out otherwise.

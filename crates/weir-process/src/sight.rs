@@ -56,13 +56,42 @@ impl Look {
         Self { tid: (bits >> 32) as u32, address, len: bits as u32 }
     }
 
+    /// It waits for an ancestor that is paused or starved, unless the thread is killed. To give up would
+    /// have the thread taken for one that cannot be seen.
     async fn ask(self, ancestor: Queue) -> Option<Vec<u8>> {
         let (tell, told) = oneshot::channel();
         let asked = async {
             ancestor.send((self, tell)).await.ok()?;
             told.await.ok()
         };
-        tokio::time::timeout(LOOK_LIMIT, asked).await.ok()?
+        let mut asked = std::pin::pin!(asked);
+        loop {
+            if let Ok(seen) = tokio::time::timeout(LOOK_LIMIT, &mut asked).await {
+                return seen;
+            }
+            if super::signals::of(self.tid)?.for_thread & 1 << (libc::SIGKILL - 1) != 0 {
+                return None;
+            }
+        }
+    }
+}
+
+/// A thread that makes an ancestor's looks at memory, so that one which blocks holds up no later look.
+struct Looker(std::sync::mpsc::Sender<Look>, std::sync::mpsc::Receiver<Vec<u8>>);
+
+impl Looker {
+    fn start() -> io::Result<Self> {
+        let ((ask, asked), (tell, told)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel());
+        let serve = move || asked.iter().try_for_each(|look: Look| tell.send(look.make()));
+        std::thread::Builder::new().spawn(serve).map(|_| Self(ask, told))
+    }
+
+    /// `None` if the look has blocked. The limit is counted in parts, so that a pause of this process uses up
+    /// only one.
+    fn make(&self, look: Look) -> Option<Vec<u8>> {
+        const PARTS: u32 = 20;
+        self.0.send(look).ok()?;
+        (0..PARTS).find_map(|_| self.1.recv_timeout(LOOK_LIMIT / PARTS).ok())
     }
 }
 
@@ -164,11 +193,17 @@ pub async fn borrow_sight(pid: u32, mut socket: tokio::net::UnixStream) {
 /// Waits until the server is in [`borrow_sight`], and then looks for it on a thread of its own.
 pub fn lend_sight(mut socket: std::os::unix::net::UnixStream) -> io::Result<()> {
     socket.read_exact(&mut [0])?;
+    let mut looker = Looker::start()?;
     let serve = move || -> io::Result<()> {
         loop {
             let mut look = [0; 16];
             socket.read_exact(&mut look)?;
-            let bytes = Look::from_bytes(look).make();
+            let look = Look::from_bytes(look);
+            let seen = if look.address.is_some() { looker.make(look) } else { Some(look.make()) };
+            if seen.is_none() {
+                looker = Looker::start()?;
+            }
+            let bytes = seen.unwrap_or_default();
             socket.write_all(&[&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat())?;
         }
     };

@@ -178,6 +178,13 @@ pub async fn declines_to_append(tid: u32) -> Option<bool> {
     Some(call.number == libc::SYS_pwritev2 && call.arguments[5] & RWF_NOAPPEND != 0)
 }
 
+/// Whether the thread is seen to write with `RWF_APPEND`, which its request does not show either.
+pub async fn asks_to_append(tid: u32) -> bool {
+    Raw::of(tid).await.is_some_and(|call| {
+        call.number == libc::SYS_pwritev2 && call.arguments[5] & libc::RWF_APPEND as u64 != 0
+    })
+}
+
 /// The path that the thread passed.
 pub async fn path(tid: u32, path_address: u64) -> Option<Vec<u8>> {
     let mut path = sight::memory(tid, path_address, libc::PATH_MAX as usize).await?;

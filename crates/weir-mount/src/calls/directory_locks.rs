@@ -11,8 +11,9 @@ use weir_core::{LockSpan, Name};
 use weir_process::descriptors::flocks::Flocks;
 
 use crate::calls::call::Call;
-use crate::calls::lock::{ancestry, await_commit, await_free, claim, guard};
-use crate::calls::renewal::{Renewal, renew, renew_views};
+use crate::calls::caller::ancestors::ancestry;
+use crate::calls::lock::{await_commit, await_free, claim, guard};
+use crate::calls::renewal::{Renewal, renew, renew_views, with_callers_handles};
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Lock, Locks};
 use crate::handles::listing::Flock;
@@ -62,7 +63,7 @@ async fn renew_holder(
     path: &Name,
     is_exclusive: bool,
 ) -> Result<()> {
-    let handles = call.fs.sharing.handles_of(holder.task.key);
+    let handles = with_callers_handles(call, call.fs.sharing.handles_of(holder.task.key));
     renew_views(call, holder, &handles, path).await?;
     for handle in handles {
         while let Renewal::Behind(place, growing) =

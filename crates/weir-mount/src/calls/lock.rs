@@ -13,6 +13,7 @@ use weir_node::NodeLock;
 use weir_node::awaiting::{Place, await_settled, wanting};
 
 use crate::calls::call::Call;
+use crate::calls::caller::ancestors::ancestry;
 use crate::calls::killed::LateUnlock;
 use crate::calls::renewal::{Renewal, renew_all};
 use crate::calls::write::current_entry::{self, BUSY_GRACE};
@@ -215,10 +216,4 @@ fn mark_holders(call: &Call, opener: &Arc<Process>) -> std::result::Result<Vec<M
         }
     }
     Ok(marks)
-}
-
-/// The process, its parent, and so on.
-pub(crate) fn ancestry(pid: u32) -> Vec<u32> {
-    let parent = |&pid: &u32| weir_process::family(pid).ok().map(|it| it.1).filter(|&it| it > 0);
-    std::iter::successors(Some(pid), parent).take(256).collect()
 }

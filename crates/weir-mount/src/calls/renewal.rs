@@ -9,7 +9,7 @@ use weir_fs::stat::committed_bytes;
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{sharing, whereabouts};
+use crate::calls::caller::{ancestors, sharing, whereabouts};
 use crate::calls::open::opening::Opening;
 use crate::calls::{killed, pages};
 use crate::error::{Result, Why};
@@ -39,6 +39,14 @@ pub(crate) async fn renew_views(
     call.sync_now(dirs_to_renew(call, handles), path).await
 }
 
+/// Adds to the handles of a lock's holder those of the process that takes the lock, which may have inherited some.
+pub(crate) fn with_callers_handles(call: &Call, mut handles: Vec<Arc<Handle>>) -> Vec<Arc<Handle>> {
+    let holder = handles.first().map(|handle| handle.opener.task.key);
+    let more = ancestors::own_and_inherited_handles(call).into_iter();
+    handles.extend(more.filter(|handle| Some(handle.opener.task.key) != holder));
+    handles
+}
+
 fn dirs_to_renew(call: &Call, handles: &[Arc<Handle>]) -> Vec<DirId> {
     let named = handles.iter().map(|handle| &handle.file.named);
     named.filter(|named| !sharing::is_listed_for(call, named)).map(|named| named.dir()).collect()
@@ -64,7 +72,11 @@ pub(crate) async fn renew_all(
     is_exclusive: bool,
     is_news: bool,
 ) -> Result<Renewal> {
-    let mut others = if is_news { locked.task_handles() } else { locked.neighbours() };
+    let mut others = if is_news {
+        with_callers_handles(call, locked.task_handles())
+    } else {
+        locked.neighbours()
+    };
     if is_news {
         renew_views(call, &locked.opener, &others, &locked.file.named.path()).await?;
     }
@@ -103,6 +115,12 @@ pub(crate) async fn renew(
         )
         .await?;
     }
+    if !is_listed && Box::pin(may_miss_last_change(call, file, is_locked)).await? {
+        // The lock is granted all the same: a lock file's next holder looks only at its links.
+        handle.leave_behind();
+        call.fs.drop_pages(file.fuse_ino).await;
+        return Ok(Renewal::Current);
+    }
     let is_fixed = file.is_left_behind() || !pages::is_private(call, file);
     if is_fixed && !leaves_shared_id(call, handle, is_locked).await? {
         return Ok(Renewal::Current);
@@ -120,6 +138,23 @@ pub(crate) async fn renew(
         call.wait(&path, Awaited::Room, lowered).await?;
     }
     Ok(renewal)
+}
+
+/// Whether a file has been removed, and may have been changed before that in a way that its handles do not
+/// show. Nothing is known of what another node did, so that is assumed of the locked file itself.
+async fn may_miss_last_change(call: &Call, file: &OpenFile, is_locked: bool) -> Result<bool> {
+    let (named, shown) = (&file.named, file.content());
+    if matches!(&shown, Content::Growing(growing) if !growing.is_decided() || growing.is_deleted())
+    {
+        return Ok(false);
+    }
+    if named.unlinked.load(Relaxed) {
+        let last = named.last_entry().file().map(|last| last.current.id);
+        return Ok(file.is_left_behind() || shown.generation().is_some_and(|id| Some(id) != last));
+    }
+    Ok(is_locked
+        && call.entry_of(named).await?.is_none()
+        && whereabouts::renamed(call, named).await?.is_none())
 }
 
 /// Gives a file its new name, if another node has both renamed and changed it.

@@ -3,6 +3,7 @@
 pub mod attempt;
 mod blocked;
 mod fence;
+mod for_task;
 pub mod mount;
 mod outcome;
 mod redirected;

@@ -76,6 +76,15 @@ impl Mount {
         own.unwrap_or_else(|| self.fs.callers.process(pid).task.clone()).gatherer().cloned()
     }
 
+    /// Makes `change` for process `pid`, unless that is left of a task that has been lost, stopped or replaced.
+    pub async fn change_for<T>(
+        &self,
+        pid: u32,
+        change: impl Future<Output = T>,
+    ) -> Result<T, Refusal> {
+        super::for_task::change(&self.fs, pid, change).await
+    }
+
     /// What process `pid` removes from now on is saved all the same. False if it is in no task.
     pub fn keep_copies_for(&self, pid: u32) -> bool {
         let _runtime = self.fs.runtime.enter();

@@ -126,13 +126,14 @@ impl Edge {
         let suspicion = direct.and_then(|offset| self.suspect(&handle, part(offset), flags));
         // The kernel leaves `O_SYNC` and `O_DSYNC` to the server.
         let syncs = flags.0 & libc::O_DSYNC != 0;
-        let is_plain = !syncs && !is_off_end && suspicion.is_none();
+        let may_be_flagged = direct.is_some() && handle.may_append_amiss(offset, least_end);
+        let is_plain = !syncs && !is_off_end && !may_be_flagged && suspicion.is_none();
         if is_plain && bytes::try_write(&self.fs, tid, &handle, write, bytes) {
             return reply.written(len);
         }
         let bytes = self.fs.node.hold(bytes);
         serve!(self, request, |mut call| {
-            let _being_served = being_served;
+            let mut _being_served = being_served;
             let judged = match suspicion {
                 // The look at its caller may take a while, and its bytes have nowhere to wait.
                 Some(_) if !bytes.may_stall() => Err(Why::Crowded),
@@ -151,6 +152,9 @@ impl Edge {
                     }
                     _ => {}
                 }
+            }
+            if may_be_flagged && Box::pin(syscall::asks_to_append(tid)).await {
+                (write.offset, _being_served) = (None, Some(handle.file.appends.clone()));
             }
             let mut written = Ok(());
             if how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID) {

@@ -5,10 +5,13 @@
 //! | by Python, for an exception | has ended, or dropped the exception and gone on; and its pool's owner has ended | the file fails |
 //! | by a pool's worker, after a job that raised | that owns the pool has ended | the file fails |
 //! | by a Python whose memory weir cannot read, for any reason | has ended; and its pool's owner has | the file fails |
-//! | by Python unasked, as when it shuts down; or unseen, where no rule chose `commit` | has ended or gone on | the file fails |
+//! | by Python unasked, as when it shuts down; or unseen | has ended or gone on | the file fails |
 //! | with no rule, while another task waits for it | has ended or gone on | its task is given time to fail |
 //!
 //! No timer ends the first three. The program does, if it writes the file afresh or waits to read it.
+//!
+//! Where the kernel has kept no status, a file that was closed for an exception fails. Any other is left to
+//! its task's status.
 
 use std::future::pending;
 use std::os::unix::process::ExitStatusExt;
@@ -22,6 +25,7 @@ use weir_process::exit::{Exit, mishap};
 use weir_process::interpreter::{self, Python};
 use weir_process::unwinding::{self, Activity, Closing, Exception};
 use weir_rules::FileCommit;
+use weir_tasks::Event;
 
 use crate::growing::file::{GrowingFile, State};
 use crate::processes::callers::Callers;
@@ -50,6 +54,21 @@ enum Sign {
     Wanted,
 }
 
+/// What has become of a process for which a file is held.
+enum Verdict {
+    /// It has gone on, or exited 0.
+    Well,
+    Mishap(String),
+    /// It has ended, and its status is not known.
+    Unknown,
+}
+
+impl Verdict {
+    fn of(status: std::process::ExitStatus) -> Self {
+        mishap(status).map_or(Self::Well, Self::Mishap)
+    }
+}
+
 impl GrowingFile {
     /// Looks at a thread whose `close` is about to be answered.
     pub async fn look_at_closer(
@@ -59,11 +78,11 @@ impl GrowingFile {
         process: &Arc<Process>,
         tid: u32,
     ) {
-        let (commits, is_default, is_wanted) = {
+        let (commits, is_wanted) = {
             let state = self.state.borrow();
             let terms = state.growth.terms();
             let commits = !matches!(terms.commit, FileCommit::Exit | FileCommit::Bytes(_));
-            (commits && !state.growth.is_deleted(), terms.is_default, state.commits_if_closed())
+            (commits && !state.growth.is_deleted(), state.commits_if_closed())
         };
         let matters = (commits || is_wanted) && !self.is_decided() && self.has_author(process);
         if !matters || process.life.of_thread(tid) != Exit::Running {
@@ -84,7 +103,7 @@ impl GrowingFile {
                 Some(Closing::WithFailedJob) => (Some(Sign::Python), true),
                 Some(Closing::Unasked) => (Some(Sign::Python), false),
                 Some(Closing::Asked) => (None, false),
-                None => ((is_default && commits).then_some(Sign::Python), false),
+                None => (commits.then_some(Sign::Python), false),
             };
         }
         let Some(sign) = sign.or(is_wanted.then_some(Sign::Wanted)) else { return };
@@ -178,6 +197,7 @@ impl GrowingFile {
     ) {
         let Some((hold, table)) = self.hold().zip(self.table.upgrade()) else { return };
         self.update(|state| state.unwinding += 1);
+        process.life.will_need_status();
         let files = process.task.growing_files(FILES_COMPARED);
         table.runtime.spawn(async move {
             let growing = hold.growing().clone();
@@ -185,23 +205,38 @@ impl GrowingFile {
                 || process.life.status().is_some_and(|it| it.signal() == Some(libc::SIGTERM));
             let verdict = tokio::select! {
                 biased;
-                () = taken_up => None,
+                () = taken_up => Verdict::Well,
                 verdict = verdict(&process, tid, sign, &files) => verdict,
             };
+            let fail = |mishap: &str| {
+                let pid = process.pid;
+                growing.fail(&format!("its writer (process {pid}) closed it on its way out, and {mishap}"));
+            };
+            let mut is_left_to_task = false;
             match verdict {
                 // A pool ends its workers so, however their work went.
-                Some(_) if is_worker && is_terminated() => {}
-                Some(_) if sign == Sign::Wanted => {
+                Verdict::Mishap(_) if is_worker && is_terminated() => {}
+                Verdict::Mishap(_) | Verdict::Unknown if sign == Sign::Wanted => {
                     let is_over = growing.until(|state| !state.growth.has_running_task());
                     drop(timeout(TASK_LAG, is_over).await);
                 }
-                Some(mishap) => growing.fail(&format!(
-                    "its writer (process {}) closed it on its way out, and {mishap}",
-                    process.pid
-                )),
-                None => {}
+                Verdict::Mishap(mishap) => fail(&mishap),
+                Verdict::Unknown if matches!(sign, Sign::Exception(exception) if !exception.is_flow) => {
+                    fail("ended after an exception, with a status that this kernel does not show");
+                }
+                Verdict::Unknown if process.task.step.is_some() => {
+                    growing.update(|state| state.tell(Event::Doubted));
+                    is_left_to_task = true;
+                }
+                Verdict::Well | Verdict::Unknown => {}
             }
             drop(hold);
+            if is_left_to_task {
+                let is_over =
+                    |state: &State| !state.growth.is_growing() || !state.growth.has_running_task();
+                growing.until(is_over).await;
+                growing.update(|state| state.tell(Event::Cleared));
+            }
             growing.update(|state| state.unwinding -= 1);
         });
     }
@@ -224,12 +259,11 @@ fn is_below(tid: u32, processes: &[u32]) -> bool {
     line.take(ANCESTORS_SEARCHED).any(|(process, _)| processes.contains(&process))
 }
 
-/// Why a file that is held for `process` is to fail, if it is.
-async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Option<String> {
+async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Verdict {
     let mut was_in_doubt = false;
     loop {
-        if let Ok(mishap) = timeout(LONGEST_HOLD, mishap_of(process, tid, sign, files)).await {
-            return mishap;
+        if let Ok(verdict) = timeout(LONGEST_HOLD, end_of(process, tid, sign, files)).await {
+            return verdict;
         }
         let is_in_doubt = match sign {
             Sign::Exception(exception) => {
@@ -240,22 +274,22 @@ async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Op
         };
         // A process that has just let its exception go may be exiting.
         if !std::mem::replace(&mut was_in_doubt, is_in_doubt) && !is_in_doubt {
-            return None;
+            return Verdict::Well;
         }
     }
 }
 
-/// How `process` ends, if badly. `None` also once it has gone on, which is not looked for after an
+/// How `process` ends. It is also well once it has gone on, which is not looked for after an
 /// exception. Its task was writing `files`.
-async fn mishap_of(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Option<String> {
+async fn end_of(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Verdict {
     let (mut first, mut last) = (None::<Activity>, None::<Activity>);
     loop {
         match process.life.now() {
             Exit::Running => {}
-            Exit::With(status) => return mishap(status),
+            Exit::With(status) => return Verdict::of(status),
             Exit::Hidden { .. } | Exit::Unseen => {
                 process.life.recorded().await;
-                return process.life.status().and_then(mishap);
+                return process.life.status().map_or(Verdict::Unknown, Verdict::of);
             }
         }
         if matches!(sign, Sign::Python | Sign::Wanted) {
@@ -272,7 +306,7 @@ async fn mishap_of(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> 
             let writes_another = sign == Sign::Python
                 && process.task.growing_files(FILES_COMPARED).iter().any(|id| !files.contains(id));
             if is_asleep || has_worked || writes_another {
-                return None;
+                return Verdict::Well;
             }
             (first, last) = (first.or(now), now);
         } else {

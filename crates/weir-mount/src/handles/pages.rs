@@ -185,6 +185,19 @@ impl Handle {
         !self.file.openers.files(is_rival).is_empty()
     }
 
+    /// Whether a write at `offset` may be an `RWF_APPEND` that is not at the file's end by the time it is made.
+    /// The kernel sends that as a plain write, at the size that it knows, which is at least `least_end`.
+    pub fn may_append_amiss(&self, offset: u64, least_end: u64) -> bool {
+        let is_rival = |file: &OpenFile, _| {
+            file.fuse_ino != self.file.fuse_ino && file.handles().iter().any(|it| it.may_write)
+        };
+        let size = self.size();
+        offset >= least_end.min(size)
+            && (offset != size
+                || self.write_handle.get().is_none()
+                || !self.file.openers.files(is_rival).is_empty())
+    }
+
     /// It has asked for its FUSE inode's first page. A ring would not see that changed.
     pub fn close_siblings_rings(&self) {
         let is_same = |it: &&Arc<Self>| Arc::ptr_eq(&it.file.named, &self.file.named);
@@ -196,5 +209,21 @@ impl Handle {
         self.file.move_to(Content::Unreadable(crate::error::Why::Outdated));
         let mut behind = self.file.openers.left_behind.lock();
         push_pruning(&mut behind, Arc::downgrade(self), |it| it.strong_count() > 0);
+    }
+}
+
+impl crate::handles::handle::Sharing {
+    /// Whether `task` has a handle that has been left behind on one of a file's FUSE inodes.
+    pub fn has_left_behind(
+        &self,
+        inode: u64,
+        fuse_ino: u64,
+        task: &crate::tasks::task::TaskState,
+    ) -> bool {
+        let is_its = |handle: &Arc<Handle>| {
+            handle.file.fuse_ino == fuse_ino && handle.opener.task.key == task.key
+        };
+        let openers = self.by_inode.get(inode);
+        openers.is_some_and(|openers| still_open(&openers.left_behind).iter().any(is_its))
     }
 }

@@ -9,7 +9,7 @@ use weir_process::life::Life;
 use weir_process::remnants::Remnants;
 
 use crate::processes::mkdirs::Rivals;
-use crate::processes::process::{Bar, Process};
+use crate::processes::process::{Bar, ENDED_UNSEEN, Process};
 use crate::tasks::task::TaskState;
 use crate::tasks::totals::Totals;
 use crate::weak_collections::WeakMap;
@@ -191,7 +191,7 @@ impl Callers {
         if is_lone {
             process.task.conclude(|| match process.life.status() {
                 Some(status) => weir_process::exit::mishap(status),
-                None => Some("ended, and only `weir run` can tell how on this kernel".into()),
+                None => Some(ENDED_UNSEEN.into()),
             });
         }
     }

@@ -17,6 +17,9 @@ use crate::tasks::task::TaskState;
 /// Less than an `exec` takes to start another program.
 const PROGRAM_KEPT: Duration = Duration::from_micros(300);
 
+/// How the task of a process outside `weir run` has ended, if the process's status is not known.
+pub(crate) const ENDED_UNSEEN: &str = "ended, and only `weir run` can tell how on this kernel";
+
 /// Why a process may not use names.
 #[derive(Clone, Copy)]
 pub(crate) enum Bar {

@@ -12,7 +12,7 @@ use super::polls::{Question, STAT, STATX};
 use super::slots::{self, Stream};
 use super::transfer::Transfer;
 use super::windows::{Mapping, PRIVATE, SHARED};
-use super::{claims, controls, is_mounts, sizes};
+use super::{controls, is_mounts, sizes};
 use crate::sys;
 
 macro_rules! transfers {
@@ -255,30 +255,6 @@ pub unsafe extern "C" fn exit(status: c_int) -> ! {
         original::exit(status);
         core::hint::unreachable_unchecked()
     }
-}
-
-macro_rules! departures {
-    ($($name:ident $original:ident ($($argument:ident: $type:ty),*);)*) => {$(
-        /// It ends the process's other threads, and runs none of `exit`'s handlers.
-        #[cfg_attr(preloaded, unsafe(no_mangle))]
-        #[allow(non_snake_case)]
-        pub unsafe extern "C" fn $name($($argument: $type),*) -> c_int {
-            claims::settle();
-            // SAFETY: passed on to the caller.
-            unsafe { original::$original($($argument),*) }
-        }
-    )*};
-}
-
-departures! {
-    _exit exit_now(status: c_int);
-    _Exit exit_now(status: c_int);
-    quick_exit quick_exit(status: c_int);
-    execv execv(path: usize, arguments: usize);
-    execvp execvp(name: usize, arguments: usize);
-    execve execve(path: usize, arguments: usize, variables: usize);
-    execvpe execvpe(name: usize, arguments: usize, variables: usize);
-    fexecve fexecve(fd: c_int, arguments: usize, variables: usize);
 }
 
 /// gfortran closes its files after `error stop`, which would commit them. Left open, they are

@@ -2,9 +2,10 @@
 
 use core::sync::atomic::Ordering::Relaxed;
 
+use super::claims::Claim;
 use super::kernel::{self, Part};
 use super::slots::Cursor;
-use super::transfer::{Claim, Outcome, Transfer};
+use super::transfer::{Outcome, Transfer};
 use crate::log::{RUNS, Run};
 use crate::ring::Ring;
 
@@ -102,13 +103,7 @@ impl Transfer {
     ) -> Option<u64> {
         let offset = match self.offset {
             Some(offset) => u64::try_from(offset).ok()?,
-            None if self.stream.writes => {
-                ring.header.log.begin_claim();
-                // The server looks for the mark once it has closed the ring.
-                (!ring.header.position().1).then_some(())?;
-                self.claim(len, claimed)?
-            }
-            None => self.claim(len, claimed)?,
+            None => self.claim(ring, len, claimed)?,
         };
         let runs_on = offset == cursor.end;
         cursor.end = offset + len as u64;

@@ -136,13 +136,6 @@ originals! {
     isatty = c"isatty"(fd: c_int) -> c_int;
     close = c"close"(fd: c_int) -> c_int;
     exit = c"exit"(status: c_int) -> c_int;
-    exit_now = c"_exit"(status: c_int) -> c_int;
-    quick_exit = c"quick_exit"(status: c_int) -> c_int;
-    execv = c"execv"(path: usize, arguments: usize) -> c_int;
-    execvp = c"execvp"(name: usize, arguments: usize) -> c_int;
-    execve = c"execve"(path: usize, arguments: usize, variables: usize) -> c_int;
-    execvpe = c"execvpe"(name: usize, arguments: usize, variables: usize) -> c_int;
-    fexecve = c"fexecve"(fd: c_int, arguments: usize, variables: usize) -> c_int;
     version = c"gnu_get_libc_version"() -> isize;
     test_cancel = c"pthread_testcancel"() -> c_int;
     prctl = c"prctl"(option: c_int, a: usize, b: usize, c: usize, d: usize) -> c_int;

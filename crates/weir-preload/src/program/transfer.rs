@@ -8,7 +8,7 @@ use core::ffi::c_int;
 use core::ops::Range;
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use super::claims;
+use super::claims::{self, Claim};
 use super::kernel::{self, Part};
 use super::originals::original::pread;
 use super::padding::Start;
@@ -28,9 +28,6 @@ pub struct Transfer {
     pub offset: Option<i64>,
 }
 
-/// Set if the file's offset has been moved past a range that the ring then could not serve.
-pub type Claim = Option<(u64, usize)>;
-
 pub enum Outcome {
     Done(usize),
     /// The call is for the kernel, and leaves the ring as it is.
@@ -45,21 +42,24 @@ impl Transfer {
     /// # Safety
     /// The parts must be valid for that call.
     pub unsafe fn run(self, ask_kernel: impl FnOnce() -> isize) -> isize {
-        let (mut claimed, mut finished, mut reach) = (None, None, 0);
+        let (mut claimed, mut finished, mut reach) = (Claim::default(), None, 0);
+        let suits_a_ring = self.offset.is_some() || claims::are_possible();
         super::originals::test_cancel();
         loop {
             // SAFETY: passed on to the caller.
             let outcome = slots::with_ring(self.stream.fd, |ring, cursor| unsafe {
                 match (self.len()?, ring.is_log(), self.stream.writes) {
+                    _ if !suits_a_ring => None,
                     (len, true, true) if self.offset.is_some() => {
                         self.write_log(ring, cursor, len, &mut claimed)
                     }
-                    (len, true, true) => claims::around(ring, || {
+                    (len, true, true) => {
                         let outcome = self.write_log(ring, cursor, len, &mut claimed);
                         let left = claimed.take().filter(|_| outcome.is_none());
                         finished = left.map(|(offset, len)| self.finish_claimed(offset, len));
+                        ring.header.log.end_claim();
                         outcome
-                    }),
+                    }
                     (len, true, false) => self.read_log(ring, cursor, len, &mut claimed),
                     (len, false, false) => self.read_in_order(ring, len, reach, &mut claimed),
                     (_, false, true) => None,
@@ -79,10 +79,11 @@ impl Transfer {
         }
         // SAFETY: passed on to the caller.
         let finish = |(offset, len)| unsafe { self.finish_claimed(offset, len) };
-        let finished = finished.or_else(|| claimed.map(finish));
+        let finished = finished.or_else(|| claimed.take().map(finish));
+        drop(claimed);
         // SAFETY: passed on to the caller.
         let result = finished.unwrap_or_else(|| unsafe { self.pass_on(ask_kernel) });
-        if result > 0 {
+        if result > 0 && suits_a_ring {
             let end = self.offset.map(|offset| offset as u64 + result as u64);
             self.stream.count(result as usize, end);
         }
@@ -157,7 +158,7 @@ impl Transfer {
         }
         let len = self.await_bound(ring, position, len).ok()?;
         if !self.may_use(ring, true)
-            || self.offset.is_none() && self.claim(len, claimed)? != position
+            || self.offset.is_none() && self.claim(ring, len, claimed)? != position
         {
             return None;
         }
@@ -169,9 +170,18 @@ impl Transfer {
     }
 
     /// Moves the file's offset past the call, and returns where it was.
-    pub fn claim(self, len: usize, claimed: &mut Claim) -> Option<u64> {
+    pub fn claim(self, ring: Ring<'_>, len: usize, claimed: &mut Claim) -> Option<u64> {
+        // Without a lease the call would go on to wait in the mount, with its signals held.
+        is_valid(ring).then_some(())?;
+        claimed.hold_signals()?;
+        if self.stream.writes {
+            // The server looks for the mark once it has closed the ring.
+            ring.header.log.begin_claim();
+        }
+        // A handler that has just closed the descriptor has closed the ring too.
+        (!ring.header.position().1).then_some(())?;
         let offset = kernel::move_offset(self.stream.fd, len as isize)?.wrapping_sub(len as u64);
-        *claimed = Some((offset, len)).filter(|_| len > 0);
+        claimed.range = Some((offset, len)).filter(|_| len > 0);
         Some(offset)
     }
 
@@ -180,7 +190,7 @@ impl Transfer {
     /// Even so, the check is left out only where an offset that `runs_on` is a second witness.
     pub fn may_use(self, ring: Ring<'_>, runs_on: bool) -> bool {
         let is_alone = super::has_one_thread() && ring.header.is_tended();
-        sys::coarse_ns() <= ring.header.valid_until_ns.load(Relaxed)
+        is_valid(ring)
             && (self.offset.is_none() && runs_on && is_alone || kernel::is_marked(self.stream.fd))
     }
 
@@ -230,6 +240,10 @@ impl Transfer {
         }
         done as isize
     }
+}
+
+fn is_valid(ring: Ring<'_>) -> bool {
+    sys::coarse_ns() <= ring.header.valid_until_ns.load(Relaxed)
 }
 
 /// How much a call of `len` bytes waits for.

@@ -47,9 +47,13 @@ impl Client {
         Self::new(Cluster::load(dir)?)
     }
 
-    /// Sends `ask`, and leaves the reading of the frames to the caller.
+    /// Sends `ask`, and leaves the reading of the frames to the caller. In a task, a change goes to the
+    /// task's own node in place of `node`.
     pub async fn open(&self, node: NodeId, ask: &Ask) -> Result<Conn> {
-        let mut conn = self.net.dial(node, Lane::Admin).await?;
+        let mut conn = match self.node_for_change(ask)? {
+            Some(own) => Box::pin(self.dial_as_task(own)).await?,
+            None => self.net.dial(node, Lane::Admin).await?,
+        };
         write_frame(&mut conn, ask).await.context(Unanswered::HungUp)?;
         Ok(conn)
     }

@@ -7,6 +7,7 @@ mod client;
 mod levels;
 pub mod loss;
 mod overflow;
+mod own_task;
 mod route;
 pub mod scans;
 mod slow;
@@ -109,6 +110,9 @@ pub enum Ask {
     Cancel(Vec<u64>),
     /// [`Unusable`], within seconds.
     Unusable,
+    /// Nothing. The next frame is a change that a command makes as this process of the server's host, and
+    /// that is refused if the process's task can change nothing more. It needs level 12.
+    ForTask { pid: u32 },
 }
 
 /// How one server is.

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use weir_core::{Kind, Name, NodeId};
 
-use super::wait::{node_of_task, own_pid};
 use crate::admin::{Ask, Client, Facts, Listed, in_doubt};
 use crate::{paths, text};
 
@@ -55,24 +54,23 @@ fn refuse_dots(path: &Path) -> Result<()> {
 
 /// Counts the names that went.
 async fn remove(client: &Client, node: NodeId, path: &Name, recursive: bool) -> Result<u64> {
-    let (count, is_gone) = remove_as_task(client, path, recursive).await?;
-    if is_gone {
+    if let Some(count) = remove_as_task(client, path, recursive).await? {
         return Ok(count);
     }
     let ask = Ask::Remove { path: path.clone(), recursive };
-    Ok(count + client.while_alive(node, client.ask::<u64>(node, &ask)).await.map_err(in_doubt)?)
+    client.while_alive(node, client.ask(node, &ask)).await.map_err(in_doubt)
 }
 
 /// What a task removes matters to `save_to`, to directory rules and to its retries, and only its mount keeps
-/// track of that. The server gives the names, since a listing there may wait for a rule, and it removes what
-/// the mount will not. Says how many went, and whether `top` did.
-async fn remove_as_task(client: &Client, top: &Name, recursive: bool) -> Result<(u64, bool)> {
-    let own = node_of_task(&client.cluster);
+/// track of that. The server gives the names, since a listing there may wait for a rule. What the mount refuses
+/// stays. Says how many went, or `None` if the server is to deal with `top`.
+async fn remove_as_task(client: &Client, top: &Name, recursive: bool) -> Result<Option<u64>> {
+    let own = client.node_of_task();
     let own = client.cluster.nodes.iter().find(|it| Some(it.id) == own && !top.is_empty());
-    let Some(own) = own else { return Ok((0, false)) };
-    let pid = client.while_alive(own.id, async { Ok(own_pid(client, own.id).await) }).await?;
+    let Some(own) = own else { return Ok(None) };
+    let pid = client.while_alive(own.id, async { Ok(client.own_pid(own.id).await) }).await?;
     if !client.ask_catalog::<bool>(own.id, &Ask::KeepCopies { pid }).await? {
-        return Ok((0, false));
+        return Ok(None);
     }
     let mut names = Vec::new();
     match client.ask_catalog(own.id, &Ask::Inspect(top.clone())).await? {
@@ -83,14 +81,19 @@ async fn remove_as_task(client: &Client, top: &Name, recursive: bool) -> Result<
                 |path, it: &Listed| names.push((path, matches!(it.entry.kind, Kind::Dir(_))));
             client.walk(own.id, top, true, note).await?;
         }
-        Facts::Dir(_) | Facts::Missing => {}
+        Facts::Dir(_) | Facts::Missing => return Ok(None),
     }
     names.sort();
-    let (mut count, mut is_gone) = (0, false);
-    for (path, is_dir) in names.into_iter().rev() {
-        let path = own.mount.join(paths::as_path(&path));
-        is_gone = if is_dir { fs::remove_dir(path) } else { fs::remove_file(path) }.is_ok();
-        count += u64::from(is_gone);
+    let mut count = 0;
+    for (name, is_dir) in names.into_iter().rev() {
+        let path = own.mount.join(paths::as_path(&name));
+        match if is_dir { fs::remove_dir(path) } else { fs::remove_file(path) } {
+            Ok(()) => count += 1,
+            // It has gone meanwhile. Or the task cannot see it, and its folder will then be refused.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound && name != *top => {}
+            Err(error) if name == *top => return Err(error.into()),
+            Err(error) => return Err(error).context(paths::show(&name)),
+        }
     }
-    Ok((count, is_gone))
+    Ok(Some(count))
 }

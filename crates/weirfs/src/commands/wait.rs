@@ -8,11 +8,10 @@ use futures_util::future::{Either, join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::time::{sleep, timeout};
-use weir_core::{Name, NodeId};
-use weir_net::Cluster;
+use weir_core::Name;
 
 use crate::admin::{Ask, Client, NoQuorum, Refused};
-use crate::{data_dir, folder, paths, text};
+use crate::{folder, paths, text};
 
 /// Time to ask at all, so that `--timeout 0` does not deny a file that is committed.
 const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -73,8 +72,8 @@ fn own_ancestors() -> Vec<u32> {
 async fn ask_nodes(client: &Client, path: &Name, saved: bool) -> Result<()> {
     let ancestors = own_ancestors();
     let ask = |pid| Ask::Wait { path: path.clone(), saved, pid, ancestors: ancestors.clone() };
-    if let Some(node) = node_of_task(&client.cluster) {
-        let wait = async { client.ask(node, &ask(Some(own_pid(client, node).await))).await };
+    if let Some(node) = client.node_of_task() {
+        let wait = async { client.ask(node, &ask(Some(client.own_pid(node).await))).await };
         match client.while_alive(node, wait).await {
             Err(error) if !error.is::<Refused>() => {}
             answer => return answer,
@@ -110,24 +109,4 @@ async fn ask_nodes(client: &Client, path: &Name, saved: bool) -> Result<()> {
             Either::Right(_) => {}
         }
     }
-}
-
-/// This process's id as the server of `node` knows it.
-pub(super) async fn own_pid(client: &Client, node: NodeId) -> u32 {
-    let mount = client.cluster.node(node).map(|node| node.mount.clone());
-    let (tell, told) = tokio::sync::oneshot::channel();
-    // A paused server never answers.
-    std::thread::spawn(move || {
-        let mut pid = [0; 4];
-        rustix::fs::getxattr(mount?, weir_mount::CALLERS_PID, &mut pid).ok()?;
-        tell.send(u32::from_le_bytes(pid)).ok()
-    });
-    told.await.unwrap_or(std::process::id())
-}
-
-/// The node that runs the task that this command is in. It counts the wait among that task's.
-pub(super) fn node_of_task(cluster: &Cluster) -> Option<NodeId> {
-    let mount = std::env::var_os("WEIR_MOUNT")?;
-    let mut nodes = cluster.nodes.iter().filter(|node| node.mount == mount);
-    nodes.find(|node| data_dir::is_held(&node.data_dir)).map(|node| node.id)
 }

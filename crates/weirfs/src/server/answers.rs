@@ -37,11 +37,17 @@ impl Reply {
     }
 }
 
+/// An ask, and the process that it is made for, if [`Ask::ForTask`] comes first.
+async fn read_ask(conn: &mut Conn) -> Result<(Option<u32>, Ask)> {
+    Ok(match read_frame(conn, FRAME_BYTES).await? {
+        Ask::ForTask { pid } => (Some(pid), read_frame(conn, FRAME_BYTES).await?),
+        ask => (None, ask),
+    })
+}
+
 impl Server {
     pub(super) async fn answer(&self, mut conn: Conn) {
-        let Ok(Ok(ask)) =
-            timeout(Duration::from_secs(30), read_frame(&mut conn, FRAME_BYTES)).await
-        else {
+        let Ok(Ok((pid, ask))) = timeout(Duration::from_secs(30), read_ask(&mut conn)).await else {
             return;
         };
         let is_stop = matches!(ask, Ask::Stop { .. });
@@ -55,7 +61,7 @@ impl Server {
         let (mut hangup, reply) = tokio::io::split(conn);
         let mut reply = Reply(reply);
         let outcome = tokio::select! {
-            outcome = self.carry_out(ask, &mut reply) => outcome,
+            outcome = self.carry_out_for(pid, ask, &mut reply) => outcome,
             _ = hangup.read_u8(), if !is_stop => return,
         };
         if let Err(error) = outcome {
@@ -66,8 +72,17 @@ impl Server {
         }
     }
 
+    async fn carry_out_for(&self, pid: Option<u32>, ask: Ask, reply: &mut Reply) -> Result<()> {
+        let work = Box::pin(self.carry_out(ask, reply));
+        match pid {
+            Some(pid) => self.mount.change_for(pid, work).await?,
+            None => work.await,
+        }
+    }
+
     async fn carry_out(&self, ask: Ask, reply: &mut Reply) -> Result<()> {
         match ask {
+            Ask::ForTask { .. } => bail!("a command can run in only one task"),
             Ask::Vitals => return reply.send(&self.vitals()).await,
             Ask::Overview => return reply.send(&self.overview().await).await,
             Ask::Notes(path) => return reply.send(&self.notes(&path)).await,

@@ -120,6 +120,7 @@ pub fn prints_into_mount(cluster: &Cluster) -> bool {
 
 /// A task's node cannot mark or fail what is open in another one's mount.
 pub fn refuse_other_mounts(cluster: &Cluster, own: &NodeSpec) -> Result<()> {
+    check_mount(own)?;
     let pid = std::process::id();
     for path in [open_for_reading(pid), open_for_writing(pid)].concat() {
         let other = cluster.nodes.iter().find(|node| path.starts_with(&node.mount));
@@ -131,6 +132,20 @@ pub fn refuse_other_mounts(cluster: &Cluster, own: &NodeSpec) -> Result<()> {
                 own.name
             );
         }
+    }
+    Ok(())
+}
+
+/// Refuses a task that would not find its node's mount at `$WEIR_MOUNT`, and so would write to a local folder.
+/// A container with its own table of mounts loses the mount when the server is restarted.
+fn check_mount(node: &NodeSpec) -> Result<()> {
+    if !crate::mountpoint::is_weirs(&node.mount) {
+        bail!(
+            "node {} is not mounted on {} here; if this is a container, bind the mount into it, \
+             or start it again if the node has been restarted",
+            node.name,
+            crate::text::path(&node.mount)
+        );
     }
     Ok(())
 }

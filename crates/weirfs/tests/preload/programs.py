@@ -558,7 +558,8 @@ def append_raw(path: str) -> None:
     end = ctypes.create_string_buffer(b"END")
     part = (ctypes.c_size_t * 2)(ctypes.addressof(end), 3)
     pwritev2, zero = 328 if RAW_READ == 0 else 287, ctypes.c_long(0)
-    assert LIBC.syscall(pwritev2, fd, part, 1, zero, zero, os.RWF_APPEND) == -1
+    assert LIBC.syscall(pwritev2, fd, part, 1, zero, zero, os.RWF_APPEND) == 3
+    print(os.lseek(fd, 0, os.SEEK_CUR) + 3)
 
 
 def edit_as_on_disk(path: str, seed: int) -> None:

@@ -152,7 +152,7 @@ fn a_timer_interrupts_no_call_that_waits_only_as_for_a_disk() {
 #[test]
 fn a_raw_append_never_lands_before_the_end() {
     let cluster = cluster();
-    let refusal = python(&cluster, 0, "w", "append_raw('a.whole')").fails();
-    assert!(refusal.contains("RWF_APPEND") && !refusal.contains("Traceback"), "{refusal}");
-    cluster.wait_state(1, "a.whole", "failed");
+    let size = python(&cluster, 0, "w", "append_raw('a.whole')").succeeds();
+    let seen = cluster.shell(1, "wc -c < a.whole; tail -c 3 a.whole").succeeds();
+    assert_eq!(seen, size + "END");
 }

@@ -1,6 +1,7 @@
 //! What only goes wrong for an ordinary user under Yama, or before Linux 6.6.
 
 mod deaths;
+mod unknown;
 
 use weir_testkit::Running;
 
@@ -128,8 +129,9 @@ fn an_unseen_read_after_a_look_gets_its_full_count_or_an_error() {
     let write = "exec 3> a; echo header >&3; echo; read -r; head -c 99993 /dev/zero >&3";
     let mut writer = cluster.task(0, "w", write);
     writer.wait_for_output("\n");
-    let code = "import os; os.stat('a'); print(); print(len(os.read(os.open('a', 0), 4096)))";
-    let mut reader = cluster.shell(1, &format!("/usr/bin/python3 -Suc \"{code}\""));
+    let code =
+        r#"$| = 1; stat "a"; print "\n"; open F, "a"; print sysread(F, $_, 4096) // die($!), "\n""#;
+    let mut reader = cluster.shell(1, &format!("perl -e '{code}'"));
     reader.wait_for_output("\n");
     writer.send_line("");
     writer.succeeds();

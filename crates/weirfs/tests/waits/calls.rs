@@ -102,9 +102,10 @@ fn a_link_that_finds_no_room_lets_go_of_its_folder() {
     let cluster = small("", "0").start();
     cluster.task(0, "make", "head -c 20M /dev/urandom > old; echo x > other").succeeds();
     let linker = cluster.task(0, "link", "ln old new");
-    wait_until("the copy", || cluster.state(1, "new").is_some());
+    wait_until("the copy", || cluster.status().more["waits"].to_string().contains("\"new\""));
     cluster.shell(0, "rm other").succeeds();
     linker.fails_with("No space left on device");
+    assert_eq!(cluster.state(0, "new"), None);
 }
 
 #[test]

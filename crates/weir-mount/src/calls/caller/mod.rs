@@ -1,5 +1,6 @@
 //! What a caller sees. That depends on its program, its task and its locks.
 
+pub mod ancestors;
 pub(crate) mod attempts;
 mod facts;
 pub mod grants;

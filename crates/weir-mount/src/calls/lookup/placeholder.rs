@@ -113,7 +113,7 @@ async fn for_open(
     let is_last = match expected.file || creates {
         true => match syscall::path(call.tid, path_address).await {
             Some(passed) => ends_at(&passed, path),
-            None => (!expected.dir).then_some(true)?,
+            None => !expected.dir,
         },
         false => false,
     };
@@ -144,7 +144,11 @@ async fn for_look(
     if !waits && !leads_on || programs::changes_names(call).await {
         return None;
     }
-    let is_last = !expected.dir || ends_at(&syscall::path(call.tid, path_address).await?, path);
+    // A path that cannot be seen may lead on, and the kernel walks on through a link too.
+    let is_last = !expected.dir
+        || syscall::path(call.tid, path_address)
+            .await
+            .map_or(waits, |passed| ends_at(&passed, path));
     let may_be_scan = || call.is_step(|step| call.fs.node.pipeline().may_be_scan(step, path));
     let waits = waits || is_last && may_be_scan() && programs::is_about_to_list(call).await;
     match (is_last, waits) {

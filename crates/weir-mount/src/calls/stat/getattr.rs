@@ -41,6 +41,21 @@ pub(crate) async fn getattr(call: &Call, fuse_ino: u64, seeks: bool) -> Result<A
         },
         Inode::File(node) => {
             let mut found = match node.open_file().filter(|_| node.role == Role::Private) {
+                // A lock's holder asks this to learn that the last holder has removed the file.
+                Some(file)
+                    if file.is_left_behind()
+                        && Box::pin(count_links(call, &node.named)).await? == 0 =>
+                {
+                    stat_named(call, &node.named).await?
+                }
+                None if call.fs.sharing.has_left_behind(
+                    node.named.inode,
+                    fuse_ino,
+                    &call.process().task,
+                ) && Box::pin(count_links(call, &node.named)).await? > 0 =>
+                {
+                    return Err(Error::plain(libc::ESTALE));
+                }
                 Some(file) => stat_open(call, &file, seeks).await?,
                 None => stat_name(call, node, seeks).await?,
             };

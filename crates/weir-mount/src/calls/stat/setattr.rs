@@ -11,7 +11,7 @@ use crate::calls::caller::{guests, taking};
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{dir_times, getattr, other_names, queries};
 use crate::calls::windows;
-use crate::calls::write::bytes;
+use crate::calls::write::{bytes, current_entry};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::handles::handle::Content;
@@ -96,7 +96,11 @@ async fn set_meta(call: &Call, named: &NamedFile, change: MetaChange) -> Result<
     let place = named.place();
     let mut entry = named.last_entry();
     let _turn = other_names::turn_to_set_meta(call, &place, &entry).await?;
-    // A commit sets the time of the last write, so it must not overtake this.
+    // A commit sets the time of the last write, so it must not overtake this. Another node's must come first.
+    if change.mtime_ns.is_some() && call.entry_of(named).await?.is_some() {
+        let free = Box::pin(current_entry::free_entry(call, &place)).await?;
+        entry = free.filter(|free| free.inode == named.inode).unwrap_or(entry);
+    }
     let mut hold = None;
     if let (Some(growing), Some(mtime_ns)) = (call.fs.growing_here(&entry), change.mtime_ns) {
         hold = growing.hold();

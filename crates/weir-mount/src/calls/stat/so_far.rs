@@ -7,6 +7,7 @@ use weir_core::{Generation, State};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
+use crate::calls::caller::ancestors;
 use crate::error::Result;
 use crate::waits::waiters::Awaited;
 
@@ -27,7 +28,7 @@ pub(crate) async fn written_bytes(
         }
         return Ok(Some(here.writer.progress().written_bytes.max(here.writer.start_bytes())));
     }
-    let is_exact = call.process().task.locks.holds(|_| true);
+    let is_exact = ancestors::is_under_lock(call, call.process());
     let in_view = async {
         loop {
             let seen = node.look(place.dir, |view| {
@@ -43,7 +44,7 @@ pub(crate) async fn written_bytes(
     // Any other answer is left to the view, so that the size does not seem to shrink afterwards.
     let at_home = async {
         loop {
-            match node.salvage(growing).surviving_bytes().await {
+            match node.salvage(growing).size_at_home().await {
                 Ok(bytes) if bytes == 0 || is_exact => return bytes,
                 _ => tokio::time::sleep(10 * LOOK_EVERY).await,
             }

@@ -9,6 +9,7 @@ use weir_node::awaiting::{Place, WANTED_FOR, await_settled, wanting_to_write};
 use weir_rules::{FileCommit, FileRule};
 
 use crate::calls::call::Call;
+use crate::calls::caller::ancestors;
 use crate::error::{Result, Why};
 use crate::growing::file::Hold;
 use crate::processes::process::Process;
@@ -42,7 +43,9 @@ pub(crate) async fn settled_entry(call: &Call, place: &Place) -> Result<Option<E
 pub(crate) async fn hand_over(call: &Call, to: &Arc<Process>, place: &Place) -> Result<()> {
     let pipeline = call.fs.node.pipeline();
     let is_finished = |rule: &FileRule| rule.commit == FileCommit::Close;
-    if !to.task.locks.holds(|_| true) || !pipeline.file_rule(&place.path).is_none_or(is_finished) {
+    if !pipeline.file_rule(&place.path).is_none_or(is_finished)
+        || !ancestors::is_under_lock(call, to)
+    {
         return Ok(());
     }
     let growing = call.entry_at(place).await?.and_then(|entry| call.fs.growing_here(&entry));

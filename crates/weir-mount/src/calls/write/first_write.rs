@@ -35,6 +35,18 @@ pub(crate) enum Edit {
     Extend(u64),
 }
 
+impl Edit {
+    /// Whether it overwrites or cuts off some of these bytes, short of emptying the file.
+    fn spoils(self, bytes: std::ops::Range<u64>) -> bool {
+        let spoilt = match self {
+            Self::Write { offset: Some(offset), len, .. } => offset..offset.saturating_add(len),
+            Self::Resize(size @ 1..) => size..u64::MAX,
+            Self::Write { offset: None, .. } | Self::Resize(0) | Self::Extend(_) => return false,
+        };
+        spoilt.start.max(bytes.start) < spoilt.end.min(bytes.end)
+    }
+}
+
 pub(crate) async fn write_handle<'a>(
     call: &Call,
     handle: &'a Handle,
@@ -124,13 +136,17 @@ pub(crate) fn fail_writer(call: &Call, handle: &Handle, error: Error) -> Error {
 /// Whether an append that the kernel has put at `offset` would leave its handle at a false position, which
 /// only the library can correct. One that another on this node may just have overtaken must go on.
 async fn is_misplaced(call: &Call, current: &Generation, offset: u64) -> bool {
-    let growing = call.fs.growing_files.get(current.id);
-    let end = growing.map(|it| it.len()).or_else(|| committed_bytes(current).ok());
+    let end = end_of(call, current);
     let is_from_here = call.fs.node.incarnation() == Some(current.id.home);
     // A ring gives the kernel a size that is far beyond the end.
     let is_racing = |end| is_from_here && (offset < end || offset >= MAX_OFFSET);
     end.is_some_and(|end| offset != end && !is_racing(end))
         && !mappings::has_library(call.tid).await
+}
+
+fn end_of(call: &Call, current: &Generation) -> Option<u64> {
+    let growing = call.fs.growing_files.get(current.id);
+    growing.map(|growing| growing.len()).or_else(|| committed_bytes(current).ok())
 }
 
 /// The generation that grows here under the handle's name, started if there is none.
@@ -150,6 +166,12 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
         }
         let appends = matches!(edit, Edit::Write { offset: None, .. });
         if !appends && handle.any_in_task(|open| open.has_read_older_than(file.current.id)) {
+            return Err(Why::Outdated.at(&place.path));
+        }
+        // `fstat` gives an older handle its own generation's size, and does not say which handle asks.
+        if handle.file.content().generation().is_some_and(|shown| shown != file.current.id)
+            && end_of(call, &file.current).is_some_and(|end| edit.spoils(handle.size()..end))
+        {
             return Err(Why::Outdated.at(&place.path));
         }
         if let Edit::Write { offset: None, len, kernels_end } = edit

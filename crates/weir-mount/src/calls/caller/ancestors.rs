@@ -1,0 +1,49 @@
+//! The locks and handles that a caller has from processes above it which are not in its task.
+//!
+//! Outside `weir run` each process is a task of its own. So in `flock FILE COMMAND` the lock is another task's,
+//! and so is a descriptor that a shell has opened for its command.
+
+use std::sync::Arc;
+
+use crate::calls::call::Call;
+use crate::handles::handle::Handle;
+use crate::processes::process::Process;
+use crate::tasks::task::TaskState;
+
+const ANCESTORS_SEARCHED: usize = 256;
+
+/// The process, its parent, and so on.
+pub(crate) fn ancestry(pid: u32) -> Vec<u32> {
+    let parent = |&pid: &u32| weir_process::family(pid).ok().map(|it| it.1).filter(|&it| it > 0);
+    std::iter::successors(Some(pid), parent).take(ANCESTORS_SEARCHED).collect()
+}
+
+fn other_tasks_above(call: &Call, process: &Process) -> Vec<Arc<TaskState>> {
+    let above = ancestry(process.pid).into_iter().filter_map(|pid| call.fs.callers.known(pid));
+    let mut tasks = Vec::from_iter(above.map(|ancestor| ancestor.task.clone()));
+    tasks.retain(|task| task.key != process.task.key);
+    tasks.dedup_by_key(|task| task.key);
+    tasks
+}
+
+/// Whether the task of `process`, or a process above it, holds a lock.
+pub(crate) fn is_under_lock(call: &Call, process: &Process) -> bool {
+    let holds = |task: &Arc<TaskState>| task.locks.holds(|_| true);
+    holds(&process.task)
+        || call.fs.node.locks_held() > 0 && other_tasks_above(call, process).iter().any(holds)
+}
+
+/// The handles of the caller's task, and those that tasks above it have opened on files that it has open.
+pub(crate) fn own_and_inherited_handles(call: &Call) -> Vec<Arc<Handle>> {
+    let (process, sharing) = (call.process(), &call.fs.sharing);
+    let above = other_tasks_above(call, process);
+    let mut handles = Vec::from_iter(above.iter().flat_map(|task| sharing.handles_of(task.key)));
+    if !handles.is_empty() {
+        let held = weir_process::places::inodes_held(process.pid);
+        handles.retain(|handle| {
+            held.contains(&handle.file.fuse_ino) || held.contains(&handle.file.named.inode)
+        });
+    }
+    handles.extend(sharing.handles_of(process.task.key));
+    handles
+}

@@ -1,0 +1,71 @@
+//! A lock's holder sees all that earlier holders did, or gets an error.
+
+use crate::*;
+
+#[test]
+fn a_holder_on_another_node_is_told_a_size_with_its_last_hole() {
+    let cluster = after(": > lock; : > table");
+    let pad = "flock lock sh -c 'echo first >> table; truncate -s 4096 table'";
+    let _first = paused(cluster.task(0, "add", &format!("{pad}; {PAUSE}")));
+    assert_eq!(cluster.task(1, "add", "flock lock stat -c %s table").succeeds(), "4096\n");
+}
+
+#[test]
+fn the_command_of_an_outside_flock_is_told_the_true_size() {
+    let cluster = after(": > lock");
+    let add = "mkfifo $SCRATCH/{ask,done}; exec 3> log; echo paused
+        while read -r < $SCRATCH/ask; do flock lock echo >&3; echo > $SCRATCH/done; done";
+    let _adder = paused(cluster.task(0, "add", add));
+    let turn = "echo > $SCRATCH/ask; cat $SCRATCH/done > /dev/null; flock lock stat -c %s log";
+    let sizes = cluster.shell(1, &format!("for _ in {{1..9}}; do {turn}; done | xargs"));
+    assert_eq!(sizes.succeeds(), "1 2 3 4 5 6 7 8 9\n");
+}
+
+#[test]
+fn the_killed_command_of_an_outside_flock_takes_back_no_finished_update() {
+    let cluster = after(": > lock; echo heading > table");
+    let add = format!("flock lock sh -c 'echo first >> table'; {PAUSE}");
+    let first = paused(cluster.task(0, "add", &add));
+    cluster.shell(0, "flock lock sh -c 'exec >> table; printf sec; kill -9 $$'").fails();
+    resumed(first).succeeds();
+    cluster.wait_state(2, "table", "failed");
+    cluster.weir(&["salvage", "--restore", "table"]).succeeds();
+    assert_eq!(look(&cluster, "cat table"), "heading\nfirst\n");
+}
+
+/// `reader` has opened a file that says "old", and is about to lock and read it.
+fn assert_is_not_old(reader: weir_testkit::Running) {
+    let read = resumed(reader).wait();
+    assert!(read.stdout == "paused\nnew\n" || read.stderr.contains(ESTALE), "{read}");
+}
+
+#[test]
+fn a_lock_leaves_no_inherited_handle_on_old_bytes() {
+    let cluster = after(": > lock; echo old > count");
+    let line = format!("exec 3< count; {PAUSE}; flock lock cat <&3; true");
+    let reader = paused(cluster.shell(0, &line));
+    cluster.task(0, "add", "flock lock sh -c 'echo new > count'").succeeds();
+    assert_is_not_old(reader);
+}
+
+#[test]
+fn a_lock_leaves_no_handle_on_the_old_bytes_of_a_removed_file() {
+    let cluster = after("true");
+    for node in [0, 1] {
+        cluster.task(0, "make", "echo old > job").succeeds();
+        let links = "test $(stat -c %h - <&3) = 0 2> /dev/null || exec echo misled";
+        let line = format!("exec 3< job; {PAUSE}; flock 3; {{ {links}; }} 2> /dev/null; cat <&3");
+        let reader = paused(cluster.task(0, "work", &line));
+        cluster.task(node, "work", "exec 3< job; flock 3; echo new > job; rm job").succeeds();
+        assert_is_not_old(reader);
+    }
+}
+
+#[test]
+fn after_a_lock_fstat_does_not_give_an_old_size() {
+    let cluster = after(": > lock; echo one > log");
+    let line = format!("exec 3< log; {PAUSE}; flock lock stat -c %s - <&3 | sed s/8/new/");
+    let follower = paused(cluster.task(0, "follow", &line));
+    cluster.task(1, "add", "flock lock sh -c 'echo two >> log'").succeeds();
+    assert_is_not_old(follower);
+}

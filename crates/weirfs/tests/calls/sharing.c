@@ -1,0 +1,76 @@
+// rotate thread|handler: writes numbered records while dup2 switches files, and prints their count.
+// share thread|process: writes beside another writer, and prints how many reads below the offset had zeros.
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+// The library asks for a ring within the first few hundred calls of a round.
+enum { ROUNDS = 40, CALLS = 400, RECORD = 16 };
+static int out;
+static struct { atomic_long written, rounds; } *shared;
+
+static void put(long number) {
+  char line[32];
+  snprintf(line, sizeof line, "%015ld\n", number);
+  if (write(out, line, RECORD) != RECORD) abort();
+}
+
+static void *fill(void *unused) {
+  while (shared->rounds < ROUNDS) put(shared->written), shared->written++;
+  return unused;
+}
+
+static void await_calls(void) {
+  for (long from = shared->written; shared->written < from + CALLS && shared->rounds < ROUNDS;) usleep(50);
+}
+
+static int make(long number) {
+  char name[] = {'0' + number / 10, '0' + number % 10, 0};
+  return open(name, O_RDWR | O_CREAT | O_TRUNC, 0644);
+}
+
+static void rotate(int unused) {
+  int next = make(shared->rounds + 1);
+  if (dup2(next, out) < 0 || close(next)) abort();
+  shared->rounds++;
+}
+
+static int has_gap(void) {
+  static char tail[1 << 16];
+  put(0);
+  off_t end = lseek(out, 0, SEEK_CUR), start = end > (off_t)sizeof tail ? end - sizeof tail : 0;
+  ssize_t got = pread(out, tail, end - start, start);
+  if (got < 0) abort();
+  shared->rounds++;
+  return memchr(tail, 0, got) != 0;
+}
+
+int main(int count, char **words) {
+  int rotates = !strcmp(words[1], "rotate"), by_thread = !strcmp(words[2], "thread");
+  shared = mmap(0, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  out = make(0);
+  signal(SIGUSR1, rotate);
+  pthread_t thread;
+  pid_t child = 0;
+  if (by_thread) pthread_create(&thread, 0, fill, 0);
+  else if (!(child = fork())) return fill(0) != 0;
+  long gaps = 0;
+  for (long round = 0; round < ROUNDS; round++) {
+    await_calls();
+    if (!rotates) gaps += has_gap();
+    else if (by_thread) rotate(0);
+    else for (kill(child, SIGUSR1); shared->rounds == round;) usleep(50);
+  }
+  int status = 0;
+  if (by_thread) pthread_join(thread, 0);
+  else waitpid(child, &status, 0);
+  printf("%ld\n", rotates ? shared->written : gaps);
+  return status != 0;
+}

@@ -1,0 +1,13 @@
+# With the library, `dup2` beside a write lost records, and a shared descriptor read zeros
+
+**How it showed.** One thread wrote records while another switched its descriptor to a new file. Committed files lacked records and had zeros, with status 0. Two threads that wrote through one descriptor read zeros below its offset. Found by independent testing of the client.
+
+**Cause.** A call through a ring moves the offset with `lseek`, and the bytes afterwards. Linux does both under one lock. Anything that ran between the two could see the gap, or give the descriptor's number to another file.
+
+**Fix.** Nothing of the program's runs there any more. Only a process with one thread makes such calls through a ring, and it holds its signals meanwhile. Another process's read through the same descriptor waits for a write that is half made. Standing in for `dup2` was rejected: it misses `close`, `freopen` and raw calls, and cannot wait for a write that its own signal has interrupted.
+
+**Tests.** `calls library`.
+
+**Cost.** In a program that has started a thread, `read` and `write` go through the mount. At 4 KiB a call, that was [15 to 20 times slower](../small-calls.md). `pread` and `pwrite` keep their rings. Other programs make two more system calls for each `read` or `write`. Neither was timed. The library no longer stands in for `_exit` and `execv…`.
+
+**Reproducers.** `client/dup2-beside-a-write-misplaces-it.sh` and `client/shared-descriptor-shows-zeros.sh`.
