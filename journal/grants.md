@@ -2,6 +2,8 @@
 
 Since [every create got the log's answer](the-logs-answer.md), a task made one small file for each log entry, and waited out every election. [Going ahead of the log](writers-that-do-not-wait.md) had let two nodes win one name.
 
+**Taken out in 0.11.0: see [why](no-early-answers.md).** The rest is as it was written for 0.10.0.
+
 **Kept: a logged, exclusive grant of a directory that one node fills. No grant covers a shared scan.**
 
 ## The design

@@ -185,6 +185,12 @@ pub async fn asks_to_append(tid: u32) -> bool {
     })
 }
 
+/// Whether the thread's write may have flags that cannot be seen: it is hidden, or the write is asynchronous.
+pub async fn may_hide_flags(tid: u32) -> bool {
+    let submissions = [libc::SYS_io_submit, libc::SYS_io_uring_enter, libc::SYS_io_uring_setup];
+    Raw::of(tid).await.is_none_or(|call| submissions.contains(&call.number))
+}
+
 /// The path that the thread passed.
 pub async fn path(tid: u32, path_address: u64) -> Option<Vec<u8>> {
     let mut path = sight::memory(tid, path_address, libc::PATH_MAX as usize).await?;

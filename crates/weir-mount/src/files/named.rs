@@ -1,8 +1,8 @@
 //! What stays the same about a file or directory while its names and generations change.
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ pub(crate) struct Named {
     pub last_seen: Mutex<(Place, Entry)>,
     /// Removed through this mount.
     pub unlinked: AtomicBool,
+    /// How often it has been renamed through this mount.
+    pub renames_here: AtomicU32,
     /// Where it was last found, if anywhere, after another node took it from its entry of this version.
     pub sought: Mutex<Option<(u64, Option<Place>)>>,
     pub locks: Locks,
@@ -43,6 +45,7 @@ impl Named {
             inode: entry.inode,
             last_seen: Mutex::new((place, entry.clone())),
             unlinked: false.into(),
+            renames_here: 0.into(),
             sought: Mutex::default(),
             locks: Locks::default(),
             sharers: Sharers::default(),

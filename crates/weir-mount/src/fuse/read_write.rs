@@ -21,7 +21,7 @@ use crate::fuse::negotiation;
 use crate::fuse::replies::{self, Refusable};
 use crate::handles::appends;
 use crate::handles::handle::Handle;
-use crate::waits::waiters::Patience;
+use crate::waits::waiters::{Awaited, Patience};
 
 const NO_POSITION: &str =
     "file position for io_uring, since the kernel does not move it; give each call an offset";
@@ -52,7 +52,9 @@ impl Edge {
         let mappings =
             if read.for_cache && handle.may_write { Vec::new() } else { handle.mappings_ahead() };
         let has_readers = read.for_cache && !older_handles::beside_mapping(&handle).is_empty();
-        let is_plain = suspicion.is_none() && mappings.is_empty() && !has_readers;
+        // A write that fills a gap may have to drop the page that a cached read has locked.
+        let has_gap = !read.for_cache && handle.claims.is_open_beside(tid);
+        let is_plain = suspicion.is_none() && mappings.is_empty() && !has_readers && !has_gap;
         if is_plain && let Some(reader) = handle.direct_reader(&self.fs, read) {
             let fs = self.fs.clone();
             let caller = (request.request_id().0, tid);
@@ -72,6 +74,11 @@ impl Edge {
         serve!(self, request, |mut call| {
             let at = read.offset..read.offset + read.len as u64;
             let mut judged = judge(&call, &handle, suspicion).await;
+            if has_gap {
+                let (path, filled) = (handle.file.named.path(), handle.claims.until_filled(tid));
+                let filled = call.wait(&path, Awaited::Room, filled).await;
+                judged = judged.and(filled.map_err(|error| error.why));
+            }
             if has_readers {
                 Box::pin(older_handles::will_map(&call, &handle, at)).await;
             } else if read.for_cache && !mappings.is_empty() {

@@ -3,13 +3,16 @@
 //! Their threads finish them through the mount. One that is ended first leaves a range unwritten.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use crate::processes::process::Process;
 use crate::shared_memory::flow::Flow;
 
-pub(crate) const LEFT_A_GAP: &str = "a thread was ended in the middle of a write, which has left \
-     a gap; let its threads finish before it exits, or use --no-preload";
+pub(crate) const LEFT_A_GAP: &str =
+    "a process was ended in the middle of a write, which has left a gap";
+const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 /// Each call is told how many `changes` there have been through the handle's FUSE inode.
 #[derive(Default)]
@@ -17,6 +20,7 @@ pub(crate) struct Claims(Mutex<Vec<Claim>>);
 
 struct Claim {
     flow: Arc<Flow>,
+    writer: Arc<Process>,
     number: u64,
     changes: u64,
 }
@@ -29,10 +33,30 @@ impl Claim {
 
 impl Claims {
     /// For a log that is closed and empty, before anything else writes the file.
-    pub fn note(&self, flow: &Arc<Flow>, changes: u64) {
+    pub fn note(&self, flow: &Arc<Flow>, writer: &Arc<Process>, changes: u64) {
         let (mut claims, number) = (self.0.lock(), flow.ring().header.log.open_claim());
         claims.retain(Claim::is_open);
-        claims.extend(number.map(|number| Claim { flow: flow.clone(), number, changes }));
+        claims.extend(number.map(|number| Claim {
+            flow: flow.clone(),
+            writer: writer.clone(),
+            number,
+            changes,
+        }));
+    }
+
+    /// Whether a process other than thread `tid` has moved the offset past bytes that it has yet to write.
+    /// Only a process with one thread does so.
+    pub fn is_open_beside(&self, tid: u32) -> bool {
+        let is_open = |claim: &Claim| {
+            claim.is_open() && claim.writer.pid != tid && claim.writer.life.is_running()
+        };
+        self.0.lock().iter().any(is_open)
+    }
+
+    pub async fn until_filled(&self, tid: u32) {
+        while self.is_open_beside(tid) {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
     }
 
     /// For the handle's RELEASE, when no thread can finish a write any more. Unless something has been

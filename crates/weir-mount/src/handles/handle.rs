@@ -271,6 +271,8 @@ impl Handle {
 pub(crate) struct CacheState {
     pub is_tracking: AtomicBool,
     pub has_read: AtomicBool,
+    /// `fstat` has been asked for its size.
+    pub was_measured: AtomicBool,
     /// Its task has changed the file, or a lock has found it changed, and it cannot show that.
     pub is_left_behind: AtomicBool,
     pub handovers: Handovers,

@@ -268,7 +268,11 @@ impl Inlet {
     /// Lets the file go on without the ring.
     pub fn finish(&self) {
         let is_garbled = self.flow.close().is_garbled | self.look().is_garbled;
-        self.handle.claims.note(&self.flow, self.handle.file.seen.own_changes.load(Relaxed));
+        self.handle.claims.note(
+            &self.flow,
+            &self.process,
+            self.handle.file.seen.own_changes.load(Relaxed),
+        );
         let hold = self.hold.lock().take();
         if let Some(hold) = hold.filter(|_| is_garbled) {
             hold.growing().fail("its writer has overwritten the memory that it shares with weir");

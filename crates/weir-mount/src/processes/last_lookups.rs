@@ -9,8 +9,10 @@ use weir_core::{DirId, Name};
 const MANY_THREADS: usize = 1024;
 
 pub(crate) struct Lookup {
-    pub fuse_ino: u64,
+    pub inode: u64,
     pub name: (DirId, Name),
+    /// How often the file had been renamed through this mount.
+    pub renames_here: u32,
 }
 
 #[derive(Default)]

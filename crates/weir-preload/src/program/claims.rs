@@ -30,6 +30,11 @@ impl Claim {
         self.old_mask.map(drop)
     }
 
+    /// For a read that may now have to wait for its file's writer, which a signal must be able to end.
+    pub fn release_signals(&mut self) {
+        self.old_mask.take().map(|mask| change_mask(SET_MASK, mask));
+    }
+
     pub fn take(&mut self) -> Option<(u64, usize)> {
         self.range.take()
     }
@@ -37,7 +42,7 @@ impl Claim {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.old_mask.map(|mask| change_mask(SET_MASK, mask));
+        self.release_signals();
     }
 }
 

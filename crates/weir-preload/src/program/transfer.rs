@@ -160,6 +160,7 @@ impl Transfer {
         if !self.may_use(ring, true)
             || self.offset.is_none() && self.claim(ring, len, claimed)? != position
         {
+            claimed.release_signals();
             return None;
         }
         // SAFETY: each piece is memory of the caller's.

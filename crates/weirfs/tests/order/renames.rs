@@ -22,6 +22,37 @@ for job in (f"{kind}{number}" for kind in "fl" for number in range(100)):
 }
 
 #[test]
+fn a_rename_inside_a_folder_that_has_just_moved_leaves_the_folder_whole() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "make", "mkdir a; echo > a/x").succeeds();
+    let inside = paused(cluster.task(
+        0,
+        "stand",
+        &format!("cd a; {PAUSE}; /bin/pwd -P; readlink /proc/$$/cwd"),
+    ));
+    let code = r#"os.stat("a"); os.system("mv a b"); os.rename("b/x", "b/y")"#;
+    cluster.task(0, "move", &python(code)).succeeds();
+    assert_eq!(resumed(inside).succeeds().matches("/b\n").count(), 2);
+}
+
+#[test]
+fn a_time_that_is_set_while_a_rename_copies_its_file_stays() {
+    let rules = "files = [{ path = 'raw/*', commit = 'close' }, { path = 'kept/*' }]";
+    let cluster = Cluster::builder(WEIR, rules).memory("32MiB").spill("32MiB").start();
+    cluster.task(2, "ingest", "mkdir raw kept more; head -c 4M /dev/urandom > raw/sky").succeeds();
+    let filler =
+        cluster.task(1, "ingest", "for i in {1..100}; do head -c 1M /dev/zero > raw/more$i; done");
+    wait_until_full(&cluster);
+    let mut mover = cluster.task(1, "sort", "mv raw/sky kept/sky");
+    weir_testkit::operator::wait_ended_or_waiting(&cluster, &mut mover, "kept/sky");
+    cluster.task(2, "date", &python(r#"os.utime("raw/sky", (1000, 1000))"#)).succeeds();
+    filler.signal_group(weir_testkit::Signal::KILL);
+    cluster.task(0, "clear", "rm raw/more*").succeeds();
+    mover.wait();
+    assert_eq!(cluster.task(0, "look", "stat -c %Y */sky").succeeds(), "1000\n");
+}
+
+#[test]
 fn a_rename_that_has_no_room_for_its_copy_leaves_both_names_as_they_were() {
     let rules = "files = [{ path = 'raw/*', commit = 'close' }, { path = 'kept/*' }]";
     let cluster = Cluster::builder(WEIR, rules).memory("32MiB").spill("32MiB").start();

@@ -410,26 +410,32 @@ def first_alarm_ends_read(path: str, size: int, delay: float, second_alarm: floa
     def on_alarm(*_: object) -> None:
         raise Alarm
 
-    def set_alarm() -> None:
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
-        with open(f"/proc/self/task/{os.getpid()}/syscall", "rb", 0) as call:
+    def send_alarms(reader: int) -> None:
+        with open(f"/proc/{reader}/syscall", "rb", 0) as call:
             while os.pread(call.fileno(), 99, 0).split()[0] not in sleeps:
                 time.sleep(0.0001)
-        signal.setitimer(signal.ITIMER_REAL, max(start + delay - time.monotonic(), 1e-6), second_alarm)
+        time.sleep(max(start + delay - time.monotonic(), 0))
+        while True:
+            os.kill(reader, signal.SIGALRM)
+            time.sleep(second_alarm)
 
     signal.signal(signal.SIGALRM, on_alarm)
     sleeps = [b"%d" % number for number in (RAW_READ, RAW_PREAD, RAW_FUTEX_WAITV)]
-    fd, setter = reading(path), threading.Thread(target=set_alarm)
+    fd = reading(path)
     while os.lseek(fd, 0, os.SEEK_CUR) < size:
         take(fd)
-    setter.start()
+    # A thread would cost the reader its ring. Yama lets a child look at its parent only with leave.
+    set_ptracer, anyone = 0x59616D61, ctypes.c_long(-1)
+    LIBC.prctl(set_ptracer, anyone)
     start = time.monotonic()
+    if not (sender := os.fork()):
+        send_alarms(os.getppid())
     try:
         os.read(fd, PAGE)
         raise AssertionError("the read returned")
     except Alarm:
-        signal.setitimer(signal.ITIMER_REAL, 0)
-    setter.join()
+        os.kill(sender, signal.SIGKILL)
+    os.waitpid(sender, 0)
     assert os.lseek(fd, 0, os.SEEK_CUR) == size
     return fd, time.monotonic() - start < second_alarm
 

@@ -54,7 +54,7 @@ pub(crate) async fn rename(
         let over = if no_replace { Over::Nothing } else { Over::Anything };
         let origin = Origin::Moved { of, entry: &entry, over };
         let hold = new_generation::start(call, &to, &from, origin).await?;
-        hold.growing().mtime_ns.store(entry.meta.mtime_ns, Relaxed);
+        hold.growing().mtime_ns.store(hold.growing().named.last_entry().meta.mtime_ns, Relaxed);
         hold.enlist(call.process());
         hard_links::keep_twins(call, of, hold.growing()).await?;
     } else {
@@ -63,6 +63,10 @@ pub(crate) async fn rename(
             move_entry(call, &from, &to, no_replace, hold.as_ref(), &mut below, &mut terms).await?;
         call.fs.inodes.named(to.clone(), &entry);
     }
+    call.fs
+        .inodes
+        .named_by(entry.inode)
+        .inspect(|moved| _ = moved.renames_here.fetch_add(1, Relaxed));
     if let Some(replaced) = replaced.filter(|replaced| replaced.inode != entry.inode) {
         remove::removed(call, &to, &replaced).await;
     }

@@ -96,6 +96,7 @@ async fn stat_dir(call: &Call, dir: &Dir) -> Result<Attributes> {
 
 /// `fstat` on a private FUSE inode.
 async fn stat_open(call: &Call, file: &OpenFile, seeks: bool) -> Result<Attributes> {
+    file.seen.was_measured.store(true, Relaxed);
     let size = match file.content() {
         Content::Growing(growing) => {
             return Ok(stat_named(call, &file.named).await?.of_growing(&growing));

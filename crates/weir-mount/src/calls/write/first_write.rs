@@ -6,7 +6,7 @@ use weir_core::{Entry, Generation, State, Topic};
 use weir_fs::inputs::unfinished;
 use weir_fs::stat::committed_bytes;
 use weir_node::awaiting::{Source, await_settled};
-use weir_process::{mappings, site};
+use weir_process::{mappings, site, syscall};
 
 use crate::calls::call::Call;
 use crate::calls::caller::{guests, sharing};
@@ -83,7 +83,8 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
     if !appends && handle.any_in_task(OpenFile::has_outdated_pages) {
         return Err(refuse_update(call, handle, Why::Outdated.at(&path)));
     }
-    // Its other name has a copy, which would not show the write.
+    // Its other name has a copy, which would not show the write. A copy that has since been rewritten cannot
+    // be told from one that has been removed.
     let has_twins = |entry: Entry| entry.file().is_some_and(|it| !it.current.twins.is_empty());
     if file.named.unlinked.load(Relaxed) && has_twins(file.named.last_entry()) {
         return Err(fail_writer(call, handle, Why::Linked.at(&path)));
@@ -168,9 +169,11 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
         if !appends && handle.any_in_task(|open| open.has_read_older_than(file.current.id)) {
             return Err(Why::Outdated.at(&place.path));
         }
-        // `fstat` gives an older handle its own generation's size, and does not say which handle asks.
+        // `fstat` gives an older handle its own generation's size, and the kernel puts `RWF_APPEND` there.
         if handle.file.content().generation().is_some_and(|shown| shown != file.current.id)
             && end_of(call, &file.current).is_some_and(|end| edit.spoils(handle.size()..end))
+            && (handle.any_in_task(|open| open.seen.was_measured.load(Relaxed))
+                || Box::pin(syscall::may_hide_flags(call.tid)).await)
         {
             return Err(Why::Outdated.at(&place.path));
         }
