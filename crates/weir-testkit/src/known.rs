@@ -4,8 +4,9 @@
 //! A right answer fails it, so that a fix is noticed, and so does any other fault.
 
 use std::fmt::Debug;
+use std::time::Duration;
 
-use crate::Finished;
+use crate::{Finished, poll};
 
 /// What a test should find, and what it finds while its bug is open.
 pub struct Answers<T> {
@@ -32,6 +33,14 @@ pub fn known_error(name: &str, finished: &Finished, error: &str) {
         false => Err(finished.stderr.as_str()),
     };
     known_bug(name, found, Answers { right: Ok(()), wrong: Err(error) });
+}
+
+/// Asserts that the bug `name` keeps something from happening for five seconds, so a slow machine can only hide its fix.
+/// The fix puts [`wait_until`](crate::wait_until) in the place of this.
+#[track_caller]
+pub fn known_hang(name: &str, mut has_happened: impl FnMut() -> bool) {
+    let found = poll(Duration::from_secs(5), || has_happened().then_some(())).is_some();
+    known_bug(name, found, Answers { right: true, wrong: false });
 }
 
 #[cfg(test)]

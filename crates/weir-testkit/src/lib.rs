@@ -35,6 +35,7 @@ pub mod operator;
 mod ports;
 mod process;
 mod sandbox;
+pub mod scripts;
 mod server;
 mod status;
 pub mod tasks;
@@ -42,7 +43,7 @@ mod wait;
 
 pub use builder::Builder;
 pub use cluster::Cluster;
-pub use known::{Answers, known_bug, known_error};
+pub use known::{Answers, known_bug, known_error, known_hang};
 pub use network::Network;
 pub use ports::Reserved;
 pub use process::{Finished, Running, signal};

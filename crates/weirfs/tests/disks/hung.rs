@@ -211,6 +211,23 @@ mod as_root {
     }
 
     #[test]
+    fn changes_go_on_after_a_restart_beside_a_dead_disk() {
+        let cluster = three();
+        let disks = own_disks(&cluster);
+        disks[1].die();
+        cluster.task(0, "w", MAKE).succeeds();
+        wait_problem(&cluster, "cannot write the catalog's log");
+        let leader = leaders(&cluster)[0];
+        cluster.kill(2 - leader);
+        cluster.spawn_node(2 - leader, &[]);
+        let mut task = cluster.task(leader, "w", CHANGE);
+        let end = weir_testkit::poll(Duration::from_secs(15), || task.try_wait());
+        let answers = weir_testkit::Answers { right: Some(true), wrong: None };
+        let bug = "restart-beside-a-dead-disk-stops-cluster";
+        weir_testkit::known_bug(bug, end.map(|end| end.status.success()), answers);
+    }
+
+    #[test]
     fn down_names_a_node_whose_disk_hangs() {
         let cluster = three();
         let (disks, node) = (own_disks(&cluster), follower(&cluster));

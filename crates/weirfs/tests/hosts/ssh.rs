@@ -349,3 +349,12 @@ fn a_discard_that_a_running_node_has_missed_does_not_take_the_files_that_it_save
     on(&site, LOGIN, "weir down; weir up").succeeds();
     assert_eq!(task(&site, "h2", "r", "cat f").succeeds(), "kept\n");
 }
+
+#[test]
+fn a_hold_that_is_refused_from_a_login_host_is_not_remembered() {
+    let site = site(3, "h1\nh2\nh3\n");
+    on(&site, LOGIN, &format!("{UP}; weir down")).succeeds();
+    on(&site, LOGIN, "weir up --max-level 11").fails();
+    let plain = on(&site, LOGIN, "weir up").wait();
+    weir_testkit::known_error("refused-hold-keeps-a-cluster-down", &plain, "--max-level");
+}

@@ -1,0 +1,137 @@
+//! File calls that do not do what they do on a disk.
+
+use crate::*;
+
+#[test]
+fn a_watch_on_a_file_hears_of_an_append_on_its_node() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "make", "echo line >log").succeeds();
+    let found = answer(python_task(
+        &cluster,
+        0,
+        "watch",
+        "import ctypes, select
+libc, IN_MODIFY = ctypes.CDLL(None), 2
+events = libc.inotify_init(); assert libc.inotify_add_watch(events, b'log', IN_MODIFY) > 0
+with open('log', 'a') as log: log.write('more')
+print(len(select.select([events], [], [], 0)[0]))",
+    ));
+    let answers = Answers { right: "1", wrong: "0" };
+    known_bug("inotify-misses-changes-on-its-own-node", &*found, answers);
+}
+
+#[test]
+fn a_read_write_open_waits_for_an_input_behind_a_link() {
+    let rules = "files = [{ path = 'raw/**', writer = 'w', readers = ['r'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "prepare", "mkdir raw; ln -s raw/a.vis input").succeeds();
+    let reader =
+        settled(&cluster, python_task(&cluster, 1, "r", "print(open('input', 'r+').read())"));
+    cluster.task(0, "w", "echo sky >raw/a.vis").succeeds();
+    let finished = reader.wait();
+    known_error("input-behind-a-link-is-a-directory", &finished, "Is a directory");
+}
+
+#[test]
+fn a_barred_process_leaves_anothers_current_folder_alone() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "prepare", "mkdir work").succeeds();
+    script(&cluster, r#"cp /bin/bash lookout; mkfifo ready go looked
+        weir run --node n1 --step first --task a --daemon lookout -- sh -c '
+        ./lookout -c "echo >ready; read <go; ls $N1/work; echo >looked" >/dev/null 2>&1 & cat ready'"#).succeeds();
+    let healthy = paused(python_task(
+        &cluster,
+        0,
+        "second",
+        "os.chdir('work'); input('paused'); os.getcwd()",
+    ));
+    script(&cluster, "echo >go; cat looked").succeeds();
+    let finished = resumed(healthy).wait();
+    known_error("barred-process-unmounts-a-disk-in-the-mount", &finished, "FileNotFoundError");
+}
+
+#[test]
+fn a_rename_onto_a_hard_link_keeps_both_names() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "make", "echo x >a; ln a b").succeeds();
+    python_task(&cluster, 0, "move", "os.rename('a', 'b')").succeeds();
+    let found = answer(cluster.task(1, "check", "ls"));
+    let answers = Answers { right: "a b", wrong: "b" };
+    known_bug("rename-onto-a-hard-link-drops-a-name", &*found, answers);
+}
+
+#[test]
+fn a_handle_from_before_the_commit_shows_a_time_that_is_set() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'a', commit = 'close' }]");
+    let task = paused(python_task(
+        &cluster,
+        0,
+        "make",
+        "out = os.open('a', os.O_WRONLY | os.O_CREAT); os.write(out, b'x')
+fd = os.open('a', os.O_RDONLY); os.close(out); input('paused ')
+os.utime(fd, (7, 7)); time.sleep(1.5); print(os.fstat(fd).st_mtime == 7)",
+    ));
+    cluster.task(0, "check", "cat a").succeeds();
+    let found = answer(resumed(task));
+    let answers = Answers { right: "True", wrong: "False" };
+    known_bug("fstat-misses-its-own-tasks-set-time", &*found, answers);
+}
+
+#[test]
+fn the_path_of_an_open_file_outlasts_a_look_at_it() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "make", "echo data >table").succeeds();
+    let found = answer(cluster.task(
+        0,
+        "edit",
+        r#"exec 3<>table; test -e table; basename "$(readlink /proc/self/fd/3)""#,
+    ));
+    let answers = Answers { right: "table", wrong: "table (deleted)" };
+    known_bug("open-file-is-said-to-be-deleted", &*found, answers);
+}
+
+#[test]
+fn the_position_after_an_append_to_anothers_growing_file_is_its_end() {
+    let cluster = Cluster::start(WEIR, "");
+    let _first =
+        paused(cluster.task(0, "observe", "exec 3>>log; echo one >&3; echo paused; read -r"));
+    let append = r#"fd = os.open("log", os.O_RDWR | os.O_APPEND); os.write(fd, b"more")
+print(min(os.lseek(fd, 0, os.SEEK_CUR), 1 << 61)); os.close(fd)"#;
+    let found = answer(cluster.shell(0, &python(append)));
+    let answers = Answers { right: "8", wrong: "2305843009213693952" };
+    known_bug("position-is-the-stand-in-size", &*found, answers);
+}
+
+#[test]
+fn a_read_past_the_end_of_a_rewritten_file_gives_nothing() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "make", "seq 10000 >list").succeeds();
+    let finished = python_task(
+        &cluster,
+        0,
+        "edit",
+        "fd = os.open('list', os.O_RDONLY); os.read(fd, 20000)
+with open('list', 'w') as new: new.write('a')
+assert os.read(fd, 100) == b''",
+    )
+    .wait();
+    known_error("read-past-the-end-gives-einval", &finished, "Invalid argument");
+}
+
+#[test]
+fn standard_input_can_be_opened_again_after_a_sized_stream_has_committed() {
+    let rules =
+        "files = [{ path = 'a', writer = 'w', readers = ['r'], stream = true, commit.bytes = 8 }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let writer =
+        paused(cluster.task(0, "w", "exec 3>a; echo one >&3; echo paused; read -r; echo two >&3"));
+    let reader = paused(cluster.task(
+        1,
+        "r",
+        "exec 3<a; head -c 4 /dev/fd/3; echo paused; read -r; xargs -a /dev/fd/3",
+    ));
+    finish(writer);
+    cluster.task(1, "check", "cat a").succeeds();
+    let finished = resumed(reader).wait();
+    known_error("dev-stdin-of-a-sized-stream-gives-eio", &finished, "Input/output error");
+}

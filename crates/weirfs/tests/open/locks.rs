@@ -1,0 +1,96 @@
+//! Locks, and the databases that rest on them.
+
+use crate::*;
+
+#[test]
+fn a_close_in_an_exit_handler_frees_its_lock() {
+    let cluster = Cluster::start(WEIR, "");
+    let code = r#"#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/file.h>
+#include <unistd.h>
+void note(void) {
+    int fd = open("log", O_WRONLY | O_APPEND | O_CREAT, 0644);
+    flock(fd, LOCK_EX); write(fd, "line\n", 5); close(fd); write(1, "paused\n", 7);
+}
+int main(void) { atexit(note); atexit(note); exit(1); }"#;
+    std::fs::write(cluster.scratch().join("leave.c"), code).unwrap();
+    script(&cluster, "cd $SCRATCH; cc leave.c").succeeds();
+    let mut task = paused(cluster.task(0, "w", "$SCRATCH/a.out"));
+    known_hang("close-in-an-exit-handler-keeps-its-lock", || !task.is_running());
+}
+
+#[test]
+fn an_unlocked_part_of_a_range_is_free_for_other_nodes() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "make", "echo data >table").succeeds();
+    let _holder = paused(python_task(
+        &cluster,
+        0,
+        "produce",
+        "from fcntl import *
+fd = os.open('table', os.O_RDWR); lockf(fd, LOCK_EX, 100); lockf(fd, LOCK_UN, 50); input('paused')",
+    ));
+    let mut next = paused(python_task(
+        &cluster,
+        1,
+        "consume",
+        "from fcntl import *
+fd = os.open('table', os.O_RDWR); print('paused', flush=True); lockf(fd, LOCK_EX, 10)",
+    ));
+    known_hang("unlocked-range-stays-locked-for-other-nodes", || !next.is_running());
+}
+
+#[test]
+fn a_read_only_query_is_answered_beside_a_writer() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "prepare", "sqlite3 db 'create table scans(n)'").succeeds();
+    let _writer = paused(python_task(&cluster, 0, "log", "import sqlite3
+db = sqlite3.connect('db'); db.execute('insert into scans values (7)'); db.commit(); input('paused')"));
+    let mut query = cluster.task(0, "look", "sqlite3 db 'select n from scans'");
+    wait_ended_or_waiting(&cluster, &mut query, "db");
+    known_hang("read-only-query-waits-for-the-writer", || !query.is_running());
+}
+
+#[test]
+fn two_attempts_query_a_database_in_wal_mode_at_once() {
+    let rules = "steps = { ingest.tasks = 1, cal.attempts = 1 }
+        files = [{ path = '*.vis', writer = 'ingest', readers = ['cal'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster
+        .task(
+            0,
+            "ingest",
+            "sqlite3 db 'pragma journal_mode=wal; create table sky(n)'; touch a.vis b.vis",
+        )
+        .succeeds();
+    let query = "import os, sqlite3, sys, time
+def wait_for(count):
+    while len(os.listdir('scratch')) < count: time.sleep(0.02)
+wait_for(sys.argv[2] == 'b')
+try: db = sqlite3.connect(sys.argv[1]); db.execute('select * from sky').fetchall()
+finally: os.mkdir('scratch/' + sys.argv[2])
+wait_for(2)";
+    std::fs::write(cluster.root().join("query.py"), query).unwrap();
+    let mut worker = script(
+        &cluster,
+        "weir work --step cal --slots 2 --each '*.vis' -- python3 query.py {mount}/db {1}",
+    );
+    wait_until("an attempt's end", || {
+        !worker.is_running() || worker.stderr().contains("has failed")
+    });
+    touch(&cluster, "over");
+    let finished = worker.wait();
+    known_error("workers-cannot-share-a-wal-database", &finished, "must write its files alone");
+}
+
+#[test]
+fn a_database_in_wal_mode_can_be_read_after_a_reader_has_failed() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster
+        .task(0, "prepare", "sqlite3 db 'pragma journal_mode=wal; create table sky(n)'")
+        .succeeds();
+    cluster.task(0, "cal", "sqlite3 -readonly db 'select * from sky'; exit 1").fails();
+    let finished = cluster.task(0, "image", "sqlite3 -readonly db 'select * from sky'").wait();
+    known_error("failed-reader-locks-everyone-out-of-a-database", &finished, "disk I/O error");
+}

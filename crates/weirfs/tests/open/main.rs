@@ -1,0 +1,35 @@
+//! Bugs that are still open. Each test is named for the right behaviour, and passes only on its bug's own answer.
+//!
+//! Whoever fixes a bug has its test demand the right answer, and moves that to its subject's program.
+
+mod as_root;
+mod calls;
+mod commands;
+mod commits;
+mod copies;
+mod firing;
+mod locks;
+mod marks;
+mod saving;
+mod workers;
+
+use std::time::Duration;
+
+use weir_testkit::operator::*;
+use weir_testkit::scripts::*;
+use weir_testkit::tasks::*;
+use weir_testkit::{
+    Answers, Cluster, Running, known_bug, known_error, known_hang, poll, wait_until,
+};
+
+const WEIR: &str = env!("CARGO_BIN_EXE_weir");
+
+/// A scan of two chunks, which fires short with one.
+const SHORT: &str = "files = [{ path = 'cal/*/*.vis', writer = 'cal', readers = ['image'] }]
+[[directories]]
+path = 'cal/*'
+writer = 'cal'
+readers = ['image']
+commit = { files = 2, matching = '*.vis' }
+at_least = 1
+deadline = '1s'";

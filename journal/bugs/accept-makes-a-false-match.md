@@ -1,0 +1,12 @@
+# The draft of `weir accept` becomes a match
+
+**Found by** independent testing of tasks and workers, and of the operator's tools: `accept-makes-a-false-match`, `accept-hands-its-draft-to-workers`.
+
+**How it shows.** The temporary name of `weir accept` matches a pattern such as `raw/*`, is given up, and fails the step.
+A worker waited for `raw/*` while a failed file of 60 MB there was accepted.
+
+**Cause**, from reading the code. The remains grow beside the failed file as `.weir-accept-…`, and the scout reports every name that matches. It should pass over a growing generation whose author is `Author::Remains`.
+
+**Open.** No fix has been tried.
+
+**No test.** The scout must see the draft during the copy, and that order was not forced.

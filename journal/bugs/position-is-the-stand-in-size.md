@@ -1,0 +1,11 @@
+# An appender's position is the stand-in size
+
+**Found by** independent testing of suspected faults: `position-is-the-stand-in-size`.
+
+**How it shows.** Without the library, a handle that is opened with `"a+"` on another task's growing file has a position above 2^62 after its append.
+
+**Cause**, from reading the code. A lookup for writing to another task's growing file gives the kernel `UNKNOWN_SIZE`, and the kernel places appends by that.
+
+**Open.** No fix has been tried.
+
+**Test.** `open calls::the_position_after_an_append_to_anothers_growing_file_is_its_end`, which is marked as known to fail.

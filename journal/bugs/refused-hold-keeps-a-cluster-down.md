@@ -1,0 +1,12 @@
+# A refused `--max-level` keeps a cluster down
+
+**Found by** independent testing of the guards and the admitted limits: `refused-hold-keeps-a-cluster-down`.
+
+**How it shows.** After `weir up --max-level` is refused from a login host, a plain `weir up` fails too.
+The cluster had been started over ssh and stopped, and the level was below its own.
+
+**Cause**, from reading the code. A login host has none of the nodes' disks, so the hold is remembered before the servers refuse it. [An earlier fix](refused-hold-is-remembered.md) covers hosts that have one.
+
+**Open.** No fix has been tried.
+
+**Test.** `hosts ssh::a_hold_that_is_refused_from_a_login_host_is_not_remembered`, which is marked as known to fail.
