@@ -86,6 +86,15 @@ impl Redirected {
         join_all(filled).await;
     }
 
+    /// Fails a task that has printed into a file which has failed since, unless that is only its log.
+    pub fn fail_if_lost(&self, task: &TaskState, pid: u32) {
+        let failing = self.own.iter().chain(&self.others).filter(|file| file.failure().is_some());
+        let mut lost = failing.map(|file| file.named.path()).chain(task.failed_borrowed());
+        if let Some(path) = lost.find(|path| !is_standard_error(pid, path)) {
+            task.fail(&format!("wrote to {path}, which has failed"));
+        }
+    }
+
     /// Takes those on which the task's success depends. If it `has_no_others`, that goes for any that it
     /// is the first to write.
     pub fn take_outputs(&mut self, task: &TaskState, has_no_others: bool) -> Vec<Arc<GrowingFile>> {

@@ -187,6 +187,7 @@ impl Task {
             |mishap: &str| own.iter().for_each(|it| it.fail(&format!("its task {mishap}")));
         if end == TaskEnd::Exited(0) {
             redirected.await_filled(&self.state).await;
+            redirected.fail_if_lost(&self.state, self.pid);
         }
         let misled = self.state.failure();
         let mut mishap = end.mishap().or(misled.as_deref().map(Into::into));
@@ -212,7 +213,7 @@ impl Task {
         self.fs.node.end_removals(|it| it.key == self.state.key).await;
         let mut report = report(&self.fs, &self.state).await;
         let (exited_well, mut read) = (end == TaskEnd::Exited(0), Vec::new());
-        let has_lost_output = report.failed_count > 0 || self.state.has_borrowed_failed();
+        let has_lost_output = report.failed_count > 0 || !self.state.failed_borrowed().is_empty();
         if exited_well && !has_lost_output && misled.is_none() {
             read = self.state.reads.take_read_through(&self.fs.node).await;
         }

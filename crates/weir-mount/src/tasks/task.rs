@@ -116,7 +116,8 @@ struct Ledger {
     borrowed: HashMap<GenId, Arc<dyn Output>>,
     /// The directories of those, also once they have ended.
     lent_in: HashSet<Name>,
-    has_borrowed_failed: bool,
+    /// The paths of those that have failed.
+    failed_borrowed: HashSet<Name>,
     /// Completes "it …".
     failure: Option<Arc<str>>,
     /// Set once it is over, with its mishap if it ended badly.
@@ -235,9 +236,9 @@ impl TaskState {
         ledger.borrowed.insert(id, growing);
     }
 
-    /// Whether a file that it has borrowed has failed, so that what it wrote there may be lost.
-    pub fn has_borrowed_failed(&self) -> bool {
-        self.ledger.lock().has_borrowed_failed
+    /// The files that it has borrowed and that have failed, so that what it wrote there may be lost.
+    pub fn failed_borrowed(&self) -> HashSet<Name> {
+        self.ledger.lock().failed_borrowed.clone()
     }
 
     /// The directories of the files that it has borrowed.
@@ -270,9 +271,10 @@ impl TaskState {
     /// Records that a growing file's end is in the log.
     pub fn settled(&self, id: GenId, growing: &dyn Output, failure: Option<&Arc<str>>) {
         let (is_deleted, is_shared) = (growing.is_deleted(), growing.is_shared());
+        let failed_path = failure.filter(|_| !is_deleted).map(|_| growing.named().path());
         let mut ledger = self.ledger.lock();
         if ledger.borrowed.remove(&id).is_some() & ledger.growing_files.remove(&id).is_none() {
-            ledger.has_borrowed_failed |= failure.is_some() && !is_deleted;
+            ledger.failed_borrowed.extend(failed_path);
             return;
         }
         self.made.wrote(id, is_shared);

@@ -31,6 +31,19 @@ fn table(cluster: &Cluster) -> String {
 }
 
 #[test]
+fn a_task_whose_row_fails_with_anothers_is_listed() {
+    let cluster = with_broken(2, 3);
+    let first = "$WEIR run --step w --task 1 -- sh -c 'echo 1; touch $SCRATCH/printed; read line' >> table";
+    let mut first = cluster.shell(0, first);
+    weir_testkit::wait_until("the first row", || cluster.scratch().join("printed").exists());
+    cluster.shell(0, "$WEIR run --step w --task 2 -- sh -c 'echo 2; kill -9 $$' >> table").fails();
+    cluster.wait_state(0, "table", "failed");
+    first.send_line("");
+    first.fails_with("table");
+    assert_eq!(weir_testkit::operator::awaited(&cluster), 2);
+}
+
+#[test]
 fn a_later_task_of_a_loop_adds_its_row() {
     let cluster = with_broken(2, 3);
     cluster.shell(0, &format!("for i in 1 2 3; do {ROW} || true; done > table")).succeeds();
