@@ -33,7 +33,8 @@ fn table(cluster: &Cluster) -> String {
 #[test]
 fn a_task_whose_row_fails_with_anothers_is_listed() {
     let cluster = with_broken(2, 3);
-    let first = "$WEIR run --step w --task 1 -- sh -c 'echo 1; touch $SCRATCH/printed; read line' >> table";
+    let first =
+        "$WEIR run --step w --task 1 -- sh -c 'echo 1; touch $SCRATCH/printed; read line' >> table";
     let mut first = cluster.shell(0, first);
     weir_testkit::wait_until("the first row", || cluster.scratch().join("printed").exists());
     cluster.shell(0, "$WEIR run --step w --task 2 -- sh -c 'echo 2; kill -9 $$' >> table").fails();

@@ -26,6 +26,8 @@ use crate::{
 /// So many attempts in a row that meet the same failed input are not counted. Any more are, so that the
 /// retries end even if that input seems sound each time.
 const MOST_BLOCKS: u32 = 16;
+/// The latest so many directories with no open match keep their ages.
+const IDLE_SCANS: usize = 2048;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Queue {
@@ -54,7 +56,8 @@ pub(super) struct Queue {
     pub spent: u64,
     /// See [`QueueOp::Own`](crate::QueueOp::Own). These outlast a reset.
     pub own: BTreeSet<Version>,
-    /// The age of each directory that has open matches, and their count.
+    /// The age of each directory that has had matches, and how many of those are open. A late match takes
+    /// that age. Below level 12, a directory with none open is forgotten.
     pub scans: BTreeMap<Name, (u64, u64)>,
     /// Gives ages, rounds, news and claims their numbers.
     pub clock: u64,
@@ -173,7 +176,7 @@ impl Queue {
         self.spent -= u64::from(found.stage == Stage::Spent);
         let scan = found.seen.path.split().0;
         self.scans.get_mut(scan).into_iter().for_each(|(_, count)| *count -= 1);
-        if self.scans.get(scan).is_some_and(|&(_, count)| count == 0) {
+        if !self.is_settled && self.scans.get(scan).is_some_and(|&(_, count)| count == 0) {
             self.scans.remove(scan);
         }
         if let Stage::Blocked(input) = &found.stage
@@ -251,7 +254,18 @@ impl Queue {
         found.was_tried && found.stage != Stage::Spent && has_failed
     }
 
+    /// It waits until twice as many have gathered, so that a match costs little.
+    fn forget_old_scans(&mut self) {
+        if self.scans.len() > self.open.len() + 2 * IDLE_SCANS {
+            let idle = self.scans.values().filter(|(_, count)| *count == 0);
+            let ages = BTreeSet::from_iter(idle.map(|(age, _)| *age));
+            let last_forgotten = ages.into_iter().nth_back(IDLE_SCANS);
+            self.scans.retain(|_, (age, count)| *count > 0 || Some(*age) > last_forgotten);
+        }
+    }
+
     fn add(&mut self, key: Key, seen: Sighting) {
+        self.forget_old_scans();
         let (now, round) = (self.tick(), self.round);
         let age = (self.scans.get(seen.path.split().0).map_or(now, |scan| scan.0), now);
         let (stage, (failed_on, was_tried, cause, blocks)) = (Stage::Waiting, Default::default());
@@ -453,6 +467,7 @@ impl Queue {
                 self.put(key, found.afresh());
             }
         }
+        self.scans.retain(|_, (_, count)| *count > 0);
         (self.succeeded, self.is_closed) = (0, false);
         self.begin_round();
     }

@@ -141,6 +141,16 @@ fn the_oldest_scan_comes_first_whatever_its_name() {
 }
 
 #[test]
+fn a_late_match_has_the_age_of_its_scan() {
+    let mut bench = Bench::new();
+    let worker = bench.worker(0, 1);
+    bench.see(Condition::Ready, &["1/a", "2/a", "3/a"]);
+    bench.run_to_end(worker, "1/a", true);
+    bench.see(Condition::Ready, &["1/b"]);
+    ["2/a", "1/b", "3/a"].into_iter().for_each(|path| bench.run_to_end(worker, path, true));
+}
+
+#[test]
 fn a_match_goes_to_its_bytes_and_its_retry_waits_for_another_node() {
     let mut bench = Bench::new();
     let [far, near] = [0, 1].map(|node| bench.worker(node, 1));
