@@ -330,7 +330,7 @@ pub struct DirInfo {
     pub exists: bool,
     /// The path that its rules are matched against.
     pub path: Name,
-    /// Whether its directory rule has fired. Only a rename, to a new rule, undoes this.
+    /// Whether its directory rule has fired. Only a rename or a new night undoes this.
     pub fired: bool,
     /// The count from `weir expect`, which replaces its rule's.
     pub expected_files: Option<u64>,
@@ -621,8 +621,8 @@ impl State {
 
 impl DirInfo {
     /// Whether no file that its rule counts can be growing or failed.
-    pub(crate) fn is_quiet(&self) -> bool {
-        self.tally.is_quiet() && self.grant.is_none()
+    pub fn is_quiet(&self) -> bool {
+        self.tally.is_quiet() && self.grant.is_none() && self.work.held_for.is_none()
     }
 
     /// The number by which a file or link that comes now is ranked.

@@ -7,7 +7,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use weir_rules::DirRule;
 
-use crate::{Attempt, DirInfo, Name, Roster, StepState};
+use crate::{Attempt, DirInfo, Generation, Name, Roster, StepState};
 
 /// Stands for every step. No step has this name.
 pub(crate) const ALL_STEPS: &str = "";
@@ -37,6 +37,10 @@ pub struct Work {
     /// Logs and snapshots of format 8 and before may set it. Nothing goes by it.
     #[serde(default, deserialize_with = "crate::added")]
     pub sealed_at: u64,
+    /// Under `after`, a task whose failed member has been taken away. It does not fire until that member is back
+    /// or the task has succeeded. The default stands for a program outside `weir run`.
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
+    pub held_for: Option<Attempt>,
 }
 
 /// What a directory is told ahead of a change.
@@ -59,12 +63,30 @@ pub enum Note {
         mtime_ns: i64,
         touch: Option<crate::Touch>,
     },
+    /// The task of the attempt with this number has succeeded. See [`Work::held_for`].
+    Mended(u64),
+    /// It is to be filled in the night that `began` then, so a firing from before that is void.
+    NewNight {
+        began: u64,
+        written_at: u64,
+    },
 }
 
 impl DirInfo {
     /// The task that answers for what is in it.
     pub fn last_maker(&self) -> Option<Attempt> {
         self.work.heir.or(self.maker).filter(|maker| maker.number != self.work.accepted)
+    }
+
+    /// A time in the last night in which it was made or written in.
+    pub fn worked_at(&self) -> u64 {
+        self.work.written_at.max(self.made_at).max(self.maker.map_or(0, |maker| maker.number))
+    }
+
+    /// Whether it has fired under the rule of `path`, and is whole. One that has just been renamed to there
+    /// still shows how it fared under its old rule.
+    pub fn is_complete_at(&self, path: &Name) -> bool {
+        self.fired && !self.is_broken() && self.path == *path
     }
 
     /// Whether a member that it needs has failed, or has been taken away since it fired.
@@ -78,6 +100,13 @@ impl Roster {
     pub fn night_began(&self, step: &str) -> u64 {
         let nights = [step, ALL_STEPS].into_iter().filter_map(|step| self.nights.get(step));
         nights.map(|nights| nights.began).max().unwrap_or(0)
+    }
+
+    /// Tonight's clean retry for which `version` was restored. Until that has succeeded, it is an older version.
+    pub fn retry_awaited_for(&self, version: &Generation) -> Option<Attempt> {
+        let retry = *version.restored_for.as_deref()?;
+        let step = self.rules.pipeline.steps.keys().find(|step| retry.is_of(step))?;
+        (retry.number > self.night_began(step)).then_some(retry)
     }
 
     /// Whether `step` has succeeded, and has done so since each of these attempts started.
@@ -102,6 +131,11 @@ impl Roster {
         let earlier = self.nights.get(step).and_then(|nights| nights.last_success.as_ref());
         let is_of = |night: &Range<u64>| worked_at.is_none_or(|at| night.contains(&at));
         is_tonights || earlier.is_some_and(|(night, at)| is_of(night) && dir.made_at < *at)
+    }
+
+    /// Whether the directories that fire on `step`'s success must first wait for that to be final.
+    pub(crate) fn may_take_back(&self, step: &str) -> bool {
+        self.provisional.contains(step) && self.rules.pipeline.leaves_files_to_settle(step)
     }
 
     /// What `step`'s nights are after a reset at `version`.

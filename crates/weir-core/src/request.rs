@@ -422,7 +422,17 @@ pub enum Upkeep {
     /// The files that these wait for under `keep = { until = … }` are committed.
     Free { generations: Vec<GenId>, rules_version: u64 },
     /// What this directory's `exit` or `after` rule waits for has happened.
-    Fire { dir: DirId, rules_version: u64 },
+    Fire {
+        dir: DirId,
+        rules_version: u64,
+        /// Where it was when that was seen. If it has moved since, it does not fire.
+        #[serde(
+            default,
+            deserialize_with = "crate::added",
+            skip_serializing_if = "Option::is_none"
+        )]
+        path: Option<Name>,
+    },
     /// Only the names, sizes and modes of these freed files are to be kept.
     Condense(Vec<GenId>),
     /// These directories are to forget their condensed names, since memory for names is short.
@@ -432,6 +442,16 @@ pub enum Upkeep {
     /// This directory's deadline has passed, or its writer step has ended. If it is still at this path and
     /// has `at_least` committed members, it fires with those.
     FireShort { dir: DirId, path: Name, rules_version: u64 },
+}
+
+impl Upkeep {
+    pub fn fire(dir: DirId, path: &Name, rules_version: u64, level: crate::Level) -> Self {
+        Self::Fire {
+            dir,
+            rules_version,
+            path: (level >= crate::Level::SETTLED).then(|| path.clone()),
+        }
+    }
 }
 
 /// The part of the roster that a shard's decisions depend on.

@@ -1,6 +1,6 @@
 //! What every node knows about the cluster: members, shards, rules and steps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use serde::{Deserialize, Serialize};
@@ -39,10 +39,17 @@ pub struct Roster {
     pub sealed: BTreeMap<crate::TaskId, Vec<crate::Sealed>>,
     /// The steps that `weir work` runs.
     #[serde(default, deserialize_with = "crate::added")]
-    pub(crate) worked: std::collections::BTreeSet<Arc<str>>,
+    pub(crate) worked: BTreeSet<Arc<str>>,
     /// The highest level that all members have spoken at one time.
     #[serde(default, deserialize_with = "crate::added")]
     pub level: crate::Level,
+    /// The steps that have succeeded, and some of whose tasks have left files that are still growing.
+    #[serde(
+        default,
+        deserialize_with = "crate::added",
+        skip_serializing_if = "BTreeSet::is_empty"
+    )]
+    pub(crate) provisional: BTreeSet<Arc<str>>,
     /// How far a node's view has come.
     #[serde(skip)]
     pub version: u64,
@@ -210,6 +217,8 @@ impl Roster {
             Change::Sealed(task, outputs) if outputs.is_empty() => _ = self.sealed.remove(task),
             Change::Sealed(task, outputs) => _ = self.sealed.insert(*task, outputs.clone()),
             Change::Level(level) => self.level = *level,
+            Change::Provisional(name, true) => _ = self.provisional.insert(name.clone()),
+            Change::Provisional(name, false) => _ = self.provisional.remove(name),
             Change::Worked(name, true) => _ = self.worked.insert(name.clone()),
             Change::Worked(name, false) => _ = self.worked.remove(name),
             Change::Entry(..) | Change::Entries(_) | Change::Info(_) | Change::Progress(..) => {}
@@ -232,6 +241,7 @@ impl Roster {
             .extend(self.fenced.iter().map(|(task, it)| Change::Fenced(*task, Some(it.clone()))));
         changes.extend(self.sealed.iter().map(|(task, it)| Change::Sealed(*task, it.clone())));
         changes.extend(self.worked.iter().map(|name| Change::Worked(name.clone(), true)));
+        changes.extend(self.provisional.iter().map(|name| Change::Provisional(name.clone(), true)));
         let successes = self.succeeded_at.iter();
         changes.extend(successes.map(|(name, at)| Change::SucceededAt(name.clone(), Some(*at))));
         changes

@@ -99,7 +99,7 @@ pub struct Started {
     pub attempt: Attempt,
     /// Whether it repeats a task that has failed, or has an id and so repeats any that had it.
     pub is_retry: bool,
-    /// Its step's state, now that it runs.
+    /// Its step's state, now that it runs. For a task that has reopened a step after its success, the state before.
     pub step: StepState,
     /// Earlier releases have stored answers with this and the next. Nothing reads them.
     #[serde(default)]

@@ -4,7 +4,7 @@ use weir_core::{DirView, Name};
 use weir_rules::FileCommit;
 use weir_tasks::{Event, Terms};
 
-use crate::awaiting::{Walk, are_committed, await_all, walk};
+use crate::awaiting::{Walk, await_all, walk};
 use crate::{Fs, Host, Identity};
 
 /// Tells of the files that an `after` rule names, or of the step that is to close a file.
@@ -39,21 +39,4 @@ pub async fn await_own_rewrites(node: &Fs<impl Host>, writer: &Identity, paths: 
             node.wait_for(place.dir, Some(&place.name), |view, _| is_rewritten(view)).await;
         }
     }
-}
-
-/// Whether none of `paths`, which were all committed, has been removed or begun again since.
-pub async fn are_still_met(node: &Fs<impl Host>, paths: &[Name]) -> bool {
-    are_committed(node, paths).await || has_lost_a_dir(node, paths).await
-}
-
-/// Whether the directory of one of `paths` has gone, as when it is moved with the file that waits.
-async fn has_lost_a_dir(node: &Fs<impl Host>, paths: &[Name]) -> bool {
-    for path in paths {
-        if let Ok(Walk::Missing(place)) = walk(node, path, true).await
-            && place.path != *path
-        {
-            return true;
-        }
-    }
-    false
 }

@@ -143,7 +143,7 @@ impl Pipeline {
             self.dir_rule(top).is_some_and(|above| match &above.commit {
                 DirCommit::Files { matching, .. } => {
                     let counted = matching.clone().unwrap_or_else(Pattern::any_name);
-                    *top == dir && rule.path.can_match_child_like(dir, &counted)
+                    *top == dir && rule.path.matches_only_children_like(dir, &counted)
                 }
                 DirCommit::Exit | DirCommit::After(_) => {
                     let writers = above.writer.as_ref().zip(rule.writer.as_ref());
@@ -250,7 +250,7 @@ mod tests {
             ("raw/7/other", ""),
             ("ms/a.ms/FIELD", "w ms/a.ms"),
             ("ms/a.ms/log", "other, w ms/a.ms"),
-            ("counted/1", "flagger, rest counted/1, w counted/1, w counted/1/late"),
+            ("counted/1", "flagger, rest, w counted/1, w counted/1/late"),
             ("counted/1/late", "rest, w"),
             ("odd", "w odd/*"),
             ("odd/*", "w odd/*/a"),

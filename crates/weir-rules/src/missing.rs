@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::{FileCommit, FileRule, Pipeline};
+use crate::pattern::Example;
+use crate::{DirCommit, DirRule, FileCommit, FileRule, Pipeline};
 
 /// Stands for a name that no pattern spells out.
 pub(crate) const ANY_NAME: &[u8] = b"\x01";
@@ -60,7 +61,23 @@ impl Pipeline {
                 || self.dir_rule(path).is_some_and(|rule| rule.is_reader(step)))
     }
 
-    /// Whether it does so only because the name could be a folder of inputs.
+    /// Whether a missing `path` cannot come once its directory has fired. A folder that is no part of a count, or
+    /// that is another step's output, still can.
+    pub fn is_kept_out_by_firing(&self, path: &[u8]) -> bool {
+        let (dir, name) = split(path);
+        let Some(rule) = self.dir_rule(dir).filter(|rule| rule.counts(name)) else { return false };
+        let is_folder = self.file_rule(path).is_none()
+            && (self.dir_rule(path).is_some() || !self.writers_below(path).is_empty());
+        !(is_folder && self.admits_folder(rule, path))
+    }
+
+    /// Whether a folder can be made at `path` after the directory that holds it has fired under `rule`.
+    pub fn admits_folder(&self, rule: &DirRule, path: &[u8]) -> bool {
+        matches!(rule.commit, DirCommit::Files { .. })
+            || self.has_other_writer_below(rule.writer.as_deref(), path)
+    }
+
+    /// Whether a look at `path` waits only because the name could be a folder of inputs.
     pub fn is_only_a_folder(&self, step: &str, path: &[u8]) -> bool {
         !self.is_input(step, path) && self.awaits_folder(step, path)
     }
@@ -118,6 +135,33 @@ impl Pipeline {
             }
         }
         reached.contains(to)
+    }
+
+    /// Whether the tasks of `step` can leave files under `after` or `closes`, and the rules show no way in which
+    /// one of those could be waiting for a directory of that step to fire.
+    pub fn leaves_files_to_settle(&self, step: &str) -> bool {
+        let may_need_firing = |path: Vec<u8>| match self.file_rule(&path) {
+            _ if self.dir_rule(&path).is_some() => true,
+            Some(rule) => {
+                matches!(rule.commit, FileCommit::After(_))
+                    || rule.writer.as_ref().is_some_and(|writer| self.leads_to(step, writer))
+            }
+            None => !self.writers_below(&path).is_empty(),
+        };
+        let is_circular = |rule: &FileRule| match &rule.commit {
+            FileCommit::After(flags) => match rule.path.example(&[]) {
+                Example::Found(path) => {
+                    flags.iter().any(|flag| may_need_firing(flag.expand(&rule.path, &path)))
+                }
+                Example::Taken(_) | Example::Unknown => true,
+            },
+            _ => false,
+        };
+        let mut left = self.files.iter().filter(|rule| {
+            matches!(rule.commit, FileCommit::After(_) | FileCommit::Closes(_))
+                && rule.writer.as_ref().is_none_or(|writer| writer == step)
+        });
+        left.clone().next().is_some() && !left.any(is_circular)
     }
 
     /// The `writer` and `wait_limit` of each rule with readers that can match something below `dir`.

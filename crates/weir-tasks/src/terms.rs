@@ -67,6 +67,13 @@ impl Terms {
         }
     }
 
+    /// Whether a file that has met `other` may have yet to meet these. Those of an `after` rule move with the file.
+    pub fn ask_more_than(&self, other: &Self) -> bool {
+        !self.is_unruled
+            && (self.commit != FileCommit::Close || self.outlasts_tasks)
+            && (other.is_unruled || other.commit != self.commit)
+    }
+
     pub(crate) fn for_writer(self, is_in_run: bool) -> Self {
         match (self.is_default, is_in_run) {
             (false, _) => self,

@@ -57,6 +57,10 @@ pub enum Event {
     Opened,
     /// Such a handle's last descriptor has been closed.
     Released,
+    /// The same for a handle that no program has opened for writing, as in `truncate`. That is no close.
+    Withdrawn,
+    /// So many of its closes were by a run whose place a repeat has taken.
+    ClosesUndone(u32),
     Wrote,
     TaskJoined {
         is_in_run: bool,
@@ -99,12 +103,15 @@ pub struct Growth {
     handles: u32,
     /// How often the last handle has been closed.
     closes: u32,
+    /// Whether a program has closed a handle while others were open.
+    is_closing: bool,
     tasks_running: u32,
     doubts: u32,
     task_mishap: Option<Arc<str>>,
     is_in_run: bool,
     is_reserved: bool,
     is_deleted: bool,
+    was_streamed: bool,
     step_ended: bool,
     prerequisites_met: bool,
 }
@@ -113,12 +120,14 @@ impl Growth {
     /// It starts held, so that its first handle and task can be counted.
     pub fn new(terms: Terms, start: Start) -> Self {
         Self {
+            was_streamed: terms.shape.streamed,
             terms,
             phase: Phase::Growing,
             start,
             holds: 1,
             handles: 0,
             closes: (start == Start::Moved).into(),
+            is_closing: false,
             tasks_running: 0,
             doubts: 0,
             task_mishap: None,
@@ -135,10 +144,12 @@ impl Growth {
             Event::Held => self.holds += 1,
             Event::LetGo => self.holds -= 1,
             Event::Opened => self.handles += 1,
-            Event::Released => {
+            Event::Released | Event::Withdrawn => {
                 self.handles -= 1;
-                self.closes += u32::from(self.handles == 0);
+                self.is_closing |= matches!(event, Event::Released);
+                self.closes += u32::from(self.handles == 0 && std::mem::take(&mut self.is_closing));
             }
+            Event::ClosesUndone(count) => self.closes -= count,
             Event::Wrote => {}
             Event::TaskJoined { is_in_run } => {
                 self.tasks_running += 1;
@@ -153,7 +164,11 @@ impl Growth {
             Event::Doubted => self.doubts += 1,
             Event::Cleared => self.doubts -= 1,
             Event::Renamed(_) if self.is_deleted => {}
-            Event::Renamed(terms) => self.set_terms(terms.for_writer(self.is_in_run)),
+            Event::Renamed(mut terms) => {
+                // Those who follow it under its old name must not get end-of-file because another task wants it.
+                terms.is_unruled &= !self.was_streamed;
+                self.set_terms(terms.for_writer(self.is_in_run))
+            }
             Event::Deleted => {
                 self.is_deleted = true;
                 self.set_terms(Terms::scratch());
@@ -178,6 +193,7 @@ impl Growth {
     }
 
     fn set_terms(&mut self, terms: Terms) {
+        self.was_streamed |= terms.shape.streamed;
         if self.terms != terms {
             (self.terms, self.prerequisites_met, self.step_ended) = (terms, false, false);
         }
@@ -202,6 +218,7 @@ impl Growth {
         }
         let is_met = match self.terms.commit {
             FileCommit::Close => is_closed,
+            FileCommit::Closes(1) if self.start == Start::Copy => is_closed,
             FileCommit::After(_) => is_closed && self.prerequisites_met,
             FileCommit::Closes(wanted) if is_closed && self.step_ended && closes < wanted => {
                 return Some(Err(format!("its step ended after {closes} of {wanted} closes")));
@@ -262,6 +279,10 @@ impl Growth {
 
     pub fn terms(&self) -> &Terms {
         &self.terms
+    }
+
+    pub fn closes(&self) -> u32 {
+        self.closes
     }
 
     /// How many handles write it.

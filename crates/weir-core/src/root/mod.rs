@@ -97,13 +97,23 @@ impl Root {
                         output,
                     );
                 }
+                let has_succeeded = self.roster.succeeded_at.contains_key(&step);
+                let begins_round = launch.as_ref().is_some_and(|launch| {
+                    launch.claim.is_none()
+                        && self.roster.level >= Level::SETTLED
+                        && !self.queues.is_working(&step)
+                        && self.steps.enter_round(&step, launch, has_succeeded, output.version)
+                });
+                if begins_round {
+                    self.change(Change::SucceededAt(step.clone(), None), output);
+                }
                 let is_retry = self.steps.start(task, step.clone(), launch, output.version);
                 self.publish_step(step.clone(), output);
                 let (step, night_began) = (self.roster.step(&step), self.roster.night_began(&step));
                 return Ok(Outcome::Started(Started {
                     attempt,
                     is_retry,
-                    step,
+                    step: if begins_round { StepState::Succeeded } else { step },
                     is_same_command: false,
                     has_peers: false,
                     is_new_id,
@@ -167,6 +177,9 @@ impl Root {
             }
             RootOp::Finish { step, succeeded } => {
                 self.steps.finish(step.clone(), succeeded);
+                if succeeded && self.roster.level >= Level::SETTLED {
+                    self.steps.forgive_failures(&step, output.version);
+                }
                 self.change(Change::SucceededAt(step, succeeded.then_some(output.version)), output);
             }
             RootOp::Reset { steps } => self.reset(&steps, output),
@@ -278,6 +291,12 @@ impl Root {
             true => state == StepState::Succeeded,
             false => self.steps.has_credit(&name),
         };
+        let is_provisional = state == StepState::Succeeded
+            && self.roster.level >= Level::SETTLED
+            && self.steps.has_pledges(&name);
+        if self.roster.provisional.contains(&name) != is_provisional {
+            self.change(Change::Provisional(name.clone(), is_provisional), output);
+        }
         let is_new = self.roster.step(&name) != state;
         match self.roster.succeeded_at.contains_key(&name) {
             false if is_new && state == StepState::Succeeded => {

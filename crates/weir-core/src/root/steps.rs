@@ -10,6 +10,7 @@ mod names;
 mod overflow;
 mod peers;
 mod provisional;
+mod rounds;
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -22,6 +23,7 @@ use self::legacy::Successes;
 use self::names::{BY_NAME, Names};
 use self::overflow::Overflow;
 use self::provisional::Pledge;
+use self::rounds::Round;
 use super::unmended::Unmended;
 use crate::{
     Ending, FailedTask, Launch, MAX_IDLE_STEPS, Member, Prospect, Refusal, StepReport, StepState,
@@ -99,6 +101,8 @@ struct Step {
     overflow: Overflow,
     #[serde(default, deserialize_with = "crate::added")]
     names: Names,
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Round::is_first")]
+    round: Round,
 }
 
 /// Oldest first.
@@ -428,13 +432,17 @@ impl Step {
     }
 
     fn state(&self, tasks: Option<u64>) -> StepState {
-        let except =
-            |prospect| self.failures.tasks.iter().filter(move |failed| failed.prospect != prospect);
+        let tasks = tasks.map(|tasks| tasks.saturating_add(self.round.earlier_tasks));
+        let failures =
+            self.failures.tasks.iter().filter(|failed| failed.number >= self.round.since);
+        let except = |prospect| failures.clone().filter(move |failed| failed.prospect != prospect);
+        let is_troubled = || except(Prospect::WrittenOff).next().is_some();
         let counted = self.succeeded + self.unlisted + self.overflow.distinct();
         let ended = || counted + except(Prospect::MaybeRetried).count() as u64;
         let may_have_ended =
             || (ended() + self.overflow.unsure()).max(self.succeeded + self.doubtful);
         match (self.finished, tasks) {
+            (Some(true), _) if !self.round.is_first() && is_troubled() => StepState::Troubled,
             (Some(true), _) => StepState::Succeeded,
             (Some(false), _) => StepState::Failed,
             (None, Some(tasks)) if self.succeeded >= tasks => StepState::Succeeded,
@@ -442,9 +450,7 @@ impl Step {
             (None, Some(tasks)) if self.running == 0 && may_have_ended() >= tasks => {
                 StepState::Troubled
             }
-            _ if self.unreplaced > 0 || except(Prospect::WrittenOff).next().is_some() => {
-                StepState::Troubled
-            }
+            _ if self.unreplaced > 0 || is_troubled() => StepState::Troubled,
             _ => StepState::Open,
         }
     }

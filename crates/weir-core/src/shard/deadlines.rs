@@ -75,7 +75,8 @@ impl Deadlines {
             let signed = files.filter_map(|it| Some(it.file()?.current.signature?.number));
             signed.chain([dir.info.made_at]).any(|at| at >= roster.night_began(step))
         };
-        has_ended(roster, step) && was_open() && is_tonights()
+        // The files that its last tasks have left growing are on time.
+        has_ended(roster, step) && !roster.provisional.contains(step) && was_open() && is_tonights()
     }
 }
 

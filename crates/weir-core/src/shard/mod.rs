@@ -385,7 +385,7 @@ impl Shard {
             ShardOp::Upkeep(Upkeep::Free { generations, .. }) => {
                 self.free_awaited(&generations, output)
             }
-            ShardOp::Upkeep(Upkeep::Fire { dir, .. }) => self.fire(dir),
+            ShardOp::Upkeep(Upkeep::Fire { dir, path, .. }) => self.fire(dir, path),
             ShardOp::Upkeep(Upkeep::FireShort { dir, path, .. }) => {
                 self.fire_short(dir, &path, output)
             }
@@ -470,6 +470,12 @@ impl Shard {
         self.index.account_link(&judged, (id, name), old.as_ref(), entry.as_deref());
         self.index.account(&judged, old.as_ref(), false, &mut dir.info.tally);
         self.index.account(&judged, entry.as_deref(), true, &mut dir.info.tally);
+        if judged.is_member
+            && self.following.is(Since::FailuresOutlastFiles)
+            && dir.info.short.is_none()
+        {
+            dir.note_change(name, old.as_ref(), entry.as_deref());
+        }
         if judged.is_member
             && old.is_some() != entry.is_some()
             && self.following.is(Since::FiringsLast)
@@ -558,10 +564,12 @@ impl Shard {
     /// Fires a changed directory if its count is met, and publishes its summary.
     fn conclude(&mut self, id: DirId, output: &mut Output) {
         let Some(dir) = self.dirs.get_mut(&id).filter(|dir| dir.info.exists) else { return };
+        let rule = self.rules.pipeline.dir_rule(&dir.info.path);
+        dir.info.work.held_for = dir.held_for(rule);
         let info = &mut dir.info;
         info.quorum = None;
         info.times.count(info.tally);
-        if let Some(rule) = self.rules.pipeline.dir_rule(&info.path) {
+        if let Some(rule) = rule {
             let wanted = info.expected_files.or(match rule.commit {
                 DirCommit::Files { count, .. } => Some(count),
                 DirCommit::Exit | DirCommit::After(_) => None,
@@ -578,11 +586,12 @@ impl Shard {
         output.changes.push((Topic::Dir(id), Change::Info(info.clone())));
     }
 
-    fn fire(&mut self, id: DirId) {
+    fn fire(&mut self, id: DirId, path: Option<Name>) {
         if let Some(dir) = self
             .dirs
             .get_mut(&id)
             .filter(|dir| self.index.unfired.contains(&id) && dir.info.is_quiet())
+            .filter(|dir| path.is_none_or(|path| path == dir.info.path))
         {
             dir.info.fired = true;
             self.touched.push(id);

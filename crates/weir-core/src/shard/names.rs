@@ -73,14 +73,23 @@ impl Shard {
         let old = self.dir(id)?.info.clone();
         let [rule, new_rule] = [&old.path, &path].map(|path| self.rules.pipeline.dir_rule(path));
         let rule = rule.filter(|_| rule == new_rule && self.following.is(Since::FiringsLast));
-        let expected_files = rule.and(old.expected_files);
+        // A count is kept through a place with no rule, but never lowers that of another rule.
+        let outlasts_rule = |&expected: &u64| {
+            self.following.is(Since::FailuresOutlastFiles)
+                && new_rule.is_none_or(
+                    |new| matches!(new.commit, DirCommit::Files { count, .. } if count < expected),
+                )
+        };
+        let expected_files =
+            old.expected_files.filter(|expected| rule.is_some() || outlasts_rule(expected));
         // Its step's success is not to be had again.
         let stays_fired = old.fired && rule.is_some_and(|rule| rule.commit == DirCommit::Exit);
         let stays_fired = stays_fired || old.short.is_some();
         let vacancies = self.dirs.get_mut(&id).map(|dir| std::mem::take(&mut dir.vacancies));
-        let vacancies = vacancies.filter(|_| stays_fired).unwrap_or_default();
-        let work =
-            crate::Work { missing: if stays_fired { old.work.missing } else { 0 }, ..old.work };
+        let misses =
+            stays_fired || rule.is_some() && self.following.is(Since::FailuresOutlastFiles);
+        let vacancies = vacancies.filter(|_| misses).unwrap_or_default();
+        let work = crate::Work { missing: if misses { old.work.missing } else { 0 }, ..old.work };
         for (name, _) in entries.iter() {
             self.put(id, &name, None, output);
             output.changes.truncate(first_change);
@@ -92,7 +101,7 @@ impl Shard {
             dir.info =
                 DirInfo { removed_at, made_at, maker, crossed_at, forgotten, ..Dir::at(path).info };
             (dir.info.number, dir.info.times) = (number, old.times.clone());
-            dir.info.short = old.short.clone();
+            (dir.info.short, dir.vacancies) = (old.short.clone(), Default::default());
         }
         let (new, version) = (self.dir(id)?.info.clone(), output.version);
         self.owe_moved_dir(id, entries.is_empty(), version);
@@ -452,10 +461,7 @@ impl Shard {
             },
             op => matches!(op, ShardOp::LinkDir { .. }),
         };
-        let is_apart = is_folder
-            && (matches!(rule.commit, DirCommit::Files { .. })
-                || pipeline
-                    .has_other_writer_below(rule.writer.as_deref(), &dir.info.path.join(name)));
+        let is_apart = is_folder && pipeline.admits_folder(rule, &dir.info.path.join(name));
         if is_apart { Ok(()) } else { Err(Refusal::Fired) }
     }
 
@@ -554,7 +560,7 @@ mod tests {
             ShardOp::Upkeep(Upkeep::Follow(Box::new(rules))),
             ShardOp::MakeDir { dir: SET, path: "set".into(), made_at: 0, maker: None },
             link(DirId::ROOT),
-            ShardOp::Upkeep(Upkeep::Fire { dir: SET, rules_version: 1 }),
+            ShardOp::Upkeep(Upkeep::Fire { dir: SET, rules_version: 1, path: None }),
         ] {
             apply(&mut shard, op).unwrap();
         }
@@ -573,6 +579,18 @@ mod tests {
         let (mut shard, late) = late_names();
         for op in late {
             assert_eq!(apply(&mut shard, op), Err(Refusal::Fired));
+        }
+    }
+
+    #[test]
+    fn a_firing_that_was_proposed_for_another_path_does_nothing() {
+        let (mut shard, dir) = (late_names().0, DirId { serial: 3 << 16, ..SET });
+        apply(&mut shard, ShardOp::MakeDir { dir, path: "set".into(), made_at: 0, maker: None })
+            .unwrap();
+        for (path, fires) in [("before", false), ("set", true)] {
+            let fire = Upkeep::fire(dir, &path.into(), 1, crate::Level::SETTLED);
+            apply(&mut shard, ShardOp::Upkeep(fire)).unwrap();
+            assert_eq!(shard.dirs[&dir].info.fired, fires);
         }
     }
 

@@ -59,6 +59,9 @@ impl Shard {
             self.date_directories(&old_rules);
             self.mark_newly_kept(&old_rules, output);
         }
+        if new_rules && self.following.is(Since::FailuresOutlastFiles) {
+            self.leave_out_latecomers(output);
+        }
         self.end_lost_removals(output.version);
         if old.floors != self.following.floors {
             self.retire(output);

@@ -1,12 +1,13 @@
-//! What a directory remembers of the work in it, and of the members that it has lost since it fired.
+//! What a directory remembers of the work in it, and of the members that it has lost.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use weir_rules::{DirCommit, DirRule};
 
 use super::{Dir, Shard};
 use crate::output::Output;
-use crate::{DirId, Name, Note, digest};
+use crate::{Attempt, DirId, Entry, Name, Note, State, Tally, digest};
 
 /// Members, by the digests of their names.
 #[derive(Default, Serialize, Deserialize)]
@@ -15,6 +16,13 @@ pub(super) struct Vacancies {
     removed: BTreeSet<u64>,
     /// Those that the writer step has removed, or is about to. Without them the set is short.
     vacated: BTreeSet<u64>,
+    /// Those that had failed when they were taken away before the firing, each with its task.
+    #[serde(
+        default,
+        deserialize_with = "crate::added",
+        skip_serializing_if = "BTreeMap::is_empty"
+    )]
+    failed: BTreeMap<u64, Attempt>,
 }
 
 impl Shard {
@@ -34,6 +42,14 @@ impl Shard {
                 dir.vacancies.vacated.insert(digest(0, [&name[..]]));
             }
             Note::Vacating(_) => {}
+            Note::Mended(number) => dir.vacancies.failed.retain(|_, task| task.number != number),
+            Note::NewNight { began, written_at } => {
+                let rule = self.rules.pipeline.dir_rule(&dir.info.path);
+                if let Some(rule) = rule.filter(|_| dir.info.worked_at() < began) {
+                    dir.info.work.written_at = written_at;
+                    dir.reopen(rule);
+                }
+            }
             Note::Dated { at_ns, mtime_ns, touch } => {
                 let times = &mut dir.info.times;
                 times.advance(at_ns);
@@ -52,9 +68,62 @@ impl Shard {
 }
 
 impl Dir {
+    /// Takes back an earlier night's firing, unless that was short, or was for a count that is still met.
+    fn reopen(&mut self, rule: &DirRule) {
+        let info = &mut self.info;
+        let of_rule =
+            if let DirCommit::Files { count, .. } = rule.commit { Some(count) } else { None };
+        let is_met =
+            info.expected_files.or(of_rule).is_some_and(|count| info.tally.committed >= count);
+        if !info.fired || info.short.is_some() || is_met {
+            return;
+        }
+        info.fired = false;
+        // That night's shortage is not this one's.
+        info.expected_files.take_if(|expected| of_rule.is_none_or(|count| *expected < count));
+        // Its old flag may still be there, and then it fires again at once.
+        if !matches!(rule.commit, DirCommit::After(_)) {
+            (self.vacancies, info.work.missing) = Default::default();
+        }
+    }
+
+    /// Comes before [`Self::note_member`], as a member's entry changes from `old` to `new`. Taking a failed member
+    /// away does not undo its failure, whoever does it.
+    pub(super) fn note_change(&mut self, name: &Name, old: Option<&Entry>, new: Option<&Entry>) {
+        let (Vacancies { removed, vacated, failed }, info) = (&mut self.vacancies, &mut self.info);
+        let name = || digest(0, [&name[..]]);
+        let Some(new) = new else {
+            match old.and_then(Entry::file).map(|file| &file.current) {
+                Some(old) if !matches!(old.state, State::Failed(_)) => {}
+                Some(_) if info.fired => _ = vacated.insert(name()),
+                Some(old) => _ = failed.insert(name(), old.failed_attempt().unwrap_or_default()),
+                None => {}
+            }
+            return;
+        };
+        if !failed.is_empty() && new.file().is_none_or(|file| file.current.state.sum().is_some()) {
+            failed.remove(&name());
+        }
+        // Others have emptied it, and it is being filled again. So the rest are to come back too.
+        let Tally { growing, committed, failed } = info.tally;
+        let is_first = old.is_none() && new.file().is_some() && growing + committed + failed == 1;
+        if info.fired && is_first && removed.contains(&name()) && !vacated.contains(&name()) {
+            vacated.extend(removed.iter());
+            info.work.missing = removed.len() as u64;
+        }
+    }
+
+    /// See [`Work::held_for`](crate::Work::held_for). The other rules are not met without such a member.
+    pub(super) fn held_for(&self, rule: Option<&DirRule>) -> Option<Attempt> {
+        let waits = !self.info.fired && self.info.expected_files.is_none();
+        let is_after = rule.is_some_and(|rule| matches!(rule.commit, DirCommit::After(_)));
+        self.vacancies.failed.values().next().copied().filter(|_| waits && is_after)
+    }
+
     /// Follows a member's name as it comes or goes.
     pub(super) fn note_member(&mut self, name: &Name, is_there: bool) {
-        let (Vacancies { removed, vacated }, name) = (&mut self.vacancies, digest(0, [&name[..]]));
+        let (Vacancies { removed, vacated, .. }, name) =
+            (&mut self.vacancies, digest(0, [&name[..]]));
         if is_there || !self.info.fired {
             self.info.work.missing -= u64::from(vacated.remove(&name) & removed.remove(&name));
         } else if removed.insert(name) {
@@ -69,6 +138,7 @@ impl Dir {
     /// The operator has settled for the members that are left.
     pub(super) fn excuse_missing(&mut self) {
         self.vacancies.vacated.clear();
+        self.vacancies.failed.clear();
         self.info.work.missing = 0;
     }
 }

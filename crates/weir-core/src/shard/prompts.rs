@@ -126,7 +126,7 @@ impl Prompts {
             let since = since(earlier.remove(&dir), path);
             if prove(Some(since), &is_due) == Some(true) {
                 self.firing.insert(dir);
-                work.push(Upkeep::Fire { dir, rules_version });
+                work.push(Upkeep::fire(dir, path, rules_version, out.level));
             } else {
                 self.dirs.insert(dir, (since, path.clone()));
             }
@@ -147,7 +147,11 @@ fn fires(shard: &Shard, dir: DirId, proof: &mut Proof<'_>) -> bool {
     };
     shard.rules.pipeline.dir_rule(&dir.info.path).is_some_and(|rule| match &rule.commit {
         DirCommit::Files { .. } => false,
-        DirCommit::Exit => proof.roster().has_succeeded_for(rule, &dir.info),
+        DirCommit::Exit => {
+            let roster = proof.roster();
+            roster.has_succeeded_for(rule, &dir.info)
+                && !rule.writer.as_ref().is_some_and(|step| roster.may_take_back(step))
+        }
         DirCommit::After(paths) => paths
             .iter()
             .all(|path| proof.is_complete(&path.expand(&rule.path, &dir.info.path)[..].into())),

@@ -51,6 +51,24 @@ impl Shard {
         self.touched.push(id);
     }
 
+    /// Follows new rules. A file that came while its short directory had no rule has yet to be left out.
+    pub(super) fn leave_out_latecomers(&mut self, output: &mut Output) {
+        let mut late = Vec::new();
+        for (&id, dir) in self.dirs.iter().filter(|(_, dir)| dir.info.short.is_some()) {
+            let Some(rule) = self.rules.pipeline.dir_rule(&dir.info.path) else { continue };
+            let files = dir.entries.whole().iter().filter(|(name, entry)| {
+                entry.file().is_some()
+                    && !entry.is_left_out()
+                    && rule.counts(name)
+                    && dir.fired_without(name)
+            });
+            late.extend(files.map(|(name, _)| (id, name)));
+        }
+        for (id, name) in late {
+            self.put(id, &name, self.entry(id, &name).ok(), output);
+        }
+    }
+
     /// See [`ShardOp::Incomplete`](crate::ShardOp::Incomplete).
     pub(super) fn mark_incomplete(&mut self, id: GenId, mark: &Mark, output: &mut Output) {
         let Some(mut marked) = self.generation(id) else { return };

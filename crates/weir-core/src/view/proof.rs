@@ -96,14 +96,18 @@ impl<'a> Proof<'a> {
         self.resolve(dir)?.get(name)
     }
 
-    /// Whether `path` is a committed file or a fired directory.
+    /// Whether `path` is a committed file or a fired directory. Only a waiter can tell whether a link or a restored
+    /// version counts.
     pub fn is_complete(&mut self, path: &Name) -> bool {
         let (dir, name) = path.split();
         match self.entry(dir, name).map(|entry| entry.kind) {
-            Some(Kind::File(file)) => file.current.state.sum().is_some(),
-            // One that has just been renamed to here still shows how it fared under its old rule.
-            Some(Kind::Dir(dir)) => (self.directory(dir).map(DirView::info))
-                .is_some_and(|info| info.fired && !info.is_broken() && info.path == *path),
+            Some(Kind::File(file)) => {
+                file.current.state.sum().is_some()
+                    && self.views.roster().retry_awaited_for(&file.current).is_none()
+            }
+            Some(Kind::Dir(dir)) => {
+                self.directory(dir).is_some_and(|view| view.info().is_complete_at(path))
+            }
             Some(Kind::Symlink(_) | Kind::Pipe) | None => false,
         }
     }

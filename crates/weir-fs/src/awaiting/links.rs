@@ -97,16 +97,17 @@ pub(super) async fn await_target(
     }
 }
 
-/// `None` if that leaves the mount.
+/// `None` if that leaves the mount, or goes up from a name that may be a link.
 fn join(directory: &[u8], parts: [&[u8]; 2]) -> Option<Name> {
-    let mut reached = Name::from(directory);
+    let (mut reached, mut may_be_link) = (Name::from(directory), false);
     for name in parts.into_iter().flat_map(|part| part.split(|&byte| byte == b'/')) {
         reached = match name {
             b"" | b"." => continue,
-            b".." if reached.is_empty() => return None,
+            b".." if reached.is_empty() || may_be_link => return None,
             b".." => reached.split().0.into(),
             name => reached.join(name),
         };
+        may_be_link = name != b"..";
     }
     Some(reached)
 }

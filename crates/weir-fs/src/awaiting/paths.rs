@@ -2,11 +2,13 @@
 
 mod directory;
 mod inflows;
+mod prerequisites;
+mod vacancies;
 
 use std::future::pending;
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, join_all, select_all, try_join_all};
+use futures_util::future::{BoxFuture, join_all, select_all};
 use weir_core::{
     Attempt, DirId, DirInfo, DirView, Entry, GenId, Kind, Name, Request, ShardOp, State, StepState,
     Topic, Upkeep,
@@ -14,9 +16,10 @@ use weir_core::{
 use weir_rules::{DirCommit, DirRule, Keep};
 use weir_tasks::expand;
 
-use self::directory::{await_dir, is_whole};
+use self::directory::await_dir;
 pub use self::inflows::{are_over, await_inflows};
-use crate::awaiting::links::{MOST_LINKS, Target, await_target, follow};
+pub use self::prerequisites::{are_committed, await_all};
+use crate::awaiting::links::{MOST_LINKS, await_target};
 use crate::awaiting::new_rules::{changed, sources_changed};
 use crate::awaiting::parts;
 use crate::awaiting::rewrites::{await_member, await_rewrite};
@@ -101,50 +104,6 @@ async fn await_ruled(node: &Fs<impl Host>, dir: DirId, path: &Name) -> Result<()
     }
 }
 
-/// Waits for all that an `after` rule names.
-pub fn await_all<'a>(node: &'a Fs<impl Host>, paths: &'a [Name]) -> BoxFuture<'a, Result<()>> {
-    let each = paths.iter().map(async |path| {
-        let blame = |error: Unmet| Why::Prerequisite(path.clone(), error.why.into()).at(path);
-        await_whole(node, path, None).await.map_err(blame)
-    });
-    let all = try_join_all(each);
-    Box::pin(async { all.await.map(drop) })
-}
-
-/// Whether all of these are committed or fired right now.
-pub async fn are_committed(node: &Fs<impl Host>, paths: &[Name]) -> bool {
-    for path in paths {
-        if !is_committed(node, path.clone()).await {
-            return false;
-        }
-    }
-    true
-}
-
-async fn is_committed(node: &Fs<impl Host>, mut path: Name) -> bool {
-    for _ in 0..MOST_LINKS {
-        let Ok(Walk::Found(place, entry)) = walk(node, &path, true).await else { return false };
-        return match entry.kind {
-            Kind::File(file) => file.current.state.sum().is_some(),
-            Kind::Dir(dir) if node.pipeline().dir_rule(&path).is_some() => {
-                node.sync(Topic::Dir(dir)).await;
-                node.look(dir, |view| view.info().fired && !view.info().is_broken()).await
-            }
-            Kind::Dir(dir) => Box::pin(is_whole(node, dir, &path, None)).await.unwrap_or(false),
-            Kind::Symlink(link) => match follow(node, &path, &place, &link).await {
-                Target::Inside(target) => {
-                    path = target;
-                    continue;
-                }
-                Target::Outside => true,
-                Target::Missing => false,
-            },
-            Kind::Pipe => true,
-        };
-    }
-    false
-}
-
 /// Gives `future` what is left of a rule's `limit`.
 pub async fn within<T, E: From<Unmet>>(
     node: &Fs<impl Host>,
@@ -182,7 +141,7 @@ async fn await_entry_from(
     sources: &[Source],
 ) -> Result<(Place, Entry)> {
     let given_up = async {
-        let ends = join_all(sources.iter().map(|source| source.given_up(node, true))).await;
+        let ends = join_all(sources.iter().map(|source| source.ended(node))).await;
         match ends.into_iter().min_by_key(|why| matches!(why, Why::NeverWritten(_))) {
             Some(why) => why,
             None => pending().await,
@@ -246,7 +205,8 @@ async fn fired_above(node: &Fs<impl Host>, path: &Name) {
             },
         };
         let has_fired = |info: &DirInfo| {
-            (info.exists && info.path == dir && info.fired && !info.is_broken()).then_some(())
+            // A count from `weir expect` says nothing of subfolders.
+            (info.is_complete_at(&dir) && info.expected_files.is_none()).then_some(())
         };
         node.wait_for(id, Some(b""), |view, _| has_fired(view.info())).await
     };
@@ -284,12 +244,12 @@ async fn appears(node: &Fs<impl Host>, path: &Name) -> Result<(Place, Entry)> {
             Walk::Missing(place) => place,
         };
         let (parent, name) = missing.path.split();
-        let is_member = missing.path == *path
-            && node.pipeline().dir_rule(parent).is_some_and(|rule| rule.counts(name));
+        let is_member = missing.path == *path && node.pipeline().is_kept_out_by_firing(path);
         let change = node.wait_for(missing.dir, Some(name), |view, _| match view.info() {
             _ if view.get(name).is_some() => Some(Change::Appeared),
             info if !info.exists || *info.path != *parent => Some(Change::Moved),
             _ if missing.path == *path && view.has_forgotten(name) => Some(Change::Forgotten),
+            info if info.fired && is_member && info.has_lost_members() => Some(Change::Vacated),
             info => (info.fired && is_member).then_some(Change::Fired),
         });
         match change.await {
@@ -301,6 +261,14 @@ async fn appears(node: &Fs<impl Host>, path: &Name) -> Result<(Place, Entry)> {
             }
             Change::Forgotten => return Err(Why::Forgotten.at(path)),
             Change::Fired => return Err(Why::LeftOut.at(path)),
+            Change::Vacated => {
+                node.sync(Topic::Dir(missing.dir)).await;
+                let is_vacant =
+                    |view: &DirView| view.get(name).is_none() && view.info().has_lost_members();
+                if node.look(missing.dir, is_vacant).await {
+                    return Err(Why::MemberFailed.at(path));
+                }
+            }
         }
     }
 }
@@ -310,6 +278,8 @@ enum Change {
     Moved,
     Forgotten,
     Fired,
+    /// It has fired, and the name may be that of a member that has been taken away since.
+    Vacated,
 }
 
 /// Waits until `generation` no longer grows at `place`, and returns what is there then.
@@ -335,6 +305,7 @@ pub async fn await_fired(
     rule: &DirRule,
 ) -> Result<()> {
     let in_force = || node.pipeline().dir_rule(path).cloned();
+    Box::pin(vacancies::reopen_if_emptied(node, dir, rule)).await;
     let mut rule = Some(rule.clone());
     while let Some(current) = &rule {
         // With its type erased, since callers' futures nest deeper than the compiler follows.
@@ -425,17 +396,17 @@ async fn fire_after(
     rule: &DirRule,
     paths: &[Name],
 ) -> Why {
-    let is_due = |view: &DirView| view.info().path == *path && view.info().tally.is_quiet();
+    let is_due = |view: &DirView| view.info().path == *path && view.info().is_quiet();
     loop {
         node.sleep(LEADERS_TURN).await;
-        let rules = node.roster(|roster| roster.rules.clone());
+        let (rules, level) = node.roster(|roster| (roster.rules.clone(), roster.level));
         if rules.pipeline.dir_rule(path) == Some(rule)
             && node.look(dir, is_due).await
             && Box::pin(are_committed(node, paths)).await
         {
             node.sync(Topic::Dir(dir)).await;
             if node.look(dir, is_due).await {
-                let fire = Upkeep::Fire { dir, rules_version: rules.version };
+                let fire = Upkeep::fire(dir, path, rules.version, level);
                 drop(node.call(Request::Shard(dir.shard(), ShardOp::Upkeep(fire))).await);
             }
         }
@@ -472,6 +443,7 @@ async fn cannot_fire(
                         None => fire_after(node, dir, path, rule, &paths).await,
                     }
                 } => why,
+                why = Box::pin(vacancies::stays_held(node, dir)) => why,
                 why = source.given_up(node, false) => why,
             }
         }

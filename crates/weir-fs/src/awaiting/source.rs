@@ -3,7 +3,7 @@
 use std::future::pending;
 use std::time::Duration;
 
-use weir_core::{Name, StepState, Topic};
+use weir_core::{Name, Outcome, Query, Request, StepState, Topic};
 use weir_rules::DirRule;
 
 use crate::awaiting::unmet::Why;
@@ -11,6 +11,9 @@ use crate::{Fs, Host};
 
 /// How long a wait lasts while its writer step has a lost or failed task, without a `wait_limit`.
 pub const TROUBLE_LIMIT: Duration = Duration::from_secs(600);
+
+/// The rest between two looks at a step that has succeeded, and still runs a later task.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// What the rules say about where a path is to come from.
 pub struct Source {
@@ -57,6 +60,28 @@ impl Source {
 
     pub fn state(&self, node: &Fs<impl Host>) -> StepState {
         self.writer.as_ref().map_or(StepState::Open, |step| node.roster(|all| all.step(step)))
+    }
+
+    /// Whether its step has succeeded, and runs no task that has started since. The success says nothing of
+    /// such a task, which may be a repeat that has removed its file.
+    pub async fn is_at_rest(&self, node: &Fs<impl Host>) -> bool {
+        let Some(step) = self.writer.as_deref() else { return false };
+        let running = node.call(Request::Query(Query::Running(step.into()))).await;
+        let Ok(Outcome::Numbers(running)) = running else { return false };
+        // A reset also empties that list.
+        node.sync(Topic::Roster).await;
+        node.roster(|roster| roster.has_succeeded_since(step, &running))
+    }
+
+    /// Returns once nothing more is to come from the writer step.
+    pub async fn ended(&self, node: &Fs<impl Host>) -> Why {
+        loop {
+            let why = self.given_up(node, true).await;
+            if !matches!(why, Why::NeverWritten(_)) || self.is_at_rest(node).await {
+                return why;
+            }
+            node.sleep(LOOK_EVERY).await;
+        }
     }
 
     /// Returns once the writer step has failed or been troubled for too long, or, with

@@ -64,6 +64,11 @@ pub enum Why {
     WaitLimit(Duration),
     #[error("a file in it has failed, or its writer has removed one since it fired")]
     MemberFailed,
+    #[error(
+        "a failed file has been taken out of it, and that file's task has not succeeded since; \
+         run the task again, or go on without the file with `weir expect`"
+    )]
+    MemberTaken,
     #[error("{0}")]
     Unfinished(String),
     #[error("it does not exist, and the new rules name no step that is to write it")]

@@ -74,7 +74,9 @@ pub async fn through_retries<T, F: Future<Output = Result<T>>>(
         await_retry(call, path).await?;
         match wait().await {
             Err(Error {
-                why: Why::MemberFailed | Why::Unmet(awaiting::Why::StepFailed(_)),
+                why:
+                    Why::MemberFailed
+                    | Why::Unmet(awaiting::Why::StepFailed(_) | awaiting::Why::MemberTaken),
                 ..
             }) if call.identity().waits_for_retries
                 && call.node().now()

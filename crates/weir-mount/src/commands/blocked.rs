@@ -87,6 +87,11 @@ impl Mount {
         })
     }
 
+    /// The first few files growing here whose declared sizes the `new` rules would change.
+    pub fn bound_to_old_rules(&self, new: &weir_rules::Pipeline) -> Vec<Name> {
+        self.fs.growing_files.bound_to_old_rules(new)
+    }
+
     /// Whether a file's commit is held back for a program that may be waiting for that file's reader.
     pub fn take_curiosity(&self) -> bool {
         self.fs.waiters.is_curious.swap(false, Relaxed)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout, timeout_at};
 use weir_node::Node;
 use weir_node::awaiting::are_committed;
+use weir_rules::FileCommit;
 use weir_tasks::{Event, Phase};
 
 use crate::growing::file::{GrowingFile, State};
@@ -34,8 +35,19 @@ impl GrowingFile {
         self.writing_tasks().iter().for_each(|task| task.sources.closed(self.id));
         self.update(|state| {
             state.flushed_handles -= u32::from(write_handle.flushed.swap(false, Relaxed));
+            let closes = state.growth.closes();
             state.tell(Event::Released);
+            if state.growth.closes() > closes
+                && matches!(state.growth.terms().commit, FileCommit::Closes(_))
+            {
+                state.closers.extend(write_handle.attempt);
+            }
         });
+    }
+
+    /// As [`Self::release`], for a handle that stands for no descriptor open for writing.
+    pub fn withdraw(&self, _: &WriteHandle) {
+        self.tell(Event::Withdrawn);
     }
 
     /// Lets a `close` that has just returned take effect. True if the file has thereby stopped

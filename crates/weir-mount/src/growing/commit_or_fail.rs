@@ -85,6 +85,7 @@ impl GrowingFile {
         if !self.is_deleted() {
             inputs = Box::pin(self.will_displace(node, &place)).await?;
             Box::pin(node.date_bytes(self.id)).await?;
+            Box::pin(self.check_not_moved(node)).await?;
             Box::pin(self.log_final_mark(node)).await?;
         }
         let (mtime_ns, attempt) = (Some(self.mtime_ns.load(Relaxed)), self.attempt());

@@ -106,6 +106,8 @@ pub(super) struct State {
     pub unwinding: u32,
     /// How often it has been opened again with `O_TRUNC`.
     pub restarts: u32,
+    /// Under `closes`, the task behind each close that counts.
+    pub closers: Vec<weir_core::Attempt>,
     pub tasks: Vec<Arc<TaskState>>,
     /// One of them is to be told 0 although it grows on.
     pub is_left: bool,
@@ -350,6 +352,7 @@ impl State {
             suspects: Vec::new(),
             unwinding: 0,
             restarts: 0,
+            closers: Vec::new(),
             tasks: Vec::new(),
             is_left: false,
             borrowers: Vec::new(),

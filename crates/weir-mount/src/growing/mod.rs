@@ -17,6 +17,7 @@ pub mod night_record;
 mod pace;
 pub mod resting;
 pub mod room;
+pub mod rule_in_force;
 pub mod table;
 pub mod unwinding;
 pub mod write_handle;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use weir_core::{Effect, Refusal};
-use weir_fs::commit_rules::{are_still_met, await_own_rewrites, follow};
+use weir_fs::commit_rules::{await_own_rewrites, follow};
 use weir_node::Node;
-use weir_node::awaiting::WANTED_FOR;
+use weir_node::awaiting::{WANTED_FOR, are_committed};
 use weir_tasks::{Event, Terms};
 
 use crate::growing::file::{GrowingFile, GrowingFiles};
@@ -45,13 +45,35 @@ impl GrowingFile {
         if let Some(task) = self.await_first_task().await {
             await_own_rewrites(&node, &task.identity, &terms.prerequisites).await;
         }
-        follow(&node, &terms, |event| self.tell_under(&terms, event)).await;
+        if terms.prerequisites.is_empty() {
+            return follow(&node, &terms, |event| self.tell_under(&terms, event)).await;
+        }
+        let verdict = parking_lot::Mutex::new(None);
+        let judged = async {
+            follow(&node, &terms, |event| *verdict.lock() = Some(event)).await;
+            // What has the old paths by now says nothing of this file.
+            if let Some(moved) = Box::pin(self.terms_if_moved(&node, &terms)).await {
+                return moved;
+            }
+            verdict.lock().take().into_iter().for_each(|event| self.tell_under(&terms, event));
+            std::future::pending().await
+        };
+        let moved = tokio::select! {
+            moved = Box::pin(self.await_move(&node, &terms)) => moved,
+            moved = judged => moved,
+        };
+        self.update(|state| {
+            if *state.growth.terms() == terms && state.growth.is_growing() {
+                state.tell(Event::Renamed(moved));
+                self.watch_terms(state);
+            }
+        });
     }
 
     /// For a `close`: what was committed earlier may have been removed or begun again since.
     pub async fn check_prerequisites(&self, node: &Node) {
         let terms = self.state.borrow().growth.terms().clone();
-        if !Box::pin(are_still_met(node, &terms.prerequisites)).await {
+        if !Box::pin(are_committed(node, &terms.prerequisites)).await {
             self.update(|state| {
                 if *state.growth.terms() == terms && state.growth.is_growing() {
                     state.tell(Event::PrerequisitesUnmet);

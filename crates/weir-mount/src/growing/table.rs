@@ -67,6 +67,7 @@ impl GrowingFiles {
             failures: Pace::new(most_awake(node)),
         });
         files.follow_catalog();
+        files.follow_rules();
         files.listen_for_marks();
         files
     }

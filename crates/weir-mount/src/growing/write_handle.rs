@@ -15,6 +15,8 @@ use crate::processes::process::Process;
 /// A handle's part in writing a growing file.
 pub(crate) struct WriteHandle {
     pub growing: Arc<GrowingFile>,
+    /// That of the task that opened it.
+    pub attempt: Option<weir_core::Attempt>,
     /// The last thread that wrote, which is already among the growing file's authors.
     pub last_tid: AtomicU32,
     /// Nothing has been written since a descriptor was closed, so that may have been the last.
@@ -47,6 +49,13 @@ impl Hold {
         self.enlist(opener);
         self.0.tell(Event::Opened);
         let (last_tid, flushed, mapped, last_close) = Default::default();
-        WriteHandle { growing: self.0.clone(), last_tid, flushed, mapped, last_close }
+        WriteHandle {
+            growing: self.0.clone(),
+            attempt: opener.task.identity.attempt,
+            last_tid,
+            flushed,
+            mapped,
+            last_close,
+        }
     }
 }

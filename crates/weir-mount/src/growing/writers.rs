@@ -119,6 +119,11 @@ impl Hold {
                 } else if task.work().is_some() {
                     state.tell(Event::Reserved);
                 }
+                if let Some(repeat) = task.identity.attempt.filter(|_| task.identity.is_repeat) {
+                    let undone =
+                        state.closers.extract_if(.., |closer| closer.precedes(repeat)).count();
+                    state.tell(Event::ClosesUndone(undone as u32));
+                }
                 has_joined = !state.tasks.is_empty();
                 state.tasks.reserve_exact(1);
                 state.tasks.push(task.clone());

@@ -34,6 +34,8 @@ struct Known {
     crossings: HashMap<DirId, u64>,
     /// The path by which it last came to each. One that it stands in may have been moved since.
     ways: HashMap<DirId, Name>,
+    /// How many of those were kept when the rest were last dropped.
+    held_ways: usize,
     by_inode: HashMap<u64, DirId>,
     parents: HashMap<DirId, DirId>,
 }
@@ -65,12 +67,22 @@ impl Views {
 
     /// Notes a lookup that has found `entry`. A moved directory keeps its old way while the task `holds` it or
     /// one below it, since a relative path may still mean the old place.
-    pub fn came_by(&self, place: &Place, entry: &Entry, holds: impl FnOnce() -> Vec<DirId>) {
+    pub fn came_by(&self, place: &Place, entry: &Entry, holds: impl Fn() -> Vec<DirId>) {
         let mut known = self.known.lock();
-        if known.ways.len() >= DIRECTORIES_REMEMBERED {
-            known.ways.clear();
-            known.by_inode.clear();
-            known.parents.clear();
+        if known.ways.len() >= known.held_ways + DIRECTORIES_REMEMBERED {
+            // It can come to any other only by a lookup.
+            let (mut pending, mut kept) =
+                (MutexGuard::unlocked(&mut known, &holds), HashSet::new());
+            pending.push(place.dir);
+            while let Some(dir) = pending.pop() {
+                if kept.insert(dir) {
+                    pending.extend(known.parents.get(&dir));
+                }
+            }
+            known.ways.retain(|dir, _| kept.contains(dir));
+            known.by_inode.retain(|_, dir| kept.contains(dir));
+            known.parents.retain(|dir, _| kept.contains(dir));
+            known.held_ways = known.ways.len();
         }
         let way = known.ways.entry(place.dir).or_insert_with(|| place.path.split().0.into());
         let Kind::Dir(child) = entry.kind else { return };
@@ -127,5 +139,28 @@ impl Known {
     fn forget(&mut self) {
         self.round.0 += 1;
         self.synced.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_way_to_a_held_directory_outlasts_any_number_of_others() {
+        let (views, id) = (Views::default(), |nth: u64| DirId { serial: nth << 16, ..DirId::ROOT });
+        for nth in 1..DIRECTORIES_REMEMBERED as u64 + 9 {
+            let name = Name::from(&*nth.to_string());
+            let entry = Entry {
+                inode: nth,
+                version: 0,
+                meta: Default::default(),
+                kind: Kind::Dir(id(nth)),
+            };
+            views.came_by(&Place { dir: DirId::ROOT, path: name.clone(), name }, &entry, || {
+                vec![id(1)]
+            });
+        }
+        assert_eq!([1, 2].map(|nth| views.way_to(id(nth))), [Some("1".into()), None]);
     }
 }

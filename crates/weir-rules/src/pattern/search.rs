@@ -51,9 +51,23 @@ impl Pattern {
         rivals.is_empty() || !matches!(self.search(dir, rivals), Example::Taken(_))
     }
 
-    /// Whether it can match a name in `dir` that `names` matches too.
-    pub(crate) fn can_match_child_like(&self, dir: &[u8], names: &Pattern) -> bool {
-        names.shared_path(self, dir, |state| self.0.automaton.outlook(state).already).is_some()
+    /// Whether it can match a name in `dir`, and `names` matches every such name too.
+    pub(crate) fn matches_only_children_like(&self, dir: &[u8], names: &Pattern) -> bool {
+        let (own, names) = (&self.0.automaton, &names.0.automaton);
+        let (mut pending, mut seen) = (vec![(own.enter(dir), names.start())], HashSet::new());
+        while let Some((mine, theirs)) = pending.pop() {
+            let bytes = (1..=u8::MAX).filter(|&byte| byte != b'/');
+            let steps = bytes.map(|byte| (own.step(mine, byte), names.step(theirs, byte)));
+            for next in steps.filter(|&next| next.0 != DEAD) {
+                if own.outlook(next.0).already && !names.outlook(next.1).already
+                    || seen.len() > MAX_STEPS / 256
+                {
+                    return false;
+                }
+                pending.extend(seen.insert(next).then_some(next));
+            }
+        }
+        self.can_match_child(dir)
     }
 
     /// A directory that it matches, and in which `files` can match a name.

@@ -77,7 +77,7 @@ pub async fn put_in_force(client: &Client, rules: String) -> Result<bool> {
     // A server that misses this compiles them when they come, and holds up its catalog meanwhile.
     let compile = Ask::Compile(rules.as_str().into());
     let live = overview.members.iter().filter(|(_, member)| member.is_live());
-    let _kept = futures_util::future::join_all(live.map(async |(&node, _)| {
+    let mut kept = futures_util::future::join_all(live.map(async |(&node, _)| {
         let compiled = async {
             let mut conn = client.open(node, &compile).await?;
             crate::admin::next_frame::<()>(&mut conn).await.map(|()| conn)
@@ -85,6 +85,10 @@ pub async fn put_in_force(client: &Client, rules: String) -> Result<bool> {
         client.while_alive(node, compiled).await
     }))
     .await;
+    let is_refused = |answer: &mut Result<_>| {
+        answer.as_ref().is_err_and(|error| error.is::<crate::admin::Refused>())
+    };
+    kept.extract_if(.., is_refused).next().transpose()?;
     client.change(&Ask::Change(RootOp::Apply { rules: rules.into() })).await?;
     let deadline = Instant::now() + client.catalog_limit();
     loop {

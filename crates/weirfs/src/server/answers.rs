@@ -89,7 +89,7 @@ impl Server {
             Ask::Inspect(path) => return reply.send(&self.inspect(&path).await).await,
             Ask::List(path) => return self.list(&path, reply).await,
             Ask::Salvage { path, version } => return self.salvage(&path, version, reply).await,
-            Ask::Compile(rules) => return compile(rules, reply).await,
+            Ask::Compile(rules) => return compile(&self.mount, rules, reply).await,
             Ask::Ballast { mib } => return send_ballast(mib, reply).await,
             Ask::Record => return self.send_record(reply).await,
             Ask::Standstill => return reply.send(&self.standstill()).await,
@@ -377,9 +377,22 @@ fn listed(view: &DirView, name: Name, entry: Entry) -> Listed {
 }
 
 /// Off the catalog's thread, which then finds them ready.
-async fn compile(text: std::sync::Arc<str>, reply: &mut Reply) -> Result<()> {
+async fn compile(
+    mount: &weir_mount::Mount,
+    text: std::sync::Arc<str>,
+    reply: &mut Reply,
+) -> Result<()> {
     let compiled = tokio::task::spawn_blocking(|| weir_core::Rules::try_from((0, text))).await?;
-    let _kept = compiled.map_err(anyhow::Error::msg)?;
+    let kept = compiled.map_err(anyhow::Error::msg)?;
+    let bound =
+        Vec::from_iter(mount.bound_to_old_rules(&kept.pipeline).iter().map(Name::to_string));
+    if !bound.is_empty() {
+        bail!(
+            "the new rules change the size that these growing files have declared: {}; \
+             apply them once those have committed",
+            bound.join(", ")
+        );
+    }
     reply.send(&()).await?;
     std::future::pending().await
 }

@@ -1,11 +1,17 @@
 //! A firing, a commit and a "missing" are true when they are given, and no mark is lost on the way.
 
+mod closes;
+mod flags;
 mod marks;
+mod members;
+mod new_rules;
+mod nights;
 mod records;
 mod stores;
+mod subfolders;
 
-use weir_testkit::Cluster;
 use weir_testkit::operator::*;
 use weir_testkit::tasks::*;
+use weir_testkit::{Cluster, wait_until};
 
 const WEIR: &str = env!("CARGO_BIN_EXE_weir");

@@ -20,7 +20,9 @@ first = os.open("raw/0", os.O_RDONLY); os.read(first, sizes[0]); os.close(first)
 #[test]
 fn a_wait_for_a_folder_lasts_while_a_program_that_has_made_thousands_fills_it() {
     let cluster = Cluster::builder(WEIR, "").memory("256MiB").start();
-    let fill = r#"for n in range(4200): os.mkdir(str(n))
+    let fill = r#"from concurrent.futures import ThreadPoolExecutor
+make = lambda top: [os.mkdir(f"{top}/{name}") for name in ["", *range(130)]]
+list(ThreadPoolExecutor(32).map(make, range(32)))
 os.mkdir("last"); open("last/a", "w").close(); print("paused"); input()"#;
     let maker = paused(cluster.shell(0, &python(fill)));
     cluster.wait_state(0, "last/a", "committed");

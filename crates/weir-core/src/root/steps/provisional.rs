@@ -64,6 +64,12 @@ impl Steps {
         }
     }
 
+    /// Whether any of the successes that count towards `step` may yet be taken back.
+    pub fn has_pledges(&self, step: &str) -> bool {
+        let reset_at = self.reset_at(step);
+        self.pledges.values().any(|pledge| *pledge.step == *step && pledge.number > reset_at)
+    }
+
     /// See [`RootOp::Settle`](crate::RootOp::Settle). Returns its step, unless a repeat or a reset has
     /// put an end to its pledge.
     pub fn settle(&mut self, task: TaskId, succeeded: bool, ending: Ending) -> Option<Arc<str>> {

@@ -52,6 +52,8 @@ pub(in crate::shard) enum Since {
     RemoversKeepNames,
     /// A shard remembers what has left it, in case the other shard loses that.
     TransfersHaveReceipts,
+    /// A directory misses a failed member that is taken away, and keeps its vacancies through a rename.
+    FailuresOutlastFiles,
     /// An attempt's sealed output commits even if all its holders are retired.
     SealedOutputsCommit,
     /// A generation behind another keeps its own attributes, and no accepted file takes its place.
@@ -75,6 +77,7 @@ impl Following {
             | OnlyTasksDateDirectories
             | RemoversKeepNames => 5,
             TransfersHaveReceipts => 6,
+            FailuresOutlastFiles => 7,
             SealedOutputsCommit | VersionsBehindAreKept | RestoredVersionsFreeNothing => 7,
         };
         self.edition >= first

@@ -4,8 +4,8 @@ use std::future::pending;
 use std::time::Duration;
 
 use futures_util::future::{select_all, try_join_all};
-use weir_core::{Name, Outcome, Query, Request, StepState, Topic};
-use weir_rules::{Inflow, Pipeline};
+use weir_core::{DirId, Entry, Kind, Name, StepState, Topic};
+use weir_rules::{DirCommit, Inflow, Pipeline};
 
 use super::{appears, are_committed, await_commit, within};
 use crate::awaiting::new_rules::changed;
@@ -13,9 +13,6 @@ use crate::awaiting::source::Source;
 use crate::awaiting::unmet::{Result, Unmet, Why};
 use crate::awaiting::walk::{Walk, walk};
 use crate::{Fs, Host};
-
-/// The rest between two looks at a step that has succeeded, and still runs a later task.
-const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// Waits until all that the rules in force bring to `path` is over. This node's view of the directory may
 /// still be behind.
@@ -47,8 +44,8 @@ pub async fn are_over(node: &Fs<impl Host>, path: &Name, inflows: &[Inflow]) -> 
     let mut are_over = true;
     for inflow in inflows {
         let state = source(inflow).state(node);
-        if state == StepState::Succeeded && is_at_rest(node, inflow).await
-            || has_ended_early(node, inflow).await
+        if state == StepState::Succeeded && source(inflow).is_at_rest(node).await
+            || has_ended_early(node, path, inflow).await
         {
             continue;
         }
@@ -68,30 +65,31 @@ fn source(inflow: &Inflow) -> Source {
     Source { writer: inflow.writer.clone(), limit: inflow.limit }
 }
 
-/// Whether its step has succeeded, and runs no task that has started since. The success says nothing of such
-/// a task, which may be the next night's.
-async fn is_at_rest(node: &Fs<impl Host>, inflow: &Inflow) -> bool {
-    let Some(step) = inflow.writer.as_deref() else { return false };
-    let running = node.call(Request::Query(Query::Running(step.into()))).await;
-    let Ok(Outcome::Numbers(running)) = running else { return false };
-    // A reset also empties that list.
-    node.sync(Topic::Roster).await;
-    node.roster(|roster| roster.has_succeeded_since(step, &running))
-}
-
-async fn step_ended(node: &Fs<impl Host>, inflow: &Inflow) -> Why {
-    loop {
-        let why = source(inflow).given_up(node, true).await;
-        if !matches!(why, Why::NeverWritten(_)) || is_at_rest(node, inflow).await {
-            return why;
-        }
-        node.sleep(LOOK_EVERY).await;
+/// Whether the firing of `top` ends `inflow` to `path`, which is at or below it.
+///
+/// A count from `weir expect` says nothing of subfolders. Nor does a directory miss what is taken out of those, so
+/// under `"exit"` the step's own state decides until the next night.
+async fn speaks_for(node: &Fs<impl Host>, top: &[u8], path: &Name, inflow: &Inflow) -> bool {
+    let Some(step) = inflow.writer.as_deref().filter(|_| *top != **path) else { return true };
+    let dir = match walk(node, &top.into(), false).await {
+        _ if top.is_empty() => DirId::ROOT,
+        Ok(Walk::Found(_, Entry { kind: Kind::Dir(dir), .. })) => dir,
+        _ => return true,
+    };
+    let info = node.look(dir, |view| view.info().clone()).await;
+    match node.pipeline().dir_rule(top).map(|rule| &rule.commit) {
+        Some(DirCommit::Files { .. }) | None => true,
+        _ if info.expected_files.is_some() => false,
+        Some(DirCommit::After(_)) => true,
+        Some(DirCommit::Exit) => info.worked_at() < node.roster(|roster| roster.night_began(step)),
     }
 }
 
-async fn has_ended_early(node: &Fs<impl Host>, inflow: &Inflow) -> bool {
+async fn has_ended_early(node: &Fs<impl Host>, path: &Name, inflow: &Inflow) -> bool {
     for dir in &inflow.directories {
-        if Box::pin(are_committed(node, &[dir[..].into()])).await {
+        if Box::pin(are_committed(node, &[dir[..].into()])).await
+            && speaks_for(node, dir, path, inflow).await
+        {
             return true;
         }
     }
@@ -102,32 +100,37 @@ async fn has_ended_early(node: &Fs<impl Host>, inflow: &Inflow) -> bool {
 async fn end(node: &Fs<impl Host>, path: &Name, inflow: &Inflow) -> Result<()> {
     let has_come = async {
         match &inflow.only_name {
-            // Its errors say that the name has been there, or cannot be.
-            Some(name) => drop(appears(node, &name[..].into()).await),
+            // Its other errors say that the name has been there, or cannot be.
+            Some(name) => match appears(node, &name[..].into()).await {
+                Err(lost @ Unmet { why: Why::MemberFailed, .. }) => Err(lost),
+                _ => Ok(()),
+            },
             None => pending().await,
         }
     };
+    let source = source(inflow);
     let failure = tokio::select! {
         biased;
-        () = has_come => return Ok(()),
-        why = Box::pin(step_ended(node, inflow)) => match why {
+        came = has_come => return came,
+        why = Box::pin(source.ended(node)) => match why {
             Why::NeverWritten(_) => return Ok(()),
             why => why,
         },
-        why = Box::pin(firing(node, inflow)) => match why {
+        why = Box::pin(firing(node, path, inflow)) => match why {
             Ok(()) => return Ok(()),
             Err(unmet) => unmet.why,
         },
     };
     // A step's failure comes too late for what was whole before it.
-    if has_ended_early(node, inflow).await { Ok(()) } else { Err(failure.at(path)) }
+    if has_ended_early(node, path, inflow).await { Ok(()) } else { Err(failure.at(path)) }
 }
 
 /// Waits for one of the directories. If one merely cannot fire, the writer step still ends the wait.
-async fn firing(node: &Fs<impl Host>, inflow: &Inflow) -> Result<()> {
+async fn firing(node: &Fs<impl Host>, path: &Name, inflow: &Inflow) -> Result<()> {
     let fired = async |dir: &Vec<u8>| match await_commit(node, dir).await {
         Err(Unmet { why, .. }) if inflow.writer.is_some() && !is_failure(&why) => pending().await,
         Err(Unmet { why: Why::NeverWritten(_) | Why::LeftOut, .. }) => Ok(()),
+        Ok(_) if !speaks_for(node, dir, path, inflow).await => pending().await,
         fired => fired.map(drop),
     };
     if inflow.directories.is_empty() {
@@ -139,6 +142,9 @@ async fn firing(node: &Fs<impl Host>, inflow: &Inflow) -> Result<()> {
 fn is_failure(why: &Why) -> bool {
     match why {
         Why::Prerequisite(_, why) => is_failure(why),
-        why => matches!(why, Why::MemberFailed | Why::Failed(_) | Why::Lost | Why::WaitLimit(_)),
+        why => matches!(
+            why,
+            Why::MemberFailed | Why::MemberTaken | Why::Failed(_) | Why::Lost | Why::WaitLimit(_)
+        ),
     }
 }

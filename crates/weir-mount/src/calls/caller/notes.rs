@@ -2,8 +2,8 @@
 //! who answers for a directory, and which night a directory belongs to.
 
 use weir_core::{
-    Attempt, DirId, DirInfo, DirView, Entry, Kind, Name, Note, Query, Refusal, Request, ShardOp,
-    Topic,
+    Attempt, Author, DirId, DirInfo, DirView, Entry, Generation, Kind, Level, Name, Note, Query,
+    Refusal, Request, ShardOp, Topic,
 };
 use weir_node::Node;
 use weir_node::awaiting::Place;
@@ -39,11 +39,7 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
     Box::pin(will_change(call, place, Effect::Removes)).await?;
     let pipeline = call.fs.node.pipeline();
     let rule = pipeline.dir_rule(place.path.split().0).filter(|rule| rule.counts(&place.name));
-    // A directory whose rule names no writer is filled by whoever does not read it.
-    let is_writer = |step: &str| {
-        rule.is_some_and(|rule| rule.writer.as_ref().map_or(!rule.is_reader(step), |it| it == step))
-    };
-    match call.is_step(is_writer) {
+    match call.is_step(|step| rule.is_some_and(|rule| fills(step, rule))) {
         true => note(call, place, place.dir, Note::Vacating(place.name.clone())).await,
         false => Ok(()),
     }
@@ -64,6 +60,9 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
             note(call, place, dir, Note::Heir(heir)).await?;
         }
         stamp(call, place, dir, &info, effect).await?;
+        if adds {
+            begin_night(call, place, dir, &info).await?;
+        }
     }
     Ok(())
 }
@@ -158,6 +157,33 @@ async fn stamp(call: &Call, place: &Place, id: DirId, dir: &DirInfo, effect: Eff
     }
 }
 
+/// Tells a directory of an earlier night that its writer is filling it again, which takes back its firing.
+async fn begin_night(call: &Call, place: &Place, id: DirId, dir: &DirInfo) -> Result<()> {
+    let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
+    let (began, written_at) =
+        (night_began(call), call.identity().attempt.map_or(0, |own| own.number));
+    if dir.worked_at() >= began
+        || written_at < began
+        || node.roster(|all| all.level) < Level::SETTLED
+    {
+        return Ok(());
+    }
+    let below = place.path.strip_prefix(&*dir.path).unwrap_or_default();
+    let member = below.split(|&byte| byte == b'/').find(|name| !name.is_empty());
+    let is_filled = pipeline.dir_rule(&dir.path).zip(member).is_some_and(|(rule, member)| {
+        rule.counts(member) && call.is_step(|step| fills(step, rule))
+    });
+    match is_filled {
+        true => note(call, place, id, Note::NewNight { began, written_at }).await,
+        false => Ok(()),
+    }
+}
+
+/// A directory whose rule names no writer is filled by whoever does not read it.
+fn fills(step: &str, rule: &DirRule) -> bool {
+    rule.writer.as_ref().map_or(!rule.is_reader(step), |writer| writer == step)
+}
+
 /// A directory that a rename brings under `"exit"` has been told of no night. It is of this one.
 async fn stamp_arrivals(call: &Call, from: &Place, to: &Place, top: DirId) -> Result<()> {
     let pipeline = call.fs.node.pipeline();
@@ -173,7 +199,16 @@ async fn stamp_arrivals(call: &Call, from: &Place, to: &Place, top: DirId) -> Re
     }
     for (dir, old, path) in dirs {
         if exit_rule(&pipeline, &old).is_none() && exit_rule(&pipeline, &path).is_some() {
-            let info = call.look(dir, &old, |view| view.info().clone()).await?;
+            let view = call.look(dir, &old, DirView::snapshot).await?;
+            // Whoever moves it, it is of no earlier night than its latest file.
+            let written_at = view.entries().filter_map(|(_, entry)| match &entry.file()?.current {
+                Generation { author: Some(Author::Task(task)), .. } => Some(task.number),
+                committed => Some(committed.signature?.number),
+            });
+            if let Some(at) = written_at.max().filter(|&at| at > view.info().worked_at()) {
+                note(call, to, dir, Note::WrittenAt(at)).await?;
+            }
+            let info = view.info().clone();
             stamp(call, to, dir, &DirInfo { path, fired: false, ..info }, Effect::Adds).await?;
         }
     }

@@ -33,6 +33,11 @@ pub(crate) async fn readlink(call: &Call, fuse_ino: u64) -> Result<Name> {
 /// may replace the link, or add to a target that has no rule and would commit for being wanted.
 pub(crate) fn awaited_maker(call: &Call, path: &Name, link: &Symlink) -> Option<Attempt> {
     let (step, pipeline) = (call.process().task.step.as_deref()?, call.fs.node.pipeline());
+    if let Some(rule) = pipeline.dir_rule(path).filter(|rule| rule.is_reader(step)) {
+        let is_writer =
+            |maker: &Attempt| rule.writer.as_ref().is_none_or(|writer| maker.is_of(writer));
+        return link.maker.filter(|maker| is_writer(maker) && !maker.is_of(step));
+    }
     let rule = pipeline.file_rule(path).filter(|rule| rule.commit != FileCommit::Close)?;
     link.maker.filter(|&maker| unfinished::is_writer(call, rule, maker) && !rule.is_polled_by(step))
 }

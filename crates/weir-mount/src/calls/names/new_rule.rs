@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{DirId, DirView, Entry, Generation, Kind, Name, Refusal, Shape, State, Topic};
+use weir_core::{Author, DirId, DirView, Entry, Generation, Kind, Name, Refusal, State, Topic};
 use weir_fs::stat::committed_bytes;
 use weir_node::awaiting::{Place, are_committed};
 use weir_rules::FileCommit;
@@ -55,14 +55,11 @@ pub(crate) fn follow_directory(call: &Call, from: &Name, to: &Name) {
         let path = to.join(below);
         let terms = call.terms(&path);
         growing.writer.raise_copies(terms.shape.copies);
-        let shape = growing.writer.shape();
         if !growing.named.unlinked.load(Relaxed)
             && may_change_rule(call, &growing, &place.path)
-            && (shape.declared_bytes.is_none()
-                || shape.declared_bytes == terms.shape.declared_bytes)
+            && !growing.has_other_size(&terms)
         {
-            let shape = Shape { declared_bytes: terms.shape.declared_bytes, ..shape };
-            growing.set_terms(Terms { shape, ..terms });
+            growing.take_terms(terms);
         }
         growing.named.moved(Place { path, ..place });
     }
@@ -119,10 +116,14 @@ pub(crate) async fn hold_below(
         if !has_rules(&to) {
             continue;
         }
+        call.wait(&from, Awaited::Cluster, call.fs.node.sync(Topic::Dir(dir))).await?;
         for (name, entry) in call.look(dir, &from, DirView::snapshot).await?.entries() {
             let (path, to) = (from.join(&name), to.join(&name));
             match entry.kind {
                 Kind::Dir(child) => pending.push((child, path, to)),
+                Kind::File(file) if is_out_of_reach(call, &file.current, &path, &to) => {
+                    return Err(Why::OfOtherStep.at(&path));
+                }
                 // It is in no hurry to commit, and may be one of thousands that rest.
                 Kind::File(file)
                     if file.current.state == State::Growing
@@ -134,6 +135,16 @@ pub(crate) async fn hold_below(
         }
     }
     Ok(held)
+}
+
+/// Whether `file` grows where the caller cannot give it the stricter rule of `to`: on another node, or for
+/// another step.
+fn is_out_of_reach(call: &Call, file: &Generation, from: &Name, to: &Name) -> bool {
+    let step = matches!(file.author, Some(Author::Task(_))).then(|| "".into());
+    let terms = |path: &Name| Terms::of(&call.fs.node.pipeline(), path, step.as_ref());
+    file.state == State::Growing
+        && terms(to).ask_more_than(&terms(from))
+        && call.fs.growing_files.get(file.id).is_none_or(|here| !may_change_rule(call, &here, from))
 }
 
 /// A growing file is remembered by its path, which another node's rename of a directory leaves behind.

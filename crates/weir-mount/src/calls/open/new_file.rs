@@ -26,7 +26,7 @@ pub(crate) fn open_created(
         return Err(Error::plain(libc::ESTALE));
     };
     if !access.may_write() {
-        growing.release(&hold.write_handle(call.process()));
+        growing.withdraw(&hold.write_handle(call.process()));
     }
     let file = node.attach(&call.fs, fuse_ino, &hold.growing().named, Content::Growing(growing));
     let handle = handle::new_handle(call, file, Some(hold).filter(|_| access.may_write()), access);

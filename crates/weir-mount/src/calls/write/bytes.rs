@@ -294,7 +294,7 @@ pub(crate) async fn truncate(
     let handle = Handle::new(&call.fs.sharing, file, call.process().clone(), true);
     let resized = resize(call, &handle, size).await;
     if let Some(write_handle) = handle.write_handle.get() {
-        write_handle.growing.release(write_handle);
+        write_handle.growing.withdraw(write_handle);
     }
     match resized {
         // Its name has gone since the kernel looked. Another file may have it by now.

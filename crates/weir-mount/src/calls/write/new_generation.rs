@@ -56,7 +56,7 @@ pub(crate) async fn start(
         Some(named) => Some(call.wait(path, Awaited::Room, named.starting.lock()).await?),
         None => None,
     };
-    let mut terms = call.terms(path);
+    let (first_rules, mut terms) = (node.pipeline(), call.terms(path));
     let mut start = Start::Empty;
     let mut meta = new_meta(0o644);
     // Two names of a link both stay, and each needs room of its own.
@@ -184,6 +184,9 @@ pub(crate) async fn start(
     taking::writes_over(call, place, &entry);
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
     hold.growing().zeros_end.store(zeros_end.into_inner(), Relaxed);
+    if !Arc::ptr_eq(&first_rules, &node.pipeline()) {
+        hold.growing().follow_rules(&first_rules, &node.pipeline());
+    }
     keep_until_adopted(call, hold.growing(), pass);
     let noted = async {
         let mark = merged([mark, call.process().task.gaps.mark.lock().clone()]);

@@ -62,6 +62,13 @@ impl Case<'_> {
         }
         self.members(rule, entries);
         let sound = tally.committed + tally.growing;
+        if info.work.held_for.is_some() {
+            self.say("a failed file has been taken out of it, so it waits until that is back or its task has succeeded".to_string());
+            self.remedy(format!(
+                "to go on without that file: weir expect {} --files {sound}",
+                self.word()
+            ));
+        }
         if wanted.is_some_and(|wanted| wanted > sound) && sound > 0 {
             let first = if tally.failed > 0 { "delete the failed files, and then " } else { "" };
             self.remedy(format!(

@@ -1,0 +1,66 @@
+//! What a waiter does for a directory whose members have been taken away.
+
+use std::time::Duration;
+
+use weir_core::{DirId, DirView, Level, Note, Refusal, Request, ShardOp, Tally, Topic};
+use weir_rules::DirRule;
+
+use super::prerequisites::end_of;
+use crate::awaiting::unmet::Why;
+use crate::{Fs, Host};
+
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// Ends [the holds](weir_core::Work::held_for) on `dir` whose tasks have succeeded. Returns at one that no
+/// running task can end.
+pub(super) async fn stays_held(node: &Fs<impl Host>, dir: DirId) -> Why {
+    let held_for = |view: &DirView| view.info().work.held_for;
+    loop {
+        let task = node.wait_for(dir, None, |view, _| held_for(view)).await;
+        let is_stuck = task.number == 0
+            || match end_of(node, task).await {
+                Ok(()) => {
+                    note(node, dir, Note::Mended(task.number)).await;
+                    continue;
+                }
+                Err(Refusal::Invalid(_)) => !node.roster(|roster| roster.is_worked(task)),
+                Err(_) => false,
+            };
+        if is_stuck {
+            node.sync(Topic::Dir(dir)).await;
+            let is_idle = |view: &DirView| view.info().tally.growing == 0;
+            if node.look(dir, |view| held_for(view) == Some(task) && is_idle(view)).await {
+                return Why::MemberTaken;
+            }
+        }
+        node.sleep(LOOK_EVERY).await;
+    }
+}
+
+/// A directory that fired in an earlier night, and has been emptied since, is to be filled again.
+pub(super) async fn reopen_if_emptied(node: &Fs<impl Host>, dir: DirId, rule: &DirRule) {
+    let is_emptied = |view: &DirView| {
+        let info = view.info();
+        info.fired
+            && info.tally == Tally::default()
+            && info.removed_at != 0
+            && !view.entries().any(|(name, _)| rule.counts(&name))
+    };
+    if !node.look(dir, is_emptied).await {
+        return;
+    }
+    node.sync(Topic::Roster).await;
+    node.sync(Topic::Dir(dir)).await;
+    let writer = rule.writer.as_deref().unwrap_or_default();
+    let (began, level) = node.roster(|roster| (roster.night_began(writer), roster.level));
+    let is_due = |view: &DirView| is_emptied(view) && view.info().worked_at() < began;
+    if level >= Level::SETTLED && node.look(dir, is_due).await {
+        note(node, dir, Note::NewNight { began, written_at: began }).await;
+    }
+}
+
+async fn note(node: &Fs<impl Host>, dir: DirId, note: Note) {
+    // Only a retired node is refused, and its next look waits.
+    drop(node.call(Request::Shard(dir.shard(), ShardOp::Note(dir, note))).await);
+    node.sync(Topic::Dir(dir)).await;
+}

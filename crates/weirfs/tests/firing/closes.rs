@@ -1,0 +1,32 @@
+//! Only a program's own closes count towards `closes`, and each task's only once.
+
+use crate::*;
+
+const RULES: &str = r#"files = [{ path = "*", commit.closes = 2 }]"#;
+
+/// `path` has had one close that counts.
+fn assert_needs_one_more(cluster: &Cluster, path: &str) {
+    assert_says(&cluster.weir(&["why", path]).stdout, &["1 of 2 closes"]);
+    named(cluster, 0, "w", "last", &format!("echo >> {path}")).succeeds();
+    assert_eq!(cluster.state(0, path).unwrap(), "committed");
+}
+
+#[test]
+fn a_descriptor_that_only_reads_and_a_truncation_by_path_are_no_closes() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let create = python(r#"os.close(os.open("made", os.O_CREAT))"#);
+    cluster.task(0, "w", &format!("{create}; echo >> made")).succeeds();
+    assert_needs_one_more(&cluster, "made");
+    cluster.task(0, "w", "echo > sized").succeeds();
+    cluster.task(0, "w", &python(r#"os.truncate("sized", 9)"#)).succeeds();
+    assert_needs_one_more(&cluster, "sized");
+}
+
+#[test]
+fn a_repeats_close_takes_the_place_of_its_first_runs() {
+    let cluster = Cluster::start(WEIR, RULES);
+    for _ in 0..2 {
+        named(&cluster, 0, "w", "first", "echo header > scan").succeeds();
+    }
+    assert_needs_one_more(&cluster, "scan");
+}

@@ -1,0 +1,78 @@
+//! A member that is taken away is missed.
+
+use crate::*;
+
+/// `scan` has its flag, a committed member `b`, and a member `a` that task `a` has left failed.
+fn with_failed_member() -> Cluster {
+    let rules = r#"directories = [{ path = "scan", writer = "w", readers = ["r"], commit.after = "ended" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    named(&cluster, 0, "w", "b", "mkdir scan; echo b > scan/b").succeeds();
+    named(&cluster, 0, "w", "a", "echo > scan/a; exit 1").fails();
+    cluster.task(0, "schedule", "touch ended").succeeds();
+    cluster
+}
+
+#[test]
+fn a_failed_member_that_its_retry_removes_holds_the_directory_until_it_is_back_or_not_needed() {
+    for (rest, listed) in [("echo > scan/a", "a\nb\n"), ("true", "b\n")] {
+        let cluster = with_failed_member();
+        let retry = paused(named(&cluster, 0, "w", "a", &format!("rm scan/a; {PAUSE}; {rest}")));
+        cluster.weir(&["wait", "--timeout", "2s", "scan"]).fails();
+        let reader = waiting_reader(&cluster, "scan", "ls scan");
+        resumed(retry).succeeds();
+        assert_eq!(reader.succeeds(), listed);
+    }
+}
+
+#[test]
+fn the_operator_goes_on_without_a_failed_member_by_removing_it_and_saying_so() {
+    let cluster = with_failed_member();
+    cluster.weir(&["rm", "scan/a"]).succeeds();
+    cluster.task(1, "r", "ls scan").fails_with(EIO);
+    assert_says(&cluster.weir(&["why", "scan"]).stdout, &["weir expect scan --files 1"]);
+    cluster.weir(&["expect", "scan", "--files", "1"]).succeeds();
+    assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "b\n");
+}
+
+const COUNTED: &str = r#"steps.w.retry = "clean"
+files = [
+    { path = "scan/*.vis", writer = "w", readers = ["r"], commit = "close" },
+    { path = "scan/flags/*", writer = "flagger", readers = ["r"] },
+]
+directories = [{ path = "scan", writer = "w", readers = ["r"], commit = { files = 2, matching = "*" } }]"#;
+
+fn with_fired_scan() -> Cluster {
+    let cluster = Cluster::start(WEIR, COUNTED);
+    named(&cluster, 0, "w", "a", "mkdir scan; echo > scan/a.vis; echo > scan/b.vis").succeeds();
+    cluster.weir(&["wait", "scan"]).succeeds();
+    cluster
+}
+
+#[test]
+fn a_member_that_a_repeat_has_removed_is_not_called_missing() {
+    let cluster = with_fired_scan();
+    let repeat =
+        paused(named(&cluster, 0, "w", "a", &format!("rm scan/a.vis; {PAUSE}; echo > scan/a.vis")));
+    cluster.task(1, "r", "stat scan/a.vis").fails_with(EIO);
+    resumed(repeat).succeeds();
+    cluster.task(1, "r", "test -e scan/a.vis; test ! -e scan/c.vis").succeeds();
+}
+
+#[test]
+fn a_fired_directory_misses_the_failed_member_that_a_clean_retry_removes() {
+    let cluster = with_fired_scan();
+    named(&cluster, 0, "w", "a", "rm scan/a.vis; exec 3> scan/a.vis; kill -9 $$").fails();
+    let retry = paused(named(&cluster, 0, "w", "a", &format!("{PAUSE}; echo > scan/a.vis")));
+    cluster.task(1, "r", "ls scan").fails_with(EIO);
+    resumed(retry).succeeds();
+    assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a.vis\nb.vis\n");
+}
+
+#[test]
+fn a_fired_directory_does_not_deny_a_folder_that_can_still_be_made_in_it() {
+    let cluster = with_fired_scan();
+    let reader = waiting_reader(&cluster, "scan/flags", "cat scan/flags/*");
+    cluster.task(0, "flagger", "mkdir scan/flags; echo bad > scan/flags/a").succeeds();
+    end_step(&cluster, "flagger");
+    assert_eq!(reader.succeeds(), "bad\n");
+}

@@ -1,0 +1,55 @@
+//! A firing ends only the waits for what it is known to cover.
+
+use crate::*;
+
+const RULES: &str = r#"steps.w.tasks = 2
+files = [{ path = "scan/*/*", writer = "w", readers = ["r"] }]
+directories = [{ path = "scan", writer = "w", commit = "exit" }]"#;
+
+#[test]
+fn a_count_from_the_operator_ends_no_wait_in_a_subfolder() {
+    let cluster = Cluster::start(WEIR, RULES);
+    named(&cluster, 0, "w", "a", "mkdir -p scan/vis; touch scan/header scan/vis/a").succeeds();
+    cluster.weir(&["expect", "scan", "--files", "1"]).succeeds();
+    let mut reader = waiting_reader(&cluster, "scan/vis", "ls scan/vis");
+    reader.assert_blocked();
+    named(&cluster, 0, "w", "b", "touch scan/vis/b").succeeds();
+    assert_eq!(reader.succeeds(), "a\nb\n");
+}
+
+#[test]
+fn a_subfolder_of_a_fired_directory_is_not_listed_without_what_a_failed_repeat_has_removed() {
+    let cluster = Cluster::start(WEIR, RULES);
+    for name in ["a", "b"] {
+        named(&cluster, 0, "w", name, &format!("mkdir -p scan/vis; touch scan/vis/{name}"))
+            .succeeds();
+    }
+    cluster.weir(&["wait", "scan"]).succeeds();
+    named(&cluster, 0, "w", "a", "rm scan/vis/a; exit 1").fails();
+    cluster.task(1, "r", "ls scan/vis").fails_with(EIO);
+}
+
+#[test]
+fn a_count_does_not_end_a_listing_of_inputs_that_it_counts_only_in_part() {
+    let rules = r#"files = [{ path = "scan/*.{vis,flag}", writer = "w", readers = ["r"] }]
+        directories = [{ path = "scan", writer = "w", commit = { files = 1, matching = "*.vis" } }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir scan; touch scan/a.vis").succeeds();
+    let mut reader = waiting_reader(&cluster, "scan", "ls scan");
+    reader.assert_blocked();
+    cluster.task(0, "w", "touch scan/b.flag").succeeds();
+    end_step(&cluster, "w");
+    assert_eq!(reader.succeeds(), "a.vis\nb.flag\n");
+}
+
+#[test]
+fn a_scan_that_comes_as_a_link_is_listed_only_once_its_task_has_ended() {
+    let rules =
+        r#"directories = [{ path = "scan", writer = "w", readers = ["r"], commit.files = 2 }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let line = format!("mkdir real; ln -s real scan; touch scan/a; {PAUSE}; touch scan/b");
+    let writer = paused(cluster.task(0, "w", &line));
+    let reader = waiting_reader(&cluster, "scan", "ls scan/");
+    resumed(writer).succeeds();
+    assert_eq!(reader.succeeds(), "a\nb\n");
+}
