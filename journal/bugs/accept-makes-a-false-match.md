@@ -2,11 +2,11 @@
 
 **Found by** independent testing of tasks and workers, and of the operator's tools: `accept-makes-a-false-match`, `accept-hands-its-draft-to-workers`.
 
-**How it shows.** The temporary name of `weir accept` matches a pattern such as `raw/*`, is given up, and fails the step.
+**How it showed.** The temporary name of `weir accept` matches a pattern such as `raw/*`, is given up, and fails the step.
 A worker waited for `raw/*` while a failed file of 60 MB there was accepted.
 
 **Cause**, from reading the code. The remains grow beside the failed file as `.weir-accept-…`, and the scout reports every name that matches. It should pass over a growing generation whose author is `Author::Remains`.
 
-**Open.** No fix has been tried.
+**Fix.** The scout passes over a draft.
 
-**No test.** The scout must see the draft during the copy, and that order was not forced.
+**Test.** `keeping workers::a_draft_of_weir_accept_is_no_match`.

@@ -1,13 +1,14 @@
-# A clean retry deleted the last copy of what a commit had destroyed
+# A clean retry deleted all that was left of an older file
 
-An attempt copied a file and then emptied it under `"close"`, or committed an output that freed its input. Its failed file was all that was left, and the clean retry deleted that.
+Two jobs ended with status 0 and without bytes that were there before their first attempt.
 
-**Found by** independent testing of old bugs by new routes. Reproducers: `clean-retry-deletes-all-that-is-left`, `clean-retry-loses-a-rotated-file`.
+- One replaced a link: `cat f more > new; mv new f`, where `f` was a symbolic link. The restore removed the failed `f`, and the retry found nothing there.
+- One appended to a file under `"close"`, copied it into its result, and removed it. The restore removed the failed result.
 
-**Cause.** Only removals, moves and changes of mode or time counted as taking something away.
+**Cause.** Neither was logged as having taken anything. What a task's own file replaces was thought to be kept until that commits, which holds only for files. And a version that the attempt had committed itself counted as new, though it held the older bytes.
 
-**Fix.** So does a commit that frees an input, or that replaces a version which the task had opened for reading. That is logged before the commit. To count every commit over an older version would have denied a restore to each job that only writes its outputs anew.
+**Fix.** Replacing a link is logged. An attempt remembers the names at which it has written over an older version, and removing or moving what is there is logged too. Nothing of that attempt is then restored.
 
-**Test.** `keeping restores::a_failed_file_stays_once_a_commit_of_its_attempt_has_freed_the_input` and `so_does_one_whose_attempt_has_emptied_what_it_read`.
+**Test.** `retries going_back::clean::nothing_is_restored_after_an_attempt_has_replaced_a_link_or_removed_an_older_files_bytes`.
 
-**Cost.** Two more entries for such a task. Its failed files stay for the operator. Attempts of `weir work` commit nothing before they succeed, so they pay nothing.
+**Cost.** Eight bytes and a set's overhead for each such name. Past 65,536, any removal counts.

@@ -2,10 +2,10 @@
 
 **Found by** independent testing of a file's states: `clean-retry-misses-a-failed-link`.
 
-**How it shows.** A clean retry does not remove its failed hard link to an accepted file, and can give 0 with that output still failed.
+**How it showed.** A clean retry does not remove its failed hard link to an accepted file, and can give 0 with that output still failed.
 
 **Cause**, from reading the code. The link's author is stored as `CopiedRemains` in place of its task, so `failed_attempt` finds nobody.
 
-**Open.** No fix has been tried.
+**Fix.** Such a copy's task is logged as its first joiner, and counts as its author if it fails. `weir accept` takes only its own drafts for drafts.
 
-**Test.** `open workers::a_clean_retry_removes_its_failed_link_to_an_accepted_file`, which is marked as known to fail.
+**Test.** `keeping restores::a_clean_retry_removes_its_failed_link_to_an_accepted_file`.

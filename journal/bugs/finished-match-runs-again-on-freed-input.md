@@ -6,8 +6,8 @@ After `weir reset`, a rename, a remade folder or a pause of the scout's node, a 
 
 **Cause.** A success freed inputs by what it had read, and the queue booked it by path, by night and by the claimed version. Where the two differed the match was new, and nothing asked whether its input was still there.
 
-**Fix.** Each attempt looks at its match, with views that are up to date, before its command starts. It is not started if an input there is freed, or has a committed output that is about to free it. Beside that, a success follows its version through renames, counts for the folder that was really read, and starts a new round of the scout whenever it opened a version that the scout had not reported.
+**Fix.** Each attempt looks at its match, with views that are up to date, before its command starts. It is not started if an input there is freed, or has a committed output that is about to free it. A match may be only a flag, so the queue remembers one file for each `keep` rule that its last success opened elsewhere, and the attempt looks at those too. Beside that, a success follows its version through renames, counts for the folder that was really read, and starts a new round of the scout whenever it opened a version that the scout had not reported.
 
 **Test.** `keeping matches`, and core's `a_version_that_the_scout_saw_between_the_claimed_and_the_opened_one_is_not_run` and `a_version_that_is_renamed_under_its_attempt_runs_again_only_if_that_fails`.
 
-**Cost.** A round trip for each directory of the match's path, and of a matched folder's tree, before each attempt. A folder with freed inputs that is still there after `weir reset` is given up.
+**Cost.** A round trip for each directory of the match's path, and of a matched folder's tree, before each attempt, and one to the root group. A folder with freed inputs that is still there after `weir reset` is given up.

@@ -2,11 +2,11 @@
 
 **Found by** independent testing of suspected faults: `late-worker-ends-before-its-source`.
 
-**How it shows.** When two steps' workers are started again after `weir accept`, the later one can exit 0 before the earlier one has run the new match.
+**How it showed.** When two steps' workers are started again after `weir accept`, the later one can exit 0 before the earlier one has run the new match.
 The earlier step's pattern led into 1,500 folders, and its worker was started just before the other.
 
 **Cause**, from reading the code. A step that has ended stays so while a new worker surveys its matches, so the next step's worker goes by the old verdict. It should count as open until that survey is over.
 
-**Open.** No fix has been tried.
+**Fix.** A step that has given up a match is open again from its first late worker's start until that has looked. A later step's worker that starts before that one still exits at once.
 
-**No test.** The second worker must join during the first one's survey, and nothing can hold a survey up.
+**Test.** Core's `a_step_that_has_given_up_a_match_is_open_while_a_late_worker_looks_again`.

@@ -2,7 +2,7 @@
 
 With `attempts = 3`, one ran 629 times in 30 s. Its input was a restored version whose retry had failed. A worker whose `weir run` refused to start tried for ever too.
 
-**Found by** independent testing of workers. Reproducers: `match-is-retried-without-end`, `worker-that-can-start-nothing-never-ends`.
+**Found by** independent testing of workers. Reproducers: `match-is-retried-without-end`, `worker-that-can-start-nothing-never-ends`, `long-match-is-tried-for-ever`.
 
 **Cause.** The reader called the input failed, so no attempt was counted, and the scout called it sound. A task that did not start cost nothing.
 

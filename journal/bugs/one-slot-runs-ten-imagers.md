@@ -2,10 +2,10 @@
 
 **Found by** independent testing of tasks and workers: `one-slot-runs-ten-imagers`.
 
-**How it shows.** Attempts that start before their scans fire, and never list them, all compute at once whatever `--slots` says.
+**How it showed.** Attempts that start before their scans fire, and never list them, all compute at once whatever `--slots` says.
 
 **Cause**, from reading the code. An attempt for an unfired directory starts parked, and only a wait for a directory makes it ask for a slot (`wait_limited`). Its first `open` of a committed input should do so too.
 
-**Open.** No fix has been tried.
+**Fix.** An `open` in the matched directory waits for a slot once that has fired.
 
-**Test.** `open workers::attempts_that_open_their_inputs_by_name_take_slots`, which is marked as known to fail.
+**Test.** `work waits::attempts_that_open_their_inputs_by_name_take_slots`.

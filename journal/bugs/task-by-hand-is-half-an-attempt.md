@@ -8,6 +8,6 @@ A killed repeat left its match succeeded, with no output. A line of `weir retrie
 
 **Fix.** Any task whose id fits its step's pattern is an attempt, and takes the match's success back as it starts. So does a provisional success that fails. Write-offs count for the queue, and `--task` takes any path.
 
-**Test.** `keeping workers::a_failed_repeat_by_hand_takes_the_matchs_success_back`, `a_line_of_weir_retries_that_edits_its_match_makes_no_new_one` and `a_match_that_is_written_off_troubles_its_step_no_more`.
+**Test.** `keeping workers::a_failed_repeat_by_hand_takes_the_matchs_success_back`, `a_line_of_weir_retries_that_edits_its_match_makes_no_new_one`, `work endings::a_write_off_ends_the_trouble_of_a_workers_step` and `the_retry_of_a_match_with_a_long_path_runs`.
 
 **Cost.** Such a task's files commit only when it succeeds. It needs level 12.

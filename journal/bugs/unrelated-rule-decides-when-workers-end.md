@@ -8,4 +8,4 @@ With `**/*.json`, workers exited 0 while ingest still filled their folders. With
 
 **Fix.** They count unless the rules show that every match is a file. A step that works on this one's results counts only if it writes for this one.
 
-**Test.** The rules' `a_rule_for_any_folder_hides_no_source_and_adds_no_later_step`.
+**Test.** `work endings::workers_end_though_a_later_steps_rule_could_match_their_pattern`, and the rules' `a_rule_for_any_folder_hides_no_source_and_adds_no_later_step`.

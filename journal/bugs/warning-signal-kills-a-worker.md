@@ -8,4 +8,4 @@
 
 **Fix.** It passes on all that `weir run` does.
 
-**Test.** `keeping workers::a_warning_signal_reaches_the_attempts_and_ends_nothing`.
+**Test.** `work endings::a_worker_passes_a_warning_signal_on`.

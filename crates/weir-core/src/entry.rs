@@ -246,7 +246,7 @@ pub enum Author {
     Task(Attempt),
     /// It is what survived of this failed generation, whose name it takes when it commits.
     Remains(GenId),
-    /// It is a copy of such remains, which a rename or a link has made.
+    /// It is a copy of such remains, which a rename or a link has made. Its task is its first joiner.
     CopiedRemains,
 }
 
@@ -536,6 +536,7 @@ impl Generation {
     pub fn failed_attempt(&self) -> Option<Attempt> {
         match (&self.state, self.author) {
             (State::Failed(_), Some(Author::Task(attempt))) => Some(attempt),
+            (State::Failed(_), Some(Author::CopiedRemains)) => self.joiners.first().copied(),
             _ => None,
         }
     }
@@ -544,7 +545,11 @@ impl Generation {
     /// [grows behind](Self::growing_behind) it.
     pub fn failed_attempts(&self) -> impl Iterator<Item = Attempt> {
         let author = self.failed_attempt().filter(|_| !self.behind.iter().any(Self::is_nobodys));
-        let joiners = self.joiners.iter().copied().filter(move |_| author.is_some());
+        let joiners = self
+            .joiners
+            .iter()
+            .copied()
+            .filter(move |&it| author.is_some_and(|author| author != it));
         author.into_iter().chain(joiners)
     }
 

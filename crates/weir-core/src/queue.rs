@@ -45,19 +45,21 @@ pub struct AttemptEnd {
     pub opened: Option<Version>,
     /// Another step's file or directory, whose failure it met.
     pub failed_input: Option<Name>,
-    /// Set if its command was not started, since it would have destroyed what was made from the freed
-    /// bytes. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    /// With a failure, its command was not started, since it would have destroyed what was made from the
+    /// freed bytes. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub freed: Option<Freed>,
 }
 
 /// What a `keep` rule has freed of a match, or is about to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Freed {
     /// The match itself, which is a file.
     Match,
-    /// A file below it, or one that it links to.
+    /// A file below it, one that it links to, or one of the next.
     Input,
+    /// A success has opened these files outside its match, and may free them. There is one for each rule.
+    Beside(Vec<Name>),
 }
 
 /// What the scout has seen at a path that matches.
@@ -133,6 +135,9 @@ pub enum QueueQuery {
     Tried(Attempt),
     /// Refused likewise while the task with this [`Attempt::number`] runs, in a queue or not.
     Ended(u64),
+    /// Answered at once with [`Outcome::Names`](crate::Outcome::Names): the [`Freed::Beside`] of the last
+    /// success at this path. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    SideInputs(Arc<str>, Name),
 }
 
 /// What a worker is to do.

@@ -5,7 +5,7 @@ use weir_core::{Attempt, DirId, DirView, Name, Query, Refusal, Request, Topic};
 use weir_rules::{Inflow, Pipeline};
 
 use crate::awaiting::Why::{Endless, StepFailed, Unfilled};
-use crate::awaiting::{are_over, await_inflows};
+use crate::awaiting::{Place, are_over, await_inflows, await_rewrite};
 use crate::error::{Error, Result, Why};
 use crate::inputs::unfinished::is_writer;
 use crate::inputs::{missing, retry};
@@ -26,7 +26,12 @@ pub async fn await_filled(
     let inflows = |pipeline: &Pipeline| inflows(call, pipeline, path, maker);
     let filled = || {
         let filled = async {
-            check_whole(call, dir, path).await?;
+            while check_whole(call, dir, path).await.is_err() {
+                if !Box::pin(await_makers_retry(call, dir, path)).await {
+                    check_whole(call, dir, path).await?;
+                    break;
+                }
+            }
             await_inflows(node, path, inflows).await?;
             check_whole(call, dir, path).await
         };
@@ -75,6 +80,23 @@ pub fn inflows(
         inflows.extend(pipeline.inflows_to_input(step, path));
     }
     inflows
+}
+
+/// Waits while another step's workers are going to write again a file that the directory's maker has left
+/// failed. True if they have.
+async fn await_makers_retry(call: &impl Caller, dir: DirId, path: &Name) -> bool {
+    let first_failed = |view: &DirView| {
+        let maker = view.info().last_maker()?;
+        let mut files =
+            view.entries().filter_map(|(name, it)| Some((name, it.file()?.current.clone())));
+        Some((maker, files.find(|(_, file)| file.failed_attempt() == Some(maker))?))
+    };
+    match call.node().look(dir, first_failed).await {
+        Some((maker, (name, file))) if !call.is_step(|step| maker.is_of(step)) => {
+            await_rewrite(call.node(), &Place { dir, path: path.join(&name), name }, &file).await
+        }
+        _ => false,
+    }
 }
 
 /// Brings this node's view of the directory up to date. An error if that shows that inputs are gone, or that

@@ -15,6 +15,7 @@ use weir_node::awaiting::{Place, await_settled, wanting};
 use crate::calls::call::Call;
 use crate::calls::caller::ancestors::ancestry;
 use crate::calls::killed::LateUnlock;
+use crate::calls::lock_files::keep_in_place;
 use crate::calls::renewal::{Renewal, renew_all};
 use crate::calls::write::current_entry::{self, BUSY_GRACE};
 use crate::error::{Error, Result, Why};
@@ -39,6 +40,7 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
         return Ok(());
     };
     let path = named.path();
+    Box::pin(keep_in_place(call, named)).await?;
     // A lock lasts until the last copy of its descriptor is closed, and a shelf's holder may have one.
     let tasks = [call.process().task.key, handle.opener.task.key];
     Box::pin(call.fs.shelves.recall(|it| tasks.contains(&it.lister.task.key))).await;

@@ -23,6 +23,7 @@ pub mod directory_locks;
 pub mod give_error;
 pub mod killed;
 pub mod lock;
+mod lock_files;
 pub mod lookup;
 pub mod names;
 pub mod older_handles;

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use futures_util::future::{join_all, try_join_all};
-use weir_core::{AttemptEnd, Kind, Level, Name, QueueOp, Refusal, Version};
+use weir_core::{AttemptEnd, Freed, Kind, Level, Name, QueueOp, Refusal, Version};
 use weir_node::awaiting::{Place, Walk, walk};
 
 use crate::fs::Fs;
@@ -111,18 +111,20 @@ impl<'t> Outputs<'t> {
         let look = self.work.look.get();
         // With no claim, the queue may not know which version is there.
         let opened = opened.or(look.and_then(|it| it.version).filter(|_| self.work.is_by_hand));
+        let is_understood = self.fs.node.roster(|it| it.level >= Level::SETTLED);
         if !has_succeeded {
             self.abort(cause.strip_prefix("it ").unwrap_or("has failed")).await;
             let failed_input = self.failed_input().await;
-            let is_understood = self.fs.node.roster(|it| it.level >= Level::SETTLED);
-            let freed = look.and_then(|it| Some(it.freed.as_ref()?.0)).filter(|_| is_understood);
+            let freed =
+                look.and_then(|it| Some(it.freed.as_ref()?.0.clone())).filter(|_| is_understood);
             return AttemptEnd { sealed: Vec::new(), opened, failed_input, freed };
         }
+        let side_inputs = Vec::from_iter(self.work.side_inputs.lock().values().cloned());
         AttemptEnd {
             sealed: self.work.sealed.borrow().values().cloned().collect(),
             opened,
             failed_input: None,
-            freed: None,
+            freed: (is_understood && !side_inputs.is_empty()).then_some(Freed::Beside(side_inputs)),
         }
     }
 

@@ -61,6 +61,10 @@ impl Mount {
 
     /// Starts a task of `step`, made of the descendants of `pid`, which must be a subreaper.
     pub async fn begin_task(&self, step: &str, launch: Launch, pid: u32) -> Result<Task, Refusal> {
+        // What a script started before it became `weir run` is no part of the task, so it is known first.
+        for child in weir_process::unwinding::children(pid) {
+            self.fs.callers.process(child);
+        }
         Task::begin(self.fs.clone(), step, launch, pid).await
     }
 

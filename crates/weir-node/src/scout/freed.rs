@@ -5,7 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use weir_core::{Awaited, Commit, Entry, Freed, GenStanding, Kind, Name, Version};
+use weir_core::{
+    Awaited, Commit, Entry, Freed, GenStanding, Kind, Level, Name, Outcome, Query, QueueQuery,
+    Request, Version,
+};
 use weir_rules::{FileRule, Keep};
 
 use super::matches::matched_generation;
@@ -18,10 +21,15 @@ pub struct Look {
     /// `None` if it is not there.
     pub version: Option<Version>,
     pub is_file: bool,
-    /// One of the step's inputs in it that has been freed, or that a committed output is about to free.
+    /// One of the step's inputs for it that has been freed, or that a committed output is about to free.
     pub freed: Option<(Freed, Name)>,
     /// Whether an earlier success of the step still counts towards freeing one of those inputs.
     pub is_read: bool,
+}
+
+/// Whether what `step` does may free the files of `rule`.
+pub fn may_free_for(rule: &FileRule, step: &str) -> bool {
+    rule.keep != Keep::UntilDeleted && (rule.is_reader(step) || rule.readers.is_empty())
 }
 
 pub async fn look_at_match(node: &Node, step: &str, path: &Name) -> Look {
@@ -32,14 +40,14 @@ pub async fn look_at_match(node: &Node, step: &str, path: &Name) -> Look {
     };
     let mut look = Look { version, is_file: entry.file().is_some(), ..Look::default() };
     let pipeline = node.pipeline();
-    let may_free = |rule: &FileRule| {
-        rule.keep != Keep::UntilDeleted && (rule.is_reader(step) || rule.readers.is_empty())
-    };
+    let may_free = |rule: &FileRule| may_free_for(rule, step);
     if !pipeline.files.iter().any(may_free) {
         return look;
     }
     let mut outputs = BTreeMap::<Name, Option<Awaited>>::new();
-    for (at, entry) in reached_from(node, path.clone(), entry).await {
+    let mut inputs = reached_from(node, path.clone(), entry).await;
+    inputs.extend(side_inputs(node, step, path).await);
+    for (at, entry) in inputs {
         let is_freed = match (&entry.kind, pipeline.file_rule(&at).filter(|it| may_free(it))) {
             (Kind::Dir(dir), _) => node.look(*dir, |view| view.info().forgotten.is_some()).await,
             (Kind::File(file), Some(rule)) => match file.current.standing() {
@@ -68,11 +76,26 @@ pub async fn look_at_match(node: &Node, step: &str, path: &Name) -> Look {
             _ => false,
         };
         if is_freed {
-            look.freed = Some((if look.is_file { Freed::Match } else { Freed::Input }, at));
+            look.freed =
+                Some((if look.is_file && at == *path { Freed::Match } else { Freed::Input }, at));
             break;
         }
     }
     look
+}
+
+/// See [`Freed::Beside`].
+async fn side_inputs(node: &Node, step: &str, path: &Name) -> Vec<(Name, Entry)> {
+    let (query, mut inputs) = (QueueQuery::SideInputs(step.into(), path.clone()), Vec::new());
+    // Only a retired node is refused, and then its attempt does not start.
+    if node.roster(|roster| roster.level >= Level::SETTLED)
+        && let Ok(Outcome::Names(paths)) = node.call(Request::Query(Query::Queue(query))).await
+    {
+        for path in paths {
+            inputs.extend(node.resolve(&path, true).await.map(|(_, entry)| (path, entry)));
+        }
+    }
+    inputs
 }
 
 /// What `entry` is or links to, and all that is below that.

@@ -14,7 +14,7 @@ use weir_core::{
 };
 use weir_fs::inputs::restored::others_retry;
 
-pub use self::freed::{Look, look_at_match};
+pub use self::freed::{Look, look_at_match, may_free_for};
 pub use self::matches::report_matches;
 use crate::Node;
 use crate::awaiting::{Source, TROUBLE_LIMIT, Walk, walk};

@@ -117,8 +117,11 @@ async fn settled_failures(
         for top in tops {
             client
                 .walk(node, top, true, |path, listed| {
-                    // One that is cut short already is a copy that an earlier run left half made.
-                    let file = listed.entry.file().filter(|file| !file.current.is_cut_short());
+                    // These are copies that an earlier run left half made.
+                    let is_draft = |file: &File| {
+                        matches!(file.current.author, Some(weir_core::Author::Remains(_)))
+                    };
+                    let file = listed.entry.file().filter(|file| !is_draft(file));
                     let file = file.filter(|file| matches!(file.current.state, State::Failed(_)));
                     failed.extend(file.map(|file| (path, file.clone())));
                 })

@@ -3,6 +3,7 @@
 mod any_version;
 mod matches;
 mod restores;
+mod standings;
 mod successes;
 mod until;
 mod workers;

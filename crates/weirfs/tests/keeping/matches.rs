@@ -103,3 +103,23 @@ fn a_match_that_is_freed_while_it_waits_is_given_up() {
     assert_says(&ends(&cluster, worker, 1), &["gave up raw/b", "freed"]);
     assert_eq!((read(&cluster, "cal/b"), runs(&cluster)), ("sky\n".into(), 1));
 }
+
+#[test]
+fn a_flag_is_not_run_again_once_the_input_beside_it_has_been_freed() {
+    let cluster = Cluster::start(
+        WEIR,
+        &SCANS.replace("files = [", "files = [{ path = '*/ready', writer = 'ingest' },"),
+    );
+    let night = || worker(&cluster, 1, "*/ready", "rm -f $2/image; cat $2/raw/7/a > $2/image");
+    cluster
+        .task(0, "ingest", "mkdir -p n/raw/7; echo monday > n/raw/7/a; touch n/ready")
+        .succeeds();
+    ends(&cluster, night(), 0);
+    cluster.weir(&["reset"]).succeeds();
+    assert_says(&ends(&cluster, night(), 1), &["n/raw/7/a has been freed"]);
+    assert_eq!(read(&cluster, "n/image"), "monday\n");
+    cluster.weir(&["reset"]).succeeds();
+    cluster.task(0, "ingest", "echo tuesday > n/raw/7/a").succeeds();
+    ends(&cluster, night(), 0);
+    assert_eq!(read(&cluster, "n/image"), "tuesday\n");
+}

@@ -88,3 +88,28 @@ fn a_version_that_committed_behind_another_comes_back_with_its_own_mode_and_time
     cluster.weir(&["salvage", "--restore", "table"]).succeeds();
     assert_eq!(cluster.task(1, "check", "stat -c '%a %Y' table").succeeds(), "600 1000000000\n");
 }
+
+#[test]
+fn a_clean_retry_leaves_a_lock_file_that_another_task_holds() {
+    let cluster = Cluster::start(WEIR, CLEAN);
+    for (name, node, has_failed) in [("a", 1, true), ("b", 0, false), ("c", 1, false)] {
+        let line = format!("flock {name} true; {PAUSE}; exit 1");
+        let mut maker = Some(paused(named(&cluster, 0, "cal", name, &line)));
+        maker.take_if(|_| has_failed).map(|maker| resumed(maker).fails());
+        let holder =
+            paused(cluster.task(node, "other", &format!("flock {name} bash -c '{PAUSE}'")));
+        maker.map(|maker| resumed(maker).fails());
+        named(&cluster, 0, "cal", name, &format!("! flock -n {name} true")).succeeds();
+        resumed(holder).succeeds();
+    }
+}
+
+#[test]
+fn a_clean_retry_removes_its_failed_link_to_an_accepted_file() {
+    let cluster = start(UNTIL_READ, "", CLEAN);
+    cluster.task(0, "ingest", "echo half > raw/a; exit 1").fails();
+    cluster.weir(&["accept", "raw/a"]).succeeds();
+    named(&cluster, 1, "cal", "a", "ln raw/a cal/a; exit 1").fails();
+    named(&cluster, 1, "cal", "a", "test -e cal/a || ln raw/a cal/a").succeeds();
+    assert_eq!(read(&cluster, "cal/a"), "half\n");
+}

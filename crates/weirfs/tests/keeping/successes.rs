@@ -91,3 +91,15 @@ fn nor_the_output_that_its_shell_has_opened() {
     assert_eq!(cluster.state(1, "cal/a").as_deref(), Some("failed"));
     assert!(stays(&cluster, "raw/a"));
 }
+
+#[test]
+fn a_job_that_a_script_started_before_it_became_the_task_frees_nothing() {
+    let cluster = start(UNTIL_READ, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    let after = |name| format!("until [ -e $SCRATCH/{name} ]; do sleep 0.02; done");
+    let job = format!("({}; cat $WEIR_MOUNT/raw/a; touch $SCRATCH/read)", after("begun"));
+    let task = format!("$WEIR run --step cal --node {} -- sh -c", cluster.name(1));
+    let line = format!("cd /; {job} & exec {task} 'touch $SCRATCH/begun; {}'", after("read"));
+    cluster.shell(1, &line).succeeds();
+    assert!(!is_freed(&cluster, "raw/a"));
+}

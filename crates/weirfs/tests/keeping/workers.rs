@@ -59,17 +59,6 @@ fn status_names_a_troubled_step_that_idle_workers_wait_for() {
 }
 
 #[test]
-fn a_warning_signal_reaches_the_attempts_and_ends_nothing() {
-    let cluster = start(KEPT, "", "");
-    cluster.task(0, "ingest", "touch raw/a").succeeds();
-    let line = "trap 'touch $SCRATCH/warned' USR1; touch $SCRATCH/ready; await warned";
-    let worker = worker(&cluster, 1, "raw/*", line);
-    wait_touched(&cluster, "ready");
-    worker.signal(weir_testkit::Signal::USR1);
-    ends(&cluster, worker, 0);
-}
-
-#[test]
 fn a_worker_whose_tasks_cannot_start_exits() {
     let cluster = start(KEPT, "", "");
     cluster.task(0, "ingest", "touch raw/a gain").succeeds();
@@ -80,28 +69,15 @@ fn a_worker_whose_tasks_cannot_start_exits() {
 }
 
 #[test]
-fn a_match_that_is_written_off_troubles_its_step_no_more() {
-    let cluster = start(KEPT, "", "steps.cal.attempts = 1");
-    cluster.task(0, "ingest", "touch raw/a").succeeds();
-    let worker = worker(&cluster, 1, "raw/*", "false");
-    wait_until("it to be given up", || {
-        runs(&cluster) == 1 && step(&cluster, "cal").0 == "troubled"
-    });
-    cluster.weir(&["write-off", "--step", "cal"]).succeeds();
-    assert_eq!(step(&cluster, "cal").0, "open");
-    ends(&cluster, worker, 1);
-}
-
-#[test]
-fn a_failed_match_that_is_removed_after_an_attempt_is_given_up() {
-    let cluster = start("'until-deleted', stream = true", "", "");
-    let ingest = paused(cluster.task(0, "ingest", &format!("echo sky > raw/a; {PAUSE}; exit 1")));
-    let worker = worker(&cluster, 1, "raw/*", r#"exec < "$1" > cal/$2; touch $SCRATCH/open; cat"#);
-    wait_touched(&cluster, "open");
-    resumed(ingest).fails();
-    cluster.wait_state(1, "cal/a", "failed");
-    cluster.shell(0, "rm raw/a").succeeds();
-    assert_says(&ends(&cluster, worker, 1), &["gave up raw/a"]);
+fn a_draft_of_weir_accept_is_no_match() {
+    let cluster = start(KEPT, "", "");
+    cluster.task(0, "ingest", "head -c 8M /dev/urandom > raw/a; exit 1").fails();
+    cluster.task(0, "ingest", "touch raw/b").succeeds();
+    let worker = worker(&cluster, 1, "raw/*", "touch cal/$2");
+    cluster.weir(&["wait", "cal/b"]).succeeds();
+    cluster.weir(&["accept", "raw"]).succeeds();
+    ends(&cluster, worker, 0);
+    assert_eq!(cluster.task(2, "check", "ls -A cal").succeeds(), "a\nb\n");
 }
 
 #[test]

@@ -11,7 +11,6 @@ mod firing;
 mod locks;
 mod marks;
 mod saving;
-mod workers;
 
 use std::time::Duration;
 

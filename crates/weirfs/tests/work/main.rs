@@ -7,6 +7,7 @@ mod night;
 mod outputs;
 mod slots;
 mod stuck;
+mod waits;
 
 use std::process::Command;
 

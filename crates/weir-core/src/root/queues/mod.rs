@@ -61,8 +61,12 @@ pub(super) struct ByHand {
 
 impl Queues {
     pub fn heap_bytes(&self) -> usize {
-        let versions =
-            |it: &Queue| 2 * it.done.len() + it.own.len() + it.remembered.done_before.len();
+        let versions = |it: &Queue| {
+            2 * it.done.len()
+                + it.own.len()
+                + it.remembered.done_before.len()
+                + 4 * it.remembered.side_inputs.len()
+        };
         let bytes = |it: &Queue| it.open.len() * OPEN_BYTES + versions(it) * DONE_BYTES;
         self.0.values().map(bytes).sum()
     }
@@ -429,6 +433,7 @@ impl Root {
                 })
             }),
             QueueQuery::Ended(number) => self.steps.running_as(*number).is_none(),
+            QueueQuery::SideInputs(..) => true,
             QueueQuery::Tried(attempt) => !self.is_trying(*attempt),
         }
     }
@@ -438,6 +443,11 @@ impl Root {
             QueueQuery::Orders(step, worker, _) => {
                 let orders = self.queues.0.get(step).and_then(|queue| self.orders(queue, *worker));
                 orders.map(|it| Outcome::Orders(it.into())).ok_or(Refusal::NotFound)
+            }
+            QueueQuery::SideInputs(step, path) => {
+                let known = self.queues.0.get(step).map(|queue| &queue.remembered.side_inputs);
+                let inputs = known.and_then(|known| known.get(&crate::task_key(step, path)));
+                Ok(Outcome::Names(inputs.map(|(_, inputs)| inputs.clone()).unwrap_or_default()))
             }
             _ if self.has_news(query) => Ok(Outcome::Done),
             _ => Err(Refusal::Changed),

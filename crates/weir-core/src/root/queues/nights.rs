@@ -14,7 +14,7 @@ use crate::{
 
 const SLOTS: u32 = 2;
 const ATTEMPTS: usize = 3;
-/// It holds every second copy, and is never lost.
+/// It holds every second copy, and is never lost, unless the night [frees](Night::frees).
 const SECOND: Incarnation = Incarnation::new(NodeId(9), 1);
 const DIRS: [DirId; 2] = [DirId::ROOT, DirId { maker: SECOND, serial: 1 << 16 | 1 }];
 
@@ -30,6 +30,11 @@ struct Run {
 
 struct Night {
     rng: fastrand::Rng,
+    /// Whether inputs are kept `"until-read"`, and the workers' own nodes hold the second copies.
+    frees: bool,
+    /// The attempts whose inputs have yet to be freed for them, with their readers and what they read.
+    readers: Vec<(TaskId, Arc<str>, (Name, u64))>,
+    freed: BTreeSet<(Name, u64)>,
     bench: Bench,
     shards: [Shard; 2],
     clock: u64,
@@ -59,7 +64,7 @@ fn outputs(task: TaskId) -> [Sealed; 2] {
 }
 
 impl Night {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, frees: bool) -> Self {
         let mut bench = Bench::new();
         let workers = [0, 1, 2].map(|node| bench.worker(node, SLOTS));
         let (inputs, told, scout, runs, started, succeeded, successes, tries) = Default::default();
@@ -68,6 +73,7 @@ impl Night {
         #[rustfmt::skip]
         let mut night = Self {
             rng, bench, shards, clock: 1, night: 0, inputs, workers, told, scout, runs, started, succeeded, successes, tries,
+            frees, readers: Vec::new(), freed: BTreeSet::new(),
         };
         let make = ShardOp::MakeDir { dir: DIRS[1], path: "d".into(), made_at: 0, maker: None };
         night.log(1, SECOND, make).unwrap();
@@ -85,6 +91,27 @@ impl Night {
 
     fn state(&self, id: GenId) -> State {
         self.shards[usize::from(id.shard().0)].locate(id).unwrap().generation.state
+    }
+
+    /// With the second holder that its home would choose now.
+    fn sealed(&self, task: TaskId) -> [Sealed; 2] {
+        let next = self.workers[(usize::from(task.node.node().0) + 1) % 3].0.node;
+        outputs(task).map(|it| Sealed { second: if self.frees { next } else { SECOND }, ..it })
+    }
+
+    /// Frees one input that the root group has let go.
+    fn free(&mut self) {
+        let is_due = |it: &(_, Arc<str>, _)| self.bench.root.marks.has(&it.1);
+        let Some(nth) = self.readers.iter().position(is_due) else { return };
+        let (task, _, (path, version)) = self.readers.remove(nth);
+        let committed = outputs(task).map(|it| self.state(it.generation).sum().is_some());
+        assert_eq!(committed, [true; 2], "{path} is freed without its outputs");
+        self.bench.apply(RootOp::Marked { task, shard: None, moved: Vec::new() }).unwrap();
+        if self.inputs[&path.to_string()] == version {
+            let freed = sighting(&path.to_string(), version, Condition::Freed);
+            self.scout.1.push_back(Report::Seen(vec![freed]));
+        }
+        self.freed.insert((path, version));
     }
 
     fn write_input(&mut self) {
@@ -120,6 +147,7 @@ impl Night {
             let all = self
                 .inputs
                 .iter()
+                .filter(|&(path, &it)| !self.freed.contains(&(path.as_str().into(), it)))
                 .map(|(path, &it)| Report::Seen(vec![sighting(path, it, Condition::Ready)]));
             self.scout = (round, all.chain([Report::Surveyed]).collect());
         }
@@ -139,6 +167,10 @@ impl Night {
         let beside = self.runs.iter().filter(|run| run.task.node == task.node).count();
         assert!(beside < SLOTS as usize, "a worker has more attempts than slots");
         let version = self.inputs[&path.to_string()];
+        if self.freed.contains(&(path.clone(), version)) {
+            let end = AttemptEnd { freed: Some(crate::Freed::Match), ..AttemptEnd::default() };
+            return drop(self.bench.end(task, false, end).unwrap());
+        }
         let tries = self.tries.entry((self.night, path.clone())).or_default();
         *tries += 1;
         assert!(*tries <= ATTEMPTS * version as usize, "{path} has had too many attempts");
@@ -154,7 +186,7 @@ impl Night {
     fn advance(&mut self, may_fail: bool) {
         let Some(nth) = self.rng.choice(0..self.runs.len()) else { return };
         let mut run = self.runs.swap_remove(nth);
-        let (task, sealed) = (run.task, outputs(run.task));
+        let (task, sealed) = (run.task, self.sealed(run.task));
         match run.committed {
             None => {
                 let end = AttemptEnd {
@@ -162,7 +194,11 @@ impl Night {
                     opened: Some(version_of(&run.of.1, run.of.2)),
                     ..AttemptEnd::default()
                 };
-                if may_fail && self.rng.bool() || self.bench.end(task, true, end).is_err() {
+                let reader = self.bench.root.steps.reader(task, Level::SETTLED).unwrap();
+                let read = Vec::from_iter(self.frees.then_some(GenId { home: SECOND, serial: 0 }));
+                let ending = Ending { read, attempt: Some(end.into()), ..Ending::default() };
+                let success = RootOp::EndTask { task, succeeded: true, ending };
+                if may_fail && self.rng.bool() || self.bench.apply(success).is_err() {
                     for (shard, Sealed { generation, .. }) in sealed.into_iter().enumerate() {
                         let failure = Failure { cause: String::new(), at_ns: 0, safe_bytes: 0 };
                         self.log(
@@ -177,6 +213,7 @@ impl Night {
                 }
                 assert!(self.successes.insert(run.of.clone()), "{:?} has two successes", run.of);
                 self.succeeded.insert(task);
+                self.readers.push((task, reader, (run.of.1.clone(), run.of.2)));
             }
             Some(shard @ ..2) => {
                 let Sealed { generation, sum, second, third, mtime_ns } = sealed[shard].clone();
@@ -212,6 +249,7 @@ impl Night {
                 let shard = self.rng.usize(..2);
                 self.log(shard, SECOND, ShardOp::Upkeep(Upkeep::Follow(following.into()))).unwrap();
             }
+            78..84 if self.frees => self.free(),
             _ => {
                 let report = self.scout.1.pop_front().map(|it| QueueOp::Report(self.scout.0, it));
                 report.into_iter().for_each(|report| drop(self.bench.tell(report)));
@@ -227,7 +265,8 @@ impl Night {
         let mut given_up = 0;
         for (path, &version) in &self.inputs {
             let path = Name::from(path.as_str());
-            if !self.successes.contains(&(self.night, path.clone(), version)) {
+            let is_freed = self.freed.contains(&(path.clone(), version));
+            if !is_freed && !self.successes.contains(&(self.night, path.clone(), version)) {
                 let tries = self.tries.get(&(self.night, path.clone())).copied().unwrap_or(0);
                 assert!(
                     tries >= ATTEMPTS,
@@ -244,9 +283,18 @@ impl Night {
 
 #[test]
 fn each_match_has_one_success_whose_outputs_all_commit_or_is_given_up() {
-    for seed in 0..400 {
+    run_nights(0..400, false);
+}
+
+#[test]
+fn an_input_is_freed_only_once_all_its_outputs_have_committed() {
+    run_nights(0..200, true);
+}
+
+fn run_nights(seeds: std::ops::Range<u64>, frees: bool) {
+    for seed in seeds {
         println!("seed {seed}");
-        let mut night = Night::new(seed);
+        let mut night = Night::new(seed, frees);
         (0..1000).for_each(|_| night.step(true));
         assert!(!night.bench.root.roster.step("s").has_ended());
         night.bench.end_input(true);

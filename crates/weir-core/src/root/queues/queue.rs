@@ -71,18 +71,20 @@ pub(super) struct Queue {
     pub remembered: Remembered,
 }
 
-/// Versions that are neither open matches nor successes.
+/// What is known of paths and versions beside the open matches and the successes.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Remembered {
     /// The successes that the last reset took away. Their inputs may yet be freed for them.
     pub done_before: BTreeMap<Key, Version>,
     /// Those that were seen under a new name while they were claimed under the old one.
     pub renamed: BTreeSet<Version>,
+    /// Each path's [`Freed::Beside`], with the last round in which it was seen. These outlast a reset.
+    pub side_inputs: BTreeMap<Key, (u64, Vec<Name>)>,
 }
 
 impl Remembered {
     fn is_empty(&self) -> bool {
-        self.done_before.is_empty() && self.renamed.is_empty()
+        self.done_before.is_empty() && self.renamed.is_empty() && self.side_inputs.is_empty()
     }
 }
 
@@ -197,6 +199,10 @@ impl Queue {
                 return;
             }
         }
+        match seen.condition {
+            Condition::Freed | Condition::Gone => drop(self.remembered.side_inputs.remove(&key)),
+            _ => _ = self.remembered.side_inputs.entry(key).and_modify(|it| it.0 = round),
+        }
         let (is_done, version) = (self.done.get(&key) == Some(&seen.version), seen.version);
         if seen.condition == Condition::Freed {
             self.own.remove(&seen.version);
@@ -225,13 +231,13 @@ impl Queue {
             claim.slot = Slot::Wanted;
         }
         found.round = round;
-        if is_new || is_same && !is_done {
-            found.seen = seen;
-        } else if self.is_settled && !is_done && Self::awaits_rewrite(&found) {
+        if self.is_settled && seen.condition == Condition::Gone && Self::awaits_rewrite(&found) {
             found.seen.condition = Condition::Failed;
             if found.stage != Stage::Claimed {
                 found.stage = Stage::Waiting;
             }
+        } else if is_new || is_same && !is_done {
+            found.seen = seen;
         } else {
             found.seen.condition = Condition::Gone;
         }
@@ -307,6 +313,7 @@ impl Queue {
         let unseen = unseen.filter(|it| !self.is_settled || it.seen.condition != Condition::Freed);
         let gone = unseen.map(|it| Sighting { condition: Condition::Gone, ..it.seen.clone() });
         Vec::from_iter(gone).into_iter().for_each(|gone| self.see(gone));
+        self.remembered.side_inputs.retain(|_, (round, _)| *round == self.round);
         self.remembered.done_before.retain(|key, _| self.open.contains_key(key));
         (self.is_surveyed, self.is_closed) = (true, self.have_sources_ended);
     }
@@ -361,6 +368,9 @@ impl Queue {
     pub fn succeed(&mut self, key: Key, end: AttemptEnd) {
         let Some(claim) = self.claims.get_mut(&key) else { return };
         claim.opened = end.opened.or(claim.opened);
+        if let Some(Freed::Beside(inputs)) = end.freed {
+            self.remembered.side_inputs.insert(key, (self.round, inputs));
+        }
         let has_outputs = !end.sealed.is_empty();
         claim.sealed = Some(end.sealed);
         if !has_outputs {

@@ -296,6 +296,19 @@ fn a_version_that_is_renamed_under_its_attempt_runs_again_only_if_that_fails() {
 }
 
 #[test]
+fn a_step_that_has_given_up_a_match_is_open_while_a_late_worker_looks_again() {
+    let mut bench = Bench::new();
+    let worker = bench.worker(0, 1);
+    bench.end_input(true);
+    bench.see(Condition::Failed, &["1/a"]);
+    bench.report(Report::Surveyed);
+    bench.tell(QueueOp::Leave(worker)).unwrap();
+    assert_eq!(bench.root.roster.step("s"), StepState::Failed);
+    bench.join(worker, 1);
+    assert!(!bench.root.roster.step("s").has_ended());
+}
+
+#[test]
 fn a_worker_of_a_retired_incarnation_cannot_join() {
     let mut bench = Bench::new();
     let [ghost, worker] = [0, 0].map(|node| bench.worker(node, 1));

@@ -17,7 +17,9 @@ use crate::waits::waiters::Awaited;
 pub(crate) fn note_source(fs: &Fs, task: &TaskState, Handle { file, .. }: &Handle) {
     let (version, reached) = match file.content() {
         Content::Reader(reader) => {
-            task.work().inspect(|work| work.note_opened(file.named.place(), reader.reading.id()));
+            task.work().inspect(|work| {
+                work.note_opened(&fs.node.pipeline(), file.named.place(), reader.reading.id())
+            });
             (reader.reading.id(), (!reader.reach(0)).then(|| reader.guards.followed_to.clone()))
         }
         Content::Growing(growing) => {
@@ -71,7 +73,7 @@ pub(super) async fn will_rename(
     }
     let kept = |entry: &Entry| {
         let current = entry.file().map(|file| &file.current);
-        current.filter(|it| !matches!(it.state, State::Freed(_))).map(|current| current.id)
+        current.filter(|it| !matches!(it.state, State::Freed(_))).map(|it| (it.id, it.signature))
     };
     let mut files = Vec::from_iter(kept(entry).map(|id| (id, from.path.clone(), to.path.clone())));
     if let Kind::Dir(dir) = entry.kind {
@@ -81,7 +83,7 @@ pub(super) async fn will_rename(
         });
         call.wait(&from.path, Awaited::Cluster, walked).await?;
     }
-    for (id, from, path) in files {
+    for ((id, signature), from, path) in files {
         outdate(call, to, id, outdated(call, &path, Some(&from)).await?).await?;
         let awaited = |path: &Name| node.pipeline().any_version_kept_until(path);
         if awaited(&path) != awaited(&from) {
@@ -89,7 +91,8 @@ pub(super) async fn will_rename(
             dated.map_err(|refusal| Why::from(refusal).at(&to.path))?;
         }
         // The caller's own output may have been closed, and so have committed, under another name.
-        if task.made.wrote_already(id) {
+        let is_signed = task.identity.attempt.is_some_and(|it| signature == Some(it.signature()));
+        if is_signed || task.made.wrote_already(id) {
             let (inputs, first) = task.sources.inputs_of(&path, Some(id));
             let log = async {
                 if let Some((earlier, path)) = task.earlier().zip(first) {

@@ -18,6 +18,7 @@ use crate::error::{Error, Result, Why};
 use crate::handles::handle::{Content, Handle};
 use crate::ids::inode::{Inode, OnStat, Placeholder};
 use crate::processes::second_walk::{SecondWalk, Want};
+use crate::waits::waiters::Awaited;
 
 pub(crate) async fn open(call: &Call, fuse_ino: u64, access: Access) -> Result<Opened> {
     if let Some(supply) = for_shelf::supply_of(call) {
@@ -156,6 +157,12 @@ impl Opening<'_> {
             {
                 place = Some(found);
                 continue;
+            }
+            // An attempt that began before its directory fired has no slot, and may never list it.
+            if let Some(work) = call.process().task.work().filter(|it| *it.path == *path.split().0)
+                && call.fs.node.try_look(found.dir, |view| view.info().fired) == Some(true)
+            {
+                call.wait(&path, Awaited::Cluster, Box::pin(work.resume(&call.fs.node))).await?;
             }
             let named = call.fs.inodes.named(found.clone(), &entry);
             let _shut =
