@@ -24,11 +24,13 @@ mod replacing;
 mod save;
 pub mod scout;
 mod shell;
+mod spare_threads;
 mod standby;
 mod tasks;
 mod views;
 mod watchers;
 
+pub use crate::spare_threads::keep_spare_threads;
 pub use clock::wall_ns;
 pub use data_dir::{check_data_dir, count_remains, discard, stored_level};
 pub use files::{Reader, Short};

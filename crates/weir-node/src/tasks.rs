@@ -22,6 +22,8 @@ impl Tasks {
     /// where a pool would wake a thread, and never wait for a worker that is copying bytes.
     pub fn on_one_thread(&self, name: &str) -> std::io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        // For looking up hosts' names.
+        crate::spare_threads::keep_spare_threads(runtime.handle(), 1);
         let tasks = Self { runtime: runtime.handle().clone(), ..self.clone() };
         let running = self.running.clone();
         std::thread::Builder::new().name(name.into()).spawn(move || {

@@ -124,11 +124,13 @@ impl Held {
                 let _turn = self.room.loads.acquire().await;
                 let section = section.clone();
                 let bytes =
-                    blocking::unblock(move || section.read(len, crc)).await.map_err(|error| {
-                        let error = about(&self.room.shared.disk.dir, error);
-                        tracing::warn!("cannot read a stalled write back from {error}");
-                        Damaged(error.to_string().into())
-                    })?;
+                    self.room.shared.loaders.call(move || section.read(len, crc)).await.map_err(
+                        |error| {
+                            let error = about(&self.room.shared.disk.dir, error);
+                            tracing::warn!("cannot read a stalled write back from {error}");
+                            Damaged(error.to_string().into())
+                        },
+                    )?;
                 Ok(work(&bytes))
             }
         }

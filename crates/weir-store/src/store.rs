@@ -240,13 +240,16 @@ impl Store {
     /// an error the store still holds them all, and those that fitted are saved.
     pub async fn persist_all(&self) -> io::Result<()> {
         let owner = self.0.clone();
-        blocking::unblock(move || {
-            let mut blobs: Vec<_> = owner.blobs.read().values().cloned().collect();
-            blobs.retain(|blob| blob.class() != Class::Cache && blob.sum().is_some());
-            blobs.sort_unstable_by_key(|blob| blob.serial);
-            saved::save(&owner.shared, &blobs)
-        })
-        .await
+        self.0
+            .shared
+            .stoppers
+            .call(move || {
+                let mut blobs: Vec<_> = owner.blobs.read().values().cloned().collect();
+                blobs.retain(|blob| blob.class() != Class::Cache && blob.sum().is_some());
+                blobs.sort_unstable_by_key(|blob| blob.serial);
+                saved::save(&owner.shared, &blobs)
+            })
+            .await
     }
 }
 

@@ -33,6 +33,8 @@ pub(crate) struct Shared {
     pub overflow: Arc<SharedDisk>,
     pub loaders: Arc<Workers>,
     pub spillers: Arc<Workers>,
+    /// Saves everything before a stop, which waits for the spillers.
+    pub stoppers: Arc<Workers>,
     pub errands: Errands,
     pub lifetimes: Lifetimes,
     /// The blobs that may have bytes in memory, by serial. Locked after a blob, never before.
@@ -82,6 +84,7 @@ impl Shared {
             loaders: Workers::new(LOADERS),
             // One more, so that giving space back never waits behind writes.
             spillers: Workers::new(spillers + 1),
+            stoppers: Workers::new(usize::MAX),
             errands: Errands::default(),
             lifetimes: Lifetimes::default(),
             resident: Mutex::default(),

@@ -29,8 +29,10 @@ pub fn save(shared: &Shared, blobs: &[Arc<Blob>]) -> io::Result<()> {
     );
     let spilled = thread::scope(|scope| {
         let spill = || spill_pieces(&shared.disk, std::iter::from_fn(|| queue.lock().next()));
-        let threads: Vec<_> = (0..SPILLERS).map(|_| scope.spawn(spill)).collect();
-        threads.into_iter().filter_map(|thread| thread.join().ok()).fold(Ok(()), io::Result::and)
+        // This thread does the share of any that are refused.
+        let start = |_| thread::Builder::new().spawn_scoped(scope, spill).ok();
+        let threads: Vec<_> = (1..SPILLERS).filter_map(start).collect();
+        threads.into_iter().filter_map(|thread| thread.join().ok()).fold(spill(), io::Result::and)
     });
     let spilled =
         spilled.and_then(|()| blobs.iter().try_for_each(|blob| finish(&shared.disk, blob)));

@@ -36,6 +36,8 @@ use crate::{data_dir, folder, host, kernel, mountpoint, private, record_files, t
 pub use options::Options;
 /// The most threads in each of a server's pools, and in those of one kind for each of a host's cores.
 const MOST_WORKERS: usize = 8;
+/// How many blocking calls can run at once while the server is refused new threads.
+const SPARE_THREADS: usize = 4;
 const MOUNT_IS_GONE: &str = "the mount was removed, so its server stops; `weir up` starts it again";
 const MOUNT_IS_CLOSED: &str = "its mount is closed, for it is stopping or a drain has begun; run `weir drain` again to finish that, or `kill` its server and run `weir up` to keep the node";
 
@@ -102,6 +104,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let workers = share.min(cores).min(MOST_WORKERS);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    weir_node::keep_spare_threads(runtime.handle(), SPARE_THREADS);
     let result = runtime.block_on(serve(cluster, spec, options, record, args.kept));
     if let Err(error) = &result {
         tracing::error!("{}", text::printable(&format!("{error:#}")));

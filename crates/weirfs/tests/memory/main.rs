@@ -10,6 +10,7 @@ mod limits;
 mod listings;
 mod retention;
 mod stalls;
+mod threads;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
