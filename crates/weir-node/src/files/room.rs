@@ -4,7 +4,7 @@
 //! their step's share with later directories, so the oldest one has [ranks](crate::rank) of its own.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use weir_core::{DirId, DirView, GenId, Kind, Name, State};
 use weir_rules::{DirCommit, DirRule, FileRule, Keep, Pattern, Pipeline, Stream};
@@ -22,13 +22,25 @@ const SAMPLE: usize = 16;
 const MAX_HOPS: usize = 8;
 const PAGE_BYTES: u64 = 4096;
 
-/// Of the directories that share a rule and a parent, the first that has files and has not fired.
+/// Of the directories that share a rule, the first that has files and has not fired.
 pub struct Oldest {
     pub dir: DirId,
     pub path: Name,
     rule: DirRule,
     /// An older one has yet to be read, and will then make room.
     pub follows_unread: bool,
+}
+
+struct Folder {
+    dir: DirId,
+    path: Name,
+    made_ns: i64,
+}
+
+/// A ruled directory, and the folder that dates it: the first that holds its inputs, or else itself.
+struct Scan<'a> {
+    ruled: &'a Folder,
+    first: &'a Folder,
 }
 
 enum Stage {
@@ -53,11 +65,29 @@ impl Stage {
     }
 }
 
+fn folders_of(rule: &FileRule) -> Option<Pattern> {
+    Pattern::new(rule.path.as_str().rsplit_once('/')?.0).ok()
+}
+
+/// The folders of the files that `rule`'s writer reads, and of those that their writers read in turn.
+fn input_folders(pipeline: &Pipeline, rule: &DirRule) -> Vec<Pattern> {
+    let (mut rest, mut found) = (Vec::from_iter(&pipeline.files), Vec::new());
+    let mut steps = Vec::from_iter(rule.writer.as_deref());
+    while let Some(step) = steps.pop() {
+        for input in rest.extract_if(.., |it| it.is_reader(step)) {
+            steps.extend(input.writer.as_deref());
+            // What is never freed, such as a sky model, may be of any age.
+            found.extend(folders_of(input).filter(|_| input.keep != Keep::UntilDeleted));
+        }
+    }
+    found
+}
+
 /// A directory whose files one commit frees is needed whole too, though it has no rule.
 fn implied_rules(pipeline: &Pipeline) -> Vec<DirRule> {
     let imply = |rule: &FileRule| {
         let readers = vec![gatherer(pipeline, rule)?.to_owned()];
-        let path = Pattern::new(rule.path.as_str().rsplit_once('/')?.0).ok()?;
+        let path = folders_of(rule)?;
         let (writer, commit) = (rule.writer.clone(), DirCommit::Exit);
         let (stream, await_folders, short) = (Stream::Off, rule.await_folders, None);
         Some(DirRule {
@@ -154,58 +184,77 @@ impl Node {
         self.0.store.room()
     }
 
-    /// One for each directory rule and parent, as far as this node's views know.
+    /// One for each directory rule, as far as this node's views know.
     pub async fn oldest_unfired(&self, pipeline: &Pipeline) -> Vec<Oldest> {
-        let rules = Vec::from_iter(pipeline.directories.iter().filter(|it| !it.readers.is_empty()));
+        let rules = pipeline.directories.iter().filter(|it| !it.readers.is_empty());
         let implied = implied_rules(pipeline);
-        let rules = Vec::from_iter(rules.into_iter().chain(&implied));
-        let leads_to_any = |path: &[u8]| rules.iter().any(|rule| rule.path.can_match_below(path));
-        let mut parents =
-            Vec::from_iter((!rules.is_empty()).then(|| (DirId::ROOT, Name::default())));
-        let mut found = Vec::new();
-        while let Some((parent, above)) = parents.pop() {
-            let mut dirs = Vec::new();
-            for (name, entry) in self.look(parent, DirView::snapshot).await.entries() {
-                if let Kind::Dir(dir) = entry.kind {
-                    dirs.push((entry.inode, entry.meta.ctime_ns, dir, above.join(&name)));
-                }
+        let rules =
+            Vec::from_iter(rules.chain(&implied).map(|it| (it, input_folders(pipeline, it))));
+        let patterns =
+            Vec::from_iter(rules.iter().flat_map(|(it, inputs)| inputs.iter().chain([&it.path])));
+        let (folders, mut found) = (self.folders_towards(&patterns).await, Vec::new());
+        for (rule, inputs) in &rules {
+            let is_implied = implied.iter().any(|it| std::ptr::eq(it, *rule));
+            let is_ruled = |it: &&Folder| match pipeline.dir_rule(&it.path) {
+                Some(first) => std::ptr::eq(first, *rule),
+                None => is_implied && rule.path.matches(&it.path),
+            };
+            // Tasks make their output folders in any order, but each source writes its scans in turn.
+            let mut firsts = HashMap::new();
+            for folder in &folders {
+                let matching = inputs.iter().filter(|it| it.matches(&folder.path));
+                firsts.extend(matching.map(|it| (it.captures(&folder.path), folder)));
             }
-            // A shard's inodes count up.
-            dirs.sort_unstable_by_key(|(inode, ..)| Reverse(*inode));
-            for &rule in &rules {
-                let is_implied = implied.iter().any(|it| std::ptr::eq(it, rule));
-                let is_ruled = |path| match pipeline.dir_rule(path) {
-                    Some(first) => std::ptr::eq(first, rule),
-                    None => is_implied && rule.path.matches(path),
-                };
-                let ruled = dirs.iter().filter(|(.., path)| is_ruled(path));
-                let made_ns = ruled.clone().next().map_or(0, |(_, made_ns, ..)| *made_ns);
-                let ruled = ruled.map(|(.., dir, path)| (*dir, path.clone())).collect();
-                found.extend(self.oldest_among(ruled, made_ns, rule, !is_implied).await);
-            }
-            let deeper = dirs.into_iter().filter(|(.., path)| leads_to_any(path));
-            parents.extend(deeper.map(|(.., dir, path)| (dir, path)));
+            let mut scans = Vec::from_iter(folders.iter().filter(is_ruled).map(|ruled| Scan {
+                ruled,
+                first: firsts.get(&rule.path.captures(&ruled.path)).unwrap_or(&ruled),
+            }));
+            scans.sort_by_key(|it| Reverse(it.first.made_ns));
+            found.extend(self.oldest_among(scans, rule, !is_implied).await);
         }
         found
     }
 
-    /// Directories count in the order in which they were made. Those that got their first file only
-    /// after the last was made, at `made_ns`, were made in advance, and count by that file.
+    /// All that these patterns may match, the newest first.
+    async fn folders_towards(&self, patterns: &[&Pattern]) -> Vec<Folder> {
+        let mut parents =
+            Vec::from_iter((!patterns.is_empty()).then(|| (DirId::ROOT, Name::default())));
+        let mut found = Vec::new();
+        while let Some((parent, above)) = parents.pop() {
+            for (name, entry) in self.look(parent, DirView::snapshot).await.entries() {
+                let Kind::Dir(dir) = entry.kind else { continue };
+                let path = above.join(&name);
+                parents.extend(
+                    patterns
+                        .iter()
+                        .any(|it| it.can_match_below(&path))
+                        .then(|| (dir, path.clone())),
+                );
+                found.push(Folder { dir, path, made_ns: entry.meta.ctime_ns });
+            }
+        }
+        found.sort_by_key(|it| Reverse(it.made_ns));
+        found
+    }
+
+    /// Scans count in the order in which their first folders were made. Those that got their first file
+    /// only after the last was made were made in advance, and count by that file.
     async fn oldest_among(
         &self,
-        newest_first: Vec<(DirId, Name)>,
-        made_ns: i64,
+        newest_first: Vec<Scan<'_>>,
         rule: &DirRule,
         is_ruled: bool,
     ) -> Option<Oldest> {
-        let (mut seen, mut read) = (Vec::new(), 0);
-        for (dir, path) in newest_first {
-            let view = self.look(dir, DirView::snapshot).await;
-            let first_ns = view.entries().map(|(_, entry)| entry.meta.atime_ns).min();
+        let (made_ns, mut seen, mut read) = (newest_first.first()?.first.made_ns, Vec::new(), 0);
+        for Scan { ruled, first } in newest_first {
+            let view = self.look(ruled.dir, DirView::snapshot).await;
+            let inputs = self.look(first.dir, DirView::snapshot).await;
+            let first_ns =
+                view.entries().chain(inputs.entries()).map(|(_, it)| it.meta.atime_ns).min();
             let (stage, begun_ns) =
                 (Stage::of(&view, is_ruled), made_ns.max(first_ns.unwrap_or(0)));
             read += usize::from(matches!(stage, Stage::Read) && begun_ns == made_ns);
-            seen.push((begun_ns, stage, dir, path));
+            seen.push((begun_ns, stage, ruled.dir, ruled.path.clone()));
             if read == PASSED_BY {
                 break;
             }

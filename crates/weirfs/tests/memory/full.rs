@@ -99,6 +99,31 @@ fn directories_that_were_made_in_advance_count_by_their_first_files() {
 }
 
 #[test]
+fn a_scan_is_as_old_as_its_first_input() {
+    let cluster = small(&night(UNTIL_CAL), "0").start();
+    cluster.task(0, "ingest", "for s in 1 2; do mkdir -p raw/$s; echo > raw/$s/1; done").succeeds();
+    cluster
+        .task(0, "calibrate", "for s in 2 1; do mkdir -p cal/$s; cp raw/$s/1 cal/$s; done")
+        .succeeds();
+    let _later = cluster.task(0, "ingest", "mkdir raw/3; head -c 30M /dev/zero > raw/3/0");
+    wait_until_full(&cluster);
+    cluster.task(0, "ingest", "head -c 1M /dev/zero > raw/1/0").succeeds();
+}
+
+#[test]
+fn of_scans_with_folders_of_their_own_only_one_is_the_oldest() {
+    let rules = night(UNTIL_CAL).replace("cal/*", "*/cal").replace("cal/{1}", "{1}/cal");
+    let cluster = small(&rules, "0").start();
+    cluster.task(0, "calibrate", "mkdir -p 1/cal; echo > 1/cal/1").succeeds();
+    let _later = cluster.task(0, "calibrate", "mkdir -p 2/cal; head -c 30M /dev/zero > 2/cal/0");
+    wait_until_full(&cluster);
+    // Each stall hands out the shares, so the later scan has had its turn before the second write.
+    for chunk in [0, 2] {
+        cluster.task(0, "calibrate", &format!("head -c 1M /dev/zero > 1/cal/{chunk}")).succeeds();
+    }
+}
+
+#[test]
 fn a_file_that_is_put_in_place_by_a_link_waits_for_no_slow_reader() {
     let cluster = small(&until_read("close"), "0").start();
     let write = "head -c 22M /dev/zero > raw1

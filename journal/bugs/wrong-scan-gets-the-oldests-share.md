@@ -1,0 +1,11 @@
+# A full cluster never drained, because the wrong scans got the reserved room
+
+**Found by** independent testing of busy and full clusters. Reproducer: `folder-for-each-scan-never-drains`, `overtaken-scan-never-gets-room`.
+
+**How it showed.** A late ingest task stalled for good if scans were laid out as `scans/7/cal`, or if `cal/2` was made before `cal/1`.
+
+**Cause.** Each parent folder had an oldest directory of its own, so every scan took the share. And scans were dated by their output folders, which tasks make in any order.
+
+**Fix.** Each rule has one oldest directory. A scan is dated by the first folder of its inputs that has the same wildcards, as the queue dates it by its first match (node `files/room.rs`).
+
+**Test.** `memory full::of_scans_with_folders_of_their_own_only_one_is_the_oldest` and `a_scan_is_as_old_as_its_first_input`.
