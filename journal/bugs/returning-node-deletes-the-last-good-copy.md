@@ -8,4 +8,6 @@
 
 **Fix.** Such a copy is surplus, and goes through the gate, which reads the overflow's file back whole. If that is damaged or missing, the node writes it again under the same name, so the catalog need not change. The copy now stays for two timeouts, and costs one read of the file.
 
-**Test.** `copies overflow::a_holder_that_comes_back_restores_what_the_overflow_has_lost`.
+Independent testing of that fix found two more routes. A failed file's holder was still released for a damaged copy (`returning-node-deletes-the-last-good-remains`), so the choice of the best remains now reads the overflow's back first. And mending needed the shard's folder to be there (`returning-node-cannot-mend-an-emptied-overflow`). The sweep made a like mistake with an absent disk's parts of a failed file (`empty-disk-deletes-a-streams-parts`), and now keeps them.
+
+**Test.** `copies overflow::a_holder_that_comes_back_restores_what_the_overflow_has_lost` and `one_with_a_failed_files_synced_bytes_keeps_them`.

@@ -134,14 +134,22 @@ impl Salvage {
     /// The best copy that can be read. If none can, the best is read as far as it goes.
     pub async fn survivor(&self, files: &Arc<Files>, id: GenId) -> &Survivor {
         let choose = async {
-            let (copies, is_certain, mut matched) = self.copies(files, id).await;
+            let (copies, mut is_certain, mut matched) = self.copies(files, id).await;
             let is_silent = |holder: &&Incarnation| {
                 !matched.contains(holder) && copies.iter().all(|(other, _)| other != *holder)
             };
             let is_awaited = !is_certain
                 && self.holders.iter().filter(is_silent).any(|&it| !files.host.is_retired(it));
             let listed = self.stowed_now(files, id, &matched).await;
-            let stowed = listed.map(|it| it.worth());
+            let mut stowed = listed.map(|it| it.worth());
+            // No node's copy gives way to the overflow's until that has been read back.
+            if let Some((copy, (_, best))) = listed.zip(copies.first())
+                && best.worth() <= copy.worth()
+                && !files.host.store.overflow().is_sound(id, copy).await
+            {
+                is_certain &= best.worth() == copy.worth();
+                stowed = None;
+            }
             let has_choice = copies.len() + usize::from(stowed.is_some()) > 1;
             let mut chosen = if stowed.is_some() { copies.len() } else { 0 };
             for (nth, (holder, it)) in copies.iter().enumerate().filter(|_| has_choice) {

@@ -273,7 +273,8 @@ impl Writer {
             if !may_cut && len <= blob.len() {
                 return Ok(());
             }
-            let is_cut = file.look(|file| file.admit(len..blob.len(), len))?;
+            file.look(|file| file.admit(len..blob.len(), len))?;
+            let is_cut = len < blob.len();
             blob.try_truncate(len).map_err(|_| WriteError::Full)?;
             let mut state = file.lock();
             state.decider.truncated(is_cut.then_some(len));

@@ -14,7 +14,7 @@ use super::Shard;
 use crate::output::Output;
 use crate::{GenId, Generation, Incarnation, NodeId, Refusal, ShardId, State, Stowed, Sum};
 
-/// The most generations in one answer to [`OverflowQuery::Due`].
+/// The most generations that are looked at for one answer.
 const PAGE: usize = 256;
 
 /// The folder that each node last said it sees at the overflow's path. Only the first shard has any.
@@ -37,6 +37,8 @@ pub enum OverflowQuery {
     Due { after: Option<GenId> },
     /// What is to become of each of these files.
     Judge(Vec<(GenId, Stowed)>),
+    /// The next few files that should be there. It needs level 12.
+    Listed { after: Option<GenId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +46,7 @@ pub enum OverflowAnswer {
     Seers(Vec<NodeId>),
     Due(Vec<Generation>),
     Findings(Vec<Finding>),
+    Listed { files: Vec<(GenId, Stowed)>, next: Option<GenId> },
 }
 
 /// What a shard says of a file in the overflow.
@@ -107,6 +110,13 @@ impl Shard {
                 let start = after.map_or(Bound::Unbounded, Bound::Excluded);
                 let ids = self.index.unusable.range((start, Bound::Unbounded)).take(PAGE);
                 OverflowAnswer::Due(ids.filter_map(|&id| self.generation(id)).collect())
+            }
+            OverflowQuery::Listed { after } => {
+                let first = after.map(super::places::key).unwrap_or_default();
+                let ids = self.places.ids_from(&first).filter(|&id| Some(id) != *after);
+                let ids = Vec::from_iter(ids.take(if self.index.stowed > 0 { PAGE } else { 0 }));
+                let files = ids.iter().filter_map(|&id| Some((id, *self.generation(id)?.stowed?)));
+                OverflowAnswer::Listed { files: files.collect(), next: ids.get(PAGE - 1).copied() }
             }
             OverflowQuery::Judge(files) => OverflowAnswer::Findings(
                 files.iter().map(|(id, copy)| self.judge_stowed(*id, copy)).collect(),

@@ -45,3 +45,19 @@ async fn a_homes_record_on_disk_ranks_between_the_syncs_before_and_after_it() {
     let after = sync(3).await;
     assert!(before < recorded && recorded < after, "{before}, {recorded}, {after}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_synced_cut_inside_a_hole_reaches_the_second() {
+    let rig = Rig::new(3).await;
+    let writing = rig.create(0, PLAIN);
+    writing.write(100_000, b"far").await.unwrap();
+    rig.sync_unraced(&writing).await;
+    for len in [90_000, 1000] {
+        writing.truncate(len).await.unwrap();
+        rig.sync_unraced(&writing).await;
+    }
+    assert_eq!(
+        salvage(&rig, writing.id(), &[second_of(&writing)]).surviving_bytes().await,
+        Ok(1000)
+    );
+}

@@ -174,7 +174,7 @@ impl<H: Host> File<H> {
         self.pass_on(cx);
     }
 
-    /// `cut` is the new length, if written bytes were removed.
+    /// `cut` is the new length, if that is shorter.
     pub fn truncated(&mut self, cut: Option<u64>) {
         self.further_copies().for_each(|copy| copy.truncated(cut));
         self.serves.iter_mut().filter(|_| cut.is_some()).for_each(Serve::rewritten);

@@ -6,8 +6,10 @@
 //! | `room` | Each node moves its own copies before its writers stall |
 //! | `unusable` | One node for each shard moves what no step will read |
 //! | `sweep` | The same node deletes what the catalog no longer lists |
+//! | `missing` | It also finds what the catalog lists, and is not there |
 //! | `stow` | Copying one generation, and having it listed |
 
+mod missing;
 mod room;
 mod stow;
 mod sweep;
@@ -51,6 +53,7 @@ impl Node {
         self.spawn(self.clone().make_room());
         self.spawn(self.clone().move_unusable());
         self.spawn(self.clone().sweep_overflow());
+        self.spawn(self.clone().seek_missing());
     }
 
     /// Whether a write that finds no room can hope for some, whatever fills the node.

@@ -17,6 +17,14 @@ impl Node {
             State::Committed(sum) => (sum.bytes, u64::MAX, Vec::new()),
             State::Failed(_) => {
                 let best = reading.survivor().await.ok()?;
+                // A node's copy is chosen over one that is as good only if that is damaged.
+                let listed = generation.stowed.as_ref().map(|it| it.worth());
+                if best.node.is_some()
+                    && listed >= Some((best.recency, best.bytes))
+                    && best.bytes > 0
+                {
+                    return None;
+                }
                 (best.bytes, best.recency, best.matched)
             }
             State::Growing | State::Freed(_) => return None,

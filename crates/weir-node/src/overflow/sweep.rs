@@ -59,8 +59,14 @@ impl Node {
         };
         let ids = BTreeSet::from_iter(strays.values().flatten().flatten().copied());
         let judged = self.judge(ids.into_iter().map(as_whole).collect()).await;
-        let unwanted = judged.iter().filter(|(_, finding)| *finding == Finding::Unwanted);
-        let unwanted = BTreeSet::from_iter(unwanted.map(|(file, _)| file.id));
+        let mut unwanted = BTreeSet::new();
+        for (Stored { id, .. }, _) in judged.into_iter().filter(|(_, it)| *it == Finding::Unwanted)
+        {
+            // What the overflow has of a failed file may be less than the disk that is away has.
+            let found = self.0.shell.locate(id).await;
+            unwanted
+                .extend(found.is_none_or(|it| it.generation.state.sum().is_some()).then_some(id));
+        }
         strays.values_mut().flatten().for_each(|ids| ids.retain(|id| !unwanted.contains(id)));
         let needless = strays.extract_if(.., |_, ids| ids.as_ref().is_some_and(Vec::is_empty));
         let needless = needless.map(|(part, _)| part).collect();
@@ -121,7 +127,7 @@ impl Node {
         for id in overflow.damaged() {
             if let Some(found) = self.0.shell.locate(id).await
                 && let Some(copy) = found.generation.stowed
-                && async { overflow.open(id, *copy).await?.check().await }.await.is_err()
+                && !overflow.is_sound(id, *copy).await
             {
                 paths.push(found.path);
             } else {

@@ -21,6 +21,10 @@ impl Server {
 impl World {
     fn is_outlasted(&mut self, node: NodeId, of: &Generation) -> bool {
         let State::Committed(sum) = of.state else { return true };
+        if of.stowed.is_some() {
+            // The simulated overflow damages nothing.
+            return true;
+        }
         let mut successors = Vec::from_iter(of.holders.iter().map(|holder| holder.node()));
         successors.retain(|&other| {
             other != node && self.reach(node, other).is_some() && self.has_copy(other, of.id, sum)

@@ -28,8 +28,6 @@ const HUNG_AFTER: Duration = Duration::from_secs(5);
 const ERROR_LASTS: Duration = Duration::from_secs(3);
 /// Set in the number of a part, and in that of no segment.
 const PART_BIT: u64 = 1 << 63;
-/// Open files of the overflow take at most one in this many of the server's descriptors.
-const DESCRIPTOR_SHARE: u64 = 4;
 const SCRATCH: &str = "scratch-";
 
 /// Who this store is on the shared disk.
@@ -266,22 +264,30 @@ impl Remote {
             return File::open(link).map(Arc::new);
         }
         let file = Arc::new(File::open(self.path()?)?);
-        if let Kind::Whole(..) = self.kind {
-            let kept = self.keep(&file)?;
+        if let Kind::Whole(..) = self.kind
+            && let Some(kept) = self.keep(&file)
+        {
             let earlier = self.file.lock().replace(kept);
             drop(earlier);
         }
         Ok(file)
     }
 
-    fn keep(&self, file: &Arc<File>) -> io::Result<Kept> {
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTOR_SHARE;
-        if Arc::strong_count(&self.disk.descriptors) as u64 <= limit {
-            return Ok(Kept::Open { file: file.clone(), _counted: self.disk.descriptors.clone() });
-        }
-        let link = self.disk.scratch_path(self.folder)?;
-        fs::hard_link(self.path()?, &link)?;
-        Ok(Kept::Linked(tempfile::TempPath::try_from_path(link)?))
+    /// Open files take a quarter of the server's descriptors, or half while the disk refuses links. A full
+    /// one does, and its readers must go on, since they are what frees it.
+    fn keep(&self, file: &Arc<File>) -> Option<Kept> {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let open_within = |most| {
+            let counted = self.disk.descriptors.clone();
+            (Arc::strong_count(&counted) as u64 <= most)
+                .then(|| Kept::Open { file: file.clone(), _counted: counted })
+        };
+        let link = || {
+            let link = self.disk.scratch_path(self.folder)?;
+            fs::hard_link(self.path()?, &link)?;
+            tempfile::TempPath::try_from_path(link).map(Kept::Linked)
+        };
+        open_within(limit / 4).or_else(|| link().ok()).or_else(|| open_within(limit / 2))
     }
 
     fn damaged(&self, error: &io::Error) -> Damaged {

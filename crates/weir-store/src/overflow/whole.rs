@@ -124,7 +124,7 @@ impl Overflow {
         // A read would keep a thread for as long as the folder is away.
         if self.call(move |disk| Ok(disk.folder(copy.folder)?.is_dir())).await.ok() != Some(true) {
             return false;
-        } else if async { self.open(id, copy).await?.check().await }.await.is_ok() {
+        } else if self.is_sound(id, copy).await {
             return true;
         }
         let written = self.write_again(blob, copy).await;
@@ -159,6 +159,32 @@ impl Overflow {
             Ok(names.iter().filter_map(|name| Stored::parse(folder, name)).collect())
         })
         .await
+    }
+
+    /// Those of `files` that are not there, though their catalog's folder is.
+    pub async fn absent(&self, files: Vec<(GenId, Stowed)>) -> io::Result<Vec<(GenId, Stowed)>> {
+        self.call(move |disk| {
+            let mut absent = Vec::new();
+            for (id, copy) in files {
+                let is_there = Stored { id, copy, is_draft: false }.path(disk)?.try_exists()?;
+                absent.extend(
+                    (!is_there && disk.folder(copy.folder)?.is_dir()).then_some((id, copy)),
+                );
+            }
+            Ok(absent)
+        })
+        .await
+    }
+
+    /// Counts a generation among the [`damaged`](Self::damaged).
+    pub fn note_damage(&self, id: GenId) {
+        self.0.overflow.damaged.lock().insert(id);
+    }
+
+    /// Whether a listed file reads back whole. It waits while the disk cannot be reached.
+    pub async fn is_sound(&self, id: GenId, copy: Stowed) -> bool {
+        self.absent(vec![(id, copy)]).await.is_ok_and(|absent| absent.is_empty())
+            && async { self.open(id, copy).await?.check().await }.await.is_ok()
     }
 
     /// Makes sure of the name of a file whose writer may have been lost before it had.
@@ -200,6 +226,7 @@ impl Draft {
             (&*file).write_all(&end)?;
             file.sync_all()?;
             let path = Stored { is_draft: false, ..name }.path(disk)?;
+            path.parent().map_or(Ok(()), make_folder)?;
             fs::rename(draft, &path)?;
             sync_parent(&path)
         };

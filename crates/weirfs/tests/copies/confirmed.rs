@@ -108,3 +108,12 @@ fn damage_that_a_salvage_has_met_is_mended() {
     cluster.restart();
     assert!(is_salvaged(&cluster));
 }
+
+#[test]
+fn a_rename_to_another_commit_rule_keeps_the_third_copy() {
+    let rules = "[[files]]\npath = 'raw'\ncopies = 3\ncommit = 'close'\n[[files]]\npath = 'kept'";
+    let cluster = cluster(5, rules).start();
+    cluster.task(0, "w", "echo sky > raw").succeeds();
+    cluster.task(0, "tidy", "mv raw kept").succeeds();
+    assert_eq!(holders(&cluster, "kept").len(), 3);
+}

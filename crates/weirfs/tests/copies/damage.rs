@@ -126,3 +126,19 @@ fn status_counts_a_copy_that_its_holder_cannot_read_until_the_file_is_gone() {
     cluster.shell(0, "rm f").succeeds();
     cluster.wait_healthy();
 }
+
+/// That is two faults, which two copies cannot outlast.
+#[test]
+fn unseen_damage_beside_a_lost_holder_gives_an_error_until_that_is_back() {
+    let cluster = cluster(4, "").start();
+    make_data(&cluster, 400_000);
+    cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
+    let [damaged, other] = holders(&cluster, "f")[..] else { panic!("not two holders") };
+    cluster.weir(&["down"]).succeeds();
+    flip(&cluster, damaged, 1);
+    crate::leave_out(&cluster, &[other]);
+    cluster.task(damaged, "r", "cat f > /dev/null").fails_with("Input/output error");
+    assert!(cluster.status().files.under_replicated > 0);
+    cluster.restart();
+    cluster.task(other, "r", "cmp f $SCRATCH/data").succeeds();
+}

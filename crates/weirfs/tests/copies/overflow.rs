@@ -53,20 +53,49 @@ fn a_holder_that_comes_back_restores_what_the_overflow_has_lost() {
     let holder = holders(&cluster, "raw").into_iter().find(|&node| node != 1).unwrap();
     cluster.stop(holder);
     let file = stow(&cluster);
-    fs::remove_file(&file).unwrap();
+    fs::remove_dir_all(file.parent().unwrap()).unwrap();
     cluster.restart();
     wait_until("the file to be back", || file.exists());
     (0..4).for_each(|node| drop(cluster.task(node, "r", "cmp raw $SCRATCH/data").succeeds()));
 }
 
 #[test]
-fn a_file_that_is_known_to_be_missing_there_is_not_healthy() {
+fn one_with_a_failed_files_synced_bytes_keeps_them() {
+    let cluster = cluster(4, RULES).arg("--overflow=shared").start();
+    make_data(&cluster, 2_000_000);
+    let line = "exec 3> f; cat $SCRATCH/data >&3; sync f; echo synced; read -r";
+    let mut writer = cluster.task(0, "w", line);
+    writer.wait_for_output("synced");
+    cluster.stop(0);
+    cluster.wait_status("it to move", |status| status.more["overflow"]["files"] == 1);
+    wait_until("its holders to be released", || holders(&cluster, "f").is_empty());
+    // The home has the later copy, which replaces that. Its disk then comes back once more.
+    let disk = cluster.data_dir(0).join("spill");
+    cluster.shell(1, &format!("cp -a {disk:?} $SCRATCH/spill")).succeeds();
+    let earlier = stored(&cluster, "/shard-");
+    cluster.restart();
+    wait_until("the home's copy to move", || {
+        earlier.iter().all(|it| !it.exists()) && holders(&cluster, "f").is_empty()
+    });
+    cluster.stop(0);
+    cluster.shell(1, &format!("rm -r {disk:?}; mv $SCRATCH/spill {disk:?}")).succeeds();
+    stored(&cluster, "/shard-").into_iter().for_each(|it| fs::write(it, "damaged").unwrap());
+    cluster.restart();
+    wait_until("the home's claim", || holders(&cluster, "f").contains(&0));
+    assert!(crate::remains::is_salvaged(&cluster));
+}
+
+#[test]
+fn a_file_that_is_missing_there_is_found_with_no_read_and_is_not_healthy() {
     let cluster = with_raw();
-    let reader = (0..4).find(|node| !holders(&cluster, "raw").contains(node)).unwrap();
-    fs::remove_file(stow(&cluster)).unwrap();
-    save_all(&cluster);
-    cluster.task(reader, "r", "cat raw > /dev/null").fails_with("Input/output error");
-    assert!(!cluster.status().healthy);
+    let file = stow(&cluster);
+    cluster.weir(&["down"]).succeeds();
+    fs::remove_file(file).unwrap();
+    cluster.restart();
+    let status = cluster.wait_status("it to be named", |status| {
+        status.more["problems"].to_string().contains("copy of raw is damaged or missing")
+    });
+    assert!(!status.healthy && status.files.under_replicated > 0);
     cluster.shell(0, "rm raw").succeeds();
     cluster.wait_healthy();
 }
@@ -87,8 +116,8 @@ fn a_handle_keeps_a_deleted_file_there_though_it_was_opened_from_a_cache() {
     reader.succeeds();
 }
 
-#[test]
-fn more_files_can_be_open_there_than_the_server_has_descriptors() {
+/// Node 1 has descriptors for fewer than these 400 files.
+fn with_many_files() -> Cluster {
     let cluster = cluster(3, RULES).arg("--overflow=shared").start();
     cluster.task(0, "w", "mkdir scan; echo > scan/first").succeeds();
     cluster.task(1, "image", "ls scan").succeeds();
@@ -96,6 +125,21 @@ fn more_files_can_be_open_there_than_the_server_has_descriptors() {
     cluster.wait_status("all to move", |status| status.more["overflow"]["files"] == 400);
     save_all(&cluster);
     cluster.shell(0, &format!("prlimit --nofile=300 --pid {}", cluster.pid(1))).succeeds();
+    cluster
+}
+
+#[test]
+fn many_open_files_are_read_from_a_disk_that_takes_no_links() {
+    let cluster = with_many_files();
+    let folder = stored(&cluster, "/shard-")[0].ancestors().nth(2).unwrap().to_owned();
+    fs::write(folder.join("node-1"), "in the way").unwrap();
+    let line = "for n in {1..400}; do exec {fd}< scan/$n; read -ru $fd n; echo $n; done | cmp - <(seq 400)";
+    cluster.task(1, "r", line).succeeds();
+}
+
+#[test]
+fn more_files_can_be_open_there_than_the_server_has_descriptors() {
+    let cluster = with_many_files();
     let line =
         "for n in {1..400}; do exec {fd}< scan/$n; all+=($fd); done; rm -r scan; echo removed
         read -r; for fd in ${all[@]}; do read -ru $fd n; echo $n; done | cmp - <(seq 400)";
