@@ -1,12 +1,11 @@
-# After an accepted loss, a moved file gets a name back but has no copy
+# After an accepted loss, most moved files lost every copy
 
-**How it shows.** Sixty files are backed up on seven nodes, and then moved to other folders. Half of their old folders are removed. Six disks are put back from the backup.
-After `weir up --accept-loss`, [each file has a name](renamed-file-vanishes-after-an-accepted-loss.md), but one `weir-recovered-…` file gives `EIO`, and status lists it as lost. It is older than every backup.
-That happened in one of two runs of the suite, and in three of the first seven runs beside the suite. Before files were taken back, about a third of them vanished with no error.
+**Found by** the project's own suite; independent testing of the catalog found the cause. Reproducer: `accepted-loss-discards-most-moved-files`.
 
-**Cause.** It is not known. In all four failures the file's old folder had gone, so it went to the top of the mount. In the one that was examined, its writer's node had memory in use for 59 files.
-So the holders probably discard it as a stray. Look at `seek_strays` (core `client/copies.rs`), and at what the source answers to an audit while `take_back` (core `shard/recovered.rs`) has its transfer open.
+**How it showed.** Old files were moved to other folders in the lost time, and their old folders removed. After `weir up --accept-loss` they came back as `weir-recovered-…`, but nine of ten gave `EIO`. It had first looked like a race in the search for strays.
 
-**Open.** Copy the nodes' data folders before accepting a loss, and give files that cannot be replaced a `save_to`.
+**Cause.** One command took back many entries, and a transfer's id is its command's version. The top's shard ran the first, and gave the others the first's remembered answer. Their source then forwarded their holders to a shard that had never had them, and those discarded the bytes.
 
-**Test.** `disks lost::every_old_file_keeps_one_name_though_some_shards_lose_its_move`, unchanged. It does not fail every time, so it is ignored rather than expected to fail. Run it with `--run-ignored all`.
+**Fix.** The mender takes back one entry in each command. Raising the version inside the command would have changed how old logs replay.
+
+**Test.** `disks lost::every_old_file_keeps_one_name_though_some_shards_lose_its_move`, unchanged, and no longer ignored.

@@ -36,6 +36,11 @@ impl Node {
         self.0.shell.input(Input::Want(generation));
     }
 
+    /// See [`weir_core::Core::may_be_forgotten`].
+    pub fn may_be_forgotten(&self, generation: GenId) -> bool {
+        self.0.shell.with(|state, _| state.core.may_be_forgotten(generation))
+    }
+
     pub(crate) async fn drive(self, mut alarm: clock::Alarm) {
         let mut chores = Chores::default();
         loop {

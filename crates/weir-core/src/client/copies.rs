@@ -66,6 +66,11 @@ pub(crate) struct Copies {
     retired_homes: BTreeSet<Incarnation>,
     /// The fewest that have been left to audit since all were, and when that was reached.
     fewest_left: Option<(usize, Duration)>,
+    /// The last generation that had begun here when a shard's roll was last called. A re-forming may
+    /// have undone the create of any up to that.
+    last_doubted: Option<GenId>,
+    /// Those of them that no shard knew, though none had released them.
+    forgotten: BTreeSet<GenId>,
     cursor: Option<GenId>,
     swept_at: Duration,
     retried_at: Duration,
@@ -102,6 +107,7 @@ impl Copies {
     /// A new incarnation is listed for nothing.
     pub fn audit_all(&mut self) {
         self.disowning.clear();
+        self.forgotten.clear();
         self.fewest_left = None;
         self.audit(self.held.keys().copied().collect::<Vec<_>>());
     }
@@ -109,6 +115,22 @@ impl Copies {
     pub fn audit_group(&mut self, group: GroupId) {
         let held = self.held.keys().filter(|&&id| GroupId::Shard(self.shard_of(id)) == group);
         self.audit(held.copied().collect::<Vec<_>>());
+    }
+
+    /// This node answers a shard's roll call, as all must before that is re-formed.
+    pub fn doubt_creates(&mut self, me: Incarnation) {
+        let own =
+            self.held.range(GenId { home: me, serial: 0 }..=GenId { home: me, serial: u64::MAX });
+        self.last_doubted = own.map(|(&id, _)| id).next_back().max(self.last_doubted);
+    }
+
+    fn is_doubted(&self, id: GenId) -> bool {
+        self.last_doubted.is_some_and(|last| last.home == id.home && id <= last)
+    }
+
+    /// See [`Core::may_be_forgotten`](crate::Core::may_be_forgotten).
+    pub fn may_be_forgotten(&self, id: GenId) -> bool {
+        self.forgotten.contains(&id) || self.is_doubted(id) && self.held.contains_key(&id)
     }
 
     /// The latest incarnation that any copy here was written by.
@@ -385,10 +407,12 @@ impl Copies {
             }
         }
         self.outlast_more(out);
-        discard
-            .into_iter()
-            .filter(|id| unchanged.contains(id))
-            .for_each(|id| self.discard(id, out));
+        for id in discard.into_iter().filter(|id| unchanged.contains(id)) {
+            if self.is_doubted(id) && self.strays.contains_key(&id) {
+                self.forgotten.insert(id);
+            }
+            self.discard(id, out);
+        }
         self.undecided.extend(growing.into_iter().filter(|id| roster.is_retired(id.home)));
         failed.into_iter().for_each(|id| out.emit(Effect::SpreadRemains(id)));
         let claims: Vec<_> =

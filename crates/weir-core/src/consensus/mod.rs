@@ -23,6 +23,8 @@ const ELECTION_TICKS: std::ops::Range<usize> = 10..18;
 pub(crate) trait Replicated {
     /// Fails, and changes nothing, if the entry cannot be read.
     fn apply(&mut self, entry: &[u8]) -> Result<(), String>;
+    /// An entry has changed who votes.
+    fn note_new_voters(&mut self) {}
     fn snapshot(&self) -> Vec<u8>;
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), String>;
 }
@@ -407,6 +409,9 @@ impl Replica {
                 .raft
                 .apply_conf_change(&conf_change(change))
                 .map_err(|error| error.to_string())?;
+            if sorted(&replicas.voters) != self.voters() {
+                state.note_new_voters();
+            }
             self.raft.mut_store().replicas = replicas;
             // A replica can be elected before it learns of its removal. The library then panics.
             if !self.raft.raft.promotable() && self.raft.raft.state != StateRole::Follower {

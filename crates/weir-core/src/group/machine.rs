@@ -257,6 +257,11 @@ impl Replicated for Machine {
         Ok(())
     }
 
+    /// A log that lacks this would count its witnesses among the wrong nodes.
+    fn note_new_voters(&mut self) {
+        self.has_changed = true;
+    }
+
     fn snapshot(&self) -> Vec<u8> {
         store(self)
     }

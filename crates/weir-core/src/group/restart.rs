@@ -149,7 +149,7 @@ impl Group {
     /// Starts the group again with this one replica.
     pub fn reform(
         id: GroupId,
-        Estate { mut machine, is_whole, .. }: Estate,
+        Estate { mut machine, is_whole, is_doubtful }: Estate,
         replica_id: ReplicaId,
         remains: &Remains,
         around: &mut Around<'_>,
@@ -164,6 +164,9 @@ impl Group {
                  What it had logged last may be lost, and its growing files have failed"
             );
             machine.reform(remains, around.config, around.out.wall_ns);
+        }
+        if is_doubtful && let State::Shard(shard) = &mut machine.state {
+            shard.doubt_members();
         }
         machine.output = Output::default();
         machine.lineage = remains.lineage;

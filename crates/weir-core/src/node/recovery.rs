@@ -34,6 +34,12 @@ impl Core {
         self.founding.is_blank()
     }
 
+    /// Whether the catalog may lack a generation that began here because it has lost the create, and
+    /// not because somebody has deleted the file.
+    pub fn may_be_forgotten(&self, generation: crate::GenId) -> bool {
+        self.copies.may_be_forgotten(generation)
+    }
+
     pub(super) fn accept_loss(&mut self) {
         self.accepts_loss_until = self.out.now + ACCEPTED_FOR;
     }
@@ -102,6 +108,9 @@ impl Core {
                 let report = self
                     .is_settled_in(id)
                     .then(|| Box::new(self.report(id, rules_version, last_node)));
+                if let Some(me) = self.incarnation().filter(|_| report.is_some()) {
+                    self.copies.doubt_creates(me);
+                }
                 self.out.send(from, Body::Roll(id, Roll::Answer { nonce, report }));
             }
             Roll::Answer { nonce, report } => {

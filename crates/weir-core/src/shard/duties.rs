@@ -212,7 +212,10 @@ impl Duties {
         if self.is_stale && !is_idle && out.is_due(self.next_look) {
             self.is_stale = false;
             self.repairs.hand_out(shard, views.roster(), out);
-            work.extend(self.prompts.look(shard, views, client, out));
+            // Until then a folder may go by a path that it has left, and so by the wrong rules.
+            if !shard.needs_mending() {
+                work.extend(self.prompts.look(shard, views, client, out));
+            }
             let items = index.kept as usize
                 + index.unfired.len()
                 + (index.needy.len() + index.together.len() + index.needy_remains.len()).min(1000);

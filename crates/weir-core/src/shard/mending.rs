@@ -3,8 +3,9 @@
 //! A generation's *trail* leads from the shard that made it, by forwards, to the one that lists it. A
 //! re-formed shard may have forgotten that a file came and left, which breaks the trail, or only that it
 //! left, which gives it two names, as it does a folder or a link. Or only that it came, which leaves it none.
-//! Until all that is mended, that shard calls no file absent.
+//! Until all that is mended, that shard calls no file absent, and its leader frees and fires nothing.
 
+mod folders;
 mod nameless;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,10 +38,8 @@ impl ShardId {
             return Ok(());
         }
         let mut is_whole = catalog.mend_trips(&states).await?;
-        if is_whole {
-            catalog.adopt_folders().await?;
-        }
         is_whole &= catalog.mend_names(&states).await?;
+        is_whole = is_whole && catalog.mend_folders(&states).await?;
         for &shard in &catalog.shards {
             let mut after = None;
             loop {

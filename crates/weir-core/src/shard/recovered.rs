@@ -2,6 +2,8 @@
 //!
 //! It gets its old name if that is to be had, and otherwise one at the top of the mount.
 
+use weir_rules::DirCommit;
+
 use super::Shard;
 use super::names::MAX_NAME_BYTES;
 use super::node_death::after_a_loss;
@@ -33,6 +35,16 @@ impl Shard {
             } else if self.receive(transfer, output).is_ok() {
                 return;
             }
+        }
+    }
+
+    /// For a shard that may have lost commits. A step's success, or another file's commit, no longer
+    /// proves that a directory which waits for that has all its members.
+    pub fn doubt_members(&mut self) {
+        for super::Dir { info, .. } in self.dirs.values_mut().filter(|dir| !dir.info.fired) {
+            let rule = self.rules.pipeline.dir_rule(&info.path);
+            let is_uncounted = rule.is_some_and(|it| !matches!(it.commit, DirCommit::Files { .. }));
+            info.work.missing += u64::from(is_uncounted);
         }
     }
 

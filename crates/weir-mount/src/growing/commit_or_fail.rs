@@ -37,6 +37,9 @@ impl GrowingFile {
         let logged = match decided {
             Ok(()) => match self.commit(&table.node).await {
                 Ok(()) => Ok(()),
+                Err(Refusal::NotFound) if table.node.may_be_forgotten(self.id) => {
+                    Err(Self::FORGOTTEN.into())
+                }
                 Err(Refusal::NotFound) => {
                     self.delete();
                     Ok(())

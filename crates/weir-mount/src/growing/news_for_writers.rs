@@ -25,7 +25,7 @@ impl GrowingFiles {
                     all.iter().filter(|it| Some(it.id.home) != me).for_each(|it| it.fail(&cause));
                 }
                 Effect::Discard(id) => {
-                    table.get(id).into_iter().for_each(|growing| growing.delete())
+                    table.get(id).into_iter().for_each(|growing| growing.lose_name(&table.node))
                 }
                 Effect::Wanted(id) => {
                     if let Some(growing) = table.get(id) {
@@ -40,6 +40,13 @@ impl GrowingFiles {
 }
 
 impl GrowingFile {
+    pub const FORGOTTEN: &str = "its name was lost with most of its shard's disks";
+
+    /// The catalog does not have it any more.
+    fn lose_name(&self, node: &Node) {
+        if node.may_be_forgotten(self.id) { self.fail(Self::FORGOTTEN) } else { self.delete() }
+    }
+
     /// Follows what the rule needs from the rest of the cluster.
     pub async fn watch_others(self: Arc<Self>, node: Node, terms: Terms) {
         if let Some(task) = self.await_first_task().await {

@@ -75,6 +75,31 @@ fn draining_most_voters_does_not_vouch_for_a_log_that_missed_changes() {
     assert_eq!(cluster.task(2, "r", LOOK).succeeds(), wanted);
 }
 
+#[test]
+fn nor_does_it_for_one_that_missed_a_change_of_voters() {
+    let cluster = nodes(4).arg("--shards=1").start();
+    cluster.task(0, "w", "ln -s monday latest").succeeds();
+    cluster.kill(3);
+    cluster.wait_status("three voters", |status| {
+        let groups = status.more["catalog"]["groups"].as_array();
+        status.more["catalog"]["settled"] == true
+            && groups.is_some_and(|all| all.iter().all(|it| it["nodes"][3].is_null()))
+    });
+    cluster.stop(2);
+    erase(&cluster, 2);
+    cluster.task(0, "w", "ln -sfn tuesday latest").succeeds();
+    cluster.kill_together(&[0, 1]);
+    [2, 3].into_iter().for_each(|node| cluster.spawn_node(node, &[]));
+    cluster.wait_status("two servers", |status| {
+        status.nodes[2..].iter().all(|it| it.state == "joining")
+    });
+    let _drains = ["n1", "n2"].map(|name| cluster.spawn_weir(&["drain", "--force", name]));
+    let status = cluster.wait_status("n4 to serve, or to say why not", |status| {
+        status.nodes[3].state == "up" || status.more["problems"].to_string().contains("accept-loss")
+    });
+    assert_eq!(status.nodes[3].state, "joining");
+}
+
 /// With one shard, some of seven nodes hold no replica.
 #[test]
 fn disks_that_were_missing_when_the_cluster_started_empty_keep_their_files() {
@@ -101,7 +126,6 @@ fn disks_that_were_missing_when_the_cluster_started_empty_keep_their_files() {
 
 /// The node that keeps its disk has the logs of only some shards.
 #[test]
-#[ignore = "often fails, by the open bug journal/bugs/recovered-file-has-no-copy.md"]
 fn every_old_file_keeps_one_name_though_some_shards_lose_its_move() {
     let cluster = nodes(7).arg("--shards=8").start();
     let each = |command| format!("for i in $(seq 60); do {command} || exit; done");

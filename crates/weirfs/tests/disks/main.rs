@@ -5,6 +5,7 @@ mod hung;
 mod links;
 mod lost;
 mod old;
+mod one_shard;
 mod shared;
 
 use std::fs;

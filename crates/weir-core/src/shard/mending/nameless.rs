@@ -1,15 +1,13 @@
-//! Finding what a loss has left with no name: an entry whose arrival was forgotten, and a folder
-//! whose `mkdir` was, which may hold files of any age.
+//! Finding the entries that a loss has left with no name, since their arrival was forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
 use super::Catalog;
-use crate::shard::recovered::spare_name;
-use crate::shard::trails::{Folder, TrailOp, TrailQuery, Trails};
+use crate::shard::trails::{TrailOp, TrailQuery, Trails};
 use crate::shard::trips::{Sighting, Trip};
-use crate::{Answer, DirId, Refusal, Request, ShardId};
+use crate::{Answer, Refusal, Request, ShardId};
 
 /// The most trips in one request.
 const BATCH: usize = 1024;
@@ -35,8 +33,9 @@ impl<F: Future<Output = Answer>, C: Fn(Request) -> F> Catalog<C> {
                 }
             }
         }
-        self.tell_each(&spent, TrailOp::Forget).await?;
-        self.tell_each(&wanted, TrailOp::TakeBack).await?;
+        self.tell_each(&spent, BATCH, TrailOp::Forget).await?;
+        // A transfer's id is its command's version, so each needs a command of its own.
+        self.tell_each(&wanted, 1, TrailOp::TakeBack).await?;
         Ok(forgotten.is_empty())
     }
 
@@ -76,54 +75,16 @@ impl<F: Future<Output = Answer>, C: Fn(Request) -> F> Catalog<C> {
     async fn tell_each(
         &self,
         trips: &[&(ShardId, Trip)],
+        at_once: usize,
         op: fn(Vec<Trip>) -> TrailOp,
     ) -> Result<(), Refusal> {
         for &shard in &self.shards {
             let own =
                 Vec::from_iter(trips.iter().filter(|it| it.0 == shard).map(|it| it.1.clone()));
-            for batch in own.chunks(BATCH) {
+            for batch in own.chunks(at_once) {
                 self.tell(shard, op(batch.into())).await?;
             }
         }
         Ok(())
     }
-
-    /// Names each folder that holds something and is seen twice, in one place, to have no name.
-    pub(super) async fn adopt_folders(&self) -> Result<(), Refusal> {
-        let before = orphans(&self.names().await?);
-        if before.is_empty() {
-            return Ok(());
-        }
-        let pages = self.names().await?;
-        let (named, folders) = (named(&pages), pages.iter().flat_map(|page| &page.folders));
-        let parents = folders.filter(|it| !it.is_empty || named.contains(&it.id));
-        let by_path = BTreeMap::from_iter(parents.map(|it| (&it.path[..], it.id)));
-        for Folder { id: child, path, .. } in orphans(&pages).intersection(&before) {
-            let adopt = |dir: DirId, name| {
-                self.tell(dir.shard(), TrailOp::Adopt { dir, name, child: *child })
-            };
-            let (parent, name) = path.split();
-            let answer = match by_path.get(parent) {
-                Some(&dir) => adopt(dir, name.into()).await,
-                None => Err(Refusal::NotFound),
-            };
-            match answer {
-                Ok(_) | Err(Refusal::Retired) => drop(answer?),
-                _ => {
-                    let id = format!("{}-{:x}", child.maker, child.serial);
-                    adopt(DirId::ROOT, spare_name(&id, name)).await?;
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-fn named(pages: &[Trails]) -> BTreeSet<DirId> {
-    pages.iter().flat_map(|page| &page.children).copied().chain([DirId::ROOT]).collect()
-}
-
-fn orphans(pages: &[Trails]) -> BTreeSet<Folder> {
-    let (named, folders) = (named(pages), pages.iter().flat_map(|page| &page.folders));
-    folders.filter(|it| !it.is_empty && !named.contains(&it.id)).cloned().collect()
 }

@@ -1,0 +1,118 @@
+//! A loss is accepted in one shard, while the root group and others have lost nothing.
+
+use std::collections::BTreeSet;
+
+use weir_testkit::wait_until;
+
+use super::*;
+
+type Nodes = BTreeSet<usize>;
+
+/// Each group's voters, the root's first.
+fn voters(cluster: &Cluster) -> Vec<Nodes> {
+    let status = cluster.wait_healthy();
+    let node = |name: &serde_json::Value| status.nodes.iter().position(|it| *name == *it.name);
+    let groups = status.more["catalog"]["groups"].as_array().unwrap().iter();
+    groups.map(|it| it["nodes"].as_array().unwrap().iter().filter_map(node).collect()).collect()
+}
+
+/// A path that begins with `stem`, and puts a folder in a shard with wanted voters. Gives those too.
+fn folder(cluster: &Cluster, stem: &str, is_wanted: impl Fn(&Nodes) -> bool) -> (String, Nodes) {
+    let groups = voters(cluster);
+    let mut tried = (0..200).map(|nth| {
+        let path = format!("{stem}{}", nth * 37);
+        let line = format!("mkdir -p {path}; : > {path}/.x; stat -c %i {path}/.x; rm -r {path}");
+        let inode: usize = cluster.shell(0, &line).succeeds().trim().parse().unwrap();
+        // The end of a file's inode is its shard.
+        (path, groups[1 + (inode & 0xffff)].clone())
+    });
+    tried.find(|(_, voters)| is_wanted(voters)).unwrap()
+}
+
+/// A folder whose shard can go back without the root group or the top folder's.
+fn folder_apart(cluster: &Cluster, stem: &str) -> (String, Nodes) {
+    let groups = voters(cluster);
+    folder(cluster, stem, |it| !groups[..2].contains(it))
+}
+
+fn back_up_all(cluster: &Cluster, nodes: &Nodes) {
+    down(cluster);
+    nodes.iter().for_each(|&node| back_up(cluster, node));
+    up(cluster);
+}
+
+/// The nodes are stopped.
+fn go_back(cluster: &Cluster, nodes: &Nodes) {
+    nodes.iter().for_each(|&node| restore(cluster, node));
+    cluster.weir(&["up", "--accept-loss"]).succeeds();
+}
+
+#[test]
+fn a_folder_whose_shard_has_lost_its_rename_is_not_freed_by_its_old_path() {
+    let rules =
+        "[[files]]\npath = 'scan*/*.vis'\nkeep = { until = 'scan{1}.fits', any_version = true }";
+    let cluster = Cluster::builder(WEIR, rules).nodes(7).start();
+    let (scan, lost) = folder_apart(&cluster, "scan");
+    cluster.task(0, "w", &format!("mkdir {scan}; echo old > {scan}/a.vis")).succeeds();
+    back_up_all(&cluster, &lost);
+    cluster.task(0, "w", &format!("mv {scan} archive")).succeeds();
+    down(&cluster);
+    go_back(&cluster, &lost);
+    cluster.task(0, "w", &format!("mkdir {scan}; echo new > {scan}/a.vis")).succeeds();
+    cluster.task(0, "w", &format!("cat {scan}/a.vis > {scan}.fits")).succeeds();
+    cluster.wait_status("the new file to be freed", |status| status.files.committed < 3);
+    assert_eq!(cluster.task(1, "r", "cat archive/a.vis").succeeds(), "old\n");
+}
+
+#[test]
+fn folders_that_end_up_inside_each_other_are_named_again() {
+    let cluster = Cluster::builder(WEIR, "[[files]]\npath = '*/*/*.vis'").nodes(7).start();
+    let (outer, lost) = folder_apart(&cluster, "a");
+    let (other, _) = folder(&cluster, "c", |it| *it == lost);
+    let (inner, _) = folder(&cluster, &format!("{outer}/b"), |it| *it != lost);
+    let make = format!("mkdir -p {inner} {other}; echo 1 > {outer}/notes; echo 2 > {inner}/0.vis");
+    cluster.task(0, "w", &make).succeeds();
+    back_up_all(&cluster, &lost);
+    cluster.task(0, "w", &format!("mv {inner} {other}/b; mv {outer} {other}/b/a")).succeeds();
+    down(&cluster);
+    go_back(&cluster, &lost);
+    let read = "find . -maxdepth 6 -type f -exec cat {} + | sort";
+    wait_until("each file to be read once", || {
+        cluster.task(1, "r", read).wait().stdout == "1\n2\n"
+    });
+}
+
+#[test]
+fn a_directory_that_may_have_lost_members_gives_an_error_until_its_count_is_given() {
+    let rules = "[steps.w]\ntasks = 2
+        [[directories]]\npath = 'scan*'\nwriter = 'w'\nreaders = ['r']\ncommit = 'exit'";
+    let cluster = nodes(7).start();
+    let (scan, lost) = folder_apart(&cluster, "scan");
+    weir_testkit::operator::apply(&cluster, rules);
+    cluster.task(0, "w", &format!("mkdir {scan}; echo > {scan}/a")).succeeds();
+    back_up_all(&cluster, &lost);
+    cluster.task(0, "w", &format!("echo > {scan}/b")).succeeds();
+    cluster.weir(&["wait", &scan]).succeeds();
+    down(&cluster);
+    go_back(&cluster, &lost);
+    cluster.weir(&["wait", &scan]).fails();
+    cluster.task(1, "r", &format!("ls {scan}")).fails_with("Input/output error");
+    cluster.weir(&["expect", &scan, "--files", "1"]).succeeds();
+    assert_eq!(cluster.task(1, "r", &format!("ls {scan}")).succeeds(), "a\n");
+}
+
+#[test]
+fn a_task_fails_if_the_create_of_its_output_is_undone() {
+    let cluster = nodes(10).start();
+    let root = voters(&cluster).remove(0);
+    let (dir, lost) = folder(&cluster, "d", |it| it.is_disjoint(&root));
+    cluster.shell(0, &format!("mkdir {dir}")).succeeds();
+    back_up_all(&cluster, &lost);
+    let line = format!("echo > {dir}/out; ln -s out {dir}/link; echo written; read -r");
+    let mut writer = cluster.task(*root.first().unwrap(), "w", &line);
+    writer.wait_for_output("written");
+    cluster.kill_together(&Vec::from_iter(lost.iter().copied()));
+    go_back(&cluster, &lost);
+    writer.send_line("");
+    writer.fails_with("its name was lost");
+}
