@@ -4,12 +4,12 @@
 
 **Cause.** A file with no name was taken for one that had not changed. And a handle that a lock had left behind refused reads, but not `fstat`.
 
-**Fix.** A lock leaves a removed file's handles behind if the file had a later generation. If another node removed the locked file, that is assumed. Reads then get `ESTALE`, but the lock is granted and `fstat` shows no links, as lock files need. While the file has a name, `fstat` gets `ESTALE` too.
+**Fix.** A lock leaves a removed file's handles behind if the file had a later generation. If another node removed the locked file, that is assumed once the file has had another lock. A first fix always assumed it, and independent testing showed that this spoilt a plain reader whose file had been replaced. Reads then get `ESTALE`, but the lock is granted and `fstat` shows no links, as lock files need. While the file has a name, `fstat` gets `ESTALE` too.
 
 **Tests.** `calls locks::a_lock_leaves_no_handle_on_the_old_bytes_of_a_removed_file` and `after_a_lock_fstat_does_not_give_an_old_size`.
 
-**Cost.** A file that another node has removed or replaced cannot be read after it is locked, even if it was never changed.
+**Cost.** A file that another node has removed or replaced cannot be read under a lock that is not its first, even if it was never changed.
 
-**What is left.** If the lock is on some other file, a handle still gives the old bytes of a file that another node has changed and then removed.
+**What is left.** If the lock is on some other file, or the change was made under none, a handle still gives the old bytes of a file that another node has changed and then removed.
 
-**Reproducers.** `lock-shows-old-bytes-of-a-removed-file.sh` and `old-handle-keeps-its-size-after-a-lock.sh`.
+**Reproducers.** `lock-shows-old-bytes-of-a-removed-file.sh` and `old-handle-keeps-its-size-after-a-lock.sh`, with `fstat-under-a-lock-gives-an-old-size.sh`.

@@ -39,6 +39,10 @@ pub async fn activity(tid: u32, inodes: [u64; 2]) -> Activity {
             _ => Activity::Asleep,
         };
     };
+    // The kernel makes all of an asynchronous append within this call, which does not show the descriptor.
+    if number == libc::SYS_io_submit && !matches!(stat.state, 'T' | 't') {
+        return Activity::Appending;
+    }
     let is_write = matches!(
         number,
         libc::SYS_write

@@ -69,7 +69,8 @@ impl Look {
             if let Ok(seen) = tokio::time::timeout(LOOK_LIMIT, &mut asked).await {
                 return seen;
             }
-            if super::signals::of(self.tid)?.for_thread & 1 << (libc::SIGKILL - 1) != 0 {
+            let pending = super::status(self.tid).map_or(0, |status| status.sigpnd);
+            if pending & 1 << (libc::SIGKILL - 1) != 0 || !super::exists(self.tid) {
                 return None;
             }
         }

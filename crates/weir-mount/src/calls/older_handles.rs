@@ -30,7 +30,19 @@ pub(crate) async fn opened(call: &Call, handle: &Arc<Handle>) {
 
 /// Once the task of `writer` has begun to write `growing`, and before the kernel hears of the change.
 pub(crate) async fn bring_along(call: &Call, writer: &Handle, growing: &Arc<GrowingFile>) {
-    for reader in writer.own_readers() {
+    // The kernel keeps a committed generation's attributes, under the file's own number. This waits for no page.
+    let own_number = fuser::INodeNo(writer.file.named.inode);
+    drop(call.fs.kernel.get().map(|kernel| kernel.inval_inode(own_number, -1, 0)));
+    bring(call, writer.own_readers(), growing).await
+}
+
+/// The same for a task that writes through a descriptor which another task has opened, such as its shell.
+pub(crate) async fn bring_along_borrower(call: &Call, writer: &Handle, growing: &Arc<GrowingFile>) {
+    bring(call, writer.readers_of(call.process().task.key), growing).await
+}
+
+async fn bring(call: &Call, readers: Vec<Arc<Handle>>, growing: &Arc<GrowingFile>) {
+    for reader in readers {
         if reader.file.content().generation() != Some(growing.id) && may_follow(call, &reader).await
         {
             reader.file.move_to(Content::Growing(growing.clone()));

@@ -115,7 +115,7 @@ pub(crate) async fn renew(
         )
         .await?;
     }
-    if !is_listed && Box::pin(may_miss_last_change(call, file, is_locked)).await? {
+    if !is_listed && Box::pin(may_miss_last_change(call, handle, is_locked)).await? {
         // The lock is granted all the same: a lock file's next holder looks only at its links.
         handle.leave_behind();
         call.fs.drop_pages(file.fuse_ino).await;
@@ -141,8 +141,10 @@ pub(crate) async fn renew(
 }
 
 /// Whether a file has been removed, and may have been changed before that in a way that its handles do not
-/// show. Nothing is known of what another node did, so that is assumed of the locked file itself.
-async fn may_miss_last_change(call: &Call, file: &OpenFile, is_locked: bool) -> Result<bool> {
+/// show. Nothing is known of what another node did, so that is assumed of the locked file itself, if it may have
+/// had another holder since it was opened.
+async fn may_miss_last_change(call: &Call, handle: &Handle, is_locked: bool) -> Result<bool> {
+    let file = &handle.file;
     let (named, shown) = (&file.named, file.content());
     if matches!(&shown, Content::Growing(growing) if !growing.is_decided() || growing.is_deleted())
     {
@@ -152,7 +154,14 @@ async fn may_miss_last_change(call: &Call, file: &OpenFile, is_locked: bool) -> 
         let last = named.last_entry().file().map(|last| last.current.id);
         return Ok(file.is_left_behind() || shown.generation().is_some_and(|id| Some(id) != last));
     }
+    let has_had_rival = handle.opener.task.locks.holds(|claim| {
+        // Two shards' versions cannot be compared.
+        let has_crossed = claim.taken.span().shard() != named.dir().shard();
+        claim.inode == named.inode
+            && claim.taken.grant().last_rival_at > if has_crossed { 0 } else { file.entry_version }
+    });
     Ok(is_locked
+        && has_had_rival
         && call.entry_of(named).await?.is_none()
         && whereabouts::renamed(call, named).await?.is_none())
 }

@@ -31,10 +31,11 @@ impl GrowingFile {
         }
     }
 
-    /// Refuses a write that the kernel has placed by the false size.
+    /// Refuses a write that the kernel has placed by the false size, or by a stand-in.
     pub fn check_offset(&self, offset: Option<u64>) -> Result<(), Why> {
         match offset >= Some(MAX_OFFSET) && self.ring_slot.has_misled.load(SeqCst) {
             true => Err(Why::Unsupported("raw RWF_APPEND beside its library; use --no-preload")),
+            false if offset >= Some(weir_fs::stat::UNKNOWN_SIZE) => Err(Why::Outdated),
             false => Ok(()),
         }
     }

@@ -7,7 +7,7 @@ use weir_tasks::{Event, Phase};
 
 use crate::files::named::NamedFile;
 use crate::growing::file::{GrowingFile, Hold, State};
-use crate::processes::process::Process;
+use crate::processes::process::{ENDED_UNSEEN, Process};
 use crate::tasks::task::{Output, TaskState};
 
 const AUTHORS_BEFORE_PRUNING: usize = 256;
@@ -166,6 +166,7 @@ impl State {
             if self.authors.len().is_multiple_of(AUTHORS_BEFORE_PRUNING) {
                 self.authors.retain(|author| weir_process::is_thread_of(author.pid, author.pid));
             }
+            process.life.will_need_status();
             self.authors.push(process.clone());
         }
     }
@@ -183,6 +184,10 @@ impl Output for GrowingFile {
     fn task_ended(&self, mishap: Option<&str>) {
         self.update(|state| {
             state.judge_suspects();
+            // `after` and `closes` ask for a close, and not for status 0. A process that ends with the
+            // file open, or that closes it for an exception, is judged for that.
+            let asks_no_status = state.growth.outlives_its_tasks();
+            let mishap = mishap.filter(|&mishap| mishap != ENDED_UNSEEN || !asks_no_status);
             state.tell(Event::TaskEnded(mishap.map(Into::into)));
         });
     }

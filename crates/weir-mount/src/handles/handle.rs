@@ -96,6 +96,8 @@ pub(crate) struct Openers {
 pub(crate) struct OpenFile {
     pub named: Arc<NamedFile>,
     pub fuse_ino: u64,
+    /// That of its entry when it was opened.
+    pub entry_version: u64,
     pub content: RwLock<Content>,
     pub seen: CacheState,
     pub kernel_end: KernelEnd,
@@ -174,6 +176,7 @@ impl OpenFile {
         let file = Arc::new(Self {
             openers: sharing.by_inode.get_or(named.inode, Openers::default),
             handles: Mutex::default(),
+            entry_version: named.last_entry().version,
             named,
             fuse_ino,
             kernel_end: KernelEnd::new(known_size.unwrap_or(0)),

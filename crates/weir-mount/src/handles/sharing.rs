@@ -99,9 +99,13 @@ impl Handle {
 
     /// Its task's handles that only read its file, and still can.
     pub fn own_readers(&self) -> Vec<Arc<Handle>> {
+        self.readers_of(self.opener.task.key)
+    }
+
+    /// The same for the task with this key.
+    pub fn readers_of(&self, task: u64) -> Vec<Arc<Handle>> {
         let mut readers = still_open(&self.file.openers.readers);
-        readers
-            .retain(|it| it.opener.task.key == self.opener.task.key && !it.file.is_left_behind());
+        readers.retain(|it| it.opener.task.key == task && !it.file.is_left_behind());
         readers
     }
 

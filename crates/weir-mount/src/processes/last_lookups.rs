@@ -9,10 +9,12 @@ use weir_core::{DirId, Name};
 const MANY_THREADS: usize = 1024;
 
 pub(crate) struct Lookup {
-    pub inode: u64,
+    pub fuse_ino: u64,
     pub name: (DirId, Name),
     /// How often the file had been renamed through this mount.
     pub renames_here: u32,
+    /// How many lookups have since been refused for finding the same under another name.
+    pub refusals: u8,
 }
 
 #[derive(Default)]

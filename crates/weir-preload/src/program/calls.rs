@@ -222,11 +222,29 @@ pub unsafe extern "C" fn statx(
     answer: *mut u64,
 ) -> c_int {
     const SIZE_AND_BLOCKS: u32 = 0x600;
+    const DONT_SYNC: u32 = 0x4000;
+    const SIZE_AT: usize = 5;
+    /// The server gives the kernel such a size while a ring writes to a file.
+    const FALSE_SIZES: core::ops::Range<u64> = 1 << 61..1 << 62;
     // SAFETY: passed on to the caller.
     let ask_kernel = || unsafe { original::statx(dir_fd, path, flags, mask, answer) };
     if flags & !NO_FOLLOW_OR_AUTOMOUNT != 0 || mask & SIZE_AND_BLOCKS == 0 {
         // The kernel may answer these from its own cache, which proves nothing.
-        return ask_kernel();
+        // SAFETY: passed on to the caller, and the kernel has filled in the answer.
+        return unsafe {
+            match ask_kernel() {
+                0 if FALSE_SIZES.contains(&answer.add(SIZE_AT).read_unaligned()) => {
+                    original::statx(
+                        dir_fd,
+                        path,
+                        flags & !DONT_SYNC,
+                        mask | SIZE_AND_BLOCKS,
+                        answer,
+                    )
+                }
+                result => result,
+            }
+        };
     }
     // SAFETY: passed on to the caller.
     unsafe { Question { dir_fd, path, options: [0, mask], layout: &STATX, answer }.run(ask_kernel) }

@@ -3,6 +3,7 @@
 mod hosts;
 mod library;
 mod locks;
+mod small;
 mod writes;
 
 use weir_testkit::Cluster;

@@ -27,10 +27,11 @@ print("paused"); input(); table[:3] = b"new"; print("stored"); input()"#,
     resumed(mapper).fails_with("could not write table");
 }
 
-/// A task opens `log`, another node's appends to that, and the first then runs `edit`.
-fn edit_late(cluster: &Cluster, edit: &str) -> weir_testkit::Running {
+/// A task opens `log` and runs `early`, another node's appends to `log`, and the first then runs `edit`.
+fn edit_late(cluster: &Cluster, early: &str, edit: &str) -> weir_testkit::Running {
     cluster.task(0, "make", "echo first > log").succeeds();
-    let code = format!(r#"fd = os.open("log", os.O_WRONLY); print("paused"); input(); {edit}"#);
+    let code =
+        format!(r#"fd = os.open("log", os.O_WRONLY); {early}; print("paused"); input(); {edit}"#);
     let late = paused(cluster.task(0, "late", &python(&code)));
     cluster.task(1, "add", "echo second >> log").succeeds();
     resumed(late)
@@ -39,14 +40,17 @@ fn edit_late(cluster: &Cluster, edit: &str) -> weir_testkit::Running {
 #[test]
 fn an_older_handle_spoils_nothing_that_was_added_since_it_was_opened() {
     let cluster = after("true");
-    for edit in [
-        r#"os.pwrite(fd, b"third", os.fstat(fd).st_size)"#,
-        "os.ftruncate(fd, os.fstat(fd).st_size + 1)",
+    let append = r#"os.pwrite(fd, b"third", os.fstat(measured).st_size)"#;
+    for (early, edit) in [
+        ("measured = fd", append),
+        (r#"measured = os.open("log", os.O_RDONLY)"#, append),
+        ("pass", "os.ftruncate(fd, os.fstat(fd).st_size + 1)"),
     ] {
-        edit_late(&cluster, edit).fails_with(ESTALE);
+        edit_late(&cluster, early, edit).fails_with(ESTALE);
         assert_eq!(look(&cluster, "cat log"), "first\nsecond\n");
     }
-    let flagged = edit_late(&cluster, r#"os.pwritev(fd, [b"third"], 0, os.RWF_APPEND)"#).wait();
+    let flagged =
+        edit_late(&cluster, "pass", r#"os.pwritev(fd, [b"third"], 0, os.RWF_APPEND)"#).wait();
     let added = if flagged.status.success() { "third" } else { "" };
     assert_eq!(look(&cluster, "cat log"), format!("first\nsecond\n{added}"));
 }

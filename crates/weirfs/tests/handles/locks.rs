@@ -321,10 +321,9 @@ fn links_and_bytes_after(cluster: &Cluster, line: &str) -> String {
     let mut reader = Python::start(cluster, 0, "r");
     reader.run("fd = os.open('f', O_RDONLY)");
     cluster.task(1, "move", line).succeeds();
-    let links = reader.ask("flock(fd, LOCK_SH) or os.fstat(fd).st_nlink");
-    let bytes = reader.ask("repr(os.pread(fd, 99, 0))");
-    assert_eq!(reader.exit().status.success(), bytes != "ESTALE");
-    format!("({links}, {bytes})")
+    let shown = reader.ask("flock(fd, LOCK_SH) or (os.fstat(fd).st_nlink, os.pread(fd, 99, 0))");
+    reader.exit().succeeds();
+    shown
 }
 
 #[test]
@@ -334,7 +333,7 @@ fn a_lock_follows_a_file_that_another_node_has_renamed_and_changed() {
         ("mv f g; printf er >> g", "(1, b'older')"),
         ("printf er >> f; mv f g; printf new > f", "(1, b'older')"),
         ("mv f g.exit", "(1, b'old')"),
-        ("mv f g; printf er >> g; rm g", "(0, ESTALE)"),
+        ("mv f g; printf er >> g; rm g", "(0, b'old')"),
     ] {
         assert_eq!(links_and_bytes_after(&cluster, line), shown, "{line}");
     }
@@ -351,8 +350,8 @@ fn a_file_that_another_node_has_moved_and_changed_still_counts_its_name() {
     for (line, shown) in [
         ("printf er >> f; mv f a/g; mv a/g b/g; mv b/g b/h", "(1, b'older')"),
         ("mv f a/g", "(1, b'old')"),
-        ("mv f a/g; printf er >> a/g; rm a/g", "(0, ESTALE)"),
-        ("printf new > a/g; mv a/g f", "(0, ESTALE)"),
+        ("mv f a/g; printf er >> a/g; rm a/g", "(0, b'old')"),
+        ("printf new > a/g; mv a/g f", "(0, b'old')"),
     ] {
         assert_eq!(links_and_bytes_after(&cluster, line), shown, "{line}");
     }

@@ -7,18 +7,19 @@ use crate::*;
 #[test]
 fn of_several_nodes_that_make_one_rename_only_one_is_told_0() {
     let cluster = Cluster::start(WEIR, "");
-    let jobs = "for i in {0..99}; do echo > todo/f$i; ln -s x todo/l$i; done";
+    let jobs = "for i in {0..99}; do echo > todo/f$i; ln -s x todo/l$i; mkdir todo/d$i; done
+        for i in {0..99..2}; do echo > doing/f$i; mkdir doing/d$i; done";
     cluster.task(0, "plan", &format!("mkdir todo doing; {jobs}")).succeeds();
     let claim = python(
-        r#"print("paused"); input()
-for job in (f"{kind}{number}" for kind in "fl" for number in range(100)):
+        r#"[os.lstat("doing/" + name) for name in os.listdir("doing")]; print("paused"); input()
+for job in (f"{kind}{number}" for kind in "fld" for number in range(100)):
     try: os.rename(f"todo/{job}", f"doing/{job}")
     except OSError: continue
     print(job)"#,
     );
     let workers = [0, 1, 2].map(|node| paused(cluster.task(node, "work", &claim))).map(resumed);
     let won = workers.map(|worker| worker.wait().stdout.lines().count() - 1);
-    assert_eq!(won.iter().sum::<usize>(), 200, "{won:?}");
+    assert_eq!(won.iter().sum::<usize>(), 300, "{won:?}");
 }
 
 #[test]

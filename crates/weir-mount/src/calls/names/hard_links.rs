@@ -8,16 +8,21 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{join_all, try_join};
 use weir_core::{GenId, Generation, Kind, Name, Refusal, Request, ShardOp};
+use weir_fs::Host as _;
 use weir_fs::stat::committed_bytes;
+use weir_node::NodeLock;
 
 use crate::calls::call::Call;
 use crate::calls::caller::places;
+use crate::calls::lock::claim;
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::{make, remove, restored};
 use crate::calls::write::copy::while_locked;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
+use crate::files::locks::Lock;
+use crate::files::named::NamedFile;
 use crate::growing::file::GrowingFile;
 use crate::ids::inode::ROOT;
 use crate::waits::waiters::Awaited;
@@ -45,6 +50,7 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
     if twins.len() >= MAX_TWINS {
         return Err(Error::plain(libc::EMLINK));
     }
+    let _unlocked = Box::pin(keep_unlocked(call, &source)).await?;
     let to = places::new_place(call, parent, name).await?;
     let (mode, growing) = (entry.meta.mode, held.as_ref().map(|held| held.growing()));
     let origin = match growing {
@@ -82,7 +88,10 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
         let link = ShardOp::Link { original: original.id, twin: twin.id };
         let linked = call.fs.node.call(Request::Shard(original.id.shard(), link));
         try_join(async { Ok(linked.await?) }, set_twin(call, twin.id, original.id)).await?;
-        twin_with(call, twin.id, twins.iter()).await
+        // Of two links that are made at once, the later in the log finds the earlier here.
+        let logged = call.fs.node.locate(original.id).await.map(|found| found.generation.twins);
+        let is_new = |id: &&GenId| **id != twin.id && !original.twins.contains(id);
+        twin_with(call, twin.id, twins.iter().chain(logged.iter().flatten().filter(is_new))).await
     };
     let filled = call.wait(&to.path, Awaited::Copy, filled).await;
     let filled = filled.and_then(|filled| filled.map_err(|why| why.at(&to.path)));
@@ -93,13 +102,31 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
     if let Err(error) = &filled {
         twin.fail(&format!("it could not be linked: {}", error.why));
     }
-    let mtime_ns = growing.map_or(entry.meta.mtime_ns, |growing| growing.mtime_ns.load(Relaxed));
+    let mtime_ns = growing
+        .map_or(twin.named.last_entry().meta.mtime_ns, |growing| growing.mtime_ns.load(Relaxed));
     twin.mtime_ns.store(mtime_ns, Relaxed);
     twin.release(&write_handle);
     drop(starting);
     filled?;
     let entry = call.entry_at(&to).await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
     Ok(found::found(call, to, &entry, ROOT))
+}
+
+/// Refuses a file that has an exclusive lock, which would not keep out those who lock the copy. Other nodes
+/// get no such lock while the result lives.
+async fn keep_unlocked(call: &Call, source: &NamedFile) -> Result<(NodeLock, NodeLock)> {
+    let (path, inode) = (source.path(), source.inode);
+    let share = async |is_flock| {
+        let (owner, handle, pid, first) = Default::default();
+        let lock =
+            Lock { is_flock, owner, handle, pid, first, last: u64::MAX, exclusive: Some(false) };
+        let taken = match source.locks.is_free(&lock).await {
+            true => claim(call, &path, lock.span(inode), false).await?,
+            false => None,
+        };
+        taken.ok_or_else(|| Why::Unsupported("hard link to a file that is locked").at(&path))
+    };
+    Ok((share(true).await?, share(false).await?))
 }
 
 /// A renamed file that grows again has the other names that its committed generation had.

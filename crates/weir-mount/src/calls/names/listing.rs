@@ -161,6 +161,14 @@ pub(crate) async fn readdir(
             Ok(())
         }
         Names::Awaited(snapshot, end) => {
+            let is_rewound = offset == 0 && snapshot.lock().passed.0 > 0;
+            if is_rewound && end.is_ok() {
+                let look = |view: &DirView| {
+                    (!view.info().has_lost_members()).then(|| Snapshot::of_members(view))
+                };
+                let members = call.look(*dir, path, look).await?;
+                *snapshot.lock() = members.ok_or_else(|| Why::MemberFailed.at(path))?;
+            }
             let has_more = snapshot.lock().offer(first.unwrap_or(0), is_full);
             if has_more || first.is_none() { Ok(()) } else { end.clone() }
         }

@@ -171,7 +171,7 @@ async fn hold(call: &Call, place: Place, to: &Name, held: &mut HeldBelow) -> Res
     // Nobody may join a copy before it is whole.
     let _starting = call.wait(&place.path, Awaited::Room, named.starting.lock()).await?;
     let (entry, growing) = current_entry::held_entry(call, &place, false).await?;
-    let Some((entry, file)) = entry.as_ref().and_then(|it| Some((it, it.file()?))) else {
+    let Some(file) = entry.as_ref().and_then(Entry::file) else {
         return Ok(());
     };
     let (of, terms) = (&file.current, call.terms(to));
@@ -197,7 +197,7 @@ async fn hold(call: &Call, place: Place, to: &Name, held: &mut HeldBelow) -> Res
     let bytes = committed_bytes(of).map_err(|why| why.at(&place.path))?;
     let origin = Origin::Same { of, bytes };
     let hold = new_generation::start(call, &place, &place, origin).await?;
-    hold.growing().mtime_ns.store(entry.meta.mtime_ns, Relaxed);
+    hold.growing().mtime_ns.store(hold.growing().named.last_entry().meta.mtime_ns, Relaxed);
     hold.growing().release(&hold.write_handle(call.process()));
     let growing = hold.growing().clone();
     held.regrown.push(hold);

@@ -149,12 +149,13 @@ impl Opening<'_> {
         if hold.is_some() && self.access.truncates() && growing.len() > 0 {
             call.drain(growing).await?;
             match growing.writer.truncate(0).await.map_err(Why::from) {
-                Ok(()) => growing.wrote(),
+                Ok(()) => {}
                 Err(why) if is_own => return Err(growing.refuse(why)),
                 Err(why) => return Err(why.at(&path)),
             }
         }
         if hold.is_some() && self.access.truncates() {
+            growing.wrote();
             growing.restarted();
         }
         if hold.is_none() {

@@ -199,6 +199,14 @@ async fn stat_name(call: &Call, node: &FileNode, seeks: bool) -> Result<Attribut
         }
     }
     let (mut entry, mut safe_bytes) = measure(call, named, id).await?;
+    // A descriptor with `O_PATH` has no handle that its task's change could have moved.
+    if let Some(current) = entry.file().map(|file| file.current.id).filter(|&current| current != id)
+        && (weir_fs::Caller::is_writing(call, &entry)
+            || call.process().task.made.wrote_already(current))
+        && !entry.file().is_some_and(|file| file.current.has_moved)
+    {
+        return Err(stale());
+    }
     let need = match entry.generation(id).filter(|found| found.state.sum().is_none()) {
         Some(Generation { state: State::Growing, .. }) if is_journal => Need::SoFar,
         Some(unfinished) => size_need(call, unfinished, rule).await,

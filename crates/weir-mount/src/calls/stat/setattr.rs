@@ -8,6 +8,7 @@ use weir_node::wall_ns;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{guests, taking};
+use crate::calls::pages;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{dir_times, getattr, other_names, queries};
 use crate::calls::windows;
@@ -93,6 +94,10 @@ pub(crate) async fn drop_set_ids(call: &Call, named: &NamedFile) -> Result<()> {
 }
 
 async fn set_meta(call: &Call, named: &NamedFile, change: MetaChange) -> Result<()> {
+    if change.mtime_ns.is_some() {
+        // A page that was written back later would renew the time.
+        Box::pin(pages::will_use(&call.fs, &call.process().task, named.inode, None)).await;
+    }
     let place = named.place();
     let mut entry = named.last_entry();
     let _turn = other_names::turn_to_set_meta(call, &place, &entry).await?;

@@ -185,6 +185,9 @@ pub(crate) async fn write(
         return Ok(());
     }
     growing.add_author(call.process());
+    if call.process().task.key != handle.opener.task.key {
+        Box::pin(older_handles::bring_along_borrower(call, handle, growing)).await;
+    }
     if let mark @ Some(_) = growing.unlogged_mark(&call.process().task) {
         // What is refused here is refused at its commit too.
         drop(Box::pin(call.logged(&path, growing.log_mark(&call.fs.node, mark))).await?);
@@ -345,6 +348,7 @@ async fn set_size(
 ) -> Result<()> {
     let growing = &write_handle.growing;
     write_handle.sign(call.process(), call.tid);
+    growing.check_offset(Some(size)).map_err(|why| growing.refuse(why))?;
     growing.check_open(size)?;
     let resize = Resize::begin(handle, growing, size..growing.len()).await;
     let changed = call.wait(&growing.named.path(), Awaited::Room, change).await;

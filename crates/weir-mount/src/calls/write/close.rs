@@ -88,7 +88,7 @@ async fn close(
     if growing.has_author(process) {
         growing.judge(process, exit);
         // A mapping that has not been touched has sent no request.
-        let may_be_mapped = handle.may_read && growing.len() > 0 && growing.commits_on_a_close();
+        let may_be_mapped = handle.may_read && growing.commits_on_a_close();
         if exit == Exit::Running
             && may_be_mapped
             && !write_handle.mapped.load(Relaxed)

@@ -145,6 +145,25 @@ async fn is_misplaced(call: &Call, current: &Generation, offset: u64) -> bool {
         && !mappings::has_library(call.tid).await
 }
 
+/// Whether `edit` would spoil bytes that were added after a size which its caller may have been given.
+/// `fstat` gives an older handle its own generation's size, and the kernel puts `RWF_APPEND` there.
+async fn goes_by_an_old_size(
+    call: &Call,
+    handle: &Handle,
+    current: &Generation,
+    edit: Edit,
+) -> bool {
+    let misleads = |older: &Handle| {
+        older.file.content().generation().is_some_and(|shown| shown != current.id)
+            && end_of(call, current).is_some_and(|end| edit.spoils(older.size()..end))
+    };
+    // The kernel may answer a read-only handle's `fstat` by itself.
+    handle.own_readers().iter().any(|reader| misleads(reader))
+        || misleads(handle)
+            && (handle.any_in_task(|open| open.seen.was_measured.load(Relaxed))
+                || syscall::may_hide_flags(call.tid).await)
+}
+
 fn end_of(call: &Call, current: &Generation) -> Option<u64> {
     let growing = call.fs.growing_files.get(current.id);
     growing.map(|growing| growing.len()).or_else(|| committed_bytes(current).ok())
@@ -169,12 +188,7 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
         if !appends && handle.any_in_task(|open| open.has_read_older_than(file.current.id)) {
             return Err(Why::Outdated.at(&place.path));
         }
-        // `fstat` gives an older handle its own generation's size, and the kernel puts `RWF_APPEND` there.
-        if handle.file.content().generation().is_some_and(|shown| shown != file.current.id)
-            && end_of(call, &file.current).is_some_and(|end| edit.spoils(handle.size()..end))
-            && (handle.any_in_task(|open| open.seen.was_measured.load(Relaxed))
-                || Box::pin(syscall::may_hide_flags(call.tid)).await)
-        {
+        if Box::pin(goes_by_an_old_size(call, handle, &file.current, edit)).await {
             return Err(Why::Outdated.at(&place.path));
         }
         if let Edit::Write { offset: None, len, kernels_end } = edit

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Author, Basis, Create, Entry, Generation, Name, Over, Refusal, Topic};
+use weir_core::{Author, Basis, Create, Entry, Generation, Meta, Name, Over, Refusal, Topic};
 use weir_fs::stat::committed_bytes;
 use weir_node::Writer;
 use weir_node::awaiting::Place;
@@ -152,9 +152,8 @@ pub(crate) async fn start(
         let copied =
             while_locked(node, writer, Box::pin(copy(&reading, writer, &zeros_end, bytes, shares)));
         call.wait(path, Awaited::Copy, copied).await?.map_err(|why| why.at(path))?;
-        if let Some(source) = moved_from {
-            Box::pin(check_unmoved(call, from, source)).await?;
-        }
+        meta =
+            Meta { ctime_ns: meta.ctime_ns, ..Box::pin(meta_now(call, from, reading.id())).await? };
     }
     attempts::will_write_over(call, place);
     notes::will_add(call, place).await?;
@@ -237,11 +236,13 @@ impl Drop for Draft {
     }
 }
 
-/// Refuses a rename whose source has been moved or rewritten by another node while it was copied.
-async fn check_unmoved(call: &Call, from: &Place, source: weir_core::GenId) -> Result<()> {
+/// The attributes of a source that has just been copied, unless another node has moved or rewritten it meanwhile.
+async fn meta_now(call: &Call, from: &Place, source: weir_core::GenId) -> Result<Meta> {
     call.wait(&from.path, Awaited::Cluster, call.fs.node.sync(Topic::Dir(from.dir))).await?;
     let refusal = match call.entry_at(from).await? {
-        Some(entry) if entry.file().is_some_and(|file| file.current.id == source) => return Ok(()),
+        Some(entry) if entry.file().is_some_and(|file| file.current.id == source) => {
+            return Ok(entry.meta);
+        }
         Some(_) => Refusal::Changed,
         None => Refusal::NotFound,
     };

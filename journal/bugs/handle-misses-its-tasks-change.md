@@ -1,0 +1,13 @@
+# A descriptor did not show its own task's append
+
+**How it showed.** A task read a list while it appended to that through its shell's `>>`, and met end-of-file early. An `O_PATH` descriptor gave the old size after its task's append. Found by independent testing of the client, and of kernels.
+
+**Cause.** A write moved along only the readers of the task that had opened its descriptor. An `O_PATH` descriptor has no handle to move.
+
+**Fix.** A write also moves its caller's readers. `fstat` of a generation that the caller's task has rewritten gets `ESTALE`.
+
+**Tests.** `calls small::a_handle_shows_what_its_task_appends_through_its_shells_descriptor` and `a_path_descriptor_does_not_give_the_size_from_before_its_tasks_append`.
+
+**What is left.** A reading descriptor that a task has from its shell, such as its standard input, is moved by a lock but not by the task's own write.
+
+**Reproducers.** `client/handle-misses-its-tasks-redirected-output.sh` and `kernels/path-descriptor-gives-an-old-size.sh`.

@@ -1,0 +1,15 @@
+# A hard link gave a lock two holders, or did not know of another link
+
+**How it showed.** After `ln` and `rm` of a locked file, a second task got its exclusive lock under the new name. Two links that two nodes made at once did not know each other, so one could be changed while the other kept the old bytes. Found by independent testing of the client.
+
+**Cause.** A link is a copy with its own inode, and `link` did not look at locks. It joined only the twins that it had read before it copied.
+
+**Fix.** `link` takes shared locks on its source, and gets `EPERM` if it cannot. Once it is logged, it joins all the twins that the log then has.
+
+**Tests.** `calls small::a_file_with_an_exclusive_lock_cannot_be_linked` and `links_that_two_nodes_make_at_once_count_each_other`.
+
+**Cost.** Four more log entries and a query for each link.
+
+**What is left.** A shared lock under a removed name does not keep out an exclusive one under the new name.
+
+**Reproducers.** `client/hard-link-gives-a-lock-two-holders.sh` and `client/racing-links-do-not-know-each-other.sh`.
