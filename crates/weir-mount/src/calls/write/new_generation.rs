@@ -57,6 +57,10 @@ pub(crate) async fn start(
         None => None,
     };
     let (first_rules, mut terms) = (node.pipeline(), call.terms(path));
+    if let Origin::Same { of, .. } | Origin::Moved { of, .. } | Origin::Linked { of, .. } = origin {
+        // A file keeps its third copy until it is written again.
+        terms.shape.copies = terms.shape.copies.max(of.shape.copies);
+    }
     let mut start = Start::Empty;
     let mut meta = new_meta(0o644);
     // Two names of a link both stay, and each needs room of its own.
