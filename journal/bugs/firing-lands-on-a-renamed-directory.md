@@ -1,12 +1,11 @@
-# A firing lands on a renamed directory
+# A firing landed on a directory that had been renamed
 
-**Found by** independent testing of the pipeline file's rules: `firing-lands-on-a-renamed-directory`.
+A scan that was moved just as its flag committed fired under its new rule, whose flag nobody had written.
 
-**How it shows.** A directory that is renamed just as it fires can fire under its new path, whose rule is not met.
-Folders were moved from one `after` rule to another while the first rule's flag committed. It showed within 26 renames.
+**Found** by independent testing of the pipeline file's rules (`firing-lands-on-a-renamed-directory.sh`).
 
-**Cause**, from reading the code. `Upkeep::Fire` names no path, so the shard cannot tell that it is outdated. `Upkeep::Free` has the same gap.
+**Cause.** The proposal named the directory and not its path.
 
-**Open.** No fix has been tried.
+**Fix.** From level 12 it has the path, and the log ignores it if the directory has moved.
 
-**No test.** The rename must be logged between the leader's look and its own entry, which cannot be forced from outside.
+**Test.** `a_firing_that_was_proposed_for_another_path_does_nothing`, in core `shard/names.rs`.

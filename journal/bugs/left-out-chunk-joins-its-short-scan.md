@@ -1,11 +1,11 @@
-# A late chunk joins its short scan
+# A late chunk joined its short scan
 
-**Found by** independent testing of suspected faults: `left-out-chunk-joins-its-short-scan`.
+A chunk committed while its short scan's rule was withdrawn. Once the rule was back, listings had the chunk and ended in `EIO`.
 
-**How it shows.** A chunk that commits while its short scan's rule is withdrawn is not left out, and the scan's listing then ends in `EIO`.
+**Found** by independent testing of leads from a review (`left-out-chunk-joins-its-short-scan.sh`).
 
-**Cause**, from reading the code. `Shard::put` works out `is_left_out` from the rules in force, and not from the directory's own `members`.
+**Cause.** A file was judged as left out only when it changed, by the rules in force then.
 
-**Open.** No fix has been tried.
+**Fix.** New rules judge the files of short directories again.
 
-**Test.** `open firing::a_short_scan_keeps_its_members_while_its_rule_is_withdrawn`, which is marked as known to fail.
+**Test.** `firing new_rules::a_chunk_that_comes_while_its_short_scan_has_no_rule_is_left_out`.

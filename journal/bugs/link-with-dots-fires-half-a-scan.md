@@ -1,11 +1,11 @@
-# A link with `..` is followed by its text
+# A link with `..` was resolved by its text
 
-**Found by** independent testing of suspected faults: `link-with-dots-fires-half-a-scan`.
+`weir wait` gave 0 for a link to `current/../done`, and a directory fired on it, although that file did not exist.
 
-**How it shows.** A link whose target has `..` after another link is followed wrongly, so `weir wait` gives 0, and `after` fires, for a file that does not exist.
+**Found** by independent testing of leads from a review (`link-with-dots-fires-half-a-scan.sh`).
 
-**Cause**, from reading the code. `join` in `awaiting/links.rs` drops the name before a `..`, though that may be a link.
+**Cause.** The name before `..` was dropped, although it was itself a link.
 
-**Open.** No fix has been tried.
+**Fix.** Such a target is resolved by the kernel, as one that leaves the mount is.
 
-**Test.** `open firing::a_wait_follows_dots_after_a_link_as_the_kernel_does`, which is marked as known to fail.
+**Test.** `firing flags::dots_after_a_link_lead_where_they_do_for_the_kernel`.

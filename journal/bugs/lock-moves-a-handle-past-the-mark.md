@@ -2,7 +2,7 @@
 
 A task kept a file or an SQLite database open while another rewrote it from a short scan. It then took a lock and read the new version, and its output was saved as whole.
 
-**Found** by independent testing against a record of requests, and of the workers (`lock-moves-a-handle-past-the-mark.sh`, `open-database-passes-no-mark.sh`).
+**Found** by independent testing against a record of requests, and of the workers (`lock-moves-a-handle-past-the-mark.sh`, `open-database-passes-no-mark.sh`, `wal-database-loses-a-short-scans-mark.sh`).
 
 **Cause.** Only `open` noted an input. A lock gives a handle another generation, and so does a write by another task that shares the file.
 

@@ -1,11 +1,11 @@
-# A reader of many folders reads a draft that was set aside
+# A reader that had seen 65,536 folders read a draft that was set aside
 
-**Found by** independent testing of suspected faults: `many-folders-hide-a-set-aside-draft`.
+A reader stood in a folder that was moved aside, looked at 66,000 others, and then read the draft there with status 0.
 
-**How it shows.** A listed reader that has looked at over 65,536 folders can read a draft whose folder was renamed aside under it.
+**Found** by independent testing of leads from a review (`many-folders-hide-a-set-aside-draft.sh`).
 
-**Cause**, from reading the code. `Views::came_by` empties its tables when they are full, and `as_reached` takes a missing record for the present path.
+**Cause.** The record of how a task came to each folder emptied itself when it was full.
 
-**Open.** No fix has been tried.
+**Fix.** It keeps the folders that the task holds, and those above them. The task can come to any other only by a lookup.
 
-**No test.** It needs 66,000 folders, and minutes.
+**Test.** The unit test in mount `tasks/views.rs`.

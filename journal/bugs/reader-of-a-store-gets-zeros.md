@@ -10,6 +10,6 @@ Under a rule for `cubes/*.zarr`, a listed reader's `open` of a chunk that had no
 
 Giving such names the folder's whole rule was turned down. Its `bytes` or `keep` would then fail or free each chunk.
 
-**Cost.** A look for an optional part, such as zarr's `.zattrs`, lasts until the writer step ends, unless the store has a directory rule.
+**Cost.** A look for a chunk that is never written lasts until the writer step ends, unless the store has a directory rule. At first so did one for a format's optional part, such as `.zattrs`. An independent test of the fix found that (`reader-hangs-in-a-committed-store.sh`), and those now end with their main file's commit, as under their own rule.
 
 **Test.** `firing stores`.

@@ -1,11 +1,11 @@
-# A stream that is set aside gives end-of-file
+# A stream that was set aside gave its reader end-of-file
 
-**Found by** independent testing of the pipeline file's rules: `set-aside-draft-gives-end-of-file`.
+A failing writer renamed half a stream to a name with no rule. Another task's `ls -l` committed it, and the reader of the old name gave 0.
 
-**How it shows.** If a failing writer renames its stream to a name with no rule, and another task looks at it there, the stream's reader gets end-of-file.
+**Found** by independent testing of the pipeline file's rules (`set-aside-draft-gives-end-of-file.sh`).
 
-**Cause**, from reading the code. The look makes the closed file commit, and `check_in_place` refuses a moved draft only if another file has its old name by then.
+**Cause.** A closed file with no rule commits for any task that wants it.
 
-**Open.** No fix has been tried.
+**Fix.** One that has been streamed waits for its task.
 
-**Test.** `open commits::the_reader_of_a_stream_that_is_set_aside_gets_an_error`, which is marked as known to fail.
+**Test.** `firing new_rules::a_stream_that_is_set_aside_does_not_commit_for_a_look_at_it`.

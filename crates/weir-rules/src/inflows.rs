@@ -58,12 +58,16 @@ impl Pipeline {
         self.inflows(Vec::from_iter(rule.map(Rule::from)), dir, |_| None)
     }
 
+    /// The nearest path at or above `path` that a file rule matches, with that rule.
+    pub(crate) fn nearest_file_rule<'a>(&self, path: &'a [u8]) -> Option<(&'a [u8], &FileRule)> {
+        let upwards = std::iter::successors(Some(path), |path| Some(split(path).0));
+        upwards.take_while(|top| !top.is_empty()).find_map(|top| Some((top, self.file_rule(top)?)))
+    }
+
     /// The folder that `path` is a part of for `step`, with its rule. A name with no rule belongs to the nearest
     /// folder above it that a file rule matches, as the chunks of a zarr store do.
     pub fn input_around<'a>(&self, step: &str, path: &'a [u8]) -> Option<(&'a [u8], &FileRule)> {
-        let upwards = std::iter::successors(Some(path), |path| Some(split(path).0));
-        let mut upwards = upwards.take_while(|path| !path.is_empty());
-        let (top, rule) = upwards.find_map(|top| Some((top, self.file_rule(top)?)))?;
+        let (top, rule) = self.nearest_file_rule(path)?;
         let is_part = top != path && self.dir_rule(path).is_none() && rule.is_awaited_by(step);
         is_part.then_some((top, rule))
     }

@@ -182,18 +182,24 @@ impl Pipeline {
     /// The files of which `path` is an optional part, by their formats. Once one of them has
     /// committed, so have all its parts: to add one later is to write the file again.
     pub fn main_files(&self, path: &[u8]) -> Vec<Vec<u8>> {
-        let Some(rule) = self.file_rule(path) else { return Vec::new() };
+        let own_rule = self.file_rule(path);
+        let of_folder = || {
+            self.nearest_file_rule(path)
+                .map(|(_, rule)| rule)
+                .filter(|rule| !rule.readers.is_empty())
+        };
+        let Some(rule) = own_rule.or_else(of_folder) else { return Vec::new() };
         let (dir, name) = split(path);
         let without = |ends: &[&str]| ends.iter().find_map(|end| name.strip_suffix(end.as_bytes()));
         let mut names = Vec::from_iter(without(JOURNALS));
-        if rule.commit == FileCommit::Exit && rule.writer.is_some() {
+        if own_rule.is_none_or(|own| own.commit == FileCommit::Exit) && rule.writer.is_some() {
             names.extend(without(SIDECARS));
             names.extend(name.starts_with(b"table.").then_some(TABLE.as_bytes()));
             let zarr = ZARR_METADATA.iter().map(|name| name.as_bytes());
             names.extend(zarr.clone().filter(|_| zarr.clone().any(|known| known == name)));
         }
         let others = names.into_iter().filter(|&main| !main.is_empty() && main != name);
-        let has_same_rule = |main: &Vec<u8>| self.file_rule(main) == Some(rule);
+        let has_same_rule = |main: &Vec<u8>| self.file_rule(main) == own_rule;
         others.map(|main| join(dir, main)).filter(has_same_rule).collect()
     }
 }

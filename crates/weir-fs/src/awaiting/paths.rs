@@ -219,7 +219,7 @@ async fn fired_above(node: &Fs<impl Host>, path: &Name) {
 
 /// Waits for the commit of a file of which `path` would be an optional part, and logs that this is
 /// denied.
-async fn main_file_committed(node: &Fs<impl Host>, path: &Name) -> Name {
+pub async fn main_file_committed(node: &Fs<impl Host>, path: &Name) -> Name {
     let committed = async |main: Name| {
         let Ok((place, _)) = appears(node, &main).await else { return pending().await };
         let committed = |view: &DirView| {

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use futures_util::TryFutureExt;
 use weir_core::{Entry, Kind, Name};
 use weir_rules::{Inflow, Pipeline};
 
 use crate::awaiting::Why::NeverWritten;
-use crate::awaiting::{Place, Walk, await_inflows, gone_quiet, walk};
+use crate::awaiting::{Place, Walk, await_inflows, gone_quiet, main_file_committed, walk};
 use crate::error::{Error, Result, Why};
 use crate::inputs::retry;
 use crate::inputs::unfinished::is_writer;
@@ -64,7 +63,13 @@ pub async fn await_file_or_dir(call: &impl Caller, path: &Name) -> Result<(Place
         }
     }
     let ended = || {
-        let ended = await_inflows(node, path, inflows).err_into();
+        let ended = async move {
+            tokio::select! {
+                biased;
+                ended = await_inflows(node, path, inflows) => Ok(ended?),
+                _ = Box::pin(main_file_committed(node, path)), if is_part => Ok(()),
+            }
+        };
         call.wait_within(path, Awaited::Missing, longest_wait(&inflows(&node.pipeline())), ended)
     };
     Box::pin(retry::through_retries(call, path, ended)).await?;

@@ -18,7 +18,8 @@ fn is_listed(call: &impl Caller, dir: &[u8]) -> bool {
 pub async fn note(call: &impl Caller, dir: DirId, path: &Name) -> Result<bool> {
     let pipeline = call.node().pipeline();
     let writer = || pipeline.dir_rule(path).and_then(|rule| rule.writer.as_deref());
-    if call.is_step(|step| writer() == Some(step)) {
+    // A script outside `weir run` lists scans to start their tasks. Only the files that it opens mark it.
+    if !call.is_step(|step| writer() != Some(step)) {
         return Ok(false);
     }
     let Some(short) = call.look(dir, path, |view| view.info().short.clone()).await? else {

@@ -67,3 +67,12 @@ fn a_scan_stays_short_under_rules_that_allow_no_short_ones() {
     cluster.task(1, "other", "cat scan/1 > image").succeeds();
     assert_marked(&cluster, "image");
 }
+
+#[test]
+fn a_driver_that_only_lists_a_short_scan_marks_no_tasks_output() {
+    let cluster = with_short_scan();
+    let line = "echo scan/*; exec 3> image; $WEIR run --node n2 --step image -- cat gains >&3";
+    cluster.shell(1, line).succeeds();
+    cluster.wait_state(2, "image", "committed");
+    assert!(cluster.attribute(2, "image", "user.weir.incomplete").is_err());
+}

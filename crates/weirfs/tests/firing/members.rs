@@ -76,3 +76,16 @@ fn a_fired_directory_does_not_deny_a_folder_that_can_still_be_made_in_it() {
     end_step(&cluster, "flagger");
     assert_eq!(reader.succeeds(), "bad\n");
 }
+
+#[test]
+fn a_directory_misses_a_removed_member_after_a_rename_above_it() {
+    let rules = "files = [{ path = '*/cal/*', writer = 'cal', readers = ['image'] }]
+        directories = [{ path = '*/cal', writer = 'cal', readers = ['image'], commit.after = ['{1}/cal/done'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    named(&cluster, 0, "cal", "b", "mkdir -p tonight/cal; echo b >tonight/cal/b").succeeds();
+    named(&cluster, 0, "cal", "a", "echo a >tonight/cal/a; touch tonight/cal/done").succeeds();
+    cluster.weir(&["wait", "tonight/cal"]).succeeds();
+    named(&cluster, 0, "cal", "b", "rm tonight/cal/b; exit 1").fails();
+    cluster.shell(0, "mv tonight monday").succeeds();
+    cluster.task(1, "image", "ls monday/cal").fails_with(EIO);
+}

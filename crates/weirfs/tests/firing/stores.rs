@@ -27,3 +27,10 @@ fn a_reader_does_not_wait_in_its_own_folder_or_for_a_name_that_it_makes() {
     let _writer = paused(cluster.task(0, "w", &format!("mkdir a.zarr; {PAUSE}")));
     cluster.task(1, "r", "mkdir own.zarr; test ! -e own.zarr/x; echo >> a.zarr/lock").succeeds();
 }
+
+#[test]
+fn an_optional_part_of_a_store_is_missing_once_its_main_file_has_committed() {
+    let cluster = Cluster::start(WEIR, &RULES.replace("tasks = 1", "tasks = 2"));
+    cluster.task(0, "w", "mkdir a.zarr; touch a.zarr/{zarr.json,sky.db}").succeeds();
+    cluster.task(1, "r", "test ! -e a.zarr/.zattrs; test ! -e a.zarr/sky.db-journal").succeeds();
+}

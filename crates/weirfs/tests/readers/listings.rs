@@ -422,10 +422,15 @@ fn a_glob_waits_for_a_task_that_has_started_since_its_step_succeeded() {
     for (step, folder) in [("one", "ping"), ("w", "open")] {
         let line = format!("cd {folder}; echo a > a.vis; echo; read -r; echo b > b.vis");
         let late = started(&cluster, 0, step, &line);
-        let reader = waiting_reader(&cluster, folder, &format!("cat {folder}/*.vis"));
+        let mut reader = waiting_reader(&cluster, folder, &format!("cat {folder}/*.vis"));
         let list = python(&format!(r#"os.listdir(os.open("{folder}", os.O_RDONLY))"#));
         cluster.task(1, "r", &list).fails_with(EIO);
         finish(late);
+        // Nothing says how many more tasks are to come.
+        if step == "w" {
+            reader.assert_blocked();
+            end_step(&cluster, step);
+        }
         assert_eq!(reader.succeeds(), "a\nb\n");
     }
     let _stuck = started(&cluster, 0, "w", "echo; read -r");

@@ -312,9 +312,10 @@ fn a_flag_that_is_restored_does_not_fire_a_directory_without_its_failed_member()
     let job = "echo > flag; mkdir -p set; echo good > set/f";
     named(&cluster, 0, "w", "a", &format!("{job}; exit 1")).fails();
     let retry = paused(named(&cluster, 1, "w", "a", &format!("{PAUSE}; {job}")));
-    assert_eq!(cluster.state(2, "set/f").as_deref(), Some("failed"));
+    let mut reader = waiting_reader(&cluster, "set", "cat set/*");
+    reader.assert_blocked();
     resumed(retry).succeeds();
-    assert_eq!(cluster.task(2, "r", "cat set/*").succeeds(), "good\n");
+    assert_eq!(reader.succeeds(), "good\n");
 }
 
 /// Monday's `out` has been restored for a retry, which runs `then` when it is resumed.

@@ -1,0 +1,13 @@
+# Taking a failed member away erased its failure
+
+A retry's `rm` of its failed chunk fired the `after` scan without it, and the retry then got `EPERM`. A clean retry's removal of a member of a fired directory left a listing short. So did a rename above a directory that was missing a member.
+
+**Found** by independent testing of the pipeline file's rules, and of old bugs by new routes (`retrys-rm-fires-a-short-directory.sh`, `clean-retry-empties-a-fired-directory.sh`, `rename-above-forgets-a-missing-member.sh`).
+
+**Cause.** The failed entry was all that held the directory. A vacancy was noted only after the firing, only if the mount had announced the removal, and not through a rename.
+
+**Fix.** The shard notes it where every change of a name passes. A fired directory misses a failed member, whoever removes it. An unfired one under `after` is held until that name has committed again, its task has succeeded, or `weir expect` is run. A waiter asks the root group about the task, and ends the hold or gives `EIO`. Counts and `"exit"` need no hold, since they are not met without the member, and a `deadline` still runs.
+
+**Cost.** An operator who deletes a failed member must also run `weir expect`. One stored field and one note are new at level 12.
+
+**Test.** `firing members`: the three tests of a failed member.
