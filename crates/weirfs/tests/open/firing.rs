@@ -55,7 +55,8 @@ fn a_wait_for_a_folder_fails_if_its_maker_is_killed() {
     wait.assert_blocked();
     maker.signal_group(weir_testkit::Signal::KILL);
     let answers = Answers { right: Some(1), wrong: Some(0) };
-    known_bug("killed-programs-half-store-is-confirmed", wait.wait().status.code(), answers);
+    let status = poll(Duration::from_secs(60), || wait.try_wait()?.status.code());
+    known_bug("killed-programs-half-store-is-confirmed", status, answers);
 }
 
 #[test]
