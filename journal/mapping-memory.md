@@ -1,5 +1,7 @@
 # Mapping a node's memory
 
+**Taken out in 0.11.0: see [why](bugs/grown-mapping-shows-other-bytes.md).** The rest is as it was written for 0.10.0.
+
 ## The problem
 
 astropy and `numpy.memmap` map their inputs. One thread summed a committed local file at 0.7 to 0.8 GB/s through a mapping, and at 12 through `read`. The goal is 8.

@@ -13,8 +13,10 @@ It does grow a range within one, with whatever comes next in the arena.
 | The library lists its windows' addresses | It does not see every `munmap`, so it would refuse other mappings that later lie there |
 | The library asks the kernel what is mapped there | Each growth reads `/proc/thread-self/maps`, though only in a process that has had a window. glibc's `realloc` does not come this way |
 
-**Fix.** The library's `mremap` gives `EFAULT` for a growth of the arena's pages, and where it cannot tell.
+That did not stop a raw system call. Independent testing of the client then found a second way, `client/spliced-mapping-turns-into-another-file.sh`: pages that were handed to a pipe and then unmapped turned into another file's bytes.
 
-**What is left.** The library does not see a program that maps through glibc and then grows the mapping by a raw system call.
+**Fix.** `--map-memory` is taken out, with all its code. The kernel tells the server of neither a growth nor a page's last user, so neither way could be closed. In a stored `cluster.toml`, `map_memory` now means only `prefault`.
 
-**Test.** `preload windows::a_mapping_never_grows_into_the_memory_beside_its_piece`.
+**Cost.** Mapping a large input goes through the page cache, which was [about ten times slower](../mapping-memory.md).
+
+**Test.** `calls hosts::a_cluster_that_was_made_with_map_memory_opens_and_shows_no_memory`.

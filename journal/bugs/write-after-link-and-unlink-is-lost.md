@@ -8,6 +8,6 @@
 
 **Tests.** `calls writes::a_write_after_link_and_unlink_fails_its_task`.
 
-**Cost.** The write is refused even if the other name has since gone too, as after `rm a b`. The log gives the same answer for a twin that has been removed as for one that has been appended to, and there the write would be lost.
+**Cost.** The write is refused even if the other name has since been removed too, unless the writer's own task did that. The log gives the same answer for a twin that has been removed as for one that has been appended to, and there the write would be lost.
 
 **Reproducers.** `client/write-after-link-and-unlink-is-lost.sh`.

@@ -1,7 +1,6 @@
 //! A reader's handle on a generation, wherever its bytes are.
 
 use std::io::IoSlice;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use weir_core::{Fate, GenId, Shape};
 use weir_data_logic::{Gather, ReadAhead, Request, Supply};
-use weir_store::{MAX_CALL_BYTES, Slice, Slices};
+use weir_store::{MAX_CALL_BYTES, Slices};
 
 use crate::ReadError;
 use crate::catalog::Source;
@@ -101,11 +100,6 @@ impl Reading {
         let slices = replied.await.unwrap_or(Err(ReadError::Lost));
         canceller.0 = None;
         slices
-    }
-
-    /// The first slice of `range`, if all of that is in this node's memory.
-    pub fn in_memory(&self, range: Range<u64>) -> Option<Slice> {
-        self.0.file.look(|file| file.in_memory(range))?.into_iter().next()
     }
 
     fn start_read(

@@ -80,8 +80,6 @@ pub enum Why {
     Unmarked(Arc<str>),
     #[error("it has been written since this handle saw it; take a lock first, or open it again")]
     Outdated,
-    #[error("this task has mapped it from the node's memory; unmap it before changing it")]
-    Mapped,
     #[error(
         "the server cannot tell which task the caller is in: \
          it is short of file descriptors, or /proc hides the caller from it"
@@ -185,7 +183,6 @@ impl Why {
             | Self::Rewrite
             | Self::Complete
             | Self::TooBig
-            | Self::Mapped
             | Self::Refused(Refusal::Fired) => Harm::LostChange,
             Self::Interrupted
             | Self::Failed(_)
@@ -220,7 +217,6 @@ impl Why {
             Self::Freed | Self::Unmet(awaiting::Why::Forgotten) => libc::ENODATA,
             Self::Unmet(NeverWritten(_) | LeftOut | NoSuchPart(_) | NoLongerRuled) => libc::ENOENT,
             Self::Unmet(StepTroubled(_) | WaitLimit(_) | Undecided) => libc::ETIMEDOUT,
-            Self::Mapped => libc::ETXTBSY,
             Self::Stale(_) | Self::Outdated => libc::ESTALE,
             Self::Remnant => libc::ENOTCONN,
             Self::Deadlock(_) => libc::EDEADLK,

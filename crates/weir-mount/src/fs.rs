@@ -46,8 +46,6 @@ pub(crate) struct Fs {
     pub dir_makers: WeakMap<std::time::Instant>,
     /// By a hash of their place.
     pub unshown_dirs: WeakMap<()>,
-    /// By a file's inode: the calls that are resizing it, or opening it for writing.
-    pub changers: WeakMap<()>,
     pub kernel: OnceLock<fuser::Notifier>,
     /// The FUSE inodes whose pages are to be dropped, and the bytes behind them.
     pub read_once: Mutex<(Vec<u64>, u64)>,
@@ -94,7 +92,6 @@ impl Fs {
             dir_makers: Default::default(),
             unshown_dirs: Default::default(),
             kernel: OnceLock::new(),
-            changers: WeakMap::default(),
             read_once: Default::default(),
 
             disconnected: Default::default(),

@@ -56,7 +56,7 @@ pub struct Settings {
     /// Whether each node has the kernel back all its memory as it starts.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub prefault: bool,
-    /// Whether listed readers map committed files straight from that memory.
+    /// Only 0.10.0 sets this. It implied `prefault`, and now means no more than that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub map_memory: bool,
 }

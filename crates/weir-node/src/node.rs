@@ -103,11 +103,6 @@ impl Node {
             store.overflow().set_root(root, id);
         }
         store.cap_process();
-        if net.settings().map_memory {
-            let explain =
-                |cause| io::Error::other(format!("--map-memory cannot be had here: {cause}"));
-            store.expose().map_err(explain)?;
-        }
         if net.settings().prefault || net.settings().map_memory {
             store.prefault();
         }
@@ -293,10 +288,6 @@ impl Node {
 
     pub fn usage(&self) -> Usage {
         self.0.store.usage()
-    }
-
-    pub fn windows(&self) -> &weir_store::Windows {
-        self.0.store.windows()
     }
 
     /// Counts `bytes` of other memory against the node's cap, if they can be spared now.

@@ -22,7 +22,6 @@ mod program;
 pub mod ring;
 pub mod shelf;
 mod sys;
-pub mod window;
 
 use core::ffi::CStr;
 

@@ -42,7 +42,6 @@ pub use loan::Loan;
 pub use memory::arena::Slice;
 pub use memory::budget::{Shortage, Stall};
 pub use memory::process::keep_heap_tight;
-pub use memory::windows::Windows;
 pub use overflow::{Draft, Overflow, Stored};
 pub use spill::saved::count_remains;
 pub use store::{Store, Usage};

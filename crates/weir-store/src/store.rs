@@ -194,15 +194,6 @@ impl Store {
         self.0.shared.burst_bytes.store(bytes, Relaxed);
     }
 
-    /// Lets programs map its memory through [`Self::windows`]. Call it before any other use.
-    pub fn expose(&self) -> io::Result<()> {
-        self.0.shared.arena.expose()
-    }
-
-    pub fn windows(&self) -> &crate::Windows {
-        &self.0.shared.windows
-    }
-
     /// Has the kernel back all of its memory, in the background.
     pub fn prefault(&self) {
         self.0.shared.arena.free.lock().prefaults = true;

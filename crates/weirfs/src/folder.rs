@@ -61,12 +61,6 @@ pub struct Recipe {
     /// Take all of each node's memory as it starts, so that the first scans are as cheap as later ones
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     prefault: Option<bool>,
-    // Off by default, since a task then cannot open for writing an input that it has mapped. It makes
-    // such a mapping about ten times as fast. Turn it on if programs map large inputs, as astropy and
-    // `numpy.memmap` do. See journal/mapping-memory.md.
-    /// Let listed readers map committed files straight from their node's memory. It implies --prefault
-    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
-    map_memory: Option<bool>,
     /// How long a node may be silent before it counts as lost [default: 10s]
     #[arg(long, value_name = "TIME", value_parser = parse_timeout)]
     timeout: Option<Duration>,
@@ -198,7 +192,7 @@ impl Recipe {
         settings.memory_bytes = self.memory.unwrap_or(settings.memory_bytes);
         settings.spill_bytes = self.spill.unwrap_or(settings.spill_bytes);
         settings.prefault = self.prefault.unwrap_or(settings.prefault);
-        settings.map_memory = self.map_memory.unwrap_or(settings.map_memory);
+        settings.map_memory &= self.prefault.is_none();
         settings.encryption &= !self.no_encryption;
         settings.timeout_ms =
             self.timeout.map_or(settings.timeout_ms, |timeout| timeout.as_millis() as u64);

@@ -9,7 +9,7 @@ use super::File;
 use crate::copy_holder::{Copy, Role};
 use crate::error::ReadError;
 use crate::fetch::Supply;
-use crate::host::{Answer, Blob, Bytes, Context, Effect, Host};
+use crate::host::{Answer, Blob, Context, Effect, Host};
 use crate::message::MAX_FILE_BYTES;
 use crate::waiting_reads::{Parked, ReadAhead, Request};
 
@@ -102,12 +102,6 @@ impl<H: Host> File<H> {
             self.parked.push(read);
         }
         answer.ok_or(token)
-    }
-
-    /// What is in memory from the start of `range`, if this node has all of it. Nothing is fetched.
-    pub fn in_memory(&self, range: Range<u64>) -> Option<Bytes<H>> {
-        let (blob, range) = self.sources.find(range.clone(), range.end - range.start)?;
-        blob.bytes(range)
     }
 
     /// Its readers are served from `blob`, which is its file in the overflow, until the last has left.

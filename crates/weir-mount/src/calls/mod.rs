@@ -33,6 +33,5 @@ pub mod read;
 pub mod renewal;
 pub mod signals;
 pub mod stat;
-pub mod windows;
 pub mod write;
 pub mod xattr;

@@ -18,7 +18,7 @@ use futures_util::TryFutureExt;
 use weir_core::{MetaChange, Name};
 use weir_fs::open::Access;
 use weir_node::wall_ns;
-use weir_preload::{Words, ring, window};
+use weir_preload::{Words, ring};
 
 use crate::calls::caller::stale;
 use crate::calls::lookup::{ahead, links, name};
@@ -30,7 +30,7 @@ use crate::calls::read::short;
 use crate::calls::stat::setattr::{self, Changes};
 use crate::calls::stat::{getattr, queries};
 use crate::calls::write::{bytes, close};
-use crate::calls::{create, directory_locks, give_error, lock, pages, signals, windows, xattr};
+use crate::calls::{create, directory_locks, give_error, lock, pages, signals, xattr};
 use crate::error::Why;
 use crate::files::locks::Lock;
 use crate::fuse::dispatch::{Edge, serve};
@@ -441,14 +441,6 @@ impl Filesystem for Edge {
             return serve!(self, request, |call| {
                 let locked = directory_locks::lock_directory(&call, fh.0, i32::from_ne_bytes(operation));
                 replies::answer(&call, reply, locked.await, |reply, ()| reply.ioctl(0, &[]));
-            });
-        }
-        if command == window::SHOW && !is_dir
-            && let (Some(mut view), Ok(handle)) = (window::View::from_bytes(input).map(Box::new), self.fs.handles.get(fh.0))
-        {
-            return serve!(self, request, |call| match windows::show(&call, &handle, &mut view) {
-                Some(()) => reply.ioctl(0, view.as_bytes()),
-                None => reply.error(Errno::EAGAIN),
             });
         }
         let is_order = command == ring::LEND && !is_dir;

@@ -11,7 +11,6 @@ use super::originals::{is_last, original};
 use super::polls::{Question, STAT, STATX};
 use super::slots::{self, Stream};
 use super::transfer::Transfer;
-use super::windows::{Mapping, PRIVATE, SHARED};
 use super::{controls, is_mounts, sizes};
 use crate::sys;
 
@@ -118,6 +117,9 @@ copies! {
     splice(fd: c_int, at: *mut i64, to: c_int, to_at: *mut i64, len: usize, flags: u32) fd at len;
 }
 
+const SHARED: c_int = 1;
+const PRIVATE: c_int = 2;
+
 macro_rules! maps {
     ($($name:ident)*) => {$(
         /// Before Linux 6.6, a file that was growing when it was opened cannot be mapped shared.
@@ -138,18 +140,11 @@ macro_rules! maps {
             if fd >= 0 && super::device().is_some() && kernel::is_marked(fd) {
                 kernel::refresh_size(fd);
             }
-            let mapped = match map(flags) {
+            match map(flags) {
                 -1 if sys::errno() == sys::ENODEV && flags & (SHARED | PRIVATE) == SHARED
                     && is_mounts(fd) && kernel::is_read_only(fd) => map(flags ^ (SHARED | PRIVATE)),
                 result => result,
-            };
-            let mapping = Mapping { at: mapped as usize, len, access, flags, fd, offset: offset as u64 };
-            // SAFETY: it has just been made.
-            if mapped != -1 && let Err(errno) = unsafe { mapping.speed_up() } {
-                sys::set_errno(errno);
-                return -1;
             }
-            mapped
         }
     )*};
 }

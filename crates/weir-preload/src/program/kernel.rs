@@ -215,7 +215,7 @@ pub fn map_shared(address: Address, writable: bool) -> Option<*mut u8> {
 }
 
 /// The file that holds a server's memory.
-pub fn open_shared(address: Address, writable: bool) -> Option<c_int> {
+fn open_shared(address: Address, writable: bool) -> Option<c_int> {
     const CLOEXEC_NONBLOCK_NOCTTY: usize = 0o2_000_000 | 0o4000 | 0o400;
     let mut path = [0; 64];
     let parts = b"/proc/".iter().copied().chain(digits(address.pid));
@@ -233,15 +233,6 @@ pub fn open_shared(address: Address, writable: bool) -> Option<c_int> {
         return None;
     }
     Some(fd as c_int)
-}
-
-/// A shared lock, which lasts until the open file's last descriptor and mapping have gone.
-pub fn lock_byte(fd: c_int, offset: u64) -> Option<()> {
-    const F_OFD_SETLK: usize = 37;
-    // A `struct flock`, whose `F_RDLCK` and `SEEK_SET` are 0.
-    let lock = [0, offset, 1, 0];
-    // SAFETY: the call only reads `lock`.
-    unsafe { call(sys::FCNTL, [fd as usize, F_OFD_SETLK, &raw const lock as usize]) }.ok().map(drop)
 }
 
 /// For a descriptor that the program has not been given.

@@ -17,13 +17,11 @@ mod opens;
 mod originals;
 mod padding;
 mod polls;
-mod remapping;
 mod sizes;
 mod slots;
 mod stdio;
 mod taking;
 mod transfer;
-mod windows;
 
 use core::ffi::{CStr, c_int};
 use core::ptr::null_mut;

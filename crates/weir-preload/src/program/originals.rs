@@ -115,7 +115,6 @@ originals! {
     statx = c"statx"(fd: c_int, path: *const c_char, flags: u32, mask: u32, answer: *mut u64) -> c_int;
     mmap = c"mmap"(at: usize, len: usize, access: c_int, flags: c_int, fd: c_int, offset: i64) -> isize;
     mmap64 = c"mmap64"(at: usize, len: usize, access: c_int, flags: c_int, fd: c_int, offset: i64) -> isize;
-    mremap = c"mremap"(at: usize, len: usize, new_len: usize, flags: c_int, to: usize) -> isize;
     fcntl = c"fcntl"(fd: c_int, command: c_int, argument: usize) -> c_int;
     fcntl64 = c"fcntl64"(fd: c_int, command: c_int, argument: usize) -> c_int;
     ioctl = c"ioctl"(fd: c_int, request: usize, argument: usize) -> c_int;

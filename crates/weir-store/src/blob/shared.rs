@@ -19,7 +19,6 @@ use crate::disk::index::Index;
 use crate::disk::remote::SharedDisk;
 use crate::memory::arena::Arena;
 use crate::memory::budget::Budget;
-use crate::memory::windows::Windows;
 use crate::workers::Workers;
 
 /// How many extents are read from disk at once.
@@ -28,7 +27,6 @@ const LOADERS: usize = 8;
 pub(crate) struct Shared {
     pub budget: Arc<Budget>,
     pub arena: Arc<Arena>,
-    pub windows: Windows,
     pub disk: Arc<Disk>,
     pub overflow: Arc<SharedDisk>,
     pub loaders: Arc<Workers>,
@@ -77,7 +75,6 @@ impl Shared {
         let budget = Arc::new(Budget::new(memory_bytes as usize));
         let arena = Arc::new(Arena::new(budget.clone())?);
         Ok(Self {
-            windows: Windows::new(arena.clone()),
             arena,
             disk: Disk::new(dir, spill_bytes, budget.clone()),
             overflow: SharedDisk::new(),

@@ -6,12 +6,10 @@
 //! block has none. The exception is a span that was made from a slice, for a copy of its file: its
 //! block then never changes again.
 
-use std::fs::File;
 use std::ops::{Deref, DerefMut, Range};
-use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32};
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, LazyLock};
 use std::{fmt, io, slice};
 
 use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
@@ -19,13 +17,10 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::memory::budget::{Budget, Claim, Shortage};
-use crate::memory::exposure::Exposure;
 use crate::memory::free_list::{FreeList, GRAIN_BYTES};
-use crate::{Class, PAGE_BYTES, PIECE_BYTES, crc};
+use crate::{PAGE_BYTES, PIECE_BYTES, crc};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// Since Linux 6.1. Shared memory gets huge pages in no other way, unless root has allowed them.
-const MADV_COLLAPSE: libc::c_int = 25;
 
 pub struct Arena {
     map: MmapRaw,
@@ -33,7 +28,6 @@ pub struct Arena {
     base: usize,
     pub free: Mutex<FreeList>,
     pub budget: Arc<Budget>,
-    exposure: OnceLock<Exposure>,
 }
 
 impl Arena {
@@ -44,24 +38,7 @@ impl Arena {
         let _ = map.advise(Advice::HugePage);
         let base = map.as_ptr().align_offset(HUGE_PAGE_BYTES);
         let free = Mutex::new(FreeList::new(budget.memory_bytes / PIECE_BYTES));
-        Ok(Self { map, base, free, budget, exposure: OnceLock::new() })
-    }
-
-    /// Moves it into a file that programs can map. None of it may have been used yet.
-    pub fn expose(&self) -> io::Result<()> {
-        let len = self.budget.memory_bytes.next_multiple_of(HUGE_PAGE_BYTES);
-        let (exposure, free) = (Exposure::new(len)?, self.free.lock());
-        assert!(free.touched_bytes() == 0);
-        let fd = self.exposure.get_or_init(|| exposure).file.as_raw_fd();
-        let (access, flags) =
-            (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED | libc::MAP_FIXED);
-        // SAFETY: the range is inside the mapping, and none of it has been handed out.
-        let mapped = unsafe { libc::mmap(self.at(0).cast(), len, access, flags, fd, 0) };
-        if mapped == libc::MAP_FAILED { Err(io::Error::last_os_error()) } else { Ok(()) }
-    }
-
-    pub fn file(&self) -> Option<&File> {
-        Some(&self.exposure.get()?.file)
+        Ok(Self { map, base, free, budget })
     }
 
     fn at(&self, start: usize) -> *mut u8 {
@@ -82,11 +59,6 @@ impl Arena {
         for at in range.clone().step_by(PAGE_BYTES) {
             // SAFETY: the range is inside the mapping, and the free list has given it to nobody else.
             unsafe { self.at(at).write_volatile(0) };
-            if at == range.start && self.file().is_some() {
-                let page = self.at(at / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES);
-                // SAFETY: it changes no byte. If it fails, the pages stay small.
-                unsafe { libc::madvise(page.cast(), HUGE_PAGE_BYTES, MADV_COLLAPSE) };
-            }
         }
         let mut free = self.free.lock();
         range.step_by(PIECE_BYTES).for_each(|start| free.give(start, PIECE_BYTES));
@@ -123,7 +95,6 @@ impl Arena {
                 slices: AtomicU32::new(0),
                 is_shared: AtomicBool::new(false),
                 kept: AtomicBool::new(claim.is_kept()),
-                windows: AtomicU16::new(0),
             });
             Blank(Span { block, skip: 0, len: len as u32 })
         });
@@ -140,8 +111,6 @@ struct Block {
     is_shared: AtomicBool,
     /// Whether its bytes are nowhere else on this node, and must stay.
     kept: AtomicBool,
-    /// How many [`Mapped`]s it has.
-    windows: AtomicU16,
 }
 
 impl Block {
@@ -150,7 +119,7 @@ impl Block {
     }
 
     fn takes_room(&self) -> bool {
-        self.kept.load(Relaxed) || self.windows.load(Relaxed) > 0
+        self.kept.load(Relaxed)
     }
 
     fn recount(&self, change: impl FnOnce(&Self)) {
@@ -214,11 +183,6 @@ impl Span {
         self.block.slices.load(Acquire) != 0
     }
 
-    /// Spilling it would free no memory.
-    pub fn is_mapped(&self) -> bool {
-        self.block.windows.load(Relaxed) > 0
-    }
-
     /// False if a reader or another blob may be looking at its bytes.
     pub fn can_change(&self) -> bool {
         // In this order, as a block is shared only through a slice.
@@ -279,9 +243,7 @@ impl Blank {
         if self.len() == PIECE_BYTES {
             // Without the first, the kernel would fill the gap again to make a huge page.
             let _ = arena.map.advise_range(Advice::NoHugePage, start, PIECE_BYTES);
-            let is_shared = arena.file().is_some();
-            let advice =
-                if is_shared { UncheckedAdvice::Remove } else { UncheckedAdvice::DontNeed };
+            let advice = UncheckedAdvice::DontNeed;
             // SAFETY: this only zeroes the piece, which is this blank's alone.
             let _ = unsafe { arena.map.unchecked_advise_range(advice, start, PIECE_BYTES) };
         }
@@ -398,31 +360,5 @@ impl AsRef<[u8]> for Slice {
 impl fmt::Debug for Slice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Slice({} bytes)", self.len)
-    }
-}
-
-/// A whole piece that a program has mapped. It takes room, even if it is a cache or is on disk too.
-pub struct Mapped(Pin);
-
-impl Mapped {
-    pub fn new(slice: Slice) -> Option<Self> {
-        let pin = slice.pin.filter(|_| slice.len as usize == PIECE_BYTES)?;
-        let Pin(block) = &pin;
-        let claim = Claim::Write(Class::Home { rank: 0 });
-        (block.takes_room() || block.arena.budget.admit(claim, PIECE_BYTES).is_ok())
-            .then_some(())?;
-        block.recount(|block| _ = block.windows.fetch_add(1, Relaxed));
-        Some(Self(pin))
-    }
-
-    /// Where it starts in [`Arena::file`].
-    pub fn place(&self) -> u64 {
-        self.0.0.start as u64
-    }
-}
-
-impl Drop for Mapped {
-    fn drop(&mut self) {
-        self.0.0.recount(|block| _ = block.windows.fetch_sub(1, Relaxed));
     }
 }

@@ -2,7 +2,5 @@
 
 pub mod arena;
 pub mod budget;
-pub mod exposure;
 pub mod free_list;
 pub mod process;
-pub mod windows;

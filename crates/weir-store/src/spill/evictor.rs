@@ -70,7 +70,6 @@ impl Evictor {
         while !self.shared.disk.is_closed() {
             self.reclaim();
             if self.measured_at.elapsed() > TRUST {
-                self.shared.windows.close_unmapped();
                 self.measure_disk();
                 self.overhead.measure(&self.shared);
             }

@@ -7,7 +7,6 @@ use weir_data_logic::eviction::{self, Order, Outlook};
 
 use crate::blob::Shared;
 use crate::blob::extents::{Extent, PIECE, Piece};
-use crate::memory::arena::Span;
 use crate::{Blob, Class};
 
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
@@ -88,7 +87,7 @@ impl Victims {
         is_transient: bool,
     ) {
         let (mut spare_bytes, mut only_bytes) = (0, 0);
-        for extent in piece.iter().filter(|it| !it.memory.as_ref().is_some_and(Span::is_mapped)) {
+        for extent in piece {
             if can_drop(class, extent) {
                 spare_bytes += extent.len as usize;
             } else if class != Class::Cache && extent.disk.is_none() && extent.ticket == 0 {

@@ -14,6 +14,22 @@ fn a_task_is_refused_where_its_mount_is_a_bare_folder() {
 }
 
 #[test]
+fn a_cluster_that_was_made_with_map_memory_opens_and_shows_no_memory() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'sky', readers = ['r'] }]");
+    cluster.task(0, "w", "head -c 6M /dev/urandom > sky").succeeds();
+    cluster.down();
+    let path = cluster.folder().join("cluster.toml");
+    let stored = std::fs::read_to_string(&path).unwrap();
+    assert!(stored.contains("\nshards = "));
+    std::fs::write(path, stored.replace("\nshards = ", "\nmap_memory = true\nshards = ")).unwrap();
+    cluster.restart();
+    let map = r#"import mmap
+sky = mmap.mmap(os.open("sky", 0), 0, access=mmap.ACCESS_READ)
+assert sky[:] == open("sky", "rb").read() and "weir-arena" not in open("/proc/self/maps").read()"#;
+    cluster.task(0, "r", &format!("cat sky > /dev/null; {}", python(map))).succeeds();
+}
+
+#[test]
 fn a_server_that_is_short_of_descriptors_still_learns_its_writers_statuses() {
     let rules =
         "files = [{ path = '*.close', commit = 'close' }, { path = '*.exit', commit = 'exit' }]";

@@ -9,7 +9,6 @@ mod neighbours;
 mod polling;
 mod sameness;
 mod stdio;
-mod windows;
 
 use weir_testkit::{Builder, Cluster, Running};
 

@@ -13,7 +13,7 @@ use crate::calls::caller::{guests, sharing};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{for_shelf, new_file, small};
 use crate::calls::write::current_entry::has_ended_here;
-use crate::calls::{older_handles, pages, windows};
+use crate::calls::{older_handles, pages};
 use crate::error::{Error, Result, Why};
 use crate::handles::handle::{Content, Handle};
 use crate::ids::inode::{Inode, OnStat, Placeholder};
@@ -96,8 +96,6 @@ pub(crate) async fn open_node(
     node.inspect(|node| node.expected.lock().retain(|&tid| tid != call.tid));
     let second_walk = call.take_second_walk().filter(|second_walk| second_walk.leads_to(&path));
     guests::refuse(call, &path).await?;
-    let changed = node.filter(|_| access.may_write());
-    let _shut = changed.map(|node| windows::keep_shut(call, &node.named)).transpose()?;
     let is_second_walk = second_walk.is_some();
     let (path, fetched) = match second_walk {
         Some(second_walk) if *second_walk.path != *SecondWalk::ANYWHERE.as_bytes() => {
@@ -165,8 +163,6 @@ impl Opening<'_> {
                 call.wait(&path, Awaited::Cluster, Box::pin(work.resume(&call.fs.node))).await?;
             }
             let named = call.fs.inodes.named(found.clone(), &entry);
-            let _shut =
-                self.access.may_write().then(|| windows::keep_shut(call, &named)).transpose()?;
             let plan = match self.plan(&path, &entry, &file.current, rule) {
                 Err(Why::Busy) if has_ended_here(call, &found, file.current.id).await? => {
                     place = Some(found);

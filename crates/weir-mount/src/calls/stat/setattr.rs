@@ -11,7 +11,6 @@ use crate::calls::caller::{guests, taking};
 use crate::calls::pages;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{dir_times, getattr, other_names, queries};
-use crate::calls::windows;
 use crate::calls::write::{bytes, current_entry};
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -52,7 +51,6 @@ pub(crate) async fn setattr(
     let mut meta = changes.meta;
     let mut resized = None;
     if let Some(size) = changes.size {
-        let _shut = inode.named().map(|named| windows::keep_shut(call, named)).transpose()?;
         resized = Some(bytes::truncate(call, fuse_ino, handle, size).await?);
         meta.mtime_ns = None;
     }
