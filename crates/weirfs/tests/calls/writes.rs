@@ -7,7 +7,8 @@ fn a_write_after_link_and_unlink_fails_its_task() {
     let cluster = after("echo old > log");
     let line = "exec 3>> log; ln log log.1; rm log; echo new >&3 || true";
     cluster.task(0, "add", line).fails_with("could not write log");
-    let scratch = "exec 3>> log.1; ln log.1 log.2; rm log.1 log.2; echo new >&3";
+    cluster.task(0, "make", "echo old > b").succeeds();
+    let scratch = "exec 3>> b; ln b c; rm b c; echo new >&3";
     cluster.task(0, "add", scratch).succeeds();
 }
 
