@@ -19,8 +19,6 @@ A repeat can still take a final success back, while a second reading step has ye
 | The root group remembers what each success has read | Its memory would grow with the night's files |
 | The file notes the task, and the repeat tells every shard | Chosen. Only repeats pay |
 
-A plain task that is run again after `weir reset` is no repeat, so last night's success can still free an input under it.
-
 ## A match whose input is freed
 
 The first idea was for the queue to remember every version whose success had freed something, through resets. That would silently skip a match after `weir reset STEP`, although a second reader had kept its input.

@@ -8,6 +8,10 @@ After `weir reset`, a rename, a remade folder or a pause of the scout's node, a 
 
 **Fix.** Each attempt looks at its match, with views that are up to date, before its command starts. It is not started if an input there is freed, or has a committed output that is about to free it. A match may be only a flag, so the queue remembers one file for each `keep` rule that its last success opened elsewhere, and the attempt looks at those too. Beside that, a success follows its version through renames, counts for the folder that was really read, and starts a new round of the scout whenever it opened a version that the scout had not reported.
 
+Independent tests found the first fix too broad. A success that had only skipped a temporary name followed the rename (`renamed-match-that-was-skipped-is-never-run`), so now it must have opened something.
+A folder was given up for last night's freed file (`folder-with-last-nights-freed-name-is-given-up`), and now waits for that to be written again. Another step's freed input counted too (`folder-is-given-up-for-a-file-that-it-never-reads`).
+A folder of links (`reset-reruns-a-folder-of-links-and-loses-its-image`) is covered as a flag is. What a flag read counts only for that version of it (`rewritten-flag-is-given-up`).
+
 **Test.** `keeping matches`, and core's `a_version_that_the_scout_saw_between_the_claimed_and_the_opened_one_is_not_run` and `a_version_that_is_renamed_under_its_attempt_runs_again_only_if_that_fails`.
 
 **Cost.** A round trip for each directory of the match's path, and of a matched folder's tree, before each attempt, and one to the root group. A folder with freed inputs that is still there after `weir reset` is given up.

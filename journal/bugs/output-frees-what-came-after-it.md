@@ -8,6 +8,9 @@ Under `until`, an output that was made from a tenth of a growing input freed all
 
 **Fix.** An output names only the inputs that were opened before its last close. One that was still growing is named with the end of the furthest read, and is freed only if it commits at that size. A read after its commit makes it count whole.
 
+Independent tests broke the first fix three ways. It kept the time of the close by generation, so a draft that a rename made grow again freed nothing (`committed-draft-moved-into-place-frees-nothing`), and `ln` or `touch` counted as a close (`link-or-touch-redates-a-closed-output`).
+It went by the last handle alone (`second-open-of-a-stream-keeps-it-for-good`). The close now goes by inode and needs a change, and the furthest of the handles counts.
+
 **Test.** `keeping until`.
 
 **Cost.** An input stays, and status lists it, if its task closes a flag first and reads afterwards, or stops reading a stream before its end.

@@ -6,7 +6,7 @@ A killed repeat left its match succeeded, with no output. A line of `weir retrie
 
 **Cause.** Only a task with a claim was an attempt, and the queue did not hear what the step's own record did.
 
-**Fix.** Any task whose id fits its step's pattern is an attempt, and takes the match's success back as it starts. So does a provisional success that fails. Write-offs count for the queue, and `--task` takes any path.
+**Fix.** Any task whose id fits its step's pattern is an attempt, and takes the match's success back as it starts. So does a provisional success that fails. The workers run it again only once the scout has seen that it is still there, which the first fix did not ask (`failed-task-by-hand-runs-a-removed-match`). Write-offs count for the queue, and `--task` takes any path.
 
 **Test.** `keeping workers::a_failed_repeat_by_hand_takes_the_matchs_success_back`, `a_line_of_weir_retries_that_edits_its_match_makes_no_new_one`, `work endings::a_write_off_ends_the_trouble_of_a_workers_step` and `the_retry_of_a_match_with_a_long_path_runs`.
 

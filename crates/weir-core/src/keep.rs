@@ -45,6 +45,11 @@ impl Launch {
     }
 }
 
+/// What stands for `reader` from the start of its repeat until that has succeeded.
+pub(crate) fn suspended(reader: &str) -> Arc<str> {
+    format!("{SEPARATOR}/{reader}").into()
+}
+
 /// The step of a [`Launch::reader`]. What starts with the separator is no reader, and stands for itself.
 pub(crate) fn step_of(reader: &str) -> &str {
     reader.split(SEPARATOR).next().filter(|step| !step.is_empty()).unwrap_or(reader)

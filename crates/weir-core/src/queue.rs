@@ -90,6 +90,8 @@ pub enum InputState {
     Awaited,
     /// It is still failed or missing, and its writer step has ended.
     Hopeless,
+    /// It has been freed, and its writer step may yet write it again or remove it.
+    Freed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -269,8 +269,12 @@ pub enum ShardOp {
     /// Adds to a generation's [`Generation::dates`]. Like the next, only from
     /// [`Level::SETTLED`](crate::Level::SETTLED) on.
     Date(GenId, crate::Dates),
-    /// Takes this [reader](crate::Launch::reader) out of every [`Generation::read_by`], for its repeat.
-    Unread(Arc<str>),
+    /// Sets this [reader](crate::Launch::reader) aside in every [`Generation::read_by`] as its repeat starts,
+    /// or puts it back once a success `stands` again. [`Outcome::Numbers`] says in how many it is aside.
+    Unread {
+        reader: Arc<str>,
+        stands: bool,
+    },
 }
 
 /// What a lock covers.

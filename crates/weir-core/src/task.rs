@@ -101,9 +101,10 @@ pub struct Started {
     pub is_retry: bool,
     /// Its step's state, now that it runs. For a task that has reopened a step after its success, the state before.
     pub step: StepState,
-    /// Earlier releases have stored answers with this and the next. Nothing reads them.
+    /// Whether a task with its name succeeded before a reset, and may have inputs that are still kept.
     #[serde(default)]
-    pub is_same_command: bool,
+    pub had_success: bool,
+    /// Earlier releases have stored answers with this. Nothing reads it.
     #[serde(default)]
     pub has_peers: bool,
     /// Whether it has an id that no task of its step is known to have had.

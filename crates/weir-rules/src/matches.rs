@@ -71,7 +71,12 @@ impl Pipeline {
                 (has_writer && all_have(&dirs), has_writer && all_have(&of_files));
             if are_ruled_dirs || !are_files {
                 let below = writers(&below).ok_or_else(too_complex)?;
-                all.extend(below.into_iter().filter(|&(_, is_input)| is_input || !are_ruled_dirs));
+                // Where the rules say what this step reads there, the rest is other steps' results.
+                let is_said = are_ruled_dirs
+                    || below
+                        .iter()
+                        .any(|&(writer, is_input)| is_input && writer.is_some_and(|it| it != step));
+                all.extend(below.into_iter().filter(|&(_, is_input)| is_input || !is_said));
             }
         }
         let source = |(writer, is_input): (Option<&'p str>, bool)| {
@@ -139,6 +144,18 @@ mod tests {
         assert_eq!(sources(rules, "image", "raw/scan*").unwrap(), "ingest plan");
         assert_eq!(sources(rules, "image", "raw/*/*.vis").unwrap(), "ingest");
         assert_eq!(sources(rules, "plot", "images/*.txt").unwrap(), "image");
+    }
+
+    #[test]
+    fn steps_that_put_their_results_in_the_same_folders_do_not_wait_for_each_other() {
+        let rules = r#"
+            files = [
+                { path = "scans/*/image", writer = "image" }, { path = "scans/*/flags", writer = "flag" },
+                { path = "scans/**", writer = "ingest", readers = ["image", "flag"] },
+            ]
+        "#;
+        assert_eq!(sources(rules, "image", "scans/*").unwrap(), "ingest");
+        assert_eq!(sources(&rules.replace("**", "*/*.vis"), "flag", "scans/*").unwrap(), "ingest");
     }
 
     #[test]

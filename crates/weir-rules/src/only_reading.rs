@@ -1,8 +1,16 @@
 //! Where the rules say that a step reads, and that another one writes.
 
-use crate::Pipeline;
+use crate::{Keep, Pipeline};
 
 impl Pipeline {
+    /// Whether an `"until-read"` file may stay after `step` is done with it, for another reader or for its
+    /// `save_to`.
+    pub fn may_outlast_read(&self, step: &str) -> bool {
+        let mut inputs =
+            self.files.iter().filter(|it| it.keep == Keep::UntilRead && it.is_reader(step));
+        inputs.any(|rule| rule.readers.len() > 1 || rule.save_to.is_some())
+    }
+
     /// Whether `path` is a lock file in another step's directory, which `step` reads, and no rule makes it
     /// an output. Open MPI's ranks try to make `FILE-JOB.lock` and `FILE.locktest.RANK` beside what they read.
     pub fn is_readers_lock(&self, step: &str, path: &[u8]) -> bool {

@@ -194,7 +194,7 @@ impl Machine {
                 _,
                 ShardOp::Upkeep(_)
                     | ShardOp::MarkRead { .. }
-                    | ShardOp::Unread(_)
+                    | ShardOp::Unread { .. }
                     | ShardOp::SetPath { .. }
                     | ShardOp::FormerSetPath { .. }
             )

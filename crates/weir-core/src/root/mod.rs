@@ -80,6 +80,8 @@ impl Root {
                 return Err(Refusal::Changed);
             }
             RootOp::StartTask { task, step, launch } => {
+                let had_success =
+                    launch.as_ref().is_some_and(|it| self.steps.had_success(&step, it));
                 let each = launch.as_ref().and_then(|it| self.queues.pattern_of(&step, it));
                 let key = launch.as_ref().map_or(0, |launch| launch.key);
                 let attempt = Attempt {
@@ -114,7 +116,7 @@ impl Root {
                     attempt,
                     is_retry,
                     step: if begins_round { StepState::Succeeded } else { step },
-                    is_same_command: false,
+                    had_success,
                     has_peers: false,
                     is_new_id,
                     night_began,
@@ -276,7 +278,9 @@ impl Root {
             let nights = self.roster.next_night(name, output.version);
             self.change(Change::Nights(name.into(), nights), output);
         }
-        self.steps.reset(steps, output.version);
+        let remembers =
+            |step: &str| self.roster.level >= Level::SETTLED && pipeline.may_outlast_read(step);
+        self.steps.reset_remembering(steps, output.version, remembers);
     }
 
     fn publish_steps(&mut self, output: &mut Output) {

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use super::index::Judged;
 use super::legacy::Since;
 use super::{Dir, Shard};
-use crate::keep::step_of;
+use crate::keep::{step_of, suspended};
 use crate::output::Output;
-use crate::{DirId, GenId, Generation, Kind, MadeFrom, State};
+use crate::{DirId, GenId, Generation, Kind, MadeFrom, Outcome, State};
 
 /// A shard forgets no names while they take less than this.
 const KEPT_NAME_BYTES: usize = 64 << 10;
@@ -31,10 +31,22 @@ impl Shard {
         }
     }
 
-    pub(super) fn unread(&mut self, reader: &str, output: &mut Output) {
-        for id in self.index.read_by(reader) {
-            self.edit(id, output, |generation| generation.read_by.retain(|it| **it != *reader));
+    /// See [`ShardOp::Unread`](crate::ShardOp::Unread).
+    pub(super) fn unread(
+        &mut self,
+        reader: Arc<str>,
+        stands: bool,
+        output: &mut Output,
+    ) -> Outcome {
+        let aside = suspended(&reader);
+        let (old, new) = if stands { (&aside, &reader) } else { (&reader, &aside) };
+        for id in self.index.read_by(old) {
+            self.edit(id, output, |generation| {
+                generation.read_by.retain(|it| it != old && it != new);
+                generation.read_by.push(new.clone());
+            });
         }
+        Outcome::Numbers(vec![self.index.read_by(&aside).len() as u64])
     }
 
     pub(super) fn made_from(&mut self, id: GenId, inputs: Vec<MadeFrom>, output: &mut Output) {

@@ -358,7 +358,7 @@ impl Shard {
             ShardOp::Date(id, dates) => {
                 self.edit(id, output, |generation| generation.dates.add(dates))
             }
-            ShardOp::Unread(reader) => self.unread(&reader, output),
+            ShardOp::Unread { reader, stands } => return Ok(self.unread(reader, stands, output)),
             ShardOp::MarkRead { generations, step } => {
                 self.mark_read(&generations, &step, output);
                 return Ok(self.all_but_moved(generations.into_iter()));

@@ -35,6 +35,8 @@ pub struct Earlier {
     read: Digests,
     /// The places that it had opened so before it wrote over them.
     read_and_overwritten: Digests,
+    /// The places where its own version began as a copy of the older one.
+    copied: Digests,
 }
 
 /// A set that has everything once it is full.
@@ -73,7 +75,10 @@ impl Earlier {
         self.read.add(digest(0, [&path[..]]));
     }
 
-    pub fn overwrites(&self, place: &Place) {
+    pub fn overwrites(&self, place: &Place, is_copy: bool) {
+        if is_copy {
+            self.copied.add(Symlink::place(place.dir, &place.name));
+        }
         self.overwritten.add(Symlink::place(place.dir, &place.name));
         if self.read.may_have(digest(0, [&place.path[..]])) {
             self.read_and_overwritten.add(Symlink::place(place.dir, &place.name));
@@ -82,7 +87,9 @@ impl Earlier {
 
     /// Whether its other files may hold bytes of the version that its own replaces at `place`.
     pub fn has_read_older(&self, place: &Place) -> bool {
-        self.read_and_overwritten.may_have(Symlink::place(place.dir, &place.name))
+        let at = Symlink::place(place.dir, &place.name);
+        self.read_and_overwritten.may_have(at)
+            || self.copied.may_have(at) && self.read.may_have(digest(0, [&place.path[..]]))
     }
 
     /// Once its own version has committed there, that may be all that is left of the older one.

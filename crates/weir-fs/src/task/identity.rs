@@ -6,10 +6,9 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use rustc_hash::FxHashSet;
 use weir_core::{
-    Attempt, Core, File, Launch, Level, Outcome, Refusal, Request, RootOp, ShardOp, Started,
-    StepState, TaskId, Topic,
+    Attempt, Core, File, Launch, Level, Outcome, Refusal, Request, RootOp, ShardId, ShardOp,
+    Started, StepState, TaskId, Topic,
 };
-use weir_rules::{FileRule, Keep};
 
 use crate::{Fs, Host};
 
@@ -63,16 +62,29 @@ impl<H: Host> Fs<H> {
     }
 
     /// Comes before the command of a repeat. What the earlier run has read, and is still there, then stays
-    /// until the task has succeeded again.
-    pub async fn take_back_reads(&self, step: &str, launch: &Launch) -> Result<(), Refusal> {
-        let (level, pipeline) = (self.roster(|roster| roster.level), self.pipeline());
-        let awaits_it = |rule: &FileRule| rule.keep == Keep::UntilRead && rule.is_reader(step);
-        if level >= Level::SETTLED && pipeline.files.iter().any(awaits_it) {
-            let unread = ShardOp::Unread(launch.reader(step, level));
-            let tell = |shard| self.call(Request::Shard(shard, unread.clone()));
-            try_join_all(self.shards().into_iter().map(tell)).await?;
+    /// until [`Self::restore_reads`] is told the shards that this returns.
+    pub async fn take_back_reads(
+        &self,
+        step: &str,
+        reader: &Arc<str>,
+    ) -> Result<Vec<ShardId>, Refusal> {
+        if self.roster(|it| it.level < Level::SETTLED) || !self.pipeline().may_outlast_read(step) {
+            return Ok(Vec::new());
         }
-        Ok(())
+        let tell = |shard| async move {
+            let unread = ShardOp::Unread { reader: reader.clone(), stands: false };
+            let aside = self.call(Request::Shard(shard, unread)).await?;
+            Ok::<_, Refusal>((aside != Outcome::Numbers(vec![0])).then_some(shard))
+        };
+        Ok(try_join_all(self.shards().into_iter().map(tell)).await?.into_iter().flatten().collect())
+    }
+
+    /// Follows a repeat's success.
+    pub async fn restore_reads(&self, reader: &Arc<str>, shards: &[ShardId]) {
+        let again = ShardOp::Unread { reader: reader.clone(), stands: true };
+        let tell = |&shard: &ShardId| self.call(Request::Shard(shard, again.clone()));
+        // Only a retired node is refused, and the files then stay.
+        drop(try_join_all(shards.iter().map(tell)).await);
     }
 }
 

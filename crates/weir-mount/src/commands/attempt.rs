@@ -37,7 +37,7 @@ async fn note_folder(fs: &Fs, work: &Work) {
     {
         opened = Some((Version::of(&entry), !is_still_there(&first).await));
     }
-    *work.opened.lock() = opened;
+    *work.opened.lock() = opened.filter(|_| work.opened_below.lock().is_some());
 }
 
 impl<'t> Outputs<'t> {
@@ -114,7 +114,8 @@ impl<'t> Outputs<'t> {
         let is_understood = self.fs.node.roster(|it| it.level >= Level::SETTLED);
         if !has_succeeded {
             self.abort(cause.strip_prefix("it ").unwrap_or("has failed")).await;
-            let failed_input = self.failed_input().await;
+            let freed_input = look.and_then(|it| Some(it.freed.as_ref()?.1.clone()));
+            let failed_input = freed_input.filter(|_| is_understood).or(self.failed_input().await);
             let freed =
                 look.and_then(|it| Some(it.freed.as_ref()?.0.clone())).filter(|_| is_understood);
             return AttemptEnd { sealed: Vec::new(), opened, failed_input, freed };

@@ -56,6 +56,11 @@ pub(super) async fn advice(fs: &Fs, state: &TaskState, step: &str) -> Option<Str
 
 /// Follows a success that stands.
 pub(super) async fn succeeded(fs: &Fs, state: &TaskState) {
+    if let Some(run) = &state.run
+        && let Some(shards) = run.unread_in.get()
+    {
+        fs.node.restore_reads(&run.reader, shards).await;
+    }
     if let Some(earlier) = state.earlier() {
         earlier.succeeded(&fs.node).await;
     }

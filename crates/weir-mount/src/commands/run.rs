@@ -83,7 +83,7 @@ impl Task {
         let task = Self { printed, fs, pid, tag, state, run, fence, started };
         let alone = task.fs.node.await_fenced(&task.started.earlier);
         task.while_member(alone.map(Ok)).await?;
-        if let Some(freed) = task.while_member(Box::pin(task.keep_inputs(&launch))).await? {
+        if let Some(freed) = task.while_member(Box::pin(task.keep_inputs())).await? {
             let cause = format!("was not started, since its input {freed} has been freed");
             // The repeat has changed nothing, so the success whose place it took stands.
             let stands = task.started.is_repeat && launch.claim.is_none() && task.printed.is_none();
@@ -110,16 +110,17 @@ impl Task {
 
     /// Keeps an earlier success of this task from freeing its inputs under it. For an attempt, gives one
     /// for which that is too late.
-    async fn keep_inputs(&self, launch: &Launch) -> Result<Option<Name>, Refusal> {
+    async fn keep_inputs(&self) -> Result<Option<Name>, Refusal> {
         let (node, step) = (&self.fs.node, &*self.run.step);
-        if self.started.is_repeat {
-            node.take_back_reads(step, launch).await?;
+        let Started { is_repeat, had_success, is_retry, is_new_id, .. } = self.started;
+        if is_repeat || had_success || is_retry && !is_new_id {
+            drop(self.run.unread_in.set(node.take_back_reads(step, &self.run.reader).await?));
         }
         let Some(work) = self.state.work() else { return Ok(None) };
         let mut look = look_at_match(node, step, &work.path).await;
-        // A reset has made its step forget that success.
-        if look.is_read && !self.started.is_repeat {
-            node.take_back_reads(step, launch).await?;
+        // The success of an attempt that ran across a reset is in no record of its step.
+        if look.is_read && self.run.unread_in.get().is_none() {
+            drop(self.run.unread_in.set(node.take_back_reads(step, &self.run.reader).await?));
             look = look_at_match(node, step, &work.path).await;
         }
         Ok(work.look.get_or_init(|| look).freed.clone().map(|(_, path)| path))

@@ -14,16 +14,34 @@ use crate::files::shelved::{Shelf, Shelved};
 
 /// At least this many of the latest are remembered, and at most twice as many. The others stay.
 const REMEMBERED: usize = 32_768;
+/// Of the opens of one growing file.
+const OPENS_REMEMBERED: usize = 256;
 
 /// The version that was opened last, by the path that frees the file and the file's own.
 type Opened = BTreeMap<(Name, Name), Source>;
 
 struct Source {
     version: GenId,
-    /// [`Known::clock`] when this version was first opened.
-    opened_at: u64,
-    /// If it was still growing, how far the handle that was opened last has read.
-    reached: Option<Arc<AtomicU64>>,
+    /// [`Known::clock`] at each of its opens, and how far that has read if the file was still growing.
+    opens: Vec<(u64, Option<Arc<AtomicU64>>)>,
+}
+
+fn reach(reached: &Option<Arc<AtomicU64>>) -> u64 {
+    reached.as_ref().map_or(u64::MAX, |it| it.load(SeqCst))
+}
+
+impl Source {
+    /// Forgets the handles that are closed, and that got no further than an earlier one.
+    fn prune(&mut self) {
+        let mut furthest = None;
+        self.opens.retain(|(_, reached)| {
+            let is_open = reached.as_ref().is_some_and(|it| Arc::strong_count(it) > 1);
+            let is_further = Some(reach(reached)) > furthest;
+            furthest = furthest.max(Some(reach(reached)));
+            is_open || is_further
+        });
+        self.opens.drain(..self.opens.len().saturating_sub(OPENS_REMEMBERED));
+    }
 }
 
 #[derive(Default)]
@@ -40,10 +58,10 @@ struct Known {
     /// The older half, which is forgotten when the newer is full, and the newer.
     halves: [Opened; 2],
     newly_taken: Vec<Arc<Shelved>>,
-    /// Counts the versions that have been opened.
+    /// Counts the opens.
     clock: u64,
-    /// What that said when each of the task's outputs was last closed, in two halves likewise.
-    closed_at: [BTreeMap<GenId, u64>; 2],
+    /// What that said when each of the task's outputs was last closed, by inode, in two halves likewise.
+    closed_at: [BTreeMap<u64, u64>; 2],
 }
 
 fn insert<K: Ord, V>([older, newer]: &mut [BTreeMap<K, V>; 2], key: K, value: V) {
@@ -55,17 +73,17 @@ fn insert<K: Ord, V>([older, newer]: &mut [BTreeMap<K, V>; 2], key: K, value: V)
 }
 
 impl Known {
-    fn add(&mut self, key: (Name, Name), version: GenId, mut reached: Option<Arc<AtomicU64>>) {
+    fn add(&mut self, key: (Name, Name), version: GenId, reached: Option<Arc<AtomicU64>>) {
         self.clock += 1;
-        let same =
-            self.halves.iter().find_map(|half| half.get(&key)).filter(|it| it.version == version);
-        let opened_at = same.map_or(self.clock, |it| it.opened_at);
-        // An output that was closed meanwhile has had only the part that was there then.
-        let has_more =
-            same.is_some_and(|it| it.reached.as_ref().is_some_and(|it| it.load(SeqCst) < u64::MAX));
-        reached.take_if(|_| same.is_some() && !has_more);
-        let opened_at = if has_more { self.clock } else { opened_at };
-        insert(&mut self.halves, key, Source { version, opened_at, reached });
+        let same = self
+            .halves
+            .iter_mut()
+            .find_map(|half| half.remove(&key))
+            .filter(|it| it.version == version);
+        let mut source = same.unwrap_or(Source { version, opens: Vec::with_capacity(1) });
+        source.opens.push((self.clock, reached));
+        source.prune();
+        insert(&mut self.halves, key, source);
     }
 }
 
@@ -111,16 +129,25 @@ impl Sources {
     }
 
     /// One of the task's outputs has been closed, so what it opens from now on cannot go into that.
-    pub fn closed(&self, output: GenId) {
+    /// A later handle that has not `changed` it does not count.
+    pub fn closed(&self, inode: u64, changed: bool) {
         let known = &mut *self.known();
-        if known.clock > 0 {
-            insert(&mut known.closed_at, output, known.clock);
+        if changed || known.closed_at.iter().all(|half| !half.contains_key(&inode)) {
+            insert(&mut known.closed_at, inode, known.clock);
+        }
+    }
+
+    /// A hard link has been made to one of the task's outputs, and was closed when that was.
+    pub fn linked(&self, original: u64, twin: u64) {
+        let closed_at = &mut self.known().closed_at;
+        if let Some(at) = closed_at.iter().find_map(|half| half.get(&original).copied()) {
+            insert(closed_at, twin, at);
         }
     }
 
     /// Those that are kept until a commit at `path`, and the path of the first. If the output has been
-    /// `closed`, only those that were opened before that.
-    pub fn inputs_of(&self, path: &Name, closed: Option<GenId>) -> (Vec<MadeFrom>, Option<Name>) {
+    /// closed, its inode is given, and these are only those that were opened before that.
+    pub fn inputs_of(&self, path: &Name, closed: Option<u64>) -> (Vec<MadeFrom>, Option<Name>) {
         let Known { halves, clock, closed_at, .. } = &*self.known();
         let closed_at = |id| closed_at.iter().find_map(|half| half.get(&id).copied()).unwrap_or(0);
         let latest = closed.map_or(*clock, closed_at);
@@ -128,14 +155,15 @@ impl Sources {
             let rest = half.range((path.clone(), Name::default())..);
             rest.take_while(|((until, _), _)| until == path)
         });
-        let mut inputs = inputs.filter(|(_, source)| source.opened_at <= latest).peekable();
-        let first = inputs.peek().map(|((_, path), _)| path.clone());
+        let mut first = None;
         let made_from = |((until, path), source): (&(Name, Name), &Source)| {
+            let in_time = source.opens.iter().filter(|(opened_at, _)| *opened_at <= latest);
+            let bytes = in_time.map(|(_, reached)| reach(reached)).max()?;
+            first.get_or_insert_with(|| path.clone());
             let whole = MadeFrom::new(until, path, source.version);
-            let reached = source.reached.as_ref().map(|it| it.load(SeqCst));
-            reached.filter(|&it| it < u64::MAX).map_or(whole, |bytes| whole.up_to(bytes))
+            Some(if bytes == u64::MAX { whole } else { whole.up_to(bytes) })
         };
-        (inputs.map(made_from).collect(), first)
+        (inputs.filter_map(made_from).collect(), first)
     }
 }
 

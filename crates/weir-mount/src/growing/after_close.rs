@@ -32,7 +32,7 @@ impl GrowingFile {
     }
 
     pub fn release(&self, write_handle: &WriteHandle) {
-        self.writing_tasks().iter().for_each(|task| task.sources.closed(self.id));
+        self.note_close(write_handle);
         self.update(|state| {
             state.flushed_handles -= u32::from(write_handle.flushed.swap(false, Relaxed));
             let closes = state.growth.closes();
@@ -46,8 +46,16 @@ impl GrowingFile {
     }
 
     /// As [`Self::release`], for a handle that stands for no descriptor open for writing.
-    pub fn withdraw(&self, _: &WriteHandle) {
+    pub fn withdraw(&self, write_handle: &WriteHandle) {
+        self.note_close(write_handle);
         self.tell(Event::Withdrawn);
+    }
+
+    fn note_close(&self, WriteHandle { last_tid, mapped, .. }: &WriteHandle) {
+        if self.table.upgrade().is_some_and(|table| table.node.pipeline().keeps_until()) {
+            let changed = last_tid.load(Relaxed) != 0 || mapped.load(Relaxed) || self.len() == 0;
+            self.writing_tasks().iter().for_each(|it| it.sources.closed(self.named.inode, changed));
+        }
     }
 
     /// Lets a `close` that has just returned take effect. True if the file has thereby stopped

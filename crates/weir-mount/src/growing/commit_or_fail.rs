@@ -107,7 +107,7 @@ impl GrowingFile {
     /// The commit destroys those, and the version that it replaces. What a task has made from them may be
     /// in a file that then fails, so the log is told first that no clean retry may drop that.
     async fn will_displace(&self, node: &Node, place: &Place) -> Result<Vec<MadeFrom>, Refusal> {
-        let closed = (self.state.borrow().growth.handles() == 0).then_some(self.id);
+        let closed = (self.state.borrow().growth.handles() == 0).then_some(self.named.inode);
         let mut all = Vec::new();
         for task in self.writing_tasks() {
             let (inputs, first) = task.sources.inputs_of(&place.path, closed);

@@ -26,6 +26,8 @@ pub(crate) struct Run {
     pub step: Arc<str>,
     /// See [`Launch::reader`].
     pub reader: Arc<str>,
+    /// The shards where it has set aside what an earlier run had read.
+    pub unread_in: OnceLock<Vec<weir_core::ShardId>>,
     /// As in [`Launch`], like the next.
     pub id: Option<Name>,
     pub command: Vec<Name>,
@@ -64,6 +66,7 @@ impl Run {
             task,
             reader: launch.reader(&step, node.roster(|roster| roster.level)),
             step,
+            unread_in: OnceLock::new(),
             id: launch.id.clone(),
             command: launch.command.clone(),
             earlier: launch.id.is_some().then(|| Earlier::of(started).into()),

@@ -36,7 +36,8 @@ pub(crate) struct Work {
     pub look: OnceLock<Look>,
     /// The first and the last file that it opened below its match.
     pub opened_below: Mutex<Option<[Place; 2]>>,
-    /// By the pattern of its rule, the last file outside its match that it opened and may free.
+    /// By the pattern of its rule, the last file that it opened and may free, of those that are outside its match
+    /// or list no readers.
     pub side_inputs: Mutex<BTreeMap<String, Name>>,
     /// The first path for which it was given the error of a failed file or step.
     pub failed_input: OnceLock<Name>,
@@ -75,16 +76,19 @@ impl Work {
     }
 
     pub fn note_opened(&self, pipeline: &Pipeline, place: Place, generation: GenId) {
-        if place.path.starts_with(&self.path.join(b"")) {
+        let is_below = place.path.starts_with(&self.path.join(b""));
+        if is_below {
             self.opened_below.lock().get_or_insert_with(|| [place.clone(), place.clone()])[1] =
                 place.clone();
-        } else if place.path == self.path {
+        }
+        if place.path == self.path {
             let (version, mut opened) = (Version::of_file(generation), self.opened.lock());
             let (first, has_mixed) = opened.get_or_insert((version, false));
             *has_mixed |= *first != version;
         } else if let Some(rule) =
             pipeline.file_rule(&place.path).filter(|it| may_free_for(it, &self.step))
             && rule.writer.as_deref() != Some(&self.step)
+            && !(is_below && rule.is_reader(&self.step))
         {
             self.side_inputs.lock().insert(rule.path.as_str().into(), place.path);
         }

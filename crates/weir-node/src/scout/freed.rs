@@ -45,10 +45,21 @@ pub async fn look_at_match(node: &Node, step: &str, path: &Name) -> Look {
         return look;
     }
     let mut outputs = BTreeMap::<Name, Option<Awaited>>::new();
-    let mut inputs = reached_from(node, path.clone(), entry).await;
-    inputs.extend(side_inputs(node, step, path).await);
-    for (at, entry) in inputs {
-        let is_freed = match (&entry.kind, pipeline.file_rule(&at).filter(|it| may_free(it))) {
+    let reached = reached_from(node, path.clone(), entry).await.into_iter().map(|it| (it, false));
+    let opened = side_inputs(node, step, path).await.into_iter().map(|it| (it, true));
+    for ((at, entry), was_opened) in Vec::from_iter(reached.chain(opened)) {
+        // A folder may hold other steps' inputs too, under rules that list no readers.
+        let is_input = |rule: &FileRule| {
+            let output = pipeline.kept_until(&at).and_then(|until| pipeline.file_rule(&until));
+            was_opened
+                || at == *path
+                || rule.is_reader(step)
+                || output.is_some_and(|it| it.writer.as_deref() == Some(step))
+        };
+        let is_freed = match (
+            &entry.kind,
+            pipeline.file_rule(&at).filter(|it| may_free(it) && is_input(it)),
+        ) {
             (Kind::Dir(dir), _) => node.look(*dir, |view| view.info().forgotten.is_some()).await,
             (Kind::File(file), Some(rule)) => match file.current.standing() {
                 GenStanding::Growing | GenStanding::Failed(_) => false,

@@ -35,13 +35,11 @@ pub async fn report_inputs(node: Node, step: Arc<str>, sources: Vec<Arc<str>>, s
     let Scouting { round, inputs, orphans } = scouting;
     let inputs = inputs.into_iter().map(async |(path, known)| {
         // A view may be behind the attempt that met the failure.
-        while input_state(&node, &step, &path, &sources, false).await == known
-            || input_state(&node, &step, &path, &sources, true).await == known
-        {
+        let state = |sync| input_state(&node, &step, (&path, known), &sources, sync);
+        while state(false).await == known || state(true).await == known {
             tokio::time::sleep(LOOK_EVERY).await;
         }
-        let report =
-            Report::Input(path.clone(), input_state(&node, &step, &path, &sources, true).await);
+        let report = Report::Input(path.clone(), state(true).await);
         drop(node.tell_queue(&step, QueueOp::Report(round, report)).await);
     });
     let orphans = orphans.into_iter().map(|(task, outputs)| see_off(&node, &step, task, outputs));
@@ -52,7 +50,7 @@ pub async fn report_inputs(node: Node, step: Arc<str>, sources: Vec<Arc<str>>, s
 async fn input_state(
     node: &Node,
     step: &str,
-    path: &Name,
+    (path, known): (&Name, InputState),
     sources: &[Arc<str>],
     sync: bool,
 ) -> InputState {
@@ -64,10 +62,17 @@ async fn input_state(
         Some(writer) => has_ended(&writer),
         None => !sources.is_empty() && sources.iter().all(|step| has_ended(step)),
     };
+    let waits = if known == InputState::Freed { known } else { InputState::Awaited };
     let is_sound = match walk(node, path, sync).await {
         Ok(Walk::Found(_, entry)) => match entry.kind {
             Kind::File(file) if file.current.is_lost() && may_come_back(node) => {
                 return InputState::Awaited;
+            }
+            Kind::File(file)
+                if matches!(file.current.state, State::Freed(_))
+                    && known != InputState::Awaited =>
+            {
+                return if has_ended { InputState::Hopeless } else { waits };
             }
             Kind::File(file) => gives_no_error(node, step, path, &file.current).await,
             Kind::Dir(dir) => {
@@ -78,11 +83,11 @@ async fn input_state(
             }
             Kind::Symlink(_) | Kind::Pipe => false,
         },
-        Ok(Walk::Missing(_)) | Err(_) => false,
+        Ok(Walk::Missing(_)) | Err(_) => known == InputState::Freed,
     };
     match (is_sound, has_ended) {
         (true, _) => InputState::Sound,
-        (false, false) => InputState::Awaited,
+        (false, false) => waits,
         (false, true) => InputState::Hopeless,
     }
 }

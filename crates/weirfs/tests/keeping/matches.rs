@@ -123,3 +123,71 @@ fn a_flag_is_not_run_again_once_the_input_beside_it_has_been_freed() {
     ends(&cluster, night(), 0);
     assert_eq!(read(&cluster, "n/image"), "tuesday\n");
 }
+
+#[test]
+fn a_folder_is_run_once_last_nights_freed_file_has_been_written_again() {
+    let cluster = Cluster::start(WEIR, SCANS);
+    cluster.task(0, "ingest", "mkdir -p n/raw/7; echo monday > n/raw/7/a").succeeds();
+    ends(&cluster, worker(&cluster, 1, "*/raw/*", IMAGE), 0);
+    cluster.weir(&["reset"]).succeeds();
+    let worker = worker(&cluster, 1, "*/raw/*", IMAGE);
+    wait_until("its first look", || worker.stderr().contains("has been freed"));
+    cluster.task(0, "ingest", "echo tuesday > n/raw/7/a").succeeds();
+    ends(&cluster, worker, 0);
+    assert_eq!((read(&cluster, "n/image"), runs(&cluster)), ("tuesday\n".into(), 2));
+}
+
+#[test]
+fn a_folder_is_run_beside_a_freed_file_that_is_another_steps_input() {
+    let rules = r#"files = [
+        { path = "*/raw", writer = "ingest", keep = { until = "{1}/flagged", any_version = true } },
+        { path = "*/flagged", writer = "ingest", readers = ["cal"] },
+    ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "ingest", "mkdir scan; echo sky | tee scan/{raw,flagged}").succeeds();
+    wait_freed(&cluster, "scan/raw");
+    assert_says(
+        &ends(&cluster, worker(&cluster, 1, "s*", r#"cat "$1"/flagged"#), 0),
+        &["1 task succeeded"],
+    );
+}
+
+#[test]
+fn a_match_that_was_skipped_under_a_temporary_name_is_run_under_its_own() {
+    let cluster = start(UNTIL_READ, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/part").succeeds();
+    let worker =
+        worker(&cluster, 1, "raw/*", &format!("[ $2 != part ] || exit 0; {CLEAR_AND_COPY}"));
+    wait_until("it to be skipped", || runs(&cluster) == 1 && step(&cluster, "cal").1 == 1);
+    cluster.task(0, "ingest", "mv raw/part raw/a").succeeds();
+    ends(&cluster, worker, 0);
+    assert_eq!(read(&cluster, "cal/a"), "sky\n");
+}
+
+#[test]
+fn a_flag_that_is_written_again_for_the_next_scan_is_run() {
+    let cluster = Cluster::start(
+        WEIR,
+        &SCANS.replace("files = [", "files = [{ path = '*/ready', writer = 'ingest' },"),
+    );
+    let worker = worker(&cluster, 1, "*/ready", r#"cat $(< "$1") > $2/image"#);
+    for path in ["n/raw/7/a", "n/raw/7/b"] {
+        cluster
+            .task(0, "ingest", &format!("mkdir -p n/raw/7; echo {path} | tee {path} > n/ready"))
+            .succeeds();
+        wait_freed(&cluster, path);
+    }
+    ends(&cluster, worker, 0);
+}
+
+#[test]
+fn a_failed_repeat_by_hand_does_not_make_workers_run_a_match_that_has_been_removed() {
+    let cluster = start("'until-deleted'", "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a; echo sky > raw/b").succeeds();
+    let worker = worker(&cluster, 1, "raw/*", CLEAR_AND_COPY);
+    cluster.weir(&["wait", "cal/a", "cal/b"]).succeeds();
+    cluster.shell(0, "rm raw/a").succeeds();
+    named(&cluster, 2, "cal", "raw/a", "echo typo >&2; exit 1").fails_with("typo");
+    assert_says(&ends(&cluster, worker, 1), &["gave up raw/a"]);
+    assert_eq!((read(&cluster, "cal/a"), runs(&cluster)), ("sky\n".into(), 2));
+}

@@ -5,7 +5,7 @@ use crate::*;
 const CLEAN: &str = "steps.cal.retry = 'clean'";
 
 fn salvaged(cluster: &Cluster, path: &str) -> String {
-    cluster.weir(&["salvage", path, "saved"]).succeeds();
+    cluster.weir(&["salvage", "--force", path, "saved"]).succeeds();
     std::fs::read_to_string(cluster.root().join("saved")).unwrap()
 }
 
@@ -23,11 +23,19 @@ fn a_failed_file_stays_once_a_commit_of_its_attempt_has_freed_the_input() {
 #[test]
 fn so_does_one_whose_attempt_has_emptied_what_it_read() {
     let cluster = start(UNTIL, ", commit = 'close'", CLEAN);
-    cluster.task(0, "record", "echo event > cal/log").succeeds();
-    let rotate = "cat cal/log >> kept; sync kept; : > cal/log; $WEIR wait cal/log";
-    named(&cluster, 1, "cal", "a", &format!("{rotate}; exit 1")).fails();
-    named(&cluster, 1, "cal", "a", rotate).fails_with("kept was not restored");
-    assert_eq!(salvaged(&cluster, "kept"), "event\n");
+    for (id, before, after) in [
+        ("emptied", ":", ": > cal/log"),
+        ("replaced", ":", ": > cal/new; $WEIR wait cal/new; mv cal/new cal/log"),
+        ("appended", "exec 3>> cal/log; echo >&3", ": > cal/log; exec 3>&-"),
+    ] {
+        cluster.task(0, "record", "echo event > cal/log").succeeds();
+        let rotate =
+            format!("{before}; cat cal/log >> {id}; sync {id}; {after}; $WEIR wait cal/log");
+        named(&cluster, 1, "cal", id, &format!("{rotate}; exit 1")).fails();
+        named(&cluster, 1, "cal", id, &format!("cat cal/log >> {id}; sync {id}"))
+            .fails_with("was not restored");
+        assert_eq!(salvaged(&cluster, id).trim(), "event");
+    }
 }
 
 /// As SQLite's last connection does with its `-wal` file.

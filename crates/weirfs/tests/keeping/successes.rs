@@ -103,3 +103,34 @@ fn a_job_that_a_script_started_before_it_became_the_task_frees_nothing() {
     cluster.shell(1, &line).succeeds();
     assert!(!is_freed(&cluster, "raw/a"));
 }
+
+const TWO_READERS: &str =
+    "files = [{ path = 'raw*', readers = ['cal', 'monitor'], keep = 'until-read' }]";
+
+#[test]
+fn a_run_that_fails_after_a_reset_keeps_what_its_earlier_success_had_read() {
+    let cluster = Cluster::start(WEIR, TWO_READERS);
+    cluster.task(0, "ingest", "echo sky > raw").succeeds();
+    named(&cluster, 1, "cal", "a", "cat raw > out").succeeds();
+    cluster.weir(&["reset", "cal"]).succeeds();
+    named(&cluster, 1, "cal", "a", "rm out; exit 1").fails();
+    cluster.task(2, "monitor", "cat raw").succeeds();
+    assert!(!is_freed(&cluster, "raw"));
+}
+
+#[test]
+fn what_earlier_runs_have_read_counts_again_once_a_repeat_succeeds() {
+    let cluster = Cluster::start(WEIR, TWO_READERS);
+    let next = || cluster.task(1, "cal", "cat $(cat next)");
+    for name in ["raw1", "raw2"] {
+        cluster.task(0, "ingest", &format!("echo {name} | tee {name} > next")).succeeds();
+        next().succeeds();
+    }
+    cluster.task(0, "ingest", "echo missing > next").succeeds();
+    next().fails();
+    cluster.task(2, "monitor", "cat raw1 raw2").succeeds();
+    cluster.task(0, "ingest", "touch missing").succeeds();
+    assert!(!is_freed(&cluster, "raw2"));
+    next().succeeds();
+    assert!(is_freed(&cluster, "raw1") && is_freed(&cluster, "raw2"));
+}

@@ -29,3 +29,36 @@ fn a_closed_output_does_not_free_a_version_that_its_task_opens_later() {
     wait_freed(&cluster, "raw/b");
     assert!(stays(&cluster, "raw/a"));
 }
+
+#[test]
+fn a_draft_frees_what_was_opened_before_its_close_however_it_comes_into_place() {
+    let cluster = start(UNTIL, " }, { path = 'closed/*', commit = 'close'", "");
+    cluster.task(0, "ingest", "mkdir closed; echo one | tee raw/{mv,ln,touch}{,.new}").succeeds();
+    let each = |line| format!("for n in '' .new; do {line}; done");
+    let drafts =
+        each("cp raw/mv$n closed; $WEIR wait closed/mv$n; cp raw/ln$n .; cp raw/touch$n cal");
+    let publish = each("mv closed/mv$n cal; ln ln$n cal; rm ln$n; touch cal/touch$n");
+    let task = paused(cluster.task(
+        1,
+        "cal",
+        &format!("{drafts}; {PAUSE}; head -c 1 raw/{{mv,ln,touch}}.new; {publish}"),
+    ));
+    cluster.task(0, "ingest", "echo two | tee raw/{mv,ln,touch}.new").succeeds();
+    resumed(task).succeeds();
+    for way in ["mv", "ln", "touch"] {
+        wait_freed(&cluster, &format!("raw/{way}"));
+        assert!(stays(&cluster, &format!("raw/{way}.new")), "{way}");
+    }
+}
+
+#[test]
+fn a_second_look_at_a_stream_does_not_keep_it() {
+    let cluster = start(STREAMED, "", "");
+    let ingest =
+        paused(cluster.task(0, "ingest", &format!("echo one > raw/a; {PAUSE}; echo two >> raw/a")));
+    let line = "exec 3< raw/a; dd bs=1 count=1 if=raw/a; echo paused; cat <&3 > cal/a";
+    let task = paused(cluster.task(1, "cal", line));
+    resumed(ingest).succeeds();
+    task.succeeds();
+    wait_freed(&cluster, "raw/a");
+}

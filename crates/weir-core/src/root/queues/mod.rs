@@ -65,6 +65,7 @@ impl Queues {
             2 * it.done.len()
                 + it.own.len()
                 + it.remembered.done_before.len()
+                + it.remembered.unopened.len()
                 + 4 * it.remembered.side_inputs.len()
         };
         let bytes = |it: &Queue| it.open.len() * OPEN_BYTES + versions(it) * DONE_BYTES;
@@ -200,7 +201,7 @@ impl Root {
                 (Some((queue, key)), Err(cause)) => {
                     let is_freed = end.freed.is_some();
                     queue.fail(key, cause, end, pipeline.attempts(&queue.step));
-                    if is_freed && !queue.open.contains_key(&key) {
+                    if is_freed && queue.open.get(&key).is_none_or(|it| !it.was_tried) {
                         self.steps.excuse(&queue.step, key);
                     }
                 }
@@ -447,7 +448,7 @@ impl Root {
             QueueQuery::SideInputs(step, path) => {
                 let known = self.queues.0.get(step).map(|queue| &queue.remembered.side_inputs);
                 let inputs = known.and_then(|known| known.get(&crate::task_key(step, path)));
-                Ok(Outcome::Names(inputs.map(|(_, inputs)| inputs.clone()).unwrap_or_default()))
+                Ok(Outcome::Names(inputs.map(|(.., inputs)| inputs.clone()).unwrap_or_default()))
             }
             _ if self.has_news(query) => Ok(Outcome::Done),
             _ => Err(Refusal::Changed),
@@ -492,6 +493,9 @@ impl Root {
                 }
                 Stage::Spent => {
                     format!("attempt {} failed: {}", found.failed_on.len(), found.cause)
+                }
+                Stage::Blocked(_) if self.roster.level >= Level::SETTLED && !found.was_tried => {
+                    found.cause.clone()
                 }
                 Stage::Blocked(input) => format!("its input {input} has failed, or will not come"),
                 _ if found.seen.condition == Condition::Failed => "it has failed".into(),

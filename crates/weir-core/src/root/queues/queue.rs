@@ -78,13 +78,18 @@ pub(super) struct Remembered {
     pub done_before: BTreeMap<Key, Version>,
     /// Those that were seen under a new name while they were claimed under the old one.
     pub renamed: BTreeSet<Version>,
-    /// Each path's [`Freed::Beside`], with the last round in which it was seen. These outlast a reset.
-    pub side_inputs: BTreeMap<Key, (u64, Vec<Name>)>,
+    /// The successes that opened nothing of their match, as a command does that skips a temporary name.
+    pub unopened: BTreeSet<Key>,
+    /// Each path's [`Freed::Beside`], with its version and the last round in which that was seen. These outlast a reset.
+    pub side_inputs: BTreeMap<Key, (Version, u64, Vec<Name>)>,
 }
 
 impl Remembered {
     fn is_empty(&self) -> bool {
-        self.done_before.is_empty() && self.renamed.is_empty() && self.side_inputs.is_empty()
+        self.done_before.is_empty()
+            && self.renamed.is_empty()
+            && self.side_inputs.is_empty()
+            && self.unopened.is_empty()
     }
 }
 
@@ -193,15 +198,17 @@ impl Queue {
     pub fn see(&mut self, seen: Sighting) {
         let (key, round) = (task_key(&self.step, &seen.path), self.round);
         if self.is_settled && seen.condition != Condition::Gone && !self.open.contains_key(&key) {
-            self.done.follow_rename(key, seen.version);
+            self.done.follow_rename(key, seen.version, &self.remembered.unopened);
             if self.claims.has_version(seen.version) {
                 self.remembered.renamed.insert(seen.version);
                 return;
             }
         }
-        match seen.condition {
-            Condition::Freed | Condition::Gone => drop(self.remembered.side_inputs.remove(&key)),
-            _ => _ = self.remembered.side_inputs.entry(key).and_modify(|it| it.0 = round),
+        if let Some((version, _, inputs)) = self.remembered.side_inputs.remove(&key)
+            && version == seen.version
+            && !matches!(seen.condition, Condition::Freed | Condition::Gone)
+        {
+            self.remembered.side_inputs.insert(key, (version, round, inputs));
         }
         let (is_done, version) = (self.done.get(&key) == Some(&seen.version), seen.version);
         if seen.condition == Condition::Freed {
@@ -301,7 +308,10 @@ impl Queue {
             self.succeeded = self.succeeded.saturating_sub((is_repeat || done.is_some()).into());
             // The task's end says which version it found.
             let version = done.unwrap_or(Version(key));
-            let (condition, near) = (Condition::Ready, Vec::new());
+            // No worker runs it again until the scout has seen that it is still there.
+            let (condition, near) = (Condition::Failed, Vec::new());
+            self.is_closed &= self.workers.is_empty();
+            self.begin_round();
             self.add(key, Sighting { path, version, condition, near });
         }
         self.claim(key, None, Slot::Held);
@@ -313,7 +323,7 @@ impl Queue {
         let unseen = unseen.filter(|it| !self.is_settled || it.seen.condition != Condition::Freed);
         let gone = unseen.map(|it| Sighting { condition: Condition::Gone, ..it.seen.clone() });
         Vec::from_iter(gone).into_iter().for_each(|gone| self.see(gone));
-        self.remembered.side_inputs.retain(|_, (round, _)| *round == self.round);
+        self.remembered.side_inputs.retain(|_, (_, round, _)| *round == self.round);
         self.remembered.done_before.retain(|key, _| self.open.contains_key(key));
         (self.is_surveyed, self.is_closed) = (true, self.have_sources_ended);
     }
@@ -368,8 +378,14 @@ impl Queue {
     pub fn succeed(&mut self, key: Key, end: AttemptEnd) {
         let Some(claim) = self.claims.get_mut(&key) else { return };
         claim.opened = end.opened.or(claim.opened);
-        if let Some(Freed::Beside(inputs)) = end.freed {
-            self.remembered.side_inputs.insert(key, (self.round, inputs));
+        match self.is_settled && end.opened.is_none() && end.freed.is_none() {
+            true => self.remembered.unopened.insert(key),
+            false => self.remembered.unopened.remove(&key),
+        };
+        if let Some(Freed::Beside(inputs)) = end.freed
+            && let Some(version) = claim.opened.or(claim.version)
+        {
+            self.remembered.side_inputs.insert(key, (version, self.round, inputs));
         }
         let has_outputs = !end.sealed.is_empty();
         claim.sealed = Some(end.sealed);
@@ -413,12 +429,19 @@ impl Queue {
         let Some((claim, mut found)) = self.claims.remove(&key).zip(self.take(key)) else { return };
         found.cause = cause;
         if let Some(freed) = end.freed {
-            // A version that the scout has seen since may be whole.
-            if claim.version == Some(found.seen.version) {
-                found.seen.condition = Condition::Freed;
-                found.was_tried |= freed == Freed::Input;
+            found.stage = Stage::Waiting;
+            match end.failed_input.filter(|_| freed == Freed::Input) {
+                // A version that the scout has seen since may be whole.
+                _ if claim.version != Some(found.seen.version) => {}
+                Some(input) if found.may_block_on(&input) => found.stage = Stage::Blocked(input),
+                Some(_) => found.stage = Stage::Spent,
+                None => found.seen.condition = Condition::Freed,
             }
-            return self.put_back(key, Match { stage: Stage::Waiting, ..found });
+            self.put_back(key, found);
+            if let Some(Match { stage: Stage::Blocked(input), .. }) = self.open.get(&key) {
+                self.blocked.entry(input.clone()).and_modify(|it| it.0 = InputState::Freed);
+            }
+            return;
         }
         let opened = end.opened.or(claim.opened).filter(|_| end.failed_input.is_none());
         let read = claim.version.map(|claimed| opened.unwrap_or(claimed));
@@ -466,6 +489,7 @@ impl Queue {
     pub fn reset(&mut self) {
         self.recall(|_| true);
         let done = std::mem::take(&mut self.done);
+        self.remembered.unopened.clear();
         if self.is_settled {
             self.remembered.done_before.extend(done.iter());
         }

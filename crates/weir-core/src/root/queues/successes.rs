@@ -28,10 +28,13 @@ impl Successes {
     }
 
     /// Moves the success of `version`, if it has had one, to the path where it has now been seen. A path
-    /// that has had another version's success has been rewritten, so it takes none.
-    pub fn follow_rename(&mut self, key: Key, version: Version) {
+    /// that has had another version's success has been rewritten, so it takes none. Nor does one move that
+    /// is among the `unopened`.
+    pub fn follow_rename(&mut self, key: Key, version: Version, unopened: &BTreeSet<Key>) {
         let earlier = self.by_version.range((version, Key::MIN)..=(version, Key::MAX)).next();
-        if let Some(&(_, earlier)) = earlier.filter(|_| !self.contains_key(&key)) {
+        if let Some(&(_, earlier)) =
+            earlier.filter(|it| !self.contains_key(&key) && !unopened.contains(&it.1))
+        {
             self.remove(&earlier);
             self.insert(key, version);
         }

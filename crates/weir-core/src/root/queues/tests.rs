@@ -288,7 +288,13 @@ fn a_version_that_is_renamed_under_its_attempt_runs_again_only_if_that_fails() {
         bench.report(Report::Seen(vec![sighting("1/a", 1, Condition::Gone), moved.clone()]));
         assert!(bench.offered(worker).is_empty());
         let round = bench.root.queues.0["s"].round;
-        bench.end(task, succeeds, AttemptEnd::default()).unwrap();
+        bench
+            .end(
+                task,
+                succeeds,
+                AttemptEnd { opened: Some(moved.version), ..AttemptEnd::default() },
+            )
+            .unwrap();
         assert_ne!(bench.root.queues.0["s"].round, round);
         bench.report(Report::Seen(vec![moved]));
         assert_eq!(bench.offered(worker).is_empty(), succeeds);

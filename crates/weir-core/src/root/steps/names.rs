@@ -1,6 +1,7 @@
 //! Counting a step's tasks by their [names](Launch::name). What a task reads or writes counts for nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +12,8 @@ use crate::{FailedTask, Launch, Prospect};
 pub(super) const BY_NAME: u32 = 3;
 /// How many names a step keeps, unless it has more `tasks`.
 const MOST_NAMES: u64 = 1 << 18;
+/// Beyond this many, a reset forgets the names of the nights before the one that it ends.
+const MOST_EARLIER_NAMES: usize = 1 << 14;
 /// What a name takes in a tree that is filled at random.
 const NAME_BYTES: usize = 28;
 
@@ -22,6 +25,9 @@ pub(super) struct Names {
     unknown: u64,
     /// See [`StepReport::unnamed_repeats`](crate::StepReport::unnamed_repeats).
     pub unnamed_repeats: u64,
+    /// See [`Started::had_success`](crate::Started::had_success).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    before_reset: BTreeSet<u64>,
 }
 
 impl Names {
@@ -30,7 +36,7 @@ impl Names {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.successes.len() * NAME_BYTES
+        (self.successes.len() + self.before_reset.len()) * NAME_BYTES
     }
 }
 
@@ -43,6 +49,37 @@ impl Steps {
             step.names.unknown = step.last_success.take().map_or(0, |_| step.succeeded);
             step.names.unnamed_repeats = std::mem::take(&mut step.doubtful);
         }
+    }
+
+    /// As [`Self::reset`]. A step that `remembers` keeps the names of its successes, and those from before
+    /// its last reset if there is room.
+    pub fn reset_remembering(
+        &mut self,
+        names: &[Arc<str>],
+        version: u64,
+        remembers: impl Fn(&str) -> bool,
+    ) {
+        let mut kept = Vec::new();
+        for (name, step) in &mut self.steps {
+            if (names.is_empty() || names.contains(name)) && remembers(name) {
+                let mut all = std::mem::take(&mut step.names.before_reset);
+                if all.len() + step.names.successes.len() > MOST_EARLIER_NAMES
+                    && !step.names.successes.is_empty()
+                {
+                    all.clear();
+                }
+                all.extend(step.names.successes.keys());
+                kept.push((name.clone(), all));
+            }
+        }
+        self.reset(names, version);
+        for (name, all) in kept {
+            self.steps.entry(name).and_modify(|step| step.names.before_reset = all);
+        }
+    }
+
+    pub fn had_success(&self, step: &str, launch: &Launch) -> bool {
+        self.steps.get(step).is_some_and(|step| step.names.before_reset.contains(&launch.name()))
     }
 
     /// Whether a task that started so would take the place of a success.

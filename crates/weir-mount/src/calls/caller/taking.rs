@@ -26,7 +26,7 @@ pub(crate) fn writes_over(call: &Call, place: &Place, entry: &Entry) {
         if call.fs.node.pipeline().file_rule(&place.path).is_some_and(|it| it.is_reader(step)) {
             earlier.reads(&place.path);
         }
-        earlier.overwrites(place);
+        earlier.overwrites(place, entry.file().is_some_and(|file| file.current.start_bytes > 0));
     }
 }
 
@@ -44,7 +44,13 @@ pub(crate) async fn will_rename(
     match replaced {
         Some(replaced) if is_rewrite && replaced.file().is_some() => {
             writes_over(call, to, &replaced);
-            Ok(())
+            let has_committed = moved.file().is_some_and(|file| file.current.state.sum().is_some());
+            match has_committed
+                && call.process().task.earlier().is_some_and(|it| it.has_read_older(to))
+            {
+                true => will_take(call, to, &replaced, None).await,
+                false => Ok(()),
+            }
         }
         Some(replaced) => will_take(call, to, &replaced, None).await,
         None => Ok(()),

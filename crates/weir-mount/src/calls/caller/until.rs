@@ -73,7 +73,9 @@ pub(super) async fn will_rename(
     }
     let kept = |entry: &Entry| {
         let current = entry.file().map(|file| &file.current);
-        current.filter(|it| !matches!(it.state, State::Freed(_))).map(|it| (it.id, it.signature))
+        current
+            .filter(|it| !matches!(it.state, State::Freed(_)))
+            .map(|it| (it.id, it.signature, entry.inode))
     };
     let mut files = Vec::from_iter(kept(entry).map(|id| (id, from.path.clone(), to.path.clone())));
     if let Kind::Dir(dir) = entry.kind {
@@ -83,7 +85,7 @@ pub(super) async fn will_rename(
         });
         call.wait(&from.path, Awaited::Cluster, walked).await?;
     }
-    for ((id, signature), from, path) in files {
+    for ((id, signature, inode), from, path) in files {
         outdate(call, to, id, outdated(call, &path, Some(&from)).await?).await?;
         let awaited = |path: &Name| node.pipeline().any_version_kept_until(path);
         if awaited(&path) != awaited(&from) {
@@ -93,7 +95,7 @@ pub(super) async fn will_rename(
         // The caller's own output may have been closed, and so have committed, under another name.
         let is_signed = task.identity.attempt.is_some_and(|it| signature == Some(it.signature()));
         if is_signed || task.made.wrote_already(id) {
-            let (inputs, first) = task.sources.inputs_of(&path, Some(id));
+            let (inputs, first) = task.sources.inputs_of(&path, Some(inode));
             let log = async {
                 if let Some((earlier, path)) = task.earlier().zip(first) {
                     earlier.will_take(node, Taken { path, inode: None }).await?;

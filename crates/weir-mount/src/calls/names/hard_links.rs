@@ -81,6 +81,7 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
             twin.log_mark_of(&call.fs.node, growing.id).await?;
             twin.writer.stand_in_for_growing(&growing.writer).await?;
         } else {
+            note_copier(call, original, twin).await;
             // The committed name may be removed next, as the second half of a rename.
             twin.writer.stand_in_for(original);
             twin.writer.sync().await?;
@@ -105,6 +106,7 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
     let mtime_ns = growing
         .map_or(twin.named.last_entry().meta.mtime_ns, |growing| growing.mtime_ns.load(Relaxed));
     twin.mtime_ns.store(mtime_ns, Relaxed);
+    call.process().task.sources.linked(source.inode, twin.named.inode);
     twin.release(&write_handle);
     drop(starting);
     filled?;
@@ -129,8 +131,16 @@ async fn keep_unlocked(call: &Call, source: &NamedFile) -> Result<(NodeLock, Nod
     Ok((share(true).await?, share(false).await?))
 }
 
+/// The log has "cut short" in place of such a copy's author, so its task is told as a joiner.
+async fn note_copier(call: &Call, original: &Generation, copy: &GrowingFile) {
+    if original.is_cut_short() {
+        copy.log_joiner(&call.fs.node, call.identity().attempt).await;
+    }
+}
+
 /// A renamed file that grows again has the other names that its committed generation had.
 pub(crate) async fn keep_twins(call: &Call, of: &Generation, growing: &GrowingFile) -> Result<()> {
+    call.logged(&growing.named.path(), note_copier(call, of, growing)).await?;
     let path = growing.named.path();
     let twins = current_entry::named_twins(call, &path, &of.twins).await?;
     let linked = call.logged(&path, twin_with(call, growing.id, twins.iter())).await?;
