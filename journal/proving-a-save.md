@@ -15,6 +15,8 @@ change under way. A name too many is set aside, and a link or empty folder is ma
 since that copy is another version, or has been edited. `weir down` and a Slurm job's end make the same check.
 
 **What failed.** The first version compared every store. An upgrade test then lost an earlier night's files from a folder that a stored `**` rule had let two nights share. Only stores that a rule declares are compared.
+It also set aside the later half of a confirmed store after a backup had been restored (`accepted-loss-cuts-a-saved-store-in-half`). A name too many that is older than the catalog's last start now gives an error.
+A freed file's error used to come first, which hid the other checks from `weir down` (`one-freed-file-turns-off-discards-checks`). Independent testing of the fix found both.
 A store with an unfinished file, or with no saved one, is not compared either: its copy may still be the earlier version.
 
 **Cost.** A wait walks the saved folders below its path, and makes one `stat` in the archive for each link and each name of a store. That was not timed. A file that a user puts into a store's copy is set aside while the mount has that store.

@@ -6,8 +6,10 @@
 
 **Cause.** A file's own rule won over its store's, wherever it stood.
 
-**Fix.** Only a rule that stands before the store's declares an exception. After it, `separate` does not reach into the store, and a rule with no `save_to` makes the wait and the discard give an error. To save that file instead would have changed how old logs replay.
+**Fix.** Only a rule that stands before the store's declares an exception. After it, a rule with no `save_to` makes the wait and the discard give an error. To save that file instead would have changed how old logs replay.
 
 **Cost.** A rule that is meant to leave a store's files out must be moved before the store's.
+
+**What failed.** Letting a store win over a later `separate` rule took earlier nights' images out of the archive under `out/*` followed by `out/images/*.fits`, which has the very same form (`upgrade-sets-aside-separate-results`). That was undone. A file whose own rule says `separate` is separate, as `weir check` shows.
 
 **Tests.** `saving proofs::a_later_rule_takes_no_file_out_of_a_store`.

@@ -6,6 +6,6 @@
 
 **Cause**, from reading the code. `weir up` refuses if any old server answers, even when the job's count of restarts proves that run to be over.
 
-**Open.** No fix has been tried.
+**Fix.** In that case it tells the old servers to stop, and goes on.
 
-**No test.** It needs a real Slurm to time a node out, which takes minutes.
+**Test.** `hosts slurm::a_requeued_job_starts_though_its_last_runs_servers_answer`, which raises the count itself.

@@ -6,6 +6,6 @@
 
 **Cause**, from reading the code. `Launch` does not keep that flag, nor `--no-preload`, `--stop-grace` or `--will-read`.
 
-**Open.** No fix has been tried.
+**Fix.** The line sets the variables that stand for the first three. `--will-read` changes only how soon bytes come.
 
-**Test.** `open commands::a_retrys_line_names_the_tasks_daemon`, which is marked as known to fail.
+**Test.** `retries lines::a_line_does_not_wait_for_its_tasks_daemon`.

@@ -10,6 +10,8 @@
 
 **Cost.** A retry prints where its task did, and more lines refuse.
 
+**What failed.** The first version emptied a file to which a later task had added (`retries-line-truncates-later-tasks-results`), and missed a loop's pipe (`retries-line-misses-a-loops-pipe`). A line now refuses if the file has changed since the failure, by its disk's clock, and for a script's pipe if the step's inputs are freed.
+
 **Limit.** A caller that reads both of a task's outputs from pipes looks just like `srun` or `sshd`, and so its line prints to the terminal.
 
 **Tests.** `retries lines::a_line_prints_into_the_same_file_on_another_disk` and `a_line_refuses_to_run_without_its_pipes_or_any_variable`.

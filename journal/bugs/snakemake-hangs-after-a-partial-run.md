@@ -6,6 +6,6 @@
 
 **Cause**, from reading the code. `onsuccess` in `examples/snakemake/Snakefile` discards the files and keeps the steps' markers.
 
-**Open.** No fix has been tried.
+**Fix.** It removes them too.
 
-**Test.** `open commands::the_snakemake_example_makes_discarded_files_again`, which is marked as known to fail.
+**Test.** `programs examples::the_snakemake_example_makes_discarded_files_again`.

@@ -19,13 +19,11 @@ pub fn unserved(save_to: &str) -> Option<String> {
 
 impl Pipeline {
     /// The path of the store that `path` is inside: the topmost folder above it that is saved as one thing,
-    /// and to the same place. A rule makes it `separate` from a store only by standing before the store's.
+    /// and to the same place.
     pub fn store_of<'p>(&self, path: &'p [u8]) -> Option<&'p [u8]> {
-        let save_to = self.save_to(path)?;
+        let save_to = self.saving_rule(path).filter(|rule| !rule.separate)?.save_to.as_deref()?;
         let mut above = (0..path.len()).filter(|&end| path[end] == b'/').map(|end| &path[..end]);
-        let is_separate = self.saving_rule(path)?.separate;
-        let store = above.find(|folder| self.product_saved_to(folder) == Some(save_to))?;
-        (!is_separate || self.is_ruled_after(path, store)).then_some(store)
+        above.find(|folder| self.product_saved_to(folder) == Some(save_to))
     }
 
     /// The store above `path`, if a later rule than the store's keeps `path` from being saved. Only an earlier

@@ -3,12 +3,12 @@
 //! The library does. Without it, the lock is looked for in `/proc` whenever its holder uses a name, and
 //! other nodes are kept out from then on.
 
+use std::collections::HashSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use weir_core::{LockSpan, Name};
-use weir_process::descriptors::flocks::Flocks;
 
 use crate::calls::call::Call;
 use crate::calls::caller::ancestors::ancestry;
@@ -16,7 +16,7 @@ use crate::calls::lock::{await_commit, await_free, claim, guard};
 use crate::calls::renewal::{Renewal, renew, renew_views, with_callers_handles};
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Lock, Locks};
-use crate::handles::listing::Flock;
+use crate::handles::listing::{Flock, Listing};
 use crate::handles::unlisted::{Found, OpenDir};
 use crate::processes::process::Process;
 use crate::waits::waiters::{Awaited, Patience};
@@ -80,10 +80,9 @@ async fn renew_holder(
 /// A directory has been opened under a FUSE inode, and may be about to be locked.
 pub(crate) fn note_open(call: &Call, fuse_ino: u64, number: u64, flags: i32) {
     if let Ok(listing) = call.fs.listings.get(number) {
-        let flocks = Flocks::on([fuse_ino, listing.dots[0].inode]);
-        let (opener, found) = (call.process().clone(), Found { flocks, claim: None }.into());
-        let is_for_listing = flags & libc::O_NONBLOCK != 0;
-        call.fs.sharing.unlisted.add(OpenDir { number, opener, is_for_listing, found });
+        let (inodes, is_for_listing) =
+            ([fuse_ino, listing.dots[0].inode], flags & libc::O_NONBLOCK != 0);
+        call.fs.sharing.unlisted.add(number, call.process().clone(), inodes, is_for_listing);
     }
 }
 
@@ -98,8 +97,10 @@ pub(crate) async fn catch_up(call: &Call) -> Result<()> {
             is_akin && line.get_or_insert_with(|| ancestry(process.pid)).contains(&it.opener.pid)
         });
     }
+    let (began, mut seen) = (Instant::now(), HashSet::new());
+    open.retain(|dir| seen.insert(Arc::as_ptr(&dir.found).addr()));
     for dir in open {
-        Box::pin(take_late(call, &dir)).await?;
+        Box::pin(take_late(call, &dir, began)).await?;
     }
     Ok(())
 }
@@ -118,34 +119,55 @@ pub(crate) async fn before_listing(call: &Call, number: u64) -> Result<()> {
     Ok(())
 }
 
-async fn take_late(call: &Call, dir: &Arc<OpenDir>) -> Result<()> {
-    let Ok(listing) = call.fs.listings.get(dir.number) else { return Ok(()) };
+/// One look serves all the calls that `began` before it.
+async fn take_late(call: &Call, dir: &Arc<OpenDir>, began: Instant) -> Result<()> {
+    // Its handle may have been closed since, and another that shares the look may hold the lock.
+    let listing_of = |open: &Arc<OpenDir>| call.fs.listings.get(open.number).ok();
+    let of_twin = || {
+        let all = call.fs.sharing.unlisted.all();
+        all.iter().filter(|open| Arc::ptr_eq(&open.found, &dir.found)).find_map(listing_of)
+    };
+    let Some(listing) = listing_of(dir).or_else(of_twin) else { return Ok(()) };
     // Its program does not know that it waits for a lock, and expects no signal to end the call.
     let mut call = Call::new(call.fs.clone(), call.request, call.tid, call.uid);
     call.patience = Patience::Full;
+    let found = &mut *call.wait(&listing.path, Awaited::Cluster, dir.found.lock()).await?;
+    if found.looked_at <= Some(began) {
+        let now = Instant::now();
+        look_and_claim(&call, dir, found, &listing).await?;
+        found.looked_at = Some(now);
+    }
+    Ok(())
+}
+
+async fn look_and_claim(
+    call: &Call,
+    dir: &OpenDir,
+    found: &mut Found,
+    listing: &Listing,
+) -> Result<()> {
     let (path, inode) = (&listing.path, listing.dots[0].inode);
-    let found = &mut *call.wait(path, Awaited::Cluster, dir.found.lock()).await?;
     let Ok(exclusive) = found.flocks.held_by(dir.opener.pid).await else { return Ok(()) };
     found.claim.take_if(|claim| Some(claim.is_exclusive) != exclusive);
     let Some(is_exclusive) = exclusive.filter(|_| found.claim.is_none()) else { return Ok(()) };
     let span =
         LockSpan { inode, is_flock: true, first: 0, last: u64::MAX, is_shared: !is_exclusive };
-    let taken = claim(&call, path, span, true).await?.ok_or(Error::plain(libc::EAGAIN))?;
-    let claim = guard(&call, &dir.opener, listing.dir, path.clone(), taken.into())?;
+    let taken = claim(call, path, span, true).await?.ok_or(Error::plain(libc::EAGAIN))?;
+    let claim = guard(call, &dir.opener, listing.dir, path.clone(), taken.into())?;
     dir.opener.task.locks.took(&claim);
-    renew_holder(&call, &dir.opener, path, is_exclusive).await?;
-    tokio::spawn(await_unlock(Arc::downgrade(dir), Arc::downgrade(&claim)));
+    renew_holder(call, &dir.opener, path, is_exclusive).await?;
+    tokio::spawn(await_unlock(Arc::downgrade(&dir.found), dir.opener.pid, Arc::downgrade(&claim)));
     found.claim = Some(claim);
     Ok(())
 }
 
-async fn await_unlock<T>(dir: Weak<OpenDir>, claim: Weak<T>) {
+async fn await_unlock<T>(found: Weak<tokio::sync::Mutex<Found>>, pid: u32, claim: Weak<T>) {
     while claim.strong_count() > 0 {
         tokio::time::sleep(LOOK_EVERY).await;
-        let Some(dir) = dir.upgrade() else { return };
-        let found = &mut *dir.found.lock().await;
+        let Some(found) = found.upgrade() else { return };
+        let found = &mut *found.lock().await;
         // If its opener is gone, a child may still have it.
-        if let Ok(None) = found.flocks.held_by(dir.opener.pid).await {
+        if let Ok(None) = found.flocks.held_by(pid).await {
             found.claim = None;
         }
     }

@@ -160,8 +160,16 @@ impl Mount {
 
     /// Has `save_to` follow what the task of process `pid` has removed from stores, without waiting for its end.
     pub async fn end_removals_of(&self, pid: u32) {
-        let key = self.fs.callers.process(pid).task.key;
-        self.fs.node.end_removals(|it| it.key == key).await;
+        let task = self.fs.callers.process(pid).task.clone();
+        task.made.await_saved();
+        self.fs.node.end_removals(|it| it.key == task.key).await;
+    }
+
+    /// The same for the processes above a wait, which may be outside any task.
+    pub async fn end_removals_above(&self, pids: &[u32]) {
+        let known = pids.iter().filter_map(|&pid| self.fs.callers.known(pid));
+        known.for_each(|process| process.task.made.await_saved());
+        self.fs.node.end_removals(|it| it.pid.is_some_and(|pid| pids.contains(&pid))).await
     }
 
     /// What `path` still needs in order to commit, if it is growing on this node.

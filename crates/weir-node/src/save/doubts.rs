@@ -131,7 +131,7 @@ fn is_cleared(
 }
 
 /// On storage that keeps whole seconds, the end of that second.
-fn changed_at(found: &fs::Stat) -> i64 {
+pub(super) fn changed_at(found: &fs::Stat) -> i64 {
     let nanos = if found.st_ctime_nsec == 0 { 1_000_000_000 } else { found.st_ctime_nsec as i64 };
     found.st_ctime.saturating_mul(1_000_000_000).saturating_add(nanos)
 }

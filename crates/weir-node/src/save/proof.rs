@@ -11,6 +11,7 @@ use rustix::io::Errno;
 use tokio::task::spawn_blocking;
 use weir_core::{Action, DirId, DirInfo, Entry, Errand, Kind, Name, Refusal, State, Topic};
 
+use super::doubts::changed_at;
 use super::fence::{list, open_dir, unless};
 use super::target::{descend, is_named_like_note, is_reserved};
 use crate::Node;
@@ -22,6 +23,8 @@ pub struct Differences {
     pub is_behind: bool,
     /// The saved files that their store's copy lacks, or has with another size.
     pub lacking: BTreeSet<Name>,
+    /// The names that only a store's copy has, and that the catalog may have lost. See [`crate::Doubt::WentBack`].
+    pub surplus: BTreeSet<Name>,
     /// A file of a store that a later rule than the store's keeps from being saved.
     pub unruled: Option<Name>,
     /// What would mend the rest, by the directory that it is about. One for a task's link or empty folder has
@@ -148,9 +151,36 @@ impl Node {
             return Ok(());
         }
         let errands = tree.to_set_aside(top, &copies).into_iter().filter(|it| is_part(&it.path));
-        let errands = errands.chain(tree.to_remake(&copies, &filled));
-        found.errands.extend(errands.map(|errand| (store, errand)));
+        let errands = Vec::from_iter(errands.chain(tree.to_remake(&copies, &filled)));
+        let leaving =
+            errands.iter().map(|it| it.path.clone()).filter(|path| copies.contains_key(path));
+        let surplus = self.older_than_catalog(save_to, leaving.collect()).await?;
+        if surplus.is_empty() {
+            found.errands.extend(errands.into_iter().map(|errand| (store, errand)));
+        }
+        found.surplus.extend(surplus);
         Ok(())
+    }
+
+    /// Those of the copies at `paths` that were made before the catalog could last have lost commits.
+    async fn older_than_catalog(
+        &self,
+        save_to: &str,
+        mut paths: Vec<Name>,
+    ) -> Result<Vec<Name>, Refusal> {
+        let Some(any) = paths.first() else { return Ok(paths) };
+        let mut since_ns = i64::MIN;
+        for shard in self.shards() {
+            since_ns = since_ns.max(self.doubtful(shard, any).await?.1);
+        }
+        let look = move |top: OwnedFd| {
+            paths.retain(|path| {
+                let found = fs::statat(&top, &path[..], AtFlags::SYMLINK_NOFOLLOW);
+                !found.is_ok_and(|found| changed_at(&found) > since_ns)
+            });
+            Ok(paths)
+        };
+        Ok(in_copy(save_to, &Name::default(), look).await?.unwrap_or_default())
     }
 
     async fn tree(&self, store: DirId, top: &Name) -> Tree {

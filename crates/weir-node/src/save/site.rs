@@ -73,10 +73,14 @@ fn is_mount_root(folder: &Path) -> bool {
 }
 
 /// Whether the nearest name on the way to a missing folder is one that it was below. A link that leads
-/// nowhere is not.
+/// nowhere is not. If the folder is yet to be made, others on the way may have been made since the first look.
 fn was_removed(save_to: &Path, known: &Site) -> bool {
-    let site = nearest(save_to).and_then(|path| site_of(path).ok());
-    site.is_some_and(|site| site.inodes.first().is_some_and(|it| known.inodes.contains(it)))
+    let inode_of = |folder| site_of(folder).ok()?.inodes.into_iter().next();
+    let is_awaited =
+        || save_to.ancestors().filter_map(inode_of).any(|it| known.inodes.first() == Some(&it));
+    nearest(save_to)
+        .and_then(inode_of)
+        .is_some_and(|nearest| known.inodes.contains(&nearest) || is_awaited())
 }
 
 /// Like `create_dir_all`, but the new directories survive a power cut.

@@ -78,9 +78,24 @@ async fn judge_outputs(
     tasks: &mut [FailedTask],
 ) -> Result<()> {
     let mut taken = BTreeSet::new();
-    for FailedTask { launch, .. } in tasks {
-        let Some((path, appends)) = launch.setting.output.clone() else { continue };
+    let mut taken_elsewhere = BTreeSet::new();
+    for FailedTask { launch, step, at_ns, .. } in tasks {
+        let Some((path, appends)) = launch.setting.output.clone() else {
+            // A whole script's pipe may only be its log. What a line prints can be made again, unless inputs go.
+            let frees = |rule: &weir_rules::FileRule| {
+                rule.keep == weir_rules::Keep::UntilRead && rule.is_reader(step)
+            };
+            launch.setting.shares_output &=
+                !launch.setting.shares_at_once || overview.rules.pipeline.files.iter().any(frees);
+            continue;
+        };
         let path = usable(&path, launch, &client.cluster, overview);
+        if client.cluster.mount_of(&path).is_none() {
+            let is_first = taken_elsewhere.insert(path.clone());
+            launch.setting.shares_output |=
+                !appends && (!is_first || has_bytes_from_after(&path, *at_ns));
+            continue;
+        }
         let Ok(path) = paths::inside(&client.cluster, &path) else { continue };
         if !(taken.insert(path.clone()) && (appends || launch.setting.shares_output)) {
             continue;
@@ -99,6 +114,12 @@ async fn judge_outputs(
         };
     }
     Ok(())
+}
+
+fn has_bytes_from_after(file: &Path, at_ns: i64) -> bool {
+    let since = std::time::UNIX_EPOCH + std::time::Duration::from_nanos(at_ns.unsigned_abs());
+    file.metadata()
+        .is_ok_and(|found| found.len() > 0 && found.modified().is_ok_and(|at| at > since))
 }
 
 const TOO_LONG: &str = "false # Its command line was too long to keep.";

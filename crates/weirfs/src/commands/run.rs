@@ -94,6 +94,18 @@ pub struct Args {
     command: Vec<OsString>,
 }
 
+impl Args {
+    /// The flags that change how the task ends or what its programs see, as a retry's line is to set them.
+    fn as_variables(&self) -> impl Iterator<Item = (String, weir_core::Name)> {
+        let flags = [
+            ("WEIR_DAEMONS", Some(self.daemons.names.join(",")).filter(|names| !names.is_empty())),
+            ("WEIR_NO_PRELOAD", self.no_preload.then(|| "1".into())),
+            ("WEIR_STOP_GRACE", self.stop_grace.map(|grace| format!("{}ms", grace.as_millis()))),
+        ];
+        flags.into_iter().filter_map(|(name, value)| Some((name.into(), value?.as_str().into())))
+    }
+}
+
 #[derive(clap::Args)]
 pub struct WillReadArgs {
     /// Files or directories, as patterns like those of the pipeline file, in quotes
@@ -168,6 +180,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         weir_preload::ring::Order::mark_output();
     }
     let input_position = setting::input_position();
+    launch.setting.launcher.extend(args.as_variables());
     launch.waits_for_retries = args.wait_for_retries;
     let claim = args.claim.zip(args.each.as_deref());
     launch.claim = claim.map(|(number, each)| weir_core::Claim { number, each: each.into() });

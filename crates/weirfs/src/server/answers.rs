@@ -119,9 +119,7 @@ impl Server {
             Ask::Ready => self.ready().await?,
             Ask::Persist => self.unless_hung(self.node.persist_all()).await??,
             Ask::SaveRepairs => self.node.save_repairs().await?,
-            Ask::EndRemovals { pids } => {
-                self.node.end_removals(|it| it.pid.is_some_and(|pid| pids.contains(&pid))).await
-            }
+            Ask::EndRemovals { pids } => self.mount.end_removals_above(&pids).await,
             Ask::HoldChanges => {
                 let _held = self.node.hold_changes().await;
                 reply.send(&()).await?;

@@ -73,8 +73,8 @@ impl Server {
                 let is_unchanged = match (whole, self.node.resolve(path, true).await) {
                     (Some(whole), Ok((_, now))) => whole.inode == now.inode,
                     // It was committed tonight, so the copy is no earlier night's.
-                    (Some(whole), Err(_)) if whole.file().is_some() => self.has_copy(path).await,
-                    _ => false,
+                    (_, Err(_)) => self.has_copy(path).await,
+                    (None, Ok(_)) => false,
                 };
                 if is_copied && is_unchanged && self.are_parts_committed(path, caller).await? {
                     return Ok(());
@@ -100,7 +100,14 @@ impl Server {
 
     /// Looks at the copies, and has their names mended. False if a file has been committed since all was saved.
     async fn check_copies(&self, top: &Name) -> Result<bool> {
-        self.check_doubtful(top).await?;
+        let doubt = self.node.find_uncopied(top).await?;
+        // `weir down` passes over a freed file's error, so that must hide no other.
+        self.refuse(doubt.clone().filter(|(_, doubt)| *doubt != Doubt::Freed))?;
+        let is_copied = self.check_names(top).await?;
+        self.refuse(doubt).map(|()| is_copied)
+    }
+
+    async fn check_names(&self, top: &Name) -> Result<bool> {
         let first = self.node.compare_copies(top).await?;
         if let Some(path) = first.unruled {
             bail!(
@@ -108,7 +115,7 @@ impl Server {
                  or put it before the store's rule to leave such files out"
             );
         }
-        if first.lacking.is_empty() && first.errands.is_empty() {
+        if first.lacking.is_empty() && first.surplus.is_empty() && first.errands.is_empty() {
             return Ok(!first.is_behind);
         }
         // A difference that a running change explains is gone once that is saved.
@@ -118,6 +125,13 @@ impl Server {
             bail!(
                 "{:?} has a copy of its store, but that lacks {path} or has another version of it; \
                  move that copy away, or `touch` the mount's file to save it again",
+                self.node.save_to(path).unwrap_or_default()
+            );
+        }
+        if let Some(path) = first.surplus.intersection(&second.surplus).next() {
+            bail!(
+                "{:?} has {path}, which its store lacks, and which a catalog that has been lost may have saved; \
+                 copy it into the mount, or move it out of the store's copy",
                 self.node.save_to(path).unwrap_or_default()
             );
         }
@@ -151,8 +165,8 @@ impl Server {
         }
     }
 
-    async fn check_doubtful(&self, top: &Name) -> Result<()> {
-        let Some((path, doubt)) = self.node.find_uncopied(top).await? else { return Ok(()) };
+    fn refuse(&self, doubt: Option<(Name, Doubt)>) -> Result<()> {
+        let Some((path, doubt)) = doubt else { return Ok(()) };
         let folder = self.node.save_to(&path).unwrap_or_default();
         match doubt {
             Doubt::Freed => bail!(

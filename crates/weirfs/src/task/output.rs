@@ -55,10 +55,17 @@ pub fn is_callers_log() -> bool {
     own_stream(1) == own_stream(2) && is_inherited(1)
 }
 
-/// Whether its caller has given its standard output a pipe. A launcher, which only shows what it reads, gives
-/// standard error one too.
-pub fn is_piped() -> bool {
-    is_pipe(stdout()) && !is_inherited(1) && (!is_pipe(rustix::stdio::stderr()) || is_inherited(2))
+/// Who shares the pipe that a script has given its standard output, if one has. A launcher, which only shows
+/// what it reads, gives standard error a pipe too.
+pub fn piping() -> Option<Sharing> {
+    if !is_pipe(stdout()) {
+        return None;
+    }
+    let has_both = is_pipe(rustix::stdio::stderr());
+    match is_inherited(1) {
+        true => (!has_both).then_some(Sharing::AtOnce),
+        false => (!has_both || is_inherited(2)).then_some(Sharing::InTurn),
+    }
 }
 
 /// Whether an earlier command of a shell's pipeline may still write to its standard input.

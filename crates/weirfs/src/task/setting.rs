@@ -171,7 +171,8 @@ pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
     };
     let printed = output(cluster).map(|path| (path, output::appends()));
     let from_start = printed.as_ref().filter(|(_, appends)| !appends);
-    let sharing = from_start.map_or(Sharing::Nobody, |(path, _)| output::sharing(path));
+    let sharing = from_start.map(|(path, _)| output::sharing(path)).or_else(output::piping);
+    let sharing = sharing.unwrap_or(Sharing::Nobody);
     let in_mount = inside(dir);
     Setting {
         place: digest(0, [&in_mount.clone().unwrap_or_else(|| name(dir))[..]]),
@@ -179,7 +180,7 @@ pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
         launcher: Vec::new(),
         variables: variables(),
         input: input(),
-        shares_output: sharing != Sharing::Nobody || output::is_piped(),
+        shares_output: sharing != Sharing::Nobody,
         shares_at_once: sharing == Sharing::AtOnce,
         output: printed.or_else(output_elsewhere).map(|(path, appends)| (name(&path), appends)),
     }

@@ -144,6 +144,16 @@ fn assert_next_job_saves_the_image(site: &Site, job: &str) {
 }
 
 #[test]
+fn a_requeued_job_starts_though_its_last_runs_servers_answer() {
+    let site = Site::new(3).with_slurm();
+    let script = "weir up --memory 64MiB; export SLURM_RESTART_COUNT=1
+         weir up --memory 64MiB; weir run --step any -- true
+         SLURM_RESTART_COUNT=0 weir down --discard || weir down --discard; echo ready";
+    let job = submit(&site, "--nodes 3", script);
+    assert_says(&wait_until_ready(&site, &job), &["another run of a job", "discarded"]);
+}
+
+#[test]
 fn another_job_changes_nothing_in_a_jobs_cluster() {
     let site = Site::new(3).with_slurm();
     let script = "weir up --memory 64MiB --overflow shared

@@ -16,15 +16,6 @@ fn a_drain_lets_a_file_have_its_last_close() {
 }
 
 #[test]
-fn a_retrys_line_names_the_tasks_daemon() {
-    let cluster = Cluster::start(WEIR, "");
-    script(&cluster, "weir run --step image --task a --daemon sleep -- false").fails();
-    let line = script(&cluster, "weir retries | grep 'weir run'").succeeds();
-    let answers = Answers { right: true, wrong: false };
-    known_bug("retries-line-drops-daemon-and-hangs", line.contains("--daemon"), answers);
-}
-
-#[test]
 fn a_failed_link_to_an_accepted_file_can_be_accepted() {
     let cluster = Cluster::start(WEIR, "files = [{ path = 'cal/*', commit = 'exit' }]");
     cluster.task(0, "ingest", "echo half >raw; exit 1").fails();
@@ -46,17 +37,4 @@ fn the_sum_of_committed_bytes_does_not_wrap_round() {
         status.files.more["committed_bytes"].as_u64(),
         answers,
     );
-}
-
-#[test]
-fn the_snakemake_example_makes_discarded_files_again() {
-    let sandbox = weir_testkit::Sandbox::new(weir_testkit::Sandbox::TEST_LIFETIME);
-    let line = "PATH=${WEIR%/*}:$PATH; snakemake -s $0 --cores 12 --until ingest >&2; snakemake -s $0 --dry-run";
-    let snakefile = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/snakemake/Snakefile");
-    let mut bash = sandbox.command("bash");
-    bash.env("WEIR", WEIR).env("XDG_CACHE_HOME", sandbox.root()).env_remove("WEIR_CLUSTER");
-    bash.args(["-ec", line, snakefile]);
-    let plan = Running::spawn(&sandbox, bash).succeeds();
-    let answers = Answers { right: true, wrong: false };
-    known_bug("snakemake-hangs-after-a-partial-run", plan.contains("rule ingest"), answers);
 }

@@ -17,9 +17,7 @@ use std::time::Duration;
 use weir_testkit::operator::*;
 use weir_testkit::scripts::*;
 use weir_testkit::tasks::*;
-use weir_testkit::{
-    Answers, Cluster, Running, known_bug, known_error, known_hang, poll, wait_until,
-};
+use weir_testkit::{Answers, Cluster, known_bug, known_error, known_hang, poll, wait_until};
 
 const WEIR: &str = env!("CARGO_BIN_EXE_weir");
 

@@ -40,6 +40,20 @@ fn nights() {
 }
 
 #[test]
+fn the_snakemake_example_makes_discarded_files_again() {
+    let sandbox = weir_testkit::Sandbox::new(weir_testkit::Sandbox::TEST_LIFETIME);
+    let line = "PATH=${WEIR%/*}:$PATH; snakemake -s $0 --cores 12 --until ingest >&2; snakemake -s $0 --dry-run";
+    let snakefile = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/snakemake/Snakefile");
+    let mut bash = sandbox.command("bash");
+    bash.env("WEIR", env!("CARGO_BIN_EXE_weir"))
+        .env("XDG_CACHE_HOME", sandbox.root())
+        .env_remove("WEIR_CLUSTER");
+    bash.args(["-ec", line, snakefile]);
+    let plan = weir_testkit::Running::spawn(&sandbox, bash).succeeds();
+    assert!(plan.contains("rule ingest"), "{plan}");
+}
+
+#[test]
 fn shell() {
     let with_a_seven = (1..=1_000_000).filter(|number| number.to_string().contains('7')).count();
     assert!(run("shell").contains(&format!("\n{with_a_seven}\n")));

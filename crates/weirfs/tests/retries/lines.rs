@@ -52,6 +52,32 @@ fn a_line_refuses_to_run_without_its_pipes_or_any_variable() {
 }
 
 #[test]
+fn a_line_does_not_wait_for_its_tasks_daemon() {
+    let cluster = Cluster::start(WEIR, REPEATABLE);
+    let line = format!("{BROKEN}; cd /; sleep 300 &");
+    cluster.spawn(run(&cluster, 0, "w", &["--daemon", "sleep"], &line)).fails();
+    touch(&cluster, "mended");
+    retry_all(&cluster, "").succeeds();
+}
+
+#[test]
+fn a_line_refuses_to_drop_a_result_on_another_disk_or_in_a_loops_pipe() {
+    let task = format!("$WEIR run --step w -- sh -ec '{BROKEN}; echo 1'");
+    for line in [
+        format!("{task} > $SCRATCH/all || {{ sleep 0.1; echo 2 >> $SCRATCH/all; false; }}"),
+        format!("for i in 1; do {task}; true; done | cat"),
+    ] {
+        let cluster = Cluster::start(
+            WEIR,
+            "files = [{ path = 'raw', readers = ['w'], keep = 'until-read' }]",
+        );
+        cluster.shell(0, &line).fails();
+        touch(&cluster, "mended");
+        retry_all(&cluster, "").fails_with("--needs stdout");
+    }
+}
+
+#[test]
 fn a_line_runs_on_the_node_whose_mount_it_names() {
     let cluster = Cluster::start(WEIR, REPEATABLE);
     cluster.task(0, "first", "echo half > raw; exit 1").fails();

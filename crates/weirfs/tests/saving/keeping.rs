@@ -17,6 +17,21 @@ fn a_store_keeps_its_whole_copy_when_a_task_that_wrote_in_it_takes_it_away() {
 }
 
 #[test]
+fn a_store_keeps_the_copy_that_its_own_maker_has_waited_for() {
+    let cluster = cluster();
+    let code = r#"import shutil
+store = "closed/" + sys.argv[1]
+os.mkdir(store)
+with open(store + "/a", "w") as file: file.write("1")
+assert os.system("$WEIR wait --saved " + store + "/a") == 0
+shutil.rmtree(store)"#;
+    let line = weir_testkit::tasks::python(code);
+    cluster.task(0, "image", &format!("{line} task")).succeeds();
+    cluster.shell(1, &format!("{line} lone")).succeeds();
+    assert_eq!(saved(&cluster, "closed"), ["lone/a: 1", "task/a: 1"]);
+}
+
+#[test]
 fn a_confirmed_copy_that_its_writer_removes_is_set_aside() {
     let cluster = cluster();
     cluster.task(0, "image", "echo 1 > closed/a").succeeds();
@@ -40,18 +55,22 @@ fn on_disks(cluster: &Cluster, line: &str) {
 
 /// The mount has version 1 of `out/a` again, after version 2 has been saved.
 fn restored(was_saved: bool) -> Cluster {
+    restored_after("echo 1 > out/a", "echo 2 > out/a", was_saved)
+}
+
+fn restored_after(first: &str, undone: &str, was_saved: bool) -> Cluster {
     let cluster = cluster();
     if !was_saved {
         begin_outage(&cluster);
     }
-    cluster.task(0, "image", "echo 1 > out/a").succeeds();
+    cluster.task(0, "image", first).succeeds();
     cluster.weir(&["down"]).succeeds();
     on_disks(&cluster, "cp -a --sparse=always $disk $backup");
     if !was_saved {
         end_outage(&cluster);
     }
     cluster.restart();
-    cluster.task(0, "image", "echo 2 > out/a").succeeds();
+    cluster.task(0, "image", undone).succeeds();
     cluster.weir(&["down"]).succeeds();
     on_disks(&cluster, "rm -rf $disk $WEIR_CLUSTER/bookmarks; mv $backup $disk");
     cluster.restart();
@@ -63,6 +82,13 @@ fn a_backups_debt_sets_a_newer_copy_aside() {
     let cluster = restored(false);
     assert_eq!(saved(&cluster, "out"), ["a: 1"]);
     assert_eq!(set_aside(&cluster, "out/a"), [": 2"]);
+}
+
+#[test]
+fn a_stores_copy_keeps_the_names_that_a_backup_lacks() {
+    let cluster = restored_after("mkdir out/z; echo 1 > out/z/a", "echo 2 > out/z/b", true);
+    assert_says(&cluster.weir(&["wait", "--saved", "out/z"]).fails(), "out/z/b");
+    assert_eq!(contents(&archive(&cluster).join("out/z")), ["a: 1", "b: 2"]);
 }
 
 #[test]

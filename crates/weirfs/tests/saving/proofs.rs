@@ -54,6 +54,30 @@ fn a_store_that_a_task_fails_to_make_again_is_not_saved() {
 }
 
 #[test]
+fn a_wait_ends_if_its_whole_store_is_removed_while_it_is_being_saved() {
+    let cluster = cluster();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "mkdir out/z; echo 1 > out/z/a").succeeds();
+    let _other = weir_testkit::tasks::started(&cluster, 0, "night", "echo; read -r");
+    let mut wait = cluster.spawn_weir(&["wait", "--saved", "out/z"]);
+    assert_times_out(&cluster, "out/z");
+    cluster.weir(&["rm", "-r", "out/z"]).succeeds();
+    wait.assert_blocked();
+    end_outage(&cluster);
+    wait.succeeds();
+}
+
+#[test]
+fn two_folders_are_made_below_one_that_is_missing() {
+    let rules = "files = [{ path = 'a', save_to = 'new/1' }, { path = 'b', save_to = 'new/2' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    for name in ["a", "b"] {
+        cluster.task(0, "image", &format!("echo > {name}")).succeeds();
+        cluster.weir(&["wait", "--saved"]).succeeds();
+    }
+}
+
+#[test]
 fn a_wait_mends_the_names_in_a_stores_copy() {
     let cluster = cluster();
     cluster.task(0, "image", "mkdir -p out/z/E; echo 1 > out/z/a; ln -s a out/z/link").succeeds();
@@ -85,13 +109,10 @@ fn a_stores_copy_that_lacks_a_file_is_not_confirmed() {
 #[test]
 fn a_later_rule_takes_no_file_out_of_a_store() {
     let rules = "[[files]]\npath = 'out/*.z'\nsave_to = 'results'\n\
-                 [[files]]\npath = '**/index'\ncommit = 'close'\n\
-                 [[files]]\npath = 'out/**'\nsave_to = 'results'\nseparate = true";
+                 [[files]]\npath = '**/index'\ncommit = 'close'";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster.task(0, "image", "mkdir out/a.z; echo 1 | tee out/a.z/{0,1}").succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
-    cluster.task(0, "flag", "rm out/a.z/1").succeeds();
-    assert_eq!(saved(&cluster, "out/a.z"), ["0: 1"]);
     cluster.task(0, "index", "echo 1 > out/a.z/index").succeeds();
     assert_says(
         &cluster.weir(&["wait", "--saved", "out/a.z"]).fails(),
@@ -106,6 +127,30 @@ fn a_discard_is_refused_while_its_scripts_own_result_has_yet_to_commit() {
     let cluster = start(Cluster::builder(WEIR, rules));
     let script = "echo sky > out/a; cd /; $WEIR wait --saved; $WEIR down --discard; true";
     cluster.shell(0, script).fails_with("out/a is to be saved, and has not been committed");
+}
+
+#[test]
+fn another_running_task_does_not_let_a_discard_take_a_finished_ones_result() {
+    let rules = "[[files]]\npath = 'out/*'\ncommit.after = ['done']\nsave_to = 'results'";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    cluster.task(0, "image", "echo sky > out/a").succeeds();
+    let _other = weir_testkit::tasks::started(&cluster, 1, "monitor", "echo; read -r");
+    assert_says(&cluster.weir(&["down", "--discard"]).fails(), "out/a is to be saved");
+}
+
+#[test]
+fn a_freed_file_with_no_copy_hides_no_other_doubt_from_a_discard() {
+    let rule = "[[files]]\npath = 'other/*'\nreaders = ['r']\nkeep = 'until-read'";
+    let cluster = start(Cluster::builder(WEIR, &format!("{PIPELINE}{rule}")));
+    cluster.task(0, "image", "mkdir out/z; echo 1 | tee other/f out/z/{a,b}").succeeds();
+    cluster.task(0, "r", "cat other/f").succeeds();
+    weir_testkit::wait_until("its freeing", || {
+        weir_testkit::operator::is_freed(&cluster, "other/f")
+    });
+    cluster.shell(0, "mv other/f out/f").succeeds();
+    assert_says(&cluster.weir(&["wait", "--saved"]).fails(), "weir has no copy");
+    fs::remove_file(archive(&cluster).join("out/z/b")).unwrap();
+    assert_says(&cluster.weir(&["down", "--discard"]).fails(), "lacks out/z/b");
 }
 
 #[test]

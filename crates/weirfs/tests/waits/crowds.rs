@@ -11,6 +11,22 @@ for _ in range(16): threading.Thread(target=company, daemon=True).start()
 ready.wait(), time.sleep(0.6)";
 
 #[test]
+fn a_call_looks_once_for_locks_on_a_directory_that_is_open_many_times() {
+    const HANDLES: u64 = 60;
+    let cluster = small("", "1GiB").start();
+    let reads = || -> u64 {
+        let counts = std::fs::read_to_string(format!("/proc/{}/io", cluster.pid(0))).unwrap();
+        counts.lines().find_map(|line| line.strip_prefix("syscr: ")).unwrap().parse().unwrap()
+    };
+    cluster.task(0, "w", "mkdir d; touch d/f").succeeds();
+    let before = reads();
+    let list = format!("for each in [os.scandir('d') for _ in range({HANDLES})]: list(each)");
+    python_task(&cluster, 0, "r", &list).succeeds();
+    let reads = reads() - before;
+    assert!(reads < 10 * HANDLES * HANDLES, "{reads} reads");
+}
+
+#[test]
 fn inotify_hears_of_the_folders_that_a_few_threads_make() {
     let cluster = small("", "1GiB").start();
     let watch = "

@@ -76,13 +76,15 @@ pub(crate) async fn takes_copy(call: &Call, path: &Name) -> Result<bool> {
     call.logged(path, Box::pin(is_scratch)).await
 }
 
-/// Whether the caller's task has made this store, in this attempt or an earlier one that failed.
+/// Whether the caller's task has made this store, in this attempt or an earlier one that failed, and has not
+/// waited for `save_to` since.
 async fn is_scratch(call: &Call, store: &Entry) -> bool {
     let (task, &Kind::Dir(dir)) = (&call.process().task, &store.kind) else { return false };
     let maker = call.fs.node.look(dir, |view| view.info().maker).await;
     let is_same_task =
         maker.zip(task.identity.attempt).is_some_and(|(maker, own)| maker.key == own.key);
-    task.made.has(store) || task.identity.is_retry && is_same_task
+    let is_awaited = task.made.names.lock().awaited.contains(&store.inode);
+    !is_awaited && (task.made.has(store) || task.identity.is_retry && is_same_task)
 }
 
 /// Those of the `moved` names that take their copies along if they are the caller's own. The first has gone to `to`.

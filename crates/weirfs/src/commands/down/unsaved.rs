@@ -1,8 +1,9 @@
 //! Whether `save_to` has every result, which `weir down --discard` must know before it deletes any.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::{Author, File, Member, Name, NodeId, State};
@@ -138,24 +139,27 @@ async fn refuse_growing(client: &Client, node: NodeId, survey: &Survey) -> Resul
     let Some(overview) = survey.overview.as_ref().filter(|it| it.files().growing > 0) else {
         return Ok(());
     };
-    let has_tasks =
-        overview.steps.iter().flat_map(|steps| steps.values()).any(|step| step.running > 0);
-    let mut unfinished = None;
+    let mut by_writer = BTreeMap::new();
     let note = |path: Name, listed: &Listed| {
         let Some(File { current, .. }) = listed.entry.file() else { return };
-        let is_tasks = has_tasks && matches!(current.author, Some(Author::Task(_)));
-        if current.state == State::Growing
-            && !is_tasks
-            && overview.rules.pipeline.save_to(&path).is_some()
-        {
-            unfinished = Some(path);
+        if current.state == State::Growing && overview.rules.pipeline.save_to(&path).is_some() {
+            let author = match current.author {
+                Some(Author::Task(attempt)) => Some(attempt.number),
+                _ => None,
+            };
+            let writers = current.joiners.iter().map(|joiner| Some(joiner.number)).chain([author]);
+            by_writer.extend(writers.map(|writer| (writer, path.clone())));
         }
     };
     client.walk(node, &Name::default(), true, note).await?;
-    match unfinished {
-        Some(path) => bail!("{path} is to be saved, and has not been committed"),
-        None => Ok(()),
+    for (writer, path) in by_writer {
+        let has_succeeded = match writer {
+            Some(number) => client.ask_catalog(node, &Ask::HasSucceeded(number)).await?,
+            None => Some(true),
+        };
+        ensure!(has_succeeded != Some(true), "{path} is to be saved, and has not been committed");
     }
+    Ok(())
 }
 
 /// Whether the nodes' disks may hold results of which the cluster's folder knows nothing.

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
+use futures_util::future::join_all;
 use weir_net::Cluster;
 
 use super::slurm::{self, Job};
 use super::{Launcher, Means};
-use crate::admin::{Client, Survey};
+use crate::admin::{Ask, Client, Survey};
 use crate::folder::KEEPS_RESULTS;
 use crate::{record_files, text};
 
@@ -51,8 +52,16 @@ pub async fn succeed_last_job(dir: &Path, has_rules: bool) -> Result<()> {
     if current.as_ref() == Some(job) {
         return Ok(());
     }
-    if !job.is_over().await? || Survey::take(&Client::load(dir)?).await.answering().next().is_some()
-    {
+    let client = Client::load(dir)?;
+    let is_over = job.is_over().await?;
+    let is_requeued = is_over && current.as_ref().is_some_and(|now| now.id == job.id);
+    if is_requeued {
+        // A server outlives its job where slurmd has died. One that is not reached shares nothing with the new cluster.
+        let stop = Ask::Stop { discard: false, is_all_saved: false };
+        join_all(client.cluster.nodes.iter().map(|node| client.ask_soon::<()>(node.id, &stop)))
+            .await;
+    }
+    if !is_over || !is_requeued && Survey::take(&client).await.answering().next().is_some() {
         ensure!(current.is_none(), belongs_to(dir, job));
     } else if dir.join(KEEPS_RESULTS).exists() {
         let own = if current.is_some() { slurm::hosts().await? } else { Vec::new() };
