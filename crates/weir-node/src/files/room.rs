@@ -4,7 +4,7 @@
 //! their step's share with later directories, so the oldest one has [ranks](crate::rank) of its own.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use weir_core::{DirId, DirView, GenId, Kind, Name, State};
 use weir_rules::{DirCommit, DirRule, FileRule, Keep, Pattern, Pipeline, Stream};
@@ -22,7 +22,7 @@ const SAMPLE: usize = 16;
 const MAX_HOPS: usize = 8;
 const PAGE_BYTES: u64 = 4096;
 
-/// Of the directories that share a rule, the first that has files and has not fired.
+/// Of the directories that share a rule and a [series](into_series), the first that has files and has not fired.
 pub struct Oldest {
     pub dir: DirId,
     pub path: Name,
@@ -41,6 +41,22 @@ struct Folder {
 struct Scan<'a> {
     ruled: &'a Folder,
     first: &'a Folder,
+}
+
+/// Groups scans by the nearest folder that holds several, such as a night's. A scan that an earlier
+/// night has left unfinished must not keep the room from a later night's.
+fn into_series(scans: Vec<Scan<'_>>) -> Vec<Vec<Scan<'_>>> {
+    fn upwards(path: &[u8]) -> impl Iterator<Item = &[u8]> {
+        (0..path.len()).rev().filter(|&at| path[at] == b'/').map(|at| &path[..at])
+    }
+    let (mut counts, mut series) = (HashMap::<_, usize>::new(), BTreeMap::<_, Vec<_>>::new());
+    for above in scans.iter().flat_map(|it| upwards(&it.ruled.path)) {
+        *counts.entry(above).or_default() += 1;
+    }
+    for scan in scans {
+        series.entry(upwards(&scan.ruled.path).find(|it| counts[it] > 1)).or_default().push(scan);
+    }
+    series.into_values().collect()
 }
 
 enum Stage {
@@ -184,7 +200,7 @@ impl Node {
         self.0.store.room()
     }
 
-    /// One for each directory rule, as far as this node's views know.
+    /// One for each directory rule and series, as far as this node's views know.
     pub async fn oldest_unfired(&self, pipeline: &Pipeline) -> Vec<Oldest> {
         let rules = pipeline.directories.iter().filter(|it| !it.readers.is_empty());
         let implied = implied_rules(pipeline);
@@ -210,7 +226,9 @@ impl Node {
                 first: firsts.get(&rule.path.captures(&ruled.path)).unwrap_or(&ruled),
             }));
             scans.sort_by_key(|it| Reverse(it.first.made_ns));
-            found.extend(self.oldest_among(scans, rule, !is_implied).await);
+            for series in into_series(scans) {
+                found.extend(self.oldest_among(series, rule, !is_implied).await);
+            }
         }
         found
     }

@@ -124,6 +124,18 @@ fn of_scans_with_folders_of_their_own_only_one_is_the_oldest() {
 }
 
 #[test]
+fn an_earlier_nights_unfinished_scan_does_not_keep_the_room() {
+    let rules = night(UNTIL_CAL).replace("cal/*", "*/cal/*");
+    let cluster = small(&rules, "0").start();
+    let begin = "for n in mon tue; do mkdir -p $n/cal/1; echo > $n/cal/1/1; done";
+    cluster.task(0, "calibrate", begin).succeeds();
+    let _later =
+        cluster.task(0, "calibrate", "mkdir tue/cal/2; head -c 30M /dev/zero > tue/cal/2/0");
+    wait_until_full(&cluster);
+    cluster.task(0, "calibrate", "head -c 1M /dev/zero > tue/cal/1/0").succeeds();
+}
+
+#[test]
 fn a_file_that_is_put_in_place_by_a_link_waits_for_no_slow_reader() {
     let cluster = small(&until_read("close"), "0").start();
     let write = "head -c 22M /dev/zero > raw1
