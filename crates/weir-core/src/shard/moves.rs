@@ -52,8 +52,10 @@ impl Shard {
         output: &mut Output,
     ) {
         let is_news = self.moves.placed_at.get(&dir).is_none_or(|&last| last < version);
+        let moves = self.dir(dir).is_ok_and(|it| it.info.path != path);
         if is_news && self.set_path(dir, path, number, output).is_ok() {
             self.moves.placed_at.insert(dir, version);
+            self.doubt_if_mending(moves.then_some(dir));
         }
     }
 

@@ -62,6 +62,9 @@ impl Shard {
         if new_rules && self.following.is(Since::FailuresOutlastFiles) {
             self.leave_out_latecomers(output);
         }
+        if new_rules {
+            self.doubt_if_mending(Vec::from_iter(self.dirs.keys().copied()));
+        }
         self.end_lost_removals(output.version);
         if old.floors != self.following.floors {
             self.retire(output);

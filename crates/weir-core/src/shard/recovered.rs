@@ -5,6 +5,7 @@
 use weir_rules::DirCommit;
 
 use super::Shard;
+use super::legacy::Since;
 use super::names::MAX_NAME_BYTES;
 use super::node_death::after_a_loss;
 use super::trips::{Receipt, Trip};
@@ -41,10 +42,24 @@ impl Shard {
     /// For a shard that may have lost commits. A step's success, or another file's commit, no longer
     /// proves that a directory which waits for that has all its members.
     pub fn doubt_members(&mut self) {
-        for super::Dir { info, .. } in self.dirs.values_mut().filter(|dir| !dir.info.fired) {
-            let rule = self.rules.pipeline.dir_rule(&info.path);
-            let is_uncounted = rule.is_some_and(|it| !matches!(it.commit, DirCommit::Files { .. }));
-            info.work.missing += u64::from(is_uncounted);
+        Vec::from_iter(self.dirs.keys().copied()).into_iter().for_each(|dir| self.doubt(dir));
+    }
+
+    /// The same for directories whose paths or rules have changed, which may be catching up with the lost time.
+    pub(super) fn doubt_if_mending(&mut self, dirs: impl IntoIterator<Item = DirId>) {
+        if self.needs_mending() && self.following.is(Since::MendingDoubtsMembers) {
+            for dir in dirs {
+                self.doubt(dir);
+                self.touched.push(dir);
+            }
+        }
+    }
+
+    fn doubt(&mut self, dir: DirId) {
+        let Some(super::Dir { info, .. }) = self.dirs.get_mut(&dir) else { return };
+        let rule = self.rules.pipeline.dir_rule(&info.path).filter(|_| !info.fired);
+        if rule.is_some_and(|it| !matches!(it.commit, DirCommit::Files { .. })) {
+            info.work.missing += 1;
         }
     }
 

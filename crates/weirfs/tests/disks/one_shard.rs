@@ -41,6 +41,13 @@ fn back_up_all(cluster: &Cluster, nodes: &Nodes) {
     up(cluster);
 }
 
+/// The others go first. Otherwise one of them could be made a voter during the stop, and keep the log.
+fn stop_all(cluster: &Cluster, voters: &Nodes) {
+    let others = (0..cluster.node_count()).filter(|node| !voters.contains(node));
+    cluster.kill_together(&Vec::from_iter(others));
+    down(cluster);
+}
+
 /// The nodes are stopped.
 fn go_back(cluster: &Cluster, nodes: &Nodes) {
     nodes.iter().for_each(|&node| restore(cluster, node));
@@ -56,7 +63,7 @@ fn a_folder_whose_shard_has_lost_its_rename_is_not_freed_by_its_old_path() {
     cluster.task(0, "w", &format!("mkdir {scan}; echo old > {scan}/a.vis")).succeeds();
     back_up_all(&cluster, &lost);
     cluster.task(0, "w", &format!("mv {scan} archive")).succeeds();
-    down(&cluster);
+    stop_all(&cluster, &lost);
     go_back(&cluster, &lost);
     cluster.task(0, "w", &format!("mkdir {scan}; echo new > {scan}/a.vis")).succeeds();
     cluster.task(0, "w", &format!("cat {scan}/a.vis > {scan}.fits")).succeeds();
@@ -74,7 +81,7 @@ fn folders_that_end_up_inside_each_other_are_named_again() {
     cluster.task(0, "w", &make).succeeds();
     back_up_all(&cluster, &lost);
     cluster.task(0, "w", &format!("mv {inner} {other}/b; mv {outer} {other}/b/a")).succeeds();
-    down(&cluster);
+    stop_all(&cluster, &lost);
     go_back(&cluster, &lost);
     let read = "find . -maxdepth 6 -type f -exec cat {} + | sort";
     wait_until("each file to be read once", || {
@@ -84,18 +91,29 @@ fn folders_that_end_up_inside_each_other_are_named_again() {
 
 #[test]
 fn a_directory_that_may_have_lost_members_gives_an_error_until_its_count_is_given() {
-    let rules = "[steps.w]\ntasks = 2
+    loses_a_member(false);
+}
+
+#[test]
+fn so_does_one_that_was_renamed_into_place_in_the_lost_time() {
+    loses_a_member(true);
+}
+
+fn loses_a_member(is_renamed: bool) {
+    let rules = "[steps.w]\ntasks = 2\n[[files]]\npath = '*/*.vis'
         [[directories]]\npath = 'scan*'\nwriter = 'w'\nreaders = ['r']\ncommit = 'exit'";
     let cluster = nodes(7).start();
-    let (scan, lost) = folder_apart(&cluster, "scan");
+    let (dir, lost) = folder_apart(&cluster, if is_renamed { "part" } else { "scan" });
+    let scan = dir.replace("part", "scan");
     weir_testkit::operator::apply(&cluster, rules);
-    cluster.task(0, "w", &format!("mkdir {scan}; echo > {scan}/a")).succeeds();
+    cluster.task(0, "w", &format!("mkdir {dir}; echo > {dir}/a")).succeeds();
     back_up_all(&cluster, &lost);
-    cluster.task(0, "w", &format!("echo > {scan}/b")).succeeds();
+    cluster.task(0, "w", &format!("echo > {dir}/b; [ -d {scan} ] || mv {dir} {scan}")).succeeds();
     cluster.weir(&["wait", &scan]).succeeds();
-    down(&cluster);
+    stop_all(&cluster, &lost);
     go_back(&cluster, &lost);
     cluster.weir(&["wait", &scan]).fails();
+    cluster.weir(&["ls", &format!("{scan}/b")]).fails();
     cluster.task(1, "r", &format!("ls {scan}")).fails_with("Input/output error");
     cluster.weir(&["expect", &scan, "--files", "1"]).succeeds();
     assert_eq!(cluster.task(1, "r", &format!("ls {scan}")).succeeds(), "a\n");

@@ -52,6 +52,8 @@ pub(in crate::shard) enum Since {
     RemoversKeepNames,
     /// A shard remembers what has left it, in case the other shard loses that.
     TransfersHaveReceipts,
+    /// A directory that gets its rule while a loss is being mended may have lost members too.
+    MendingDoubtsMembers,
     /// A directory misses a failed member that is taken away, and keeps its vacancies through a rename.
     FailuresOutlastFiles,
     /// An attempt's sealed output commits even if all its holders are retired.
@@ -77,6 +79,7 @@ impl Following {
             | OnlyTasksDateDirectories
             | RemoversKeepNames => 5,
             TransfersHaveReceipts => 6,
+            MendingDoubtsMembers => 7,
             FailuresOutlastFiles => 7,
             SealedOutputsCommit | VersionsBehindAreKept | RestoredVersionsFreeNothing => 7,
         };
