@@ -388,11 +388,6 @@ impl Writer {
         self.0.file.look(Decider::seconds)
     }
 
-    /// Whether another node has confirmed bytes that one of those has not.
-    pub fn second_lags(&self) -> bool {
-        self.0.file.look(Decider::second_lags)
-    }
-
     /// The file has failed. Its bytes stay for salvage until they are discarded.
     pub fn abandon(&self) {
         self.0.file.update(Decider::abandon);

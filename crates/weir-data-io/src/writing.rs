@@ -39,10 +39,6 @@ impl weir_fs::Writing for Writer {
         self.seconds()
     }
 
-    fn second_lags(&self) -> bool {
-        self.second_lags()
-    }
-
     fn replace_second(&self, retired: Incarnation) {
         self.replace_second(retired);
     }

@@ -130,7 +130,6 @@ pub trait Writing: Clone + Send + Sync + 'static {
     fn raise_copies(&self, copies: Copies);
     /// The nodes that have, or are getting, the second copy and the third.
     fn seconds(&self) -> [Option<Incarnation>; 2];
-    fn second_lags(&self) -> bool;
     fn replace_second(&self, retired: Incarnation);
     fn hurry_to_disk(&self);
     fn abandon(&self);

@@ -50,11 +50,6 @@ impl weir_fs::Writing for Writing {
         self.server.look_at(self.id, File::seconds).unwrap_or_default()
     }
 
-    /// It matters only to remains, which are not simulated.
-    fn second_lags(&self) -> bool {
-        false
-    }
-
     fn replace_second(&self, retired: Incarnation) {
         self.server.update(self.id, |file, cx| file.replace_second(cx, retired));
     }

@@ -117,3 +117,18 @@ fn a_rename_to_another_commit_rule_keeps_the_third_copy() {
     cluster.task(0, "tidy", "mv raw kept").succeeds();
     assert_eq!(holders(&cluster, "kept").len(), 3);
 }
+
+#[test]
+fn a_home_that_rejoins_is_listed_again_for_all_its_small_files() {
+    let cluster = cluster(3, "").spill("0").arg("--timeout=4s").start();
+    let write =
+        "import os\nos.mkdir(\"d\")\nfor n in range(600): open(f\"d/{n}\", \"w\").write(\"x\")";
+    weir_testkit::tasks::python_task(&cluster, 0, "w", write).succeeds();
+    cluster.pause(0);
+    wait_until("the home to be retired", || cluster.logs().contains("retiring a node"));
+    cluster.kill_together(&[1, 2]);
+    cluster.resume(0);
+    cluster.restart();
+    cluster.wait_healthy();
+    assert_eq!(cluster.task(0, "r", "cat d/* | wc -c").succeeds(), "600\n");
+}
