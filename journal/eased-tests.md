@@ -9,7 +9,7 @@ An independent audit of 0.8.0 to 0.10.0 found fourteen tests and checks that had
 | A mapping's forked worker; a lock beside a writer that takes none | The same | The same: each successor runs its programs on a plain folder too |
 | A look at a header through a large buffer | The same | The successor stays. The kernel has given the program every byte, and that is what `"until-read"` counts. It also demands that a larger file is kept |
 | `nor_does_a_disk_that_is_restored_with_its_bookmarks` | Its successor waited a second, so that the bookmark had the commit | Restored, as `a_restored_disk_waits_though_its_bookmark_matches_the_backup`. It fails, so it marks [an open bug](bugs/backup-with-its-bookmarks-undoes-commits.md) |
-| `each_match_has_one_success_whose_outputs_all_commit_or_is_given_up` | 300 seeds became 100 | It runs 400, among which is seed 355, which failed |
+| `each_match_has_one_success_whose_outputs_all_commit_or_is_given_up` | 300 seeds became 100 | It runs 400, among which is seed 355, which failed for [a real bug](bugs/finished-match-runs-again-on-freed-input.md) |
 | `a_restore_ends_no_listing_of_a_step_that_has_been_finished` | It no longer listed anything during the retry | It starts both globs during the retry again, and demands `EIO` or both files |
 | `any_write_pattern_reaches_the_second_through_broken_links` | No second may be replaced only where no rival exists | It stays. A rival that overtakes a second with a broken link is the documented race, and a twin test checks every byte there. Each round is now seeded |
 | `only_the_last_copy_on_a_disk_is_repaired_beyond_the_allowance` | "Exactly one disk" became "at most one added" | It stays, since it demands the same from the usual start. The other start costs [a spare copy](a-holder-that-starts-last.md) beyond the allowance, which is an open bug |
@@ -17,6 +17,9 @@ An independent audit of 0.8.0 to 0.10.0 found fourteen tests and checks that had
 | Two listings in a full cluster; the tests of seals | They followed the new rule on listings | They stay, with that rule |
 | `thousands_of_failures_with_one_command_line_do_not_slow_the_next_start` | It ran only an old edition | It runs that and the present one |
 | The outside check | It had an overflow by default | Its defaults are weir's, and `--overflow` adds one |
+
+One test has become less strict since. `a_jobs_log_of_standard_output_lets_more_inputs_through_than_the_cluster_holds` demanded the very freeing that [lost a loop's inputs](bugs/loop-frees-inputs-to-make-room.md).
+It now makes the log the tasks' standard error too. Its old workload has a test of the new outcome, which is a stall with every input kept. An independent tester read the change, and asked for that.
 
 ## Marked tests
 

@@ -12,6 +12,8 @@ Independent tests found the first fix too broad. A success that had only skipped
 A folder was given up for last night's freed file (`folder-with-last-nights-freed-name-is-given-up`), and now waits for that to be written again. Another step's freed input counted too (`folder-is-given-up-for-a-file-that-it-never-reads`).
 A folder of links (`reset-reruns-a-folder-of-links-and-loses-its-image`) is covered as a flag is. What a flag read counts only for that version of it (`rewritten-flag-is-given-up`).
 
+Seed 355 of the queues' nights was the scout's case: the step failed for a version that no longer existed. It fails again with only that part of the fix taken out.
+
 **Test.** `keeping matches`, and core's `a_version_that_the_scout_saw_between_the_claimed_and_the_opened_one_is_not_run` and `a_version_that_is_renamed_under_its_attempt_runs_again_only_if_that_fails`.
 
 **Cost.** A round trip for each directory of the match's path, and of a matched folder's tree, before each attempt, and one to the root group. A folder with freed inputs that is still there after `weir reset` is given up.

@@ -10,4 +10,4 @@ A killed `for …; do weir run …; done > all` had freed 5 of 8 inputs, and run
 
 **Test.** `keeping successes::a_loop_keeps_all_its_inputs_however_much_room_they_take`. It replaces a test that asserted the early freeing. The test that a job's log lets more inputs through than the cluster holds now makes that log the tasks' standard error too.
 
-**Cost.** A job stalls once the cluster is full if its tasks write no file, and print all night into a log in the mount that is not their standard error. weir cannot tell that from the loop, and a stall loses nothing.
+**Cost.** A job stalls once the cluster is full if its tasks write no file, and print all night into a log in the mount that is not their standard error. weir cannot tell that from the loop, and a stall loses nothing. That job finished on 0.10.0. `a_jobs_log_of_standard_output_alone_stalls_a_full_cluster_and_loses_nothing` has its workload.

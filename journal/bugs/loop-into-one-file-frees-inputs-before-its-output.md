@@ -11,6 +11,6 @@ A review of [the fix for redirected outputs](redirected-output-fails-after-its-i
 
 A file that is also the task's standard error gets only the first. That test alone would not do, since a log may take only standard output.
 
-**Tests.** `tasks freeing::a_loop_of_tasks_keeps_its_inputs_until_their_one_output_commits`, `a_loop_frees_what_it_cannot_hold_once_its_output_is_on_two_nodes`, `endings::a_jobs_log_does_not_keep_the_inputs_of_its_tasks`.
+**Tests.** `tasks freeing::a_loop_of_tasks_keeps_its_inputs_until_their_one_output_commits`, `endings::a_jobs_log_does_not_keep_the_inputs_of_its_tasks`. The limit on what is held [has since gone](loop-frees-inputs-to-make-room.md).
 
 **Cost.** A log that takes only standard output keeps that share of inputs until it is closed. A longer loop cannot simply be run again after a failure, unless its output has a rule that names its step.

@@ -134,3 +134,21 @@ fn what_earlier_runs_have_read_counts_again_once_a_repeat_succeeds() {
     next().succeeds();
     assert!(is_freed(&cluster, "raw1") && is_freed(&cluster, "raw2"));
 }
+
+/// Such a log gets the same calls as a loop's one output.
+#[test]
+fn a_jobs_log_of_standard_output_alone_stalls_a_full_cluster_and_loses_nothing() {
+    let rules = "files = [{ path = 'raw*', readers = ['r'], keep = 'until-read' }]";
+    let cluster = Cluster::builder(WEIR, rules).memory("32MiB").spill("0").start();
+    let run = |step| format!("$WEIR run --step {step} --node {} --", cluster.name(1));
+    let write = format!("{} dd if=/dev/urandom of=raw$n bs=1M count=3 status=none", run("w"));
+    let each = format!("{write} && {} wc -l raw$n >&3 || break", run("r"));
+    let job = cluster.shell(1, &format!("exec 3> log; for n in $(seq 40); do {each}; done"));
+    wait_until_full(&cluster);
+    assert_eq!(cluster.status().files.more["freed"], 0);
+    cluster.weir(&["cancel", "--step", "w"]).succeeds();
+    job.succeeds();
+    let rows = read(&cluster, "log").lines().count();
+    assert!((3..40).contains(&rows), "{rows}");
+    wait_until("each row's input to be freed", || cluster.status().files.more["freed"] == rows);
+}
