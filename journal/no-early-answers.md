@@ -13,7 +13,7 @@
 | Take them out | Chosen. Every answer is then the log's |
 
 Shards still serve grants, and other nodes still wait for a holder. A cluster at level 11 may have nodes of 0.10.0 that ask for them, and that release's logs must replay.
-`weir-sim grants` now asks for grants as such a node would. The holder's side is deleted.
+`weir-sim grants` now asks for grants as such a node would. The holder's side is deleted, so no test has a holder with unlogged creates any more.
 
 ## The cost
 

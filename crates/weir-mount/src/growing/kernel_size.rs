@@ -7,10 +7,14 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use fuser::{INodeNo, Notifier};
+use weir_fs::stat::UNKNOWN_SIZE;
 
 use crate::error::Why;
 use crate::growing::file::GrowingFile;
 use crate::shared_memory::flow::MAX_OFFSET;
+
+/// Where appends that began at a stand-in leave a handle's position. A sparse file may be larger still.
+const AFTER_STAND_IN: std::ops::Range<u64> = UNKNOWN_SIZE..UNKNOWN_SIZE + (1 << 48);
 
 impl GrowingFile {
     /// The ring must be attached first. The kernel then ignores answers that are on their way.
@@ -35,7 +39,9 @@ impl GrowingFile {
     pub fn check_offset(&self, offset: Option<u64>) -> Result<(), Why> {
         match offset >= Some(MAX_OFFSET) && self.ring_slot.has_misled.load(SeqCst) {
             true => Err(Why::Unsupported("raw RWF_APPEND beside its library; use --no-preload")),
-            false if offset >= Some(weir_fs::stat::UNKNOWN_SIZE) => Err(Why::Outdated),
+            false if offset.is_some_and(|offset| AFTER_STAND_IN.contains(&offset)) => {
+                Err(Why::Outdated)
+            }
             false => Ok(()),
         }
     }

@@ -213,6 +213,13 @@ impl Handle {
 }
 
 impl crate::handles::handle::Sharing {
+    /// Whether a read-only handle is on this generation of a file.
+    pub fn has_reader(&self, inode: u64, generation: GenId) -> bool {
+        let shows = |reader: &Arc<Handle>| reader.file.content().generation() == Some(generation);
+        let openers = self.by_inode.get(inode);
+        openers.is_some_and(|openers| still_open(&openers.readers).iter().any(shows))
+    }
+
     /// Whether `task` has a handle that has been left behind on one of a file's FUSE inodes.
     pub fn has_left_behind(
         &self,

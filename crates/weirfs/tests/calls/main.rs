@@ -4,6 +4,7 @@ mod hosts;
 mod library;
 mod locks;
 mod small;
+mod still_open;
 mod writes;
 
 use weir_testkit::Cluster;

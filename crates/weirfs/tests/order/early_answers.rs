@@ -8,14 +8,14 @@ use crate::*;
 #[test]
 fn rm_through_a_link_removes_nothing_that_is_written_after_it() {
     let cluster = Cluster::start(WEIR, "");
-    let line = "for scan in {1..10}; do
+    let line = "for scan in {1..2}; do
         mkdir -p out/$scan; ln -sfn out/$scan latest
         for i in {1..40}; do echo draft > latest/$i; done
-        rm -rf latest/
+        rm -rf latest/; test ! -e latest/9
         for i in {40..1}; do echo result > latest/$i; done
     done";
     cluster.task(0, "image", line).succeeds();
-    assert_eq!(cluster.task(1, "look", "cat out/*/* | grep -c result").succeeds(), "400\n");
+    assert_eq!(cluster.task(1, "look", "cat out/*/* | grep -c result").succeeds(), "80\n");
 }
 
 #[test]

@@ -403,9 +403,9 @@ class Alarm(Exception):
     pass
 
 
-def first_alarm_ends_read(path: str, size: int, delay: float, second_alarm: float) -> tuple[int, bool]:
+def first_alarm_ends_read(fd: int, size: int, delay: float, second_alarm: float) -> bool:
     """Reads to the end of what has come, and on. The alarm is never set before that read sleeps: as on a pipe,
-    one that is handled sooner ends nothing. Also returns the descriptor."""
+    one that is handled sooner ends nothing."""
 
     def on_alarm(*_: object) -> None:
         raise Alarm
@@ -421,7 +421,6 @@ def first_alarm_ends_read(path: str, size: int, delay: float, second_alarm: floa
 
     signal.signal(signal.SIGALRM, on_alarm)
     sleeps = [b"%d" % number for number in (RAW_READ, RAW_PREAD, RAW_FUTEX_WAITV)]
-    fd = reading(path)
     while os.lseek(fd, 0, os.SEEK_CUR) < size:
         take(fd)
     # A thread would cost the reader its ring. Yama lets a child look at its parent only with leave.
@@ -437,14 +436,19 @@ def first_alarm_ends_read(path: str, size: int, delay: float, second_alarm: floa
         os.kill(sender, signal.SIGKILL)
     os.waitpid(sender, 0)
     assert os.lseek(fd, 0, os.SEEK_CUR) == size
-    return fd, time.monotonic() - start < second_alarm
+    return time.monotonic() - start < second_alarm
 
 
 def interrupt_reads(path: str, size: int) -> None:
     """Signals end a read that waits at the end of what has come, and lose no byte."""
     for delay in [0.002, 0.005, 0.01, 0.3]:
-        fd, has_ended = first_alarm_ends_read(path, size, delay, 5)
-        assert has_ended, delay
+        fd = reading(path)
+        assert first_alarm_ends_read(fd, size, delay, 5), delay
+    # With a second thread, its reads go through the mount.
+    idle = threading.Thread()
+    idle.start()
+    idle.join()
+    assert first_alarm_ends_read(fd, size, 0.002, 5)
     print("interrupted")
     while take(fd):
         pass
@@ -453,7 +457,7 @@ def interrupt_reads(path: str, size: int) -> None:
 
 def count_lost_alarms(path: str, size: int) -> None:
     """Sends itself a signal just as a wait in the library would be handed to the mount."""
-    print(sum(not first_alarm_ends_read(path, size, 0.02 + late, 2)[1] for late in (0, 3e-5, 6e-5, 1e-4)))
+    print(sum(not first_alarm_ends_read(reading(path), size, 0.02 + late, 2) for late in (0, 3e-5, 6e-5, 1e-4)))
 
 
 def write_for_ever(path: str, count: int) -> None:

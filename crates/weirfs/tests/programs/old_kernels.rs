@@ -139,6 +139,22 @@ fn an_unseen_read_after_a_look_gets_its_full_count_or_an_error() {
     assert!(read.stdout == "\n4096\n" || read.stderr.contains("Input/output error"), "{read}");
 }
 
+/// A hidden Python's look waits for the commit, and any other's read must wait for its count.
+#[test]
+fn pythons_read_after_a_look_gets_its_full_count_or_an_error() {
+    let cluster = crate::cluster("").start();
+    let write = "exec 3> a; echo header >&3; echo; read -r; head -c 99993 /dev/zero >&3";
+    let mut writer = cluster.task(0, "w", write);
+    writer.wait_for_output("\n");
+    let code = "import os; os.stat('a'); print(len(os.read(os.open('a', 0), 4096)))";
+    let mut reader = cluster.shell(1, &format!("/usr/bin/python3 -Suc \"{code}\""));
+    weir_testkit::operator::wait_ended_or_waiting(&cluster, &mut reader, "a");
+    writer.send_line("");
+    writer.succeeds();
+    let read = reader.wait();
+    assert!(read.stdout == "4096\n" || read.stderr.contains("Input/output error"), "{read}");
+}
+
 /// The first program's second call looks like the remainder of a short read, asked for in the right place.
 #[test]
 fn no_program_turns_the_guard_of_io_uring_off_for_the_next() {

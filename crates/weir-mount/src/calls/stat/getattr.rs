@@ -204,6 +204,7 @@ async fn stat_name(call: &Call, node: &FileNode, seeks: bool) -> Result<Attribut
         && (weir_fs::Caller::is_writing(call, &entry)
             || call.process().task.made.wrote_already(current))
         && !entry.file().is_some_and(|file| file.current.has_moved)
+        && !call.fs.sharing.has_reader(named.inode, id)
     {
         return Err(stale());
     }
