@@ -78,6 +78,8 @@ impl Node {
         top: &Name,
     ) -> Result<(Vec<DirId>, i64), Refusal> {
         let joined = self.roster(|roster| roster.members.get(&self.spec().id).cloned());
+        // A node can lead a shard, and so save, while the roster still has its membership from before the start.
+        let joined = joined.filter(|member| Some(member.incarnation) == self.incarnation());
         let (started_at, started_ns) =
             joined.map_or((u64::MAX, i64::MAX), |it| (it.incarnation.ordinal(), it.since_ns));
         let query = Query::Saving(shard, SavingQuery::Doubtful { top: top.clone(), started_at });
