@@ -8,4 +8,4 @@
 
 **Fix.** It keeps the piece, notes the cut, and pauses the push until the extent is loaded (data-logic `copy_holder.rs`). It then cuts, and asks again only for frames that landed beyond the cut meanwhile. That costs one read from its own disk in place of a resend.
 
-**Test.** `copies confirmed::a_cut_inside_spilled_bytes_keeps_the_synced_ones_before_it`.
+**Test.** `plane remains::a_cut_inside_spilled_bytes_keeps_the_synced_ones_before_it`.

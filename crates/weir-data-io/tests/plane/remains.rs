@@ -61,3 +61,26 @@ async fn a_synced_cut_inside_a_hole_reaches_the_second() {
         Ok(1000)
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_cut_inside_spilled_bytes_keeps_the_synced_ones_before_it() {
+    let (rig, bytes) = (Rig::with(&[(32, 200); 2], false).await, noise(400_000));
+    let writing = rig.create(0, PLAIN);
+    writing.write(0, &bytes).await.unwrap();
+    rig.sync_unraced(&writing).await;
+    let copy = rig[1].store.get(writing.id()).unwrap();
+    let filler = rig[1].store.create(GenId { serial: 0, ..writing.id() }, copy.class());
+    while weir_data_logic::Blob::bytes(&*copy, 399_998..400_000).is_some() {
+        soon(filler.write_all(filler.len(), &bytes)).await.unwrap();
+    }
+    // The second hears of the cut only when the home can send nothing more.
+    rig[1].tap.freeze(true);
+    let sent_bytes = rig[0].data.stats().sent_bytes;
+    writing.truncate(399_999).await.unwrap();
+    writing.write(MIB as u64, &bytes[..10_000]).await.unwrap();
+    until(|| rig[0].data.stats().sent_bytes > sent_bytes + 10_000).await;
+    rig[0].data.retired();
+    rig[1].tap.freeze(false);
+    until(|| copy.len() != 400_000).await;
+    verify(&salvage(&rig, writing.id(), &[1]), 0, &bytes[..399_999]).await.unwrap();
+}

@@ -1,5 +1,6 @@
 //! No holder drops a byte that it has confirmed, and no lesser copy takes the place of one.
 
+use weir_testkit::tasks::python_task;
 use weir_testkit::{Cluster, wait_until};
 
 use crate::damage::flip;
@@ -17,27 +18,6 @@ fn memory_bytes(cluster: &Cluster) -> Vec<u64> {
 fn second(cluster: &Cluster) -> usize {
     let bytes = memory_bytes(cluster);
     (1..bytes.len()).max_by_key(|&node| bytes[node]).unwrap()
-}
-
-#[test]
-fn a_cut_inside_spilled_bytes_keeps_the_synced_ones_before_it() {
-    let cluster = cluster(4, "").memory("32MiB").start();
-    make_data(&cluster, 399_999);
-    let line = "exec 3> f; { cat $SCRATCH/data; echo; } | dd bs=1M iflag=fullblock >&3; sync f; echo synced
-        read -r; python3 -c 'import os; os.ftruncate(3, 399999)'; echo cut; read -r";
-    let mut writer = cluster.task(0, "w", line);
-    writer.wait_for_output("synced");
-    let second = second(&cluster);
-    cluster.task(second, "fill", "head -c 60M /dev/urandom > filler; rm filler").succeeds();
-    cluster.pause(second);
-    writer.send_line("");
-    writer.wait_for_output("cut");
-    cluster.kill(0);
-    cluster.resume(second);
-    cluster.restart();
-    cluster.wait_healthy();
-    cluster.weir(&["accept", "f"]).succeeds();
-    cluster.task(1, "r", "cmp -n 399999 f $SCRATCH/data").succeeds();
 }
 
 #[test]
@@ -120,10 +100,20 @@ fn a_rename_to_another_commit_rule_keeps_the_third_copy() {
 
 #[test]
 fn a_home_that_rejoins_is_listed_again_for_all_its_small_files() {
-    let cluster = cluster(3, "").spill("0").arg("--timeout=4s").start();
-    let write =
-        "import os\nos.mkdir(\"d\")\nfor n in range(600): open(f\"d/{n}\", \"w\").write(\"x\")";
-    weir_testkit::tasks::python_task(&cluster, 0, "w", write).succeeds();
+    let rules = "[[files]]\npath = 'd/*'\ncommit = 'close'";
+    let cluster = cluster(3, rules).spill("0").start();
+    // The log stands still for a moment, while the writer goes on as far as it may.
+    let others = [1, 2].map(|node| cluster.pid(node));
+    let write = format!(
+        r#"
+import os, signal, threading
+tell = lambda what: [os.kill(pid, what) for pid in {others:?}]
+os.mkdir("d")
+for n in range(600):
+    if n == 300: tell(signal.SIGSTOP); threading.Timer(0.5, tell, [signal.SIGCONT]).start()
+    open(f"d/{{n}}", "w").write("x")"#
+    );
+    python_task(&cluster, 0, "w", &write).succeeds();
     cluster.pause(0);
     wait_until("the home to be retired", || cluster.logs().contains("retiring a node"));
     cluster.kill_together(&[1, 2]);

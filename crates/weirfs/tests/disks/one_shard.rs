@@ -44,6 +44,8 @@ fn back_up_all(cluster: &Cluster, nodes: &Nodes) {
 /// The others go first. Otherwise one of them could be made a voter during the stop, and keep the log.
 fn stop_all(cluster: &Cluster, voters: &Nodes) {
     let others = (0..cluster.node_count()).filter(|node| !voters.contains(node));
+    // They hear of the last commits in their own groups with the next heartbeat.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     cluster.kill_together(&Vec::from_iter(others));
     down(cluster);
 }
@@ -67,7 +69,8 @@ fn a_folder_whose_shard_has_lost_its_rename_is_not_freed_by_its_old_path() {
     go_back(&cluster, &lost);
     cluster.task(0, "w", &format!("mkdir {scan}; echo new > {scan}/a.vis")).succeeds();
     cluster.task(0, "w", &format!("cat {scan}/a.vis > {scan}.fits")).succeeds();
-    cluster.wait_status("the new file to be freed", |status| status.files.committed < 3);
+    let new = format!("{scan}/a.vis");
+    wait_until("the new file to be freed", || weir_testkit::operator::is_freed(&cluster, &new));
     assert_eq!(cluster.task(1, "r", "cat archive/a.vis").succeeds(), "old\n");
 }
 
