@@ -38,7 +38,7 @@ enum Command {
     },
     /// Scans that all writers start and end together, 144 s apart
     Scans {
-        #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u16).range(i64::from(Levels::SPOKEN.oldest.0)..))]
+        #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u16).range(10..))]
         nodes: u16,
         #[arg(long, default_value_t = 3)]
         scans: usize,
