@@ -16,6 +16,6 @@ These were reasoned, and only the last was built.
 The successes of earlier tasks, also of those that still run or are retried later, are added to what the step needs. So they never make up the new count.
 The new success has a new date, so the night's `"exit"` directories fire on it. Steps under `weir work` have no rounds, since their queues say when they end.
 
-**Cost.** One stray task after a success holds that step's readers until `weir finish`, and so does a task that starts after `weir finish`. The task is told so. Each step has one more stored field at level 12.
+**Cost.** One stray task after a success holds that step's readers until `weir finish`, and so does a task that starts after `weir finish`. The task is told so. Independent testing reported that as a step back (`one-more-task-reopens-a-step-for-good.sh`). It stays, since nothing tells such a task from the first of another night. Each step has one more stored field at level 12.
 
 **What remains.** A night whose tasks have the same names as the last is a set of repeats by declaration, and a reader that starts before the night's first task cannot know of it. Both still need `weir reset`.

@@ -8,4 +8,6 @@ A file under `closes = N` committed one part early, and its reader got end-of-fi
 
 **Fix.** Those handles hold the file without counting. The home keeps the task behind each close, and a repeat that joins the file takes back its earlier run's.
 
+**After the fix.** At first any repeat took back its earlier run's closes. Independent testing of the fix (`same-command-never-meets-its-closes.sh`) showed that runs of one command line which each add a row then fail their file. Only a repeat with `--task` does so now.
+
 **Test.** `firing closes`.

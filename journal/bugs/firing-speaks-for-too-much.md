@@ -12,4 +12,6 @@ A directory under `after` still does not miss what is removed from its subfolder
 
 **Cost.** Under a file rule `scan/*` and a count of `*.vis`, a reader that the directory rule does not list waits for the whole step.
 
+**After the fix.** Independent testing of the fix (`link-to-a-fired-scan-waits-for-its-maker.sh`) showed that an all-night task's link to a fired scan could not be followed. A link that leads to another of the reader's ruled directories is now followed at once, since that directory's rule is awaited.
+
 **Test.** `firing subfolders`.

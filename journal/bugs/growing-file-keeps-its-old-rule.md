@@ -12,4 +12,6 @@ A folder's rename gets `EBUSY` if it would take a file into a stricter rule whil
 
 **Cost.** `weir apply` and `mv` of a folder each have one more refusal.
 
+**After the fix.** Independent testing of the fix (`rank-cannot-rename-its-jobs-folder.sh`) showed that a rank could no longer move its job's folder into place. A task's file with no rule already waits for its exit, so `"exit"` no longer counts as stricter for it.
+
 **Test.** `firing new_rules`.

@@ -30,7 +30,7 @@ pub(crate) enum Change {
     Sealed(crate::TaskId, Vec<crate::Sealed>),
     Worked(Arc<str>, bool),
     Level(crate::Level),
-    Provisional(Arc<str>, bool),
+    Provisional(Arc<str>, Option<bool>),
 }
 
 impl Change {

@@ -38,7 +38,7 @@ pub struct Work {
     #[serde(default, deserialize_with = "crate::added")]
     pub sealed_at: u64,
     /// Under `after`, a task whose failed member has been taken away. It does not fire until that member is back
-    /// or the task has succeeded. The default stands for a program outside `weir run`.
+    /// or the task has succeeded.
     #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
     pub held_for: Option<Attempt>,
 }
@@ -135,7 +135,8 @@ impl Roster {
 
     /// Whether the directories that fire on `step`'s success must first wait for that to be final.
     pub(crate) fn may_take_back(&self, step: &str) -> bool {
-        self.provisional.contains(step) && self.rules.pipeline.leaves_files_to_settle(step)
+        self.provisional.get(step) == Some(&true)
+            && self.rules.pipeline.leaves_files_to_settle(step)
     }
 
     /// What `step`'s nights are after a reset at `version`.

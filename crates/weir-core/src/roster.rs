@@ -43,13 +43,14 @@ pub struct Roster {
     /// The highest level that all members have spoken at one time.
     #[serde(default, deserialize_with = "crate::added")]
     pub level: crate::Level,
-    /// The steps that have succeeded, and some of whose tasks have left files that are still growing.
+    /// The steps that have succeeded, and some of whose tasks have left files that are still growing. False if
+    /// each of those waits for a file that its script has open, since a job's log stays open until its last step has ended.
     #[serde(
         default,
         deserialize_with = "crate::added",
-        skip_serializing_if = "BTreeSet::is_empty"
+        skip_serializing_if = "BTreeMap::is_empty"
     )]
-    pub(crate) provisional: BTreeSet<Arc<str>>,
+    pub(crate) provisional: BTreeMap<Arc<str>, bool>,
     /// How far a node's view has come.
     #[serde(skip)]
     pub version: u64,
@@ -217,8 +218,10 @@ impl Roster {
             Change::Sealed(task, outputs) if outputs.is_empty() => _ = self.sealed.remove(task),
             Change::Sealed(task, outputs) => _ = self.sealed.insert(*task, outputs.clone()),
             Change::Level(level) => self.level = *level,
-            Change::Provisional(name, true) => _ = self.provisional.insert(name.clone()),
-            Change::Provisional(name, false) => _ = self.provisional.remove(name),
+            Change::Provisional(name, Some(holds)) => {
+                _ = self.provisional.insert(name.clone(), *holds)
+            }
+            Change::Provisional(name, None) => _ = self.provisional.remove(name),
             Change::Worked(name, true) => _ = self.worked.insert(name.clone()),
             Change::Worked(name, false) => _ = self.worked.remove(name),
             Change::Entry(..) | Change::Entries(_) | Change::Info(_) | Change::Progress(..) => {}
@@ -241,7 +244,11 @@ impl Roster {
             .extend(self.fenced.iter().map(|(task, it)| Change::Fenced(*task, Some(it.clone()))));
         changes.extend(self.sealed.iter().map(|(task, it)| Change::Sealed(*task, it.clone())));
         changes.extend(self.worked.iter().map(|name| Change::Worked(name.clone(), true)));
-        changes.extend(self.provisional.iter().map(|name| Change::Provisional(name.clone(), true)));
+        changes.extend(
+            self.provisional
+                .iter()
+                .map(|(name, &holds)| Change::Provisional(name.clone(), Some(holds))),
+        );
         let successes = self.succeeded_at.iter();
         changes.extend(successes.map(|(name, at)| Change::SucceededAt(name.clone(), Some(*at))));
         changes

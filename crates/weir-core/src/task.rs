@@ -162,6 +162,10 @@ pub struct Ending {
     /// Set if `weir work` has started it.
     #[serde(default)]
     pub attempt: Option<Box<crate::AttemptEnd>>,
+    /// It is provisional, and for no file that its script has open. Only from
+    /// [`Level::SETTLED`](crate::Level::SETTLED) on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub holds_directories: bool,
 }
 
 /// A task that failed or was lost, and whose place no repeat has taken.

@@ -12,6 +12,11 @@ impl Pipeline {
     pub fn end_of_listing(&self, step: &str, dir: &[u8]) -> Option<String> {
         if let Some(rule) = self.dir_rule(dir).filter(|rule| rule.is_reader(step)) {
             return Some(match (&rule.commit, &rule.writer) {
+                (DirCommit::Exit, Some(writer)) if self.leaves_files_to_settle(writer) => format!(
+                    "That ends when {}, and the files that it has left under `after` or `closes` have committed. \
+                     If they wait for a flag from this step, give that flag a rule with `writer = {step:?}`",
+                    self.end_of(writer)
+                ),
                 (DirCommit::Exit, Some(writer)) => {
                     format!("That ends when {}", self.end_of(writer))
                 }

@@ -66,8 +66,12 @@ impl Pipeline {
     pub fn is_kept_out_by_firing(&self, path: &[u8]) -> bool {
         let (dir, name) = split(path);
         let Some(rule) = self.dir_rule(dir).filter(|rule| rule.counts(name)) else { return false };
-        let is_folder = self.file_rule(path).is_none()
-            && (self.dir_rule(path).is_some() || !self.writers_below(path).is_empty());
+        // A rule that could have any name as a folder, as one with `**` does, says nothing of this one.
+        let rules_in = |path: &[u8]| {
+            self.writers_below(path).len() + usize::from(self.dir_rule(path).is_some())
+        };
+        let is_folder =
+            self.file_rule(path).is_none() && rules_in(path) > rules_in(&join(dir, ANY_NAME));
         !(is_folder && self.admits_folder(rule, path))
     }
 

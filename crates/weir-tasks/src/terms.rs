@@ -71,7 +71,7 @@ impl Terms {
     pub fn ask_more_than(&self, other: &Self) -> bool {
         !self.is_unruled
             && (self.commit != FileCommit::Close || self.outlasts_tasks)
-            && (other.is_unruled || other.commit != self.commit)
+            && other.commit != self.commit
     }
 
     pub(crate) fn for_writer(self, is_in_run: bool) -> Self {

@@ -295,11 +295,10 @@ impl Root {
             true => state == StepState::Succeeded,
             false => self.steps.has_credit(&name),
         };
-        let is_provisional = state == StepState::Succeeded
-            && self.roster.level >= Level::SETTLED
-            && self.steps.has_pledges(&name);
-        if self.roster.provisional.contains(&name) != is_provisional {
-            self.change(Change::Provisional(name.clone(), is_provisional), output);
+        let is_told = state == StepState::Succeeded && self.roster.level >= Level::SETTLED;
+        let provisional = is_told.then(|| self.steps.provisional(&name)).flatten();
+        if self.roster.provisional.get(&name).copied() != provisional {
+            self.change(Change::Provisional(name.clone(), provisional), output);
         }
         let is_new = self.roster.step(&name) != state;
         match self.roster.succeeded_at.contains_key(&name) {

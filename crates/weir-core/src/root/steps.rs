@@ -67,6 +67,13 @@ pub(super) struct Steps {
     /// By key, the last lost attempt of each task with an id that has not succeeded since.
     #[serde(default, deserialize_with = "crate::added")]
     lost: BTreeMap<u64, TaskId>,
+    /// The tasks with [`Ending::holds_directories`]. Only those that still have pledges count.
+    #[serde(
+        default,
+        deserialize_with = "crate::added",
+        skip_serializing_if = "BTreeSet::is_empty"
+    )]
+    holding: BTreeSet<TaskId>,
     #[serde(skip)]
     index: index::Index,
 }
@@ -205,6 +212,12 @@ impl Steps {
             self.unmended.add(number, key);
         }
         if succeeded && ending.is_provisional {
+            if ending.holds_directories {
+                if self.holding.len() > 2 * self.pledges.len() {
+                    self.holding.retain(|task| self.pledges.contains_key(task));
+                }
+                self.holding.insert(task);
+            }
             let (step, success) = (name.clone(), success.unwrap_or(version));
             self.pledges.insert(task, Pledge { step, number, launch, success, sealed: None });
         } else if !succeeded && (is_tonights || self.edition == 0) {

@@ -76,7 +76,10 @@ impl Deadlines {
             signed.chain([dir.info.made_at]).any(|at| at >= roster.night_began(step))
         };
         // The files that its last tasks have left growing are on time.
-        has_ended(roster, step) && !roster.provisional.contains(step) && was_open() && is_tonights()
+        has_ended(roster, step)
+            && !roster.provisional.contains_key(step)
+            && was_open()
+            && is_tonights()
     }
 }
 

@@ -96,7 +96,8 @@ impl Dir {
             match old.and_then(Entry::file).map(|file| &file.current) {
                 Some(old) if !matches!(old.state, State::Failed(_)) => {}
                 Some(_) if info.fired => _ = vacated.insert(name()),
-                Some(old) => _ = failed.insert(name(), old.failed_attempt().unwrap_or_default()),
+                // A program outside `weir run` has no success that could end a hold.
+                Some(old) => failed.extend(old.failed_attempt().map(|task| (name(), task))),
                 None => {}
             }
             return;

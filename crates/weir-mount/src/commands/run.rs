@@ -228,6 +228,7 @@ impl Task {
         if report.ok {
             redirected.log_sharing(&self.fs, &self.state).await;
         }
+        let own_count = unfinished.len();
         unfinished.extend(redirected.take_outputs(&self.state, has_no_others));
         if !read.is_empty() {
             redirected.sync(&self.fs).await;
@@ -239,6 +240,9 @@ impl Task {
         let mut ending = Ending {
             read: if report.ok && !is_provisional { read.clone() } else { Vec::new() },
             is_provisional,
+            holds_directories: is_provisional
+                && unfinished.len() == own_count
+                && self.fs.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED,
             has_left_input,
             ..self.ending(end, &report)
         };

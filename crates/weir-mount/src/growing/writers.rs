@@ -119,7 +119,9 @@ impl Hold {
                 } else if task.work().is_some() {
                     state.tell(Event::Reserved);
                 }
-                if let Some(repeat) = task.identity.attempt.filter(|_| task.identity.is_repeat) {
+                // Without an id, runs of one command line may each be adding a part.
+                let is_repeat = task.identity.is_repeat && task.earlier().is_some();
+                if let Some(repeat) = task.identity.attempt.filter(|_| is_repeat) {
                     let undone =
                         state.closers.extract_if(.., |closer| closer.precedes(repeat)).count();
                     state.tell(Event::ClosesUndone(undone as u32));

@@ -172,8 +172,7 @@ impl World {
         let step = self.process(pid).map(|own| own.core.roster().step("ingest"));
         let is_met = match area(path).0 {
             b"raw" => committed >= info.expected_files.unwrap_or(RAW_FILES),
-            // One from which a failed member was taken fires only for a waiter, and none is left.
-            b"mid" => commit_at("raw", b"0.vis").is_some() && info.work.held_for.is_none(),
+            b"mid" => commit_at("raw", b"0.vis").is_some(),
             // One that the step has not made may be another night's, whatever is in it.
             b"end" => {
                 step == Some(StepState::Succeeded)

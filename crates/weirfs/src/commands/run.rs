@@ -196,7 +196,9 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     }
     if begun.is_late {
         let step = text::safe(&args.step);
-        eprintln!("weir: step {step} has already succeeded; `weir reset` starts another night");
+        eprintln!(
+            "weir: step {step} has already succeeded; `weir reset` starts another night. Its readers wait for more tasks after a new one, until `weir finish {step}`"
+        );
     }
     if let Some(similar) = begun.similar_step {
         eprintln!(

@@ -30,7 +30,11 @@ fn a_second_night_never_fires_on_the_first_nights_ending() {
         cluster.shell(1, "mkdir -p 2/raw").succeeds();
         let late = cluster.task(0, "ingest", "seq 10 > 2/raw/a").wait();
         assert_says(&late.stderr, &["has already succeeded", "weir reset"]);
-        cluster.task(2, "image", "ls 2/raw").fails_with("Input/output error");
+        // That task has reopened the step, so the reader waits for the rest of the night.
+        let mut image = cluster.task(2, "image", "ls 2/raw");
+        image.assert_blocked();
+        cluster.weir(&["finish", "ingest", "--failed"]).succeeds();
+        image.fails_with("Input/output error");
 
         assert_says(&cluster.weir(&["reset", "injest"]).fails(), &["image, ingest"]);
         cluster.weir(&["reset"]).succeeds();

@@ -30,3 +30,12 @@ fn a_repeats_close_takes_the_place_of_its_first_runs() {
     }
     assert_needs_one_more(&cluster, "scan");
 }
+
+#[test]
+fn runs_of_one_command_line_with_no_id_each_count() {
+    let cluster = Cluster::start(WEIR, RULES);
+    for _ in 0..2 {
+        cluster.task(0, "w", "echo row >> table").succeeds();
+    }
+    assert_eq!(cluster.state(0, "table").unwrap(), "committed");
+}

@@ -89,3 +89,13 @@ fn a_directory_misses_a_removed_member_after_a_rename_above_it() {
     cluster.shell(0, "mv tonight monday").succeeds();
     cluster.task(1, "image", "ls monday/cal").fails_with(EIO);
 }
+
+#[test]
+fn a_removed_draft_of_a_program_outside_a_task_holds_nothing() {
+    let cluster =
+        Cluster::start(WEIR, r#"directories = [{ path = "scan", commit.after = "done" }]"#);
+    cluster.shell(0, "mkdir scan; exec 3> scan/draft; kill -9 $$").fails();
+    cluster.wait_state(0, "scan/draft", "failed");
+    cluster.shell(0, "rm scan/draft; touch scan/a done").succeeds();
+    cluster.weir(&["wait", "scan"]).succeeds();
+}

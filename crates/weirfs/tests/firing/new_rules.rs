@@ -89,3 +89,12 @@ fn a_chunk_that_comes_while_its_short_scan_has_no_rule_is_left_out() {
     apply(&cluster, rules);
     assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a\n");
 }
+
+#[test]
+fn one_rank_can_move_a_folder_into_place_while_another_that_wrote_there_still_runs() {
+    let cluster = Cluster::start(WEIR, r#"files = [{ path = "out/*", writer = "w" }]"#);
+    let other = paused(cluster.task(1, "w", &format!("mkdir tmp; echo > tmp/1; {PAUSE}")));
+    cluster.task(0, "w", "echo > tmp/0; mv tmp out").succeeds();
+    resumed(other).succeeds();
+    cluster.wait_state(2, "out/1", "committed");
+}

@@ -124,3 +124,14 @@ fn a_folder_that_a_script_moves_into_place_belongs_to_the_night_of_its_files() {
     write(&cluster, "b", "cal/8/b");
     assert_eq!(reader.succeeds(), "a\nb\n");
 }
+
+#[test]
+fn a_jobs_open_log_does_not_hold_a_directory() {
+    let rules = r#"steps.w.tasks = 1
+        files = [{ path = "log", writer = "w" }, { path = "gains", commit.closes = 2 }]
+        directories = [{ path = "cal", writer = "w", commit = "exit" }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster
+        .shell(0, "exec > log; $WEIR run --node n1 --step w -- mkdir -v cal; $WEIR wait cal")
+        .succeeds();
+}

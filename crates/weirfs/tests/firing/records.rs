@@ -7,12 +7,17 @@ fn an_archiver_that_took_thousands_of_sizes_so_far_cannot_store_the_first_cut_sh
     let rules = r#"files = [{ path = "raw/*", writer = "w" }]"#;
     let cluster = Cluster::builder(WEIR, rules).memory("256MiB").start();
     let write =
-        format!("mkdir raw; for n in {{0..4200}}; do echo > raw/$n; done; {PAUSE}; echo >> raw/0");
+        format!("mkdir raw; for n in {{0..99}}; do echo > raw/$n; done; {PAUSE}; echo >> raw/0");
     let writer = paused(cluster.task(0, "w", &write));
-    let pack = r#"sizes = [os.lstat(f"raw/{n}").st_size for n in range(4201)]
+    // A task has one record for all its processes.
+    let pack = r#"measure = lambda: [os.lstat(f"raw/{n}").st_size for n in range(100)]
+sizes = measure()
+for _ in range(42):
+    if not os.fork(): measure(); os._exit(0)
+for _ in range(42): os.wait()
 print("paused"); input()
 first = os.open("raw/0", os.O_RDONLY); os.read(first, sizes[0]); os.close(first)"#;
-    let archiver = paused(cluster.shell(0, &python(pack)));
+    let archiver = paused(cluster.task(0, "w", &python(pack)));
     resumed(writer).succeeds();
     resumed(archiver).fails_with(EIO);
 }

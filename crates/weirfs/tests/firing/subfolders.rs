@@ -53,3 +53,14 @@ fn a_scan_that_comes_as_a_link_is_listed_only_once_its_task_has_ended() {
     resumed(writer).succeeds();
     assert_eq!(reader.succeeds(), "a\nb\n");
 }
+
+#[test]
+fn a_fired_scan_is_read_through_a_link_and_lacks_optional_files_while_its_writer_runs() {
+    let rules = r#"files = [{ path = "**/*.vis", writer = "w", readers = ["r"], commit = "close" }]
+        directories = [{ path = "scan*", writer = "w", readers = ["r"], commit = { files = 1, matching = "*" } }]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    let line = format!("mkdir scan1; touch scan1/a.vis; ln -s scan1 scan-orion; {PAUSE}");
+    let _writer = paused(cluster.task(0, "w", &line));
+    let read = "ls scan-orion/; test ! -e scan1/mask.fits";
+    assert_eq!(cluster.task(1, "r", read).succeeds(), "a.vis\n");
+}

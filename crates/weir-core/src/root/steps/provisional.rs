@@ -64,10 +64,14 @@ impl Steps {
         }
     }
 
-    /// Whether any of the successes that count towards `step` may yet be taken back.
-    pub fn has_pledges(&self, step: &str) -> bool {
+    /// What `Roster::provisional` is to say of `step`.
+    pub fn provisional(&self, step: &str) -> Option<bool> {
         let reset_at = self.reset_at(step);
-        self.pledges.values().any(|pledge| *pledge.step == *step && pledge.number > reset_at)
+        let own = self
+            .pledges
+            .iter()
+            .filter(|(_, pledge)| *pledge.step == *step && pledge.number > reset_at);
+        own.map(|(task, _)| self.holding.contains(task)).max()
     }
 
     /// See [`RootOp::Settle`](crate::RootOp::Settle). Returns its step, unless a repeat or a reset has

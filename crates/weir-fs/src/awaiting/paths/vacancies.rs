@@ -17,15 +17,14 @@ pub(super) async fn stays_held(node: &Fs<impl Host>, dir: DirId) -> Why {
     let held_for = |view: &DirView| view.info().work.held_for;
     loop {
         let task = node.wait_for(dir, None, |view, _| held_for(view)).await;
-        let is_stuck = task.number == 0
-            || match end_of(node, task).await {
-                Ok(()) => {
-                    note(node, dir, Note::Mended(task.number)).await;
-                    continue;
-                }
-                Err(Refusal::Invalid(_)) => !node.roster(|roster| roster.is_worked(task)),
-                Err(_) => false,
-            };
+        let is_stuck = match end_of(node, task).await {
+            Ok(()) => {
+                note(node, dir, Note::Mended(task.number)).await;
+                continue;
+            }
+            Err(Refusal::Invalid(_)) => !node.roster(|roster| roster.is_worked(task)),
+            Err(_) => false,
+        };
         if is_stuck {
             node.sync(Topic::Dir(dir)).await;
             let is_idle = |view: &DirView| view.info().tally.growing == 0;

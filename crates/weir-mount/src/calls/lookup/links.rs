@@ -2,7 +2,7 @@
 
 use weir_core::{Attempt, Kind, Name, Symlink, Topic};
 use weir_fs::inputs::{missing, unfinished};
-use weir_node::awaiting::Source;
+use weir_node::awaiting::{Source, past_links};
 use weir_process::syscall;
 use weir_rules::FileCommit;
 
@@ -42,10 +42,23 @@ pub(crate) fn awaited_maker(call: &Call, path: &Name, link: &Symlink) -> Option<
     link.maker.filter(|&maker| unfinished::is_writer(call, rule, maker) && !rule.is_polled_by(step))
 }
 
+/// Whether the link at `path` stands for one ruled directory and leads to another, whose own rule the caller waits for.
+async fn leads_to_scan(call: &Call, path: &Name) -> Result<bool> {
+    let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
+    let is_scan = |dir: &[u8]| {
+        pipeline.dir_rule(dir).is_some_and(|rule| call.is_step(|step| rule.is_reader(step)))
+    };
+    if !is_scan(path) {
+        return Ok(false);
+    }
+    let inside = call.wait(path, Awaited::Cluster, past_links(node, &path.join(b"_"))).await?;
+    Ok(inside.is_some_and(|inside| is_scan(inside.split().0)))
+}
+
 async fn follow(call: &Call, named: &NamedFile, link: Symlink) -> Result<Name> {
     let (node, place) = (&call.fs.node, named.place());
     let Some(maker) = awaited_maker(call, &place.path, &link) else { return Ok(link.target) };
-    if programs::changes_names(call).await {
+    if programs::changes_names(call).await || Box::pin(leads_to_scan(call, &place.path)).await? {
         return Ok(link.target);
     }
     let ended = async {

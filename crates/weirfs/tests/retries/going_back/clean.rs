@@ -312,6 +312,7 @@ fn a_flag_that_is_restored_does_not_fire_a_directory_without_its_failed_member()
     let job = "echo > flag; mkdir -p set; echo good > set/f";
     named(&cluster, 0, "w", "a", &format!("{job}; exit 1")).fails();
     let retry = paused(named(&cluster, 1, "w", "a", &format!("{PAUSE}; {job}")));
+    assert_eq!(cluster.state(2, "set/f"), None);
     let mut reader = waiting_reader(&cluster, "set", "cat set/*");
     reader.assert_blocked();
     resumed(retry).succeeds();
