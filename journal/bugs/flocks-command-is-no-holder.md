@@ -4,10 +4,13 @@
 
 **Cause.** Locks and handles belong to tasks, and outside `weir run` each process is a task of its own.
 
-**Fix.** A process is under the locks of the processes above it. A lock also renews their handles on the files that its taker has open (mount `calls/caller/ancestors.rs`).
+**Fix.** A process is under the locks of the processes above it. A lock also renews their handles on the files that its taker has open, if those were changed under that lock (mount `calls/caller/ancestors.rs`).
 
 **Tests.** `calls locks::the_command_of_an_outside_flock_is_told_the_true_size`, `the_killed_command_of_an_outside_flock_takes_back_no_finished_update` and `a_lock_leaves_no_inherited_handle_on_old_bytes`.
 
 **Cost.** A walk up the caller's ancestors for each lock, and for opens on a node where some lock is held.
+
+**What is left.** An inherited handle stays on the old bytes if the change was made on another node, where nothing shows which lock guarded it. A first fix renewed every inherited handle. Independent testing showed that
+any task's lock then ended a shell's `while read` loop over a list that had been appended to, with status 0.
 
 **Reproducers.** `flock-command-outside-a-task-gets-an-old-size.sh`, `flocks-command-is-told-an-old-size.sh`, `killed-flock-command-takes-back-an-update.sh`, `lock-misses-an-inherited-handle.sh` and `lock-leaves-standard-input-on-old-bytes.sh`.

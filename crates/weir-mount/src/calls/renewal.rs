@@ -98,6 +98,9 @@ pub(crate) async fn renew(
     is_exclusive: bool,
 ) -> Result<Renewal> {
     let (file, path) = (&handle.file, handle.file.named.path());
+    if !is_locked && Box::pin(is_bystander(call, handle)).await? {
+        return Ok(Renewal::Current);
+    }
     let is_listed = sharing::is_listed_for(call, &file.named);
     // The kernel keeps a committed generation's attributes, such as its count of links. This waits for no page.
     if let Some(kernel) = call.fs.kernel.get().filter(|_| !pages::is_private(call, file)) {
@@ -138,6 +141,17 @@ pub(crate) async fn renew(
         call.wait(&path, Awaited::Room, lowered).await?;
     }
     Ok(renewal)
+}
+
+/// Whether the caller has only inherited a handle, and nothing shows that its locks guard that file. The
+/// handle's owner uses it too, as a loop does that runs a task for each line of its standard input.
+async fn is_bystander(call: &Call, handle: &Handle) -> Result<bool> {
+    let (own, owner, named) = (&call.process().task, &handle.opener.task, &handle.file.named);
+    if owner.key == own.key || owner.locks.holds(|_| true) {
+        return Ok(false);
+    }
+    let current = call.entry_of(named).await?.and_then(|entry| Some(entry.file()?.current.id));
+    Ok(!current.is_some_and(|current| sharing::guards(own, named, current)))
 }
 
 /// Whether a file has been removed, and may have been changed before that in a way that its handles do not
@@ -196,7 +210,8 @@ async fn leaves_shared_id(call: &Call, handle: &Arc<Handle>, is_locked: bool) ->
             return Ok(false);
         };
         // A reader whose locks have nothing to do with this file must not be given two generations.
-        if sharing::guards(&handle.opener.task, named, current)
+        let tasks = [&handle.opener.task, &call.process().task];
+        if tasks.iter().any(|task| sharing::guards(task, named, current))
             && pages::make_private(call, file.fuse_ino, |_| true).await
         {
             return Ok(true);
