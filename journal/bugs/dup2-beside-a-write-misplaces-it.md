@@ -10,4 +10,6 @@
 
 **Cost.** In a program that has started a thread, `read` and `write` go through the mount. At 4 KiB a call, that was [15 to 20 times slower](../small-calls.md). `pread` and `pwrite` keep their rings. Other programs make two more system calls for each `read` or `write`. Neither was timed. The library no longer stands in for `_exit` and `execv…`.
 
+**What is left.** If two processes write through one descriptor, a read through a second `open` of the file does not wait, and can still get zeros. Independent testing of the fix showed that, as `half-made-write-shows-zeros-to-another-descriptor`.
+
 **Reproducers.** `client/dup2-beside-a-write-misplaces-it.sh` and `client/shared-descriptor-shows-zeros.sh`.

@@ -10,6 +10,6 @@
 
 **Cost.** A look at the caller for a handle's first write to a committed file, for a write beyond the kernel's size, and for an extending write while another FUSE inode can write the file.
 
-**What is left.** The flag cannot be seen in an asynchronous write, or in a program outside `weir run` that Yama hides. Such a write is refused if it is its handle's first. A later one looks just like that of a program which fills its own range of a shared file, and is still made where the kernel has put it.
+**What is left.** The flag cannot be seen in an asynchronous write, or in a program outside `weir run` that Yama hides. Such a write is refused if it is its handle's first. A later one looks just like that of a program which fills its own range of a shared file, and is still made where the kernel has put it. That is by reading: appends by `io_submit` that took turns went to the end, and a race was not tried.
 
 **Reproducers.** `leads/flagged-appends-overwrite-each-other.sh` and `leads/append-lands-at-the-stand-in-size.sh`.

@@ -7,6 +7,7 @@
 **Fix.** Every unseen close of Python's is held. A hidden Python's `stat` waits for the commit, as an unfamiliar build's does.
 
 **Tests.** `programs old_kernels::unknown::an_exception_fails_its_file_though_python_is_hidden` and `a_hidden_pythons_tarfile_waits_for_the_commit`.
+A hidden Python can no longer read a file after a look at its size so far, so `old_kernels::an_unseen_read_after_a_look…` now uses Perl. `pythons_read_after_a_look…` keeps the case of Python.
 
 **Cost.** Under Yama, an ordinary user's Python cannot watch a file grow from outside `weir run`. A step that the rule's `poll` names can.
 

@@ -6,6 +6,6 @@
 
 **Fix.** Every unlink waits for the log. See [the decision](../no-early-answers.md).
 
-**Tests.** `order early_answers::rm_through_a_link_removes_nothing_that_is_written_after_it`.
+**Tests.** `order early_answers::rm_through_a_link_removes_nothing_that_is_written_after_it`. It looks for the last name as soon as rm has exited, so two rounds show the fault. Its first form had ten rounds and no such look, and once outlasted its minute on a host with a load above 200.
 
 **Reproducers.** `client/rm-through-a-link-deletes-later-files.sh`.
