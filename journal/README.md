@@ -38,6 +38,8 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [A scan's burst](a-scans-burst.md) | Creates that give way to commits: a3c0c348. Followers that apply late: eeb4b09d |
 | [Granting a directory to the node that fills it](grants.md) |  |
 | [Leaders that are slow, and not silent](slow-leaders.md) |  |
+| [The last change of a killed program or a dead node](changes-of-the-dead.md) |  |
+| [Answering nothing ahead of the log](no-early-answers.md) |  |
 
 ## Bytes
 
@@ -76,6 +78,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Straight into the node's memory, or through rings](straight-into-memory.md) | Straight into memory: cd29d64 |
 | [A library that does no harm](good-neighbour.md) |  |
 | [A holder that starts last is replaced](a-holder-that-starts-last.md) |  |
+| [Ranking what survives of a failed file](ranking-remains.md) |  |
 
 ## The mount
 
@@ -127,6 +130,9 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [The night's report](the-night-report.md) |  |
 | [A storm of tasks](task-storms.md) |  |
 | [What a server costs while it waits](a-cheap-node.md) |  |
+| [Freeing only on what cannot be taken back](one-decision-frees.md) |  |
+| [Proving a save](proving-a-save.md) |  |
+| [Rounds of a step](rounds-of-a-step.md) |  |
 
 ## Evidence
 
@@ -149,3 +155,4 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Reading the finished code against its promises](review.md) |  |
 | [Reading it against the sources of what it relies on](reading-the-sources.md) |  |
 | [Reading the sources again](reading-the-sources-again.md) |  |
+| [The tests that had been eased](eased-tests.md) |  |

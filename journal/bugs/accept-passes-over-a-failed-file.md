@@ -9,6 +9,6 @@
 
 **Cause.** `settled_failures` (`crates/weirfs/src/commands/accept.rs:119`) takes every failed file that is cut short for one of its own drafts. A fix: test the draft's name too, as `remove_drafts` does.
 
-**Open.** No fix has been tried.
+**Fix.** The command [takes only its own drafts for drafts](clean-retry-misses-a-failed-link.md).
 
-**Test.** `open commands::a_failed_link_to_an_accepted_file_can_be_accepted`, which is marked as known to fail.
+**Test.** `commands accepting::a_failed_link_to_an_accepted_file_can_be_accepted`.

@@ -8,6 +8,6 @@
 
 **Tests.** `calls small::a_cached_size_is_one_that_the_file_has_had`.
 
-**What is left.** A raw system call still gets the false size.
+**What is left.** A raw system call still gets the false size. `open handles::a_cached_size_from_a_raw_call_is_one_that_the_file_has_had` shows that, and is marked as known to fail.
 
 **Reproducers.** `client/cached-size-is-false-beside-the-library.sh`.

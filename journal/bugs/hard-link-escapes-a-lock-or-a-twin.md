@@ -10,6 +10,6 @@
 
 **Cost.** Four more log entries and a query for each link.
 
-**What is left.** A shared lock under a removed name does not keep out an exclusive one under the new name.
+**What is left.** A shared lock under a removed name does not keep out an exclusive one under the new name. `open handles::a_shared_lock_holds_under_a_new_hard_link` shows that, and is marked as known to fail.
 
 **Reproducers.** `client/hard-link-gives-a-lock-two-holders.sh` and `client/racing-links-do-not-know-each-other.sh`.

@@ -2,7 +2,7 @@
 
 **Found by** independent testing of suspected faults: `status-sum-of-bytes-wraps-round`.
 
-**How it shows.** `weir status` counts 5 EiB for three sparse files of 7 EiB.
+**How it shows.** `weir status` counts 5 EiB for 21 sparse files of 1 EiB.
 
 **Cause**, from reading the code. The sum has 64 bits.
 

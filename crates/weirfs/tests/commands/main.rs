@@ -1,5 +1,6 @@
 //! The `weir` commands, run as an operator would on real clusters.
 
+mod accepting;
 mod as_root;
 mod destroying;
 mod folders;

@@ -16,21 +16,10 @@ fn a_drain_lets_a_file_have_its_last_close() {
 }
 
 #[test]
-fn a_failed_link_to_an_accepted_file_can_be_accepted() {
-    let cluster = Cluster::start(WEIR, "files = [{ path = 'cal/*', commit = 'exit' }]");
-    cluster.task(0, "ingest", "echo half >raw; exit 1").fails();
-    cluster.weir(&["accept", "raw"]).succeeds();
-    cluster.task(1, "cal", "mkdir cal; ln raw cal/a; exit 1").fails();
-    cluster.weir(&["accept", "cal"]).succeeds();
-    let finished = cluster.task(2, "check", "cat cal/a").wait();
-    known_error("accept-passes-over-a-failed-file", &finished, "Input/output error");
-}
-
-#[test]
 fn the_sum_of_committed_bytes_does_not_wrap_round() {
     let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "make", "truncate -s 7E a b c").succeeds();
-    let status = cluster.wait_status("three commits", |status| status.files.committed == 3);
+    cluster.task(0, "make", "truncate -s 1E {1..21}").succeeds();
+    let status = cluster.wait_status("the commits", |status| status.files.committed == 21);
     let answers = Answers { right: Some(u64::MAX), wrong: Some(5 << 60) };
     known_bug(
         "status-sum-of-bytes-wraps-round",

@@ -8,9 +8,11 @@ mod commands;
 mod commits;
 mod copies;
 mod firing;
+mod handles;
 mod locks;
 mod marks;
 mod saving;
+mod stores;
 
 use std::time::Duration;
 

@@ -1,0 +1,18 @@
+# A store's chunks to come can pass for missing
+
+**Found by** independent testing of the fixes for 0.11.0: `store-still-gives-zeros-by-two-routes`.
+
+0.10.0 has it too. It is `reader-of-a-store-gets-zeros` where a1655da5 does not reach. The manual's new sentence states both limits, but not that the answer is then wrong.
+
+**How it showed.** Three nodes, no fault. `*/*.zarr` is written by `w` and read by `r`. A task of `w` writes `x.zarr/head`, and 10 s later `x.zarr/0`. In between, `test -e x.zarr/0` in `r` fails at once, for which zarr gives zeros, if either:
+
+1. a later rule `{ path = "saved/**", save_to = "copy", separate = true }`, with no writer and no readers, matches the chunk too; or
+2. a setup task made the empty `x.zarr` beforehand.
+
+**The promise.** docs/file-calls.md: "A listed reader is told that an input is missing … only when no input can still come there."
+
+**The cause.** 1: `input_around` (`weir-rules/src/inflows.rs`) stops at the first rule, also one that says nothing of readers. 2: `is_part_of_input` (`weir-fs/src/inputs/missing.rs`) goes by the folder's maker, and not by who has written in it.
+
+**Open.** No fix has been tried.
+
+**Test.** `open stores::a_reader_waits_for_the_chunks_of_a_store_that_was_made_beforehand`, which is marked as known to fail.
