@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use crate::missing::{ANY_NAME, join, split};
+use crate::missing::ANY_NAME;
+use crate::path::{join, split};
 use crate::{DirCommit, FileRule, Pattern, Pipeline};
 
 /// What one step may still bring to a folder. Any one of its three ends will do.

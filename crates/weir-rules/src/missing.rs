@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crate::path::{join, split};
 use crate::pattern::Example;
 use crate::{DirCommit, DirRule, FileCommit, FileRule, Pipeline};
 
@@ -20,15 +21,6 @@ const TABLE: &str = "table.dat";
 /// Whether `path` is one that a database makes and removes as it goes.
 pub fn is_journal(path: &[u8]) -> bool {
     JOURNALS.iter().any(|end| path.ends_with(end.as_bytes()))
-}
-
-pub(crate) fn join(dir: &[u8], name: &[u8]) -> Vec<u8> {
-    if dir.is_empty() { name.into() } else { [dir, name].join(&b'/') }
-}
-
-pub(crate) fn split(path: &[u8]) -> (&[u8], &[u8]) {
-    let slash = path.iter().rposition(|&byte| byte == b'/');
-    slash.map_or((&[], path), |at| (&path[..at], &path[at + 1..]))
 }
 
 impl FileRule {

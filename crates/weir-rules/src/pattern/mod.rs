@@ -122,7 +122,7 @@ impl Pattern {
 
     /// The one path below `dir` that it can match, if there is no other.
     pub(crate) fn only_path_below(&self, dir: &[u8]) -> Option<Vec<u8>> {
-        self.0.automaton.only_way_on(dir, false).map(|rest| crate::missing::join(dir, &rest))
+        self.0.automaton.only_way_on(dir, false).map(|rest| crate::path::join(dir, &rest))
     }
 
     /// What each wildcard matched in `path`, in order. Empty if `path` does not match.
