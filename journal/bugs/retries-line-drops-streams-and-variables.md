@@ -10,7 +10,7 @@
 
 **Cost.** A retry prints where its task did, and more lines refuse.
 
-**What failed.** The first version emptied a file to which a later task had added (`retries-line-truncates-later-tasks-results`), and missed a loop's pipe (`retries-line-misses-a-loops-pipe`). A line now refuses if the file has changed since the failure, by its disk's clock, and for a script's pipe if the step's inputs are freed.
+**What failed.** The first version emptied a file to which a later task had added (`retries-line-truncates-later-tasks-results`), and missed a loop's pipe (`retries-line-misses-a-loops-pipe`). The file's time missed a task that had added to it before the failure (`retries-line-truncates-a-concurrent-tasks-result`). A line now refuses to replace any file there that has bytes, and refuses for a script's pipe if the step's inputs are freed.
 
 **Limit.** A caller that reads both of a task's outputs from pipes looks just like `srun` or `sshd`, and so its line prints to the terminal.
 

@@ -79,7 +79,7 @@ async fn judge_outputs(
 ) -> Result<()> {
     let mut taken = BTreeSet::new();
     let mut taken_elsewhere = BTreeSet::new();
-    for FailedTask { launch, step, at_ns, .. } in tasks {
+    for FailedTask { launch, step, .. } in tasks {
         let Some((path, appends)) = launch.setting.output.clone() else {
             // A whole script's pipe may only be its log. What a line prints can be made again, unless inputs go.
             let frees = |rule: &weir_rules::FileRule| {
@@ -91,9 +91,10 @@ async fn judge_outputs(
         };
         let path = usable(&path, launch, &client.cluster, overview);
         if client.cluster.mount_of(&path).is_none() {
+            // Nothing says whose the bytes on another disk are.
             let is_first = taken_elsewhere.insert(path.clone());
             launch.setting.shares_output |=
-                !appends && (!is_first || has_bytes_from_after(&path, *at_ns));
+                !appends && (!is_first || path.metadata().is_ok_and(|found| found.len() > 0));
             continue;
         }
         let Ok(path) = paths::inside(&client.cluster, &path) else { continue };
@@ -114,12 +115,6 @@ async fn judge_outputs(
         };
     }
     Ok(())
-}
-
-fn has_bytes_from_after(file: &Path, at_ns: i64) -> bool {
-    let since = std::time::UNIX_EPOCH + std::time::Duration::from_nanos(at_ns.unsigned_abs());
-    file.metadata()
-        .is_ok_and(|found| found.len() > 0 && found.modified().is_ok_and(|at| at > since))
 }
 
 const TOO_LONG: &str = "false # Its command line was too long to keep.";

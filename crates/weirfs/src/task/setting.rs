@@ -156,11 +156,12 @@ fn in_mount(cluster: &Cluster, descriptor: u8) -> Option<PathBuf> {
 }
 
 /// Its standard output, if that is a file on another disk and no job's log, and whether a repeat is to add
-/// to it. That is so wherever others may have printed there.
+/// to it. That is so for its own log, and wherever others may have printed there.
 fn output_elsewhere() -> Option<(PathBuf, bool)> {
     let kind = FileType::from_raw_mode(rustix::fs::fstat(rustix::stdio::stdout()).ok()?.st_mode);
     let path = path_of(1).filter(|_| kind == FileType::RegularFile && !output::is_callers_log())?;
-    let appends = output::appends() || output::sharing(&path) != Sharing::Nobody;
+    let is_log = path_of(2).as_ref() == Some(&path);
+    let appends = is_log || output::appends() || output::sharing(&path) != Sharing::Nobody;
     Some((path, appends))
 }
 

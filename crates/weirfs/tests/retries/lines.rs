@@ -26,10 +26,15 @@ fn a_line_has_every_variable_of_the_tasks_launcher() {
 #[test]
 fn a_line_prints_into_the_same_file_on_another_disk() {
     let cluster = Cluster::start(WEIR, REPEATABLE);
-    cluster.shell(0, &format!("$WEIR run --step w -- sh -ec 'echo half; {BROKEN}; echo sky' > $SCRATCH/image; true")).fails();
+    cluster
+        .shell(
+            0,
+            &format!("$WEIR run --step w -- sh -ec '{BROKEN}; echo sky' > $SCRATCH/image; true"),
+        )
+        .fails();
     touch(&cluster, "mended");
     retry_all(&cluster, "").succeeds();
-    assert_eq!(std::fs::read_to_string(cluster.scratch().join("image")).unwrap(), "half\nsky\n");
+    assert_eq!(std::fs::read_to_string(cluster.scratch().join("image")).unwrap(), "sky\n");
 }
 
 #[test]
@@ -64,7 +69,8 @@ fn a_line_does_not_wait_for_its_tasks_daemon() {
 fn a_line_refuses_to_drop_a_result_on_another_disk_or_in_a_loops_pipe() {
     let task = format!("$WEIR run --step w -- sh -ec '{BROKEN}; echo 1'");
     for line in [
-        format!("{task} > $SCRATCH/all || {{ sleep 0.1; echo 2 >> $SCRATCH/all; false; }}"),
+        format!("{task} > $SCRATCH/all || {{ echo 2 >> $SCRATCH/all; false; }}"),
+        "$WEIR run --step w -- sh -c 'echo 2 >> $SCRATCH/all; false' > $SCRATCH/all; true".into(),
         format!("for i in 1; do {task}; true; done | cat"),
     ] {
         let cluster = Cluster::start(
