@@ -13,7 +13,7 @@ use weir_core::{LockSpan, Name};
 use crate::calls::call::Call;
 use crate::calls::caller::ancestors::ancestry;
 use crate::calls::lock::{await_commit, await_free, claim, guard};
-use crate::calls::renewal::{Renewal, renew, renew_views, with_callers_handles};
+use crate::calls::renewal::{Renewal, is_bystander, renew, renew_views, with_callers_handles};
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Lock, Locks};
 use crate::handles::listing::{Flock, Listing};
@@ -66,6 +66,9 @@ async fn renew_holder(
     let handles = with_callers_handles(call, call.fs.sharing.handles_of(holder.task.key));
     renew_views(call, holder, &handles, path).await?;
     for handle in handles {
+        if is_bystander(call, holder, &handle).await? {
+            continue;
+        }
         while let Renewal::Behind(place, growing) =
             renew(call, &handle, false, is_exclusive).await?
         {

@@ -83,6 +83,9 @@ pub(crate) async fn renew_all(
     others.retain(|other| !Arc::ptr_eq(&other.file, &locked.file));
     let own = renew(call, locked, true, is_exclusive).await?;
     for handle in others {
+        if Box::pin(is_bystander(call, &locked.opener, &handle)).await? {
+            continue;
+        }
         if let behind @ Renewal::Behind(..) = renew(call, &handle, false, is_exclusive).await? {
             return Ok(behind);
         }
@@ -98,9 +101,6 @@ pub(crate) async fn renew(
     is_exclusive: bool,
 ) -> Result<Renewal> {
     let (file, path) = (&handle.file, handle.file.named.path());
-    if !is_locked && Box::pin(is_bystander(call, handle)).await? {
-        return Ok(Renewal::Current);
-    }
     let is_listed = sharing::is_listed_for(call, &file.named);
     // The kernel keeps a committed generation's attributes, such as its count of links. This waits for no page.
     if let Some(kernel) = call.fs.kernel.get().filter(|_| !pages::is_private(call, file)) {
@@ -143,11 +143,11 @@ pub(crate) async fn renew(
     Ok(renewal)
 }
 
-/// Whether the caller has only inherited a handle, and nothing shows that its locks guard that file. The
-/// handle's owner uses it too, as a loop does that runs a task for each line of its standard input.
-async fn is_bystander(call: &Call, handle: &Handle) -> Result<bool> {
+/// Whether the caller has inherited a handle from a task other than its lock's `holder`, and nothing shows that its
+/// locks guard that file. The handle's owner uses it too, as a loop does that runs a task for each line of a list.
+pub(crate) async fn is_bystander(call: &Call, holder: &Process, handle: &Handle) -> Result<bool> {
     let (own, owner, named) = (&call.process().task, &handle.opener.task, &handle.file.named);
-    if owner.key == own.key || owner.locks.holds(|_| true) {
+    if owner.key == own.key || owner.key == holder.task.key {
         return Ok(false);
     }
     let current = call.entry_of(named).await?.and_then(|entry| Some(entry.file()?.current.id));

@@ -50,9 +50,10 @@ fn a_lock_leaves_no_inherited_handle_on_old_bytes() {
 
 #[test]
 fn a_tasks_lock_on_another_file_does_not_end_its_drivers_loop() {
-    let cluster = after(": > lock; seq 3 > list");
+    let cluster = after(": > lock; : > own; seq 3 > list");
     let run = format!("$WEIR run --step work --node {} -- flock lock echo $n", cluster.name(0));
-    let line = format!("exec 3< list; {PAUSE}; while read -r n; do {run}; done <&3");
+    let line =
+        format!("exec 3< list 9< own; flock 9; {PAUSE}; while read -r n; do {run}; done <&3");
     let driver = paused(cluster.shell(0, &line));
     cluster.task(0, "add", "echo 4 >> list").succeeds();
     assert!(resumed(driver).succeeds().starts_with("paused\n1\n2\n3\n"));
