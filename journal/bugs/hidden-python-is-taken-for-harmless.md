@@ -11,4 +11,7 @@ A hidden Python can no longer read a file after a look at its size so far, so `o
 
 **Cost.** Under Yama, an ordinary user's Python cannot watch a file grow from outside `weir run`. A step that the rule's `poll` names can.
 
+**What is left.** The hold ends once the process seems to have gone on: it sleeps, or works for 0.3 s. So a hidden Python that is slow to exit still commits half a file, as one of four did in a loaded guest.
+To hold each file until its process ends would be exact, but a writer that runs all night would then commit nothing under `"close"`.
+
 **Reproducers.** `kernels/hidden-pythons-exception-commits-half.sh` and `kernels/tarfile-packs-a-short-file-on-6.1.sh`.
