@@ -21,6 +21,10 @@ An independent audit of 0.8.0 to 0.10.0 found fourteen tests and checks that had
 One test has become less strict since. `a_jobs_log_of_standard_output_lets_more_inputs_through_than_the_cluster_holds` demanded the very freeing that [lost a loop's inputs](bugs/loop-frees-inputs-to-make-room.md).
 It now makes the log the tasks' standard error too. Its old workload has a test of the new outcome, which is a stall with every input kept. An independent tester read the change, and asked for that.
 
+Three tests followed new behaviour. `a_second_night_never_fires_on_the_first_nights_ending` and `a_glob_waits_for_a_task_that_has_started_since_its_step_succeeded` now demand that the reader waits
+for [a reopened step](rounds-of-a-step.md), so the first gets its `EIO` only from `weir finish --failed`. `a_flag_that_is_restored_does_not_fire_a_directory_without_its_failed_member` demands that the member
+is gone and a reader waits, where it demanded that the member stays failed. The simulator's check of firings briefly excused a held directory, and is as strict as before again.
+
 ## Marked tests
 
 `known_bug` took a closure and passed on any panic in it, a time-out included. `racing_bug` passed whatever happened.

@@ -12,6 +12,6 @@ Keeping the step open was turned down, since files under `closes` wait for its e
 
 **Cost.** A flag that the directory's own reader writes needs a rule with that `writer`, or the two wait for each other.
 
-**After the fix.** Independent testing of the fix found two hangs. A job's open log held the directory (`job-log-holds-an-exit-directory.sh`), so a task that prints into the mount now holds none. The other is the cost above (`exit-directory-waits-for-its-own-reader.sh`), and stays: by the rules that night is the same as this bug's, and where weir cannot tell, it waits. `weir run` names the rule to add.
+**After the fix.** Independent testing of the fix found two hangs. A job's open log held the directory (`job-log-holds-an-exit-directory.sh`), so a success that waits for a file which its script has open now holds none. The other is the cost above (`exit-directory-waits-for-its-own-reader.sh`), and stays: by the rules that night is the same as this bug's, and where weir cannot tell, it waits. `weir run` names the rule to add.
 
 **Test.** `firing nights::a_directory_does_not_fire_on_a_success_that_may_yet_be_taken_back` and `a_chunk_that_the_last_task_has_left_growing_is_not_left_out_of_its_scan`.

@@ -60,9 +60,12 @@ fn a_member_that_a_repeat_has_removed_is_not_called_missing() {
 
 #[test]
 fn a_fired_directory_misses_the_failed_member_that_a_clean_retry_removes() {
-    let cluster = with_fired_scan();
-    named(&cluster, 0, "w", "a", "rm scan/a.vis; exec 3> scan/a.vis; kill -9 $$").fails();
+    let cluster = Cluster::start(WEIR, COUNTED);
+    named(&cluster, 0, "w", "b", "mkdir scan; echo > scan/b.vis").succeeds();
+    let line = "echo > scan/a.vis; $WEIR wait scan; rm scan/a.vis; exec 3> scan/a.vis; kill -9 $$";
+    named(&cluster, 0, "w", "a", line).fails();
     let retry = paused(named(&cluster, 0, "w", "a", &format!("{PAUSE}; echo > scan/a.vis")));
+    assert_eq!(cluster.state(0, "scan/a.vis"), None);
     cluster.task(1, "r", "ls scan").fails_with(EIO);
     resumed(retry).succeeds();
     assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a.vis\nb.vis\n");

@@ -71,3 +71,47 @@ fn a_table_in_a_fired_directory_can_be_rewritten_as_casacore_does() {
         .wait();
     known_error("wsclean-aborts-under-the-manuals-rule", &finished, "Operation not permitted");
 }
+
+#[test]
+fn a_fired_scan_does_not_deny_a_folder_that_a_wildcard_allows() {
+    let rules = "files = [{ path = 'scan/*/*.vis', writer = 'w', readers = ['r'] }]
+        directories = [{ path = 'scan', writer = 'w', commit.files = 1 }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir scan; touch scan/header").succeeds();
+    let reader =
+        settled(&cluster, cluster.task(1, "r", "test -d scan/beam && echo there || echo missing"));
+    cluster.task(0, "w", "mkdir scan/beam").succeeds();
+    let answers = Answers { right: "there", wrong: "missing" };
+    known_bug("fired-scan-denies-a-wildcard-folder", &*answer(reader), answers);
+}
+
+#[test]
+fn a_directory_waits_for_the_growing_file_of_a_task_that_prints_into_the_mount() {
+    let rules = "steps.w.tasks = 1
+        files = [{ path = 'log', writer = 'w' }, { path = 'gains', writer = 'w', commit.after = 'checked' }]
+        directories = [{ path = 'cal', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster
+        .shell(0, "$WEIR run --node n1 --step w -- sh -c 'mkdir -v cal; touch gains' >log; true")
+        .succeeds();
+    let mut reader = cluster.task(1, "r", "ls cal");
+    let early = poll(Duration::from_secs(20), || reader.try_wait()?.status.code());
+    known_bug(
+        "logged-task-fires-a-directory-too-soon",
+        early,
+        Answers { right: None, wrong: Some(0) },
+    );
+}
+
+#[test]
+fn a_folder_that_a_retry_makes_afresh_does_not_fire_empty() {
+    let rules =
+        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    named(&cluster, 0, "w", "a", "mkdir scan; touch scan/a; exit 1").fails();
+    cluster.task(0, "schedule", "touch ended").succeeds();
+    let _retry = paused(named(&cluster, 0, "w", "a", &format!("rm -r scan; mkdir scan; {PAUSE}")));
+    let mut reader = cluster.task(1, "r", "ls scan");
+    let early = poll(Duration::from_secs(20), || reader.try_wait()?.status.code());
+    known_bug("retrys-new-folder-fires-empty", early, Answers { right: None, wrong: Some(0) });
+}
