@@ -590,7 +590,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [bad-length-in-the-index-deletes-later-copies](bad-length-in-the-index-deletes-later-copies.md) | One bad bit in a spill index deleted every later copy | `bad-bit-in-index-deletes-later-copies` |
 | [barred-process-unmounts-a-disk-in-the-mount](barred-process-unmounts-a-disk-in-the-mount.md) **(open)** | A barred process's look takes a folder from others | `barred-process-breaks-anothers-getcwd` |
 | [cached-overflow-file-is-lost-to-its-handle](cached-overflow-file-is-lost-to-its-handle.md) | A handle lost a deleted file of the overflow if its node had cached that | `reopened-overflow-file-is-lost-to-its-handle` |
-| [cached-size-is-false-beside-the-library](cached-size-is-false-beside-the-library.md) | With the library, a cached size was above 2^61 |  |
+| [cached-size-is-false-beside-the-library](cached-size-is-false-beside-the-library.md) **(open)** | With the library, a cached size was above 2^61 |  |
 | [capio-reader-takes-a-late-scan-for-empty](capio-reader-takes-a-late-scan-for-empty.md) **(open)** | Under a CAPIO-CL wildcard, a late scan passes for an empty one |  |
 | [capio-shorter-pattern-wins](capio-shorter-pattern-wins.md) **(open)** | The shorter CAPIO-CL pattern wins |  |
 | [clean-retry-deletes-what-a-commit-left](clean-retry-deletes-what-a-commit-left.md) | A clean retry deleted the last copy of what a commit had destroyed | `clean-retry-deletes-all-that-is-left`, `clean-retry-loses-a-rotated-file`, `clean-retry-loses-a-file-rotated-by-rename` |
@@ -621,11 +621,12 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [down-frees-inputs-of-sealed-outputs](down-frees-inputs-of-sealed-outputs.md) | `weir down` under workers freed inputs whose outputs then failed | `down-under-workers-frees-inputs-of-failed-outputs`, `down-frees-inputs-of-uncommitted-outputs` |
 | [drain-blocks-a-files-last-close](drain-blocks-a-files-last-close.md) **(open)** | A drain blocks a file's last close |  |
 | [drain-waits-for-ever-for-a-closed-file](drain-waits-for-ever-for-a-closed-file.md) **(open)** | A drain waits for ever for a closed file |  |
-| [dup2-beside-a-write-misplaces-it](dup2-beside-a-write-misplaces-it.md) | With the library, `dup2` beside a write lost records, and a shared descriptor read zeros | `shared-descriptor-shows-zeros` |
+| [dup2-beside-a-write-misplaces-it](dup2-beside-a-write-misplaces-it.md) **(open)** | With the library, `dup2` beside a write lost records, and a shared descriptor read zeros | `half-made-write-shows-zeros-to-another-descriptor`, `shared-descriptor-shows-zeros` |
 | [earlier-child-frees-a-tasks-unread-input](earlier-child-frees-a-tasks-unread-input.md) | A script's background job freed an input for the task that the script became |  |
 | [emptied-directory-stays-fired-next-night](emptied-directory-stays-fired-next-night.md) | An emptied directory stayed fired for the next night |  |
 | [empty-disk-deletes-a-streams-parts](empty-disk-deletes-a-streams-parts.md) | A start on an empty disk deletes a stream's parts |  |
 | [emptying-an-empty-file-keeps-its-time](emptying-an-empty-file-keeps-its-time.md) | Emptying an empty file did not renew its time |  |
+| [exit-directory-waits-for-its-own-reader](exit-directory-waits-for-its-own-reader.md) **(open)** | An `"exit"` directory waits for its own reader | `job-log-holds-an-exit-directory` |
 | [failed-reader-locks-everyone-out-of-a-database](failed-reader-locks-everyone-out-of-a-database.md) **(open)** | A failed reader locks everyone out of a database |  |
 | [failed-repeat-still-frees-its-input](failed-repeat-still-frees-its-input.md) | A success that a failed repeat had replaced still freed its input | `failed-rerun-after-a-reset-still-frees-its-input`, `same-command-takes-back-other-runs-reads` |
 | [failed-tasks-pipe-counts-as-a-flag](failed-tasks-pipe-counts-as-a-flag.md) **(open)** | A failed task's FIFO counts as a flag |  |
@@ -633,19 +634,22 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [file-mapped-while-empty-commits-after-a-kill](file-mapped-while-empty-commits-after-a-kill.md) | A file that was mapped while empty committed after its writer was killed |  |
 | [finished-match-runs-again-on-freed-input](finished-match-runs-again-on-freed-input.md) | A finished match was run again on its freed input, and wiped its output | `reset-under-a-worker-destroys-input-and-output`, `reset-reruns-a-freed-match-and-loses-its-output`, `worker-reruns-a-freed-match-and-destroys-its-output`, `remade-folder-is-run-twice-and-loses-its-image`, `renamed-scan-is-run-again-and-loses-its-image`, `renamed-match-that-was-skipped-is-never-run`, `folder-with-last-nights-freed-name-is-given-up`, `folder-is-given-up-for-a-file-that-it-never-reads`, `reset-reruns-a-folder-of-links-and-loses-its-image`, `rewritten-flag-is-given-up` |
 | [fired-directory-denies-what-can-still-come](fired-directory-denies-what-can-still-come.md) | A fired directory denied names that could still come | `removed-member-is-called-missing`, `fired-directory-denies-a-later-steps-folder`, `look-in-a-fired-scan-waits-for-the-step` |
+| [fired-scan-denies-a-wildcard-folder](fired-scan-denies-a-wildcard-folder.md) **(open)** | A fired scan denies a folder that a wildcard allows |  |
 | [firing-lands-on-a-renamed-directory](firing-lands-on-a-renamed-directory.md) | A firing landed on a directory that had been renamed |  |
 | [firing-speaks-for-too-much](firing-speaks-for-too-much.md) | A firing ended waits for files that it did not cover | `count-ends-a-listing-of-uncounted-inputs`, `expected-count-ends-waits-below-it`, `fired-directory-misses-losses-below-it`, `linked-scan-is-listed-too-soon`, `link-to-a-fired-scan-waits-for-its-maker` |
 | [flagged-appends-overwrite-each-other](flagged-appends-overwrite-each-other.md) **(open)** | Appends with `RWF_APPEND` overwrote each other | `append-lands-at-the-stand-in-size` |
 | [flocks-command-is-no-holder](flocks-command-is-no-holder.md) | Outside `weir run`, the command of `flock` did not count as a holder | `flock-command-outside-a-task-gets-an-old-size`, `flocks-command-is-told-an-old-size`, `killed-flock-command-takes-back-an-update`, `lock-misses-an-inherited-handle`, `lock-leaves-standard-input-on-old-bytes` |
+| [forced-salvage-keeps-an-old-link](forced-salvage-keeps-an-old-link.md) | `weir salvage --force` kept an old link |  |
 | [forgotten-match-gives-status-0](forgotten-match-gives-status-0.md) | Matches were forgotten, and the worker gave 0 | `freed-match-is-skipped-with-status-0`, `removed-match-hides-its-failed-attempt`, `clean-retry-fails-readers-two-steps-on` |
+| [forgotten-names-gut-a-saved-store](forgotten-names-gut-a-saved-store.md) | Forgotten names were taken out of a saved store |  |
 | [freed-incomplete-files-fill-the-catalog](freed-incomplete-files-fill-the-catalog.md) **(open)** | Freed files with marks fill the catalog |  |
 | [fstat-misses-its-own-tasks-set-time](fstat-misses-its-own-tasks-set-time.md) **(open)** | `fstat` misses a time that its own task has set |  |
 | [growing-file-keeps-its-old-rule](growing-file-keeps-its-old-rule.md) | A growing file kept its old rule | `apply-leaves-growing-files-their-old-rule`, `apply-leaves-growing-files-under-the-old-rule`, `apply-cannot-mend-a-growing-files-rule`, `renamed-folder-commits-half-a-file`, `moved-folders-closed-file-is-never-wanted`, `rank-cannot-rename-its-jobs-folder` |
 | [half-removed-folder-is-renamed](half-removed-folder-is-renamed.md) | A folder that had been removed could still be renamed |  |
 | [handed-descriptor-loses-its-mark](handed-descriptor-loses-its-mark.md) **(open)** | A handed descriptor loses its mark |  |
-| [handle-misses-its-tasks-change](handle-misses-its-tasks-change.md) | A descriptor did not show its own task's append | `handle-misses-its-tasks-redirected-output`, `path-descriptor-gives-an-old-size` |
+| [handle-misses-its-tasks-change](handle-misses-its-tasks-change.md) **(open)** | A descriptor did not show its own task's append | `handle-misses-its-tasks-redirected-output`, `path-descriptor-gives-an-old-size` |
 | [hard-link-escapes-a-lock-or-a-twin](hard-link-escapes-a-lock-or-a-twin.md) **(open)** | A hard link gave a lock two holders, or did not know of another link | `hard-link-gives-a-lock-two-holders`, `racing-links-do-not-know-each-other` |
-| [hidden-python-is-taken-for-harmless](hidden-python-is-taken-for-harmless.md) | A Python that Yama hid was taken for a harmless one | `hidden-pythons-exception-commits-half`, `tarfile-packs-a-short-file-on-6.1` |
+| [hidden-python-is-taken-for-harmless](hidden-python-is-taken-for-harmless.md) **(open)** | A Python that Yama hid was taken for a harmless one | `hidden-pythons-exception-commits-half`, `tarfile-packs-a-short-file-on-6.1` |
 | [homes-old-record-outranks-later-syncs](homes-old-record-outranks-later-syncs.md) | A home's old record on disk outranked bytes that were synced later | `stale-remains-outrank-later-synced-bytes` |
 | [hung-disk-hangs-a-nodes-first-task](hung-disk-hangs-a-nodes-first-task.md) **(open)** | A hung disk hangs a node's first task |  |
 | [inherited-input-loses-its-mark-outside-a-task](inherited-input-loses-its-mark-outside-a-task.md) **(open)** | Outside `weir run`, an inherited input passes no mark on |  |
@@ -664,8 +668,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [lock-holder-is-told-too-small-a-size](lock-holder-is-told-too-small-a-size.md) | A lock's holder was told a size without the file's last hole | `lock-holder-is-told-an-old-size` |
 | [lock-leaves-a-handle-on-an-old-version](lock-leaves-a-handle-on-an-old-version.md) **(open)** | After a lock, a handle gave a removed file's old bytes, or an old size | `lock-shows-old-bytes-of-a-removed-file`, `old-handle-keeps-its-size-after-a-lock`, `fstat-under-a-lock-gives-an-old-size` |
 | [lock-moves-a-handle-past-the-mark](lock-moves-a-handle-past-the-mark.md) | A lock moved a handle to a marked version without its mark | `open-database-passes-no-mark`, `wal-database-loses-a-short-scans-mark` |
+| [logged-task-fires-a-directory-too-soon](logged-task-fires-a-directory-too-soon.md) **(open)** | A task that prints into the mount fires its directory too soon |  |
 | [long-names-share-a-cut-short-note](long-names-share-a-cut-short-note.md) | Two long names shared one `.weir-cut-short` note |  |
-| [long-task-stops-freeing-its-inputs](long-task-stops-freeing-its-inputs.md) | A long task stops freeing its inputs |  |
+| [long-task-stops-freeing-its-inputs](long-task-stops-freeing-its-inputs.md) **(open)** | A long task stops freeing its inputs |  |
 | [loop-frees-inputs-to-make-room](loop-frees-inputs-to-make-room.md) **(open)** | A loop freed inputs before its one output had committed | `loop-frees-inputs-of-an-output-that-fails` |
 | [lost-create-counts-as-a-deletion](lost-create-counts-as-a-deletion.md) | A task whose create was undone by an accepted loss gave 0 | `lost-create-gives-0-and-frees-its-input` |
 | [lost-ingest-node-keeps-workers-waiting](lost-ingest-node-keeps-workers-waiting.md) **(open)** | A lost ingest node kept workers waiting, and status named no problem | `lost-ingest-node-keeps-workers-for-ever` |
@@ -680,6 +685,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [old-log-takes-over-by-itself](old-log-takes-over-by-itself.md) | A log that had missed a change of voters took over with no accepted loss | `old-log-takes-over-without-an-accepted-loss` |
 | [old-output-passes-for-a-later-one](old-output-passes-for-a-later-one.md) | An old output passed for a later one under `any_version` | `old-image-moved-back-frees-new-raw-data`, `refused-move-frees-new-raw-data`, `accept-frees-a-file-older-than-its-keep-rule` |
 | [one-host-gets-both-growing-copies](one-host-gets-both-growing-copies.md) | Both copies of a growing file went to one host | `one-host-gets-both-copies` |
+| [one-more-task-reopens-a-step-for-good](one-more-task-reopens-a-step-for-good.md) **(open)** | One more task reopens a step for good |  |
 | [one-slot-runs-ten-imagers](one-slot-runs-ten-imagers.md) | Attempts that never list their scan take no slot |  |
 | [open-file-is-said-to-be-deleted](open-file-is-said-to-be-deleted.md) **(open)** | An open file is said to be deleted |  |
 | [open-inputs-outgrow-memory](open-inputs-outgrow-memory.md) **(open)** | Open inputs, tasks and the scout's folders are not counted as memory | `running-tasks-outgrow-memory`, `scout-outgrows-memory` |
@@ -695,6 +701,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [polling-threads-swamp-their-server](polling-threads-swamp-their-server.md) | Threads that listed one folder swamped their server |  |
 | [position-is-the-stand-in-size](position-is-the-stand-in-size.md) **(open)** | An appender's position is the stand-in size |  |
 | [queue-fills-catalog-and-gives-up-all](queue-fills-catalog-and-gives-up-all.md) **(open)** | A long queue fills the catalog |  |
+| [quotes-in-a-steps-name-stop-a-new-cluster](quotes-in-a-steps-name-stop-a-new-cluster.md) | Quotation marks in a step's name stopped a new cluster |  |
 | [read-only-query-waits-for-the-writer](read-only-query-waits-for-the-writer.md) **(open)** | A read-only query waits for the database's writer | `litefs-123-read-only-query-waits-for-the-writer` |
 | [read-past-the-end-gives-einval](read-past-the-end-gives-einval.md) **(open)** | A read past the end gives `EINVAL` |  |
 | [reader-of-a-store-gets-zeros](reader-of-a-store-gets-zeros.md) | A reader of a zarr store got zeros for chunks that were still to come | `reader-hangs-in-a-committed-store` |
@@ -721,8 +728,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [restored-version-is-linked-as-tonights](restored-version-is-linked-as-tonights.md) | `ln` and `mv` took a restored version for tonight's |  |
 | [results-are-saved-below-a-bare-mount-point](results-are-saved-below-a-bare-mount-point.md) | Results were saved below a bare mount point | `first-result-is-saved-below-a-bare-mount-point`, `unmounted-bind-mount-takes-the-results` |
 | [retries-line-drops-daemon-and-hangs](retries-line-drops-daemon-and-hangs.md) | A line from `weir retries` lacks `--daemon` |  |
-| [retries-line-drops-streams-and-variables](retries-line-drops-streams-and-variables.md) **(open)** | A line from `weir retries` ran without its task's streams or variables | `retries-line-drops-its-output-and-frees-its-input`, `retries-line-runs-without-a-variable`, `retries-line-drops-a-users-variable`, `retries-line-runs-without-its-pipe`, `retries-line-truncates-later-tasks-results`, `retries-line-misses-a-loops-pipe` |
+| [retries-line-drops-streams-and-variables](retries-line-drops-streams-and-variables.md) **(open)** | A line from `weir retries` ran without its task's streams or variables | `retries-line-drops-its-output-and-frees-its-input`, `retries-line-runs-without-a-variable`, `retries-line-drops-a-users-variable`, `retries-line-runs-without-its-pipe`, `retries-line-truncates-later-tasks-results`, `retries-line-misses-a-loops-pipe`, `retries-line-truncates-a-concurrent-tasks-result` |
 | [retries-omit-a-task-whose-row-failed](retries-omit-a-task-whose-row-failed.md) | A task whose shared output had failed was never listed |  |
+| [retrys-new-folder-fires-empty](retrys-new-folder-fires-empty.md) **(open)** | A folder that a retry makes afresh fires empty |  |
 | [returning-home-discards-its-granted-files](returning-home-discards-its-granted-files.md) | A node that rejoined discarded its good copies of small files |  |
 | [returning-node-deletes-the-last-good-copy](returning-node-deletes-the-last-good-copy.md) | A node that came back deleted the last good copy of a file in the overflow | `returning-node-deletes-the-last-good-remains`, `returning-node-cannot-mend-an-emptied-overflow`, `empty-disk-deletes-a-streams-parts` |
 | [rewound-listing-shows-removed-files](rewound-listing-shows-removed-files.md) | A rewound listing showed files that had been removed |  |
@@ -753,7 +761,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [unknown-status-is-taken-for-a-known-one](unknown-status-is-taken-for-a-known-one.md) **(open)** | An unknown exit status committed half a file, or failed a good one | `python-exception-commits-half-on-6.1`, `good-copy-fails-under-after-on-6.1`, `busy-node-loses-exit-statuses` |
 | [unlocked-range-stays-locked-for-other-nodes](unlocked-range-stays-locked-for-other-nodes.md) **(open)** | An unlocked range stays locked for other nodes |  |
 | [unrelated-rule-decides-when-workers-end](unrelated-rule-decides-when-workers-end.md) | An unrelated `**` rule decided when workers end | `workers-end-before-their-folders-writer`, `two-steps-of-workers-wait-for-each-other`, `workers-beside-each-other-never-end` |
-| [unseen-damage-and-one-crash-lose-a-file](unseen-damage-and-one-crash-lose-a-file.md) | Unseen damage and the loss of the other holder make a file unreadable |  |
+| [unseen-damage-and-one-crash-lose-a-file](unseen-damage-and-one-crash-lose-a-file.md) **(open)** | Unseen damage and the loss of the other holder make a file unreadable |  |
 | [version-behind-takes-anothers-mode](version-behind-takes-anothers-mode.md) | A restored version had another file's mode and time | `restored-version-takes-anothers-mode-and-time` |
 | [wait-passes-a-late-half-filled-folder](wait-passes-a-late-half-filled-folder.md) | `weir wait` passed a folder that was still being filled |  |
 | [wait-saved-passes-half-of-a-ruled-store](wait-saved-passes-half-of-a-ruled-store.md) | `weir wait --saved` passed half of a store that had fired |  |

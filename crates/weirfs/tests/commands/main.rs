@@ -11,6 +11,7 @@ mod lost_nodes;
 mod members;
 mod mounts;
 mod nights;
+mod odd_names;
 mod recovery;
 mod report;
 mod run;

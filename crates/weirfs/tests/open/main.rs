@@ -12,6 +12,7 @@ mod handles;
 mod locks;
 mod marks;
 mod saving;
+mod steps;
 mod stores;
 
 use std::time::Duration;
