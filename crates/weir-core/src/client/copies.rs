@@ -328,7 +328,7 @@ impl Copies {
 
     /// When a node is retired, spare copies may be needed, and so may what is here of its files that
     /// were not committed.
-    pub fn roster_changed(&mut self, roster: &Roster) {
+    pub fn roster_changed(&mut self, roster: &Roster, out: &mut Outbox) {
         let floors = roster.floors();
         if std::mem::replace(&mut self.floors, floors) == floors {
             return;
@@ -339,6 +339,9 @@ impl Copies {
             |id: &&GenId| homes.contains(&id.home) && !self.retired_homes.contains(&id.home);
         let orphans: Vec<GenId> = self.held.keys().filter(is_news).copied().collect();
         self.retired_homes = homes;
+        // The shard may answer the audit before it has heard of the retirement.
+        let parts = orphans.iter().filter(|id| self.held[id].is_none());
+        parts.for_each(|&id| out.emit(Effect::SpreadRemains(id)));
         self.audit(orphans);
         self.undecided.extend(self.surplus.keys());
         self.outlasted.clear();

@@ -439,7 +439,7 @@ impl Core {
 
     fn follow_roster(&mut self) {
         let roster = self.views.roster();
-        self.copies.roster_changed(roster);
+        self.copies.roster_changed(roster, &mut self.out);
         self.gateways.follow(roster, &mut self.out);
         let Some(me) = self.incarnation() else { return };
         if roster.is_retired(me) {
