@@ -138,6 +138,20 @@ fn a_folder_is_run_once_last_nights_freed_file_has_been_written_again() {
 }
 
 #[test]
+fn a_folder_whose_freed_names_are_cleared_is_run_for_new_inputs() {
+    let cluster = Cluster::start(WEIR, SCANS);
+    let night = || worker(&cluster, 1, "*/raw/*", r#"rm -f $2/image; cat "$1"/* > $2/image"#);
+    cluster.task(0, "ingest", "mkdir -p n/raw/7; echo monday > n/raw/7/a").succeeds();
+    ends(&cluster, night(), 0);
+    cluster.weir(&["reset"]).succeeds();
+    let worker = night();
+    wait_until("its first look", || worker.stderr().contains("has been freed"));
+    cluster.task(0, "ingest", "rm n/raw/7/a; echo tuesday > n/raw/7/b").succeeds();
+    ends(&cluster, worker, 0);
+    assert_eq!(read(&cluster, "n/image"), "tuesday\n");
+}
+
+#[test]
 fn a_folder_is_run_beside_a_freed_file_that_is_another_steps_input() {
     let rules = r#"files = [
         { path = "*/raw", writer = "ingest", keep = { until = "{1}/flagged", any_version = true } },

@@ -169,7 +169,10 @@ impl Queue {
         self.spent += u64::from(found.stage == Stage::Spent);
         self.scans.entry(found.seen.path.split().0.into()).or_insert((found.age.0, 0)).1 += 1;
         if let Stage::Blocked(input) = &found.stage {
-            let new = (InputState::Awaited, BTreeSet::new());
+            // Only a freed input blocks a match whose command has never been started.
+            let is_freed = found.blocks.is_some() && !found.was_tried;
+            let new =
+                (if is_freed { InputState::Freed } else { InputState::Awaited }, BTreeSet::new());
             self.blocked.entry(input.clone()).or_insert(new).1.insert(key);
             self.tell(self.scout);
         }
