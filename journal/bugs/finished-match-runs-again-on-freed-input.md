@@ -9,7 +9,7 @@ After `weir reset`, a rename, a remade folder or a pause of the scout's node, a 
 **Fix.** Each attempt looks at its match, with views that are up to date, before its command starts. It is not started if an input there is freed, or has a committed output that is about to free it. A match may be only a flag, so the queue remembers one file for each `keep` rule that its last success opened elsewhere, and the attempt looks at those too. Beside that, a success follows its version through renames, counts for the folder that was really read, and starts a new round of the scout whenever it opened a version that the scout had not reported.
 
 Independent tests found the first fix too broad. A success that had only skipped a temporary name followed the rename (`renamed-match-that-was-skipped-is-never-run`), so now it must have opened something.
-A folder was given up for last night's freed file (`folder-with-last-nights-freed-name-is-given-up`), and now waits for that to be written again. Another step's freed input counted too (`folder-is-given-up-for-a-file-that-it-never-reads`).
+A folder was given up for last night's freed file (`folder-with-last-nights-freed-name-is-given-up`), and now waits for that to be written again. Its mere removal is not enough (`clearing-freed-names-reruns-a-folder`). Another step's freed input counted too (`folder-is-given-up-for-a-file-that-it-never-reads`).
 A folder of links (`reset-reruns-a-folder-of-links-and-loses-its-image`) is covered as a flag is. What a flag read counts only for that version of it (`rewritten-flag-is-given-up`).
 
 Seed 355 of the queues' nights was the scout's case: the step failed for a version that no longer existed. It fails again with only that part of the fix taken out.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::Instant;
 use weir_core::{
-    Answer, Commit, GenId, GenStanding, Generation, InputState, Kind, Name, Outcome, Query,
-    QueueOp, Report, Request, RootOp, Scouting, Standing, State, TaskId, Topic,
+    Answer, Commit, DirView, Entry, GenId, GenStanding, Generation, InputState, Kind, Name,
+    Outcome, Query, QueueOp, Report, Request, RootOp, Scouting, Standing, State, TaskId, Topic,
 };
 use weir_fs::inputs::restored::others_retry;
 
@@ -83,13 +83,30 @@ async fn input_state(
             }
             Kind::Symlink(_) | Kind::Pipe => false,
         },
-        Ok(Walk::Missing(_)) | Err(_) => known == InputState::Freed,
+        Ok(Walk::Missing(_)) | Err(_) => {
+            known == InputState::Freed && has_successor(node, path, sync).await
+        }
     };
     match (is_sound, has_ended) {
         (true, _) => InputState::Sound,
         (false, false) => waits,
         (false, true) => InputState::Hopeless,
     }
+}
+
+/// Whether the directory of a freed file that has been removed has another under the same rule, which is
+/// not freed. Without one, a command would only destroy what was made from the first.
+async fn has_successor(node: &Node, path: &Name, sync: bool) -> bool {
+    let (directory, pipeline) = (Name::from(path.split().0), node.pipeline());
+    let Ok((_, Entry { kind: Kind::Dir(dir), .. })) = node.resolve(&directory, sync).await else {
+        return false;
+    };
+    let rule = |path: &Name| pipeline.file_rule(path).map(|rule| rule.path.as_str());
+    let is_successor = |(name, entry): (Name, Entry)| {
+        entry.file().is_some_and(|file| !matches!(file.current.state, State::Freed(_)))
+            && rule(&directory.join(&name)) == rule(path)
+    };
+    node.look(dir, DirView::snapshot).await.entries().any(is_successor)
 }
 
 /// Whether a task of `step` that opened `file` now would not be told that it has failed.

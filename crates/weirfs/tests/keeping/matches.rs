@@ -138,17 +138,21 @@ fn a_folder_is_run_once_last_nights_freed_file_has_been_written_again() {
 }
 
 #[test]
-fn a_folder_whose_freed_names_are_cleared_is_run_for_new_inputs() {
-    let cluster = Cluster::start(WEIR, SCANS);
-    let night = || worker(&cluster, 1, "*/raw/*", r#"rm -f $2/image; cat "$1"/* > $2/image"#);
-    cluster.task(0, "ingest", "mkdir -p n/raw/7; echo monday > n/raw/7/a").succeeds();
-    ends(&cluster, night(), 0);
-    cluster.weir(&["reset"]).succeeds();
-    let worker = night();
-    wait_until("its first look", || worker.stderr().contains("has been freed"));
-    cluster.task(0, "ingest", "rm n/raw/7/a; echo tuesday > n/raw/7/b").succeeds();
-    ends(&cluster, worker, 0);
-    assert_eq!(read(&cluster, "n/image"), "tuesday\n");
+fn a_folder_whose_freed_names_are_cleared_is_run_only_for_new_inputs() {
+    for (next, status, image) in
+        [(":", 1, "monday\n"), ("echo tuesday > n/raw/7/b", 0, "tuesday\n")]
+    {
+        let cluster = Cluster::start(WEIR, SCANS);
+        let night = || worker(&cluster, 1, "*/raw/*", r#"rm -f $2/image; cat "$1"/* > $2/image"#);
+        cluster.task(0, "ingest", "mkdir -p n/raw/7; echo monday > n/raw/7/a").succeeds();
+        ends(&cluster, night(), 0);
+        cluster.weir(&["reset"]).succeeds();
+        let worker = night();
+        wait_until("its first look", || worker.stderr().contains("has been freed"));
+        cluster.task(0, "ingest", &format!("rm n/raw/7/a; {next}")).succeeds();
+        ends(&cluster, worker, status);
+        assert_eq!(read(&cluster, "n/image"), image);
+    }
 }
 
 #[test]
