@@ -8,6 +8,6 @@
 
 **Fix.** The library is kept only where no other user could make its path. With no such place, tasks run without it.
 
-**Cost.** Small calls are slower for such a user. `weir doctor` says why.
+**Cost.** Small calls are slower for such a user. `weir doctor` says why. The old kernels' guests had `/var/tmp` as their home, and so lost the library until they were given a real one.
 
 **Tests.** `commands as_root::no_library_is_preloaded_from_where_another_host_may_have_another_users`.
