@@ -624,7 +624,6 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [dup2-beside-a-write-misplaces-it](dup2-beside-a-write-misplaces-it.md) **(open)** | With the library, `dup2` beside a write lost records, and a shared descriptor read zeros | `half-made-write-shows-zeros-to-another-descriptor`, `shared-descriptor-shows-zeros` |
 | [earlier-child-frees-a-tasks-unread-input](earlier-child-frees-a-tasks-unread-input.md) | A script's background job freed an input for the task that the script became |  |
 | [emptied-directory-stays-fired-next-night](emptied-directory-stays-fired-next-night.md) | An emptied directory stayed fired for the next night |  |
-| [empty-disk-deletes-a-streams-parts](empty-disk-deletes-a-streams-parts.md) | A start on an empty disk deletes a stream's parts |  |
 | [emptying-an-empty-file-keeps-its-time](emptying-an-empty-file-keeps-its-time.md) | Emptying an empty file did not renew its time |  |
 | [exit-directory-waits-for-its-own-reader](exit-directory-waits-for-its-own-reader.md) **(open)** | An `"exit"` directory waits for its own reader | `job-log-holds-an-exit-directory` |
 | [failed-reader-locks-everyone-out-of-a-database](failed-reader-locks-everyone-out-of-a-database.md) **(open)** | A failed reader locks everyone out of a database |  |
@@ -632,7 +631,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [failed-tasks-pipe-counts-as-a-flag](failed-tasks-pipe-counts-as-a-flag.md) **(open)** | A failed task's FIFO counts as a flag |  |
 | [file-bound-into-a-container-gives-eio](file-bound-into-a-container-gives-eio.md) **(open)** | A file that is bound into a container gives `EIO` |  |
 | [file-mapped-while-empty-commits-after-a-kill](file-mapped-while-empty-commits-after-a-kill.md) | A file that was mapped while empty committed after its writer was killed |  |
-| [finished-match-runs-again-on-freed-input](finished-match-runs-again-on-freed-input.md) | A finished match was run again on its freed input, and wiped its output | `reset-under-a-worker-destroys-input-and-output`, `reset-reruns-a-freed-match-and-loses-its-output`, `worker-reruns-a-freed-match-and-destroys-its-output`, `remade-folder-is-run-twice-and-loses-its-image`, `renamed-scan-is-run-again-and-loses-its-image`, `renamed-match-that-was-skipped-is-never-run`, `folder-with-last-nights-freed-name-is-given-up`, `folder-is-given-up-for-a-file-that-it-never-reads`, `reset-reruns-a-folder-of-links-and-loses-its-image`, `rewritten-flag-is-given-up` |
+| [finished-match-runs-again-on-freed-input](finished-match-runs-again-on-freed-input.md) | A finished match was run again on its freed input, and wiped its output | `reset-under-a-worker-destroys-input-and-output`, `reset-reruns-a-freed-match-and-loses-its-output`, `worker-reruns-a-freed-match-and-destroys-its-output`, `remade-folder-is-run-twice-and-loses-its-image`, `renamed-scan-is-run-again-and-loses-its-image`, `renamed-match-that-was-skipped-is-never-run`, `folder-with-last-nights-freed-name-is-given-up`, `clearing-freed-names-reruns-a-folder`, `folder-is-given-up-for-a-file-that-it-never-reads`, `reset-reruns-a-folder-of-links-and-loses-its-image`, `rewritten-flag-is-given-up` |
 | [fired-directory-denies-what-can-still-come](fired-directory-denies-what-can-still-come.md) | A fired directory denied names that could still come | `removed-member-is-called-missing`, `fired-directory-denies-a-later-steps-folder`, `look-in-a-fired-scan-waits-for-the-step` |
 | [fired-scan-denies-a-wildcard-folder](fired-scan-denies-a-wildcard-folder.md) **(open)** | A fired scan denies a folder that a wildcard allows |  |
 | [firing-lands-on-a-renamed-directory](firing-lands-on-a-renamed-directory.md) | A firing landed on a directory that had been renamed |  |
@@ -648,6 +647,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [half-removed-folder-is-renamed](half-removed-folder-is-renamed.md) | A folder that had been removed could still be renamed |  |
 | [handed-descriptor-loses-its-mark](handed-descriptor-loses-its-mark.md) **(open)** | A handed descriptor loses its mark |  |
 | [handle-misses-its-tasks-change](handle-misses-its-tasks-change.md) **(open)** | A descriptor did not show its own task's append | `handle-misses-its-tasks-redirected-output`, `path-descriptor-gives-an-old-size` |
+| [handle-misses-its-tasks-write-after-a-close](handle-misses-its-tasks-write-after-a-close.md) **(open)** | A handle on a removed file can miss its task's write |  |
 | [hard-link-escapes-a-lock-or-a-twin](hard-link-escapes-a-lock-or-a-twin.md) **(open)** | A hard link gave a lock two holders, or did not know of another link | `hard-link-gives-a-lock-two-holders`, `racing-links-do-not-know-each-other` |
 | [hidden-python-is-taken-for-harmless](hidden-python-is-taken-for-harmless.md) **(open)** | A Python that Yama hid was taken for a harmless one | `hidden-pythons-exception-commits-half`, `tarfile-packs-a-short-file-on-6.1` |
 | [homes-old-record-outranks-later-syncs](homes-old-record-outranks-later-syncs.md) | A home's old record on disk outranked bytes that were synced later | `stale-remains-outrank-later-synced-bytes` |
