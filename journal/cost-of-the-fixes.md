@@ -1,0 +1,85 @@
+# What the fixes of 0.11.0 cost beside 0.10.0
+
+0.11.0 gives up [granted creates and rm's early answers](no-early-answers.md), [`--map-memory`](mapping-memory.md), and [the library's rings for `read` and `write` in programs with threads](bugs/dup2-beside-a-write-misplaces-it.md).
+Each attempt of `weir work` also [makes more requests](bugs/finished-match-runs-again-on-freed-input.md). These are the medians of three runs:
+
+| | 0.10.0 | 0.11.0 | Change | Do the ranges overlap? |
+|---|---|---|---|---|
+| Small files a second | 2,662 | 1,239 | 53% fewer | No |
+| Real scans, CPU-s/GB | 213 | 350 | 64% more | No |
+| Real scans, close to end-of-file, p99, ms | 284 | 305 | 7% later | No |
+| Pairs at 4 KiB, plain, GB/s | 3.78 | 3.24 | 14% slower | No |
+| The same, encrypted | 2.46 | 2.21 | 10% slower | Yes |
+| Workers' tasks a second: `true` | 1,653 | 1,513 | 8% fewer | Yes |
+| The same with `cp` | 727 | 670 | 8% fewer | Yes |
+
+The time from a scan's last close to its image, the longest create, and pairs at larger calls show no clear change. One thread's image never came in under 0.54 s, though, where 0.10.0's best was 0.30 s.
+
+No loss was traced to a commit. The small files are back near their rate [before grants](grants.md#measured), so that is their likely cause. The causes of the scans' CPU time and of the slower calls of 4 KiB are not known: the pairs' programs start no threads.
+
+## Method
+
+189ffbe9 is release 0.10.0, and 3bd6cde0 is 0.11.0 before its last few fixes. They ran in turn, three times each with no warm-up, on a fresh virtual machine with 32 AMD EPYC cores of family 25 and 128 GiB.
+The machine ran nothing else, but its host did. Each run of 3bd6cde0 waited longer for the host than the run before it, and the third far longer, so a loss of a tenth is not proven. No run failed or hung.
+
+```sh
+cargo build --release --bin weir --bin weir-telescope
+weir bench night --only scans --scan-rounds 1 --scan-seconds 3
+weir bench small-files --cores 8
+weir bench pairs --run-ms 300 --systems weir,weir-plain --cores 8
+```
+
+The workers' two rates came last in each run, by [the manual's method](../docs/work.md#speed), with a new cluster for each. `weir status` counted 1,600 successes and no failure each time, and 1,600 committed outputs of `cp`. Those were not read back.
+
+## Figures
+
+Figures are in the order of the runs, and bold marks a median that is worse than the whole range beside it.
+
+| | 189ffbe9 (0.10.0) | 3bd6cde0 |
+|---|---|---|
+| Waiting for the host, s | 1.8, 1.9, 7.4 | 5.3, 11, 65 |
+| Real scans, last close to the image, ms: listed | 665, 324, 582 | 558, 570, 661 |
+| Sorted | 580, 302, 555 | **590, 541, 667** |
+| Shuffled | 580, 671, 463 | 599, 581, 716 |
+| Pool | 533, 655, 589 | 610, 570, 618 |
+| Last close to the firing, ms: listed | 266, 163, 220 | 223, 226, 243 |
+| Sorted | 253, 183, 253 | 250, 176, 305 |
+| Shuffled | 300, 296, 297 | **338, 420, 436** |
+| Pool | 438, 608, 514 | 497, 462, 572 |
+| Firing to image, times tmpfs: listed | 4.96, 2.15, 3.91 | 3.91, 3.03, 5.20 |
+| Sorted | 4.65, 1.77, 3.89 | 4.40, 3.35, 4.95 |
+| Shuffled | 3.80, 5.44, 2.27 | 3.52, 2.02, 3.64 |
+| Pool | 6.45, 3.49, 5.18 | **7.72, 7.24, 2.85** |
+| Longest create, ms | 703, 441, 662 | 566, 610, 775 |
+| Close to end-of-file, ms: p50 | 123, 94, 121 | 119, 115, 150 |
+| p99 | 249, 284, 285 | **305, 298, 413** |
+| CPU-s/GB | 246, 206, 213 | **348, 350, 387** |
+| The staged run's | 22.0, 27.7, 26.1 | 22.0, 22.3, 22.8 |
+| CPU time, times staged | 11.2, 7.4, 8.2 | **15.8, 15.7, 17.0** |
+| Bytes sent for each written | 1.01, 1.02, 1.01 | 1.03, 1.02, 1.02 |
+| Small files a second | 1,981, 2,662, 2,785 | **1,239, 1,117, 1,416** |
+| Through the mount | 2,392, 2,548, 2,240 | **1,272, 1,211, 1,235** |
+| Four pairs, encrypted, GB/s: 4 KiB | 2.46, 2.66, 2.34 | **2.21, 2.14, 2.64** |
+| 64 KiB | 2.63, 2.96, 2.44 | 2.62, 2.61, 2.36 |
+| 1 MiB | 2.17, 2.61, 2.25 | 2.32, 2.18, 2.59 |
+| Encrypted, CPU-s/GB: 4 KiB | 2.66, 2.17, 2.77 | **3.20, 3.30, 2.67** |
+| 64 KiB | 2.39, 2.39, 2.55 | 2.55, 2.42, 2.59 |
+| 1 MiB | 2.81, 2.67, 2.77 | 2.59, 2.62, 2.35 |
+| Four pairs, plain, GB/s: 4 KiB | 3.56, 3.83, 3.78 | **3.24, 3.12, 3.43** |
+| 64 KiB | 4.53, 4.87, 4.99 | 4.66, 4.44, 5.47 |
+| 1 MiB | 4.19, 3.94, 3.99 | **3.83, 4.33, 3.93** |
+| Plain, CPU-s/GB: 4 KiB | 2.02, 1.89, 2.00 | **2.20, 2.32, 2.11** |
+| 64 KiB | 1.57, 1.50, 1.43 | **1.58, 1.62, 1.36** |
+| 1 MiB | 1.71, 1.92, 1.87 | 2.03, 1.60, 1.78 |
+| Workers' tasks a second: `true` | 1,653, 1,679, 1,599 | **1,513, 1,433, 1,640** |
+| `cp` of two bytes | 729, 727, 614 | 667, 670, 687 |
+
+## What was not timed
+
+- **Small `read` and `write` calls in a program with threads.** Here only the imager's pool has threads, and it reads files of 100 KB. At 4 KiB a call, the mount was [15 to 20 times slower](small-calls.md) when the rings came, so this may be the largest loss.
+- **Mapping large inputs,** where `--map-memory` had taken one reader [from about 1 GB/s to over 9](mapping-memory.md#options).
+- **`rm -r`,** which `bench/remove.py` times, and creates from a single thread.
+- The delay from a create to its worker's command, and the takeover of a lost node's attempts.
+- Chunks of 150 MB, the paced and flat-out nights, the other cases of `weir bench`, real programs, and idle servers.
+- Separate hosts, where each added round trip takes longer than on loopback.
+- The fixes after 3bd6cde0.
