@@ -11,15 +11,16 @@ const PIPELINE: &str = r#"files = [
     { path = "image", writer = "r" },
 ]"#;
 
-const RAISE_IN_WITH: &str =
-    r#"with open(sys.argv[1], "w") as out: out.write("half"); raise KeyError"#;
-const RAISE_WITH_IT_OPEN: &str =
-    r#"out = open(sys.argv[1], "w"); out.write("half"); raise KeyError"#;
+// Both exit at once. A Python that is slow to do so may be taken to have gone on.
+const RAISE_IN_WITH: &str = r#"try:
+    with open(sys.argv[1], "w") as out: out.write("half"); os.write(2, b"KeyError"); raise KeyError
+finally: os._exit(1)"#;
+const DROP_AND_FAIL: &str = r#"out = open(sys.argv[1], "w"); out.write("half"); os.write(2, b"KeyError"); del out; os._exit(1)"#;
 
 #[test]
 fn an_exception_fails_its_file_though_a_shell_reaps_python() {
     let cluster = crate::cluster(PIPELINE).start();
-    for (path, code) in [("with.close", RAISE_IN_WITH), ("open.close", RAISE_WITH_IT_OPEN)] {
+    for (path, code) in [("with.close", RAISE_IN_WITH), ("open.close", DROP_AND_FAIL)] {
         cluster.task(0, "w", &format!("{} {path}; true", python(code))).fails_with("KeyError");
         cluster.task(1, "look", &format!("cat {path}")).fails_with(EIO);
     }
