@@ -6,7 +6,7 @@
 
 **Fix.** The library asks again when it sees such a size.
 
-**Tests.** `calls small::a_cached_size_is_one_that_the_file_has_had`.
+**Tests.** `calls small::a_cached_size_is_one_that_the_file_has_had`. `handles kernel::each_ring_gives_the_kernel_a_larger_false_size` now looks by a raw system call, with the same assertions.
 
 **What is left.** A raw system call still gets the false size. `open handles::a_cached_size_from_a_raw_call_is_one_that_the_file_has_had` shows that, and is marked as known to fail.
 

@@ -12,7 +12,9 @@ fn each_ring_gives_the_kernel_a_larger_false_size() {
 fd, found = os.open('f', O_WRONLY | O_CREAT), (ctypes.c_uint64 * 32)()
 def cached_size():
     empty_path_and_dont_sync, size = 0x5000, 0x200
-    assert ctypes.CDLL(None).statx(fd, b'', empty_path_and_dont_sync, size, found) == 0
+    # The library's statx would ask again.
+    statx = {'x86_64': 332, 'aarch64': 291}[os.uname().machine]
+    assert ctypes.CDLL(None).syscall(statx, fd, b'', empty_path_and_dont_sync, size, found) == 0
     return found[5]
 def size_after_a_ring_beyond(size):
     for _ in range(100_000):
