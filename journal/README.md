@@ -150,6 +150,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Measured on release 0.4.0](timing-0.4.0.md) |  |
 | [What 0.9.0 costs beside 0.8.0](timing-0.9.0.md) |  |
 | [What 0.10.0 gains and costs beside 0.8.0](timing-0.10.0.md) |  |
+| [What the fixes of 0.11.0 cost beside 0.10.0](cost-of-the-fixes.md) |  |
 | [0.4.0 against 0.3.0](against-the-last-release.md) |  |
 | [The road from `baseline`](from-the-baseline.md) |  |
 | [Reading the finished code against its promises](review.md) |  |
