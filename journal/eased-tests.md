@@ -25,6 +25,9 @@ Three tests followed new behaviour. `a_second_night_never_fires_on_the_first_nig
 for [a reopened step](rounds-of-a-step.md), so the first gets its `EIO` only from `weir finish --failed`. `a_flag_that_is_restored_does_not_fire_a_directory_without_its_failed_member` demands that the member
 is gone and a reader waits, where it demanded that the member stays failed. The simulator's check of firings briefly excused a held directory, and is as strict as before again.
 
+Other changes came with the fixes of freeing. `a_loop_frees_what_it_cannot_hold_once_its_output_is_on_two_nodes` asserted a bug, and its workload now demands the opposite. `readers side_files` demands that a refused index fails its task.
+The queues' own tests run at level 12, and none at 11. The shards' invariant that a commit lists two holders is **less strict**: it lets a task's file list only its home, as a sealed output does whose other holders are retired.
+
 ## Marked tests
 
 `known_bug` took a closure and passed on any panic in it, a time-out included. `racing_bug` passed whatever happened.

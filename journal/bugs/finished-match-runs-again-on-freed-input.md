@@ -17,3 +17,5 @@ Seed 355 of the queues' nights was the scout's case: the step failed for a versi
 **Test.** `keeping matches`, and core's `a_version_that_the_scout_saw_between_the_claimed_and_the_opened_one_is_not_run` and `a_version_that_is_renamed_under_its_attempt_runs_again_only_if_that_fails`.
 
 **Cost.** A round trip for each directory of the match's path, and of a matched folder's tree, before each attempt, and one to the root group. A folder with freed inputs that is still there after `weir reset` is given up.
+
+**Still open**, from reading the code, with no test. The command is still started in three cases: a folder was emptied of its freed names before the workers started after a reset; a flag's night was renamed and then reset; or a flag was written again and names the same freed input.

@@ -9,3 +9,5 @@ A worker ran one of six matches, since another step's `until` had freed the rest
 **Fix.** A freed match that has had no success is given up. One that goes after an attempt has met its failure is awaited until its sources end, and is then given up. A worker refuses to start if a step beside its own can free its matches.
 
 **Test.** `keeping matches::a_match_that_is_freed_while_it_waits_is_given_up`, `work endings::a_match_that_is_deleted_after_a_failed_attempt_is_given_up`, `work waits::a_reader_waits_while_a_clean_retry_two_steps_back_has_removed_its_stream`, and the rules' `matches_that_a_step_beside_this_one_frees_are_refused`.
+
+**Still open**, from reading the code, with no test. A file that another attempt reads and frees before the scout has ever seen it is skipped, with status 0.

@@ -9,3 +9,5 @@ Every scan had fired, and no worker ever exited.
 **Fix.** Status says that the night cannot go on while idle workers wait for a troubled step that runs nothing, which raises the alert. The workers still wait for `weir finish`. To end them after ten minutes was turned down: a longer pause between scans, on a night with one failed task, would leave the rest of the night with no workers.
 
 **Test.** `keeping workers::status_names_a_troubled_step_that_idle_workers_wait_for`.
+
+**Still open**, from reading the code, with no test. Such a night does not finish with nobody awake.
