@@ -28,6 +28,19 @@ is gone and a reader waits, where it demanded that the member stays failed. The 
 Other changes came with the fixes of freeing. `a_loop_frees_what_it_cannot_hold_once_its_output_is_on_two_nodes` asserted a bug, and its workload now demands the opposite. `readers side_files` demands that a refused index fails its task.
 The queues' own tests run at level 12, and none at 11. The shards' invariant that a commit lists two holders is **less strict**: it lets a task's file list only its home, as a sealed output does whose other holders are retired.
 
+These came with [the end of early answers](no-early-answers.md), and with the fixes of file calls:
+
+| Test | Change |
+|---|---|
+| `weir-sim grants`, `faults grants` | **Less is covered:** no test has a holder with unlogged creates. Six planted bugs, the check of a create with no lease, and `a_writer_whose_every_create_waits_long…` went with that code. No file that was made may now be missing |
+| `preload windows` | Deleted with `--map-memory` |
+| `a_link_that_finds_no_room_lets_go_of_its_folder` | It waits for the call and not for the name, and demands that the name is never made |
+| `a_raw_append_never_lands_before_the_end` | It demanded a refusal, and now demands the bytes at the end |
+| `a_signal_interrupts_a_blocked_read`, `a_signal_is_not_lost_between_two_waits` | A child process sends the alarms, since a thread would cost the reader its ring. The first also has a case with a thread |
+| `an_unseen_read_after_a_look…` | It uses Perl, since a hidden Python's look now waits. `pythons_read_after_a_look…` keeps Python |
+| `each_ring_gives_the_kernel_a_larger_false_size` | It looks by a raw `statx`, since the library's hides that size |
+| Two tests of a lock on a file that another node has moved | They briefly expected `ESTALE`, which fitted them to a regression. Both are as they were |
+
 ## Marked tests
 
 `known_bug` took a closure and passed on any panic in it, a time-out included. `racing_bug` passed whatever happened.

@@ -17,5 +17,5 @@ Shards still serve grants, and other nodes still wait for a holder. A cluster at
 
 ## The cost
 
-A task makes or removes one file for each round trip to the log. That was not measured again, since the machine was busy. By [the figures from when grants came](grants.md#measured), `weir bench small-files` falls from
+A task makes or removes one file for each round trip to the log. At a load of 110, a task that writes 2,000 small files took 7 to 16 s, and 1 s on 0.10.0. By [the figures from when grants came](grants.md#measured), `weir bench small-files` falls from
 about 2,400 files a second to 1,450, and one Python task on a loaded host from about 2,500 to 300. `weir rm -r` still removes a directory's files in a few log entries.

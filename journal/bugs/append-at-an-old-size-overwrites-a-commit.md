@@ -11,3 +11,5 @@
 **Cost.** A program that means to overwrite such bytes must take a lock first, or open the file again.
 
 **Reproducers.** `client/append-at-an-old-size-overwrites-a-commit.sh`.
+
+**Later finds, now fixed.** `append-at-a-read-handles-old-size-overwrites-a-commit`.

@@ -14,3 +14,5 @@
 any task's lock then ended a shell's `while read` loop over a list that had been appended to, with status 0.
 
 **Reproducers.** `flock-command-outside-a-task-gets-an-old-size.sh`, `flocks-command-is-told-an-old-size.sh`, `killed-flock-command-takes-back-an-update.sh`, `lock-misses-an-inherited-handle.sh` and `lock-leaves-standard-input-on-old-bytes.sh`.
+
+**Later finds, now fixed.** `killed-command-of-flock-takes-the-last-update` has the same cause. `tasks-lock-ends-its-drivers-loop` and `drivers-loop-still-ends-early` came of the first two fixes, and `calls locks::a_tasks_lock_on_another_file_does_not_end_its_drivers_loop` guards them.

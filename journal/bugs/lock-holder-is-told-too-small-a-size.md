@@ -11,3 +11,5 @@
 **Cost.** One more round trip for such a `stat`.
 
 **Reproducers.** `lock-holder-is-told-too-small-a-size.sh` and `lock-holder-is-told-an-old-size.sh`.
+
+**What is left.** By reading, a streamed file that has an unwritten range in its middle is still told as too short.

@@ -13,3 +13,5 @@
 **What is left.** If the lock is on some other file, or the change was made under none, a handle still gives the old bytes of a file that another node has changed and then removed. `open handles::a_lock_on_another_file_shows_no_old_bytes_of_one_that_was_changed_and_removed` shows that, and is marked as known to fail.
 
 **Reproducers.** `lock-shows-old-bytes-of-a-removed-file.sh` and `old-handle-keeps-its-size-after-a-lock.sh`, with `fstat-under-a-lock-gives-an-old-size.sh`.
+
+**Later finds, now fixed.** `lock-spoils-a-handle-on-a-replaced-file` came of the first fix.

@@ -11,3 +11,5 @@
 **Cost.** The second copy begins only when the first is whole, and a rename that copies asks the catalog once more whether its source is still in place.
 
 **Reproducers.** `stress/refused-mv-takes-the-file-away.py` and `stress/folder-mv-locks-a-full-node.py`.
+
+**Later finds, now fixed.** `touch-during-a-copying-mv-is-undone` and `touch-during-a-folders-mv-is-undone`: the first fix kept the attributes from before the copy. `order renames::a_time_that_is_set_while_a_rename_copies_its_file_stays` guards that.

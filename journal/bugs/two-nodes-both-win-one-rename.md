@@ -10,3 +10,5 @@ Independent testing broke two earlier fixes. A new FUSE inode for a folder broke
 **Tests.** `order renames::of_several_nodes_that_make_one_rename_only_one_is_told_0`. It makes 300 races, since nothing outside the kernel can stop a rename between its lookups.
 
 **Reproducers.** `client/two-nodes-both-win-one-rename.sh`.
+
+**Later finds, now fixed.** `rename-in-a-moved-folder-breaks-getcwd`, `rename-in-a-moved-folder-gives-its-lock-two-holders` and `two-nodes-both-win-a-rename-over-a-file`.

@@ -11,3 +11,7 @@
 **Cost.** The write is refused even if the other name has since been removed too, unless the writer's own task did that. The log gives the same answer for a twin that has been removed as for one that has been appended to, and there the write would be lost.
 
 **Reproducers.** `client/write-after-link-and-unlink-is-lost.sh`.
+
+**Later finds, now fixed.** `write-to-a-file-with-no-names-gets-eperm` came of the first fix.
+
+**What is left.** A reading handle on the removed name still gives the old bytes after its task has changed the new one.
