@@ -9,3 +9,5 @@
 **Fix.** The home watches from the failure on. It takes the seconds that have confirmed for its matches, so it copies nothing until one of them leaves. Once the home is retired, each audit tells every holder to watch (core `shard/holders.rs`). That alone left a gap of up to 5 s, which the test met once in seven runs: the audit can be answered before the shard hears of the retirement. So a node also starts to watch its parts as soon as its own roster shows that.
 
 **Test.** `copies confirmed::a_stale_part_is_no_copy_of_a_file_that_its_own_writer_failed`, which loses the two in either order.
+
+**Still open,** by reading. Holders count the true copies, and the log does not. Status can say healthy for the second or so until a holder's roster shows its match's loss.

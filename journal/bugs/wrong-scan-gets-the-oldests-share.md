@@ -9,3 +9,5 @@
 **Fix.** Scans are grouped by the nearest folder that holds several, and each group has one oldest. One for each rule was tried first, and independent testing showed that last night's unfinished scan then stalled tonight's (`last-nights-half-scan-takes-the-oldests-room`). So a layout with several ruled directories in each scan's folder still has an oldest in each. A scan is dated by the first folder of its inputs that has the same wildcards, as the queue dates it by its first match (node `files/room.rs`).
 
 **Test.** `memory full::of_scans_with_folders_of_their_own_only_one_is_the_oldest` and `a_scan_is_as_old_as_its_first_input`, with `an_earlier_nights_unfinished_scan_does_not_keep_the_room`.
+
+**Still open.** A scan that never fires keeps its own group's share until four later ones have been read.
