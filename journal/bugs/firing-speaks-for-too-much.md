@@ -14,4 +14,6 @@ A directory under `after` still does not miss what is removed from its subfolder
 
 **After the fix.** Independent testing of the fix (`link-to-a-fired-scan-waits-for-its-maker.sh`) showed that an all-night task's link to a fired scan could not be followed. A link that leads to another of the reader's ruled directories is now followed at once, since that directory's rule is awaited.
 
+**What remains**, from reading and with no test yet. A directory that has fired under `after` does not miss what is removed from its subfolders.
+
 **Test.** `firing subfolders`.

@@ -14,4 +14,6 @@ A folder's rename gets `EBUSY` if it would take a file into a stricter rule whil
 
 **After the fix.** Independent testing of the fix (`rank-cannot-rename-its-jobs-folder.sh`) showed that a rank could no longer move its job's folder into place. A task's file with no rule already waits for its exit, so `"exit"` no longer counts as stricter for it.
 
+**What remains**, from reading and with no test yet. `weir apply` does not wait for each node to judge its growing files again, so a file that is closed just afterwards can commit by its old rule.
+
 **Test.** `firing new_rules`.

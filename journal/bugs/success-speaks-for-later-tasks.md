@@ -10,4 +10,6 @@ With no `weir reset`, the second night's imager listed one chunk of two. After `
 
 **Cost.** After one stray task beyond `tasks`, readers wait until `weir finish`.
 
+**What remains**, from reading and with no test yet. With no `weir reset`, a listing can end short in a second night whose tasks have the last night's names, or before that night's first task has started.
+
 **Test.** `firing nights::a_second_night_without_a_reset_is_listed_only_when_it_is_whole` and `a_repeat_that_fails_after_its_step_was_finished_holds_readers_for_its_retry`.

@@ -12,4 +12,6 @@ A retry's `rm` of its failed chunk fired the `after` scan without it, and the re
 
 **After the fix.** At first the file of a program outside `weir run` held the directory too. Independent testing of the fix (`removed-draft-holds-a-whole-scan.sh`) and the simulator showed that a killed copier's temporary file then stops a whole scan, since it has no success and its name never comes back. Such a file now holds nothing once it is removed, as in 0.10.0. A hold also goes with its directory, so a retry that removes the whole folder and makes it again is not covered.
 
+**What remains**, from reading and with no test yet. Removing the failed member of a program outside `weir run` lets its `after` directory fire without it.
+
 **Test.** `firing members`: the three tests of a failed member.
