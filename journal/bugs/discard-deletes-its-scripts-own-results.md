@@ -6,7 +6,7 @@
 
 **Cause.** The file was waiting for the script's own shell to end, and the discard counted only committed files.
 
-**Fix.** The first discard is refused while a file under `save_to` grows, unless a task has started it and tasks are running. Such a task is told that it has failed.
+**Fix.** The first discard is refused while a file under `save_to` grows, unless all its writers are tasks that have not succeeded. Those are told that they have failed. The first version was put off by any running task (`any-running-task-lets-a-discard-take-a-finished-tasks-result`); `saving proofs::another_running_task_does_not_let_a_discard_take_a_finished_ones_result` covers that.
 
 **Cost.** A stop lists the mount if any file is growing.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The first look notes the nearest folder above, and the missing ones are made only in that very folder. `statx` says where a mount begins.
 
+**What failed.** The first version never made a second folder once their missing parent had been made for the first (`second-save-to-in-a-new-folder-is-never-made`). `saving proofs::two_folders_are_made_below_one_that_is_missing` covers that.
+
 **Limit.** A disk that is not mounted when the rules arrive looks like an ordinary empty folder.
 
 **Tests.** `saving as_root::a_disk_is_missed_before_its_folder_has_been_made` and `a_bound_folder_of_the_same_disk_is_missed_once_it_is_unmounted`.

@@ -10,4 +10,6 @@
 
 **Cost.** A wait for a file that was deleted before it was saved now lasts while its writer step runs, like that for any other deleted file.
 
+**What failed.** The first version waited for the whole step if a store that it had seen whole was removed meanwhile (`wait-saved-hangs-if-its-store-is-removed-meanwhile`). `saving proofs::a_wait_ends_if_its_whole_store_is_removed_while_it_is_being_saved` covers that.
+
 **Tests.** `saving proofs::idle_workers_may_still_bring_tonights_result` and `a_store_that_a_task_fails_to_make_again_is_not_saved`.
