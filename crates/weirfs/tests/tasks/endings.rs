@@ -185,9 +185,10 @@ import os, socket, subprocess, sys, threading
 os.rename("SOCKET", "real")
 front, back = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
 front.bind("SOCKET"); front.listen()
-run = subprocess.Popen(sys.argv[1:])
+# The server takes whoever has connected for `weir run`.
+run = subprocess.Popen(sys.argv[1:], preexec_fn=lambda: back.connect("real"))
 caller, _ = front.accept()
-os.rename("real", "SOCKET"); back.connect("SOCKET")
+os.rename("real", "SOCKET")
 def forward():
     for line in caller.makefile("rb"): back.sendall(line)
 threading.Thread(target=forward, daemon=True).start()
