@@ -69,6 +69,12 @@ pub(crate) async fn takes_copy(call: &Call, path: &Name) -> Result<bool> {
     let Some(store) = node.pipeline().store_of(path).map(Name::from) else { return Ok(true) };
     let is_scratch = async {
         match node.resolve(&store, false).await {
+            // Once its maker has had it confirmed, only a rename of the whole store takes the copy along.
+            Ok((_, entry))
+                if call.process().task.made.names.lock().awaited.contains(&entry.inode) =>
+            {
+                false
+            }
             Ok((_, entry)) => is_scratch(call, &entry).await,
             Err(_) => false,
         }
@@ -76,15 +82,13 @@ pub(crate) async fn takes_copy(call: &Call, path: &Name) -> Result<bool> {
     call.logged(path, Box::pin(is_scratch)).await
 }
 
-/// Whether the caller's task has made this store, in this attempt or an earlier one that failed, and has not
-/// waited for `save_to` since.
+/// Whether the caller's task has made this store, in this attempt or an earlier one that failed.
 async fn is_scratch(call: &Call, store: &Entry) -> bool {
     let (task, &Kind::Dir(dir)) = (&call.process().task, &store.kind) else { return false };
     let maker = call.fs.node.look(dir, |view| view.info().maker).await;
     let is_same_task =
         maker.zip(task.identity.attempt).is_some_and(|(maker, own)| maker.key == own.key);
-    let is_awaited = task.made.names.lock().awaited.contains(&store.inode);
-    !is_awaited && (task.made.has(store) || task.identity.is_retry && is_same_task)
+    task.made.has(store) || task.identity.is_retry && is_same_task
 }
 
 /// Those of the `moved` names that take their copies along if they are the caller's own. The first has gone to `to`.
