@@ -659,7 +659,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [job-ends-well-without-its-results](job-ends-well-without-its-results.md) | A Slurm job ended well without its results | `job-leaves-its-files-in-the-overflow`, `jobs-end-leaves-its-overflow` |
 | [killed-programs-half-store-is-confirmed](killed-programs-half-store-is-confirmed.md) **(open)** | A killed program's half store is confirmed |  |
 | [killed-programs-rename-comes-late](killed-programs-rename-comes-late.md) | A killed program's rename was carried out after its successor's work | `killed-holders-rename-undoes-the-next-update`, `killed-attempts-rename-replaces-its-retrys-result` |
-| [killed-run-and-its-repeat-both-count](killed-run-and-its-repeat-both-count.md) **(open)** | A killed run and its repeat count as two tasks |  |
+| [killed-run-and-its-repeat-both-count](killed-run-and-its-repeat-both-count.md) | A killed run and its repeat count as two tasks |  |
 | [late-chunk-never-gets-a-slot](late-chunk-never-gets-a-slot.md) | A late chunk of the oldest scan never got a slot |  |
 | [late-worker-ends-before-its-source](late-worker-ends-before-its-source.md) | A restarted worker ends before its source |  |
 | [later-rule-breaks-a-saved-store](later-rule-breaks-a-saved-store.md) | A later, general rule broke a saved store | `general-rule-leaves-a-file-out-of-its-store`, `separate-inner-rule-leaves-a-store-mixed`, `upgrade-sets-aside-separate-results` |

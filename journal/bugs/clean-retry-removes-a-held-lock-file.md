@@ -10,4 +10,8 @@ A failed attempt had made `count.lock`. Its retry removed that, made another and
 
 **Test.** `keeping restores::a_clean_retry_leaves_a_lock_file_that_another_task_holds`.
 
-**Cost.** The lock file stays failed, which does not hinder locking it. A restore that comes between another task's `open` and its first request for the lock is not caught.
+**Cost.** The lock file stays failed, which does not hinder locking it.
+
+**The other order.** A restore could come between another task's `open` and its first request for the lock. That request now gets `EIO` if the file has lost its name, and its maker was a failed attempt of a step with clean retries.
+To keep every failed file that somebody has open would have left empty outputs in their retries' way. It costs a round trip, for such files only.
+The test is `a_lock_file_that_a_clean_retry_has_removed_since_its_open_cannot_be_locked`.

@@ -9,6 +9,9 @@ The earlier step's pattern led into 1,500 folders, and its worker was started ju
 
 **Fix.** A step that has given up a match is open again from its first late worker's start until that has looked.
 
-**Open.** A later step's worker that reaches the catalog before that one still exits at once. The reproducer starts them together, and still showed the fault on a loaded host.
+A later step's worker could still reach the catalog first. So before it takes its verdict, a worker now looks once on behalf of each earlier step that had failed when it started, and that has no worker.
+A mended match opens that step again. A pause before the exit would only have made the race rarer.
 
-**Test.** Core's `a_step_that_has_given_up_a_match_is_open_while_a_late_worker_looks_again`.
+**Cost.** One survey for each such step. After `weir accept`, a later step's worker waits until the earlier step's is started too.
+
+**Test.** Core's `a_step_that_has_given_up_a_match_is_open_while_a_late_worker_looks_again`, and `keeping matches::a_late_worker_waits_for_an_earlier_step_whose_match_has_been_mended`.

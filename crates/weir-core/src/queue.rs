@@ -51,6 +51,13 @@ pub struct AttemptEnd {
     pub freed: Option<Freed>,
 }
 
+impl AttemptEnd {
+    /// The other matches that a success has opened, and may free.
+    pub fn other_matches(&self) -> &[Name] {
+        if let Some(Freed::Beside(_, matches)) = &self.freed { matches } else { &[] }
+    }
+}
+
 /// What a `keep` rule has freed of a match, or is about to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Freed {
@@ -58,8 +65,9 @@ pub enum Freed {
     Match,
     /// A file below it, one that it links to, or one of the next.
     Input,
-    /// A success has opened these files outside its match, and may free them. There is one for each rule.
-    Beside(Vec<Name>),
+    /// A success has opened these other files, and may free them. First comes one for each rule, and then
+    /// all that are matches too.
+    Beside(Vec<Name>, Vec<Name>),
 }
 
 /// What the scout has seen at a path that matches.
@@ -137,9 +145,10 @@ pub enum QueueQuery {
     Tried(Attempt),
     /// Refused likewise while the task with this [`Attempt::number`] runs, in a queue or not.
     Ended(u64),
-    /// Answered at once with [`Outcome::Names`](crate::Outcome::Names): the [`Freed::Beside`] of the last
-    /// success at this path. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
-    SideInputs(Arc<str>, Name),
+    /// Answered at once with [`Outcome::Names`](crate::Outcome::Names): the [`Freed::Beside`] of this
+    /// version's success, as they are called now that it is at this path. With no version, those of the last
+    /// success at the path. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    SideInputs(Arc<str>, Name, Option<Version>),
 }
 
 /// What a worker is to do.
@@ -151,6 +160,17 @@ pub struct Orders {
     pub claims: Vec<(u64, Name)>,
     pub scouting: Option<Scouting>,
     pub verdict: Option<Verdict>,
+    /// With a verdict, from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unattended: Vec<Unattended>,
+}
+
+/// An earlier step's queue that has failed, and has no worker to see whether it has been mended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unattended {
+    pub step: Arc<str>,
+    pub each: Arc<str>,
+    pub scouting: Scouting,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -162,10 +162,24 @@ pub struct Ending {
     /// Set if `weir work` has started it.
     #[serde(default)]
     pub attempt: Option<Box<crate::AttemptEnd>>,
-    /// It is provisional, and for no file that its script has open. Only from
-    /// [`Level::SETTLED`](crate::Level::SETTLED) on.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default, skip_serializing_if = "Caveats::is_empty")]
+    pub caveats: Caveats,
+}
+
+/// What a success comes with, from [`Level::SETTLED`](crate::Level::SETTLED) on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Caveats {
+    /// It is provisional, and for no file that its script has open.
     pub holds_directories: bool,
+    /// Its `weir run` may be killed and run again while it is on its way. If a run that could be that
+    /// one is known, it is refused with [`Refusal::Changed`](crate::Refusal::Changed), and its node looks again.
+    pub may_be_overtaken: bool,
+}
+
+impl Caveats {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// A task that failed or was lost, and whose place no repeat has taken.

@@ -67,7 +67,7 @@ pub(super) struct Steps {
     /// By key, the last lost attempt of each task with an id that has not succeeded since.
     #[serde(default, deserialize_with = "crate::added")]
     lost: BTreeMap<u64, TaskId>,
-    /// The tasks with [`Ending::holds_directories`]. Only those that still have pledges count.
+    /// The tasks with [`crate::Caveats::holds_directories`]. Only those that still have pledges count.
     #[serde(
         default,
         deserialize_with = "crate::added",
@@ -212,7 +212,7 @@ impl Steps {
             self.unmended.add(number, key);
         }
         if succeeded && ending.is_provisional {
-            if ending.holds_directories {
+            if ending.caveats.holds_directories {
                 if self.holding.len() > 2 * self.pledges.len() {
                     self.holding.retain(|task| self.pledges.contains_key(task));
                 }

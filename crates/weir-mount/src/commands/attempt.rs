@@ -118,14 +118,16 @@ impl<'t> Outputs<'t> {
             let failed_input = freed_input.filter(|_| is_understood).or(self.failed_input().await);
             let freed =
                 look.and_then(|it| Some(it.freed.as_ref()?.0.clone())).filter(|_| is_understood);
-            return AttemptEnd { sealed: Vec::new(), opened, failed_input, freed };
+            return AttemptEnd { opened, failed_input, freed, ..AttemptEnd::default() };
         }
+        let others = Vec::from_iter(self.work.other_matches.lock().clone());
         let side_inputs = Vec::from_iter(self.work.side_inputs.lock().values().cloned());
         AttemptEnd {
             sealed: self.work.sealed.borrow().values().cloned().collect(),
             opened,
             failed_input: None,
-            freed: (is_understood && !side_inputs.is_empty()).then_some(Freed::Beside(side_inputs)),
+            freed: (is_understood && !side_inputs.is_empty())
+                .then_some(Freed::Beside(side_inputs, others)),
         }
     }
 

@@ -240,12 +240,12 @@ impl Task {
         let mut ending = Ending {
             read: if report.ok && !is_provisional { read.clone() } else { Vec::new() },
             is_provisional,
-            holds_directories: is_provisional
-                && unfinished.len() == own_count
-                && self.fs.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED,
             has_left_input,
             ..self.ending(end, &report)
         };
+        ending.caveats.holds_directories = is_provisional
+            && unfinished.len() == own_count
+            && self.fs.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED;
         if let Some(outputs) = &outputs {
             ending.attempt = Some(outputs.ending(report.ok, &ending.cause).await.into());
         }
@@ -254,10 +254,9 @@ impl Task {
         if bars_leftovers {
             self.state.gate.shut().await;
         }
-        let ended = RootOp::EndTask { task: self.run.task, succeeded: report.ok, ending };
         if *is_logged {
             report.cause = self.state.failure().map(|cause| format!("it {cause}"));
-        } else if let Err(refusal) = self.fs.node.call(Request::Root(ended)).await {
+        } else if let Err(refusal) = self.send_end(&mut report, ending).await {
             report.ok = false;
             OptionFuture::from(outputs.as_ref().map(|it| it.refused(&refusal))).await;
             report.cause = Some(match refusal {
@@ -304,6 +303,27 @@ impl Task {
             report.advice = self.while_member(Box::pin(advice)).await.ok().flatten();
         }
         report
+    }
+
+    /// See [`weir_core::Caveats::may_be_overtaken`]. The task has failed if it was given up meanwhile.
+    async fn send_end(&self, report: &mut TaskReport, mut ending: Ending) -> weir_core::Answer {
+        let (node, task) = (&self.fs.node, self.run.task);
+        let send = |succeeded, ending| {
+            node.call(Request::Root(RootOp::EndTask { task, succeeded, ending }))
+        };
+        if report.ok && node.roster(|roster| roster.level) >= weir_core::Level::SETTLED {
+            let mut first = ending.clone();
+            first.caveats.may_be_overtaken = true;
+            let answer = send(true, first).await;
+            if answer != Err(Refusal::Changed) {
+                return answer;
+            }
+            if self.state.failure().is_some() {
+                ending = self.ending(TaskEnd::Vanished, report);
+                (report.ok, report.cause) = (false, Some(ending.cause.clone()));
+            }
+        }
+        send(report.ok, ending).await
     }
 
     /// Either fails the task, or makes it too late to stop it. An attempt of `weir work` commits nothing

@@ -1,6 +1,6 @@
 //! What the mount keeps about a task that is an attempt of `weir work`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -36,9 +36,10 @@ pub(crate) struct Work {
     pub look: OnceLock<Look>,
     /// The first and the last file that it opened below its match.
     pub opened_below: Mutex<Option<[Place; 2]>>,
-    /// By the pattern of its rule, the last file that it opened and may free, of those that are outside its match
-    /// or list no readers.
+    /// By the pattern of its rule, the last file other than its match that it opened and may free.
     pub side_inputs: Mutex<BTreeMap<String, Name>>,
+    /// All such files that are matches too.
+    pub other_matches: Mutex<BTreeSet<Name>>,
     /// The first path for which it was given the error of a failed file or step.
     pub failed_input: OnceLock<Name>,
     /// Whether it is known to hold a slot.
@@ -50,7 +51,7 @@ pub(crate) struct Work {
 impl Work {
     pub fn new(task: TaskId, step: Arc<str>, path: Name, each: Arc<str>, is_by_hand: bool) -> Self {
         let (pattern, opened, failed_input, has_slot, sealed, decision) = Default::default();
-        let (look, opened_below, side_inputs) = Default::default();
+        let (look, opened_below, side_inputs, other_matches) = Default::default();
         Self {
             task,
             step,
@@ -62,6 +63,7 @@ impl Work {
             look,
             opened_below,
             side_inputs,
+            other_matches,
             failed_input,
             has_slot,
             sealed,
@@ -88,8 +90,8 @@ impl Work {
         } else if let Some(rule) =
             pipeline.file_rule(&place.path).filter(|it| may_free_for(it, &self.step))
             && rule.writer.as_deref() != Some(&self.step)
-            && !(is_below && rule.is_reader(&self.step))
         {
+            self.other_matches.lock().extend(self.matches(&place.path).then(|| place.path.clone()));
             self.side_inputs.lock().insert(rule.path.as_str().into(), place.path);
         }
     }

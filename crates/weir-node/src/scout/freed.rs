@@ -12,6 +12,7 @@ use weir_core::{
 use weir_rules::{FileRule, Keep};
 
 use super::matches::matched_generation;
+use super::successors::{ANY_INPUT, has_successor};
 use crate::Node;
 use crate::awaiting::past_links;
 
@@ -39,20 +40,53 @@ pub async fn look_at_match(node: &Node, step: &str, path: &Name) -> Look {
         None => Some(Version::of(&entry)),
     };
     let mut look = Look { version, is_file: entry.file().is_some(), ..Look::default() };
-    let pipeline = node.pipeline();
-    let may_free = |rule: &FileRule| may_free_for(rule, step);
-    if !pipeline.files.iter().any(may_free) {
+    if !node.pipeline().files.iter().any(|rule| may_free_for(rule, step)) {
         return look;
     }
-    let mut outputs = BTreeMap::<Name, Option<Awaited>>::new();
-    let reached = reached_from(node, path.clone(), entry).await.into_iter().map(|it| (it, false));
-    let opened = side_inputs(node, step, path).await.into_iter().map(|it| (it, true));
-    for ((at, entry), was_opened) in Vec::from_iter(reached.chain(opened)) {
+    let reached = reached_from(node, path.clone(), entry).await;
+    let mut freed = first_freed(node, step, reached, |at| at == path, &mut look.is_read).await;
+    if freed.is_none() && version.is_some() {
+        freed = lacking_input(node, step, path, &mut look).await;
+    }
+    let kind = |at: &Name| if look.is_file && at == path { Freed::Match } else { Freed::Input };
+    Look { freed: freed.map(|at| (kind(&at), at)), ..look }
+}
+
+/// What an earlier success had beside the match, and the next attempt would lack.
+async fn lacking_input(node: &Node, step: &str, path: &Name, look: &mut Look) -> Option<Name> {
+    let (there, gone) = side_inputs(node, step, path, look.version).await;
+    for input in &gone {
+        let folder = input.is_within(path).then_some(&path[..]);
+        if !has_successor(node, step, input, folder, true).await {
+            return Some(input.clone());
+        }
+    }
+    if !there.is_empty() || !gone.is_empty() {
+        return first_freed(node, step, there, |_| true, &mut look.is_read).await;
+    }
+    // Another version may lead its command to other inputs, but only if there are any.
+    let (there, mut gone) = side_inputs(node, step, path, None).await;
+    let input = first_freed(node, step, there, |_| true, &mut look.is_read).await.or(gone.pop())?;
+    let shared = path.ancestors().take_while(|it| input.is_within(it)).last();
+    let any = Name::from(shared.unwrap_or_default()).join(ANY_INPUT);
+    (!has_successor(node, step, &any, None, true).await).then_some(any)
+}
+
+/// The first of `all` that is an input of `step`, and is freed or about to be. Also sets [`Look::is_read`].
+async fn first_freed(
+    node: &Node,
+    step: &str,
+    all: Vec<(Name, Entry)>,
+    is_surely_input: impl Fn(&Name) -> bool,
+    is_read: &mut bool,
+) -> Option<Name> {
+    let (pipeline, mut outputs) = (node.pipeline(), BTreeMap::<Name, Option<Awaited>>::new());
+    let may_free = |rule: &FileRule| may_free_for(rule, step);
+    for (at, entry) in all {
         // A folder may hold other steps' inputs too, under rules that list no readers.
         let is_input = |rule: &FileRule| {
             let output = pipeline.kept_until(&at).and_then(|until| pipeline.file_rule(&until));
-            was_opened
-                || at == *path
+            is_surely_input(&at)
                 || rule.is_reader(step)
                 || output.is_some_and(|it| it.writer.as_deref() == Some(step))
         };
@@ -73,7 +107,7 @@ pub async fn look_at_match(node: &Node, step: &str, path: &Name) -> Look {
                     is_cut_short: _,
                     is_left_out: _,
                 }) => {
-                    look.is_read |= file.current.is_read_by(step);
+                    *is_read |= file.current.is_read_by(step);
                     let until = pipeline.kept_until(&at).map(|it| Name::from(&it[..]));
                     if let Some(until) = until.clone().filter(|it| !outputs.contains_key(it)) {
                         let found = node.resolve(&until, true).await.ok();
@@ -87,26 +121,33 @@ pub async fn look_at_match(node: &Node, step: &str, path: &Name) -> Look {
             _ => false,
         };
         if is_freed {
-            look.freed =
-                Some((if look.is_file && at == *path { Freed::Match } else { Freed::Input }, at));
-            break;
+            return Some(at);
         }
     }
-    look
+    None
 }
 
-/// See [`Freed::Beside`].
-async fn side_inputs(node: &Node, step: &str, path: &Name) -> Vec<(Name, Entry)> {
-    let (query, mut inputs) = (QueueQuery::SideInputs(step.into(), path.clone()), Vec::new());
+/// See [`QueueQuery::SideInputs`]. Gives those that are there, and those that have gone.
+async fn side_inputs(
+    node: &Node,
+    step: &str,
+    path: &Name,
+    version: Option<Version>,
+) -> (Vec<(Name, Entry)>, Vec<Name>) {
+    let query = QueueQuery::SideInputs(step.into(), path.clone(), version);
+    let (mut there, mut gone) = (Vec::new(), Vec::new());
     // Only a retired node is refused, and then its attempt does not start.
     if node.roster(|roster| roster.level >= Level::SETTLED)
         && let Ok(Outcome::Names(paths)) = node.call(Request::Query(Query::Queue(query))).await
     {
         for path in paths {
-            inputs.extend(node.resolve(&path, true).await.map(|(_, entry)| (path, entry)));
+            match node.resolve(&path, true).await {
+                Ok((_, entry)) => there.push((path, entry)),
+                Err(_) => gone.push(path),
+            }
         }
     }
-    inputs
+    (there, gone)
 }
 
 /// What `entry` is or links to, and all that is below that.

@@ -7,7 +7,7 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{
     Attempt, Author, Commit, Condition, DirId, DirView, Entry, File, GenStanding, Generation, Kind,
-    Name, NodeId, QueueOp, Report, Sighting, State, Topic, Version,
+    Level, Name, NodeId, QueueOp, Refusal, Report, Sighting, State, Topic, Version,
 };
 use weir_rules::{DirRule, Pattern};
 
@@ -42,29 +42,44 @@ struct Folder {
 
 /// Reports what `each` matches, until `round` is over or this node is retired.
 pub async fn report_matches(node: Node, step: Arc<str>, each: Pattern, round: u64) {
-    let (touched, mut touches) = mpsc::channel(256);
-    let (folders, seen, to_visit, news) = Default::default();
-    let mut scout = Scout { node, step, each, folders, seen, touched, to_visit, news };
-    scout.follow(Name::default(), DirId::ROOT, None);
+    let (mut scout, mut touches) = Scout::new(node, step, each);
     let mut surveyed = Some(Report::Surveyed);
-    loop {
-        while let Some((path, names)) = scout.to_visit.pop() {
-            scout.visit(path, names).await;
-        }
-        let mut news = Vec::from_iter(std::mem::take(&mut scout.news).into_values());
-        news.sort_by_key(|&(made_ns, _)| made_ns);
-        let batches = news.chunks(SIGHTINGS_PER_ENTRY);
-        let seen = batches.map(|some| Report::Seen(some.iter().map(|it| it.1.clone()).collect()));
-        for report in Vec::from_iter(seen.chain(surveyed.take())) {
-            if scout.node.tell_queue(&scout.step, QueueOp::Report(round, report)).await.is_err() {
-                return;
-            }
-        }
+    while scout.report(round, surveyed.take()).await.is_ok() {
         touches.recv_many(&mut scout.to_visit, usize::MAX).await;
     }
 }
 
+/// Reports what it matches now, to a queue that has no scout.
+pub(super) async fn report_once(node: Node, step: Arc<str>, each: Pattern, round: u64) {
+    let (mut scout, _touches) = Scout::new(node, step, each);
+    // It is refused if a scout has come meanwhile.
+    drop(scout.report(round, None).await);
+}
+
 impl Scout {
+    fn new(node: Node, step: Arc<str>, each: Pattern) -> (Self, mpsc::Receiver<Touched>) {
+        let (touched, touches) = mpsc::channel(256);
+        let (folders, seen, to_visit, news) = Default::default();
+        let mut scout = Self { node, step, each, folders, seen, touched, to_visit, news };
+        scout.follow(Name::default(), DirId::ROOT, None);
+        (scout, touches)
+    }
+
+    /// Reports what has changed in the folders that are to be visited, and then `last`.
+    async fn report(&mut self, round: u64, last: Option<Report>) -> Result<(), Refusal> {
+        while let Some((path, names)) = self.to_visit.pop() {
+            self.visit(path, names).await;
+        }
+        let mut news = Vec::from_iter(std::mem::take(&mut self.news).into_values());
+        news.sort_by_key(|&(made_ns, _)| made_ns);
+        let batches = news.chunks(SIGHTINGS_PER_ENTRY);
+        let seen = batches.map(|some| Report::Seen(some.iter().map(|it| it.1.clone()).collect()));
+        for report in Vec::from_iter(seen.chain(last)) {
+            self.node.tell_queue(&self.step, QueueOp::Report(round, report)).await?;
+        }
+        Ok(())
+    }
+
     fn follow(&mut self, path: Name, id: DirId, entry: Option<(Version, i64)>) {
         let (mut changes, touched, at) =
             (self.node.changed_names(id), self.touched.clone(), path.clone());
@@ -144,6 +159,12 @@ impl Scout {
                 }
                 let condition = match generation.standing() {
                     GenStanding::Committed(Commit { is_freed: true, .. }) => {
+                        // The queue may know of it from an earlier round, or from an attempt.
+                        if self.node.roster(|roster| roster.level >= Level::SETTLED) {
+                            self.seen
+                                .entry(path.clone())
+                                .or_insert((Version::of_file(generation.id), Condition::Freed));
+                        }
                         return self.end(&path, Condition::Freed);
                     }
                     GenStanding::Failed(_) => Condition::Failed,

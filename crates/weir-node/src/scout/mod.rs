@@ -2,6 +2,7 @@
 
 mod freed;
 mod matches;
+mod successors;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,13 +10,15 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::Instant;
 use weir_core::{
-    Answer, Commit, DirView, Entry, GenId, GenStanding, Generation, InputState, Kind, Name,
-    Outcome, Query, QueueOp, Report, Request, RootOp, Scouting, Standing, State, TaskId, Topic,
+    Answer, Commit, GenId, GenStanding, Generation, InputState, Kind, Name, Outcome, Query,
+    QueueOp, Report, Request, RootOp, Scouting, Standing, State, TaskId, Topic, Unattended,
 };
 use weir_fs::inputs::restored::others_retry;
+use weir_rules::Pattern;
 
 pub use self::freed::{Look, look_at_match, may_free_for};
 pub use self::matches::report_matches;
+use self::successors::has_successor;
 use crate::Node;
 use crate::awaiting::{Source, TROUBLE_LIMIT, Walk, walk};
 
@@ -31,11 +34,17 @@ impl Node {
 }
 
 /// Reports what becomes of the inputs and the orphans in `scouting`, for as long as it is polled.
-pub async fn report_inputs(node: Node, step: Arc<str>, sources: Vec<Arc<str>>, scouting: Scouting) {
+pub async fn report_inputs(
+    node: Node,
+    step: Arc<str>,
+    each: Pattern,
+    sources: Vec<Arc<str>>,
+    scouting: Scouting,
+) {
     let Scouting { round, inputs, orphans } = scouting;
     let inputs = inputs.into_iter().map(async |(path, known)| {
         // A view may be behind the attempt that met the failure.
-        let state = |sync| input_state(&node, &step, (&path, known), &sources, sync);
+        let state = |sync| input_state(&node, (&step, &each), (&path, known), &sources, sync);
         while state(false).await == known || state(true).await == known {
             tokio::time::sleep(LOOK_EVERY).await;
         }
@@ -46,10 +55,22 @@ pub async fn report_inputs(node: Node, step: Arc<str>, sources: Vec<Arc<str>>, s
     tokio::join!(join_all(inputs), join_all(orphans));
 }
 
+/// Tells a queue of what has been mended since its last worker left. Its step is then open again.
+pub async fn report_mended(node: &Node, Unattended { step, each, scouting }: Unattended) {
+    let Ok(each) = Pattern::new(&each) else { return };
+    for (path, known) in scouting.inputs {
+        if input_state(node, (&step, &each), (&path, known), &[], true).await == InputState::Sound {
+            let report = Report::Input(path, InputState::Sound);
+            drop(node.tell_queue(&step, QueueOp::Report(scouting.round, report)).await);
+        }
+    }
+    matches::report_once(node.clone(), step, each, scouting.round).await;
+}
+
 /// An input whose rule names no writer is hoped for until the step's `sources` have ended.
 async fn input_state(
     node: &Node,
-    step: &str,
+    (step, each): (&str, &Pattern),
     (path, known): (&Name, InputState),
     sources: &[Arc<str>],
     sync: bool,
@@ -84,7 +105,8 @@ async fn input_state(
             Kind::Symlink(_) | Kind::Pipe => false,
         },
         Ok(Walk::Missing(_)) | Err(_) => {
-            known == InputState::Freed && has_successor(node, path, sync).await
+            let folder = path.ancestors().find(|it| it.len() < path.len() && each.matches(it));
+            known == InputState::Freed && has_successor(node, step, path, folder, sync).await
         }
     };
     match (is_sound, has_ended) {
@@ -92,21 +114,6 @@ async fn input_state(
         (false, false) => waits,
         (false, true) => InputState::Hopeless,
     }
-}
-
-/// Whether the directory of a freed file that has been removed has another under the same rule, which is
-/// not freed. Without one, a command would only destroy what was made from the first.
-async fn has_successor(node: &Node, path: &Name, sync: bool) -> bool {
-    let (directory, pipeline) = (Name::from(path.split().0), node.pipeline());
-    let Ok((_, Entry { kind: Kind::Dir(dir), .. })) = node.resolve(&directory, sync).await else {
-        return false;
-    };
-    let rule = |path: &Name| pipeline.file_rule(path).map(|rule| rule.path.as_str());
-    let is_successor = |(name, entry): (Name, Entry)| {
-        entry.file().is_some_and(|file| !matches!(file.current.state, State::Freed(_)))
-            && rule(&directory.join(&name)) == rule(path)
-    };
-    node.look(dir, DirView::snapshot).await.entries().any(is_successor)
 }
 
 /// Whether a task of `step` that opened `file` now would not be told that it has failed.

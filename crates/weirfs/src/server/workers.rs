@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use weir_core::{
     Outcome, Query, QueueOp, QueueQuery, Refusal, Request, Scouting, Topic, Verdict, WorkerId,
 };
-use weir_node::scout::{report_inputs, report_matches};
+use weir_node::scout::{report_inputs, report_matches, report_mended};
 use weir_rules::Pattern;
 
 use super::Server;
@@ -126,6 +126,11 @@ impl Session<'_> {
         // The version of the rules under which it has joined, and its step's sources by those.
         let mut joined = None::<(u64, Vec<Arc<str>>)>;
         node.sync(Topic::Roster).await;
+        // What these steps gave up may have been mended, and their workers may be starting too.
+        let pipeline = node.pipeline();
+        let mut had_failed = Vec::from_iter(pipeline.step_names());
+        had_failed
+            .retain(|step| node.roster(|roster| roster.step(step)) == weir_core::StepState::Failed);
         loop {
             self.server.check_open()?;
             let rules = node.roster(|roster| roster.rules.version);
@@ -141,7 +146,16 @@ impl Session<'_> {
                 continue;
             };
             if let Some(verdict) = orders.verdict {
-                return Ok(verdict);
+                let mut unseen = orders.unattended;
+                unseen
+                    .retain(|it| had_failed.extract_if(.., |step| **step == *it.step).count() > 0);
+                if unseen.is_empty() {
+                    return Ok(verdict);
+                }
+                for queue in unseen {
+                    report_mended(node, queue).await;
+                }
+                continue;
             }
             sent.retain(|number, _| orders.claims.iter().any(|claim| claim.0 == *number));
             for (number, path) in orders.claims {
@@ -179,7 +193,8 @@ impl Session<'_> {
             let matches = report_matches(node.clone(), step.clone(), self.each.clone(), round);
             scout.matches = Some((round, AbortOnDropHandle::new(tokio::spawn(matches))));
         }
-        let inputs = report_inputs(node.clone(), step.clone(), sources, scouting);
+        let inputs =
+            report_inputs(node.clone(), step.clone(), self.each.clone(), sources, scouting);
         scout.inputs = Some(AbortOnDropHandle::new(tokio::spawn(inputs)));
         scout
     }

@@ -106,10 +106,7 @@ fn a_match_that_is_freed_while_it_waits_is_given_up() {
 
 #[test]
 fn a_flag_is_not_run_again_once_the_input_beside_it_has_been_freed() {
-    let cluster = Cluster::start(
-        WEIR,
-        &SCANS.replace("files = [", "files = [{ path = '*/ready', writer = 'ingest' },"),
-    );
+    let cluster = start_with_flags();
     let night = || worker(&cluster, 1, "*/ready", "rm -f $2/image; cat $2/raw/7/a > $2/image");
     cluster
         .task(0, "ingest", "mkdir -p n/raw/7; echo monday > n/raw/7/a; touch n/ready")
@@ -184,10 +181,7 @@ fn a_match_that_was_skipped_under_a_temporary_name_is_run_under_its_own() {
 
 #[test]
 fn a_flag_that_is_written_again_for_the_next_scan_is_run() {
-    let cluster = Cluster::start(
-        WEIR,
-        &SCANS.replace("files = [", "files = [{ path = '*/ready', writer = 'ingest' },"),
-    );
+    let cluster = start_with_flags();
     let worker = worker(&cluster, 1, "*/ready", r#"cat $(< "$1") > $2/image"#);
     for path in ["n/raw/7/a", "n/raw/7/b"] {
         cluster
@@ -208,4 +202,94 @@ fn a_failed_repeat_by_hand_does_not_make_workers_run_a_match_that_has_been_remov
     named(&cluster, 2, "cal", "raw/a", "echo typo >&2; exit 1").fails_with("typo");
     assert_says(&ends(&cluster, worker, 1), &["gave up raw/a"]);
     assert_eq!((read(&cluster, "cal/a"), runs(&cluster)), ("sky\n".into(), 2));
+}
+
+#[test]
+fn a_folder_that_was_emptied_before_a_reset_is_run_only_for_new_inputs() {
+    let cluster = Cluster::start(WEIR, SCANS);
+    let night = || worker(&cluster, 1, "*/raw/*", r#"rm -f $2/image; cat "$1"/* > $2/image"#);
+    cluster.task(0, "ingest", "mkdir -p n/raw/7; echo monday > n/raw/7/a").succeeds();
+    ends(&cluster, night(), 0);
+    cluster.shell(0, "rm n/raw/7/a").succeeds();
+    for (next, status, image) in
+        [(":", 1, "monday\n"), ("echo tuesday > n/raw/7/b", 0, "tuesday\n")]
+    {
+        cluster.weir(&["reset"]).succeeds();
+        cluster.task(0, "ingest", next).succeeds();
+        ends(&cluster, night(), status);
+        assert_eq!(read(&cluster, "n/image"), image);
+    }
+}
+
+fn start_with_flags() -> Cluster {
+    let flags = "files = [{ path = '*/ready', writer = 'ingest' },";
+    Cluster::start(WEIR, &SCANS.replace("files = [", flags))
+}
+
+#[test]
+fn a_flag_whose_night_was_renamed_is_not_run_after_a_reset() {
+    let cluster = start_with_flags();
+    let night = |sky: &str, status| {
+        let line = format!("mkdir -p n/raw/7; echo {sky} > n/raw/7/a; touch n/ready");
+        cluster.task(0, "ingest", &line).succeeds();
+        let image = "rm -f $2/image; cat $2/raw/7/a > $2/image";
+        ends(&cluster, worker(&cluster, 1, "*/ready", image), status)
+    };
+    night("monday", 0);
+    cluster.shell(0, "mv n old").succeeds();
+    cluster.weir(&["reset"]).succeeds();
+    let said = night("tuesday", 1);
+    assert_eq!(read(&cluster, "old/image n/image"), "monday\ntuesday\n");
+    assert_says(&said, &["old/raw/7/a has been freed"]);
+}
+
+#[test]
+fn a_flag_that_is_written_again_waits_until_there_is_some_input() {
+    let cluster = start_with_flags();
+    let worker = worker(&cluster, 1, "*/ready", r#"rm -f $2/image; cat $(< "$1") > $2/image"#);
+    cluster
+        .task(0, "ingest", "mkdir -p n/raw/7; echo sky > n/raw/7/a; echo n/raw/7/a > n/ready")
+        .succeeds();
+    wait_freed(&cluster, "n/raw/7/a");
+    for (nth, scan) in [7, 8].into_iter().enumerate() {
+        cluster.task(0, "ingest", &format!("echo n/raw/{scan}/a > n/ready")).succeeds();
+        let looks = || worker.stderr().matches("has been freed").count();
+        wait_until("its look", || looks() > nth || runs(&cluster) > 1);
+        assert_eq!((runs(&cluster), read(&cluster, "n/image")), (1, "sky\n".into()));
+    }
+    cluster.task(0, "ingest", "mkdir n/raw/8; echo next > n/raw/8/a").succeeds();
+    ends(&cluster, worker, 0);
+    assert_eq!(read(&cluster, "n/image"), "next\n");
+}
+
+#[test]
+fn a_match_that_is_freed_while_its_step_has_no_worker_is_given_up() {
+    let cluster = start(UNTIL_READ, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a; echo sky > raw/b").succeeds();
+    let first = worker(&cluster, 1, "raw/*", "await go");
+    wait_until("its start", || runs(&cluster) == 1);
+    first.signal(weir_testkit::Signal::TERM);
+    first.wait();
+    cluster.task(2, "cal", "cat raw/b").succeeds();
+    wait_freed(&cluster, "raw/b");
+    let said = ends(&cluster, worker(&cluster, 1, "raw/*", CLEAR_AND_COPY), 1);
+    assert_says(&said, &["gave up raw/b", "freed"]);
+}
+
+#[test]
+fn a_late_worker_waits_for_an_earlier_step_whose_match_has_been_mended() {
+    let cluster = start("'until-deleted'", ", readers = ['image']", "");
+    cluster.task(0, "ingest", "echo half > raw/a; exit 1").fails();
+    let calibrate = || worker(&cluster, 1, "raw/*", CLEAR_AND_COPY);
+    let work = format!("$WEIR work --node {} --step image --each 'cal/*'", cluster.name(2));
+    let image = || cluster.shell(2, &format!("{work} -- cp {{}} {{mount}}/image"));
+    ends(&cluster, calibrate(), 1);
+    // While nothing has been mended, it ends at once.
+    image().succeeds();
+    cluster.weir(&["accept", "raw/a"]).succeeds();
+    let mut late = image();
+    wait_until("its look", || !late.is_running() || step(&cluster, "cal").0 != "failed");
+    calibrate().succeeds();
+    late.succeeds();
+    assert_eq!(read(&cluster, "image"), "half\n");
 }

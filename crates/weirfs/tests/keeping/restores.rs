@@ -121,3 +121,17 @@ fn a_clean_retry_removes_its_failed_link_to_an_accepted_file() {
     named(&cluster, 1, "cal", "a", "test -e cal/a || ln raw/a cal/a").succeeds();
     assert_eq!(read(&cluster, "cal/a"), "half\n");
 }
+
+#[test]
+fn a_lock_file_that_a_clean_retry_has_removed_since_its_open_cannot_be_locked() {
+    let cluster = Cluster::start(WEIR, CLEAN);
+    for (name, node) in [("a", 0), ("b", 1)] {
+        named(&cluster, 0, "cal", name, &format!("flock {name} true; exit 1")).fails();
+        let late =
+            paused(cluster.task(node, "other", &format!("exec 3<> {name}; {PAUSE}; flock 3")));
+        let retry =
+            paused(named(&cluster, 0, "cal", name, &format!("flock {name} bash -c '{PAUSE}'")));
+        resumed(late).fails_with("flock: 3: Input/output error");
+        resumed(retry).succeeds();
+    }
+}

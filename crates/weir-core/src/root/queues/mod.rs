@@ -11,6 +11,7 @@ mod given_up;
 mod invariants;
 mod load;
 mod queue;
+mod side_inputs;
 mod successes;
 
 use std::collections::BTreeMap;
@@ -26,8 +27,8 @@ use crate::change::Change;
 use crate::output::Output;
 use crate::{
     Answer, Attempt, AttemptEnd, Condition, Ending, Launch, Level, Member, Name, Orders, Outcome,
-    QueueOp, QueueQuery, Refusal, Report, RootOp, Scouting, StepReport, StepState, TaskId, Verdict,
-    WorkerId,
+    QueueOp, QueueQuery, Refusal, Report, RootOp, Scouting, StepReport, StepState, TaskId,
+    Unattended, Verdict, WorkerId,
 };
 
 /// How many of the matches that were given up a worker is told of.
@@ -66,7 +67,8 @@ impl Queues {
                 + it.own.len()
                 + it.remembered.done_before.len()
                 + it.remembered.unopened.len()
-                + 4 * it.remembered.side_inputs.len()
+                + it.remembered.unreported.len()
+                + 6 * it.remembered.side_inputs.len()
         };
         let bytes = |it: &Queue| it.open.len() * OPEN_BYTES + versions(it) * DONE_BYTES;
         self.0.values().map(bytes).sum()
@@ -107,7 +109,7 @@ impl Queues {
 }
 
 impl Root {
-    /// Refuses a start under a claim that is void, and says what `op` means for the queues.
+    /// Refuses a start under a claim that is void, or a success that may not stand. Says what `op` means for the queues.
     pub(super) fn admit(&self, op: &mut RootOp) -> Result<Event, Refusal> {
         Ok(match op {
             RootOp::StartTask { task, step, launch: Some(launch) } if launch.id.is_some() => {
@@ -136,6 +138,10 @@ impl Root {
                 done.map_or(Event::Other, |done| Event::TakenBack(done, ending.cause.clone()))
             }
             RootOp::EndTask { task, succeeded, ending } => {
+                let pipeline = &self.roster.rules.pipeline;
+                if ending.caveats.may_be_overtaken && self.steps.may_count_twice(*task, pipeline) {
+                    return Err(Refusal::Changed);
+                }
                 let result = if *succeeded { Ok(()) } else { Err(ending.cause.clone()) };
                 let end = ending.attempt.clone();
                 if result.is_ok() && end.is_some() && !self.may_succeed(*task, end.as_deref()) {
@@ -197,7 +203,16 @@ impl Root {
                 }
             }
             Event::Ends(task, result, end) => match (self.queues.of_task(task), result) {
-                (Some((queue, key)), Ok(())) => queue.succeed(key, end),
+                (Some((queue, key)), Ok(())) => {
+                    let others =
+                        end.other_matches().iter().map(|it| crate::task_key(&queue.step, it));
+                    queue.remembered.unreported.extend(others.filter(|other| {
+                        !queue.open.contains_key(other)
+                            && !queue.done.contains_key(other)
+                            && !self.steps.id_has_success(&queue.step, *other)
+                    }));
+                    queue.succeed(key, end)
+                }
                 (Some((queue, key)), Err(cause)) => {
                     let is_freed = end.freed.is_some();
                     queue.fail(key, cause, end, pipeline.attempts(&queue.step));
@@ -445,10 +460,12 @@ impl Root {
                 let orders = self.queues.0.get(step).and_then(|queue| self.orders(queue, *worker));
                 orders.map(|it| Outcome::Orders(it.into())).ok_or(Refusal::NotFound)
             }
-            QueueQuery::SideInputs(step, path) => {
-                let known = self.queues.0.get(step).map(|queue| &queue.remembered.side_inputs);
-                let inputs = known.and_then(|known| known.get(&crate::task_key(step, path)));
-                Ok(Outcome::Names(inputs.map(|(.., inputs)| inputs.clone()).unwrap_or_default()))
+            QueueQuery::SideInputs(step, path, version) => {
+                let inputs = self.queues.0.get(step).and_then(|queue| {
+                    let version = version.or(queue.last_success(crate::task_key(step, path)))?;
+                    queue.remembered.side_inputs.get(&version)
+                });
+                Ok(Outcome::Names(inputs.map(|it| it.beside(path)).unwrap_or_default()))
             }
             _ if self.has_news(query) => Ok(Outcome::Done),
             _ => Err(Refusal::Changed),
@@ -460,16 +477,48 @@ impl Root {
         let mut claims =
             Vec::from_iter(idle.map(|(key, it)| (it.number, queue.open[&key].seen.path.clone())));
         claims.sort_unstable();
+        let scouting = (queue.scout == Some(worker)).then(|| self.scouting(queue));
+        let verdict = queue.has_ended.then(|| self.verdict(queue));
+        let unattended = match queue.has_ended && self.roster.level >= Level::SETTLED {
+            true => self.unattended_before(queue),
+            false => Vec::new(),
+        };
+        Some(Orders {
+            news: queue.workers.get(&worker)?.news,
+            claims,
+            scouting,
+            verdict,
+            unattended,
+        })
+    }
+
+    fn scouting(&self, queue: &Queue) -> Scouting {
         let orphans = self.roster.sealed.iter().filter(|(task, _)| queue.key_of(**task).is_some());
-        let scouting = (queue.scout == Some(worker)).then(|| Scouting {
+        Scouting {
             round: queue.round,
             inputs: queue.blocked.iter().map(|(path, it)| (path.clone(), it.0)).collect(),
             orphans: orphans
                 .map(|(&task, all)| (task, all.iter().map(|it| it.generation).collect()))
                 .collect(),
-        });
-        let verdict = queue.has_ended.then(|| self.verdict(queue));
-        Some(Orders { news: queue.workers.get(&worker)?.news, claims, scouting, verdict })
+        }
+    }
+
+    /// Among its sources, and theirs in turn.
+    fn unattended_before(&self, queue: &Queue) -> Vec<Unattended> {
+        let has_failed = |it: &&Queue| {
+            self.roster.step(&it.step) == StepState::Failed
+                && self.steps.finished(&it.step).is_none()
+        };
+        let mut failed = Vec::from_iter(self.queues.0.values().filter(has_failed));
+        let (mut later, mut found) = (vec![queue], Vec::new());
+        while let Some(queue) = later.pop() {
+            later.extend(failed.extract_if(.., |it| queue.sources.contains(&it.step)));
+            if queue.workers.is_empty() {
+                let (step, each) = (queue.step.clone(), queue.each.clone());
+                found.push(Unattended { step, each, scouting: self.scouting(queue) });
+            }
+        }
+        found
     }
 
     fn verdict(&self, queue: &Queue) -> Verdict {

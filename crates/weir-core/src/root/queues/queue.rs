@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::{Claimed, Claims, Key, Slot};
 use super::load::{Age, Loads};
+use super::side_inputs::SideInputs;
 use super::successes::Successes;
 use crate::{
     AttemptEnd, Condition, Freed, InputState, Name, NodeId, Sighting, TaskId, Version, WorkerId,
@@ -80,8 +81,10 @@ pub(super) struct Remembered {
     pub renamed: BTreeSet<Version>,
     /// The successes that opened nothing of their match, as a command does that skips a temporary name.
     pub unopened: BTreeSet<Key>,
-    /// Each path's [`Freed::Beside`], with its version and the last round in which that was seen. These outlast a reset.
-    pub side_inputs: BTreeMap<Key, (Version, u64, Vec<Name>)>,
+    /// By the version that has had the success. These outlast a reset.
+    pub side_inputs: BTreeMap<Version, SideInputs>,
+    /// The [`AttemptEnd::other_matches`] that the scout had yet to report.
+    pub unreported: BTreeSet<Key>,
 }
 
 impl Remembered {
@@ -90,6 +93,7 @@ impl Remembered {
             && self.renamed.is_empty()
             && self.side_inputs.is_empty()
             && self.unopened.is_empty()
+            && self.unreported.is_empty()
     }
 }
 
@@ -198,20 +202,39 @@ impl Queue {
         Some(found)
     }
 
-    pub fn see(&mut self, seen: Sighting) {
+    /// The version that last had a success at a path, even before a reset.
+    pub fn last_success(&self, key: Key) -> Option<Version> {
+        self.done.get(&key).or(self.remembered.done_before.get(&key)).copied()
+    }
+
+    pub fn see(&mut self, mut seen: Sighting) {
         let (key, round) = (task_key(&self.step, &seen.path), self.round);
+        let was_unreported = self.remembered.unreported.remove(&key);
+        if self.is_settled && seen.condition == Condition::Freed {
+            match self.open.get(&key) {
+                // A freed file's record may have lost its version.
+                Some(found) if found.stage != Stage::Claimed => seen.version = found.seen.version,
+                None if was_unreported && !self.own.contains(&seen.version) => {
+                    self.add(key, seen.clone())
+                }
+                _ => {}
+            }
+        }
+        for version in [seen.version].into_iter().chain(self.last_success(key)) {
+            let all = &mut self.remembered.side_inputs;
+            match seen.condition {
+                // It may have been renamed.
+                Condition::Gone => {}
+                Condition::Freed => _ = all.remove(&version),
+                _ => _ = all.entry(version).and_modify(|it| it.round = round),
+            }
+        }
         if self.is_settled && seen.condition != Condition::Gone && !self.open.contains_key(&key) {
             self.done.follow_rename(key, seen.version, &self.remembered.unopened);
             if self.claims.has_version(seen.version) {
                 self.remembered.renamed.insert(seen.version);
                 return;
             }
-        }
-        if let Some((version, _, inputs)) = self.remembered.side_inputs.remove(&key)
-            && version == seen.version
-            && !matches!(seen.condition, Condition::Freed | Condition::Gone)
-        {
-            self.remembered.side_inputs.insert(key, (version, round, inputs));
         }
         let (is_done, version) = (self.done.get(&key) == Some(&seen.version), seen.version);
         if seen.condition == Condition::Freed {
@@ -326,7 +349,7 @@ impl Queue {
         let unseen = unseen.filter(|it| !self.is_settled || it.seen.condition != Condition::Freed);
         let gone = unseen.map(|it| Sighting { condition: Condition::Gone, ..it.seen.clone() });
         Vec::from_iter(gone).into_iter().for_each(|gone| self.see(gone));
-        self.remembered.side_inputs.retain(|_, (_, round, _)| *round == self.round);
+        self.remembered.side_inputs.retain(|_, inputs| inputs.round == self.round);
         self.remembered.done_before.retain(|key, _| self.open.contains_key(key));
         (self.is_surveyed, self.is_closed) = (true, self.have_sources_ended);
     }
@@ -385,10 +408,11 @@ impl Queue {
             true => self.remembered.unopened.insert(key),
             false => self.remembered.unopened.remove(&key),
         };
-        if let Some(Freed::Beside(inputs)) = end.freed
+        if let Some(Freed::Beside(paths, _)) = end.freed
             && let Some(version) = claim.opened.or(claim.version)
         {
-            self.remembered.side_inputs.insert(key, (version, self.round, inputs));
+            let (matched, round) = (self.open[&key].seen.path.clone(), self.round);
+            self.remembered.side_inputs.insert(version, SideInputs { paths, matched, round });
         }
         let has_outputs = !end.sealed.is_empty();
         claim.sealed = Some(end.sealed);
@@ -493,6 +517,7 @@ impl Queue {
         self.recall(|_| true);
         let done = std::mem::take(&mut self.done);
         self.remembered.unopened.clear();
+        self.remembered.unreported.clear();
         if self.is_settled {
             self.remembered.done_before.extend(done.iter());
         }

@@ -347,3 +347,43 @@ fn a_lost_attempts_success_frees_its_inputs_only_if_all_its_outputs_commit() {
         assert_eq!(bench.root.failed_tasks(0).is_empty(), failure.is_none());
     }
 }
+
+#[test]
+fn a_match_that_another_attempt_frees_before_it_is_reported_is_given_up() {
+    let mut bench = Bench::new();
+    let worker = bench.worker(0, 1);
+    bench.see(Condition::Ready, &["1/a", "1/b"]);
+    bench.run_to_end(worker, "1/a", true);
+    let (task, _) = bench.run(worker, "1/b");
+    bench.see(Condition::Freed, &["1/a"]);
+    let freed = Some(crate::Freed::Beside(Vec::new(), vec!["1/a".into(), "1/c".into()]));
+    bench.end(task, true, AttemptEnd { freed, ..AttemptEnd::default() }).unwrap();
+    bench.end_input(true);
+    bench.see(Condition::Freed, &["0/old", "1/a", "1/b", "1/c"]);
+    bench.report(Report::Surveyed);
+    let causes = bench.orders(worker).unwrap().verdict.unwrap().causes;
+    assert_eq!(Vec::from_iter(causes.iter().map(|it| it.0.to_string())), ["1/c"]);
+}
+
+#[test]
+fn a_success_that_its_repeat_may_have_overtaken_is_sent_back() {
+    let mut bench = Bench::new();
+    let node = bench.worker(0, 1).0.node;
+    bench.apply(RootOp::Apply { rules: "steps.in.tasks = 2".into() }).unwrap();
+    let [first, repeat] = [1, 2].map(|serial| {
+        let (task, launch) = (TaskId { node, serial }, Some(Launch::default()));
+        bench.apply(RootOp::StartTask { task, step: "in".into(), launch }).unwrap();
+        task
+    });
+    let mut end = |task, may_be_overtaken| {
+        let mut ending = Ending::default();
+        ending.caveats.may_be_overtaken = may_be_overtaken;
+        bench.apply(RootOp::EndTask { task, succeeded: true, ending })
+    };
+    assert_eq!(end(first, true), Err(Refusal::Changed));
+    end(repeat, true).unwrap();
+    assert_eq!(end(first, true), Err(Refusal::Changed));
+    // Its node has found it still running, so the two were peers.
+    end(first, false).unwrap();
+    assert_eq!(bench.root.roster.step("in"), StepState::Succeeded);
+}

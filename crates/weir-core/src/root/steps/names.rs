@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use weir_rules::Pipeline;
 
 use super::{Step, Steps};
-use crate::{FailedTask, Launch, Prospect};
+use crate::{FailedTask, Launch, Prospect, TaskId};
 
 /// The first edition of the root group that counts so.
 pub(super) const BY_NAME: u32 = 3;
@@ -84,7 +85,24 @@ impl Steps {
 
     /// Whether a task that started so would take the place of a success.
     pub fn has_success(&self, step: &str, launch: &Launch) -> bool {
-        self.steps.get(step).is_some_and(|step| step.names.has(launch.name()))
+        self.id_has_success(step, launch.name())
+    }
+
+    /// The same by the key of a task with an id, which is its name.
+    pub fn id_has_success(&self, step: &str, key: u64) -> bool {
+        self.steps.get(step).is_some_and(|step| step.names.has(key))
+    }
+
+    /// Whether a running task has no id, and another run with its name may count towards `tasks` beside it.
+    pub fn may_count_twice(&self, task: TaskId, pipeline: &Pipeline) -> bool {
+        let Some((step, (number, launch))) = self.running.get(&task).zip(self.launches.get(&task))
+        else {
+            return false;
+        };
+        launch.id.is_none()
+            && super::tasks_of(step, pipeline).is_some()
+            && (self.has_success(step, launch)
+                || self.running_with(launch.key).any(|(_, other)| other > *number))
     }
 }
 
