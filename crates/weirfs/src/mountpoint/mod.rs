@@ -4,6 +4,7 @@
 //! server's mount stays and gives errors, and a stopped server leaves a link that leads nowhere.
 //! The folder beneath a mount admits nobody. A place where that cannot be kept up is refused.
 
+mod child;
 mod own_disk;
 mod table;
 
@@ -18,9 +19,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use nix::sys::wait::{WaitStatus, waitpid};
-use nix::unistd::{ForkResult, fork};
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{CWD, Mode, OFlags, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use rustix::mount::{
     MountFlags, MountPropagationFlags, UnmountFlags, mount_bind, mount_change,
@@ -28,6 +27,7 @@ use rustix::mount::{
 };
 use rustix::thread::UnshareFlags;
 
+use self::child::in_child;
 pub use self::own_disk::move_to_own_disk;
 use self::table::is_mounted;
 pub use self::table::{Changes, Device, device, find, is_weirs};
@@ -244,9 +244,11 @@ fn uncover(path: &Path) -> Result<()> {
 fn exchange(one: &Path, other: &Path) -> io::Result<()> {
     let c_string = |path: &OsStr| CString::new(path.as_bytes());
     let name = |path: &Path| c_string(path.file_name().unwrap_or_default());
-    let (names, folder) = ([name(one)?, name(other)?], File::open(parent_of(one))?);
+    let (names, folder) = ([name(one)?, name(other)?], c_string(parent_of(one).as_os_str())?);
     let paths = [c_string(one.as_os_str())?, c_string(other.as_os_str())?];
     let swap = move || {
+        // It stays in the namespace that the child is about to leave.
+        let folder = rustix::fs::open(&folder, OFlags::PATH | OFlags::DIRECTORY, Mode::empty())?;
         if rustix::process::geteuid().is_root() {
             enter_namespace(UnshareFlags::NEWNS)?;
             let detach = |path| unmount_at(path, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
@@ -280,26 +282,6 @@ fn enter_namespace(kinds: UnshareFlags) -> rustix::io::Result<()> {
     // SAFETY: the table of descriptors is not among the kinds.
     unsafe { rustix::thread::unshare_unsafe(kinds) }?;
     mount_change(c"/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
-}
-
-/// `work` may only make system calls.
-fn in_child(work: impl Fn() -> rustix::io::Result<()>) -> io::Result<()> {
-    // SAFETY: the child neither allocates nor locks, and ends without running any handler.
-    let child = match unsafe { fork() }? {
-        ForkResult::Parent { child } => child,
-        // SAFETY: as above.
-        ForkResult::Child => unsafe {
-            libc::_exit(work().map_or_else(Errno::raw_os_error, |()| 0))
-        },
-    };
-    loop {
-        return match waitpid(child, None) {
-            Err(nix::Error::EINTR) => continue,
-            Ok(WaitStatus::Exited(_, 0)) => Ok(()),
-            Ok(WaitStatus::Exited(_, errno)) => Err(io::Error::from_raw_os_error(errno)),
-            ending => Err(io::Error::other(format!("{ending:?}"))),
-        };
-    }
 }
 
 pub fn clear(path: &Path) -> Result<()> {
