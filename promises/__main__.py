@@ -23,11 +23,13 @@ from promises.judge.checker import Checker
 from promises.load.attempts import Fence, Namesakes, Retry
 from promises.load.changes import Edit, FolderLock, Glimpse, Refusal, Remains, Scratch, Slices
 from promises.load.declared import Awaited, Mirror, Until
+from promises.load.freeing import Harvest
 from promises.load.grants import Granted
 from promises.load.handles import OldHandle
 from promises.load.keeping import Archive, Results, Trickle, Vault, inspect_results
 from promises.load.names import Moves, Remade, Shuttle
 from promises.load.nights import Ending, Inputs, Night, Product, Skim
+from promises.load.order import Relink, Successor
 from promises.load.overflow import Cellar, inspect_overflow
 from promises.load.races import Race, Stream
 from promises.load.round import HANG_SECONDS, Round, World, start
@@ -92,6 +94,9 @@ SCENARIOS: list[type[Round]] = [
     Astray,
     Wide,
     Granted,
+    Harvest,
+    Successor,
+    Relink,
 ]
 
 

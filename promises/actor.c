@@ -412,6 +412,7 @@ static int perform(void) {
     if (IS("rmtree")) return remove_tree(path("path"));
     if (IS("fsync")) return (streams[slot] && CALL(fflush(streams[slot]))) || CALL(fsync(fds[slot])) ? errno : 0;
     if (IS("rename")) return CALL(rename(path("path"), path("to"))) ? errno : 0;
+    if (IS("link")) return CALL(link(path("path"), path("to"))) ? errno : 0;
     if (IS("unlink")) return CALL(unlink(path("path"))) ? errno : 0;
     if (IS("mkdir")) return CALL(mkdir(path("path"), 0755)) && errno != EEXIST ? errno : 0;
     if (IS("claim")) return CALL(mkdir(path("path"), 0755)) ? errno : 0;
@@ -422,6 +423,12 @@ static int perform(void) {
     }
     if (IS("sleep")) return rest(number("ms") * 1000), 0;
     if (IS("die")) return raise(number("signal"));
+    if (IS("doom")) { /* It is killed after a while, in whatever call it then is. */
+        timer_t timer;
+        struct sigevent killing = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGKILL};
+        struct itimerspec when = {.it_value.tv_nsec = number("us") * 1000};
+        return timer_create(CLOCK_MONOTONIC, &killing, &timer) || timer_settime(timer, 0, &when, NULL) ? errno : 0;
+    }
     if (IS("exit")) _exit(number("status"));
     if (IS("detach")) { /* The command exits 0 after a while, and its child goes on with the script. */
         pid_t child = fork();

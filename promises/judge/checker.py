@@ -6,10 +6,12 @@ from promises.judge.commands import Commands
 from promises.judge.copies import Copies
 from promises.judge.declared import Declared
 from promises.judge.endings import Endings
+from promises.judge.freeing import Freeing
 from promises.judge.grants import Grants
 from promises.judge.handles import Handles
 from promises.judge.health import Health
 from promises.judge.history import JUDGED_APART
+from promises.judge.order import Order
 from promises.judge.overflow import Overflow
 from promises.judge.reads import Reads
 from promises.judge.short import Short
@@ -20,7 +22,8 @@ from promises.judge.work import Work
 
 
 class Checker(
-    Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work, Short, Overflow, Stopping, Wide, Copies, Grants
+    Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work, Short, Overflow, Stopping, Wide, Copies, Grants,
+    Freeing, Order,
 ):
     def judge(self) -> Verdict:
         for task in self.tasks:

@@ -71,6 +71,11 @@ def pipeline(saved: str, copies: int, step: int | None = None) -> str:
     text += rule("files", "apart/**", '"exit"', f"{save}\nseparate = true")
     text += rule("files", "queue/*/*.in", '"exit"', 'writer = "source"\nreaders = ["worker"]')
     text += rule("files", "queue/*/*.{a,b}", '"close"', 'writer = "worker"\nreaders = ["follower"]')
+    sown = 'writer = "sower"\nreaders = ["reaper"]'
+    text += rule("files", "harvest/*/read.raw", '"exit"', f'{sown}\nkeep = "until-read"')
+    text += rule("files", "harvest/*/any.raw", '"exit"', sown + '\nkeep = { until = "harvest/{1}/any.out", any_version = true }')
+    text += rule("files", "harvest/*/*.raw", '"exit"', sown + '\nkeep = { until = "harvest/{1}/{2}.out" }')
+    text += rule("files", "harvest/*/*.out", '"exit"', 'writer = "reaper"')
     beams = 'writer = "beam"\nreaders = ["imager"]'
     text += rule("files", "short/*/*.vis", '"exit"', beams) + rule("files", "made/*/*", '"exit"', save)
     text += rule("directories", "short/*", count, f'{beams}\nat_least = {AT_LEAST}\ndeadline = "{DEADLINE}s"')

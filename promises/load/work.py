@@ -25,11 +25,51 @@ exec "$1" get,path=$stem.in,how=r,chunk=65536, open,path=$stem.a,flags=wct, $wri
 EXIT_INDEX = 9
 
 
-class Queue(Case):
+class Worked(Case):
+    """A case whose workers run `script` for each match, with the actor, a folder for records, and the wildcards."""
+
+    step: str
+    each: str
+    script: str
+    records: str
+
+    def keep_working(self, kill_at: float | None) -> None:
+        """As a launcher does, it starts a worker again that has not seen its step end."""
+        if kill_at is None or not self.work(kill_at):
+            self.retry(lambda: self.work(None))
+
+    def work(self, kill_at: float | None) -> bool:
+        node, began, world = self.node(), now(), self.world
+        words = ["work", "--node", node.name, "--step", self.step, "--each", self.each, "--slots", "2"]
+        command = ["sh", "-c", self.script, "-", world.actor, self.records, *(f"{{{at + 1}}}" for at in range(self.each.count("*")))]
+        with tempfile.TemporaryFile("w+", errors="replace") as log:
+            worker = subprocess.Popen([*node.inside, world.cluster.weir, *words, "--", *command], stdin=subprocess.DEVNULL, stderr=log)
+            while worker.poll() is None and not self.over and now() < (kill_at or began + HANG_SECONDS):
+                time.sleep(0.05)
+            hung = worker.poll() is None and not self.over and not kill_at
+            worker.kill()
+            status = worker.wait()
+            log.seek(0)
+            said = log.read()[-1500:]
+        self.given_up |= hung
+        world.note("command", words=words, t0=began, t1=now(), rc=None if hung else status, stderr=said, case=self.number, role="worker")
+        return status in (0, 1)
+
+    def recorded(self, name: str) -> dict[int, Json]:
+        ops: dict[int, Json] = {}
+        with open(f"{self.records}/{name}") as record:
+            for result in map(json.loads, record):
+                ops.setdefault(result.pop("i"), {}).update(result)
+        return ops
+
+
+class Queue(Worked):
     """Three workers share out a few inputs, whose writers and attempts may fail first. A worker may be killed, and readers wait for the outputs.
 
     Only one lane may run this, since the steps are shared.
     """
+
+    step, each, script = "worker", "queue/*/*-*.in", ATTEMPT
 
     def folder(self) -> str:
         return f"queue/{self.number}"
@@ -62,33 +102,8 @@ class Queue(Case):
     def read(self, role: str, stem: str, step: str) -> None:
         self.act(role, [*(self.get(f"{stem}.{name}", soft=1) for name in "ab"), EXIT], step=step, stem=stem)
 
-    def keep_working(self, kill_at: float | None) -> None:
-        """As a launcher does, it starts a worker again that has not seen its step end."""
-        if kill_at is None or not self.work(kill_at):
-            self.retry(lambda: self.work(None))
-
-    def work(self, kill_at: float | None) -> bool:
-        node, began, world = self.node(), now(), self.world
-        words = ["work", "--node", node.name, "--step", "worker", "--each", "queue/*/*-*.in", "--slots", "2"]
-        command = ["sh", "-c", ATTEMPT, "-", world.actor, self.records, "{1}", "{2}", "{3}"]
-        with tempfile.TemporaryFile("w+", errors="replace") as log:
-            worker = subprocess.Popen([*node.inside, world.cluster.weir, *words, "--", *command], stdin=subprocess.DEVNULL, stderr=log)
-            while worker.poll() is None and not self.over and now() < (kill_at or began + HANG_SECONDS):
-                time.sleep(0.05)
-            hung = worker.poll() is None and not self.over and not kill_at
-            worker.kill()
-            status = worker.wait()
-            log.seek(0)
-            said = log.read()[-1500:]
-        self.given_up |= hung
-        world.note("command", words=words, t0=began, t1=now(), rc=None if hung else status, stderr=said, case=self.number, role="worker")
-        return status in (0, 1)
-
     def attempt(self, name: str) -> Json:
         stem, pid, status = name.split(".")
-        ops: dict[int, Json] = {}
-        with open(f"{self.records}/{name}") as record:
-            for result in map(json.loads, record):
-                ops.setdefault(result.pop("i"), {}).update(result)
+        ops = self.recorded(name)
         exited = ops.get(EXIT_INDEX, {}).get("t0")
         return {"stem": f"{self.top}/{stem}", "id": int(pid), "input": ops.get(0, {}), "exited_0": exited if status == "0" else None}

@@ -1,0 +1,40 @@
+"""Lies about freed inputs, killed lock holders and links, each with the rule that must catch it."""
+
+from errno import EIO, ENODATA
+
+from promises.case_lies import find, invent
+from promises.judge.cases import Story
+from promises.judge.order import took_over
+from promises.record import Json
+
+
+def output_of_a_freed_input(entries: list[Json]) -> Json:
+    def outputs(story: Story) -> list[Json]:
+        return [task["ops"][1] for task in story.all("after") if task["ops"][0].get("err") == ENODATA]
+
+    return outputs(find(entries, "Harvest", outputs))[0]
+
+
+def freed_for_a_failed_output(entries: list[Json]) -> None:
+    output_of_a_freed_input(entries)["err"] = EIO
+
+
+def freed_for_an_older_output(entries: list[Json]) -> None:
+    output_of_a_freed_input(entries)["runs"][0][0] = 0
+
+
+def rename_after_a_death(entries: list[Json]) -> None:
+    find(entries, "Successor", took_over).reads("after")[0]["runs"][0][0] += 1
+
+
+def write_lost_behind_a_link(entries: list[Json]) -> None:
+    read = {"op": "get", "path": "planted", "n": 16, "runs": [[1, 0, 16]]}
+    invent(entries, "Relink", {"ids": [1, 2], "size": 32}, writer=(0, [{"op": "exit", "status": 0}]), after=(0, [read]))
+
+
+LIES = {
+    freed_for_a_failed_output: "consumed",
+    freed_for_an_older_output: "consumed",
+    rename_after_a_death: "usurped",
+    write_lost_behind_a_link: "linked",
+}
