@@ -4,6 +4,8 @@
 //! path. A call that makes or removes a name must be told that a missing one is missing. Those few are
 //! listed, and any other may be made to wait.
 
+mod narrow;
+
 use std::time::Duration;
 
 use super::sight;
@@ -58,7 +60,7 @@ impl Raw {
             match sight::call(tid).await? {
                 // It has sent the request, and not yet gone to sleep.
                 line if line.starts_with("running") => {}
-                line => return Self::parse(&line),
+                line => return Self::parse(&line).map(|call| narrow::as_native(tid, call)),
             }
             if tried < QUICK_TRIES {
                 std::thread::yield_now();

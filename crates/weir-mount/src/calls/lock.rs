@@ -44,7 +44,7 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
     // A lock lasts until the last copy of its descriptor is closed, and a shelf's holder may have one.
     let tasks = [call.process().task.key, handle.opener.task.key];
     Box::pin(call.fs.shelves.recall(|it| tasks.contains(&it.lister.task.key))).await;
-    if is_exclusive {
+    if is_exclusive || named.unlinked.load(Relaxed) {
         // It would not keep out those who lock the file's other name.
         current_entry::check_single(call, &named.place(), &named.last_entry()).await?;
     }

@@ -357,7 +357,8 @@ pub(crate) async fn make_private(
             handle.file.note_look(true);
             handle.note_sharer();
         }
-        let node = FileNode::new(named.clone(), Role::Private, None);
+        let taken_with = handles.iter().map(|it| Arc::downgrade(&it.file)).collect();
+        let node = FileNode { taken_with, ..FileNode::new(named.clone(), Role::Private, None) };
         *node.open.lock() = Arc::downgrade(&handle.file);
         Some(Inode::File(node))
     })

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{DirId, GenId};
+use weir_core::{DirId, GenId, State};
 use weir_fs::open::{Access, Pace};
 use weir_fs::stat::committed_bytes;
 use weir_node::awaiting::Place;
@@ -11,8 +11,11 @@ use weir_node::awaiting::Place;
 use crate::calls::call::Call;
 use crate::calls::caller::{ancestors, sharing, whereabouts};
 use crate::calls::open::opening::Opening;
+use crate::calls::stat::other_names::twins;
+use crate::calls::write::current_entry;
 use crate::calls::{killed, pages};
 use crate::error::{Result, Why};
+use crate::files::locks::Claim;
 use crate::files::named::NamedFile;
 use crate::handles::handle::{Content, Handle, OpenFile};
 use crate::ids::inode::Key;
@@ -143,15 +146,49 @@ pub(crate) async fn renew(
     Ok(renewal)
 }
 
-/// Whether the caller has inherited a handle from a task other than its lock's `holder`, and nothing shows that its
-/// locks guard that file. The handle's owner uses it too, as a loop does that runs a task for each line of a list.
+/// Whether the caller has inherited a handle from a task other than its lock's `holder`, and its locks cannot have
+/// guarded a change to that file. The handle's owner uses it too, as a loop does that runs a task for each line of a list.
 pub(crate) async fn is_bystander(call: &Call, holder: &Process, handle: &Handle) -> Result<bool> {
     let (own, owner, named) = (&call.process().task, &handle.opener.task, &handle.file.named);
     if owner.key == own.key || owner.key == holder.task.key {
         return Ok(false);
     }
-    let current = call.entry_of(named).await?.and_then(|entry| Some(entry.file()?.current.id));
-    Ok(!current.is_some_and(|current| sharing::guards(own, named, current)))
+    let may_guard = may_guard_inherited(call, handle);
+    let Some(current) = call.entry_of(named).await?.and_then(|it| Some(it.file()?.current.clone()))
+    else {
+        return Ok(!may_guard);
+    };
+    if sharing::guards(own, named, current.id) {
+        return Ok(false);
+    }
+    let is_finished = match call.fs.growing_files.get(current.id) {
+        Some(growing) if may_guard && handle.file.content().generation() != Some(current.id) => {
+            current_entry::hand_over(call, call.process(), &named.place()).await?;
+            growing.is_decided() && growing.failure().is_none()
+        }
+        Some(_) => false,
+        // A lock waits for another node's commit.
+        None => matches!(current.state, State::Committed(_) | State::Growing),
+    };
+    Ok(!(may_guard && is_finished))
+}
+
+/// Whether another holder of the caller's locks may have changed a file that it reads by another task's handle.
+/// Nothing shows under which lock another node did that, so the handle follows its file as on a disk.
+fn may_guard_inherited(call: &Call, handle: &Handle) -> bool {
+    let (own, named) = (&call.process().task, &handle.file.named);
+    handle.may_read
+        && handle.opener.task.key != own.key
+        && own.locks.holds(|claim| has_had_rival(claim, &handle.file))
+        && !sharing::is_listed_for(call, named)
+        && !sharing::is_listed_for(&call.on_behalf_of(&handle.opener), named)
+}
+
+/// Whether a lock may have had another holder since `file` was opened.
+fn has_had_rival(claim: &Claim, file: &OpenFile) -> bool {
+    // Two shards' versions cannot be compared.
+    let has_crossed = claim.taken.span().shard() != file.named.dir().shard();
+    claim.taken.grant().last_rival_at > if has_crossed { 0 } else { file.entry_version }
 }
 
 /// Whether a file has been removed, and may have been changed before that in a way that its handles do not
@@ -165,17 +202,15 @@ async fn may_miss_last_change(call: &Call, handle: &Handle, is_locked: bool) -> 
         return Ok(false);
     }
     if named.unlinked.load(Relaxed) {
-        let last = named.last_entry().file().map(|last| last.current.id);
-        return Ok(file.is_left_behind() || shown.generation().is_some_and(|id| Some(id) != last));
+        let entry = named.last_entry();
+        let (last, twins) = (entry.file().map(|last| last.current.id), twins(&entry));
+        return Ok(file.is_left_behind()
+            || shown.generation().is_some_and(|id| Some(id) != last)
+            || current_entry::named_twins(call, &named.path(), twins).await?.len() < twins.len());
     }
-    let has_had_rival = handle.opener.task.locks.holds(|claim| {
-        // Two shards' versions cannot be compared.
-        let has_crossed = claim.taken.span().shard() != named.dir().shard();
-        claim.inode == named.inode
-            && claim.taken.grant().last_rival_at > if has_crossed { 0 } else { file.entry_version }
-    });
+    let is_passed_on = |claim: &Claim| claim.inode == named.inode && has_had_rival(claim, file);
     Ok(is_locked
-        && has_had_rival
+        && handle.opener.task.locks.holds(is_passed_on)
         && call.entry_of(named).await?.is_none()
         && whereabouts::renamed(call, named).await?.is_none())
 }
@@ -211,7 +246,8 @@ async fn leaves_shared_id(call: &Call, handle: &Arc<Handle>, is_locked: bool) ->
         };
         // A reader whose locks have nothing to do with this file must not be given two generations.
         let tasks = [&handle.opener.task, &call.process().task];
-        if tasks.iter().any(|task| sharing::guards(task, named, current))
+        let is_guarded = tasks.iter().any(|task| sharing::guards(task, named, current));
+        if (is_guarded || may_guard_inherited(call, handle))
             && pages::make_private(call, file.fuse_ino, |_| true).await
         {
             return Ok(true);

@@ -53,7 +53,7 @@ impl Edge {
             if read.for_cache && handle.may_write { Vec::new() } else { handle.mappings_ahead() };
         let has_readers = read.for_cache && !older_handles::beside_mapping(&handle).is_empty();
         // A write that fills a gap may have to drop the page that a cached read has locked.
-        let has_gap = !read.for_cache && handle.claims.is_open_beside(tid);
+        let has_gap = !read.for_cache && handle.file.has_gap_for(tid);
         let is_plain = suspicion.is_none() && mappings.is_empty() && !has_readers && !has_gap;
         if is_plain && let Some(reader) = handle.direct_reader(&self.fs, read) {
             let fs = self.fs.clone();
@@ -75,7 +75,7 @@ impl Edge {
             let at = read.offset..read.offset + read.len as u64;
             let mut judged = judge(&call, &handle, suspicion).await;
             if has_gap {
-                let (path, filled) = (handle.file.named.path(), handle.claims.until_filled(tid));
+                let (path, filled) = (handle.file.named.path(), handle.file.until_filled(tid));
                 let filled = call.wait(&path, Awaited::Room, filled).await;
                 judged = judged.and(filled.map_err(|error| error.why));
             }

@@ -21,7 +21,7 @@ use weir_node::wall_ns;
 use weir_preload::{Words, ring};
 
 use crate::calls::caller::stale;
-use crate::calls::lookup::{ahead, links, name};
+use crate::calls::lookup::{ahead, barred, links, name};
 use crate::calls::names::{hard_links, listing, make, remove, rename};
 use crate::calls::open::gathered::Offer;
 use crate::calls::open::{for_shelf, steps};
@@ -79,8 +79,9 @@ impl Filesystem for Edge {
             if let Some(found) = for_shelf::look_up(&call, parent.0, &name) {
                 return replies::entry(&call, reply, found);
             }
-            let found = directory_locks::catch_up(&call).and_then(|()| name::lookup(&call, parent.0, name));
-            let found = found.and_then(|found| ahead::look_ahead(&call, found)).await;
+            let found = directory_locks::catch_up(&call).and_then(|()| name::lookup(&call, parent.0, name.clone()));
+            let found = found.and_then(|found| ahead::look_ahead(&call, found));
+            let found = found.or_else(|error| barred::keep_folder(&call, parent.0, name.clone(), error)).await;
             if let Ok(found) = &found {
                 pages::will_tell_size(&call.fs, found.fuse_ino, found.attributes.size).await;
             }

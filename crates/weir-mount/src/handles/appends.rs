@@ -3,6 +3,7 @@
 //! Both come with the handle's `O_APPEND`. The kernel puts an append at the size that it last knew,
 //! which is not the end if the file has since been changed by another FUSE inode, or through a ring.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -36,6 +37,36 @@ impl KernelEnd {
             true => self.0.swap(end, Relaxed),
             false => self.0.fetch_max(end, Relaxed),
         }
+    }
+}
+
+/// What other tasks have added to a file's end since one FUSE inode's last write. The kernel may have put an
+/// `RWF_APPEND` there before it heard of that.
+#[derive(Default)]
+pub(crate) struct Overtaken(Mutex<Vec<Range<u64>>>);
+
+impl Overtaken {
+    pub fn note(&self, added: Range<u64>) {
+        const MOST_RANGES: usize = 4096;
+        let mut all = self.0.lock();
+        let is_full = all.len() >= MOST_RANGES;
+        match all.last_mut() {
+            Some(last) if is_full || last.end == added.start => {
+                *last = last.start.min(added.start)..last.end.max(added.end);
+            }
+            _ => all.push(added),
+        }
+    }
+
+    /// Whether a write `at` some bytes would go over any of it. What the kernel `has_heard` of cannot
+    /// mislead a later write.
+    pub fn is_hit(&self, at: &Range<u64>, has_heard: bool) -> bool {
+        let mut all = self.0.lock();
+        let is_hit = all.iter().any(|added| added.start < at.end && at.start < added.end);
+        if has_heard {
+            all.clear();
+        }
+        is_hit
     }
 }
 

@@ -3,10 +3,12 @@
 //! Their threads finish them through the mount. One that is ended first leaves a range unwritten.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use crate::handles::handle::{Content, OpenFile};
 use crate::processes::process::Process;
 use crate::shared_memory::flow::Flow;
 
@@ -46,22 +48,33 @@ impl Claims {
 
     /// Whether a process other than thread `tid` has moved the offset past bytes that it has yet to write.
     /// Only a process with one thread does so.
-    pub fn is_open_beside(&self, tid: u32) -> bool {
+    fn is_open_beside(&self, tid: u32) -> bool {
         let is_open = |claim: &Claim| {
             claim.is_open() && claim.writer.pid != tid && claim.writer.life.is_running()
         };
         self.0.lock().iter().any(is_open)
     }
 
-    pub async fn until_filled(&self, tid: u32) {
-        while self.is_open_beside(tid) {
-            tokio::time::sleep(LOOK_EVERY).await;
-        }
-    }
-
     /// For the handle's RELEASE, when no thread can finish a write any more. Unless something has been
     /// written since, that write has simply not happened.
     pub fn have_left_a_gap(&self, changes: u64) -> bool {
         self.0.lock().drain(..).any(|claim| claim.is_open() && claim.changes != changes)
+    }
+}
+
+impl OpenFile {
+    /// Whether thread `tid` could read zeros in place of a half-made write, through whichever handle that is made.
+    pub fn has_gap_for(self: &Arc<Self>, tid: u32) -> bool {
+        let Content::Growing(growing) = self.content() else { return false };
+        let has_claim =
+            |file: &Arc<Self>| file.handles().iter().any(|it| it.claims.is_open_beside(tid));
+        growing.ring_slot.has_misled.load(SeqCst)
+            && (has_claim(self) || self.peers(growing.id).iter().any(has_claim))
+    }
+
+    pub async fn until_filled(self: &Arc<Self>, tid: u32) {
+        while self.has_gap_for(tid) {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
     }
 }

@@ -19,7 +19,7 @@ use crate::files::named::NamedFile;
 use crate::growing::append_turns::Requests;
 use crate::growing::file::{GrowingFile, Hold};
 use crate::growing::write_handle::WriteHandle;
-use crate::handles::appends::{KernelEnd, Position};
+use crate::handles::appends::{KernelEnd, Overtaken, Position};
 use crate::handles::claims::Claims;
 use crate::handles::guards::Guards;
 use crate::handles::handovers::Handovers;
@@ -74,7 +74,11 @@ pub(crate) struct Sharing {
     pub unlisted: Unlisted,
     /// The `flock`s on directories, by inode.
     pub directory_locks: WeakMap<Locks>,
+    pub(super) removed_twins: Mutex<Vec<RemovedTwin>>,
 }
+
+/// What is open of a removed file, and the hard links that it had.
+type RemovedTwin = (Weak<Member<Openers>>, Vec<GenId>);
 
 pub(super) type Siblings = Mutex<Vec<Weak<Handle>>>;
 
@@ -90,6 +94,8 @@ pub(crate) struct Openers {
     pub(super) left_behind: Mutex<Vec<Weak<Handle>>>,
     /// Held from finding a FUSE inode's pages up to date until their write-back has outdated the others'.
     pub writing_back: tokio::sync::Mutex<()>,
+    /// Held from placing a write at the end until it is made, while other FUSE inodes are on its generation.
+    pub placing: tokio::sync::Mutex<()>,
 }
 
 /// What the handles on one private FUSE inode see. A first write moves them all to the new generation.
@@ -101,6 +107,7 @@ pub(crate) struct OpenFile {
     pub content: RwLock<Content>,
     pub seen: CacheState,
     pub kernel_end: KernelEnd,
+    pub overtaken: Overtaken,
     pub appends: Requests,
     pub openers: Arc<Member<Openers>>,
     pub(super) handles: Mutex<Vec<Weak<Handle>>>,
@@ -180,6 +187,7 @@ impl OpenFile {
             named,
             fuse_ino,
             kernel_end: KernelEnd::new(known_size.unwrap_or(0)),
+            overtaken: Overtaken::default(),
             appends: Requests::default(),
             content: content.into(),
             seen: Default::default(),

@@ -25,6 +25,27 @@ impl Sharing {
     pub fn handles_of(&self, task: u64) -> Vec<Arc<Handle>> {
         self.by_task.get(task).map_or_else(Vec::new, |handles| still_open(&handles))
     }
+
+    /// A file has lost its name, and lives on as these `twins`.
+    pub fn note_removed_twin(&self, inode: u64, twins: &[GenId]) {
+        if let Some(openers) = self.openers_of(inode).filter(|_| !twins.is_empty()) {
+            let removed = (Arc::downgrade(&openers), twins.to_vec());
+            push_pruning(&mut self.removed_twins.lock(), removed, |it| it.0.strong_count() > 0);
+        }
+    }
+
+    /// The readers of such files, one of whose twins `is_changed`.
+    pub fn readers_of_removed_twins(&self, is_changed: impl Fn(GenId) -> bool) -> Vec<Arc<Handle>> {
+        let removed = self.removed_twins.lock();
+        let changed = removed.iter().filter(|it| it.1.iter().any(|&twin| is_changed(twin)));
+        changed.filter_map(|it| it.0.upgrade()).flat_map(|it| it.able_readers()).collect()
+    }
+}
+
+impl Openers {
+    fn able_readers(&self) -> Vec<Arc<Handle>> {
+        still_open(&self.readers).into_iter().filter(|it| !it.file.is_left_behind()).collect()
+    }
 }
 
 impl OpenFile {
@@ -104,9 +125,12 @@ impl Handle {
 
     /// The same for the task with this key.
     pub fn readers_of(&self, task: u64) -> Vec<Arc<Handle>> {
-        let mut readers = still_open(&self.file.openers.readers);
-        readers.retain(|it| it.opener.task.key == task && !it.file.is_left_behind());
-        readers
+        self.readers().into_iter().filter(|it| it.opener.task.key == task).collect()
+    }
+
+    /// The same for all tasks.
+    pub fn readers(&self) -> Vec<Arc<Handle>> {
+        self.file.openers.able_readers()
     }
 
     /// Its task's handles that any lock on it is likely to be meant for: those beside it, and

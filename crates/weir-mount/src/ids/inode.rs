@@ -48,6 +48,8 @@ pub(crate) struct FileNode {
     pub filled: tokio::sync::OnceCell<bool>,
     /// What was last opened through it, while that is open.
     pub open: Mutex<Weak<OpenFile>>,
+    /// All that was open through it when it was made private. Any of those may be closed first.
+    pub taken_with: Vec<Weak<OpenFile>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,8 +157,8 @@ impl Dir {
 
 impl FileNode {
     pub fn new(named: Arc<NamedFile>, role: Role, final_size: Option<u64>) -> Self {
-        let (is_for_readers, opens, expected, filled, open) = Default::default();
-        Self { named, role, final_size, is_for_readers, opens, expected, filled, open }
+        let (is_for_readers, opens, expected, filled, open, taken_with) = Default::default();
+        Self { named, role, final_size, is_for_readers, opens, expected, filled, open, taken_with }
     }
 
     /// Which generation it stands for while nothing is open through it.
@@ -168,6 +170,11 @@ impl FileNode {
     }
 
     pub fn open_file(&self) -> Option<Arc<OpenFile>> {
-        self.open.lock().upgrade()
+        let last = self.open.lock().upgrade();
+        let is_open = |file: &Arc<OpenFile>| !file.handles().is_empty();
+        match self.taken_with.iter().filter_map(Weak::upgrade).find(is_open) {
+            Some(earlier) => last.filter(is_open).or(Some(earlier)),
+            None => last,
+        }
     }
 }

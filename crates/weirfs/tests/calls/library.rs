@@ -34,3 +34,8 @@ fn there_is_no_gap_below_an_offset_that_threads_share() {
 fn there_is_no_gap_below_an_offset_that_processes_share() {
     assert_eq!(share(&after("true"), "share process"), "0\n");
 }
+
+#[test]
+fn a_second_open_shows_no_gap_below_an_offset_that_processes_share() {
+    assert_eq!(share(&after("true"), "reopen process"), "0\n");
+}

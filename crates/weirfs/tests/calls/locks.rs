@@ -80,3 +80,13 @@ fn after_a_lock_fstat_does_not_give_an_old_size() {
     cluster.task(1, "add", "flock lock sh -c 'echo two >> log'").succeeds();
     assert_is_not_old(follower);
 }
+
+#[test]
+fn a_holder_on_another_node_is_told_the_size_of_a_stream_with_a_gap() {
+    let rules = "files = [{ path = 'table', writer = 'add', readers = ['sum'], stream = true }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "make", ": > lock").succeeds();
+    let skip = "echo first >> table; echo last | dd of=table bs=1M seek=3 conv=notrunc";
+    let _first = paused(cluster.task(0, "add", &format!("flock lock sh -c '{skip}'; {PAUSE}")));
+    assert_eq!(cluster.shell(1, "flock lock stat -c %s table").succeeds(), "3145733\n");
+}

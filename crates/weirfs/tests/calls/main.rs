@@ -1,10 +1,12 @@
 //! A file call gives a disk's answer or an error, with the library or without.
 
+mod callers;
+mod hard_links;
 mod hosts;
 mod library;
 mod locks;
+mod older;
 mod small;
-mod still_open;
 mod writes;
 
 use weir_testkit::Cluster;

@@ -1,5 +1,6 @@
 // rotate thread|handler: writes numbered records while dup2 switches files, and prints their count.
 // share thread|process: writes beside another writer, and prints how many reads below the offset had zeros.
+// reopen process: the same, and each read opens the file anew.
 #include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
@@ -42,14 +43,22 @@ static void rotate(int unused) {
   shared->rounds++;
 }
 
-static int has_gap(void) {
+static int has_gap(int reopens) {
   static char tail[1 << 16];
   put(0);
   off_t end = lseek(out, 0, SEEK_CUR), start = end > (off_t)sizeof tail ? end - sizeof tail : 0;
-  ssize_t got = pread(out, tail, end - start, start);
-  if (got < 0) abort();
+  int in = reopens ? open("00", O_RDONLY) : out;
+  ssize_t got = pread(in, tail, end - start, start);
+  if (got < 0 || (reopens && close(in))) abort();
   shared->rounds++;
   return memchr(tail, 0, got) != 0;
+}
+
+// Stops the other writer wherever it is, for longer than a look at the file takes.
+static void hold_up(pid_t writer) {
+  kill(writer, SIGSTOP);
+  waitpid(writer, 0, WUNTRACED);
+  if (!fork()) usleep(50000), kill(writer, SIGCONT), _exit(0);
 }
 
 int main(int count, char **words) {
@@ -64,7 +73,8 @@ int main(int count, char **words) {
   long gaps = 0;
   for (long round = 0; round < ROUNDS; round++) {
     await_calls();
-    if (!rotates) gaps += has_gap();
+    if (!strcmp(words[1], "reopen")) hold_up(child), gaps += has_gap(1);
+    else if (!rotates) gaps += has_gap(0);
     else if (by_thread) rotate(0);
     else for (kill(child, SIGUSR1); shared->rounds == round;) usleep(50);
   }

@@ -33,51 +33,6 @@ fn a_read_write_open_waits_for_an_input_behind_a_link() {
 }
 
 #[test]
-fn a_barred_process_leaves_anothers_current_folder_alone() {
-    let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "prepare", "mkdir work").succeeds();
-    script(&cluster, r#"cp /bin/bash lookout; mkfifo ready go looked
-        weir run --node n1 --step first --task a --daemon lookout -- sh -c '
-        ./lookout -c "echo >ready; read <go; ls $N1/work; echo >looked" >/dev/null 2>&1 & cat ready'"#).succeeds();
-    let healthy = paused(python_task(
-        &cluster,
-        0,
-        "second",
-        "os.chdir('work'); input('paused'); os.getcwd()",
-    ));
-    script(&cluster, "echo >go; cat looked").succeeds();
-    let finished = resumed(healthy).wait();
-    known_error("barred-process-unmounts-a-disk-in-the-mount", &finished, "FileNotFoundError");
-}
-
-#[test]
-fn a_rename_onto_a_hard_link_keeps_both_names() {
-    let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "make", "echo x >a; ln a b").succeeds();
-    python_task(&cluster, 0, "move", "os.rename('a', 'b')").succeeds();
-    let found = answer(cluster.task(1, "check", "ls"));
-    let answers = Answers { right: "a b", wrong: "b" };
-    known_bug("rename-onto-a-hard-link-drops-a-name", &*found, answers);
-}
-
-#[test]
-fn a_handle_from_before_the_commit_shows_a_time_that_is_set() {
-    let cluster = Cluster::start(WEIR, "files = [{ path = 'a', commit = 'close' }]");
-    let task = paused(python_task(
-        &cluster,
-        0,
-        "make",
-        "out = os.open('a', os.O_WRONLY | os.O_CREAT); os.write(out, b'x')
-fd = os.open('a', os.O_RDONLY); os.close(out); input('paused ')
-os.utime(fd, (7, 7)); time.sleep(1.5); print(os.fstat(fd).st_mtime == 7)",
-    ));
-    cluster.task(0, "check", "cat a").succeeds();
-    let found = answer(resumed(task));
-    let answers = Answers { right: "True", wrong: "False" };
-    known_bug("fstat-misses-its-own-tasks-set-time", &*found, answers);
-}
-
-#[test]
 fn the_path_of_an_open_file_outlasts_a_look_at_it() {
     let cluster = Cluster::start(WEIR, "");
     cluster.task(0, "make", "echo data >table").succeeds();

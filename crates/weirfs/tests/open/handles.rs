@@ -20,16 +20,6 @@ print(struct.unpack_from('Q', status, 40)[0] <= 50000)",
 }
 
 #[test]
-fn a_shared_lock_holds_under_a_new_hard_link() {
-    let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "make", "echo data >job").succeeds();
-    let _holder = paused(cluster.task(0, "hold", "exec 9<job; flock -s 9; echo paused; read -r"));
-    let found = answer(cluster.task(1, "rival", "ln job job.1; rm job; flock -n job.1 echo held"));
-    let answers = Answers { right: "(exit status: 1)", wrong: "held" };
-    known_bug("hard-link-escapes-a-lock-or-a-twin", &*found, answers);
-}
-
-#[test]
 fn a_lock_on_another_file_shows_no_old_bytes_of_one_that_was_changed_and_removed() {
     let cluster = Cluster::start(WEIR, "");
     cluster.task(0, "make", "echo todo >job; touch lock").succeeds();

@@ -3,7 +3,10 @@
 //! Outside `weir run` each process is a task of its own. So in `flock FILE COMMAND` the lock is another task's,
 //! and so is a descriptor that a shell has opened for its command.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
+
+use weir_process::places;
 
 use crate::calls::call::Call;
 use crate::handles::handle::Handle;
@@ -33,17 +36,34 @@ pub(crate) fn is_under_lock(call: &Call, process: &Process) -> bool {
         || call.fs.node.locks_held() > 0 && other_tasks_above(call, process).iter().any(holds)
 }
 
-/// The handles of the caller's task, and those that tasks above it have opened on files that it has open.
+/// The handles of the caller's task, and those that it has from tasks above it.
 pub(crate) fn own_and_inherited_handles(call: &Call) -> Vec<Arc<Handle>> {
+    let mut handles = inherited_handles(call, |_| true);
+    handles.extend(call.fs.sharing.handles_of(call.process().task.key));
+    handles
+}
+
+/// Those that `suit` of the handles which the caller's task has from tasks above it.
+pub(crate) fn inherited_handles(call: &Call, suits: impl Fn(&Handle) -> bool) -> Vec<Arc<Handle>> {
     let (process, sharing) = (call.process(), &call.fs.sharing);
     let above = other_tasks_above(call, process);
-    let mut handles = Vec::from_iter(above.iter().flat_map(|task| sharing.handles_of(task.key)));
-    if !handles.is_empty() {
-        let held = weir_process::places::inodes_held(process.pid);
-        handles.retain(|handle| {
-            held.contains(&handle.file.fuse_ino) || held.contains(&handle.file.named.inode)
-        });
-    }
-    handles.extend(sharing.handles_of(process.task.key));
-    handles
+    let holders = LazyCell::new(|| {
+        // The caller may have closed a descriptor that its task's shell still has.
+        let is_own = |&pid: &u32| {
+            pid == process.pid
+                || process.task.step.is_some()
+                    && call.fs.callers.process(pid).task.key == process.task.key
+        };
+        let own = ancestry(process.pid).into_iter().take_while(is_own);
+        Vec::from_iter(own.map(|pid| (pid, places::inodes_held(pid))))
+    });
+    let is_held = |handle: &Handle| {
+        let inodes = [handle.file.fuse_ino, handle.file.named.inode];
+        holders.iter().any(|(pid, held)| {
+            inodes.iter().any(|inode| held.contains(inode))
+                && places::has_inherited(*pid, handle.opener.pid, inodes, handle.may_write)
+        })
+    };
+    let handles = above.iter().flat_map(|task| sharing.handles_of(task.key));
+    handles.filter(|handle| suits(handle) && is_held(handle)).collect()
 }

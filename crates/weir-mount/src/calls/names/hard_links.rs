@@ -7,16 +7,18 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{join_all, try_join};
-use weir_core::{GenId, Generation, Kind, Name, Refusal, Request, ShardOp};
+use weir_core::{Entry, File, GenId, Generation, Kind, Name, Refusal, Request, ShardOp, State};
 use weir_fs::Host as _;
 use weir_fs::stat::committed_bytes;
 use weir_node::NodeLock;
+use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::places;
 use crate::calls::lock::claim;
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::{make, remove, restored};
+use crate::calls::stat::other_names::twins;
 use crate::calls::write::copy::while_locked;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
@@ -116,19 +118,57 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
 
 /// Refuses a file that has an exclusive lock, which would not keep out those who lock the copy. Other nodes
 /// get no such lock while the result lives.
-async fn keep_unlocked(call: &Call, source: &NamedFile) -> Result<(NodeLock, NodeLock)> {
-    let (path, inode) = (source.path(), source.inode);
-    let share = async |is_flock| {
-        let (owner, handle, pid, first) = Default::default();
-        let lock =
-            Lock { is_flock, owner, handle, pid, first, last: u64::MAX, exclusive: Some(false) };
-        let taken = match source.locks.is_free(&lock).await {
-            true => claim(call, &path, lock.span(inode), false).await?,
-            false => None,
-        };
-        taken.ok_or_else(|| Why::Unsupported("hard link to a file that is locked").at(&path))
+async fn keep_unlocked(call: &Call, source: &NamedFile) -> Result<[NodeLock; 2]> {
+    let path = source.path();
+    let taken = lock_whole(call, &path, source.inode, false).await?;
+    taken.ok_or_else(|| Why::Unsupported("hard link to a file that is locked").at(&path))
+}
+
+/// Refuses to take the name of a locked file that has another, under which it could then be locked exclusively.
+/// Other nodes get no lock while the result lives.
+pub(crate) async fn will_remove(
+    call: &Call,
+    Place { path, .. }: &Place,
+    entry: Option<&Entry>,
+) -> Result<Option<[NodeLock; 2]>> {
+    let Some(entry) = entry else { return Ok(None) };
+    if current_entry::named_twins(call, path, twins(entry)).await?.is_empty() {
+        return Ok(None);
+    }
+    let taken = lock_whole(call, path, entry.inode, true).await?;
+    let what = "way to remove a name of a locked file that has another";
+    taken.map(Some).ok_or_else(|| Why::Unsupported(what).at(path))
+}
+
+/// Takes locks of both kinds on all of a file, unless a program's lock is in the way.
+async fn lock_whole(
+    call: &Call,
+    path: &Name,
+    inode: u64,
+    is_exclusive: bool,
+) -> Result<Option<[NodeLock; 2]>> {
+    let take = async |is_flock| {
+        let ((owner, handle, pid, first), exclusive) = (Default::default(), Some(is_exclusive));
+        let lock = Lock { is_flock, owner, handle, pid, first, last: u64::MAX, exclusive };
+        match call.fs.inodes.named_by(inode) {
+            Some(named) if !named.locks.is_free(&lock).await => Ok(None),
+            _ => claim(call, path, lock.span(inode), false).await,
+        }
     };
-    Ok((share(true).await?, share(false).await?))
+    let Some(flock) = take(true).await? else { return Ok(None) };
+    Ok(take(false).await?.map(|record| [flock, record]))
+}
+
+/// Whether `other` is a hard link to `entry` that is as good. One that has failed, or is back for a retry,
+/// is there to be replaced.
+pub(crate) fn is_same_file(call: &Call, entry: &Entry, other: &Entry) -> bool {
+    other.file().is_some_and(|File { current, .. }| {
+        let is_sound = match call.fs.growing_here(other) {
+            Some(growing) => growing.failure().is_none() && growing.is_written_by(call.process()),
+            None => matches!(current.state, State::Committed(_)) && current.restored_for.is_none(),
+        };
+        is_sound && twins(entry).contains(&current.id)
+    })
 }
 
 /// The log has "cut short" in place of such a copy's author, so its task is told as a joiner.

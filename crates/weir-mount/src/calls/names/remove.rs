@@ -8,7 +8,7 @@ use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{notes, places, taking};
-use crate::calls::names::{saving, thinning};
+use crate::calls::names::{hard_links, saving, thinning};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
@@ -33,6 +33,7 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     Box::pin(taking::will_remove(call, &place)).await?;
     // Readers that have it open are owed the commit of a file that was closed before this.
     let (entry, hold) = current_entry::held_entry(call, &place, false).await?;
+    let _unlocked = Box::pin(hard_links::will_remove(call, &place, entry.as_ref())).await?;
     let is_own = entry.as_ref().is_some_and(|entry| process.task.made.has(entry));
     let unlink = match is_own && saving::takes_copy(call, &place.path).await? {
         true => ShardOp::Retract { dir: place.dir, name },
@@ -61,6 +62,7 @@ pub(crate) async fn removed(call: &Call, place: &Place, entry: &Entry) {
 /// Tells the twins of a file that has lost its name.
 async fn untwin(call: &Call, place: &Place, entry: &Entry) {
     let Some(gone) = entry.file().map(|file| &file.current) else { return };
+    call.fs.sharing.note_removed_twin(entry.inode, &gone.twins);
     // The log no longer knows those that have lost their own names, and that the task still has open.
     for handle in call.fs.sharing.handles_of(call.process().task.key) {
         let named = &handle.file.named;

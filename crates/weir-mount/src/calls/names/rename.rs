@@ -30,6 +30,12 @@ pub(crate) async fn rename(
     let (entry, hold) = current_entry::held_entry(call, &from, true).await?;
     let mut entry = entry.ok_or_else(|| Error::plain(libc::ENOENT))?;
     let (replaced, _replaced_hold) = current_entry::held_entry(call, &to, !no_replace).await?;
+    let replaced = replaced.filter(|_| !no_replace);
+    if replaced.as_ref().is_some_and(|it| hard_links::is_same_file(call, &entry, it)) {
+        return Ok(());
+    }
+    let other = replaced.as_ref().filter(|it| it.inode != entry.inode);
+    let _unlocked = Box::pin(hard_links::will_remove(call, &to, other)).await?;
     // As on another node. A wait would hold the kernel's lock on the directory, which the writer needs.
     if hold.as_ref().is_some_and(|hold| !may_change_rule(call, hold.growing(), &from.path)) {
         return Err(Why::OfOtherStep.at(&from.path));
@@ -37,7 +43,6 @@ pub(crate) async fn rename(
     Box::pin(restored::refuse(call, &from.path, &entry)).await?;
     notes::will_rename(call, &from, &to, &entry).await?;
     Box::pin(attempts::will_move(call, &entry, &to.path)).await?;
-    let replaced = replaced.filter(|_| !no_replace);
     let is_new = replaced.is_none();
     let mut below = match entry.kind {
         Kind::Dir(dir) => {

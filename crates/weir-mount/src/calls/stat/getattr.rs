@@ -99,7 +99,14 @@ async fn stat_open(call: &Call, file: &OpenFile, seeks: bool) -> Result<Attribut
     file.seen.was_measured.store(true, Relaxed);
     let size = match file.content() {
         Content::Growing(growing) => {
-            return Ok(stat_named(call, &file.named).await?.of_growing(&growing));
+            let logged = stat_named(call, &file.named).await?;
+            let own = logged.of_growing(&growing);
+            // A time that is set after the commit is only in the log.
+            let is_committed =
+                file.named.last_entry().file().is_some_and(|File { current, .. }| {
+                    current.id == growing.id && current.state.sum().is_some()
+                });
+            return Ok(if is_committed { Attributes { meta: logged.meta, ..own } } else { own });
         }
         Content::Reader(reader) => size_for_reader(call, file, &reader, seeks).await?,
         // Its size is final, and any read gets the error.

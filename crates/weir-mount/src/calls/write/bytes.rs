@@ -10,6 +10,7 @@ use weir_process::exit::Exit;
 use weir_process::syscall;
 
 use crate::calls::call::Call;
+use crate::calls::caller::ancestors;
 use crate::calls::write::first_write::{self, Edit};
 use crate::calls::write::resize::Resize;
 use crate::calls::{older_handles, pages};
@@ -202,9 +203,24 @@ pub(crate) async fn write(
             None => Some(Box::pin(handle.turn_to_append(growing, call.tid, len)).await?),
             Some(_) => None,
         };
+        let _placing = match !peers.is_empty() && write.offset.is_none_or(|at| at == growing.len())
+        {
+            true => Some(handle.file.openers.placing.lock().await),
+            false => None,
+        };
         let offset = write.offset.unwrap_or_else(|| growing.len());
         let at = offset..offset.saturating_add(len);
         growing.check_open(at.end)?;
+        let has_heard = growing.extensions.below(u64::MAX).is_empty();
+        if handle.file.overtaken.is_hit(&at, has_heard) && write.offset.is_some() {
+            Box::pin(refuse_unseen_append(call, handle)).await?;
+        }
+        if at.end > growing.len() {
+            let is_rival =
+                |it: &Arc<Handle>| it.may_write && it.opener.task.key != handle.opener.task.key;
+            let rivals = peers.iter().filter(|peer| peer.handles().iter().any(is_rival));
+            rivals.for_each(|rival| rival.overtaken.note(at.clone()));
+        }
         passed_at = Some(at.clone());
         for passing in passed() {
             passing.begin(at.clone()).await;
@@ -230,6 +246,15 @@ pub(crate) async fn write(
         }
     }
     written.map(drop)
+}
+
+/// For a write over what another task has just added. If its flags cannot be seen, it may be an append that has
+/// lost a race. Those who hold a lock do not race.
+async fn refuse_unseen_append(call: &Call, handle: &Handle) -> Result<()> {
+    if ancestors::is_under_lock(call, call.process()) || !syscall::may_hide_flags(call.tid).await {
+        return Ok(());
+    }
+    Err(first_write::fail_writer(call, handle, Why::Outdated.at(&handle.file.named.path())))
 }
 
 /// Writes the kernel's pages, except for any bytes that are passing them by.
