@@ -6,6 +6,8 @@
 
 **Cause**, from reading the code. `admit` refuses lookups of folders too, and the kernel drops a name whose lookup fails, with all that is mounted below it.
 
-**Open.** No fix has been tried.
+**Fix.** A barred caller's lookup of a folder is answered. Whatever it then asks of the folder is refused (mount `calls/lookup/barred.rs`).
 
-**Test.** `open calls::a_barred_process_leaves_anothers_current_folder_alone`, which is marked as known to fail.
+**Cost.** None.
+
+**Test.** `calls callers::a_barred_process_leaves_anothers_current_folder_alone`.

@@ -10,6 +10,9 @@
 
 **Cost.** A look at the caller for a handle's first write to a committed file, for a write beyond the kernel's size, and for an extending write while another FUSE inode can write the file.
 
-**What is left.** The flag cannot be seen in an asynchronous write, or in a program outside `weir run` that Yama hides. Such a write is refused if it is its handle's first. A later one looks just like that of a program which fills its own range of a shared file, and is still made where the kernel has put it. That is by reading: appends by `io_submit` that took turns went to the end, and a race was not tried.
+**Flags that cannot be seen.** Those of an asynchronous write are hidden, and so are those of a program outside `weir run` under Yama. The kernel is told of each rival's append before that returns, so only a race misplaces one.
+Each FUSE inode now records what other tasks have added to the end since its own last write. A write with hidden flags that would go over those bytes gets `ESTALE`, and fails its task, unless its caller is under a lock.
+A program that fills its own range overwrites nothing, and goes on. The cost is that such a write is refused even if it was meant, and that writes at the end of a shared file take turns.
+`calls older::a_write_with_unseen_flags_does_not_go_over_anothers_append` sends the request that a lost race gives.
 
 **Reproducers.** `leads/flagged-appends-overwrite-each-other.sh` and `leads/append-lands-at-the-stand-in-size.sh`.

@@ -10,8 +10,11 @@
 
 **Cost.** A walk up the caller's ancestors for each lock, and for opens on a node where some lock is held.
 
-**What is left.** An inherited handle stays on the old bytes if the change was made on another node, where nothing shows which lock guarded it. A first fix renewed every inherited handle. Independent testing showed that
-any task's lock then ended a shell's `while read` loop over a list that had been appended to, with status 0.
+**A change on another node.** Nothing shows which lock guarded it, so an inherited handle stayed on the old bytes. So it did after a change by the command of an outside `flock`.
+A first fix left every inherited handle behind, and any task's lock then ended a shell's `while read` loop, with status 0. Now such a handle follows its file, as on a disk, if the lock has had another holder since the file was opened.
+It is not moved to a failed generation, nor to one that is still being written under no lock. `kcmp` tells an inherited descriptor from the task's own on the same file.
+The cost is that its owner sees the new generation too, and that the lock waits while another node writes the file. If other tasks share the file's pages, the handle gets `ESTALE`.
+The tests are `calls older::a_lock_shows_an_outsiders_update_through_an_inherited_handle` and `a_drivers_loop_outlasts_another_nodes_append_to_its_list`.
 
 **Reproducers.** `flock-command-outside-a-task-gets-an-old-size.sh`, `flocks-command-is-told-an-old-size.sh`, `killed-flock-command-takes-back-an-update.sh`, `lock-misses-an-inherited-handle.sh` and `lock-leaves-standard-input-on-old-bytes.sh`.
 

@@ -10,6 +10,8 @@
 **The cause** (from reading). The handle's content stays `Content::Growing` after the commit, so `stat_open` (`weir-mount/src/calls/stat/getattr.rs:86`) lays the growing file's time over the entry's (`calls/stat/attributes.rs:93`).
 `set_meta` no longer finds that growing file.
 
-**Open.** No fix has been tried.
+**Fix.** Once the log has the commit, `fstat` gives the log's times.
 
-**Test.** `open calls::a_handle_from_before_the_commit_shows_a_time_that_is_set`, which is marked as known to fail.
+**Cost.** None.
+
+**Test.** `calls older::a_handle_from_before_the_commit_shows_a_time_that_is_set`.

@@ -8,8 +8,10 @@ It passes if nothing is closed (the control), or if the file keeps its name.
 
 **Promise.** J8 and K3.
 
-**Cause.** Not traced. It looks like a race between the closed handle's late RELEASE and `bring` or `may_follow` in `crates/weir-mount/src/calls/older_handles.rs`.
+**Cause.** The lock made the readers' FUSE inode private, and that remembered only one of them, chosen by chance. Once that one was closed, GETATTR gave the removed name's size, at which the kernel ended the other's read.
 
-**Open.** No fix has been tried.
+**Fix.** The inode remembers all that were open through it, and goes by one that still is.
 
-**No test.** It shows in about half of the tries, and its cause is not known well enough to force the order.
+**Cost.** None.
+
+**Test.** `calls older::a_reader_shows_its_tasks_write_whichever_of_the_others_are_closed`.

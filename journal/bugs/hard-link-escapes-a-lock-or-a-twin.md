@@ -10,6 +10,7 @@
 
 **Cost.** Four more log entries and a query for each link.
 
-**What is left.** A shared lock under a removed name does not keep out an exclusive one under the new name. `open handles::a_shared_lock_holds_under_a_new_hard_link` shows that, and is marked as known to fail.
+**Shared locks.** One under a removed name did not keep out an exclusive one under the new name. Now `unlink`, or a `rename` over it, gets `EPERM` while a file with another name is locked. So does a lock through a handle whose name has been removed here.
+That costs four log entries for each removal of a hard link. Refusing the `link` instead was rejected: HDF5 locks whatever it reads, and a lock can be taken between `ln` and `rm`. The test is `calls hard_links::a_shared_lock_holds_under_a_new_hard_link`.
 
 **Reproducers.** `client/hard-link-gives-a-lock-two-holders.sh` and `client/racing-links-do-not-know-each-other.sh`.

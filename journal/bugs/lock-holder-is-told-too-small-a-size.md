@@ -12,4 +12,5 @@
 
 **Reproducers.** `lock-holder-is-told-too-small-a-size.sh` and `lock-holder-is-told-an-old-size.sh`.
 
-**What is left.** By reading, a streamed file that has an unwritten range in its middle is still told as too short.
+**A suspicion that was wrong.** By reading, a streamed file with an unwritten range in its middle was still told as too short. But a home counts to its last written byte, streamed or not.
+`calls locks::a_holder_on_another_node_is_told_the_size_of_a_stream_with_a_gap` passed with no change.

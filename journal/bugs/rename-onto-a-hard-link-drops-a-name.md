@@ -9,6 +9,8 @@ No bytes are lost, so this is a small one. It is not among the manual's differen
 
 **The cause** (from reading). The two names have different inodes, so the kernel does not stop the call, and `rename` (`weir-mount/src/calls/names/rename.rs:32`) does not ask whether what it replaces is the source's twin.
 
-**Open.** No fix has been tried.
+**Fix.** A rename onto a twin does nothing, unless that twin has failed, has been freed or is back for a retry.
 
-**Test.** `open calls::a_rename_onto_a_hard_link_keeps_both_names`, which is marked as known to fail.
+**Cost.** `mv a b` now gives 0 and leaves both names. On a disk it sees one inode, and complains.
+
+**Test.** `calls hard_links::a_rename_onto_a_hard_link_keeps_both_names`.

@@ -14,4 +14,5 @@
 
 **Later finds, now fixed.** `write-to-a-file-with-no-names-gets-eperm` came of the first fix.
 
-**What is left.** A reading handle on the removed name still gives the old bytes after its task has changed the new one.
+**Readers.** A reading handle on the removed name gave the old bytes after the new one had been changed. It now gets `ESTALE` once a task on its node changes that twin, or once a lock finds the twin changed or gone.
+The test is `calls hard_links::a_handle_on_a_removed_name_misses_no_change_under_the_new_one`.

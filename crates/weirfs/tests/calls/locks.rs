@@ -83,7 +83,7 @@ fn after_a_lock_fstat_does_not_give_an_old_size() {
 
 #[test]
 fn a_holder_on_another_node_is_told_the_size_of_a_stream_with_a_gap() {
-    let rules = "files = [{ path = 'table', writer = 'add', readers = ['sum'], stream = true }]";
+    let rules = "files = [{ path = 'table', writer = 'add', readers = ['sum'], stream = true, commit = 'exit' }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "make", ": > lock").succeeds();
     let skip = "echo first >> table; echo last | dd of=table bs=1M seek=3 conv=notrunc";

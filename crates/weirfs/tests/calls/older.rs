@@ -95,5 +95,5 @@ print(struct.unpack('QQqq', event)[2])",
     let second = paused(cluster.task(0, "second", &append));
     let first = paused(python_task(&cluster, 0, "first", &code));
     resumed(second).succeeds();
-    assert_eq!(answer(resumed(first)), format!("-{} (exit status: 1)", libc::ESTALE));
+    assert_eq!(answer(resumed(first)), format!("-{} (exit status: 125)", libc::ESTALE));
 }
