@@ -3,18 +3,14 @@
 //! Their threads finish them through the mount. One that is ended first leaves a range unwritten.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::handles::handle::{Content, OpenFile};
 use crate::processes::process::Process;
 use crate::shared_memory::flow::Flow;
 
 pub(crate) const LEFT_A_GAP: &str =
     "a process was ended in the middle of a write, which has left a gap";
-const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 /// Each call is told how many `changes` there have been through the handle's FUSE inode.
 #[derive(Default)]
@@ -48,7 +44,7 @@ impl Claims {
 
     /// Whether a process other than thread `tid` has moved the offset past bytes that it has yet to write.
     /// Only a process with one thread does so.
-    fn is_open_beside(&self, tid: u32) -> bool {
+    pub fn is_open_beside(&self, tid: u32) -> bool {
         let is_open = |claim: &Claim| {
             claim.is_open() && claim.writer.pid != tid && claim.writer.life.is_running()
         };
@@ -59,22 +55,5 @@ impl Claims {
     /// written since, that write has simply not happened.
     pub fn have_left_a_gap(&self, changes: u64) -> bool {
         self.0.lock().drain(..).any(|claim| claim.is_open() && claim.changes != changes)
-    }
-}
-
-impl OpenFile {
-    /// Whether thread `tid` could read zeros in place of a half-made write, through whichever handle that is made.
-    pub fn has_gap_for(self: &Arc<Self>, tid: u32) -> bool {
-        let Content::Growing(growing) = self.content() else { return false };
-        let has_claim =
-            |file: &Arc<Self>| file.handles().iter().any(|it| it.claims.is_open_beside(tid));
-        growing.ring_slot.has_misled.load(SeqCst)
-            && (has_claim(self) || self.peers(growing.id).iter().any(has_claim))
-    }
-
-    pub async fn until_filled(self: &Arc<Self>, tid: u32) {
-        while self.has_gap_for(tid) {
-            tokio::time::sleep(LOOK_EVERY).await;
-        }
     }
 }

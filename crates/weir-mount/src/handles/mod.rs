@@ -2,6 +2,7 @@
 
 pub mod appends;
 pub mod claims;
+mod gaps;
 pub mod guards;
 pub mod handle;
 pub mod handovers;
