@@ -10,21 +10,16 @@ use futures_util::future::{join_all, try_join};
 use weir_core::{Entry, File, GenId, Generation, Kind, Name, Refusal, Request, ShardOp, State};
 use weir_fs::Host as _;
 use weir_fs::stat::committed_bytes;
-use weir_node::NodeLock;
-use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::places;
-use crate::calls::lock::claim;
 use crate::calls::lookup::found::{self, Found};
-use crate::calls::names::{make, remove, restored};
+use crate::calls::names::{make, remove, restored, twin_locks};
 use crate::calls::stat::other_names::twins;
 use crate::calls::write::copy::while_locked;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
-use crate::files::locks::Lock;
-use crate::files::named::NamedFile;
 use crate::growing::file::GrowingFile;
 use crate::ids::inode::ROOT;
 use crate::waits::waiters::Awaited;
@@ -52,7 +47,7 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
     if twins.len() >= MAX_TWINS {
         return Err(Error::plain(libc::EMLINK));
     }
-    let _unlocked = Box::pin(keep_unlocked(call, &source)).await?;
+    let _unlocked = Box::pin(twin_locks::keep_unlocked(call, &source)).await?;
     let to = places::new_place(call, parent, name).await?;
     let (mode, growing) = (entry.meta.mode, held.as_ref().map(|held| held.growing()));
     let origin = match growing {
@@ -114,49 +109,6 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
     filled?;
     let entry = call.entry_at(&to).await?.ok_or_else(|| Error::plain(libc::ENOENT))?;
     Ok(found::found(call, to, &entry, ROOT))
-}
-
-/// Refuses a file that has an exclusive lock, which would not keep out those who lock the copy. Other nodes
-/// get no such lock while the result lives.
-async fn keep_unlocked(call: &Call, source: &NamedFile) -> Result<[NodeLock; 2]> {
-    let path = source.path();
-    let taken = lock_whole(call, &path, source.inode, false).await?;
-    taken.ok_or_else(|| Why::Unsupported("hard link to a file that is locked").at(&path))
-}
-
-/// Refuses to take the name of a locked file that has another, under which it could then be locked exclusively.
-/// Other nodes get no lock while the result lives.
-pub(crate) async fn will_remove(
-    call: &Call,
-    Place { path, .. }: &Place,
-    entry: Option<&Entry>,
-) -> Result<Option<[NodeLock; 2]>> {
-    let Some(entry) = entry else { return Ok(None) };
-    if current_entry::named_twins(call, path, twins(entry)).await?.is_empty() {
-        return Ok(None);
-    }
-    let taken = lock_whole(call, path, entry.inode, true).await?;
-    let what = "way to remove a name of a locked file that has another";
-    taken.map(Some).ok_or_else(|| Why::Unsupported(what).at(path))
-}
-
-/// Takes locks of both kinds on all of a file, unless a program's lock is in the way.
-async fn lock_whole(
-    call: &Call,
-    path: &Name,
-    inode: u64,
-    is_exclusive: bool,
-) -> Result<Option<[NodeLock; 2]>> {
-    let take = async |is_flock| {
-        let ((owner, handle, pid, first), exclusive) = (Default::default(), Some(is_exclusive));
-        let lock = Lock { is_flock, owner, handle, pid, first, last: u64::MAX, exclusive };
-        match call.fs.inodes.named_by(inode) {
-            Some(named) if !named.locks.is_free(&lock).await => Ok(None),
-            _ => claim(call, path, lock.span(inode), false).await,
-        }
-    };
-    let Some(flock) = take(true).await? else { return Ok(None) };
-    Ok(take(false).await?.map(|record| [flock, record]))
 }
 
 /// Whether `other` is a hard link to `entry` that is as good. One that has failed, or is back for a retry,

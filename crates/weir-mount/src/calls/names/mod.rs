@@ -11,4 +11,5 @@ pub mod rename;
 pub mod restored;
 pub mod saving;
 pub mod thinning;
+mod twin_locks;
 pub mod unruled;

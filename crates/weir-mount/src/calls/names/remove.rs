@@ -8,7 +8,7 @@ use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{notes, places, taking};
-use crate::calls::names::{hard_links, saving, thinning};
+use crate::calls::names::{saving, thinning, twin_locks};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
@@ -33,7 +33,7 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     Box::pin(taking::will_remove(call, &place)).await?;
     // Readers that have it open are owed the commit of a file that was closed before this.
     let (entry, hold) = current_entry::held_entry(call, &place, false).await?;
-    let _unlocked = Box::pin(hard_links::will_remove(call, &place, entry.as_ref())).await?;
+    let _unlocked = Box::pin(twin_locks::will_remove(call, &place, entry.as_ref())).await?;
     let is_own = entry.as_ref().is_some_and(|entry| process.task.made.has(entry));
     let unlink = match is_own && saving::takes_copy(call, &place.path).await? {
         true => ShardOp::Retract { dir: place.dir, name },

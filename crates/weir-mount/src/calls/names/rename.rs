@@ -9,7 +9,7 @@ use weir_tasks::Terms;
 use crate::calls::call::Call;
 use crate::calls::caller::{attempts, notes, places, taking};
 use crate::calls::names::new_rule::{self, HeldBelow, may_change_rule, must_grow_again};
-use crate::calls::names::{hard_links, make, remove, restored, saving, thinning};
+use crate::calls::names::{hard_links, make, remove, restored, saving, thinning, twin_locks};
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
@@ -35,7 +35,7 @@ pub(crate) async fn rename(
         return Ok(());
     }
     let other = replaced.as_ref().filter(|it| it.inode != entry.inode);
-    let _unlocked = Box::pin(hard_links::will_remove(call, &to, other)).await?;
+    let _unlocked = Box::pin(twin_locks::will_remove(call, &to, other)).await?;
     // As on another node. A wait would hold the kernel's lock on the directory, which the writer needs.
     if hold.as_ref().is_some_and(|hold| !may_change_rule(call, hold.growing(), &from.path)) {
         return Err(Why::OfOtherStep.at(&from.path));
