@@ -22,7 +22,8 @@ One test has become less strict since. `a_jobs_log_of_standard_output_lets_more_
 It now makes the log the tasks' standard error too. Its old workload has a test of the new outcome, which is a stall with every input kept. An independent tester read the change, and asked for that.
 
 Three tests followed new behaviour. `a_second_night_never_fires_on_the_first_nights_ending` and `a_glob_waits_for_a_task_that_has_started_since_its_step_succeeded` now demand that the reader waits
-for [a reopened step](rounds-of-a-step.md), so the first gets its `EIO` only from `weir finish --failed`. `a_flag_that_is_restored_does_not_fire_a_directory_without_its_failed_member` demands that the member
+for [a reopened step](rounds-of-a-step.md), so the first gets its `EIO` only from `weir finish --failed`. The old `EIO` cannot come back, since a second night with no reset now completes. In its place the test demands that the step is open,
+that the directory stays unfired for 2 s, and that the reader has been given no name. `a_flag_that_is_restored_does_not_fire_a_directory_without_its_failed_member` demands that the member
 is gone and a reader waits, where it demanded that the member stays failed. The simulator's check of firings briefly excused a held directory, and is as strict as before again.
 
 Other changes came with the fixes of freeing. `a_loop_frees_what_it_cannot_hold_once_its_output_is_on_two_nodes` asserted a bug, and its workload now demands the opposite. `readers side_files` demands that a refused index fails its task.

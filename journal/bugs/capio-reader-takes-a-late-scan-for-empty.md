@@ -6,6 +6,10 @@
 
 **Cause**, from reading the code. The translation sets `awaits_folders` to false for every wildcard, so `stat` gives `ENOENT` at once. It should await the folders that a pattern spells out.
 
-**Open.** No fix has been tried.
+**Fix.** A pattern with a wildcard in its folders gets a twin rule ahead of it, whose stars stay inside one name and which awaits folders. So `scan*/*.dat` awaits `scan1`, and neither `STOP` nor `scan1/STOP`.
 
-**Test.** `open firing::a_look_at_a_late_scan_waits_under_a_capio_wildcard`, which is marked as known to fail.
+Turning the key on for the whole rule was turned down, since every missing name inside a scan would then wait.
+
+**Cost.** Under `raw/*/*.dat`, a look for `raw/STOP` waits, as under weir's own rules, unless the file says something of that name.
+
+**Test.** `firing subfolders::a_look_at_a_late_scan_waits_under_a_capio_wildcard`.

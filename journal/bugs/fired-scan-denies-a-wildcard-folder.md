@@ -6,6 +6,8 @@
 
 **Cause.** The wait excepts only a folder that some rule singles out.
 
-**Open.** Excepting every possible folder [was tried](fired-directory-denies-what-can-still-come.md), and made each optional file wait under `**`. Excepting those of rules with no `**` has not been tried.
+**Fix.** The wait also excepts a folder that a rule with readers reaches with no `**` on the way. Excepting every possible folder [was tried](fired-directory-denies-what-can-still-come.md), and made each optional file wait under `**`.
 
-**Test.** `open firing::a_fired_scan_does_not_deny_a_folder_that_a_wildcard_allows`, which is marked as known to fail.
+**Cost.** Under `scan/*/*.vis`, a look for `scan/STOP` waits after the firing as it does before.
+
+**Test.** `firing members::a_fired_scan_does_not_deny_a_folder_that_a_wildcard_allows`.

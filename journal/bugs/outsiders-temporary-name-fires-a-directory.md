@@ -6,6 +6,9 @@
 
 **Cause**, from reading the code. Outside `weir run`, a file with no rule commits when it is closed, and the count takes every committed name. A `matching` avoids it.
 
-**Open.** No fix has been tried.
+**Fix.** Nothing tells a closed `2.tmp` from a closed `2.vis`, and the ingest's calls must not be refused. So the rules are: a count with readers needs a `matching`, unless it or a rule for its files names a `writer`.
+Stored rules still open, and `weir up` and `weir status` name them. A program outside `weir run` that writes where a step is declared to is not covered.
 
-**Test.** `open firing::a_temporary_name_does_not_make_up_a_count`, which is marked as known to fail.
+**Cost.** Such a pipeline file needs one more key.
+
+**Test.** `weir-rules declared::a_count_that_no_step_writes_needs_matching`.

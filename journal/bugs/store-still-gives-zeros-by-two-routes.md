@@ -13,6 +13,11 @@
 
 **The cause.** 1: `input_around` (`weir-rules/src/inflows.rs`) stops at the first rule, also one that says nothing of readers. 2: `is_part_of_input` (`weir-fs/src/inputs/missing.rs`) goes by the folder's maker, and not by who has written in it.
 
-**Open.** No fix has been tried.
+**Fix.** A rule further in takes a name out of its store only if it speaks of the reading step, names another writer, or spells the name out.
+A folder that a rule such as `*.zarr` singles out is an input whoever made it, but for the reader's own step. Looks and listings share that test, `is_input_folder`.
 
-**Test.** `open stores::a_reader_waits_for_the_chunks_of_a_store_that_was_made_beforehand`, which is marked as known to fail.
+A rule that takes every name, such as `cubes/*`, also matches scratch folders and staged ones, where a wait would hang plain jobs. There the writer step must have made the folder, or added a name below it.
+
+**Cost.** A look for a name that never comes, in a store that was staged beforehand, lasts until the writer step ends or the store's directory rule fires.
+
+**Test.** `firing stores::a_reader_waits_for_the_chunks_of_a_store_whoever_made_it_and_whatever_else_matches_them`.

@@ -59,17 +59,35 @@ impl Pipeline {
         self.inflows(Vec::from_iter(rule.map(Rule::from)), dir, |_| None)
     }
 
-    /// The nearest path at or above `path` that a file rule matches, with that rule.
-    pub(crate) fn nearest_file_rule<'a>(&self, path: &'a [u8]) -> Option<(&'a [u8], &FileRule)> {
-        let upwards = std::iter::successors(Some(path), |path| Some(split(path).0));
-        upwards.take_while(|top| !top.is_empty()).find_map(|top| Some((top, self.file_rule(top)?)))
+    /// The paths at and above `path` that file rules match, nearest first, each with its rule. A rule that
+    /// spells its name out has the last word.
+    pub(crate) fn file_rules_around<'a>(
+        &self,
+        path: &'a [u8],
+    ) -> impl Iterator<Item = (&'a [u8], &FileRule)> {
+        let nearest = |path: &'a [u8]| {
+            let upwards = std::iter::successors(Some(path), |path| Some(split(path).0));
+            upwards
+                .take_while(|top| !top.is_empty())
+                .find_map(|top| Some((top, self.file_rule(top)?)))
+        };
+        std::iter::successors(nearest(path), move |(top, rule)| {
+            rule.path.last_name().contains('*').then(|| nearest(split(top).0))?
+        })
     }
 
-    /// The folder that `path` is a part of for `step`, with its rule. A name with no rule belongs to the nearest
-    /// folder above it that a file rule matches, as the chunks of a zarr store do.
+    /// The folder that `path` is a part of for `step`, with its rule, as the chunks of a zarr store are. A rule
+    /// further in changes that only if it speaks of `step`, or names another writer.
     pub fn input_around<'a>(&self, step: &str, path: &'a [u8]) -> Option<(&'a [u8], &FileRule)> {
-        let (top, rule) = self.nearest_file_rule(path)?;
-        let is_part = top != path && self.dir_rule(path).is_none() && rule.is_awaited_by(step);
+        let mut writers = Vec::new();
+        let (top, rule) = self.file_rules_around(path).find(|(_, rule)| {
+            writers.extend(rule.writer.as_deref());
+            rule.is_reader(step) || rule.is_polled_by(step)
+        })?;
+        let is_part = top != path
+            && self.dir_rule(path).is_none()
+            && rule.is_awaited_by(step)
+            && writers.iter().all(|&writer| Some(writer) == rule.writer.as_deref());
         is_part.then_some((top, rule))
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::path::{join, split};
 use crate::pattern::Example;
-use crate::{DirCommit, DirRule, FileCommit, FileRule, Pipeline};
+use crate::{DirCommit, DirRule, FileCommit, FileRule, Pattern, Pipeline};
 
 /// Stands for a name that no pattern spells out.
 pub(crate) const ANY_NAME: &[u8] = b"\x01";
@@ -62,8 +62,16 @@ impl Pipeline {
         let rules_in = |path: &[u8]| {
             self.writers_below(path).len() + usize::from(self.dir_rule(path).is_some())
         };
-        let is_folder =
-            self.file_rule(path).is_none() && rules_in(path) > rules_in(&join(dir, ANY_NAME));
+        // One that gives a folder this very depth does, as `scan/*/*.vis` does in `scan`.
+        let depth = path.split(|&byte| byte == b'/').count();
+        let fixes_depth =
+            |it: &Pattern| !it.as_str().split('/').take(depth).any(|it| it.contains("**"));
+        let files = self.files.iter().filter(|it| !it.readers.is_empty()).map(|it| &it.path);
+        let dirs = self.directories.iter().filter(|it| !it.readers.is_empty()).map(|it| &it.path);
+        let is_needed = (files.chain(dirs))
+            .any(|it| (it.matches(path) || it.can_match_below(path)) && fixes_depth(it));
+        let is_folder = self.file_rule(path).is_none()
+            && (is_needed || rules_in(path) > rules_in(&join(dir, ANY_NAME)));
         !(is_folder && self.admits_folder(rule, path))
     }
 
@@ -179,12 +187,9 @@ impl Pipeline {
     /// committed, so have all its parts: to add one later is to write the file again.
     pub fn main_files(&self, path: &[u8]) -> Vec<Vec<u8>> {
         let own_rule = self.file_rule(path);
-        let of_folder = || {
-            self.nearest_file_rule(path)
-                .map(|(_, rule)| rule)
-                .filter(|rule| !rule.readers.is_empty())
-        };
-        let Some(rule) = own_rule.or_else(of_folder) else { return Vec::new() };
+        let mut around = self.file_rules_around(path).map(|(_, rule)| rule);
+        let read = around.find(|rule| !rule.readers.is_empty());
+        let Some(rule) = read.or(own_rule) else { return Vec::new() };
         let (dir, name) = split(path);
         let without = |ends: &[&str]| ends.iter().find_map(|end| name.strip_suffix(end.as_bytes()));
         let mut names = Vec::from_iter(without(JOURNALS));

@@ -9,7 +9,7 @@ use crate::awaiting::Why::NeverWritten;
 use crate::awaiting::{Place, Walk, await_inflows, gone_quiet, main_file_committed, walk};
 use crate::error::{Error, Result, Why};
 use crate::inputs::retry;
-use crate::inputs::unfinished::is_writer;
+use crate::inputs::unfinished::is_input_folder;
 use crate::{Awaited, Caller, Host};
 
 /// Waits for a missing name. False if a directory on the way has come as a link, or if another has taken
@@ -29,18 +29,16 @@ pub async fn await_name(call: &impl Caller, path: &Name) -> Result<bool> {
     Ok(place.path == *path && first_dir.is_none_or(|dir| dir == place.dir))
 }
 
-/// Whether `path` has no rule, and is in a folder that its writer step has made as an input of the caller.
+/// Whether `path` is no input of the caller by itself, and is in a folder that is one.
 pub async fn is_part_of_input(call: &impl Caller, path: &Name) -> bool {
     let (node, pipeline) = (call.node(), call.node().pipeline());
     let around = call.step().and_then(|step| pipeline.input_around(step, path));
-    let Some((top, rule)) = around else { return false };
-    let Ok(Walk::Found(_, Entry { kind: Kind::Dir(top), .. })) =
-        walk(node, &top.into(), false).await
+    let Some(top) = around.map(|(top, _)| Name::from(top)) else { return false };
+    let Ok(Walk::Found(_, Entry { kind: Kind::Dir(dir), .. })) = walk(node, &top, false).await
     else {
         return false;
     };
-    let maker = node.look(top, |view| view.info().maker).await;
-    maker.is_some_and(|maker| is_writer(call, rule, maker))
+    is_input_folder(call, &top, &node.look(dir, |view| view.info().clone()).await)
 }
 
 /// Waits until `path` exists, or cannot come: by its own rule, as a directory of the caller's inputs, or as a

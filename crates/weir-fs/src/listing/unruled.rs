@@ -1,13 +1,13 @@
 //! A directory with no rule for the caller. If another step fills it with the caller's inputs, it is
 //! listed only once they have all come.
 
-use weir_core::{Attempt, DirId, DirView, Name, Query, Refusal, Request, Topic};
+use weir_core::{DirId, DirView, Name, Query, Refusal, Request, Topic};
 use weir_rules::{Inflow, Pipeline};
 
 use crate::awaiting::Why::{Endless, StepFailed, Unfilled};
 use crate::awaiting::{Place, are_over, await_inflows, await_rewrite};
 use crate::error::{Error, Result, Why};
-use crate::inputs::unfinished::is_writer;
+use crate::inputs::unfinished::{is_input_folder, is_writer};
 use crate::inputs::{missing, retry};
 use crate::listing::in_place::while_in_place;
 use crate::listing::snapshot::Snapshot;
@@ -19,11 +19,11 @@ pub async fn await_filled(
     call: &impl Caller,
     dir: DirId,
     path: &Name,
-    maker: Option<Attempt>,
+    is_input: bool,
     first: &[Inflow],
 ) -> Result<Option<(Snapshot, Error)>> {
     let node = call.node();
-    let inflows = |pipeline: &Pipeline| inflows(call, pipeline, path, maker);
+    let inflows = |pipeline: &Pipeline| inflows(call, pipeline, path, is_input);
     let filled = || {
         let filled = async {
             while check_whole(call, dir, path).await.is_err() {
@@ -51,32 +51,30 @@ pub async fn check_filled(
     call: &impl Caller,
     dir: DirId,
     path: &Name,
-    maker: Option<Attempt>,
+    is_input: bool,
 ) -> Result<()> {
     let node = call.node();
-    match are_over(node, path, &inflows(call, &node.pipeline(), path, maker)).await? {
+    match are_over(node, path, &inflows(call, &node.pipeline(), path, is_input)).await? {
         true => check_whole(call, dir, path).await,
         false => Err(Unfilled.at(path).into()),
     }
 }
 
-/// The task that made the directory, if that may itself be an input.
-pub async fn maker(call: &impl Caller, dir: DirId, path: &Name) -> Result<Option<Attempt>> {
-    match call.is_step(|step| call.node().pipeline().is_input(step, path)) {
-        true => call.look(dir, path, |view| view.info().maker).await,
-        false => Ok(None),
-    }
+/// Whether the directory is itself an input of the caller.
+pub async fn is_input(call: &impl Caller, dir: DirId, path: &Name) -> Result<bool> {
+    Ok(call.is_step(|step| call.node().pipeline().is_input(step, path))
+        && is_input_folder(call, path, &call.look(dir, path, |view| view.info().clone()).await?))
 }
 
 pub fn inflows(
     call: &impl Caller,
     pipeline: &Pipeline,
     path: &Name,
-    maker: Option<Attempt>,
+    is_input: bool,
 ) -> Vec<Inflow> {
     let Some(step) = call.step() else { return Vec::new() };
     let mut inflows = pipeline.inflows_to_listing(step, path);
-    if pipeline.file_rule(path).zip(maker).is_some_and(|(rule, it)| is_writer(call, rule, it)) {
+    if is_input {
         inflows.extend(pipeline.inflows_to_input(step, path));
     }
     inflows

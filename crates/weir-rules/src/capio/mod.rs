@@ -4,6 +4,7 @@
 //! first rule that matches says it all. `workflow` reads the statements, `regions` cuts their
 //! patterns apart, and `translate` writes a rule for each piece.
 
+mod folders;
 mod glob;
 mod regions;
 mod translate;
@@ -15,6 +16,7 @@ use crate::{BelowMount, Draft};
 
 pub(crate) fn read(text: &str, below_mount: BelowMount) -> Result<Draft, Fault> {
     translate::translate(workflow::read(&Node::from_json(text)?, below_mount)?)
+        .map(folders::await_those_named)
 }
 
 /// What is wrong with a text that starts as only YAML does: with a directive, a dash, or a key and a colon.

@@ -32,7 +32,11 @@ fn a_second_night_never_fires_on_the_first_nights_ending() {
         assert_says(&late.stderr, &["has already succeeded", "weir reset"]);
         // That task has reopened the step, so the reader waits for the rest of the night.
         let mut image = cluster.task(2, "image", "ls 2/raw");
+        // A shard would fire within this time, and the reader is still there after it.
+        cluster.weir(&["wait", "--timeout", "2s", "2/raw"]).fails();
+        assert_eq!(weir_testkit::operator::step(&cluster, "ingest").0, "open");
         image.assert_blocked();
+        assert_eq!(image.stdout(), "");
         cluster.weir(&["finish", "ingest", "--failed"]).succeeds();
         image.fails_with("Input/output error");
 

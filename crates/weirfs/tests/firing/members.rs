@@ -102,3 +102,14 @@ fn a_removed_draft_of_a_program_outside_a_task_holds_nothing() {
     cluster.shell(0, "rm scan/draft; touch scan/a done").succeeds();
     cluster.weir(&["wait", "scan"]).succeeds();
 }
+
+#[test]
+fn a_fired_scan_does_not_deny_a_folder_that_a_wildcard_allows() {
+    let rules = "files = [{ path = 'scan/*/*.vis', writer = 'w', readers = ['r'] }]
+        directories = [{ path = 'scan', writer = 'w', commit.files = 1 }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir scan; touch scan/header").succeeds();
+    let reader = waiting_reader(&cluster, "scan/beam", "test -d scan/beam");
+    cluster.task(0, "w", "mkdir scan/beam").succeeds();
+    reader.succeeds();
+}

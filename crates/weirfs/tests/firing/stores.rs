@@ -34,3 +34,21 @@ fn an_optional_part_of_a_store_is_missing_once_its_main_file_has_committed() {
     cluster.task(0, "w", "mkdir a.zarr; touch a.zarr/{zarr.json,sky.db}").succeeds();
     cluster.task(1, "r", "test ! -e a.zarr/.zattrs; test ! -e a.zarr/sky.db-journal").succeeds();
 }
+
+#[test]
+fn a_reader_waits_for_the_chunks_of_a_store_whoever_made_it_and_whatever_else_matches_them() {
+    let saved = RULES.replace("}]", "}, { path = '*/**', save_to = 'copy', separate = true }]");
+    for (rules, maker) in [(RULES, Some("prepare")), (RULES, None), (&saved, Some("w"))] {
+        let cluster = Cluster::start(WEIR, rules);
+        match maker {
+            Some(step) => cluster.task(0, step, "mkdir a.zarr").succeeds(),
+            None => cluster.shell(0, "mkdir a.zarr").succeeds(),
+        };
+        let writer =
+            paused(cluster.task(0, "w", &format!("touch a.zarr/head; {PAUSE}; echo 0 > a.zarr/0")));
+        let chunk = waiting_reader(&cluster, "a.zarr/0", "cat a.zarr/0");
+        let listing = waiting_reader(&cluster, "a.zarr", "ls a.zarr");
+        resumed(writer).succeeds();
+        assert_eq!([chunk.succeeds(), listing.succeeds()], ["0\n", "0\nhead\n"]);
+    }
+}

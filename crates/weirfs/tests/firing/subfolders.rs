@@ -64,3 +64,18 @@ fn a_fired_scan_is_read_through_a_link_and_lacks_optional_files_while_its_writer
     let read = "ls scan-orion/; test ! -e scan1/mask.fits";
     assert_eq!(cluster.task(1, "r", read).succeeds(), "a.vis\n");
 }
+
+#[test]
+fn a_look_at_a_late_scan_waits_under_a_capio_wildcard() {
+    let cluster = Cluster::start(WEIR, "");
+    let rules = r#"{"name": "night", "IO_Graph": [{"name": "w", "output_stream": ["scan*/*.dat", "raw/*/*.vis"]},
+        {"name": "r", "input_stream": ["scan*/*.dat", "raw/*/*.vis"]}]}"#;
+    std::fs::write(cluster.root().join("night.json"), rules).unwrap();
+    cluster.weir(&["apply", "night.json"]).succeeds();
+    cluster.task(0, "w", "mkdir raw").succeeds();
+    let readers =
+        ["scan1", "raw/orion"].map(|it| waiting_reader(&cluster, it, &format!("test -d {it}")));
+    cluster.task(0, "w", "mkdir scan1 raw/orion").succeeds();
+    assert_eq!(readers.map(|reader| reader.succeeds()), ["", ""]);
+    cluster.task(1, "r", "test ! -e STOP; test ! -e scan1/STOP").succeeds();
+}

@@ -16,34 +16,6 @@ fn a_folder_that_a_repeat_makes_afresh_fires() {
 }
 
 #[test]
-fn a_temporary_name_does_not_make_up_a_count() {
-    let rules = "directories = [{ path = 'raw', readers = ['image'], commit = { files = 2 } }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.shell(0, "mkdir raw; echo whole >raw/1.vis; echo head >raw/2.tmp").succeeds();
-    let reader = settled(&cluster, cluster.task(1, "image", "cat raw/*"));
-    cluster.shell(0, "echo body >>raw/2.tmp; mv raw/2.tmp raw/2.vis").wait();
-    let found = answer(reader);
-    let answers = Answers { right: "whole head body", wrong: "whole head" };
-    known_bug("outsiders-temporary-name-fires-a-directory", &*found, answers);
-}
-
-#[test]
-fn a_look_at_a_late_scan_waits_under_a_capio_wildcard() {
-    let cluster = Cluster::start(WEIR, "");
-    let rules = r#"{"name": "night", "IO_Graph": [{"name": "cal", "output_stream": ["scan*/*.dat"]},
-        {"name": "image", "input_stream": ["scan*/*.dat"]}]}"#;
-    std::fs::write(cluster.root().join("night.json"), rules).unwrap();
-    cluster.weir(&["apply", "night.json"]).succeeds();
-    let reader =
-        settled(&cluster, cluster.task(1, "image", "if [ -d scan1 ]; then cat scan1/*.dat; fi"));
-    cluster.task(0, "cal", "mkdir scan1; echo a >scan1/a.dat").succeeds();
-    end_step(&cluster, "cal");
-    let found = answer(reader);
-    let answers = Answers { right: "a", wrong: "" };
-    known_bug("capio-reader-takes-a-late-scan-for-empty", &*found, answers);
-}
-
-#[test]
 fn a_wait_for_a_folder_fails_if_its_maker_is_killed() {
     let cluster = Cluster::start(WEIR, "");
     let maker =
@@ -73,22 +45,9 @@ fn a_table_in_a_fired_directory_can_be_rewritten_as_casacore_does() {
 }
 
 #[test]
-fn a_fired_scan_does_not_deny_a_folder_that_a_wildcard_allows() {
-    let rules = "files = [{ path = 'scan/*/*.vis', writer = 'w', readers = ['r'] }]
-        directories = [{ path = 'scan', writer = 'w', commit.files = 1 }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "mkdir scan; touch scan/header").succeeds();
-    let reader =
-        settled(&cluster, cluster.task(1, "r", "test -d scan/beam && echo there || echo missing"));
-    cluster.task(0, "w", "mkdir scan/beam").succeeds();
-    let answers = Answers { right: "there", wrong: "missing" };
-    known_bug("fired-scan-denies-a-wildcard-folder", &*answer(reader), answers);
-}
-
-#[test]
 fn a_directory_waits_for_the_growing_file_of_a_task_that_prints_into_the_mount() {
     let rules = "steps.w.tasks = 1
-        files = [{ path = 'log', writer = 'w' }, { path = 'gains', writer = 'w', commit.after = 'checked' }]
+        files = [{ path = 'log', writer = 'w' }, { path = 'checked' }, { path = 'gains', writer = 'w', commit.after = 'checked' }]
         directories = [{ path = 'cal', writer = 'w', readers = ['r'], commit = 'exit' }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster

@@ -27,8 +27,8 @@ const RMTREE: &[(&str, &str)] =
 
 pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> {
     let pipeline = call.fs.node.pipeline();
-    let maker = unruled::maker(call, dir, path).await?;
-    let first = unruled::inflows(call, &pipeline, path, maker);
+    let is_input = unruled::is_input(call, dir, path).await?;
+    let first = unruled::inflows(call, &pipeline, path, is_input);
     if first.is_empty()
         || programs::is_remover(call).await
         || programs::looks_for_modules(call).await
@@ -38,7 +38,7 @@ pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> 
     if !call.is_step(|step| pipeline.is_read_at_exit(step, path)) && !means_to_list(call).await {
         return Ok(Names::Unawaited(Mutex::default()));
     }
-    Ok(match unruled::await_filled(call, dir, path, maker, &first).await? {
+    Ok(match unruled::await_filled(call, dir, path, is_input, &first).await? {
         Some((names, end)) => Names::Awaited(names.into(), Err(end)),
         None => Names::Current(Mutex::default()),
     })
@@ -46,8 +46,8 @@ pub(crate) async fn open(call: &Call, dir: DirId, path: &Name) -> Result<Names> 
 
 /// For a listing whose `open` has not waited.
 pub(crate) async fn check_filled(call: &Call, dir: DirId, path: &Name) -> Result<()> {
-    let maker = unruled::maker(call, dir, path).await?;
-    let filled = unruled::check_filled(call, dir, path, maker);
+    let is_input = unruled::is_input(call, dir, path).await?;
+    let filled = unruled::check_filled(call, dir, path, is_input);
     match call.wait(path, Awaited::Cluster, filled).await? {
         Err(_) if python::is_in(call.tid, RMTREE).await => Ok(()),
         filled => filled,

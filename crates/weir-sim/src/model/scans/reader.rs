@@ -148,9 +148,9 @@ async fn list_dir(task: &Task, dir: DirId, path: &Name) -> Result<Vec<Name>> {
             await_members(task, dir, path, rule).await?
         }
         None => {
-            let maker = unruled::maker(task, dir, path).await?;
-            let inflows = unruled::inflows(task, &pipeline, path, maker);
-            match unruled::await_filled(task, dir, path, maker, &inflows).await? {
+            let is_input = unruled::is_input(task, dir, path).await?;
+            let inflows = unruled::inflows(task, &pipeline, path, is_input);
+            match unruled::await_filled(task, dir, path, is_input, &inflows).await? {
                 Some((snapshot, error)) => (snapshot, Err(error)),
                 None => (task.look(dir, path, Snapshot::of).await?, Ok(())),
             }
