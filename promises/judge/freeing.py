@@ -10,7 +10,7 @@ class Freeing(Cases):
     def case_harvest(self, story: Story) -> None:
         facts = story.facts
         for task in story.all("after"):
-            source, output, write = *task["ops"][:2], facts["inputs"][task["stem"]]
+            (source, output), write = task["ops"][:2], facts["inputs"][task["stem"]]
             may_lose = any(fault.get("may_lose") for fault in self.during(facts["t0"], task["t1"]))
             if "err" not in output or may_lose or self.is_unmounted(task, task["t1"]):
                 continue
