@@ -109,6 +109,7 @@ def options() -> argparse.Namespace:
     parser.add_argument("--skip", default="", help="kinds of fault to leave out")
     parser.add_argument("--only", default="", help="scenarios to run in place of all, such as Race,Race,Ledger")
     parser.add_argument("--overflow", action="store_true", help="give the cluster an overflow, and add the faults that need one")
+    parser.add_argument("--held", action="store_const", const=OLD_LEVEL, help="hold the cluster at the older level until a fault ends that")
     parser.add_argument("--copies", type=int, default=2, choices=[2, 3], help="of each file with a rule; 3 adds faults that kill two nodes")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
     parser.add_argument("--judge", metavar="RECORD", help="run nothing, and judge this record again")
@@ -127,7 +128,7 @@ def record(args: argparse.Namespace, weir: str, folder: str) -> None:
     if overflow:
         os.mkdir(overflow)
     flags = ["--overflow", overflow] * bool(overflow)
-    cluster = Cluster(weir, folder, args.nodes, rules, memory=str(MEMORY), spill="448MiB", flags=flags, held=OLD_LEVEL)
+    cluster = Cluster(weir, folder, args.nodes, rules, memory=str(MEMORY), spill="448MiB", flags=flags, held=args.held)
     try:
         world = World(cluster, actor, folder, args.seed, overflow, args.copies)
         world.note("clock", t=time.monotonic(), wall=time.time())
