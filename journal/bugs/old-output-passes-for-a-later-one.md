@@ -11,3 +11,5 @@ An image that was moved aside and back, or copied for a move that was then refus
 **Test.** `keeping any_version`.
 
 **Cost.** Only in a pipeline with `any_version`: an entry in the root group and one in the shard for each commit, and for each create or rename under that key. It needs level 12.
+
+**Open** for an input that got its name at level 11, as the outside check's rule `consumed` found. That level's log cannot hold the numbers. Keeping every such input was weighed and not built: no later output would free them, so an upgrade during a night would fill the cluster and stall its ingest. `open levels` shows it.

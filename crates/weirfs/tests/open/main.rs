@@ -9,6 +9,7 @@ mod commits;
 mod copies;
 mod firing;
 mod handles;
+mod levels;
 mod locks;
 mod marks;
 mod saving;
