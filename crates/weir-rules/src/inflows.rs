@@ -53,9 +53,10 @@ impl Pipeline {
         self.inflows(self.inputs_below(step, dir), dir, next_name)
     }
 
-    /// What it waits for as well, if an input of `step` has come as this folder and not as a file.
+    /// What it waits for as well, if an input of `step` has come as this folder or one above it.
     pub fn inflows_to_input(&self, step: &str, dir: &[u8]) -> Vec<Inflow> {
         let rule = self.file_rule(dir).filter(|rule| rule.is_awaited_by(step));
+        let rule = rule.or_else(|| Some(self.input_around(step, dir)?.1));
         self.inflows(Vec::from_iter(rule.map(Rule::from)), dir, |_| None)
     }
 
@@ -89,6 +90,12 @@ impl Pipeline {
             && rule.is_awaited_by(step)
             && writers.iter().all(|&writer| Some(writer) == rule.writer.as_deref());
         is_part.then_some((top, rule))
+    }
+
+    /// The rule of a folder that `path` is [a part](Self::input_around) of for some step.
+    pub fn store_rule(&self, path: &[u8]) -> Option<&FileRule> {
+        let mut readers = self.file_rules_around(path).flat_map(|(_, rule)| &rule.readers);
+        readers.find_map(|step| Some(self.input_around(step, path)?.1))
     }
 
     /// What may yet bring a missing `path` that is [a part](Self::input_around) of an input of `step`.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use weir_core::{Attempt, Author, DirInfo, Entry, Name, Query, Refusal, Request, State, digest};
 use weir_rules::FileRule;
 
+use crate::awaiting::is_withheld;
 use crate::{Caller, Fs, Host};
 
 /// The end of a task is not pushed to other nodes, so they ask, less and less often.
@@ -41,6 +42,8 @@ pub fn is_unfinished_input(call: &impl Caller, path: &Name, entry: &Entry) -> bo
         let pipeline = call.node().pipeline();
         pipeline.file_rule(path).is_some_and(|rule| rule.is_reader(step))
             && !pipeline.is_own_name(step, path)
+            || pipeline.input_around(step, path).is_some()
+                && matches!(current.author, Some(Author::Task(it)) if is_withheld(&pipeline, Some(step), path, it))
     };
     current.state == State::Growing
         && call.is_step(is_input)

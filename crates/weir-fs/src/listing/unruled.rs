@@ -60,8 +60,12 @@ pub async fn check_filled(
     }
 }
 
-/// Whether the directory is itself an input of the caller.
+/// Whether the directory is itself an input of the caller, or a part of one that is not its own step's.
 pub async fn is_input(call: &impl Caller, dir: DirId, path: &Name) -> Result<bool> {
+    if Box::pin(missing::is_part_of_input(call, path)).await {
+        let maker = call.look(dir, path, |view| view.info().maker).await?;
+        return Ok(!maker.is_some_and(|maker| call.is_step(|step| maker.is_of(step))));
+    }
     Ok(call.is_step(|step| call.node().pipeline().is_input(step, path))
         && is_input_folder(call, path, &call.look(dir, path, |view| view.info().clone()).await?))
 }

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use futures_util::future::{join_all, poll_immediate};
 use weir_core::{DirId, DirView, Entry, LockSpan, Name, Outcome, Request, ShardOp, Topic};
 use weir_fs::Identity;
-use weir_fs::inputs::missing::is_part_of_input;
 use weir_node::NodeLock;
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, wanting, within};
 use weir_tasks::Terms;
@@ -349,14 +348,9 @@ impl Call {
                     never = Box::pin(work.park(&self.fs.node)) => never,
                 },
                 Awaited::Missing | Awaited::Directory => future.await,
-                // A part of an input has no rule, but must not commit early for that input's reader.
-                _ if self
-                    .is_step(|it| self.fs.node.pipeline().input_around(it, path).is_some())
-                    && Box::pin(is_part_of_input(self, path)).await =>
-                {
-                    future.await
+                _ => {
+                    wanting(&self.fs.node, self.process().task.step.as_deref(), path, future).await
                 }
-                _ => wanting(&self.fs.node, path, future).await,
             }
         };
         let limited = within(&self.fs.node, path, limit, began.elapsed(), future);

@@ -119,8 +119,10 @@ pub(crate) async fn await_free(
 /// False if another node goes on writing it for longer than a lock may wait.
 pub(crate) async fn await_commit(call: &Call, place: &Place, growing: GenId) -> Result<bool> {
     let settled = await_settled(&call.fs.node, place, growing);
-    let settled =
-        tokio::time::timeout(COMMIT_PATIENCE, wanting(&call.fs.node, &place.path, settled));
+    let settled = tokio::time::timeout(
+        COMMIT_PATIENCE,
+        wanting(&call.fs.node, call.process().task.step.as_deref(), &place.path, settled),
+    );
     Ok(call.wait(&place.path, Awaited::Commit, settled).await?.is_ok())
 }
 

@@ -52,3 +52,34 @@ fn a_reader_waits_for_the_chunks_of_a_store_whoever_made_it_and_whatever_else_ma
         assert_eq!([chunk.succeeds(), listing.succeeds()], ["0\n", "0\nhead\n"]);
     }
 }
+
+#[test]
+fn a_stores_subfolder_is_listed_only_when_nothing_more_can_come() {
+    let cluster = Cluster::start(WEIR, &RULES.replace("tasks = 1", "tasks = 2"));
+    cluster.task(0, "w", "mkdir -p a.zarr/beams/0").succeeds();
+    cluster.task(1, "r", "mkdir a.zarr/own; ls a.zarr/own").succeeds();
+    let reader = waiting_reader(&cluster, "a.zarr/beams", "ls a.zarr/beams");
+    cluster.task(0, "w", "mkdir a.zarr/beams/1").succeeds();
+    assert_eq!(reader.succeeds(), "0\n1\n");
+}
+
+#[test]
+fn a_stores_file_commits_early_only_for_its_writers_own_step() {
+    let cluster = Cluster::start(WEIR, &RULES.replace("tasks = 1", "tasks = 2"));
+    let line = format!("mkdir a.zarr; echo half | tee a.zarr/rows > a.zarr/head; {PAUSE}; exit 1");
+    let writer = paused(cluster.task(0, "w", &line));
+    cluster.shell(0, "touch gpu.lock").succeeds();
+    assert_eq!(cluster.task(1, "w", "cat a.zarr/head").succeeds(), "half\n");
+    let mut looks = [
+        cluster.shell(1, "cat a.zarr/rows"),
+        cluster.task(2, "monitor", "cat a.zarr/rows"),
+        cluster.task(0, "r", "flock gpu.lock cat a.zarr/rows"),
+        cluster.task(1, "r", "ln a.zarr/rows mine; cat mine"),
+    ];
+    cluster.weir(&["wait", "--timeout", "2s", "a.zarr/rows"]).fails();
+    looks[..3].iter_mut().for_each(|look| look.assert_blocked());
+    resumed(writer).fails();
+    for look in looks {
+        look.fails();
+    }
+}

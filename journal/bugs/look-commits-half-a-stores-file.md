@@ -1,0 +1,16 @@
+# Anybody's look committed half of a store's file
+
+Under a rule for `cal/*.ms`, a task closed half a file in the folder, and later failed. An outsider's `head`, a third step's `du`, or the reader's own lock or `ln` committed the half. The listed reader got it with status 0.
+
+**Found** by independent testing with real programs (`look-commits-half-a-stores-file.sh`, `readers-lock-commits-half-a-stores-file.sh`).
+
+**Cause.** A file with no rule commits when another task waits for it. Only the reader's plain waits were kept from asking for that.
+
+**Fix.** Every way to ask, and every view through a lock, goes by `is_withheld`: the writer's file in a store commits early for no other step, and for no program outside `weir run`.
+
+It still does for another task of the writer's step. Ending that was turned down: workers that fill a store read the metadata of a driver that runs until they are done, so both would wait for ever.
+A rule for `cal/*.ms/**` holds each file until its task's exit.
+
+**Cost.** A look into a store waits for the task that is writing that file, as it does under `"exit"`.
+
+**Test.** `firing stores::a_stores_file_commits_early_only_for_its_writers_own_step`.
