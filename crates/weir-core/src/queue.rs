@@ -65,7 +65,7 @@ pub enum Freed {
     Match,
     /// A file below it, one that it links to, or one of the next.
     Input,
-    /// A success has opened these other files, and may free them. First comes one for each rule, and then
+    /// A success has opened these other files, and may free them. First come a few for each rule, and then
     /// all that are matches too.
     Beside(Vec<Name>, Vec<Name>),
 }
@@ -122,6 +122,9 @@ pub enum QueueOp {
     Own(Vec<Version>),
     /// The sealed outputs of this attempt no longer grow. With a cause, one could not commit.
     Committed(TaskId, Option<String>),
+    /// A task that is no attempt is about to succeed. Its id is this path, which had this version, and these are
+    /// its [`Freed::Beside`]. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    Remember(Name, Version, Vec<Name>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -149,6 +152,9 @@ pub enum QueueQuery {
     /// version's success, as they are called now that it is at this path. With no version, those of the last
     /// success at the path. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
     SideInputs(Arc<str>, Name, Option<Version>),
+    /// Refused with [`Refusal::Changed`](crate::Refusal::Changed) while a repeat runs that has taken the place of this
+    /// provisional success. Only from that level on.
+    Repeated(TaskId),
 }
 
 /// What a worker is to do.

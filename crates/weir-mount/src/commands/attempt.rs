@@ -106,7 +106,12 @@ impl<'t> Outputs<'t> {
     }
 
     /// What to log with the task's end. If it has failed, for `cause`, so do its outputs first.
-    pub async fn ending(&self, has_succeeded: bool, cause: &str) -> AttemptEnd {
+    pub async fn ending(
+        &self,
+        has_succeeded: bool,
+        cause: &str,
+        side_inputs: Vec<Name>,
+    ) -> AttemptEnd {
         let opened = self.work.opened.lock().map(|(version, _)| version);
         let look = self.work.look.get();
         // With no claim, the queue may not know which version is there.
@@ -121,7 +126,6 @@ impl<'t> Outputs<'t> {
             return AttemptEnd { opened, failed_input, freed, ..AttemptEnd::default() };
         }
         let others = Vec::from_iter(self.work.other_matches.lock().clone());
-        let side_inputs = Vec::from_iter(self.work.side_inputs.lock().values().cloned());
         AttemptEnd {
             sealed: self.work.sealed.borrow().values().cloned().collect(),
             opened,

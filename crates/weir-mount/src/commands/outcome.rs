@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use weir_core::{Ending, GenId, Request, RootOp, TaskId};
+use weir_core::{Ending, GenId, Query, QueueQuery, Refusal, Request, RootOp, TaskId};
 use weir_node::coverage::mark;
 use weir_tasks::by_dir;
 
@@ -100,14 +100,24 @@ pub(super) async fn settle_success(
         }
     }
     let (succeeded, at_ns) = (failed.is_none(), weir_node::wall_ns());
-    let ending = match failed {
+    let settle = |ending| fs.node.call(Request::Root(RootOp::Settle { task, succeeded, ending }));
+    let settled = match failed {
         Some(failed) => {
             let cause = shortened(format!("it exited 0, and then {failed}"));
-            Ending { cause, at_ns, ..Ending::default() }
+            settle(Ending { cause, at_ns, ..Ending::default() }).await
         }
-        None => Ending { read: read.clone(), ..Ending::default() },
+        None => loop {
+            match settle(Ending { read: read.clone(), ..Ending::default() }).await {
+                Err(Refusal::Busy { .. }) => {
+                    let ask = Request::Query(Query::Queue(QueueQuery::Repeated(task)));
+                    while fs.node.call(ask.clone()).await == Err(Refusal::Changed) {}
+                }
+                // A repeat has failed, and its retry needs the inputs.
+                Err(Refusal::NotFound) if !read.is_empty() => read.clear(),
+                settled => break settled,
+            }
+        },
     };
-    let settled = fs.node.call(Request::Root(RootOp::Settle { task, succeeded, ending })).await;
     let stands = succeeded && settled.is_ok();
     if let Some(run) = state.run.as_ref().filter(|_| stands) {
         mark(&fs.node, task, &run.reader, read).await;

@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, join_all};
-use weir_core::{Ending, Launch, Name, Refusal, Request, RootOp, ShardOp, Started};
+use weir_core::{Ending, Launch, Name, QueueOp, Refusal, Request, RootOp, ShardOp, Started};
 use weir_fs::Identity;
 use weir_node::awaiting::WANTED_FOR;
 use weir_node::coverage::mark;
-use weir_node::scout::look_at_match;
+use weir_node::scout::{look_at_id, look_at_match};
 
 use crate::calls::names::saving;
 use crate::commands::attempt::Outputs;
@@ -116,7 +116,14 @@ impl Task {
         if is_repeat || had_success || is_retry && !is_new_id {
             drop(self.run.unread_in.set(node.take_back_reads(step, &self.run.reader).await?));
         }
-        let Some(work) = self.state.work() else { return Ok(None) };
+        let Some(work) = self.state.work() else {
+            let look =
+                OptionFuture::from(self.run.id.as_ref().map(|id| look_at_id(node, step, id)))
+                    .await
+                    .unwrap_or_default();
+            look.version.inspect(|&version| _ = self.run.version_at_id.set(version));
+            return Ok(look.freed.map(|(_, path)| path));
+        };
         let mut look = look_at_match(node, step, &work.path).await;
         // The success of an attempt that ran across a reset is in no record of its step.
         if look.is_read && self.run.unread_in.get().is_none() {
@@ -203,6 +210,7 @@ impl Task {
         self.state.conclude(|| mishap.clone());
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
         let (files, work) = (self.growing_files(), self.state.work());
+        let written = Vec::from_iter(files.iter().map(|it| it.named.path()));
         let sealed =
             work.map(|it| Outputs::seal(&self.fs, &self.state, it, files.clone(), end.mishap()));
         let outputs = OptionFuture::from(sealed.map(Box::pin)).await;
@@ -217,6 +225,15 @@ impl Task {
         let has_lost_output = report.failed_count > 0 || !self.state.failed_borrowed().is_empty();
         if exited_well && !has_lost_output && misled.is_none() {
             read = self.state.reads.take_read_through(&self.fs.node).await;
+        }
+        let side_inputs = self.run.side_inputs.choose(&self.fs.node.pipeline(), &read, &written);
+        if let Some((id, &version)) = self.run.id.clone().zip(self.run.version_at_id.get())
+            && exited_well
+            && !side_inputs.is_empty()
+        {
+            let remember = QueueOp::Remember(id, version, side_inputs.clone());
+            // Only a retired node is refused, and then the task's end is too.
+            drop(self.fs.node.tell_queue(&self.run.step, remember).await);
         }
         let misled = self.state.failure();
         report.ok = exited_well && report.failed_count == 0 && misled.is_none();
@@ -247,7 +264,8 @@ impl Task {
             && unfinished.len() == own_count
             && self.fs.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED;
         if let Some(outputs) = &outputs {
-            ending.attempt = Some(outputs.ending(report.ok, &ending.cause).await.into());
+            ending.attempt =
+                Some(outputs.ending(report.ok, &ending.cause, side_inputs).await.into());
         }
         // A repeat fences only what is running, so a task with an id leaves nothing that could overwrite it.
         let bars_leftovers = !report.ok || self.state.earlier().is_some();

@@ -10,6 +10,7 @@ pub mod locks;
 pub mod made;
 pub mod others;
 pub mod run;
+mod side_inputs;
 pub mod stale;
 pub mod task;
 pub mod totals;

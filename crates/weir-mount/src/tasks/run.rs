@@ -6,10 +6,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
-use weir_core::{Launch, Name, Started, TaskId};
+use weir_core::{GenId, Launch, Name, Started, TaskId, Version};
 use weir_fs::Earlier;
+use weir_node::awaiting::Place;
 use weir_node::{Gatherer, Node};
+use weir_rules::Keep;
 
+use crate::tasks::side_inputs::SideInputs;
 use crate::tasks::work::Work;
 
 /// Which of two ends a task has met first. The other then has no effect.
@@ -35,6 +38,10 @@ pub(crate) struct Run {
     pub earlier: Option<Box<Earlier>>,
     /// Set if it is an attempt of `weir work`.
     pub work: Option<Box<Work>>,
+    /// Set if it is no attempt, and its id is the path of something that workers may take for a match.
+    pub version_at_id: OnceLock<Version>,
+    /// Noted only in those two cases.
+    pub side_inputs: SideInputs,
     pub gatherer: Gatherer,
     pub since: Instant,
     /// Whether its programs run. Before and after that, it waits for weir.
@@ -48,6 +55,23 @@ pub(crate) struct Run {
 }
 
 impl Run {
+    pub fn note_opened(&self, node: &Node, place: impl FnOnce() -> Place, generation: GenId) {
+        if self.work.is_none() && self.version_at_id.get().is_none() {
+            return;
+        }
+        let (pipeline, place) = (node.pipeline(), place());
+        if let Some(rule) =
+            pipeline.file_rule(&place.path).filter(|it| it.keep != Keep::UntilDeleted)
+            && rule.writer.as_deref() != Some(&self.step)
+            && self.id.as_ref() != Some(&place.path)
+        {
+            self.side_inputs.note(rule.path.as_str(), place.path.clone(), generation);
+            let work = self.work.as_ref().filter(|it| it.matches(&place.path));
+            work.inspect(|it| _ = it.other_matches.lock().insert(place.path.clone()));
+        }
+        self.work.as_ref().inspect(|work| work.note_opened(place, generation));
+    }
+
     pub fn new(
         node: &Node,
         task: TaskId,
@@ -71,6 +95,8 @@ impl Run {
             command: launch.command.clone(),
             earlier: launch.id.is_some().then(|| Earlier::of(started).into()),
             work,
+            version_at_id: OnceLock::new(),
+            side_inputs: SideInputs::default(),
             gatherer,
             since: Instant::now(),
             has_programs,

@@ -13,8 +13,8 @@ use weir_core::{
 };
 use weir_node::Node;
 use weir_node::awaiting::Place;
-use weir_node::scout::{Look, may_free_for};
-use weir_rules::{Pattern, Pipeline};
+use weir_node::scout::Look;
+use weir_rules::Pattern;
 
 /// A wait for a directory that has fired is over by then.
 const PARK_AFTER: Duration = Duration::from_millis(100);
@@ -36,9 +36,7 @@ pub(crate) struct Work {
     pub look: OnceLock<Look>,
     /// The first and the last file that it opened below its match.
     pub opened_below: Mutex<Option<[Place; 2]>>,
-    /// By the pattern of its rule, the last file other than its match that it opened and may free.
-    pub side_inputs: Mutex<BTreeMap<String, Name>>,
-    /// All such files that are matches too.
+    /// The other matches that it has opened, and that may be freed.
     pub other_matches: Mutex<BTreeSet<Name>>,
     /// The first path for which it was given the error of a failed file or step.
     pub failed_input: OnceLock<Name>,
@@ -51,7 +49,7 @@ pub(crate) struct Work {
 impl Work {
     pub fn new(task: TaskId, step: Arc<str>, path: Name, each: Arc<str>, is_by_hand: bool) -> Self {
         let (pattern, opened, failed_input, has_slot, sealed, decision) = Default::default();
-        let (look, opened_below, side_inputs, other_matches) = Default::default();
+        let (look, opened_below, other_matches) = Default::default();
         Self {
             task,
             step,
@@ -62,7 +60,6 @@ impl Work {
             opened,
             look,
             opened_below,
-            side_inputs,
             other_matches,
             failed_input,
             has_slot,
@@ -77,7 +74,7 @@ impl Work {
         pattern.as_ref().is_some_and(|pattern| pattern.matches(path))
     }
 
-    pub fn note_opened(&self, pipeline: &Pipeline, place: Place, generation: GenId) {
+    pub fn note_opened(&self, place: Place, generation: GenId) {
         let is_below = place.path.starts_with(&self.path.join(b""));
         if is_below {
             self.opened_below.lock().get_or_insert_with(|| [place.clone(), place.clone()])[1] =
@@ -87,12 +84,6 @@ impl Work {
             let (version, mut opened) = (Version::of_file(generation), self.opened.lock());
             let (first, has_mixed) = opened.get_or_insert((version, false));
             *has_mixed |= *first != version;
-        } else if let Some(rule) =
-            pipeline.file_rule(&place.path).filter(|it| may_free_for(it, &self.step))
-            && rule.writer.as_deref() != Some(&self.step)
-        {
-            self.other_matches.lock().extend(self.matches(&place.path).then(|| place.path.clone()));
-            self.side_inputs.lock().insert(rule.path.as_str().into(), place.path);
         }
     }
 

@@ -12,7 +12,7 @@ use weir_core::{
 use weir_rules::{FileRule, Keep};
 
 use super::matches::matched_generation;
-use super::successors::{ANY_INPUT, has_successor};
+use super::successors::{ANY_INPUT, has_successor, may_free_for};
 use crate::Node;
 use crate::awaiting::past_links;
 
@@ -28,24 +28,37 @@ pub struct Look {
     pub is_read: bool,
 }
 
-/// Whether what `step` does may free the files of `rule`.
-pub fn may_free_for(rule: &FileRule, step: &str) -> bool {
-    rule.keep != Keep::UntilDeleted && (rule.is_reader(step) || rule.readers.is_empty())
+impl Look {
+    fn of(step: &str, entry: &Entry) -> Self {
+        let version = match entry.file() {
+            Some(file) => matched_generation(step, file).map(|it| Version::of_file(it.id)),
+            None => Some(Version::of(entry)),
+        };
+        Self { version, is_file: entry.file().is_some(), ..Self::default() }
+    }
+}
+
+/// For a task that is no attempt. Its id may be a match of workers that have left, or are yet to come.
+pub async fn look_at_id(node: &Node, step: &str, id: &Name) -> Look {
+    let may_be_freed =
+        |it: &FileRule| it.keep != Keep::UntilDeleted && it.writer.as_deref() != Some(step);
+    if node.roster(|it| it.level < Level::SETTLED)
+        || !node.pipeline().files.iter().any(may_be_freed)
+    {
+        return Look::default();
+    }
+    let Ok((_, entry)) = node.resolve(id, true).await else { return Look::default() };
+    let mut look = Look::of(step, &entry);
+    let freed = lacking_input(node, step, id, &mut look).await;
+    Look { freed: freed.map(|at| (Freed::Input, at)), ..look }
 }
 
 pub async fn look_at_match(node: &Node, step: &str, path: &Name) -> Look {
     let Ok((_, entry)) = node.resolve(path, true).await else { return Look::default() };
-    let version = match entry.file() {
-        Some(file) => matched_generation(step, file).map(|it| Version::of_file(it.id)),
-        None => Some(Version::of(&entry)),
-    };
-    let mut look = Look { version, is_file: entry.file().is_some(), ..Look::default() };
-    if !node.pipeline().files.iter().any(|rule| may_free_for(rule, step)) {
-        return look;
-    }
+    let mut look = Look::of(step, &entry);
     let reached = reached_from(node, path.clone(), entry).await;
     let mut freed = first_freed(node, step, reached, |at| at == path, &mut look.is_read).await;
-    if freed.is_none() && version.is_some() {
+    if freed.is_none() && look.version.is_some() {
         freed = lacking_input(node, step, path, &mut look).await;
     }
     let kind = |at: &Name| if look.is_file && at == path { Freed::Match } else { Freed::Input };
@@ -67,6 +80,7 @@ async fn lacking_input(node: &Node, step: &str, path: &Name, look: &mut Look) ->
     // Another version may lead its command to other inputs, but only if there are any.
     let (there, mut gone) = side_inputs(node, step, path, None).await;
     let input = first_freed(node, step, there, |_| true, &mut look.is_read).await.or(gone.pop())?;
+    node.pipeline().file_rule(&input).filter(|rule| may_free_for(rule, step))?;
     let shared = path.ancestors().take_while(|it| input.is_within(it)).last();
     let any = Name::from(shared.unwrap_or_default()).join(ANY_INPUT);
     (!has_successor(node, step, &any, None, true).await).then_some(any)
@@ -81,21 +95,18 @@ async fn first_freed(
     is_read: &mut bool,
 ) -> Option<Name> {
     let (pipeline, mut outputs) = (node.pipeline(), BTreeMap::<Name, Option<Awaited>>::new());
-    let may_free = |rule: &FileRule| may_free_for(rule, step);
     for (at, entry) in all {
         // A folder may hold other steps' inputs too, under rules that list no readers.
-        let is_input = |rule: &FileRule| {
-            let output = pipeline.kept_until(&at).and_then(|until| pipeline.file_rule(&until));
-            is_surely_input(&at)
-                || rule.is_reader(step)
-                || output.is_some_and(|it| it.writer.as_deref() == Some(step))
-        };
-        let is_freed = match (
-            &entry.kind,
-            pipeline.file_rule(&at).filter(|it| may_free(it) && is_input(it)),
-        ) {
-            (Kind::Dir(dir), _) => node.look(*dir, |view| view.info().forgotten.is_some()).await,
-            (Kind::File(file), Some(rule)) => match file.current.standing() {
+        let (rule, until) =
+            (pipeline.file_rule(&at), pipeline.kept_until(&at).map(|it| Name::from(&it[..])));
+        let output = until.as_ref().and_then(|until| pipeline.file_rule(until));
+        // Its `keep` may have been dropped since it was freed.
+        let is_input = is_surely_input(&at)
+            || rule.is_some_and(|it| it.is_reader(step))
+            || output.is_some_and(|it| it.writer.as_deref() == Some(step));
+        let is_freed = match &entry.kind {
+            Kind::Dir(dir) => node.look(*dir, |view| view.info().forgotten.is_some()).await,
+            Kind::File(file) if is_input => match file.current.standing() {
                 GenStanding::Growing | GenStanding::Failed(_) => false,
                 // For each of the others, the command waits or gets an error, and can be run again.
                 GenStanding::Committed(Commit {
@@ -108,14 +119,16 @@ async fn first_freed(
                     is_left_out: _,
                 }) => {
                     *is_read |= file.current.is_read_by(step);
-                    let until = pipeline.kept_until(&at).map(|it| Name::from(&it[..]));
                     if let Some(until) = until.clone().filter(|it| !outputs.contains_key(it)) {
                         let found = node.resolve(&until, true).await.ok();
                         outputs
                             .insert(until.clone(), found.and_then(|it| Awaited::new(until, it.1)));
                     }
                     let output = until.and_then(|until| outputs[&until].as_ref());
-                    is_freed || output.is_some_and(|it| it.frees(&file.current, &at, rule))
+                    is_freed
+                        || output
+                            .zip(rule)
+                            .is_some_and(|(it, rule)| it.frees(&file.current, &at, rule))
                 }
             },
             _ => false,

@@ -16,7 +16,7 @@ use weir_core::{
 use weir_fs::inputs::restored::others_retry;
 use weir_rules::Pattern;
 
-pub use self::freed::{Look, look_at_match, may_free_for};
+pub use self::freed::{Look, look_at_id, look_at_match};
 pub use self::matches::report_matches;
 use self::successors::has_successor;
 use crate::Node;

@@ -2,13 +2,19 @@
 //! destroy what was made from that input.
 
 use weir_core::{DirId, DirView, Entry, Kind, Name, State, Topic};
-use weir_rules::FileRule;
+use weir_rules::{FileRule, Keep};
 
-use super::may_free_for;
 use crate::Node;
 
 /// As an input's last name, this stands for all that its step may free in or below that folder.
 pub(super) const ANY_INPUT: &[u8] = b"**";
+
+/// Whether what `step` does may free the files of `rule`, as its inputs.
+pub(super) fn may_free_for(rule: &FileRule, step: &str) -> bool {
+    rule.keep != Keep::UntilDeleted
+        && (rule.is_reader(step) || rule.readers.is_empty())
+        && rule.writer.as_deref() != Some(step)
+}
 
 /// Whether a file that is not freed has the rule of `input`. It must be below the matched `folder` that
 /// `input` was in, or else below the directory of `input`.
@@ -21,7 +27,7 @@ pub(super) async fn has_successor(
 ) -> bool {
     let (top, pipeline) = (Name::from(folder.unwrap_or(input.split().0)), node.pipeline());
     let suits = |rule: &&FileRule| match input.split().1 {
-        ANY_INPUT => may_free_for(rule, step) && rule.writer.as_deref() != Some(step),
+        ANY_INPUT => may_free_for(rule, step),
         _ => pipeline.file_rule(input) == Some(rule),
     };
     let rules = Vec::from_iter(pipeline.files.iter().filter(suits));

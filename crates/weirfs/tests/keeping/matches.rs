@@ -293,3 +293,44 @@ fn a_late_worker_waits_for_an_earlier_step_whose_match_has_been_mended() {
     late.succeeds();
     assert_eq!(read(&cluster, "image"), "half\n");
 }
+
+#[test]
+fn a_freed_folder_is_not_run_again_once_its_rule_has_lost_its_keep() {
+    let cluster = Cluster::start(WEIR, SCANS);
+    cluster.task(0, "ingest", "mkdir -p n/raw/7; echo sky > n/raw/7/a").succeeds();
+    ends(&cluster, worker(&cluster, 1, "*/raw/*", IMAGE), 0);
+    apply(&cluster, &SCANS.replace(r#", keep = "until-read""#, ""));
+    cluster.weir(&["reset"]).succeeds();
+    ends(&cluster, worker(&cluster, 1, "*/raw/*", IMAGE), 1);
+    assert_eq!(read(&cluster, "n/image"), "sky\n");
+}
+
+#[test]
+fn a_flag_is_barred_by_what_it_has_freed_and_not_by_what_it_only_opened() {
+    let cluster = start_with_flags();
+    cluster
+        .task(
+            0,
+            "ingest",
+            "mkdir -p n/raw/7; seq 99999 | tee n/raw/7/{a..z}; echo sky > n/raw/7/m; touch n/ready",
+        )
+        .succeeds();
+    let image =
+        "rm -f n/image; cat n/raw/7/m > n/image; for it in n/raw/7/{a..z}; do : < $it; done";
+    ends(&cluster, worker(&cluster, 1, "*/ready", image), 0);
+    cluster.weir(&["reset"]).succeeds();
+    ends(&cluster, worker(&cluster, 1, "*/ready", image), 1);
+    assert_eq!(read(&cluster, "n/image"), "sky\n");
+}
+
+#[test]
+fn a_match_that_was_run_by_hand_before_any_worker_has_had_its_success() {
+    let cluster = start_with_flags();
+    cluster.task(0, "ingest", "mkdir -p n/raw/7; echo sky > n/raw/7/a; touch n/ready").succeeds();
+    let image = "rm -f n/image; cat n/raw/7/a > n/image";
+    named(&cluster, 1, "cal", "n/ready", image).succeeds();
+    assert_says(&ends(&cluster, worker(&cluster, 1, "*/ready", image), 0), &["1 task succeeded"]);
+    cluster.weir(&["reset"]).succeeds();
+    named(&cluster, 1, "cal", "n/ready", image).fails_with("has been freed");
+    assert_eq!((read(&cluster, "n/image"), runs(&cluster)), ("sky\n".into(), 0));
+}

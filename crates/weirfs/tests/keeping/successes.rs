@@ -15,6 +15,29 @@ fn an_output_that_is_removed_before_its_commit_frees_nothing() {
 }
 
 #[test]
+fn a_provisional_success_frees_its_input_only_if_its_repeat_has_succeeded_too() {
+    for (has_ended, fails) in [(true, true), (false, true), (false, false)] {
+        let cluster = start(UNTIL_READ, ", commit = { after = ['done'] }", "");
+        cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+        let line = format!(
+            "if rm out; then {PAUSE}; exit {}; fi; cp raw/a out; echo > cal/a",
+            u8::from(fails)
+        );
+        cluster.task(1, "cal", &line).succeeds();
+        let mut repeat = Some(paused(cluster.task(1, "cal", &line)));
+        repeat.take_if(|_| has_ended).map(|it| resumed(it).wait());
+        cluster.task(2, "check", "touch done").succeeds();
+        cluster.wait_state(1, "cal/a", "committed");
+        assert!(stays(&cluster, "raw/a"));
+        repeat.map(|it| resumed(it).wait());
+        match fails {
+            true => assert!(stays(&cluster, "raw/a")),
+            false => wait_freed(&cluster, "raw/a"),
+        }
+    }
+}
+
+#[test]
 fn a_failed_repeat_takes_back_what_its_success_had_read() {
     let rules = "files = [{ path = 'raw', readers = ['cal', 'monitor'], keep = 'until-read' }]";
     let cluster = Cluster::start(WEIR, rules);

@@ -18,7 +18,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use weir_rules::Pattern;
 
 use self::claims::Slot;
 use self::queue::{Queue, Stage, Worker};
@@ -68,7 +67,7 @@ impl Queues {
                 + it.remembered.done_before.len()
                 + it.remembered.unopened.len()
                 + it.remembered.unreported.len()
-                + 6 * it.remembered.side_inputs.len()
+                + 12 * it.remembered.side_inputs.len()
         };
         let bytes = |it: &Queue| it.open.len() * OPEN_BYTES + versions(it) * DONE_BYTES;
         self.0.values().map(bytes).sum()
@@ -92,7 +91,7 @@ impl Queues {
     pub fn pattern_of(&self, step: &str, launch: &Launch) -> Option<Arc<str>> {
         let queue = self.0.get(step).filter(|it| it.is_settled && it.is_in_use())?;
         let id = launch.id.as_ref().filter(|_| launch.claim.is_none())?;
-        Pattern::new(&queue.each).ok()?.matches(id).then(|| queue.each.clone())
+        queue.matches(id).then(|| queue.each.clone())
     }
 
     fn claim_by_hand(&mut self, by_hand: ByHand, number: u64) -> Option<&mut Queue> {
@@ -122,6 +121,11 @@ impl Root {
                     }
                     None => Event::Starts(step, key, task, launch.claim.is_some()),
                 }
+            }
+            RootOp::Settle { task, succeeded: true, ending }
+                if !ending.read.is_empty() && self.roster.level >= Level::SETTLED =>
+            {
+                self.steps.check_not_replaced(*task).map(|()| Event::Other)?
             }
             RootOp::Settle { task, succeeded: false, ending } => {
                 let done = self.steps.pledged(*task).and_then(|(step, launch)| {
@@ -346,6 +350,9 @@ impl Root {
         if let QueueOp::Join { worker, each, slots, sources } = op {
             return self.add_worker(step, worker, each, slots, sources);
         }
+        if let QueueOp::Remember(..) = op {
+            self.queues.0.entry(step.clone()).or_default().step = step.clone();
+        }
         let queue = self.queues.0.get_mut(&step).ok_or(Refusal::NotFound)?;
         match op {
             QueueOp::Join { .. } => {}
@@ -362,7 +369,13 @@ impl Root {
                 }
             }
             QueueOp::Report(round, _) if round != queue.round => return Err(Refusal::Changed),
-            QueueOp::Report(_, Report::Seen(all)) => all.into_iter().for_each(|it| queue.see(it)),
+            QueueOp::Report(_, Report::Seen(all)) => {
+                for seen in all {
+                    queue.adopt(&seen, |key| self.steps.id_has_success(&step, key));
+                    queue.see(seen);
+                }
+            }
+            QueueOp::Remember(matched, version, paths) => queue.remember(matched, version, paths),
             QueueOp::Report(_, Report::Surveyed) => queue.surveyed(),
             QueueOp::Report(_, Report::Input(path, state)) => queue.judge_input(&path, state),
             QueueOp::Park(task) => queue.park(task),
@@ -450,6 +463,9 @@ impl Root {
             }),
             QueueQuery::Ended(number) => self.steps.running_as(*number).is_none(),
             QueueQuery::SideInputs(..) => true,
+            QueueQuery::Repeated(task) => {
+                !matches!(self.steps.check_not_replaced(*task), Err(Refusal::Busy { .. }))
+            }
             QueueQuery::Tried(attempt) => !self.is_trying(*attempt),
         }
     }
@@ -461,10 +477,11 @@ impl Root {
                 orders.map(|it| Outcome::Orders(it.into())).ok_or(Refusal::NotFound)
             }
             QueueQuery::SideInputs(step, path, version) => {
-                let inputs = self.queues.0.get(step).and_then(|queue| {
-                    let version = version.or(queue.last_success(crate::task_key(step, path)))?;
-                    queue.remembered.side_inputs.get(&version)
-                });
+                let inputs =
+                    self.queues.0.get(step).filter(|it| it.matches(path)).and_then(|queue| {
+                        let version = version.or(queue.last_success(crate::task_key(step, path)))?;
+                        queue.remembered.side_inputs.get(&version)
+                    });
                 Ok(Outcome::Names(inputs.map(|it| it.beside(path)).unwrap_or_default()))
             }
             _ if self.has_news(query) => Ok(Outcome::Done),

@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::{Claimed, Claims, Key, Slot};
 use super::load::{Age, Loads};
-use super::side_inputs::SideInputs;
 use super::successes::Successes;
 use crate::{
     AttemptEnd, Condition, Freed, InputState, Name, NodeId, Sighting, TaskId, Version, WorkerId,
@@ -85,6 +84,16 @@ pub(super) struct Remembered {
     pub side_inputs: BTreeMap<Version, SideInputs>,
     /// The [`AttemptEnd::other_matches`] that the scout had yet to report.
     pub unreported: BTreeSet<Key>,
+}
+
+/// See [`Freed::Beside`](crate::Freed::Beside).
+#[derive(Serialize, Deserialize)]
+pub(super) struct SideInputs {
+    pub paths: Vec<Name>,
+    /// The path that the match had.
+    pub matched: Name,
+    /// The last round in which the match was seen.
+    pub round: u64,
 }
 
 impl Remembered {
@@ -200,6 +209,10 @@ impl Queue {
             self.tell(self.scout);
         }
         Some(found)
+    }
+
+    pub fn matches(&self, path: &Name) -> bool {
+        weir_rules::Pattern::new(&self.each).is_ok_and(|it| it.matches(path))
     }
 
     /// The version that last had a success at a path, even before a reset.
@@ -408,14 +421,11 @@ impl Queue {
             true => self.remembered.unopened.insert(key),
             false => self.remembered.unopened.remove(&key),
         };
-        if let Some(Freed::Beside(paths, _)) = end.freed
-            && let Some(version) = claim.opened.or(claim.version)
-        {
-            let (matched, round) = (self.open[&key].seen.path.clone(), self.round);
-            self.remembered.side_inputs.insert(version, SideInputs { paths, matched, round });
-        }
-        let has_outputs = !end.sealed.is_empty();
+        let (has_outputs, version) = (!end.sealed.is_empty(), claim.opened.or(claim.version));
         claim.sealed = Some(end.sealed);
+        if let Some((Freed::Beside(paths, _), version)) = end.freed.zip(version) {
+            self.remember(self.open[&key].seen.path.clone(), version, paths);
+        }
         if !has_outputs {
             self.committed(key);
         }
@@ -518,6 +528,8 @@ impl Queue {
         let done = std::mem::take(&mut self.done);
         self.remembered.unopened.clear();
         self.remembered.unreported.clear();
+        // A step that has never had a worker has no survey to forget these.
+        self.remembered.side_inputs.retain(|_, it| !self.each.is_empty() || it.round == self.round);
         if self.is_settled {
             self.remembered.done_before.extend(done.iter());
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Steps;
-use crate::{Ending, FailedTask, GenId, Launch, Prospect, TaskId};
+use crate::{Ending, FailedTask, GenId, Launch, Prospect, Refusal, TaskId};
 
 /// A task that has succeeded, and has files that are still growing.
 #[derive(Serialize, Deserialize)]
@@ -40,6 +40,27 @@ impl Steps {
     /// The provisional successes that the loss of their node takes back.
     pub(super) fn unsealed_pledges(&self) -> impl Iterator<Item = &TaskId> {
         self.pledges.iter().filter(|(_, pledge)| pledge.sealed.is_none()).map(|(task, _)| task)
+    }
+
+    /// Refuses a provisional success whose place a repeat with no id has taken, unless that has succeeded too.
+    pub fn check_not_replaced(&self, task: TaskId) -> Result<(), Refusal> {
+        let Some(Pledge { step, number, launch, .. }) = self.pledges.get(&task) else {
+            return Ok(());
+        };
+        if launch.id.is_some() || self.has_success(step, launch) {
+            return Ok(());
+        }
+        let is_repeat =
+            |later: u64, other: &Launch| later > *number && other.name() == launch.name();
+        let mut failed = self.steps.get(step).into_iter().flat_map(|it| &it.failures.tasks);
+        match self
+            .running_with(launch.key)
+            .find(|(it, later)| is_repeat(*later, &self.launches[it].1))
+        {
+            Some((repeat, _)) => Err(Refusal::Busy { home: repeat.node }),
+            None if failed.any(|it| is_repeat(it.number, &it.launch)) => Err(Refusal::NotFound),
+            None => Ok(()),
+        }
     }
 
     /// See [`Pledge::sealed`].

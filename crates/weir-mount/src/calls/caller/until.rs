@@ -17,8 +17,8 @@ use crate::waits::waiters::Awaited;
 pub(crate) fn note_source(fs: &Fs, task: &TaskState, Handle { file, .. }: &Handle) {
     let (version, reached) = match file.content() {
         Content::Reader(reader) => {
-            task.work().inspect(|work| {
-                work.note_opened(&fs.node.pipeline(), file.named.place(), reader.reading.id())
+            task.run.as_ref().inspect(|run| {
+                run.note_opened(&fs.node, || file.named.place(), reader.reading.id())
             });
             (reader.reading.id(), (!reader.reach(0)).then(|| reader.guards.followed_to.clone()))
         }
