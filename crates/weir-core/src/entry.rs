@@ -365,6 +365,20 @@ pub struct DirInfo {
     pub short: Option<crate::Shortfall>,
     #[serde(default, deserialize_with = "crate::added")]
     pub grant: Option<DirGrant>,
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
+    pub filler: Option<Box<Filler>>,
+}
+
+/// A process outside `weir run` that has made a directory and written in it, and has not ended well.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filler {
+    pub node: Incarnation,
+    pub pid: u32,
+    /// A digest of its command line, by which its repeat is known.
+    pub command: u64,
+    /// A digest of the directory's path.
+    pub path: u64,
+    pub has_failed: bool,
 }
 
 /// The sole right to add names to a directory. Its holder may have made files there that are not logged yet.

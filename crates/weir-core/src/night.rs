@@ -7,7 +7,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use weir_rules::DirRule;
 
-use crate::{Attempt, DirInfo, Generation, Name, Roster, StepState};
+use crate::{Attempt, DirInfo, Filler, Generation, Name, Roster, StepState};
 
 /// Stands for every step. No step has this name.
 pub(crate) const ALL_STEPS: &str = "";
@@ -18,6 +18,17 @@ pub(crate) struct Nights {
     pub began: u64,
     /// The last night that ended in success, and when that came. A reset may overtake the firing.
     pub last_success: Option<(Range<u64>, u64)>,
+    /// Known from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
+    pub dusk: Option<Dusk>,
+}
+
+/// When a night began, by the clock. Only that can date what is outside the catalog.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Dusk {
+    pub at_ns: i64,
+    /// It began with the cluster, so nothing was left to save of an earlier one.
+    pub is_first: bool,
 }
 
 /// What has been done in and below a directory.
@@ -70,9 +81,20 @@ pub enum Note {
         began: u64,
         written_at: u64,
     },
+    Filling(Filler),
+    /// That process has ended, or the operator takes the directory as it is.
+    Filled {
+        by: Filler,
+        is_well: bool,
+    },
 }
 
 impl DirInfo {
+    /// Whoever has given it another name has taken it for finished.
+    pub fn filler_at(&self, path: &Name) -> Option<Filler> {
+        self.filler.as_deref().copied().filter(|it| it.path == crate::digest(0, [&path[..]]))
+    }
+
     /// The task that answers for what is in it.
     pub fn last_maker(&self) -> Option<Attempt> {
         self.work.heir.or(self.maker).filter(|maker| maker.number != self.work.accepted)
@@ -100,6 +122,11 @@ impl Roster {
     pub fn night_began(&self, step: &str) -> u64 {
         let nights = [step, ALL_STEPS].into_iter().filter_map(|step| self.nights.get(step));
         nights.map(|nights| nights.began).max().unwrap_or(0)
+    }
+
+    /// When the night of `step` began, or else that of all steps.
+    pub fn dusk(&self, step: Option<&str>) -> Option<Dusk> {
+        step.into_iter().chain([ALL_STEPS]).filter_map(|step| self.nights.get(step)?.dusk).max()
     }
 
     /// Tonight's clean retry for which `version` was restored. Until that has succeeded, it is an older version.
@@ -145,6 +172,6 @@ impl Roster {
             self.succeeded_at.get(step).filter(|_| self.step(step) == StepState::Succeeded);
         let success = success.map(|&at| (self.night_began(step)..version, at));
         let earlier = || self.nights.get(step)?.last_success.clone();
-        Nights { began: version, last_success: success.or_else(earlier) }
+        Nights { began: version, last_success: success.or_else(earlier), dusk: None }
     }
 }

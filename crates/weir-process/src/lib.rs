@@ -75,6 +75,13 @@ pub fn program(tid: u32) -> String {
     proc_file(tid, "comm").unwrap_or_default().trim_end().into()
 }
 
+/// Its words, each with a zero after it. Empty if they cannot be seen.
+pub async fn command_line(pid: u32) -> Vec<u8> {
+    sight::aside(move || std::fs::read(format!("/proc/{pid}/cmdline")).ok())
+        .await
+        .unwrap_or_default()
+}
+
 /// Whether thread `tid` exists in process `pid`. Both numbers are reused over time.
 pub fn is_thread_of(tid: u32, pid: u32) -> bool {
     // SAFETY: signal 0 is never delivered, and the call takes no pointers.

@@ -62,6 +62,8 @@ pub enum Closing {
     WithFailedJob,
     /// The program has not asked: it has dropped the file, or the interpreter may be shutting down.
     Unasked,
+    /// It is shutting down.
+    AtExit,
     Asked,
 }
 
@@ -101,9 +103,7 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
         };
         Memory::examine(tid, scan).await
     };
-    let Some(((any, signed), drops_file, top, words)) = look.await else {
-        return is_finalizing.then_some(Closing::Unasked);
-    };
+    let ((any, signed), drops_file, top, words) = look.await?;
     // The look at Python's frames is slow, so it is taken only where its answer counts.
     let is_in_method = async || python::is_in(tid, WRAPPERS).await;
     // A method that is written in Python leaves a sign of its exception too.
@@ -115,7 +115,7 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
     }
     // A shell has what it starts with `&` ignore the signal, which then tells nothing.
     let is_hidden = sets.ignored & interrupt != 0 || drops_file.is_some();
-    let code = if is_hidden { code_of(tid).await } else { Vec::new() };
+    let code = if is_hidden || is_finalizing { code_of(tid).await } else { Vec::new() };
     // An object such as a `GzipFile` closes its file because its own last reference has gone.
     let near = &words[..words.len().min(WRAPPER_BYTES / 8)];
     let is_wrapped = drops_file == Some(false)
@@ -132,9 +132,10 @@ pub async fn closing(pid: u32, tid: u32) -> Option<Closing> {
     {
         return Some(Closing::WithFailedJob);
     }
-    let is_unasked =
-        is_finalizing || is_dropped || is_called_from(tid, &code, &words, &WAYS_OUT).await;
-    Some(if is_unasked { Closing::Unasked } else { Closing::Asked })
+    if is_called_from(tid, &code, &words, &WAYS_OUT).await {
+        return Some(Closing::AtExit);
+    }
+    Some(if is_finalizing || is_dropped { Closing::Unasked } else { Closing::Asked })
 }
 
 async fn code_of(tid: u32) -> Vec<MemoryMap> {

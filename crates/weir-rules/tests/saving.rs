@@ -66,3 +66,15 @@ fn a_name_is_in_the_topmost_store_that_is_saved_with_it() {
         assert_eq!(pipeline.store_of(path.as_bytes()), None, "{path}");
     }
 }
+
+#[test]
+fn a_later_separate_rule_may_not_take_a_stores_files() {
+    let (store, inside) = (rule("out/*.zarr", SAVE), rule("out/*.zarr/**", SAVE));
+    for path in ["out/**", "out/*.zarr/**", "**.json"] {
+        let later = rule(path, SEPARATE);
+        assert!(refusal(&format!("{store}{later}")).contains("in each store"), "{path}");
+        Pipeline::parse("p.toml", &format!("{store}{inside}{later}")).unwrap();
+        Pipeline::parse("p.toml", &(rule("out/*.zarr", SEPARATE) + &later)).unwrap();
+    }
+    Pipeline::parse("p.toml", &(store + &rule("images/**", SEPARATE))).unwrap();
+}

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::leases::Leases;
 use self::steps::Steps;
 use crate::change::Change;
-use crate::night::{ALL_STEPS, Nights};
+use crate::night::{ALL_STEPS, Dusk, Nights};
 use crate::output::Output;
 use crate::{
     Answer, Attempt, Config, Ending, FailedTask, GroupId, Host, Incarnation, Level, MIN_NODES,
@@ -259,7 +259,7 @@ impl Root {
         for name in pipeline.directories.iter().filter_map(|rule| rule.writer.as_deref()) {
             let began = self.steps.reset_at(name);
             if began > self.roster.night_began(name) {
-                let nights = Nights { began, last_success: None };
+                let nights = Nights { began, ..Nights::default() };
                 self.change(Change::Nights(name.into(), nights), output);
             }
         }
@@ -278,9 +278,23 @@ impl Root {
             let nights = self.roster.next_night(name, output.version);
             self.change(Change::Nights(name.into(), nights), output);
         }
+        let savers = pipeline.files.iter().filter(|rule| rule.save_to.is_some());
+        let savers =
+            std::collections::BTreeSet::from_iter(savers.filter_map(|it| it.writer.as_deref()));
+        let savers = steps.iter().map(|it| &**it).filter(|it| savers.contains(it));
+        for step in savers.chain(steps.is_empty().then_some(ALL_STEPS)) {
+            self.date_night(step, Dusk { at_ns: output.at_ns, is_first: false }, output);
+        }
         let remembers =
             |step: &str| self.roster.level >= Level::SETTLED && pipeline.may_outlast_read(step);
         self.steps.reset_remembering(steps, output.version, remembers);
+    }
+
+    fn date_night(&mut self, step: &str, dusk: Dusk, output: &mut Output) {
+        if self.roster.level >= Level::SETTLED {
+            let nights = self.roster.nights.get(step).cloned().unwrap_or_default();
+            self.change(Change::Nights(step.into(), Nights { dusk: Some(dusk), ..nights }), output);
+        }
     }
 
     fn publish_steps(&mut self, output: &mut Output) {
@@ -482,6 +496,9 @@ impl Root {
             }
             self.change(Change::Founders(Arc::new(shards)), output);
             self.raise_level(output);
+            if let Some(at_ns) = self.roster.members.values().map(|it| it.since_ns).min() {
+                self.date_night(ALL_STEPS, Dusk { at_ns, is_first: true }, output);
+            }
         }
         Ok(())
     }

@@ -50,6 +50,14 @@ impl Shard {
                     dir.reopen(rule);
                 }
             }
+            Note::Filling(filler) => dir.info.filler = Some(Box::new(filler)),
+            Note::Filled { by, is_well } => {
+                if dir.info.filler.as_ref().is_some_and(|it| (it.node, it.pid) == (by.node, by.pid))
+                {
+                    let failed = crate::Filler { has_failed: true, ..by };
+                    dir.info.filler = (!is_well).then(|| Box::new(failed));
+                }
+            }
             Note::Dated { at_ns, mtime_ns, touch } => {
                 let times = &mut dir.info.times;
                 times.advance(at_ns);

@@ -5,7 +5,8 @@
 //! | by Python, for an exception | has ended, or dropped the exception and gone on; and its pool's owner has ended | the file fails |
 //! | by a pool's worker, after a job that raised | that owns the pool has ended | the file fails |
 //! | by a Python whose memory weir cannot read, for any reason | has ended; and its pool's owner has | the file fails |
-//! | by Python unasked, as when it shuts down; or unseen | has ended or gone on | the file fails |
+//! | by Python as it shuts down, or unseen | has ended, opened another file to write, or lived on and fallen asleep | the file fails |
+//! | by Python unasked, as when it drops the file | has ended or gone on | the file fails |
 //! | with no rule, while another task waits for it | has ended or gone on | its task is given time to fail |
 //!
 //! No timer ends the first three. The program does, if it writes the file afresh or waits to read it.
@@ -50,6 +51,8 @@ enum Sign {
     PoolOwner,
     /// Any of its closes may be for an exception, which it may keep for any time.
     Unreadable,
+    /// It may be on its way out, which can take any amount of work.
+    Leaving,
     Python,
     Wanted,
 }
@@ -103,16 +106,16 @@ impl GrowingFile {
                 Some(Closing::WithFailedJob) => (Some(Sign::Python), true),
                 Some(Closing::Unasked) => (Some(Sign::Python), false),
                 Some(Closing::Asked) => (None, false),
-                None => (commits.then_some(Sign::Python), false),
+                Some(Closing::AtExit) | None => (Some(Sign::Leaving), false),
             };
         }
         let Some(sign) = sign.or(is_wanted.then_some(Sign::Wanted)) else { return };
         let owner = python.and_then(|_| unwinding::pool_owner(process.pid));
-        if !may_be_passed_on {
+        if !may_be_passed_on && sign != Sign::Leaving {
             return self.hold_for(process.clone(), tid, sign, owner.is_some(), pending());
         }
         let taken_up = |pid| self.clone().until_taken_up(pid, callers.clone(), waiters.clone());
-        if let Some(owner) = owner {
+        if let Some(owner) = owner.filter(|_| may_be_passed_on) {
             let is_worker = unwinding::pool_owner(owner).is_some();
             self.hold_for(
                 callers.process(owner),
@@ -260,6 +263,9 @@ fn is_below(tid: u32, processes: &[u32]) -> bool {
 }
 
 async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Verdict {
+    if sign == Sign::Leaving {
+        return end_of(process, tid, sign, files).await;
+    }
     let mut was_in_doubt = false;
     loop {
         if let Ok(verdict) = timeout(LONGEST_HOLD, end_of(process, tid, sign, files)).await {
@@ -270,7 +276,7 @@ async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Ve
                 !exception.is_flow && exception.is_kept_by(process.pid).await
             }
             Sign::PoolOwner | Sign::Unreadable => true,
-            Sign::Python | Sign::Wanted => false,
+            Sign::Leaving | Sign::Python | Sign::Wanted => false,
         };
         // A process that has just let its exception go may be exiting.
         if !std::mem::replace(&mut was_in_doubt, is_in_doubt) && !is_in_doubt {
@@ -283,6 +289,9 @@ async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Ve
 /// exception. Its task was writing `files`.
 async fn end_of(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Verdict {
     let (mut first, mut last) = (None::<Activity>, None::<Activity>);
+    let closed_at = Instant::now();
+    let writes_another =
+        || process.task.growing_files(FILES_COMPARED).iter().any(|id| !files.contains(id));
     loop {
         match process.life.now() {
             Exit::Running => {}
@@ -292,7 +301,11 @@ async fn end_of(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Ver
                 return process.life.status().map_or(Verdict::Unknown, Verdict::of);
             }
         }
-        if matches!(sign, Sign::Python | Sign::Wanted) {
+        if matches!(sign, Sign::Python | Sign::Leaving) && writes_another() {
+            return Verdict::Well;
+        }
+        let has_lived_on = sign == Sign::Leaving && closed_at.elapsed() > LONGEST_HOLD;
+        if has_lived_on || matches!(sign, Sign::Python | Sign::Wanted) {
             // Its process outlives a thread that has ended.
             let now = match unwinding::activity(tid).await {
                 None => unwinding::activity(process.pid).await,
@@ -303,9 +316,9 @@ async fn end_of(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Ver
             let has_worked = first.zip(now).is_some_and(|(first, now)| {
                 now.worked.saturating_sub(first.worked) >= UNWINDING_WORK
             });
-            let writes_another = sign == Sign::Python
-                && process.task.growing_files(FILES_COMPARED).iter().any(|id| !files.contains(id));
-            if is_asleep || has_worked || writes_another {
+            // A hidden process's naps show only so, and it may be polling for the file's reader.
+            let has_slept = now.is_some_and(|it| it.sleep.is_some());
+            if is_asleep || if has_lived_on { has_slept } else { has_worked } {
                 return Verdict::Well;
             }
             (first, last) = (first.or(now), now);

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use super::Findings;
+use crate::pattern::Example;
 use crate::{Draft, FileRule};
 
 pub(super) fn are_declared(draft: &Draft, findings: &mut Findings) {
@@ -14,6 +15,14 @@ pub(super) fn are_declared(draft: &Draft, findings: &mut Findings) {
         let mut above = path.match_indices('/').map(|(end, _)| &path[..end]);
         if rule.separate && rule.save_to.is_none() {
             findings.error(span, "separate says how files are saved, and this rule has no save_to");
+        } else if let Some(store) = store_broken_by(rule, &draft.pipeline.files) {
+            findings.error(
+                span,
+                format!(
+                    "\"{path}\" makes separate results of the files in each store \"{store}\"; if those are stores, \
+                     put a rule for \"{store}/**\" with their save_to above this one, and if not, add separate = true to their rule"
+                ),
+            );
         } else if saves_stores(&rule)
             && is_deep(rule)
             && !above.any(|folder| stores.contains(&(folder, &rule.save_to)))
@@ -29,6 +38,23 @@ pub(super) fn are_declared(draft: &Draft, findings: &mut Findings) {
             );
         }
     }
+}
+
+/// The path of an earlier rule for stores whose files `rule` takes out of them, by a `**` that may be meant for others.
+fn store_broken_by<'r>(rule: &FileRule, all: &'r [FileRule]) -> Option<&'r str> {
+    if !rule.separate || !is_deep(rule) {
+        return None;
+    }
+    let earlier =
+        Vec::from_iter(all.iter().take_while(|it| !std::ptr::eq(*it, rule)).map(|it| &it.path));
+    let is_broken = |&(index, store): &(usize, &FileRule)| {
+        !store.separate
+            && !is_deep(store)
+            && store.save_to == rule.save_to
+            && matches!(store.path.example(&earlier[..index]), Example::Found(top)
+                if rule.path.can_match_below(&top) && rule.path.has_own_path_below(&top, &earlier))
+    };
+    all[..earlier.len()].iter().enumerate().find(is_broken).map(|(_, store)| store.path.as_str())
 }
 
 fn is_deep(rule: &FileRule) -> bool {

@@ -85,8 +85,15 @@ async fn judge_outputs(
             let frees = |rule: &weir_rules::FileRule| {
                 rule.keep == weir_rules::Keep::UntilRead && rule.is_reader(step)
             };
-            launch.setting.shares_output &=
-                !launch.setting.shares_at_once || overview.rules.pipeline.files.iter().any(frees);
+            let (rules, setting) = (&overview.rules.pipeline, &mut launch.setting);
+            // A launcher gives both outputs pipes, but so may the caller of a step that has no other result.
+            let files = rules.files.iter().map(|rule| &rule.writer);
+            let mut writers = files.chain(rules.directories.iter().map(|rule| &rule.writer));
+            let may_be_result =
+                setting.shares_output || writers.all(|it| it.as_deref() != Some(&**step));
+            if setting.shares_at_once {
+                setting.shares_output = may_be_result && rules.files.iter().any(frees);
+            }
             continue;
         };
         let path = usable(&path, launch, &client.cluster, overview);

@@ -310,10 +310,12 @@ impl Server {
             }
         };
         ensure!(generation.has_copy(), "nothing of it survives on a running node");
-        let accepted = Salvaged::Part { cause: "`weir accept` found no more of it".into() };
-        let is_accepted = generation.is_cut_short() && generation.state.sum().is_some();
-        self.send_survivor(path, generation, if is_accepted { accepted } else { salvaged }, reply)
-            .await
+        let accepted =
+            generation.is_cut_short().then(|| "`weir accept` found no more of it".into());
+        let marked = || Some(format!("it lacks inputs ({})", generation.incomplete.as_ref()?));
+        let flaw = accepted.or_else(marked).filter(|_| generation.state.sum().is_some());
+        let salvaged = flaw.map_or(salvaged, |cause| Salvaged::Part { cause });
+        self.send_survivor(path, generation, salvaged, reply).await
     }
 
     async fn send_survivor(

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tokio::time::{sleep, timeout};
 use weir_core::{Attempt, DirId, Entry, Kind, Name, Note, Query, Refusal, Request, ShardOp, Topic};
 use weir_net::{Lane, write_frame};
@@ -53,8 +53,30 @@ impl Server {
         {
             sleep(ASK_EVERY).await;
         }
+        self.await_filler(dir, path, ancestors).await?;
         // Its maker may have added files, and ended, since the first look.
         self.wait(path, saved, caller).await
+    }
+
+    /// Waits until the log has the end of the process that fills `dir`, unless that is among `ancestors`.
+    async fn await_filler(&self, dir: DirId, path: &Name, ancestors: &[u32]) -> Result<()> {
+        loop {
+            self.node.sync(Topic::Dir(dir)).await;
+            let Some(filler) = self.node.look(dir, |view| view.info().filler_at(path)).await else {
+                return Ok(());
+            };
+            let is_lost = self.node.roster(|roster| roster.is_retired(filler.node));
+            ensure!(
+                !filler.has_failed && !is_lost,
+                "the process that was filling it ({}) has {}; run that command again, or `weir accept` the folder",
+                filler.pid,
+                if filler.has_failed { "failed" } else { "lost its node" }
+            );
+            if ancestors.contains(&filler.pid) {
+                return Ok(());
+            }
+            sleep(ASK_EVERY).await;
+        }
     }
 
     async fn wait_for_target(
@@ -87,8 +109,15 @@ impl Server {
         self.node.walk(top, visit).await;
         for dir in dirs {
             self.node.sync(Topic::Dir(dir)).await;
-            let maker = self.node.look(dir, |view| view.info().last_maker()).await;
-            let Some(maker) = maker else { continue };
+            let info = self.node.look(dir, |view| view.info().clone()).await;
+            if let Some(by) = info.filler_at(&info.path)
+                && (by.has_failed || self.node.roster(|roster| roster.is_retired(by.node)))
+            {
+                let note = ShardOp::Note(dir, Note::Filled { by, is_well: true });
+                self.node.call(Request::Shard(dir.shard(), note)).await?;
+                accepted += 1;
+            }
+            let Some(maker) = info.last_maker() else { continue };
             let ending = self.node.call(Request::Query(Query::Maker(maker))).await;
             if let Err(Refusal::Invalid(_)) = ending {
                 let note = ShardOp::Note(dir, Note::Accepted(maker.number));

@@ -20,6 +20,8 @@ pub enum Sharing {
     /// The later commands of a shell that waits for this one. In dash, a plain `>` looks so too.
     InTurn,
     AtOnce,
+    /// Both outputs are pipes, as under a launcher that only shows them, or a caller that takes its result there.
+    Unknown,
 }
 
 /// This process or its outermost wrapper, such as `timeout`, which is taken for a part of the command.
@@ -55,17 +57,17 @@ pub fn is_callers_log() -> bool {
     own_stream(1) == own_stream(2) && is_inherited(1)
 }
 
-/// Who shares the pipe that a script has given its standard output, if one has. A launcher, which only shows
-/// what it reads, gives standard error a pipe too.
+/// Who shares the pipe that a script has given its standard output, if one has.
 pub fn piping() -> Option<Sharing> {
     if !is_pipe(stdout()) {
         return None;
     }
     let has_both = is_pipe(rustix::stdio::stderr());
-    match is_inherited(1) {
-        true => (!has_both).then_some(Sharing::AtOnce),
-        false => (!has_both || is_inherited(2)).then_some(Sharing::InTurn),
-    }
+    Some(match is_inherited(1) {
+        true if !has_both => Sharing::AtOnce,
+        false if !has_both || is_inherited(2) => Sharing::InTurn,
+        _ => Sharing::Unknown,
+    })
 }
 
 /// Whether an earlier command of a shell's pipeline may still write to its standard input.

@@ -181,8 +181,8 @@ pub fn describe(cluster: &Cluster, dir: &Path) -> Setting {
         launcher: Vec::new(),
         variables: variables(),
         input: input(),
-        shares_output: sharing != Sharing::Nobody,
-        shares_at_once: sharing == Sharing::AtOnce,
+        shares_output: matches!(sharing, Sharing::InTurn | Sharing::AtOnce),
+        shares_at_once: matches!(sharing, Sharing::AtOnce | Sharing::Unknown),
         output: printed.or_else(output_elsewhere).map(|(path, appends)| (name(&path), appends)),
     }
 }

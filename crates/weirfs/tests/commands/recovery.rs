@@ -66,17 +66,19 @@ fn a_listed_retry_is_the_very_same_command() {
     let cluster = night();
     let words = ["it's", "", "-n", "$(touch x) `y`; z", "two\nlines '\u{1b}", "é *"];
     let mut command = cluster.task_command(0, "calibrate");
-    let script = r#"printf '<%s>' "$PWD" "$PMI_RANK" "$@"; test -e again"#;
+    let script = r#"printf '<%s>' "$PWD" "$PMI_RANK" "$@" >>said; test -e again"#;
     command.env("PMI_RANK", "7").args(["bash", "-c", script, "-"]).args(words);
     command.current_dir(cluster.scratch());
-    let first = cluster.spawn(command).wait();
-    assert!(!first.status.success());
+    cluster.spawn(command).fails();
+    let said = || std::fs::read_to_string(cluster.scratch().join("said")).unwrap();
+    let first = said();
     assert_eq!(json(&cluster, &["retries"])[0]["command"][8], words[4]);
     assert!(json(&cluster, &["retries", "image"]).is_empty());
 
     let rerun = "touch $SCRATCH/again; export SLURM_ARRAY_TASK_ID=3 PATH=${WEIR%/*}:$PATH; \
-                 weir retries | sed 's/--needs stdout//' | bash -e";
-    assert_eq!(cluster.shell(1, rerun).succeeds(), first.stdout);
+                 weir retries | bash -e";
+    cluster.shell(1, rerun).succeeds();
+    assert_eq!(said(), first.repeat(2));
     assert!(json(&cluster, &["retries"]).is_empty());
 }
 

@@ -1,6 +1,7 @@
 //! A firing, a commit and a "missing" are true when they are given, and no mark is lost on the way.
 
 mod closes;
+mod fillers;
 mod flags;
 mod marks;
 mod members;

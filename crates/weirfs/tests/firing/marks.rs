@@ -26,6 +26,20 @@ fn assert_marked(cluster: &Cluster, path: &str) {
 }
 
 #[test]
+fn a_salvage_counts_a_marked_file_as_incomplete() {
+    let cluster = with_short_scan();
+    cluster.task(0, "r", "mkdir images; cat scan/* > images/a").succeeds();
+    assert_says(
+        &cluster.weir(&["salvage", "images", "all"]).succeeds(),
+        &["0 committed", "1 incomplete"],
+    );
+    assert_says(
+        &cluster.weir(&["salvage", "images/a", "one"]).succeeds(),
+        &["fired with 1 of 2 files"],
+    );
+}
+
+#[test]
 fn a_lock_that_moves_a_handle_to_a_marked_version_passes_the_mark_on() {
     let cluster = with_short_scan();
     let line = format!("exec 3< gains; {PAUSE}; flock -s 3; cat <&3 > image");

@@ -16,22 +16,6 @@ fn a_folder_that_a_repeat_makes_afresh_fires() {
 }
 
 #[test]
-fn a_wait_for_a_folder_fails_if_its_maker_is_killed() {
-    let cluster = Cluster::start(WEIR, "");
-    let maker =
-        paused(cluster.shell(
-            0,
-            &python(r#"os.mkdir("store"); open("store/0", "w").close(); input("paused")"#),
-        ));
-    let mut wait = cluster.spawn_weir(&["wait", "store"]);
-    wait.assert_blocked();
-    maker.signal_group(weir_testkit::Signal::KILL);
-    let answers = Answers { right: Some(1), wrong: Some(0) };
-    let status = poll(Duration::from_secs(60), || wait.try_wait()?.status.code());
-    known_bug("killed-programs-half-store-is-confirmed", status, answers);
-}
-
-#[test]
 fn a_table_in_a_fired_directory_can_be_rewritten_as_casacore_does() {
     let rules = "files = [{ path = '*.ms/**', writer = 'cal', readers = ['image'] }]
         directories = [{ path = '*.ms', writer = 'cal', readers = ['image'], commit.after = ['{1}.ms/table.dat'] }]";

@@ -14,7 +14,6 @@ mod locks;
 mod marks;
 mod saving;
 mod steps;
-mod stores;
 
 use std::time::Duration;
 

@@ -49,12 +49,3 @@ fn an_inherited_input_passes_its_mark_on_outside_a_task() {
         answers,
     );
 }
-
-#[test]
-fn a_salvage_counts_a_marked_file_as_incomplete() {
-    let cluster = with_a_short_image();
-    cluster.task(0, "pack", "mkdir images; cp image images").succeeds();
-    let said = script(&cluster, "weir salvage images copy 2>&1").succeeds();
-    let answers = Answers { right: false, wrong: true };
-    known_bug("salvage-calls-a-marked-file-whole", said.contains(" 0 incomplete"), answers);
-}

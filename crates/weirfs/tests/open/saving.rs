@@ -3,22 +3,6 @@
 use crate::*;
 
 #[test]
-fn last_nights_copy_does_not_stand_for_a_result_that_never_came() {
-    let rules =
-        "steps.image.tasks = 1\nfiles = [{ path = '*', writer = 'image', save_to = 'results' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "image", "echo monday | tee a b").succeeds();
-    script(&cluster, "weir wait --saved; weir rm /a /b; weir reset").succeeds();
-    cluster.task(0, "image", "echo tuesday >a").succeeds();
-    let found = cluster.weir(&["wait", "--saved", "b"]).status.code();
-    known_bug(
-        "wait-saved-takes-a-copy-of-what-never-came",
-        found,
-        Answers { right: Some(1), wrong: Some(0) },
-    );
-}
-
-#[test]
 fn the_copy_of_a_removed_store_is_of_one_version() {
     let cluster = Cluster::builder(WEIR, "").nodes(4).start();
     script(&cluster, "mkdir archive; ln -s archive results").succeeds();

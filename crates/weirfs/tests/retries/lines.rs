@@ -72,6 +72,7 @@ fn a_line_refuses_to_drop_a_result_on_another_disk_or_in_a_loops_pipe() {
         format!("{task} > $SCRATCH/all || {{ echo 2 >> $SCRATCH/all; false; }}"),
         "$WEIR run --step w -- sh -c 'echo 2 >> $SCRATCH/all; false' > $SCRATCH/all; true".into(),
         format!("for i in 1; do {task}; true; done | cat"),
+        format!("{task} 2>&1 | cat"),
     ] {
         let cluster = Cluster::start(
             WEIR,

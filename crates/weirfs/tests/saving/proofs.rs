@@ -161,3 +161,33 @@ fn a_discard_saves_the_links_of_an_accepted_store() {
     cluster.weir(&["down", "--discard"]).succeeds();
     assert!(archive(&cluster).join("out/z/link").is_symlink());
 }
+
+#[test]
+fn last_nights_copy_does_not_stand_for_a_result_that_never_came() {
+    let rules = "steps.image.tasks = 1\nfiles = [{ path = 'out/*', writer = 'image', save_to = 'results' }]";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    for reset in [&["reset"][..], &["reset", "image"]] {
+        cluster.task(0, "image", "echo monday | tee out/{a,b}").succeeds();
+        cluster.weir(&["wait", "--saved"]).succeeds();
+        cluster.weir(&["rm", "out/a", "out/b"]).succeeds();
+        cluster.weir(reset).succeeds();
+        cluster.task(0, "image", "echo tuesday >out/a").succeeds();
+        cluster.weir(&["rm", "out/a"]).succeeds();
+        cluster.weir(&["wait", "--saved", "out/a"]).succeeds();
+        cluster.weir(&["wait", "--saved", "out/b"]).fails();
+        cluster.weir(reset).succeeds();
+    }
+}
+
+#[test]
+fn last_nights_result_is_not_tonights_for_being_saved_late() {
+    let cluster = cluster();
+    cluster.task(0, "image", "echo monday >out/a").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    begin_outage(&cluster);
+    cluster.task(0, "image", "echo monday >out/b").succeeds();
+    cluster.weir(&["rm", "out/b"]).succeeds();
+    cluster.weir(&["reset"]).succeeds();
+    end_outage(&cluster);
+    assert_says(&cluster.weir(&["wait", "--saved", "out/b"]).fails(), "which night");
+}

@@ -31,7 +31,11 @@ pub(crate) async fn will_make_dir(call: &Call, place: &Place) -> Result<()> {
 /// Comes before any other name is made or written over.
 pub(crate) async fn will_add(call: &Call, place: &Place) -> Result<()> {
     call.process().task.directories.will_write(&place.path);
-    Box::pin(will_change(call, place, Effect::Adds)).await
+    Box::pin(will_change(call, place, Effect::Adds)).await?;
+    match call.identity().attempt {
+        None => Box::pin(super::fillers::will_add(call, place)).await,
+        Some(_) => Ok(()),
+    }
 }
 
 /// Comes before a name is removed or renamed.
@@ -77,7 +81,7 @@ pub(crate) async fn added(call: &Call, place: &Place) -> Result<()> {
 }
 
 /// The directories from the top of the mount to `place`.
-async fn above(node: &Node, place: &Place) -> Vec<(DirId, DirInfo)> {
+pub(super) async fn above(node: &Node, place: &Place) -> Vec<(DirId, DirInfo)> {
     let (mut dirs, mut next) = (Vec::new(), Some(DirId::ROOT));
     for name in
         place.path.split_inclusive(|&byte| byte == b'/').filter_map(|it| it.strip_suffix(b"/"))

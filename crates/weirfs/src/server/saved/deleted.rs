@@ -1,10 +1,12 @@
 //! A wait for a name that the mount does not have. Its copy may be tonight's, or an earlier night's.
 
 use std::collections::BTreeSet;
+use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::{Result, bail};
-use weir_core::{Attempt, Name, Outcome, Query, Request, StepReport, StepState};
+use anyhow::{Context, Result, bail, ensure};
+use weir_core::{Attempt, Name, Outcome, Query, Request, StepReport, StepState, Topic};
 use weir_rules::{FileRule, Pipeline};
 
 use super::LOOK_EVERY;
@@ -13,7 +15,7 @@ use crate::server::Server;
 
 impl Server {
     /// Whether what was at `path` has been saved and deleted. A copy counts only if its folder in the mount
-    /// has lost a name, and once no writer may bring another.
+    /// has lost a name, if it is tonight's, and once no writer may bring another.
     pub(super) async fn is_saved_and_deleted(
         &self,
         path: &Name,
@@ -56,10 +58,34 @@ impl Server {
             }
             if !may_come {
                 // A writer may have come and gone since the first look.
-                return Ok(self.node.resolve(path, true).await.is_err());
+                return Ok(self.node.resolve(path, true).await.is_err()
+                    && self.has_tonights_copy(path).await?);
             }
             tokio::time::sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// The catalog keeps nothing of a name that has been saved and deleted, so only the copy's times can tell.
+    async fn has_tonights_copy(&self, path: &Name) -> Result<bool> {
+        self.await_saved(path).await?;
+        self.node.sync(Topic::Roster).await;
+        let (pipeline, mut newest) = (self.node.pipeline(), Age::Earlier);
+        for rule in rules_saving(&pipeline, path) {
+            let Some(dusk) = self.node.roster(|it| it.dusk(rule.writer.as_deref())) else {
+                return Ok(true);
+            };
+            let copy =
+                Path::new(rule.save_to.as_deref().unwrap_or_default()).join(paths::as_path(path));
+            let age = tokio::task::spawn_blocking(move || age_of(&copy, dusk.at_ns, dusk.is_first))
+                .await?;
+            newest = newest.max(age.context("cannot read its copy")?);
+        }
+        ensure!(
+            newest != Age::Unknown,
+            "the mount does not have it, and its copy's times do not show which night that is of; \
+             wait for such a file before you delete it"
+        );
+        Ok(newest == Age::Tonight)
     }
 
     pub(super) async fn has_copy(&self, path: &Name) -> bool {
@@ -75,6 +101,38 @@ impl Server {
         }
         false
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Age {
+    Earlier,
+    Unknown,
+    Tonight,
+}
+
+/// A folder is as new as the newest of what is in it.
+fn age_of(copy: &Path, dusk_ns: i64, is_first_night: bool) -> io::Result<Age> {
+    let found = match copy.symlink_metadata() {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(Age::Earlier),
+        found => found?,
+    };
+    let mut below = None;
+    for name in found.is_dir().then(|| copy.read_dir()).transpose()?.into_iter().flatten() {
+        below = below.max(Some(age_of(&name?.path(), dusk_ns, is_first_night)?));
+        if below == Some(Age::Tonight) {
+            break;
+        }
+    }
+    let is_new =
+        |secs: i64, nanos| secs.saturating_mul(1_000_000_000).saturating_add(nanos) >= dusk_ns;
+    let is_put = is_new(found.ctime(), found.ctime_nsec());
+    // Last night's file may have been saved late, and a program may have given tonight's an old time.
+    let is_written = is_new(found.mtime(), found.mtime_nsec()) || is_put && is_first_night;
+    Ok(below.unwrap_or(match (is_put, is_written) {
+        (true, true) => Age::Tonight,
+        (false, false) => Age::Earlier,
+        _ => Age::Unknown,
+    }))
 }
 
 /// Workers run nothing between two matches.

@@ -11,16 +11,27 @@ const PIPELINE: &str = r#"files = [
     { path = "image", writer = "r" },
 ]"#;
 
-// Both exit at once. A Python that is slow to do so may be taken to have gone on.
-const RAISE_IN_WITH: &str = r#"try:
+/// It works and sleeps on its way out.
+const RAISE_IN_WITH: &str = r#"import time
+try:
     with open(sys.argv[1], "w") as out: out.write("half"); os.write(2, b"KeyError"); raise KeyError
-finally: os._exit(1)"#;
+finally:
+    end = time.process_time() + 0.6
+    while time.process_time() < end: pass
+    time.sleep(0.5)"#;
+/// The file is closed as Python shuts down, which then takes a while.
+const LEAVE_OPEN: &str = r#"import time
+class Writer:
+    def __del__(self, sleep=time.sleep): self.out.close(); sleep(1)
+writer = Writer(); writer.out = open(sys.argv[1], "w"); writer.out.write("half"); raise KeyError"#;
 const DROP_AND_FAIL: &str = r#"out = open(sys.argv[1], "w"); out.write("half"); os.write(2, b"KeyError"); del out; os._exit(1)"#;
 
 #[test]
 fn an_exception_fails_its_file_though_a_shell_reaps_python() {
     let cluster = crate::cluster(PIPELINE).start();
-    for (path, code) in [("with.close", RAISE_IN_WITH), ("open.close", DROP_AND_FAIL)] {
+    for (path, code) in
+        [("with.close", RAISE_IN_WITH), ("open.close", DROP_AND_FAIL), ("left.close", LEAVE_OPEN)]
+    {
         cluster.task(0, "w", &format!("{} {path}; true", python(code))).fails_with("KeyError");
         cluster.task(1, "look", &format!("cat {path}")).fails_with(EIO);
     }
