@@ -70,13 +70,13 @@ pub fn piping() -> Option<Sharing> {
     })
 }
 
-/// Whether an earlier command of a shell's pipeline may still write to its standard input.
+/// Whether an earlier command of a shell's pipeline, or a process substitution, may still write to its standard input.
 pub fn is_fed() -> bool {
     let (input, mut top) = (own_stream(0), std::process::id());
     while input.is_some() && stream(parent(top), 0) == input {
         top = parent(top);
     }
-    let mut others = super::helpers::children(parent(top)).into_iter().flatten();
+    let mut others = [parent(top), top].into_iter().flat_map(super::helpers::children).flatten();
     input.is_some() && others.any(|other| other != top && stream(other, 1) == input)
 }
 

@@ -103,7 +103,7 @@ fn input() -> Stdin {
             Stdin::Empty
         }
         (Some(path), Ok(0)) => Stdin::File(name(&path)),
-        (_, Err(_)) if input_position().is_none() && !output::is_fed() => Stdin::Empty,
+        (None, Err(_)) if input_position().is_none() && !output::is_fed() => Stdin::Empty,
         _ => Stdin::Spent,
     }
 }
@@ -156,13 +156,12 @@ fn in_mount(cluster: &Cluster, descriptor: u8) -> Option<PathBuf> {
 }
 
 /// Its standard output, if that is a file on another disk and no job's log, and whether a repeat is to add
-/// to it. That is so for its own log, and wherever others may have printed there.
+/// to it. That is so for its own log, and where it has added to the file itself.
 fn output_elsewhere() -> Option<(PathBuf, bool)> {
     let kind = FileType::from_raw_mode(rustix::fs::fstat(rustix::stdio::stdout()).ok()?.st_mode);
     let path = path_of(1).filter(|_| kind == FileType::RegularFile && !output::is_callers_log())?;
     let is_log = path_of(2).as_ref() == Some(&path);
-    let appends = is_log || output::appends() || output::sharing(&path) != Sharing::Nobody;
-    Some((path, appends))
+    Some((path, is_log || output::appends()))
 }
 
 /// This process's, with none of its launchers' variables.

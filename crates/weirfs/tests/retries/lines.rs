@@ -43,6 +43,8 @@ fn a_line_refuses_to_run_without_its_pipes_or_any_variable() {
     for (before, start, end, refusal) in [
         ("", "", "| cat", "--needs stdout"),
         ("", "until [ -e $SCRATCH/began ]; do sleep 0.05; done |", "", "--needs stdin"),
+        ("", "", "< <(until [ -e $SCRATCH/began ]; do sleep 0.05; done); true", "--needs stdin"),
+        ("mkfifo $SCRATCH/pipe || true", "", "<> $SCRATCH/pipe", "--needs stdin"),
         ("", "TERMS=3", "", "another value of TERMS"),
         (many, "THE_NUMBER_OF_TAYLOR_TERMS=3", "", "letters or more"),
     ] {
@@ -72,6 +74,8 @@ fn a_line_refuses_to_drop_a_result_on_another_disk_or_in_a_loops_pipe() {
         format!("{task} > $SCRATCH/all || {{ echo 2 >> $SCRATCH/all; false; }}"),
         "$WEIR run --step w -- sh -c 'echo 2 >> $SCRATCH/all; false' > $SCRATCH/all; true".into(),
         format!("for i in 1; do {task}; true; done | cat"),
+        r#"dash -c '$WEIR run --step w -- sh -c "echo half; false" > $SCRATCH/all; exit $?'"#
+            .into(),
         format!("{task} 2>&1 | cat"),
     ] {
         let cluster = Cluster::start(

@@ -191,3 +191,15 @@ fn last_nights_result_is_not_tonights_for_being_saved_late() {
     end_outage(&cluster);
     assert_says(&cluster.weir(&["wait", "--saved", "out/b"]).fails(), "which night");
 }
+
+#[test]
+fn a_directorys_writer_may_still_bring_its_store() {
+    let rules = "steps.image.tasks = 1\nfiles = [{ path = 'out/*', save_to = 'results' }]\n\
+                 directories = [{ path = 'out/*', writer = 'image', commit = 'exit' }]";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    cluster.task(0, "image", "mkdir out/z; echo monday >out/z/0").succeeds();
+    cluster.weir(&["wait", "--saved", "out/z"]).succeeds();
+    cluster.weir(&["rm", "-r", "out/z"]).succeeds();
+    cluster.weir(&["reset", "image"]).succeeds();
+    assert_times_out(&cluster, "out/z");
+}

@@ -34,8 +34,8 @@ impl Server {
             };
             let is_callers = |step: &str| caller.is_some_and(|caller| caller.is_of(step));
             let mut may_come = false;
-            for rule in rules_saving(&pipeline, path) {
-                let Some(writer) = rule.writer.as_deref() else {
+            for writer in writers_of(&pipeline, path) {
+                let Some(writer) = writer else {
                     let running: u64 = steps.values().map(|step| step.running).sum();
                     may_come |= running > u64::from(caller.is_some())
                         || caller.is_none() && steps.values().any(has_open_queue);
@@ -70,10 +70,11 @@ impl Server {
         self.await_saved(path).await?;
         self.node.sync(Topic::Roster).await;
         let (pipeline, mut newest) = (self.node.pipeline(), Age::Earlier);
+        let writers = writers_of(&pipeline, path).into_iter();
+        let Some(dusk) = self.node.roster(|all| writers.filter_map(|it| all.dusk(it)).max()) else {
+            return Ok(true);
+        };
         for rule in rules_saving(&pipeline, path) {
-            let Some(dusk) = self.node.roster(|it| it.dusk(rule.writer.as_deref())) else {
-                return Ok(true);
-            };
             let copy =
                 Path::new(rule.save_to.as_deref().unwrap_or_default()).join(paths::as_path(path));
             let age = tokio::task::spawn_blocking(move || age_of(&copy, dusk.at_ns, dusk.is_first))
@@ -145,4 +146,15 @@ fn rules_saving<'a>(pipeline: &'a Pipeline, path: &Name) -> Vec<&'a FileRule> {
     let below = pipeline.files.iter().filter(|rule| rule.path.can_match_below(path));
     let rules = pipeline.saving_rule(path).into_iter().chain(below);
     rules.filter(|rule| rule.save_to.is_some()).collect()
+}
+
+/// The steps that may bring `path`, by those rules or by a directory's. `None` stands for any.
+fn writers_of<'a>(pipeline: &'a Pipeline, path: &Name) -> Vec<Option<&'a str>> {
+    let mut all =
+        Vec::from_iter(rules_saving(pipeline, path).iter().map(|it| it.writer.as_deref()));
+    if all.contains(&None) {
+        let folders = path.ancestors().filter_map(|it| pipeline.dir_rule(it)?.writer.as_deref());
+        all.extend(folders.map(Some));
+    }
+    all
 }
