@@ -41,7 +41,7 @@ These came with [the end of early answers](no-early-answers.md), and with the fi
 | `an_unseen_read_after_a_look…` | It uses Perl, since a hidden Python's look now waits. `pythons_read_after_a_look…` keeps Python |
 | `each_ring_gives_the_kernel_a_larger_false_size` | It looks by a raw `statx`, since the library's hides that size |
 | Two tests of a lock on a file that another node has moved | They briefly expected `ESTALE`, which fitted them to a regression. Both are as they were |
-| `a_listed_retry_is_the_very_same_command` | Eased. It leaves out `--needs stdout`, so it no longer shows that its line runs as printed. Its task has printed into a file on another disk, which a line now refuses to replace |
+| `a_listed_retry_is_the_very_same_command` | It briefly left out `--needs stdout`. It runs its line as printed again, and reads the same text from a file |
 | `a_line_has_every_variable_of_the_tasks_launcher` | It reads the same text from a file, since a retry prints where its task did |
 | `down_fails_in_a_job_whose_results_are_not_saved` | It demanded that the unsaved result was wiped, and now that the next job saves it |
 

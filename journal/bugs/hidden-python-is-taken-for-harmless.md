@@ -11,7 +11,14 @@ A hidden Python can no longer read a file after a look at its size so far, so `o
 
 **Cost.** Under Yama, an ordinary user's Python cannot watch a file grow from outside `weir run`. A step that the rule's `poll` names can.
 
-**What is left.** The hold ends once the process seems to have gone on: it sleeps, or works for 0.3 s. So a hidden Python that is slow to exit still commits half a file, as one of four did in a loaded guest.
-To hold each file until its process ends would be exact, but a writer that runs all night would then commit nothing under `"close"`.
+**What failed.** The first hold ended once the process slept, or had worked for 0.3 s. So a Python that was slow to exit still committed half a file. That also went for a visible one that closed its file as it shut down.
+
+**Second fix.** No amount of work ends the hold of a close that is unseen, or that is made at exit. It ends with the process, when its task opens another file to write, when the program waits to read the file, or when it is found asleep after 10 s.
+Both tests now work and sleep on their way out.
+
+**Its cost.** A hidden Python's last file commits 10 s later, or when it has done computing.
+
+**What is left.** A hidden Python that opens another file in the mount on its way out, or is asleep 10 s after its exception, still commits half a file.
+To hold each file until its process ends would be exact. But under Yama a notebook, or a writer that runs all night, would then commit nothing, and its readers would hang.
 
 **Reproducers.** `kernels/hidden-pythons-exception-commits-half.sh` and `kernels/tarfile-packs-a-short-file-on-6.1.sh`.

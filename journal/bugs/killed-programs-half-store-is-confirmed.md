@@ -7,8 +7,14 @@
 
 **Promise.** M7: "gives 0 only when its maker ended well". A3. By the contract, without `weir run` the task is the one process.
 
-**Cause.** `wait_filled` (`crates/weirfs/src/server/filling.rs`) asks only whether the maker still runs (`is_filling`), and not how it ended, which the mount knows for its open files. By reading it also gives 0 when the maker's node is lost (`is_retired(dir.maker)` ends the loop). A fix: log the folder as failed when its maker is killed or exits non-zero while it is filling it, and give 1 to a wait that sees the node go.
+**Cause.** The wait asked only whether the maker still ran, and not how it had ended.
 
-**Open.** No fix has been tried.
+**Fix.** From level 12, a folder with no rule is told of its maker before that writes its first file there, and again when the process has ended. The wait gives 1 if it ended badly, or if its node was lost first.
+The same command line takes the folder over when it writes there again. `weir accept`, or a rename, takes the folder as it is.
 
-**Test.** `open firing::a_wait_for_a_folder_fails_if_its_maker_is_killed`, which is marked as known to fail.
+**Cost.** Two more entries in the log for each folder that a program outside `weir run` makes and fills. Its first file there waits for one of them.
+
+**What is left.** Where the kernel shows no status, as Linux 6.1 does not to an ordinary user, the maker counts as having ended well. Otherwise every wait after a `cp -r` would give 1 there.
+A folder that is still empty is not told, nor are those after a process's first 65,536.
+
+**Tests.** `firing fillers::a_wait_for_a_folder_fails_if_its_maker_is_killed_until_that_is_run_again` and `…_if_its_makers_node_is_lost_until_it_is_accepted`.

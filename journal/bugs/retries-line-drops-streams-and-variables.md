@@ -12,6 +12,9 @@
 
 **What failed.** The first version emptied a file to which a later task had added (`retries-line-truncates-later-tasks-results`), and missed a loop's pipe (`retries-line-misses-a-loops-pipe`). The file's time missed a task that had added to it before the failure (`retries-line-truncates-a-concurrent-tasks-result`). A line now refuses to replace any file there that has bytes, and refuses for a script's pipe if the step's inputs are freed.
 
-**Limit.** A caller that reads both of a task's outputs from pipes looks just like `srun` or `sshd`, and so its line prints to the terminal.
+**More routes.** A caller that reads both of a task's outputs from pipes looks just like `srun` or `sshd`. Its line now refuses if the step's inputs are freed and no rule names it as a writer, which costs such a step's lines under `srun` too.
+From dash or Python, a line appended to its failed attempt's half output on another disk (`retries-line-appends-to-its-failed-attempts-output`), and now refuses. So does one whose task read a named pipe or a process substitution (`retries-line-drops-its-callers-pipe`).
+
+**Limit.** If a rule's writer also prints a result into such pipes, its line prints that to the terminal. To refuse it would refuse nearly every line of a night under `srun`.
 
 **Tests.** `retries lines::a_line_prints_into_the_same_file_on_another_disk` and `a_line_refuses_to_run_without_its_pipes_or_any_variable`.

@@ -6,6 +6,6 @@
 
 **Cause**, from reading the code. The server's answer tells only whether a file is cut short, and not whether it is marked.
 
-**Open.** No fix has been tried.
+**Fix.** The server answers for a marked file as for one that is cut short, with the mark as the cause. It costs nothing.
 
-**Test.** `open marks::a_salvage_counts_a_marked_file_as_incomplete`, which is marked as known to fail.
+**Test.** `firing marks::a_salvage_counts_a_marked_file_as_incomplete`.

@@ -13,6 +13,10 @@ The same happens if the second rule is `out/*.zarr/**` with `separate = true`. T
 
 **Cause.** `begin_removal` (`crates/weir-fs/src/removals.rs:109`) goes by `Pipeline::store_of` (`crates/weir-rules/src/saving.rs:24`), which finds no store for a path whose own rule is `separate`, though a folder above it is one. A fix: let the store above win, or refuse such rules.
 
-**Open.** [A fix](later-rule-breaks-a-saved-store.md) let the store win. It was undone, since it set aside the copies of results that had been declared separate.
+**What failed.** [A fix](later-rule-breaks-a-saved-store.md) let the store win. It was undone, since it set aside the copies of results that had been declared separate.
 
-**Test.** `open stores::a_store_is_mirrored_though_a_separate_rule_matches_its_files`, which is marked as known to fail.
+**Fix.** Such rules can mean either, so `weir check`, `weir up` and `weir apply` refuse a later `separate` rule whose `**` takes the files of an earlier rule's stores. One that names its own folder or depth says what it means, and is accepted.
+
+**Cost.** Such a pipeline file needs one more line. Stored rules still work as they did, and are reported until they are applied again.
+
+**Test.** `weir-rules saving::a_later_separate_rule_may_not_take_a_stores_files`.

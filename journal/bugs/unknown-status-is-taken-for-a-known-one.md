@@ -12,7 +12,6 @@
 
 **What is left.** On Linux 6.1 under Yama, Python outside `weir run` shows neither why it closes a file nor how it ends. Its file commits, as on a disk. To fail it would fail every such program's files behind a status 0.
 
-`python-exception-commits-half-on-6.1`, whose Python is in a task, was right once after the fix. On a loaded host it then gave half a file to 2 of 8 readers, so it is still open.
-That was not traced. Probably the hold ends by its timer, as for [a hidden Python](hidden-python-is-taken-for-harmless.md). The two tests were changed to exit at once, and so do not show it.
+`python-exception-commits-half-on-6.1`, whose Python is in a task, still gave half a file to 2 of 8 readers on a loaded host. By reading, the look at the process had timed out, and the hold then ended by its timer, as for [a hidden Python](hidden-python-is-taken-for-harmless.md). That timer is gone.
 
 **Reproducers.** `kernels/python-exception-commits-half-on-6.1.sh`, `kernels/good-copy-fails-under-after-on-6.1.sh` and `kernels/busy-node-loses-exit-statuses.sh`.

@@ -6,6 +6,13 @@
 
 **Cause.** The catalog keeps nothing of a name that has been saved and deleted, so the wait cannot tell it from one that never came.
 
-**Open.** The copy would have to be newer than the step's last reset, or than the cluster, and the root group keeps neither time. No fix has been tried. To avoid it, run the wait before you delete the file, after a plain `weir wait`.
+Independent testing of the operator's tools found a second route, `wait-saved-ignores-a-directorys-writer`: the wait asked only file rules which step may still bring a store.
 
-**Test.** `open saving::last_nights_copy_does_not_stand_for_a_result_that_never_came`, which is marked as known to fail.
+**Fix.** From level 12, the roster has the time of the cluster's founding and of each reset. A deleted name's copy counts only if it was put in place since then. After a reset its modification time must be as new, since last night's file may have been saved late.
+If the two times disagree, the wait gives 1. A folder is as new as its newest file. The writer in a directory's rule counts too.
+
+**Cost.** After a reset, a wait gives 1 for a file that has been deleted and had been given an old time, as by `cp -p`. So it does if the archive's clock is behind by more than the night's length so far.
+
+**Limit.** Without a reset, the cluster's last version of a name is tonight's. A cluster that 0.10.0 founded has no such time until its first reset at level 12.
+
+**Tests.** `saving proofs::last_nights_copy_does_not_stand_for_a_result_that_never_came`, `last_nights_result_is_not_tonights_for_being_saved_late` and `a_directorys_writer_may_still_bring_its_store`.
