@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
-use weir_core::{DirId, Filler, Level, Note, Request, ShardOp, Topic, digest};
+use weir_core::{DirId, DirInfo, Filler, Level, Note, Request, ShardOp, Topic, digest};
 use weir_node::Node;
 use weir_node::awaiting::Place;
 
-use super::notes::above;
 use crate::calls::call::Call;
 use crate::error::Result;
 use crate::processes::process::Process;
@@ -18,12 +17,16 @@ const MOST_TOLD: usize = 1 << 16;
 const TOLD_AT_ONCE: usize = 64;
 
 /// Comes before such a process makes a name that is no directory, or writes over one.
-pub(super) async fn will_add(call: &Call, place: &Place) -> Result<()> {
+pub(super) async fn will_add(
+    call: &Call,
+    place: &Place,
+    above: Vec<(DirId, DirInfo)>,
+) -> Result<()> {
     let (node, process) = (&call.fs.node, call.process());
     if process.pid == 0 || node.roster(|all| all.level) < Level::SETTLED {
         return Ok(());
     }
-    for (dir, info) in call.wait(&place.path, Awaited::Cluster, above(node, place)).await? {
+    for (dir, info) in above {
         let earlier = info.filler_at(&info.path);
         let is_vacant = match earlier {
             Some(it) => it.has_failed || node.roster(|all| all.is_retired(it.node)),

@@ -33,7 +33,14 @@ pub(crate) async fn will_add(call: &Call, place: &Place) -> Result<()> {
     call.process().task.directories.will_write(&place.path);
     Box::pin(will_change(call, place, Effect::Adds)).await?;
     match call.identity().attempt {
-        None => Box::pin(super::fillers::will_add(call, place)).await,
+        None => {
+            let tell = async {
+                let dirs =
+                    call.wait(&place.path, Awaited::Cluster, above(&call.fs.node, place)).await?;
+                super::fillers::will_add(call, place, dirs).await
+            };
+            Box::pin(tell).await
+        }
         Some(_) => Ok(()),
     }
 }
@@ -81,7 +88,7 @@ pub(crate) async fn added(call: &Call, place: &Place) -> Result<()> {
 }
 
 /// The directories from the top of the mount to `place`.
-pub(super) async fn above(node: &Node, place: &Place) -> Vec<(DirId, DirInfo)> {
+async fn above(node: &Node, place: &Place) -> Vec<(DirId, DirInfo)> {
     let (mut dirs, mut next) = (Vec::new(), Some(DirId::ROOT));
     for name in
         place.path.split_inclusive(|&byte| byte == b'/').filter_map(|it| it.strip_suffix(b"/"))
