@@ -100,7 +100,7 @@ def stale_file_opened_ahead(entries: list[Json]) -> None:
 def member_missing_before_its_removal(entries: list[Json]) -> None:
     story = find(entries, "Wide", lambda story: story.all("reader")[0]["rc"] == 0 and story.all("change"))
     read = story.all("reader")[0]["ops"][-2]
-    read["err"], story.all("change")[0]["ops"][0]["t0"] = ENOENT, read["t1"] + 0.001
+    read["err"], story.all("change")[0]["ops"][0]["t0"] = EIO, read["t1"] + 0.001
 
 
 def fallen_level(entries: list[Json]) -> None:
