@@ -7,6 +7,6 @@ The writer sent the descriptor to its child and closed its own. Both were killed
 
 **Cause**, from reading the code. Such a descriptor sends a RELEASE and no FLUSH. `judge_release` goes by the sender's healthy `close`, and looks at the opener only if a second has passed.
 
-**Open.** No fix has been tried.
+**Open.** No fix has been tried. To judge the opener at every RELEASE would fail, by a race, the whole file of a writer that is killed just after its `close`. It would still miss a receiver that dies alone.
 
 **No test.** It shows only if the kill comes within a second of the close, which a busy machine does not ensure.

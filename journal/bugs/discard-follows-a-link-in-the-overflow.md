@@ -8,6 +8,6 @@
 
 **Fix.** Servers check the link's owner too. The discard works from folders that it has opened as its own, follows no link, and deletes only names of weir's layout. That also covers an archive that has been renamed into that place.
 
-**Limit.** Between two checks, servers still go by the path. Give a shared overflow the sticky bit, so that no other user can rename the folder.
+**Limit.** Between two checks, servers still go by the path. So `weir up --overflow` refuses a path on which any user can rename a folder, which `commands as_root::an_overflow_is_refused_where_any_user_could_swap_its_folder` shows. A folder that only its group can write is accepted, as most projects' are.
 
 **Tests.** `commands as_root::a_discard_takes_only_weirs_own_from_the_overflow`.

@@ -8,4 +8,4 @@
 
 **Fix.** A directory that has forgotten freed files keeps all its copies.
 
-**No test.** It needs a catalog that is three quarters full, and minutes. The reproducer was right in one run after the fix.
+**Test.** `saving forgotten::a_stores_copy_keeps_its_forgotten_chunks_through_a_rename_and_a_lost_remover`.

@@ -10,6 +10,6 @@
 
 **Cost.** Nothing shows whether a start was a restore. So a debt that outlives any restart of the saver sets an older version aside too, after reading it. Each round asks one more question of each shard that it saves for.
 
-**What failed.** The first version took the saver's start from the roster, which has the backup's own until the node has joined again. The reproducer showed the fault in one run of two, under load. Until the node has joined, every file now counts as older. The test does not force that order.
+**What failed.** The first version took the saver's start from the roster, which has the backup's own until the node has joined again. The reproducer showed the fault in one run of two, under load. Until the node has joined, every file now counts as older. The cluster's test does not force that order, so a unit test in `save/doubts.rs` has that rule.
 
 **Tests.** `saving keeping::a_backups_debt_sets_a_newer_copy_aside`.

@@ -8,7 +8,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use rustix::fs::{AtFlags, CWD, Dir, unlinkat};
+use rustix::fs::{AtFlags, CWD, Dir, Mode, unlinkat};
 use weir_net::Cluster;
 use weir_net::trust::open_own_folder;
 
@@ -26,7 +26,21 @@ pub fn parse(text: &str) -> Result<PathBuf> {
 pub fn check(dir: &Path) -> Result<()> {
     use_folder(dir, |path| {
         let nearest = path.ancestors().find(|above| above.symlink_metadata().is_ok());
-        Ok(rustix::fs::access(nearest.unwrap_or(path).join("."), rustix::fs::Access::WRITE_OK)?)
+        let nearest = nearest.unwrap_or(path);
+        rustix::fs::access(nearest.join("."), rustix::fs::Access::WRITE_OK)?;
+        // Servers go by the path, so whoever can rename a folder on it can lead them elsewhere.
+        let is_open = |folder: &&Path| {
+            let mode = rustix::fs::stat(*folder)
+                .map_or(Mode::empty(), |it| Mode::from_raw_mode(it.st_mode));
+            mode.contains(Mode::WOTH) && !mode.contains(Mode::SVTX)
+        };
+        match nearest.ancestors().chain(nearest.canonicalize()?.ancestors()).find(is_open) {
+            Some(open) => Err(io::Error::other(format!(
+                "any user can replace what is in {}; run `chmod +t` on that",
+                text::path(open)
+            ))),
+            None => Ok(()),
+        }
     })
 }
 

@@ -7,8 +7,8 @@ use std::os::fd::OwnedFd;
 use rustix::fs::{self, AtFlags};
 use tokio::task::spawn_blocking;
 use weir_core::{
-    DirId, DirView, Entry, Likeness, Name, Outcome, Query, Refusal, Request, SavingQuery, ShardId,
-    Sum, Topic,
+    DirId, DirView, Entry, Incarnation, Likeness, Member, Name, Outcome, Query, Refusal, Request,
+    SavingQuery, ShardId, Sum, Topic,
 };
 
 use super::carry::find_like;
@@ -78,10 +78,7 @@ impl Node {
         top: &Name,
     ) -> Result<(Vec<DirId>, i64), Refusal> {
         let joined = self.roster(|roster| roster.members.get(&self.spec().id).cloned());
-        // A node can lead a shard, and so save, while the roster still has its membership from before the start.
-        let joined = joined.filter(|member| Some(member.incarnation) == self.incarnation());
-        let (started_at, started_ns) =
-            joined.map_or((u64::MAX, i64::MAX), |it| (it.incarnation.ordinal(), it.since_ns));
+        let (started_at, started_ns) = start_of(joined, self.incarnation());
         let query = Query::Saving(shard, SavingQuery::Doubtful { top: top.clone(), started_at });
         let Outcome::Doubtful { dirs, reformed_ns } = self.call(Request::Query(query)).await?
         else {
@@ -89,6 +86,13 @@ impl Node {
         };
         Ok((dirs, reformed_ns.map_or(started_ns, |it| it.max(started_ns))))
     }
+}
+
+/// The version and the time at which a node has joined. It can lead a shard, and so save, while the roster still
+/// has its membership from before the start. Everything then counts as older.
+fn start_of(member: Option<Member>, own: Option<Incarnation>) -> (u64, i64) {
+    let joined = member.filter(|member| Some(member.incarnation) == own);
+    joined.map_or((u64::MAX, i64::MAX), |it| (it.incarnation.ordinal(), it.since_ns))
 }
 
 fn doubt_about(entry: &Entry, since_ns: i64) -> Option<(Doubt, Likeness)> {
@@ -136,4 +140,28 @@ fn is_cleared(
 pub(super) fn changed_at(found: &fs::Stat) -> i64 {
     let nanos = if found.st_ctime_nsec == 0 { 1_000_000_000 } else { found.st_ctime_nsec as i64 };
     found.st_ctime.saturating_mul(1_000_000_000).saturating_add(nanos)
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::{NodeId, Standing};
+
+    use super::*;
+
+    #[test]
+    fn a_backups_membership_does_not_date_a_node_that_has_yet_to_join() {
+        let [old, new] = [7, 9].map(|ordinal| Incarnation::new(NodeId(1), ordinal));
+        let member = |incarnation| {
+            Some(Member {
+                incarnation,
+                host: Default::default(),
+                standing: Standing::Up,
+                since_ns: 100,
+            })
+        };
+        for own in [None, Some(new)] {
+            assert_eq!(start_of(member(old), own), (u64::MAX, i64::MAX));
+        }
+        assert_eq!(start_of(member(new), Some(new)), (9, 100));
+    }
 }

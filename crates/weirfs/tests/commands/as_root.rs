@@ -78,13 +78,25 @@ fn no_library_is_preloaded_from_where_another_host_may_have_another_users() {
 
 #[test]
 fn a_discard_takes_only_weirs_own_from_the_overflow() {
-    let line = r#"mkdir -m 777 shared; mkdir -p archive/20270109; echo sky | tee archive/a archive/20270109/a >&2
+    let line = r#"mkdir -m 1777 shared; mkdir -p archive/20270109; echo sky | tee archive/a archive/20270109/a >&2
         up --overflow shared; until [ -d shared/weir-* ]; do sleep 0.1; done; name=$(echo shared/*)
         weir down --discard >&2; other ln -s "$PWD/archive" $name
         up; until (weir status || true) | grep 'belongs to another user' >&2; do sleep 0.1; done
         weir down --discard >&2; rm $name; mv archive $name
         weir down --discard >&2; cd $name; find . -type f | sort"#;
     assert_eq!(with_other(&sandbox(), line).succeeds(), "./20270109/a\n./a\n");
+}
+
+#[test]
+fn an_overflow_is_refused_where_any_user_could_swap_its_folder() {
+    for path in ["shared", "shared/own"] {
+        let said = bash(
+            &sandbox(),
+            &format!("mkdir -m 777 shared; mkdir shared/own; up --overflow {path}"),
+        )
+        .fails();
+        assert!(said.contains("chmod +t"), "{said}");
+    }
 }
 
 #[test]

@@ -27,3 +27,15 @@ fn the_sum_of_committed_bytes_does_not_wrap_round() {
         answers,
     );
 }
+
+#[test]
+fn a_line_refuses_to_run_without_what_its_caller_fed_the_task_later() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'raw', readers = ['w'] }]");
+    resumed(paused(cluster.task(0, "w", "echo paused; read -r; false"))).fails();
+    let refuses = cluster.weir(&["retries"]).succeeds().contains("--needs stdin");
+    known_bug(
+        "retries-line-drops-its-callers-pipe",
+        refuses,
+        Answers { right: true, wrong: false },
+    );
+}
