@@ -8,4 +8,4 @@
 
 **Fix.** A directory that has forgotten freed files keeps all its copies.
 
-**Test.** `saving forgotten::a_stores_copy_keeps_its_forgotten_chunks_through_a_rename_and_a_lost_remover`.
+**Test.** `weir-node save::round::mirror::tests`, for the comparison alone. A test that filled a real catalog took 160 s, and was dropped.

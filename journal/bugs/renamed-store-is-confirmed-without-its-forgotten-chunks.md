@@ -8,6 +8,6 @@
 
 **Fix.** A rename is refused if it would bring such a folder to a path in a store.
 
-**Cost.** Such a store keeps its name in the mount. Its copy can be renamed by hand.
+**Cost.** Such a store keeps its name in the mount. Its copy can be renamed by hand. Each rename of a folder to a saved path walks that folder.
 
-**Test.** `saving forgotten::a_stores_copy_keeps_its_forgotten_chunks_through_a_rename_and_a_lost_remover`.
+**Test.** `weir-sim scenarios until::a_folder_that_has_forgotten_freed_names_may_not_move_into_a_store`.

@@ -92,3 +92,36 @@ impl Mirror {
         target.set_aside_from(&self.top, &extra, &place_aside(&self.top, wall_ns()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::save::fence::Fence;
+
+    #[test]
+    fn only_a_folder_that_has_forgotten_names_keeps_copies_that_the_mount_lacks() {
+        let top = tempfile::tempdir().unwrap();
+        let chunks = ["z/forgetful/0", "z/other/0"].map(|path| top.path().join(path));
+        for chunk in &chunks {
+            fs::create_dir_all(chunk.parent().unwrap()).unwrap();
+            fs::write(chunk, "sky").unwrap();
+        }
+        let save_to = top.path().display().to_string();
+        let rules = format!("files = [{{ path = 'z', save_to = '{save_to}' }}]");
+        let rules = weir_rules::Pipeline::reread(&rules).unwrap().into();
+        let fence = Fence::raise(fs::File::open(top.path()).unwrap().into(), 7).unwrap();
+        let (files, copies, changed) = Default::default();
+        let folders = ["forgetful", "other"].map(Name::from).into();
+        let mirror = Mirror {
+            top: "z".into(),
+            folders,
+            files,
+            forgetful: ["forgetful".into()].into(),
+            copies,
+        };
+        mirror.apply(&Target { fence, save_to, rules, changed }).unwrap();
+        assert_eq!(chunks.map(|chunk| chunk.exists()), [true, false]);
+    }
+}
