@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use anyhow::{Result, ensure};
 use weir_core::{Attempt, Kind, Name, Request, ShardOp, State, Symlink};
 use weir_node::{TakenBack, Walked};
+use weir_rules::Keep;
 
 use super::Server;
 use crate::admin::Restored;
@@ -49,8 +50,16 @@ impl Server {
             rewritten.iter().filter_map(attempt).map(|it| it.number).collect();
         let is_culprit =
             |attempt: Option<Attempt>| attempt.is_some_and(|it| culprits.contains(&it.number));
-        let (added, left): (Vec<_>, Vec<_>) =
-            new.into_iter().partition(|it| is_culprit(attempt(it)));
+        let (mut added, mut left) = (Vec::new(), 0);
+        for found in new {
+            if is_culprit(attempt(&found))
+                && !self.may_have_been_freed(&top.join(&found.path)).await
+            {
+                added.push(found);
+            } else {
+                left += 1;
+            }
+        }
         tracing::info!("the operator restores {}", paths::show(top));
         let mut made = Vec::new();
         for (found, child) in folders {
@@ -71,7 +80,15 @@ impl Server {
         let links = links.into_iter().map(|(_, found)| found);
         let going = links.chain(added).chain(made).chain(rewritten).collect();
         let TakenBack { restored, removed } = self.node.take_back(going).await?;
-        Ok(Restored { files: restored, removed, left: left.len() as u64 })
+        Ok(Restored { files: restored, removed, left })
+    }
+
+    /// Whether a saved store may have had a version of `path` that was freed, of which a rewrite keeps no trace.
+    async fn may_have_been_freed(&self, path: &Name) -> bool {
+        let pipeline = self.node.pipeline();
+        pipeline.store_of(path).is_some()
+            && pipeline.saving_rule(path).is_some_and(|rule| rule.keep != Keep::UntilDeleted)
+            && self.has_copy(path).await
     }
 
     /// Counts the names that it removed.

@@ -203,3 +203,19 @@ fn a_directorys_writer_may_still_bring_its_store() {
     cluster.weir(&["reset", "image"]).succeeds();
     assert_times_out(&cluster, "out/z");
 }
+
+#[test]
+fn a_restore_does_not_take_the_rewrite_of_a_freed_chunk_for_a_new_file() {
+    let rules = "files = [{ path = 'out/*', save_to = 'results' },
+        { path = 'out/*/chunk*', save_to = 'results', writer = 'w', readers = ['r'], keep = 'until-read' }]";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    cluster.task(0, "w", "mkdir out/z; echo old | tee out/z/{index,chunk}").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.task(1, "r", "cat out/z/chunk").succeeds();
+    weir_testkit::wait_until("the freeing", || {
+        cluster.weir(&["ls", "out/z/chunk"]).succeeds().contains("freed")
+    });
+    cluster.task(0, "w", "echo new | tee out/z/{index,chunk,chunk2}; false").fails();
+    assert_says(&cluster.weir(&["salvage", "--restore", "out/z"]).fails(), "1 failed file");
+    assert_eq!(saved(&cluster, "out/z"), ["chunk: old", "index: old"]);
+}

@@ -89,7 +89,7 @@ impl Server {
         Ok(newest == Age::Tonight)
     }
 
-    pub(super) async fn has_copy(&self, path: &Name) -> bool {
+    pub(in crate::server) async fn has_copy(&self, path: &Name) -> bool {
         let pipeline = self.node.pipeline();
         let rules = rules_saving(&pipeline, path);
         for folder in BTreeSet::from_iter(rules.iter().filter_map(|it| it.save_to.as_ref())) {
