@@ -18,8 +18,7 @@ An independent audit of 0.8.0 to 0.10.0 found fourteen tests and checks that had
 | `thousands_of_failures_with_one_command_line_do_not_slow_the_next_start` | It ran only an old edition | It runs that and the present one |
 | The outside check | It had an overflow by default | Its defaults are weir's, and `--overflow` adds one |
 
-One test has become less strict since. `a_jobs_log_of_standard_output_lets_more_inputs_through_than_the_cluster_holds` demanded the very freeing that [lost a loop's inputs](bugs/loop-frees-inputs-to-make-room.md).
-It now makes the log the tasks' standard error too. Its old workload has a test of the new outcome, which is a stall with every input kept. An independent tester read the change, and asked for that.
+`a_jobs_log_of_standard_output_lets_more_inputs_through_than_the_cluster_holds` was for a while replaced by a test that demanded [a stall](bugs/loop-frees-inputs-to-make-room.md). It is back as it was.
 
 Three tests followed new behaviour. `a_second_night_never_fires_on_the_first_nights_ending` and `a_glob_waits_for_a_task_that_has_started_since_its_step_succeeded` now demand that the reader waits
 for [a reopened step](rounds-of-a-step.md), so the first gets its `EIO` only from `weir finish --failed`. The old `EIO` cannot come back, since a second night with no reset now completes. In its place the test demands that the step is open,

@@ -639,13 +639,19 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [flagged-appends-overwrite-each-other](flagged-appends-overwrite-each-other.md) **(open)** | Appends with `RWF_APPEND` overwrote each other | `append-lands-at-the-stand-in-size` |
 | [flocks-command-is-no-holder](flocks-command-is-no-holder.md) | Outside `weir run`, the command of `flock` did not count as a holder | `flock-command-outside-a-task-gets-an-old-size`, `flocks-command-is-told-an-old-size`, `killed-flock-command-takes-back-an-update`, `lock-misses-an-inherited-handle`, `lock-leaves-standard-input-on-old-bytes` |
 | [forced-salvage-keeps-an-old-link](forced-salvage-keeps-an-old-link.md) | `weir salvage --force` kept an old link |  |
+| [directory-writer-is-no-source-of-its-files](directory-writer-is-no-source-of-its-files.md) | Workers ended while their matches' directory was still being filled |  |
+| [folder-matches-are-freed-before-their-step](folder-matches-are-freed-before-their-step.md) | A step beside the workers freed their folders' files |  |
+| [prepared-folder-is-never-a-match](prepared-folder-is-never-a-match.md) | A folder that the step's setup task had made was no match |  |
+| [failed-tasks-link-uses-up-attempts](failed-tasks-link-uses-up-attempts.md) | A failed task's link used up its readers' attempts |  |
+| [stores-reader-gets-a-restored-chunk](stores-reader-gets-a-restored-chunk.md) | A store's reader got a chunk that was restored for a retry |  |
+| [unnamed-repeat-leaves-a-provisional-success](unnamed-repeat-leaves-a-provisional-success.md) | A provisional success outlived its failed repeat |  |
 | [forgotten-match-gives-status-0](forgotten-match-gives-status-0.md) | Matches were forgotten, and the worker gave 0 | `freed-match-is-skipped-with-status-0`, `removed-match-hides-its-failed-attempt`, `clean-retry-fails-readers-two-steps-on` |
 | [forgotten-names-gut-a-saved-store](forgotten-names-gut-a-saved-store.md) | Forgotten names were taken out of a saved store |  |
 | [freed-incomplete-files-fill-the-catalog](freed-incomplete-files-fill-the-catalog.md) **(open)** | Freed files with marks fill the catalog |  |
 | [fstat-misses-its-own-tasks-set-time](fstat-misses-its-own-tasks-set-time.md) **(open)** | `fstat` misses a time that its own task has set |  |
 | [growing-file-keeps-its-old-rule](growing-file-keeps-its-old-rule.md) | A growing file kept its old rule | `apply-leaves-growing-files-their-old-rule`, `apply-leaves-growing-files-under-the-old-rule`, `apply-cannot-mend-a-growing-files-rule`, `renamed-folder-commits-half-a-file`, `moved-folders-closed-file-is-never-wanted`, `rank-cannot-rename-its-jobs-folder` |
 | [half-removed-folder-is-renamed](half-removed-folder-is-renamed.md) | A folder that had been removed could still be renamed |  |
-| [handed-descriptor-loses-its-mark](handed-descriptor-loses-its-mark.md) **(open)** | A handed descriptor loses its mark |  |
+| [handed-descriptor-loses-its-mark](handed-descriptor-loses-its-mark.md) | A handed descriptor loses its mark |  |
 | [handle-misses-its-tasks-change](handle-misses-its-tasks-change.md) **(open)** | A descriptor did not show its own task's append | `handle-misses-its-tasks-redirected-output`, `path-descriptor-gives-an-old-size` |
 | [handle-misses-its-tasks-write-after-a-close](handle-misses-its-tasks-write-after-a-close.md) **(open)** | A handle on a removed file can miss its task's write |  |
 | [hard-link-escapes-a-lock-or-a-twin](hard-link-escapes-a-lock-or-a-twin.md) **(open)** | A hard link gave a lock two holders, or did not know of another link | `hard-link-gives-a-lock-two-holders`, `racing-links-do-not-know-each-other` |
@@ -653,7 +659,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [homes-old-record-outranks-later-syncs](homes-old-record-outranks-later-syncs.md) | A home's old record on disk outranked bytes that were synced later | `stale-remains-outrank-later-synced-bytes` |
 | [hung-disk-hangs-a-nodes-first-task](hung-disk-hangs-a-nodes-first-task.md) **(open)** | A hung disk hangs a node's first task |  |
 | [killed-servers-child-keeps-its-lock](killed-servers-child-keeps-its-lock.md) | **Open.** A server that is killed as it starts can turn its successor away |  |
-| [inherited-input-loses-its-mark-outside-a-task](inherited-input-loses-its-mark-outside-a-task.md) **(open)** | Outside `weir run`, an inherited input passes no mark on |  |
+| [inherited-input-loses-its-mark-outside-a-task](inherited-input-loses-its-mark-outside-a-task.md) | Outside `weir run`, an inherited input passes no mark on |  |
 | [inotify-misses-changes-on-its-own-node](inotify-misses-changes-on-its-own-node.md) **(open)** | inotify misses changes on its own node |  |
 | [input-behind-a-link-is-a-directory](input-behind-a-link-is-a-directory.md) **(open)** | A missing input behind a link passes for a directory |  |
 | [job-ends-well-without-its-results](job-ends-well-without-its-results.md) | A Slurm job ended well without its results | `job-leaves-its-files-in-the-overflow`, `jobs-end-leaves-its-overflow` |
@@ -672,7 +678,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [logged-task-fires-a-directory-too-soon](logged-task-fires-a-directory-too-soon.md) **(open)** | A task that prints into the mount fires its directory too soon |  |
 | [long-names-share-a-cut-short-note](long-names-share-a-cut-short-note.md) | Two long names shared one `.weir-cut-short` note |  |
 | [long-task-stops-freeing-its-inputs](long-task-stops-freeing-its-inputs.md) **(open)** | A long task stops freeing its inputs |  |
-| [loop-frees-inputs-to-make-room](loop-frees-inputs-to-make-room.md) **(open)** | A loop freed inputs before its one output had committed | `loop-frees-inputs-of-an-output-that-fails` |
+| [loop-frees-inputs-to-make-room](loop-frees-inputs-to-make-room.md) | A loop freed inputs before its one output had committed | `loop-frees-inputs-of-an-output-that-fails` |
 | [lost-create-counts-as-a-deletion](lost-create-counts-as-a-deletion.md) | A task whose create was undone by an accepted loss gave 0 | `lost-create-gives-0-and-frees-its-input` |
 | [lost-ingest-node-keeps-workers-waiting](lost-ingest-node-keeps-workers-waiting.md) **(open)** | A lost ingest node kept workers waiting, and status named no problem | `lost-ingest-node-keeps-workers-for-ever` |
 | [lost-overflow-file-counts-as-healthy](lost-overflow-file-counts-as-healthy.md) | A file that was known to be missing from the overflow counted as healthy | `accepted-loss-hides-lost-overflow-files` |

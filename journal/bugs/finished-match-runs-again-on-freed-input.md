@@ -18,4 +18,23 @@ Seed 355 of the queues' nights was the scout's case: the step failed for a versi
 
 **Cost.** A round trip for each directory of the match's path, and of a matched folder's tree, before each attempt, and one to the root group. A folder with freed inputs that is still there after `weir reset` is given up.
 
-**Still open**, from reading the code, with no test. The command is still started in three cases: a folder was emptied of its freed names before the workers started after a reset; a flag's night was renamed and then reset; or a flag was written again and names the same freed input.
+**More routes** came from reading the code, and from independent testing of the core. Each has a test in `keeping matches`.
+
+| Route | Fix |
+|---|---|
+| A folder was emptied of its freed names before a reset | Inputs below a match are remembered too. One that has gone bars it until another has come under its rule |
+| A flag's night was renamed and reset | Inputs are remembered by the match's version, and their paths follow its rename |
+| A flag was written again | It waits until the step has some input |
+| `dropped-keep-rule-reruns-a-freed-scan` | A freed input counts whatever its `keep` is now |
+| `flag-remembers-only-its-last-input` | Four are remembered for each rule, first those that the success frees |
+| `match-done-by-hand-first-is-run-again` | Any task whose id is a path logs its inputs, and the queue takes its success over |
+| `narrower-pattern-forgets-freed-inputs` | A survey keeps the latest 16,384 records that its pattern leaves out |
+| `refused-repeat-counts-for-a-new-scan` | A repeat that is not started leaves the success with the version that had it |
+| `renamed-match-is-run-twice` | A rename to another commit rule tells the queues what its copy stands for |
+
+They cost the look in pipelines with no `keep` too, a second question to the root group before each attempt, and about 400 bytes for each success with such inputs. Where any rule has `keep`, each task with an id looks that up as a path.
+A rename that copies makes one request for each step that has a queue.
+
+**Still open.** A flag that is written again is started if any other input is there, or if the flag was freed or missed by a survey in between. Which input it stands for shows only once its command runs.
+To refuse it would give up each flag that is used for scan after scan (`rewritten-flag-is-given-up`). The cure is to hold back an attempt's removals until its success, which has not been tried.
+The marked test is `open steps::a_flag_that_is_written_again_for_a_freed_input_keeps_its_image`.

@@ -6,6 +6,8 @@
 
 **Cause**, from reading the code. The file behind an inherited descriptor is looked up by its path, and not by its handle.
 
-**Open.** No fix has been tried.
+**Fix.** The descriptor's inode leads to its handle, and the task notes that handle's generation as an `open` would. Only a file of another node's mount is still looked up by its path.
 
-**Test.** `open marks::an_inherited_file_passes_its_mark_on_after_it_is_replaced`, which is marked as known to fail.
+**Cost.** A task's start goes through the mount's handles once for each inherited input.
+
+**Test.** `firing marks::an_inherited_file_passes_its_mark_on_after_it_is_replaced`.

@@ -4,8 +4,10 @@
 
 **How it shows.** Outside `weir run`, a program that inherits a marked input, as in dash's `tee copy <image`, makes outputs with no mark.
 
-**Cause**, from reading the code. Only `weir run` looks at inherited descriptors. A process should be marked at its first read through another's handle.
+**Cause**, from reading the code. Only `weir run` looks at inherited descriptors.
 
-**Open.** No fix has been tried.
+**Fix.** The same look is taken for any other process, before it first makes or writes a file. Its first read would not do, since the page cache may answer that. An input that it has closed by then is not seen.
 
-**Test.** `open marks::an_inherited_input_passes_its_mark_on_outside_a_task`, which is marked as known to fail.
+**Cost.** One listing of `/proc/PID/fd` for each process that writes outside `weir run`.
+
+**Test.** `firing marks::an_inherited_input_passes_its_mark_on_outside_a_task`.

@@ -10,4 +10,4 @@ A task kept a file or an SQLite database open while another rewrote it from a sh
 
 Such a move is not noted for `keep = { until }`. A lock moves all of a task's handles, also those that it never reads again, so that would free unread versions.
 
-**Test.** `firing marks::a_lock_that_moves_a_handle_to_a_marked_version_passes_the_mark_on` and `an_open_database_passes_on_the_mark_of_a_later_version`.
+**Test.** `firing marks::a_lock_that_moves_a_handle_to_a_marked_version_passes_the_mark_on` and `an_open_database_passes_on_the_mark_of_a_later_version`. WAL mode has `a_database_gets_the_mark_of_rows_that_another_task_has_left_in_its_write_ahead_log`.

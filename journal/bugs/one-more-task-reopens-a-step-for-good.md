@@ -13,4 +13,7 @@ A listed reader's `cat raw/*` and a `weir work --each 'raw/*'` then never end. S
 
 **Open.** It is the cost of [rounds](../rounds-of-a-step.md), since nothing tells such a task from the first of another night. The task is now told that it has opened its step again.
 
+To go by what the task writes does not help. A second night that writes the same paths under new arguments makes the very calls of this repair, up to the listing, which would then mix two nights with status 0.
+The same holds for a `tasks` that is one too low. A repair that has the first run's `--task` reopens nothing.
+
 **Test.** `open steps::a_listing_ends_after_one_more_task_of_a_step_that_has_succeeded`, which is marked as known to fail.

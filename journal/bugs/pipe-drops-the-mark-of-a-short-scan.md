@@ -6,6 +6,10 @@
 
 **Cause**, from reading the code. Marks follow tasks and the mount's files. The program at the pipe's other end is another task, which has read nothing in the mount. A pipe inside the task avoids it.
 
-**Open.** No fix has been tried.
+**Fix.** When a marked task ends, its `weir run` still has the pipe open, so the rest of the pipeline is still running. Those processes are found in `/proc` by their standard input, and they and their outputs are marked.
 
-**Test.** `open marks::a_mark_follows_a_pipe_out_of_its_task`, which is marked as known to fail.
+**Cost.** One look at each of the host's processes, when a marked task ends whose output is a pipe. A job's log that is written through `tee` is marked too, as one that is written directly already was.
+
+**Open.** Bytes that leave the host, pass through a socket or are kept in a variable cannot be followed: the program that writes them has nothing in common with the task that weir can see. Nor is a file marked that commits before the task ends.
+
+**Test.** `firing marks::a_mark_follows_a_pipe_out_of_its_task`.

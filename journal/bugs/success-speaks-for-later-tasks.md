@@ -10,6 +10,8 @@ With no `weir reset`, the second night's imager listed one chunk of two. After `
 
 **Cost.** After one stray task beyond `tasks`, readers wait until `weir finish`.
 
-**What remains**, from reading and with no test yet. With no `weir reset`, a listing can end short in a second night whose tasks have the last night's names, or before that night's first task has started.
+**What remains**. With no `weir reset`, a listing can end short in a second night whose tasks have the last night's names, or before that night's first task has started.
+No fix is known. A task with last night's name is a repeat by declaration, and to wait for `tasks` more after each repeat would hang every reader after an ordinary one. Before the first task, nothing at all shows that a night is coming.
+The marked test is `open steps::a_second_night_with_the_same_names_is_not_listed_short`.
 
 **Test.** `firing nights::a_second_night_without_a_reset_is_listed_only_when_it_is_whole` and `a_repeat_that_fails_after_its_step_was_finished_holds_readers_for_its_retry`.

@@ -248,6 +248,9 @@ pub enum Author {
     Remains(GenId),
     /// It is a copy of such remains, which a rename or a link has made. Its task is its first joiner.
     CopiedRemains,
+    /// Tasks have printed into it whose inputs may have been freed, so if it fails nothing may write over it.
+    /// The commit forgets this.
+    Unrepeatable,
 }
 
 /// What its writer has promised about a generation.

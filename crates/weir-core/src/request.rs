@@ -275,6 +275,9 @@ pub enum ShardOp {
         reader: Arc<str>,
         stands: bool,
     },
+    /// Gives a growing generation [`Author::Unrepeatable`](crate::Author::Unrepeatable). Only from
+    /// [`Level::SETTLED`](crate::Level::SETTLED) on.
+    Unrepeatable(GenId),
 }
 
 /// What a lock covers.

@@ -8,7 +8,7 @@ use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rustix::process::{Resource, getrlimit};
 
@@ -38,19 +38,51 @@ pub fn are_used_up(error: &std::io::Error) -> bool {
 
 /// The paths of what a process has open for reading. None of those files is touched.
 pub fn open_for_reading(pid: u32) -> Vec<PathBuf> {
-    open_with(pid, libc::S_IRUSR)
+    open_with(pid, libc::S_IRUSR).map(|(_, path)| path).collect()
 }
 
 /// The same for writing.
 pub fn open_for_writing(pid: u32) -> Vec<PathBuf> {
-    open_with(pid, libc::S_IWUSR)
+    open_with(pid, libc::S_IWUSR).map(|(_, path)| path).collect()
 }
 
-fn open_with(pid: u32, access: u32) -> Vec<PathBuf> {
+/// What `pick` makes of each path that a process has open for reading, with the inode that the kernel remembers.
+pub fn inputs_of<T>(pid: u32, pick: impl Fn(&Path) -> Option<T>) -> Vec<(T, Option<u64>)> {
+    let inode = |link: PathBuf| Some(crate::appends::remembered(link.to_str()?)?.stx_ino);
+    open_with(pid, libc::S_IRUSR)
+        .filter_map(|(link, path)| Some((pick(&path)?, inode(link))))
+        .collect()
+}
+
+/// The processes that follow `pid` in a pipeline, each with where its standard output goes.
+pub fn piped_from(pid: u32) -> Vec<(u32, PathBuf)> {
+    let link =
+        |pid: u32, fd: u8| std::fs::read_link(format!("/proc/{pid}/fd/{fd}")).unwrap_or_default();
+    let is_pipe = |path: &PathBuf| path.as_os_str().as_bytes().starts_with(b"pipe:");
+    let (mut pipes, mut found) = (vec![link(pid, 1)], Vec::new());
+    if !is_pipe(&pipes[0]) {
+        return found;
+    }
+    let all = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    let all = all.filter_map(|it| it.file_name().to_str()?.parse().ok());
+    let mut readers =
+        Vec::from_iter(all.map(|pid| (pid, link(pid, 0))).filter(|it| is_pipe(&it.1)));
+    while let Some(pipe) = pipes.pop() {
+        for (pid, _) in readers.extract_if(.., |it| it.1 == pipe) {
+            let output = link(pid, 1);
+            pipes.push(output.clone());
+            found.push((pid, output));
+        }
+    }
+    found
+}
+
+/// Each descriptor's link in `/proc`, and where that leads.
+fn open_with(pid: u32, access: u32) -> impl Iterator<Item = (PathBuf, PathBuf)> {
     let links = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
     // A link's own mode shows how its descriptor was opened.
-    let links = links.filter(|link| link.metadata().is_ok_and(|it| it.mode() & access != 0));
-    links.filter_map(|link| std::fs::read_link(link.path()).ok()).collect()
+    let links = links.filter(move |link| link.metadata().is_ok_and(|it| it.mode() & access != 0));
+    links.filter_map(|link| Some((link.path(), std::fs::read_link(link.path()).ok()?)))
 }
 
 fn leads_to(pid: u32, descriptor: u8, path: &[u8]) -> bool {

@@ -77,6 +77,7 @@ impl Shard {
         if !matches!(committed.author, Some(Author::Remains(_))) {
             committed.joiners = Vec::new();
         }
+        committed.author.take_if(|author| *author == Author::Unrepeatable);
         if let Some(Author::Task(task)) = committed.author {
             committed.author = None;
             committed.signature =
@@ -146,6 +147,16 @@ impl Shard {
         self.edit(id, output, |generation| {
             generation.author.take_if(|author| matches!(author, crate::Author::Task(_)));
         });
+    }
+
+    pub(super) fn make_unrepeatable(
+        &mut self,
+        id: GenId,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        self.generation(id).filter(|it| it.state == State::Growing).ok_or(Refusal::Changed)?;
+        self.edit(id, output, |generation| generation.author = Some(Author::Unrepeatable));
+        Ok(())
     }
 
     pub(super) fn join(&mut self, id: GenId, joiner: Attempt, output: &mut Output) {

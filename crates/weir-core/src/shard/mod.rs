@@ -339,6 +339,7 @@ impl Shard {
             ShardOp::Reached { generation, safe_bytes } => {
                 self.reached(generation, safe_bytes, output)?
             }
+            ShardOp::Unrepeatable(generation) => self.make_unrepeatable(generation, output)?,
             ShardOp::Share(generation) => self.share(generation, output),
             ShardOp::Join(generation, joiner) => self.join(generation, joiner, output),
             ShardOp::SetTwinMeta(twin, change) => return self.set_twin_meta(twin, change, output),

@@ -185,6 +185,7 @@ impl Shard {
             | ShardOp::Cut(generation)
             | ShardOp::RaiseCopies(generation, _)
             | ShardOp::Share(generation)
+            | ShardOp::Unrepeatable(generation)
             | ShardOp::Join(generation, _)
             | ShardOp::Outdate(generation, _)
             | ShardOp::Date(generation, _)

@@ -2,22 +2,26 @@
 //!
 //! One that it writes may be the task's result, or the log of a job that runs all night, and both get the same
 //! calls. So the task's inputs always stay until those bytes are safe. If the task has no other output, and
-//! the file is not its standard error, they stay until the file commits.
+//! the file is not its standard error, they stay until the file commits, so that the task can be run again.
+//! Where that could fill the cluster, the file is guarded instead: nothing may write over what it holds.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
-use weir_core::{Entry, Kind, Launch, Name, Note, Request, ShardOp};
+use weir_core::{Entry, Kind, Launch, Level, Name, Note, Request, ShardOp};
 use weir_node::{Node, Writer};
 use weir_process::descriptors::{is_standard_error, is_standard_input, open_for_reading};
 use weir_rules::{DirCommit, DirRule, FileRule, Keep};
 
+use crate::calls::caller::handed_marks::in_mounts;
 use crate::calls::caller::until::note_source;
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
@@ -27,6 +31,13 @@ use crate::tasks::task::TaskState;
 /// How long a task's end waits for a log's second copy, and how often it is looked at.
 const SYNC_LIMIT: Duration = Duration::from_secs(20);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+/// The inputs that await a node's commits may take its memory and spill divided by this, with each of their copies.
+const SHARE_OF_ROOM: u64 = 8;
+/// What each counts for beside its bytes.
+const RECORD_BYTES: u64 = 4096;
+
+/// A server has one mount.
+static HELD_BYTES: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
 pub(super) struct Redirected {
@@ -43,6 +54,8 @@ pub(super) struct Redirected {
 pub(super) struct Held {
     until_synced: Vec<Arc<GrowingFile>>,
     until_committed: Vec<Arc<GrowingFile>>,
+    /// Its part of [`HELD_BYTES`].
+    bytes: u64,
 }
 
 impl Redirected {
@@ -114,12 +127,33 @@ impl Redirected {
         self.unsynced = join_all(unsynced).await.into_iter().flatten().collect();
     }
 
-    /// `None` if the task's inputs are to go at once.
-    pub fn hold(self, has_no_others: bool) -> Option<Held> {
-        let until_committed = if has_no_others { self.others } else { Vec::new() };
-        let is_held = !until_committed.is_empty() || !self.unsynced.is_empty();
-        is_held.then_some(Held { until_synced: self.unsynced, until_committed })
+    /// For a task that has read `count` inputs, with `bytes` in all. `None` if they are to go at once.
+    pub async fn hold(
+        self,
+        node: &Node,
+        has_no_others: bool,
+        count: usize,
+        bytes: u64,
+    ) -> Option<Held> {
+        let mut held = Held { until_synced: self.unsynced, until_committed: Vec::new(), bytes: 0 };
+        if has_no_others && !self.others.is_empty() {
+            let bytes = bytes + count as u64 * RECORD_BYTES;
+            let room = node.net().settings().memory_bytes.saturating_add(node.room().spill_bytes);
+            if HELD_BYTES.load(Relaxed) + bytes <= room / SHARE_OF_ROOM
+                || join_all(self.others.iter().map(|it| guard(node, it))).await.contains(&false)
+            {
+                HELD_BYTES.fetch_add(bytes, Relaxed);
+                (held.until_committed, held.bytes) = (self.others, bytes);
+            }
+        }
+        (!held.until_committed.is_empty() || !held.until_synced.is_empty()).then_some(held)
     }
+}
+
+/// Keeps a second run from writing over what survives of `growing`, should that fail. False if it cannot.
+async fn guard(node: &Node, growing: &GrowingFile) -> bool {
+    let guard = Request::Shard(growing.id.shard(), ShardOp::Unrepeatable(growing.id));
+    node.roster(|roster| roster.level >= Level::SETTLED) && node.call(guard).await.is_ok()
 }
 
 /// Waits until the bytes so far have all their copies. False if the file fails first.
@@ -152,6 +186,12 @@ impl Held {
     }
 }
 
+impl Drop for Held {
+    fn drop(&mut self) {
+        HELD_BYTES.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
 /// Tells the directories that fire on the task's step that it has worked in them, if another has opened
 /// its output there. `printed` is its standard output, which it may have left empty.
 pub(super) async fn date_dirs(fs: &Fs, task: &TaskState, printed: Option<&Name>) {
@@ -173,12 +213,11 @@ pub(super) async fn date_dirs(fs: &Fs, task: &TaskState, printed: Option<&Name>)
     }
 }
 
-/// Gives a task the marks of all that its `weir run`, which has `pid`, has open for reading. Counts its
-/// standard input as opened by it, and what is read of that towards `"until-read"`.
+/// Counts the standard input of a task's `weir run`, which has `pid`, as opened by the task,
+/// and what is read of that towards `"until-read"`.
 pub(super) async fn count_input(fs: &Arc<Fs>, task: &Arc<TaskState>, pid: u32) {
     for path in open_for_reading(pid).iter().filter_map(|path| in_mounts(fs, path)) {
         task.earlier().inspect(|earlier| earlier.reads(&path));
-        Box::pin(fs.growing_files.note_handed(task, path)).await;
     }
     let (pipeline, Some(step)) = (fs.node.pipeline(), task.step.as_deref()) else { return };
     let counts = |rule: &FileRule| match rule.keep {
@@ -191,11 +230,6 @@ pub(super) async fn count_input(fs: &Arc<Fs>, task: &Arc<TaskState>, pid: u32) {
     let is_near = |it: &Handle| it.opener.pid == pid || Some(it.opener.pid) == parent;
     let mut handles = fs.handles.matching(is_near);
     handles.retain(|handle| is_standard_input(pid, &handle.file.named.path()));
-    for Handle { file, .. } in handles.iter().map(|it| &**it) {
-        if let Some(id) = file.content().generation() {
-            fs.growing_files.note_input(task, &file.named, id).await;
-        }
-    }
     handles.retain(|handle| pipeline.file_rule(&handle.file.named.path()).is_some_and(counts));
     let [handle] = &handles[..] else { return };
     let path = handle.file.named.path();
@@ -215,9 +249,4 @@ pub(super) async fn count_input(fs: &Arc<Fs>, task: &Arc<TaskState>, pid: u32) {
 /// The path in the mounts of a task's standard output.
 pub(super) fn printed_in_mount(fs: &Fs, launch: &Launch) -> Option<Name> {
     in_mounts(fs, Path::new(OsStr::from_bytes(&launch.setting.output.as_ref()?.0)))
-}
-
-fn in_mounts(fs: &Fs, path: &Path) -> Option<Name> {
-    let below = fs.node.cluster().nodes.iter().find_map(|it| path.strip_prefix(&it.mount).ok())?;
-    Some(below.as_os_str().as_bytes().into())
 }

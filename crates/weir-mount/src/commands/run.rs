@@ -11,6 +11,7 @@ use weir_node::awaiting::WANTED_FOR;
 use weir_node::coverage::mark;
 use weir_node::scout::{look_at_id, look_at_match};
 
+use crate::calls::caller::handed_marks;
 use crate::calls::names::saving;
 use crate::commands::attempt::Outputs;
 use crate::commands::fence::{self, Fence};
@@ -75,8 +76,10 @@ impl Task {
             fs.callers.totals(&step),
             true,
         );
+        Box::pin(handed_marks::inherit(&fs, &state, pid)).await;
         count_input(&fs, &state, pid).await;
         fs.callers.tasks.insert(pid, state.clone());
+        handed_marks::take_over(&fs, &state, pid);
         let tag = fs.callers.remnants.tag(pid);
         let fence = Fence::watch(&fs, &state, id);
         let printed = printed_in_mount(&fs, &launch);
@@ -183,10 +186,8 @@ impl Task {
         }
         let dated = date_dirs(&self.fs, &self.state, self.printed.as_ref());
         drop(self.while_member(dated.map(Ok)).await);
-        if let Some(printed) = &self.printed
-            && let Err(refusal) =
-                self.while_member(self.fs.growing_files.mark_printed(&self.state, printed)).await
-        {
+        let marked = handed_marks::pass_on(&self.fs, &self.state, self.pid, self.printed.as_ref());
+        if let Err(refusal) = self.while_member(Box::pin(marked)).await {
             self.state.fail(&format!("could not have its output marked as incomplete: {refusal}"));
         }
         let mut redirected = Redirected::of(&self.fs, &self.state, self.pid);
@@ -221,10 +222,10 @@ impl Task {
         unfinished.retain(|growing| !growing.is_deleted());
         self.fs.node.end_removals(|it| it.key == self.state.key).await;
         let mut report = report(&self.fs, &self.state).await;
-        let (exited_well, mut read) = (end == TaskEnd::Exited(0), Vec::new());
+        let (exited_well, mut read, mut read_bytes) = (end == TaskEnd::Exited(0), Vec::new(), 0);
         let has_lost_output = report.failed_count > 0 || !self.state.failed_borrowed().is_empty();
         if exited_well && !has_lost_output && misled.is_none() {
-            read = self.state.reads.take_read_through(&self.fs.node).await;
+            (read, read_bytes) = self.state.reads.take_read_through(&self.fs.node).await;
         }
         let side_inputs = self.run.side_inputs.choose(&self.fs.node.pipeline(), &read, &written);
         if let Some((id, &version)) = self.run.id.clone().zip(self.run.version_at_id.get())
@@ -250,7 +251,7 @@ impl Task {
         if !read.is_empty() {
             redirected.sync(&self.fs).await;
         }
-        let held = redirected.hold(has_no_others);
+        let held = redirected.hold(&self.fs.node, has_no_others, read.len(), read_bytes).await;
         // The root group is not told of these, so they stay if this node is lost.
         let held = held.map(|held| (held, std::mem::take(&mut read)));
         let is_provisional = report.ok && !unfinished.is_empty();

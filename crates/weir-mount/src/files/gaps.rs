@@ -18,4 +18,6 @@ pub(crate) struct Gaps {
     pub followed_elsewhere: Mutex<BTreeSet<GenId>>,
     /// When the last answered round of questions about those began. It is locked during a round.
     pub asked_at: tokio::sync::Mutex<Option<Instant>>,
+    /// Set once it has the marks of the descriptors that it started with.
+    pub inherited: tokio::sync::OnceCell<()>,
 }

@@ -79,18 +79,6 @@ impl GrowingFiles {
         }
     }
 
-    /// Marks the file that an ending task's standard output goes to, even if it has printed nothing.
-    pub async fn mark_printed(
-        self: &Arc<Self>,
-        task: &Arc<TaskState>,
-        path: &Name,
-    ) -> Result<(), Refusal> {
-        for printed in Vec::from_iter(self.within(path)) {
-            printed.log_marks_of_tasks(&self.node, std::slice::from_ref(task)).await?;
-        }
-        Ok(())
-    }
-
     /// Notes that `task` is given generation `id` of `named` to read, by an `open` or by a lock.
     pub async fn note_input(self: &Arc<Self>, task: &Arc<TaskState>, named: &NamedFile, id: GenId) {
         self.note_entry(task, named.place(), &named.last_entry(), id).await;
@@ -224,6 +212,17 @@ async fn catch_up(node: &Node, task: &TaskState) -> Result<(), Refusal> {
     Ok(())
 }
 
+/// The marks of `tasks`, with all that the log has by now.
+pub(crate) async fn final_mark(
+    node: &Node,
+    tasks: &[Arc<TaskState>],
+) -> Result<Option<Mark>, Refusal> {
+    for task in tasks {
+        catch_up(node, task).await?;
+    }
+    Ok(known_mark(tasks))
+}
+
 impl GrowingFile {
     /// Notes that a handle through which `task` reads has been moved here from an earlier generation.
     pub fn note_reader(&self, task: &Arc<TaskState>) {
@@ -253,18 +252,7 @@ impl GrowingFile {
 
     /// Comes before its commit.
     pub(super) async fn log_final_mark(&self, node: &Node) -> Result<(), Refusal> {
-        self.log_marks_of_tasks(node, &self.writing_tasks()).await
-    }
-
-    async fn log_marks_of_tasks(
-        &self,
-        node: &Node,
-        tasks: &[Arc<TaskState>],
-    ) -> Result<(), Refusal> {
-        for task in tasks {
-            catch_up(node, task).await?;
-        }
-        self.log_mark(node, known_mark(tasks)).await
+        self.log_mark(node, final_mark(node, &self.writing_tasks()).await?).await
     }
 
     /// Gives it the mark of the unfinished file that it is a copy of.

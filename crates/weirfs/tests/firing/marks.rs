@@ -90,3 +90,60 @@ fn a_driver_that_only_lists_a_short_scan_marks_no_tasks_output() {
     cluster.wait_state(2, "image", "committed");
     assert!(cluster.attribute(2, "image", "user.weir.incomplete").is_err());
 }
+
+/// A shell on node 1, in which `run STEP LINE` starts a task.
+fn with_tasks(cluster: &Cluster, line: &str) {
+    let run =
+        format!(r#"run() {{ $WEIR run --node {} --step $1 -- sh -c "$2"; }}"#, cluster.name(1));
+    cluster.shell(1, &format!("{run}; {line}")).succeeds();
+}
+
+#[test]
+fn an_inherited_file_passes_its_mark_on_after_it_is_replaced() {
+    let cluster = with_short_scan();
+    for (name, change) in [("a", "cp gains new; mv new image"), ("b", "rm image")] {
+        cluster.task(0, "r", "cat scan/* > image").succeeds();
+        with_tasks(
+            &cluster,
+            &format!("exec 3< image; run redo '{change}' 3<&-; run view 'cat <&3 > {name}'"),
+        );
+        assert_marked(&cluster, name);
+    }
+}
+
+#[test]
+fn a_mark_follows_a_pipe_out_of_its_task() {
+    let cluster = with_short_scan();
+    with_tasks(
+        &cluster,
+        "run r 'cat scan/*' | tee a | run pack 'tee b' | sort > c; run r 'cat gains' | cat > whole",
+    );
+    ["a", "b", "c"].into_iter().for_each(|name| assert_marked(&cluster, name));
+    assert!(cluster.attribute(1, "whole", "user.weir.incomplete").is_err());
+}
+
+#[test]
+fn an_inherited_input_passes_its_mark_on_outside_a_task() {
+    let cluster = with_short_scan();
+    cluster.task(0, "r", "cat scan/* > image").succeeds();
+    cluster.shell(1, "dash -c 'tee a < image; cat < image > b; true'").succeeds();
+    ["a", "b"].into_iter().for_each(|name| assert_marked(&cluster, name));
+}
+
+#[test]
+fn a_database_gets_the_mark_of_rows_that_another_task_has_left_in_its_write_ahead_log() {
+    let cluster = with_short_scan();
+    let sql = |code: &str| {
+        python(&format!("import sqlite3; db = sqlite3.connect(\"db\")\n{code}\ndb.close()"))
+    };
+    let insert = |path| {
+        format!(r#"db.execute("insert into t values(?)", [open("{path}").read()]); db.commit()"#)
+    };
+    let prepare = r#"db.executescript("pragma journal_mode=wal; create table t(x)")"#;
+    cluster.task(0, "prepare", &sql(prepare)).succeeds();
+    let last =
+        paused(cluster.task(0, "r", &sql(&(insert("gains") + r#"; print("paused"); input()"#))));
+    cluster.task(0, "r", &sql(&insert("scan/1"))).succeeds();
+    resumed(last).succeeds();
+    cluster.attribute(0, "db", "user.weir.incomplete").expect("a mark");
+}

@@ -11,7 +11,6 @@ mod firing;
 mod handles;
 mod levels;
 mod locks;
-mod marks;
 mod saving;
 mod steps;
 

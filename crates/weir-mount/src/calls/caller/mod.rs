@@ -6,6 +6,7 @@ mod facts;
 mod fillers;
 pub mod grants;
 pub mod guests;
+pub mod handed_marks;
 pub mod inputs;
 pub mod name_locks;
 pub mod notes;

@@ -11,6 +11,7 @@ use weir_process::syscall;
 
 use crate::calls::call::Call;
 use crate::calls::caller::ancestors;
+use crate::calls::caller::handed_marks;
 use crate::calls::write::first_write::{self, Edit};
 use crate::calls::write::resize::Resize;
 use crate::calls::{older_handles, pages};
@@ -189,6 +190,7 @@ pub(crate) async fn write(
     if call.process().task.key != handle.opener.task.key {
         Box::pin(older_handles::bring_along_borrower(call, handle, growing)).await;
     }
+    handed_marks::will_write(call, &path).await?;
     if let mark @ Some(_) = growing.unlogged_mark(&call.process().task) {
         // What is refused here is refused at its commit too.
         drop(Box::pin(call.logged(&path, growing.log_mark(&call.fs.node, mark))).await?);

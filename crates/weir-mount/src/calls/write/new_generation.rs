@@ -11,7 +11,7 @@ use weir_node::awaiting::Place;
 use weir_tasks::{Start, Terms};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{attempts, name_locks, notes, taking, until};
+use crate::calls::caller::{attempts, handed_marks, name_locks, notes, taking, until};
 use crate::calls::write::copy::{copy, copy_growing, while_locked};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
@@ -141,6 +141,7 @@ pub(crate) async fn start(
         None => None,
     };
     call.serving(path).await?;
+    handed_marks::will_write(call, path).await?;
     check_growing(call, path)?;
     let rank = call.process().task.rank.saturating_add(moves_here.into());
     if let Some(source) = moved_from {

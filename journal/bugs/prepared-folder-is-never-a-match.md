@@ -1,0 +1,13 @@
+# A folder that the step's setup task had made was no match
+
+**Found by** independent testing of the core: `prepared-folder-is-never-a-match`.
+
+**How it showed.** The workers ran nothing, and exited 0.
+
+**Cause.** The scout took every task of the step for an attempt.
+
+**Fix.** The queue keeps when its first worker came, and the keys of up to 16,384 other tasks since. The scout asks it about each maker.
+
+**Cost.** One question in each round for each of the step's tasks that has made a folder or a link that matches. A queue from 0.10.0 takes its earlier tasks for attempts.
+
+**Test.** `keeping matches::a_folder_that_another_task_of_the_step_has_made_is_a_match`.
