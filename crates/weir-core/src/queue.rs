@@ -125,6 +125,8 @@ pub enum QueueOp {
     /// A task that is no attempt is about to succeed. Its id is this path, which had this version, and these are
     /// its [`Freed::Beside`]. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
     Remember(Name, Version, Vec<Name>),
+    /// A rename is about to replace this original with this copy. Only from that level on.
+    Copied { original: Version, copy: Version },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -155,6 +157,9 @@ pub enum QueueQuery {
     /// Refused with [`Refusal::Changed`](crate::Refusal::Changed) while a repeat runs that has taken the place of this
     /// provisional success. Only from that level on.
     Repeated(TaskId),
+    /// Answered at once. Refused with [`Refusal::NotFound`](crate::Refusal::NotFound) if this task of the step is
+    /// known to have been no attempt. Only from that level on.
+    WasAttempt(Arc<str>, Attempt),
 }
 
 /// What a worker is to do.

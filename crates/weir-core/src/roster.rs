@@ -39,7 +39,7 @@ pub struct Roster {
     pub sealed: BTreeMap<crate::TaskId, Vec<crate::Sealed>>,
     /// The steps that `weir work` runs.
     #[serde(default, deserialize_with = "crate::added")]
-    pub(crate) worked: BTreeSet<Arc<str>>,
+    pub worked: BTreeSet<Arc<str>>,
     /// The highest level that all members have spoken at one time.
     #[serde(default, deserialize_with = "crate::added")]
     pub level: crate::Level,

@@ -44,16 +44,7 @@ impl Pipeline {
                 rule.path
             ));
         }
-        for &index in inputs.iter().filter(|&&it| is_foreign(&self.files[it].writer)) {
-            let is_beside = |other: &&str| *other != step && !self.leads_to(step, other);
-            if let Some(other) = self.freeing_step(index).filter(is_beside) {
-                return Err(format!(
-                    "the rule for {} frees a match once step {other:?} is done with it, which may be \
-                     before step {step:?} has run; write keep = \"until-read\" there",
-                    self.files[index].path
-                ));
-            }
-        }
+        inputs.iter().try_for_each(|&index| self.check_not_freed_beside(step, index))?;
         let writers = |pattern: &Pattern| {
             let files = pattern.takers(&files)?.into_iter().map(|it| &self.files[it]);
             let dirs = pattern.takers(&dirs)?.into_iter().map(|it| &self.directories[it]);
@@ -70,6 +61,9 @@ impl Pipeline {
             let (are_ruled_dirs, are_files) =
                 (has_writer && all_have(&dirs), has_writer && all_have(&of_files));
             if are_ruled_dirs || !are_files {
+                let mut inputs = below.takers(&files).ok_or_else(too_complex)?;
+                inputs.retain(|&it| self.files[it].is_reader(step));
+                inputs.iter().try_for_each(|&index| self.check_not_freed_beside(step, index))?;
                 let below = writers(&below).ok_or_else(too_complex)?;
                 // Where the rules say what this step reads there, the rest is other steps' results.
                 let is_said = are_ruled_dirs
@@ -78,11 +72,44 @@ impl Pipeline {
                         .any(|&(writer, is_input)| is_input && writer.is_some_and(|it| it != step));
                 all.extend(below.into_iter().filter(|&(_, is_input)| is_input || !is_said));
             }
+            // Their writer may be named only for a directory or a store that they lie in.
+            for (end, _) in
+                each.as_str().match_indices('/').filter(|_| !are_ruled_dirs && !are_files)
+            {
+                let Ok(above) = Pattern::new(&each.as_str()[..end]) else { continue };
+                let dirs = above
+                    .takers(&dirs)
+                    .ok_or_else(too_complex)?
+                    .into_iter()
+                    .map(|it| &self.directories[it]);
+                all.extend(dirs.map(|rule| (rule.writer.as_deref(), rule.is_reader(step))));
+                let stores = above
+                    .takers(&files)
+                    .ok_or_else(too_complex)?
+                    .into_iter()
+                    .map(|it| &self.files[it]);
+                let stores =
+                    stores.filter(|it| it.is_reader(step) && !above.as_str().contains("**"));
+                all.extend(stores.map(|rule| (rule.writer.as_deref(), false)));
+            }
         }
         let source = |(writer, is_input): (Option<&'p str>, bool)| {
             writer.filter(|&it| it != step && (is_input || !self.leads_to(step, it)))
         };
         Ok(all.into_iter().filter_map(source).collect())
+    }
+
+    /// Refuses inputs, under the rule at `index`, that a step frees which does not wait for `step`.
+    fn check_not_freed_beside(&self, step: &str, index: usize) -> Result<(), String> {
+        let is_beside = |other: &&str| *other != step && !self.leads_to(step, other);
+        match self.freeing_step(index).filter(is_beside) {
+            Some(other) if self.files[index].writer.as_deref() != Some(step) => Err(format!(
+                "the rule for {} frees a match once step {other:?} is done with it, which may be \
+                 before step {step:?} has run; write keep = \"until-read\" there",
+                self.files[index].path
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// The writer of the file that those of the rule at `index` are kept until.
@@ -169,6 +196,26 @@ mod tests {
         assert_eq!(sources(rules, "cal", "raw/*").unwrap(), "in");
         assert!(sources(rules, "flag", "raw/*").unwrap_err().contains("once step \"cal\" is done"));
         assert_eq!(sources(&rules.replace("plot", "cal"), "flag", "raw/*").unwrap(), "in");
+    }
+
+    #[test]
+    fn so_are_folders_whose_files_it_frees() {
+        let rules = r#"files = [
+            { path = "raw/*/a", writer = "in", readers = ["cal", "flag"], keep = { until = "cal/{1}" } },
+            { path = "cal/*", writer = "cal" },
+        ]"#;
+        assert_eq!(sources(rules, "cal", "raw/*").unwrap(), "in");
+        assert!(sources(rules, "flag", "raw/*").unwrap_err().contains("once step \"cal\" is done"));
+    }
+
+    #[test]
+    fn the_writer_of_a_directory_or_a_store_is_a_source_of_what_is_in_it() {
+        let rules = r#"
+            files = [{ path = "**/*.json", writer = "plan" }, { path = "*.zarr", writer = "cube", readers = ["cal"] }]
+            directories = [{ path = "raw/*", writer = "ingest", readers = ["cal"], commit = "exit" }]
+        "#;
+        assert_eq!(sources(rules, "cal", "raw/*/*.vis").unwrap(), "ingest plan");
+        assert_eq!(sources(rules, "cal", "a.zarr/c/[0-9]").unwrap(), "cube plan");
     }
 
     #[test]

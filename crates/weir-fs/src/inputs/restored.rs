@@ -31,6 +31,7 @@ pub fn awaited_retry(call: &impl Caller, path: &Name, current: &Generation) -> O
     let is_reader = |step: &str| {
         call.identity().waits_for_retries
             || pipeline.file_rule(path).is_some_and(|rule| rule.is_reader(step))
+            || pipeline.input_around(step, path).is_some()
             || of_dir.is_some_and(|rule| rule.is_reader(step))
     };
     call.is_step(is_reader).then_some(retry)

@@ -126,12 +126,15 @@ impl<'t> Outputs<'t> {
             return AttemptEnd { opened, failed_input, freed, ..AttemptEnd::default() };
         }
         let others = Vec::from_iter(self.work.other_matches.lock().clone());
+        // Set for a repeat that was not started.
+        let freed = look.and_then(|it| Some(it.freed.as_ref()?.0.clone()));
         AttemptEnd {
             sealed: self.work.sealed.borrow().values().cloned().collect(),
             opened,
             failed_input: None,
             freed: (is_understood && !side_inputs.is_empty())
-                .then_some(Freed::Beside(side_inputs, others)),
+                .then_some(Freed::Beside(side_inputs, others))
+                .or(freed),
         }
     }
 

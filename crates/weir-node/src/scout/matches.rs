@@ -7,7 +7,8 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{
     Attempt, Author, Commit, Condition, DirId, DirView, Entry, File, GenStanding, Generation, Kind,
-    Level, Name, NodeId, QueueOp, Refusal, Report, Sighting, State, Topic, Version,
+    Level, Name, NodeId, Query, QueueOp, QueueQuery, Refusal, Report, Request, Sighting, State,
+    Topic, Version,
 };
 use weir_rules::{DirRule, Pattern};
 
@@ -28,6 +29,8 @@ struct Scout {
     seen: BTreeMap<Name, (Version, Condition)>,
     touched: mpsc::Sender<Touched>,
     to_visit: Vec<Touched>,
+    /// By number, whether each task of the step that has made a match was an attempt.
+    makers: BTreeMap<u64, bool>,
     /// What is yet to be reported, with when it was made.
     news: BTreeMap<Name, (i64, Sighting)>,
 }
@@ -59,8 +62,8 @@ pub(super) async fn report_once(node: Node, step: Arc<str>, each: Pattern, round
 impl Scout {
     fn new(node: Node, step: Arc<str>, each: Pattern) -> (Self, mpsc::Receiver<Touched>) {
         let (touched, touches) = mpsc::channel(256);
-        let (folders, seen, to_visit, news) = Default::default();
-        let mut scout = Self { node, step, each, folders, seen, touched, to_visit, news };
+        let (folders, seen, to_visit, makers, news) = Default::default();
+        let mut scout = Self { node, step, each, folders, seen, touched, to_visit, makers, news };
         scout.follow(Name::default(), DirId::ROOT, None);
         (scout, touches)
     }
@@ -99,7 +102,7 @@ impl Scout {
         let view = self.node.look(id, DirView::snapshot).await;
         if let Some((version, made_ns)) = entry
             && self.each.matches(&path)
-            && !self.is_own(view.info().maker)
+            && !self.is_own(view.info().maker).await
         {
             let pipeline = self.node.pipeline();
             let waits = pipeline.dir_rule(&path).is_some_and(|rule| rule.is_reader(&self.step));
@@ -117,10 +120,12 @@ impl Scout {
             let gone = known.filter(|name| view.get(name).is_none());
             gone.chain(view.entries().map(|(name, _)| name)).collect()
         });
-        names.into_iter().for_each(|name| self.note(path.join(&name), view.get(&name)));
+        for name in names {
+            self.note(path.join(&name), view.get(&name)).await;
+        }
     }
 
-    fn note(&mut self, path: Name, entry: Option<Entry>) {
+    async fn note(&mut self, path: Name, entry: Option<Entry>) {
         let dir = entry
             .as_ref()
             .and_then(|it| if let Kind::Dir(dir) = it.kind { Some(dir) } else { None });
@@ -144,7 +149,7 @@ impl Scout {
                 self.end(&path, Condition::Gone);
                 self.follow(path, *dir, Some((Version::of(&entry), made_ns)));
             }
-            Kind::Symlink(link) if is_match && !self.is_own(link.maker) => {
+            Kind::Symlink(link) if is_match && !self.is_own(link.maker).await => {
                 self.sight(&path, Version::of(&entry), Condition::Ready, Vec::new(), made_ns)
             }
             Kind::File(file) if is_match => {
@@ -188,8 +193,17 @@ impl Scout {
         }
     }
 
-    fn is_own(&self, maker: Option<Attempt>) -> bool {
-        maker.is_some_and(|maker| maker.is_of(&self.step))
+    /// Whether `maker` is one of the step's attempts, and not another of its tasks.
+    async fn is_own(&mut self, maker: Option<Attempt>) -> bool {
+        let Some(maker) = maker.filter(|it| it.is_of(&self.step)) else { return false };
+        if !self.makers.contains_key(&maker.number) {
+            let ask =
+                Request::Query(Query::Queue(QueueQuery::WasAttempt(self.step.clone(), maker)));
+            let is_own = self.node.roster(|roster| roster.level < Level::SETTLED)
+                || self.node.call(ask).await != Err(Refusal::NotFound);
+            self.makers.insert(maker.number, is_own);
+        }
+        self.makers[&maker.number]
     }
 
     fn sight(

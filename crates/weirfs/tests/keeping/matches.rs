@@ -334,3 +334,52 @@ fn a_match_that_was_run_by_hand_before_any_worker_has_had_its_success() {
     named(&cluster, 1, "cal", "n/ready", image).fails_with("has been freed");
     assert_eq!((read(&cluster, "n/image"), runs(&cluster)), ("sky\n".into(), 0));
 }
+
+#[test]
+fn workers_with_another_pattern_do_not_forget_what_a_flag_has_freed() {
+    let cluster = start_with_flags();
+    cluster.task(0, "ingest", "mkdir -p n/raw/7; echo sky > n/raw/7/a; touch n/ready").succeeds();
+    for (each, status) in [("n*/ready", 0), ("m*/ready", 0), ("n*/ready", 1)] {
+        ends(&cluster, worker(&cluster, 1, each, "rm -f n/image; cat n/raw/7/a > n/image"), status);
+        cluster.weir(&["reset"]).succeeds();
+    }
+    assert_eq!(read(&cluster, "n/image"), "sky\n");
+}
+
+#[test]
+fn a_repeat_that_is_refused_does_not_count_for_a_new_version() {
+    let cluster = start_with_flags();
+    let image = "cat n/ready n/raw/7/a > n/image";
+    cluster.task(0, "ingest", "mkdir -p n/raw/7; echo old | tee n/raw/7/a n/ready").succeeds();
+    ends(&cluster, worker(&cluster, 1, "*/ready", image), 0);
+    cluster.task(0, "ingest", "echo new > n/ready").succeeds();
+    named(&cluster, 1, "cal", "n/ready", image).fails_with("has been freed");
+    cluster.task(0, "ingest", "echo new > n/raw/7/a").succeeds();
+    ends(&cluster, worker(&cluster, 1, "*/ready", image), 0);
+    assert_eq!(read(&cluster, "n/image"), "new\nnew\n");
+}
+
+#[test]
+fn a_match_that_is_renamed_to_another_commit_rule_is_not_run_again() {
+    let rules = "files = [
+        { path = 'raw/new', writer = 'ingest', commit = 'close' }, { path = 'raw/*', writer = 'ingest' },
+    ]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "ingest", "mkdir raw; echo sky > raw/new").succeeds();
+    let night = || ends(&cluster, worker(&cluster, 1, "raw/*", r#"cat "$1" >> total"#), 0);
+    night();
+    cluster.task(0, "ingest", "mv raw/new raw/checked").succeeds();
+    night();
+    assert_eq!(read(&cluster, "total"), "sky\n");
+}
+
+#[test]
+fn a_folder_that_another_task_of_the_step_has_made_is_a_match() {
+    let cluster = Cluster::start(WEIR, SCANS);
+    for night in ["monday", "tuesday"] {
+        cluster.task(1, "cal", &format!("mkdir -p {night}/raw/7")).succeeds();
+        cluster.task(0, "ingest", &format!("echo sky > {night}/raw/7/a")).succeeds();
+        ends(&cluster, worker(&cluster, 1, "*/raw/*", &format!("{IMAGE}; mkdir $1.own")), 0);
+    }
+    assert_eq!((read(&cluster, "*/image"), runs(&cluster)), ("sky\nsky\n".into(), 2));
+}

@@ -32,6 +32,8 @@ use crate::{
 
 /// How many of the matches that were given up a worker is told of.
 const CAUSES_TOLD: usize = 20;
+/// Beyond this many of a worked step's other tasks, the next are taken for attempts.
+const MOST_OTHER_TASKS: usize = 1 << 14;
 /// About what a match takes in memory, before and after its success.
 const OPEN_BYTES: usize = 320;
 const DONE_BYTES: usize = 32;
@@ -42,6 +44,7 @@ pub(super) struct Queues(BTreeMap<Arc<str>, Queue>);
 /// What a request means for the queues, if it is not refused.
 pub(super) enum Event {
     Starts(Arc<str>, u64, TaskId, bool),
+    StartsUnnamed(Arc<str>, u64),
     /// A task that no worker has started is an attempt of this match.
     StartsByHand(ByHand),
     /// The provisional success of this match has been taken back, for this cause.
@@ -67,6 +70,8 @@ impl Queues {
                 + it.remembered.done_before.len()
                 + it.remembered.unopened.len()
                 + it.remembered.unreported.len()
+                + it.remembered.originals.len()
+                + it.remembered.other_tasks.len()
                 + 12 * it.remembered.side_inputs.len()
         };
         let bytes = |it: &Queue| it.open.len() * OPEN_BYTES + versions(it) * DONE_BYTES;
@@ -92,6 +97,14 @@ impl Queues {
         let queue = self.0.get(step).filter(|it| it.is_settled && it.is_in_use())?;
         let id = launch.id.as_ref().filter(|_| launch.claim.is_none())?;
         queue.matches(id).then(|| queue.each.clone())
+    }
+
+    fn note_other_task(&mut self, step: &str, key: u64) {
+        if let Some(queue) = self.0.get_mut(step).filter(|it| it.is_settled && !it.each.is_empty())
+            && queue.remembered.other_tasks.len() < MOST_OTHER_TASKS
+        {
+            queue.remembered.other_tasks.insert(key);
+        }
     }
 
     fn claim_by_hand(&mut self, by_hand: ByHand, number: u64) -> Option<&mut Queue> {
@@ -147,13 +160,22 @@ impl Root {
                     return Err(Refusal::Changed);
                 }
                 let result = if *succeeded { Ok(()) } else { Err(ending.cause.clone()) };
-                let end = ending.attempt.clone();
+                let mut end = ending.attempt.clone();
+                if let Some(end) = &mut end
+                    && let Some(queue) =
+                        self.queues.0.values().find(|it| it.key_of(*task).is_some())
+                {
+                    end.opened = end.opened.map(|it| queue.original(it));
+                }
                 if result.is_ok() && end.is_some() && !self.may_succeed(*task, end.as_deref()) {
                     return Err(Refusal::Invalid(
                         "worked on a match that another task has taken".into(),
                     ));
                 }
                 Event::Ends(*task, result, end.map(|end| *end).unwrap_or_default())
+            }
+            RootOp::StartTask { step, launch: Some(launch), .. } => {
+                Event::StartsUnnamed(step.clone(), launch.key)
             }
             RootOp::Reset { steps } => Event::Reset(steps.clone()),
             _ => Event::Other,
@@ -191,10 +213,16 @@ impl Root {
     pub(super) fn follow_event(&mut self, event: Event, output: &mut Output) {
         let pipeline = self.roster.rules.pipeline.clone();
         match event {
+            Event::StartsUnnamed(step, key) => self.queues.note_other_task(&step, key),
             Event::Starts(step, key, task, has_claim) => {
+                if !has_claim {
+                    self.queues.note_other_task(&step, key);
+                }
                 if let Some(queue) = self.queues.0.get_mut(&step) {
                     if !has_claim {
                         queue.claim(key, None, Slot::Held);
+                    } else {
+                        queue.remembered.other_tasks.remove(&key);
                     }
                     queue.claims.start(key, task, output.version);
                 }
@@ -348,7 +376,7 @@ impl Root {
         output: &mut Output,
     ) -> Result<(), Refusal> {
         if let QueueOp::Join { worker, each, slots, sources } = op {
-            return self.add_worker(step, worker, each, slots, sources);
+            return self.add_worker(step, worker, each, slots, sources, output.version);
         }
         if let QueueOp::Remember(..) = op {
             self.queues.0.entry(step.clone()).or_default().step = step.clone();
@@ -370,7 +398,8 @@ impl Root {
             }
             QueueOp::Report(round, _) if round != queue.round => return Err(Refusal::Changed),
             QueueOp::Report(_, Report::Seen(all)) => {
-                for seen in all {
+                for mut seen in all {
+                    seen.version = queue.original(seen.version);
                     queue.adopt(&seen, |key| self.steps.id_has_success(&step, key));
                     queue.see(seen);
                 }
@@ -383,6 +412,7 @@ impl Root {
                 let claim = queue.claim_of(task).filter(|claim| claim.slot == Slot::Parked);
                 claim.into_iter().for_each(|claim| claim.slot = Slot::Wanted);
             }
+            QueueOp::Copied { original, copy } => queue.note_copy(original, copy),
             QueueOp::Own(versions) => queue.own.extend(versions),
             QueueOp::Committed(task, failure) => {
                 let key = queue.key_of(task).filter(|key| queue.claims[key].sealed.is_some());
@@ -414,6 +444,7 @@ impl Root {
         each: Arc<str>,
         slots: u32,
         sources: Vec<Arc<str>>,
+        version: u64,
     ) -> Result<(), Refusal> {
         // A node sends what it could not send before its retirement under its next incarnation.
         if self.roster.level >= Level::SETTLED && self.roster.is_retired(worker.0.node) {
@@ -425,6 +456,9 @@ impl Root {
                 "step {step:?} works on {:?}; to change that, stop its workers and run `weir reset` for it",
                 queue.each
             )));
+        }
+        if queue.each.is_empty() && self.roster.level >= Level::SETTLED {
+            queue.remembered.worked_since = version;
         }
         if queue.each != each || queue.sources != sources {
             (queue.step, queue.each, queue.sources, queue.is_closed) = (step, each, sources, false);
@@ -462,7 +496,7 @@ impl Root {
                 })
             }),
             QueueQuery::Ended(number) => self.steps.running_as(*number).is_none(),
-            QueueQuery::SideInputs(..) => true,
+            QueueQuery::SideInputs(..) | QueueQuery::WasAttempt(..) => true,
             QueueQuery::Repeated(task) => {
                 !matches!(self.steps.check_not_replaced(*task), Err(Refusal::Busy { .. }))
             }
@@ -479,10 +513,18 @@ impl Root {
             QueueQuery::SideInputs(step, path, version) => {
                 let inputs =
                     self.queues.0.get(step).filter(|it| it.matches(path)).and_then(|queue| {
-                        let version = version.or(queue.last_success(crate::task_key(step, path)))?;
+                        let version = version
+                            .map(|it| queue.original(it))
+                            .or(queue.last_success(crate::task_key(step, path)))?;
                         queue.remembered.side_inputs.get(&version)
                     });
                 Ok(Outcome::Names(inputs.map(|it| it.beside(path)).unwrap_or_default()))
+            }
+            QueueQuery::WasAttempt(step, task) => {
+                let known = &self.queues.0.get(step).ok_or(Refusal::NotFound)?.remembered;
+                let was =
+                    task.number > known.worked_since && !known.other_tasks.contains(&task.key);
+                was.then_some(Outcome::Done).ok_or(Refusal::NotFound)
             }
             _ if self.has_news(query) => Ok(Outcome::Done),
             _ => Err(Refusal::Changed),

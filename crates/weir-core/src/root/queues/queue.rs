@@ -74,7 +74,7 @@ pub(super) struct Queue {
 /// What is known of paths and versions beside the open matches and the successes.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Remembered {
-    /// The successes that the last reset took away. Their inputs may yet be freed for them.
+    /// The successes that a reset or a repeat took away. Their inputs may yet be freed for them.
     pub done_before: BTreeMap<Key, Version>,
     /// Those that were seen under a new name while they were claimed under the old one.
     pub renamed: BTreeSet<Version>,
@@ -84,6 +84,12 @@ pub(super) struct Remembered {
     pub side_inputs: BTreeMap<Version, SideInputs>,
     /// The [`AttemptEnd::other_matches`] that the scout had yet to report.
     pub unreported: BTreeSet<Key>,
+    /// The version that each copy which a rename has made stands for.
+    pub originals: BTreeMap<Version, Version>,
+    /// When the step's first worker joined, or 0 if that is not known.
+    pub worked_since: u64,
+    /// The keys of the tasks that have started since, and were no attempts.
+    pub other_tasks: BTreeSet<Key>,
 }
 
 /// See [`Freed::Beside`](crate::Freed::Beside).
@@ -103,6 +109,9 @@ impl Remembered {
             && self.side_inputs.is_empty()
             && self.unopened.is_empty()
             && self.unreported.is_empty()
+            && self.originals.is_empty()
+            && self.worked_since == 0
+            && self.other_tasks.is_empty()
     }
 }
 
@@ -343,6 +352,7 @@ impl Queue {
     /// task `is_repeat` there was one, even if it has been forgotten with its freed input.
     pub fn claim_by_hand(&mut self, key: Key, path: Name, is_repeat: bool) {
         let done = self.done.remove(&key);
+        self.remembered.done_before.extend(done.map(|version| (key, version)));
         if !self.open.contains_key(&key) {
             self.succeeded = self.succeeded.saturating_sub((is_repeat || done.is_some()).into());
             // The task's end says which version it found.
@@ -362,7 +372,7 @@ impl Queue {
         let unseen = unseen.filter(|it| !self.is_settled || it.seen.condition != Condition::Freed);
         let gone = unseen.map(|it| Sighting { condition: Condition::Gone, ..it.seen.clone() });
         Vec::from_iter(gone).into_iter().for_each(|gone| self.see(gone));
-        self.remembered.side_inputs.retain(|_, inputs| inputs.round == self.round);
+        self.forget_unseen();
         self.remembered.done_before.retain(|key, _| self.open.contains_key(key));
         (self.is_surveyed, self.is_closed) = (true, self.have_sources_ended);
     }
@@ -415,8 +425,13 @@ impl Queue {
 
     /// An attempt's success has been logged. It counts for the version that the attempt read.
     pub fn succeed(&mut self, key: Key, end: AttemptEnd) {
+        let earlier = self.last_success(key).unwrap_or(Version(key));
         let Some(claim) = self.claims.get_mut(&key) else { return };
-        claim.opened = end.opened.or(claim.opened);
+        claim.opened = match end.freed {
+            // It is a repeat that was not started, so only the success that it took stands.
+            Some(Freed::Match | Freed::Input) => Some(earlier),
+            _ => end.opened.or(claim.opened),
+        };
         match self.is_settled && end.opened.is_none() && end.freed.is_none() {
             true => self.remembered.unopened.insert(key),
             false => self.remembered.unopened.remove(&key),
@@ -528,6 +543,9 @@ impl Queue {
         let done = std::mem::take(&mut self.done);
         self.remembered.unopened.clear();
         self.remembered.unreported.clear();
+        self.remembered.originals.retain(|_, it| {
+            self.remembered.side_inputs.contains_key(it) || self.claims.has_version(*it)
+        });
         // A step that has never had a worker has no survey to forget these.
         self.remembered.side_inputs.retain(|_, it| !self.each.is_empty() || it.round == self.round);
         if self.is_settled {

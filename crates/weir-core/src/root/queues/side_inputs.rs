@@ -4,6 +4,9 @@ use super::claims::Key;
 use super::queue::{Queue, SideInputs};
 use crate::{Condition, Name, Sighting, Version, task_key};
 
+/// So many are kept of the matches that the workers' present pattern leaves out.
+const MOST_UNMATCHED: usize = 1 << 14;
+
 impl SideInputs {
     /// Their paths if the match is now at `path`. Those in the folder that was renamed have moved with it.
     pub fn beside(&self, path: &Name) -> Vec<Name> {
@@ -22,6 +25,30 @@ impl Queue {
         self.remembered
             .side_inputs
             .insert(version, SideInputs { paths, matched, round: self.round });
+    }
+
+    /// Follows a survey, which says nothing of the paths that it did not look for.
+    pub fn forget_unseen(&mut self) {
+        let (each, all) = (weir_rules::Pattern::new(&self.each), &mut self.remembered.side_inputs);
+        let mut unseen = Vec::from_iter(all.extract_if(.., |_, it| it.round != self.round));
+        unseen.retain(|(_, it)| each.as_ref().is_ok_and(|each| !each.matches(&it.matched)));
+        unseen.sort_by_key(|(_, it)| it.round);
+        all.extend(unseen.into_iter().rev().take(MOST_UNMATCHED));
+    }
+
+    /// The version under which the queue knows `version`.
+    pub fn original(&self, version: Version) -> Version {
+        self.remembered.originals.get(&version).copied().unwrap_or(version)
+    }
+
+    pub fn note_copy(&mut self, original: Version, copy: Version) {
+        let original = self.original(original);
+        if self.done.has_version(original)
+            || self.claims.has_version(original)
+            || self.remembered.side_inputs.contains_key(&original)
+        {
+            self.remembered.originals.insert(copy, original);
+        }
     }
 
     /// Takes over the success that a task had with this very version before the step had workers.

@@ -27,6 +27,10 @@ impl Successes {
         self.by_key.remove(key).inspect(|&version| _ = self.by_version.remove(&(version, *key)))
     }
 
+    pub fn has_version(&self, version: Version) -> bool {
+        self.by_version.range((version, Key::MIN)..=(version, Key::MAX)).next().is_some()
+    }
+
     /// Moves the success of `version`, if it has had one, to the path where it has now been seen. A path
     /// that has had another version's success has been rewritten, so it takes none. Nor does one move that
     /// is among the `unopened`.

@@ -1,6 +1,6 @@
 //! What an attempt notes before it changes a name.
 
-use weir_core::{DirView, Entry, Name, QueueOp, Version};
+use weir_core::{DirView, Entry, GenId, Level, Name, QueueOp, Version};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
@@ -15,6 +15,22 @@ pub(crate) async fn will_move(call: &Call, entry: &Entry, to: &Name) -> Result<(
     };
     let own = call.fs.node.tell_queue(&work.step, QueueOp::Own(vec![Version::of(entry)]));
     call.logged(to, own).await?.map(drop).map_err(|refusal| Why::from(refusal).at(to))
+}
+
+/// Comes before a rename's `copy` takes the place of its `original`, so that no queue takes it for a new match.
+pub(crate) async fn will_replace(
+    call: &Call,
+    path: &Name,
+    original: GenId,
+    copy: GenId,
+) -> Result<()> {
+    let (node, [original, copy]) = (&call.fs.node, [original, copy].map(Version::of_file));
+    let worked = node.roster(|it| (it.level >= Level::SETTLED).then(|| it.worked.clone()));
+    for step in worked.into_iter().flatten() {
+        let told = node.tell_queue(&step, QueueOp::Copied { original, copy });
+        call.logged(path, told).await?.map_err(|refusal| Why::from(refusal).at(path))?;
+    }
+    Ok(())
 }
 
 /// Notes whose failed file the caller is about to write again, if its step has failed tasks.

@@ -157,6 +157,9 @@ pub(crate) async fn start(
         let copied =
             while_locked(node, writer, Box::pin(copy(&reading, writer, &zeros_end, bytes, shares)));
         call.wait(path, Awaited::Copy, copied).await?.map_err(|why| why.at(path))?;
+        if shares {
+            Box::pin(attempts::will_replace(call, path, reading.id(), writer.id())).await?;
+        }
         meta =
             Meta { ctime_ns: meta.ctime_ns, ..Box::pin(meta_now(call, from, reading.id())).await? };
     }
