@@ -173,7 +173,8 @@ impl<'t> Outputs<'t> {
             Walk::Found(_, entry) => match entry.kind {
                 Kind::File(file) => !file.current.failed_attempt().is_some_and(|it| it.is_of(step)),
                 Kind::Dir(_) => pipeline.dir_rule(path).is_some(),
-                Kind::Symlink(_) | Kind::Pipe => false,
+                Kind::Symlink(link) => link.maker.is_some_and(|it| !it.is_of(step)),
+                Kind::Pipe => false,
             },
             Walk::Missing(_) => {
                 pipeline.file_rule(path).is_some() || pipeline.dir_rule(path).is_some()

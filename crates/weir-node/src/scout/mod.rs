@@ -102,7 +102,13 @@ async fn input_state(
                 }
                 node.look(dir, |view| view.info().fired && !view.info().is_broken()).await
             }
-            Kind::Symlink(_) | Kind::Pipe => false,
+            Kind::Symlink(link) => match link.maker {
+                Some(maker) => {
+                    node.call(Request::Query(Query::Attempt(maker.number))).await.is_ok()
+                }
+                None => true,
+            },
+            Kind::Pipe => false,
         },
         Ok(Walk::Missing(_)) | Err(_) => {
             let folder = path.ancestors().find(|it| it.len() < path.len() && each.matches(it));

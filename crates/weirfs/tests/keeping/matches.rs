@@ -383,3 +383,16 @@ fn a_folder_that_another_task_of_the_step_has_made_is_a_match() {
     }
     assert_eq!((read(&cluster, "*/image"), runs(&cluster)), ("sky\nsky\n".into(), 2));
 }
+
+#[test]
+fn a_failed_tasks_link_uses_up_no_attempt() {
+    let rules = "steps.cal.attempts = 1
+        files = [{ path = 'in/*', writer = 'ingest', readers = ['cal'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    named(&cluster, 0, "ingest", "sky", "mkdir in; echo sky | tee in/a.vis table").succeeds();
+    named(&cluster, 0, "ingest", "link", "ln -s ../table in/gains; exit 1").fails();
+    let worker = worker(&cluster, 1, "in/*.vis", "cat in/gains");
+    wait_until("its failure", || awaited(&cluster) == 2);
+    named(&cluster, 0, "ingest", "link", "ln -sf ../table in/gains").succeeds();
+    ends(&cluster, worker, 0);
+}

@@ -22,13 +22,3 @@ use weir_testkit::tasks::*;
 use weir_testkit::{Answers, Cluster, known_bug, known_error, known_hang, poll, wait_until};
 
 const WEIR: &str = env!("CARGO_BIN_EXE_weir");
-
-/// A scan of two chunks, which fires short with one.
-const SHORT: &str = "files = [{ path = 'cal/*/*.vis', writer = 'cal', readers = ['image'] }]
-[[directories]]
-path = 'cal/*'
-writer = 'cal'
-readers = ['image']
-commit = { files = 2, matching = '*.vis' }
-at_least = 1
-deadline = '1s'";

@@ -13,3 +13,37 @@ fn a_listing_ends_after_one_more_task_of_a_step_that_has_succeeded() {
     let mut reader = cluster.task(1, "r", "cat raw/*");
     known_hang("one-more-task-reopens-a-step-for-good", || !reader.is_running());
 }
+
+#[test]
+fn a_second_night_with_the_same_names_is_not_listed_short() {
+    let rules = "steps.w.tasks = 2
+        files = [{ path = '*/*.vis', writer = 'w', readers = ['r'], wait_limit = '2s' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    for (night, id) in [("monday", "a"), ("monday", "b"), ("tuesday", "a")] {
+        named(&cluster, 0, "w", id, &format!("mkdir -p {night}; echo {id} >{night}/{id}.vis"))
+            .succeeds();
+    }
+    let listed = cluster.task(1, "r", "cat tuesday/*.vis").wait().status.success();
+    known_bug("success-speaks-for-later-tasks", listed, Answers { right: false, wrong: true });
+}
+
+#[test]
+fn a_flag_that_is_written_again_for_a_freed_input_keeps_its_image() {
+    let rules = "files = [
+        { path = 'raw/*', writer = 'w', readers = ['r'], keep = 'until-read' },
+        { path = 'flag*', writer = 'w' },
+    ]";
+    let cluster = Cluster::start(WEIR, rules);
+    let work = format!("$WEIR work --node {} --step r --each 'flag*'", cluster.name(0));
+    for line in ["mkdir raw; echo sky | tee raw/a raw/b flag", "echo again >flag"] {
+        cluster.task(0, "w", line).succeeds();
+        end_step(&cluster, "w");
+        cluster.shell(0, &format!("{work} -- sh -c 'rm -f image; cp raw/a image'")).wait();
+    }
+    let is_kept = cluster.state(0, "image").as_deref() == Some("committed");
+    known_bug(
+        "finished-match-runs-again-on-freed-input",
+        is_kept,
+        Answers { right: true, wrong: false },
+    );
+}
