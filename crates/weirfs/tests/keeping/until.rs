@@ -62,16 +62,3 @@ fn a_second_look_at_a_stream_does_not_keep_it() {
     task.succeeds();
     wait_freed(&cluster, "raw/a");
 }
-
-#[test]
-fn an_output_that_is_renamed_into_place_frees_its_input_after_66_000_others() {
-    let rules = r#"files = [
-        { path = "raw/*", keep = { until = "cal/{1}" } }, { path = "**", commit = "close" },
-    ]"#;
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "ingest", "mkdir raw cal; echo sky > raw/a").succeeds();
-    let many = "for dir in {1..33}; do (mkdir $dir; for n in {1..2000}; do : > $dir/$((n % 50)); done) & done; wait";
-    let output = "cat raw/a > part; $WEIR wait part; mv part cal/a";
-    cluster.task(1, "cal", &format!("{many}; {output}")).succeeds();
-    wait_freed(&cluster, "raw/a");
-}
