@@ -39,3 +39,16 @@ fn a_line_refuses_to_run_without_what_its_caller_fed_the_task_later() {
         Answers { right: true, wrong: false },
     );
 }
+
+#[test]
+fn a_writers_line_refuses_to_drop_what_it_printed_into_two_pipes() {
+    let rules = "files = [{ path = 'raw', readers = ['w'], keep = 'until-read' }, { path = 'cal', writer = 'w' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "$WEIR run --step w -- false 2>&1 | cat").fails();
+    let refuses = cluster.weir(&["retries"]).succeeds().contains("--needs stdout");
+    known_bug(
+        "retries-line-drops-streams-and-variables",
+        refuses,
+        Answers { right: true, wrong: false },
+    );
+}

@@ -27,3 +27,15 @@ fn the_copy_of_a_removed_store_is_of_one_version() {
     let answers = Answers { right: "new", wrong: "old new" };
     known_bug("removed-store-leaves-a-mixed-copy", &*found, answers);
 }
+
+#[test]
+fn a_wait_fails_for_a_folder_whose_maker_was_killed_before_its_first_file() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.shell(0, &python(r#"os.mkdir("store"); os.kill(os.getpid(), 9)"#)).fails();
+    let status = cluster.weir(&["wait", "store"]).status.code();
+    known_bug(
+        "killed-programs-half-store-is-confirmed",
+        status,
+        Answers { right: Some(1), wrong: Some(0) },
+    );
+}
