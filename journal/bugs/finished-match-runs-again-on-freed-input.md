@@ -35,6 +35,10 @@ Seed 355 of the queues' nights was the scout's case: the step failed for a versi
 They cost the look in pipelines with no `keep` too, a second question to the root group before each attempt, and about 400 bytes for each success with such inputs. Where any rule has `keep`, each task with an id looks that up as a path.
 A rename that copies makes one request for each step that has a queue.
 
-**Still open.** A flag that is written again is started if any other input is there, or if the flag was freed or missed by a survey in between. Which input it stands for shows only once its command runs.
+Independent testing found these too broad at first. Another step's freed files or forgotten names barred a folder (`freed-raw-bars-a-second-image`, `others-forgotten-names-bar-a-match`).
+Inputs that had gone with last night's match barred a new one (`next-nights-reader-is-refused`, `last-nights-optional-input-bars-a-new-match`). Neither counts now.
+One cost stays: a rewritten file that no longer needs its last success's freed input is given up, unless that name has been removed.
+
+**Still open.** A flag that is written again is started if any other input is there, if the freed name has gone, or if the flag was freed or missed by a survey in between. Which input it stands for shows only once its command runs.
 To refuse it would give up each flag that is used for scan after scan (`rewritten-flag-is-given-up`). The cure is to hold back an attempt's removals until its success, which has not been tried.
 The marked test is `open steps::a_flag_that_is_written_again_for_a_freed_input_keeps_its_image`.

@@ -61,6 +61,9 @@ pub async fn look_at_match(node: &Node, step: &str, path: &Name) -> Look {
     if freed.is_none() && look.version.is_some() {
         freed = lacking_input(node, step, path, &mut look).await;
     }
+    if freed.is_none() && look.is_file {
+        freed = lacking_successor(node, step, path, &mut look).await;
+    }
     let kind = |at: &Name| if look.is_file && at == path { Freed::Match } else { Freed::Input };
     Look { freed: freed.map(|at| (kind(&at), at)), ..look }
 }
@@ -74,12 +77,14 @@ async fn lacking_input(node: &Node, step: &str, path: &Name, look: &mut Look) ->
             return Some(input.clone());
         }
     }
-    if !there.is_empty() || !gone.is_empty() {
-        return first_freed(node, step, there, |_| true, &mut look.is_read).await;
-    }
-    // Another version may lead its command to other inputs, but only if there are any.
-    let (there, mut gone) = side_inputs(node, step, path, None).await;
-    let input = first_freed(node, step, there, |_| true, &mut look.is_read).await.or(gone.pop())?;
+    first_freed(node, step, there, |_| true, &mut look.is_read).await
+}
+
+/// For a file that has been written again beside a freed input of its last success. It may lead its command
+/// to other inputs, but only if there are any.
+async fn lacking_successor(node: &Node, step: &str, path: &Name, look: &mut Look) -> Option<Name> {
+    let (there, _) = side_inputs(node, step, path, None).await;
+    let input = first_freed(node, step, there, |_| true, &mut look.is_read).await?;
     node.pipeline().file_rule(&input).filter(|rule| may_free_for(rule, step))?;
     let shared = path.ancestors().take_while(|it| input.is_within(it)).last();
     let any = Name::from(shared.unwrap_or_default()).join(ANY_INPUT);
@@ -103,9 +108,16 @@ async fn first_freed(
         // Its `keep` may have been dropped since it was freed.
         let is_input = is_surely_input(&at)
             || rule.is_some_and(|it| it.is_reader(step))
-            || output.is_some_and(|it| it.writer.as_deref() == Some(step));
+            || rule.is_some_and(|it| it.readers.is_empty())
+                && output.is_some_and(|it| it.writer.as_deref() == Some(step));
         let is_freed = match &entry.kind {
-            Kind::Dir(dir) => node.look(*dir, |view| view.info().forgotten.is_some()).await,
+            Kind::Dir(dir) => {
+                pipeline
+                    .files
+                    .iter()
+                    .any(|it| may_free_for(it, step) && it.path.can_match_below(&at))
+                    && node.look(*dir, |view| view.info().forgotten.is_some()).await
+            }
             Kind::File(file) if is_input => match file.current.standing() {
                 GenStanding::Growing | GenStanding::Failed(_) => false,
                 // For each of the others, the command waits or gets an error, and can be run again.

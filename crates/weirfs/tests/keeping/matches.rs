@@ -396,3 +396,29 @@ fn a_failed_tasks_link_uses_up_no_attempt() {
     named(&cluster, 0, "ingest", "link", "ln -sf ../table in/gains").succeeds();
     ends(&cluster, worker, 0);
 }
+
+#[test]
+fn a_folder_is_run_again_though_its_output_has_freed_another_steps_input() {
+    let rules = r#"files = [
+        { path = "*/raw", writer = "ingest", readers = ["flag"], keep = { until = "image", any_version = true } },
+        { path = "*/flagged", writer = "ingest", readers = ["cal"] }, { path = "image", writer = "cal" },
+    ]"#;
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "ingest", "mkdir scan; echo sky | tee scan/{raw,flagged}").succeeds();
+    for _ in 0..2 {
+        ends(&cluster, worker(&cluster, 1, "s*", "cat scan/flagged > image"), 0);
+        wait_freed(&cluster, "scan/raw");
+        cluster.weir(&["reset"]).succeeds();
+    }
+}
+
+#[test]
+fn a_new_match_does_not_need_an_input_that_went_with_last_nights() {
+    let cluster = start_with_flags();
+    for more in ["echo mask > n/raw/7/a", ":"] {
+        cluster.task(0, "ingest", &format!("mkdir -p n/raw/7; touch n/ready; {more}")).succeeds();
+        ends(&cluster, worker(&cluster, 1, "*/ready", "find n/raw -type f -exec cat {{}} +"), 0);
+        cluster.shell(0, "rm -r n").succeeds();
+        cluster.weir(&["reset"]).succeeds();
+    }
+}
