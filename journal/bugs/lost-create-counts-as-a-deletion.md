@@ -8,6 +8,9 @@
 
 **Fix.** Every node answers a roll call before a shard is re-formed, and notes its latest generation as it does. If the catalog later lacks one up to that, and has never released it, the file fails, and so does its task. This needs no message or stored field. After a roll call, a deletion by another node whose release is lost or late can fail a writer needlessly.
 
-**Test.** `disks one_shard::a_task_fails_if_the_create_of_its_output_is_undone`.
+A task whose output had already committed in the lost time still gave 0. So a task that exits 0 now looks up each of its commits that began before the last roll call, and fails if one is unfinished again or forgotten.
+Failing every task that ran through an accepted loss was rejected, since that would fail sound files in other shards.
 
-**Still open,** by reading. A running task whose output had already committed in the lost time gives 0, and can free its inputs.
+**Cost.** After a roll call, a lookup for each earlier commit of a running task, whose end waits for those shards. Only a task's first 65,536 commits are remembered.
+
+**Tests.** `disks one_shard::a_task_fails_if_the_create_of_its_output_is_undone` and `so_it_does_if_that_had_committed`.

@@ -186,9 +186,20 @@ pub struct Stowed {
     pub bytes: u64,
     /// Of two copies of a failed generation, the one with the greater holds what a later `fsync` covered.
     pub recency: u64,
+    /// A node has found it damaged or missing, and none has read it whole since. Reads still try it.
+    #[serde(
+        default,
+        deserialize_with = "crate::added",
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    pub is_damaged: bool,
 }
 
 impl Stowed {
+    pub fn is_same_file(&self, other: &Self) -> bool {
+        *self == Self { is_damaged: self.is_damaged, ..*other }
+    }
+
     /// The better of two copies has the greater.
     pub fn worth(&self) -> (u64, u64) {
         (self.recency, self.bytes)
@@ -263,6 +274,13 @@ pub struct Shape {
     /// The most that a rule has asked for, under any of its names. It never falls.
     #[serde(default, deserialize_with = "crate::added")]
     pub copies: Copies,
+    /// It had an unwritten range at its commit. Only the catalog sets this.
+    #[serde(
+        default,
+        deserialize_with = "crate::added",
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    pub has_hole: bool,
 }
 
 impl Shape {
@@ -600,9 +618,10 @@ impl Generation {
         matches!(self.author, Some(Author::Remains(_) | Author::CopiedRemains))
     }
 
-    /// Whether it was committed and has no copy.
+    /// Whether it was committed and has no whole copy.
     pub fn is_lost(&self) -> bool {
-        matches!(self.state, State::Committed(_)) && !self.has_copy()
+        matches!(self.state, State::Committed(_))
+            && (!self.has_copy() || self.stowed.as_ref().is_some_and(|it| it.is_damaged))
     }
 
     /// Whether fewer live nodes hold it than should.

@@ -278,6 +278,8 @@ pub enum ShardOp {
     /// Gives a growing generation [`Author::Unrepeatable`](crate::Author::Unrepeatable). Only from
     /// [`Level::SETTLED`](crate::Level::SETTLED) on.
     Unrepeatable(GenId),
+    /// Sets [`Shape::has_hole`](crate::Shape::has_hole), ahead of the commit. It needs level 12.
+    HasHole(GenId),
 }
 
 /// What a lock covers.

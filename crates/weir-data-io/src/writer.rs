@@ -368,6 +368,7 @@ impl Writer {
             (sum, version)
         };
         let seconds = Waiter(file, Some(sum)).confirmation(version).await?;
+        file.check_parts(blob, sum, seconds).await?;
         Ok((sum, seconds))
     }
 

@@ -46,6 +46,8 @@ pub enum Why {
     ReadShort,
     #[error("no live node holds it")]
     Lost,
+    #[error("an accepted loss may have taken some of its files; `weir expect` takes it as it is")]
+    MayLackMembers,
     #[error("its bytes are damaged on every node that holds them")]
     Damaged,
     #[error("{0}")]
@@ -191,6 +193,7 @@ impl Why {
             | Self::Displaced(_)
             | Self::ReadShort
             | Self::Lost
+            | Self::MayLackMembers
             | Self::Damaged
             | Self::Deadlock(_)
             | Self::Unmet(_)
@@ -240,6 +243,7 @@ impl Why {
             | Self::Displaced(_)
             | Self::ReadShort
             | Self::Lost
+            | Self::MayLackMembers
             | Self::LockLost(_)
             | Self::UnderLostLock
             | Self::Damaged

@@ -3,18 +3,41 @@
 use std::io;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
-use weir_core::{GroupId, Input, NodeId, Obstacle};
+use weir_core::{GenId, GroupId, Input, NodeId, Obstacle, Outcome, Query, Request};
 
 use crate::Node;
 
 /// Saving may go on with nothing written for three timeouts, within these bounds.
 const SAVE_PATIENCE: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(60));
 
+const LOCATED_AT_ONCE: usize = 64;
+
 impl Node {
     /// Lets groups that have lost their majority go on from what is left, for the next few seconds.
     pub fn accept_loss(&self) {
         self.0.shell.input(Input::AcceptLoss);
+    }
+
+    /// Whether a re-formed shard has undone any of these commits of this node's. It asks nothing unless a
+    /// roll has been called since they began.
+    pub async fn has_lost_any(&self, mut commits: Vec<GenId>) -> bool {
+        self.0.shell.with(|state, _| commits.retain(|&id| state.core.is_doubted(id)));
+        let is_lost = async |id: GenId| match self.0.shell.locate(id).await {
+            Some(found) => found.generation.state.sum().is_none(),
+            // The release of one that has just been deleted may be on its way.
+            None => {
+                let stats = self.call(Request::Query(Query::Stats(id.shard()))).await;
+                !matches!(stats, Ok(Outcome::Stats(it)) if it.reformed_ns.is_none())
+                    && self.may_be_forgotten(id)
+            }
+        };
+        stream::iter(commits)
+            .map(is_lost)
+            .buffer_unordered(LOCATED_AT_ONCE)
+            .any(std::future::ready)
+            .await
     }
 
     /// Has no group wait for `node`, until that is heard from.

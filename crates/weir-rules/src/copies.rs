@@ -37,7 +37,9 @@ impl Copies {
 
 impl Pipeline {
     pub fn copies(&self, path: &[u8]) -> Copies {
-        self.file_rule(path).map_or(Copies::default(), |rule| rule.copies)
+        // A name with no rule is part of a store, if a rule matches a folder above it.
+        let rule = (self.most_copies() > Copies::default()).then(|| self.nearest_file_rule(path));
+        rule.flatten().map_or(Copies::default(), |rule| rule.copies)
     }
 
     /// The most that any rule asks for.

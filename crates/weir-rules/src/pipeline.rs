@@ -207,6 +207,10 @@ impl Pipeline {
         if self.files.iter().all(|rule| rule.save_to.is_none()) {
             return None;
         }
+        self.nearest_file_rule(path)
+    }
+
+    pub(crate) fn nearest_file_rule(&self, path: &[u8]) -> Option<&FileRule> {
         let above = (0..path.len()).rev().filter(|&end| path[end] == b'/');
         let mut paths = [path.len()].into_iter().chain(above).map(|end| &path[..end]);
         paths.find_map(|path| self.file_rule(path).filter(|_| !path.is_empty()))

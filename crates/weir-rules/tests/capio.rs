@@ -239,3 +239,16 @@ fn yaml_is_refused_as_yaml_under_any_name() {
     }
     assert!(Pipeline::parse("w.yaml", WEATHER).is_ok());
 }
+
+#[test]
+fn the_longer_pattern_wins_whether_it_is_a_name_or_a_dirname() {
+    let pipeline = parse(&with_streaming(json!([
+        { "name": ["*.dat", "d/final/*.log"], "committed": "on_close" },
+        { "dirname": ["d/final"], "committed": "on_termination" },
+    ])));
+    for (path, is_on_close) in
+        [("d/a.dat", true), ("d/final/a.dat", false), ("d/final/a.log", true)]
+    {
+        assert_eq!(described(&pipeline, path).starts_with("commits on close"), is_on_close);
+    }
+}

@@ -26,7 +26,10 @@ impl Terms {
     /// `writer_step` is `None` outside `weir run`.
     pub fn of(pipeline: &Pipeline, path: &[u8], writer_step: Option<&Arc<str>>) -> Self {
         let terms = match pipeline.file_rule(path) {
-            None => Self { is_default: true, is_unruled: true, ..Self::scratch() },
+            None => {
+                let shape = Shape { copies: pipeline.copies(path), ..Shape::default() };
+                Self { is_default: true, is_unruled: true, shape, ..Self::scratch() }
+            }
             Some(rule) => {
                 let (declared_bytes, prerequisites) = match &rule.commit {
                     FileCommit::Bytes(bytes) => (Some(*bytes), Vec::new()),
@@ -42,6 +45,7 @@ impl Terms {
                         streamed: rule.is_streamed(),
                         declared_bytes,
                         copies: rule.copies,
+                        has_hole: false,
                     },
                     step: rule.writer.as_deref().map(Arc::from).or_else(|| writer_step.cloned()),
                     prerequisites,

@@ -204,9 +204,12 @@ impl Growth {
         let (is_closed, closes) = (self.handles == 0, self.closes);
         let is_over = is_closed && self.tasks_running == 0;
         let is_in_doubt = self.doubts > 0 && !self.is_deleted;
+        // That fails it too, and says more.
+        let is_unfilled =
+            is_over && seen.has_hole && matches!(self.terms.commit, FileCommit::Bytes(_));
         if let Some(mishap) = &self.task_mishap
             && (is_in_doubt
-                || self.terms.outlasts_tasks
+                || self.terms.outlasts_tasks && !is_unfilled
                 || self.terms.commit == FileCommit::Exit
                 || self.is_reserved()
                 || self.outlives_its_tasks())

@@ -55,7 +55,16 @@ fn use_folder(dir: &Path, work: fn(&Path) -> io::Result<()>) -> Result<()> {
         .with_context(|| format!("cannot use {} as the overflow", text::path(dir)))
 }
 
-/// Deletes all that a stopped cluster has there. If that fails, its servers do once they next run.
+/// The cluster's folder there, if nothing has that name.
+pub fn missing_root(cluster: &Cluster) -> Option<PathBuf> {
+    cluster.overflow_root().filter(|root| {
+        let path = root.clone();
+        let error = with_limit(move |_| path.symlink_metadata().map(drop)).err();
+        error.and_then(|it| it.downcast().ok()).is_some_and(|it| unless_gone(Err(it)).is_ok())
+    })
+}
+
+/// Deletes all that a stopped cluster has there.
 pub fn discard(cluster: &Cluster) {
     let Some(root) = cluster.overflow_root() else { return };
     let path = root.clone();

@@ -124,7 +124,7 @@ impl Copies {
         self.last_doubted = own.map(|(&id, _)| id).next_back().max(self.last_doubted);
     }
 
-    fn is_doubted(&self, id: GenId) -> bool {
+    pub fn is_doubted(&self, id: GenId) -> bool {
         self.last_doubted.is_some_and(|last| last.home == id.home && id <= last)
     }
 

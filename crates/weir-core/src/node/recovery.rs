@@ -40,6 +40,11 @@ impl Core {
         self.copies.may_be_forgotten(generation)
     }
 
+    /// Whether a generation began here before the last roll call, so that a re-forming may have undone it.
+    pub fn is_doubted(&self, generation: crate::GenId) -> bool {
+        self.copies.is_doubted(generation)
+    }
+
     pub(super) fn accept_loss(&mut self) {
         self.accepts_loss_until = self.out.now + ACCEPTED_FOR;
     }

@@ -47,19 +47,33 @@ pub(super) struct Index {
     pub quorate: BTreeSet<DirId>,
     /// The files that were left out and still take room, and their bytes as far as the log knows.
     pub left_out: BTreeSet<GenId>,
-    pub left_out_bytes: u64,
+    pub left_out_bytes: Bytes,
     /// The failed generations, and the committed ones that were left out, that have holders.
     pub unusable: BTreeSet<GenId>,
     /// How many generations are in the overflow, and their size.
     pub stowed: u64,
-    pub stowed_bytes: u64,
+    pub stowed_bytes: Bytes,
     tally: Tally,
     /// How many files are in `kept_until`.
     pub kept: u64,
     freed: u64,
     /// How many of the lost have been deleted, or are kept behind another generation.
     lost_nameless: u64,
-    committed_bytes: u64,
+    committed_bytes: Bytes,
+}
+
+/// A sum of sizes, which sparse files can take past 64 bits.
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Bytes(i128);
+
+impl Bytes {
+    fn count(&mut self, bytes: u64, add: bool) {
+        self.0 += i128::from(bytes) * if add { 1 } else { -1 };
+    }
+
+    pub fn shown(&self) -> u64 {
+        self.0.try_into().unwrap_or(u64::MAX)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -144,6 +158,10 @@ impl<'a> Judged<'a> {
         Some(Debt { save_to, path, number, left_at, is_overtaken: false })
     }
 
+    pub fn copies(&self) -> crate::Copies {
+        self.following.copies(self.pipeline, &self.path)
+    }
+
     pub fn is_saved(&self) -> bool {
         self.has_name && self.pipeline.save_to(&self.path).is_some()
     }
@@ -196,7 +214,7 @@ impl Index {
                 mark(&mut self.unusable, current.id, add);
             }
             mark(&mut self.left_out, current.id, add);
-            count(&mut self.left_out_bytes, bytes);
+            self.left_out_bytes.count(bytes, add);
         }
         match &current.state {
             State::Growing => {}
@@ -210,7 +228,7 @@ impl Index {
                 }
             }
             State::Failed(_) => mark(&mut self.failed, current.id, add),
-            State::Committed(sum) => count(&mut self.committed_bytes, sum.bytes),
+            State::Committed(sum) => self.committed_bytes.count(sum.bytes, add),
         }
         for generation in entry.generations().filter(|it| it.is_lost()) {
             mark(&mut self.lost, generation.id, add);
@@ -263,7 +281,7 @@ impl Index {
         if let Some(copy) = &generation.stowed {
             let sign = if add { 1 } else { -1 };
             self.stowed = self.stowed.wrapping_add_signed(sign);
-            self.stowed_bytes = self.stowed_bytes.wrapping_add_signed(sign * copy.bytes as i64);
+            self.stowed_bytes.count(copy.bytes, add);
         }
         if is_held(generation) {
             for &holder in &generation.holders {
@@ -357,7 +375,7 @@ impl Index {
                 as u64,
             lost: self.lost.len() as u64,
             unsaved: self.unsaved.len() as u64,
-            committed_bytes: self.committed_bytes,
+            committed_bytes: self.committed_bytes.shown(),
         }
     }
 }

@@ -123,6 +123,13 @@ pub(crate) struct Shard {
     /// The versions that each re-forming has leapt over.
     #[serde(default, deserialize_with = "crate::added")]
     lost_versions: Vec<std::ops::Range<u64>>,
+    /// See [`OverflowOp::SeenAt`].
+    #[serde(
+        default,
+        deserialize_with = "crate::added",
+        skip_serializing_if = "overflow::Paths::is_empty"
+    )]
+    overflow_paths: overflow::Paths,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -151,6 +158,13 @@ struct Dir {
     members: short::Members,
     #[serde(default, deserialize_with = "crate::added")]
     creators: grants::Creators,
+    /// It had not fired when its shard went back, and the operator has not given its count since.
+    #[serde(
+        default,
+        deserialize_with = "crate::added",
+        skip_serializing_if = "std::ops::Not::not"
+    )]
+    is_doubted: bool,
 }
 
 impl Dir {
@@ -185,6 +199,7 @@ impl Shard {
             seers: BTreeMap::new(),
             receipts: Default::default(),
             lost_versions: Vec::new(),
+            overflow_paths: Default::default(),
             touched: Vec::new(),
             errands: Errands::default(),
             transfers: Transfers::default(),
@@ -304,6 +319,7 @@ impl Shard {
             }
             ShardOp::Link { original, twin } => self.note_link(original, twin, output)?,
             ShardOp::Cut(id) => self.edit(id, output, |generation| generation.start_bytes = 0),
+            ShardOp::HasHole(id) => self.edit(id, output, |it| it.shape.has_hole = true),
             ShardOp::AddErrands(errands) => self.errands.add(errands, output.version)?,
             ShardOp::ErrandsDone(ids) => self.errands.done(&ids),
             ShardOp::Arrive(transfer) => return self.arrive(sender, *transfer, output),
@@ -445,7 +461,7 @@ impl Shard {
         }
         if let Some(Entry { kind: Kind::File(file), .. }) = &mut entry {
             file.current.take_number(dir.info.floor);
-            judged.rule.into_iter().for_each(|rule| file.raise_copies(rule.copies));
+            file.raise_copies(judged.copies());
             file.current.is_left_out = judged.is_member && dir.fired_without(name);
         }
         if entry.as_ref().is_some_and(|it| it.uncopied().is_some()) && judged.is_saved() {
@@ -601,7 +617,8 @@ impl Shard {
 
     fn expect(&mut self, id: DirId, files: u64) -> Result<(), Refusal> {
         let info = &mut self.dirs.get_mut(&id).ok_or(Refusal::NotFound)?.info;
-        if self.rules.pipeline.dir_rule(&info.path).is_none() {
+        let has_rule = self.rules.pipeline.dir_rule(&info.path).is_some();
+        if !has_rule && info.work.missing == 0 {
             return Err(Refusal::Invalid("no directory rule matches it".into()));
         }
         if info.short.is_some() {
@@ -612,8 +629,8 @@ impl Shard {
         if info.fired && files > info.tally.committed {
             return Err(Refusal::Fired);
         }
-        info.expected_files = Some(files);
-        self.dirs.entry(id).and_modify(Dir::excuse_missing);
+        info.expected_files = has_rule.then_some(files).or(info.expected_files);
+        self.dirs.entry(id).and_modify(Dir::excuse_missing).and_modify(|it| it.is_doubted = false);
         self.touched.push(id);
         Ok(())
     }
@@ -715,10 +732,10 @@ impl Shard {
             lost_paths: paths(&self.index.lost),
             failed_paths: paths(&self.index.failed),
             left_out: self.index.left_out.len() as u64,
-            left_out_bytes: self.index.left_out_bytes,
+            left_out_bytes: self.index.left_out_bytes.shown(),
             left_out_paths: paths(&self.index.left_out),
             stowed: self.index.stowed,
-            stowed_bytes: self.index.stowed_bytes,
+            stowed_bytes: self.index.stowed_bytes.shown(),
             filling: filling.into_iter().take(NAMED_IN_STATS).cloned().collect(),
             rules_version: self.rules.version,
             settled,

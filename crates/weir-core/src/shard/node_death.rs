@@ -55,6 +55,9 @@ impl Shard {
             self.follow_targets(&old_rules, output);
             self.follow_copies(&old_rules, output);
         }
+        if self.following.is(Since::StoresHaveCopies) && !old.is(Since::StoresHaveCopies) {
+            self.follow_copies(&Pipeline::default(), output);
+        }
         if new_rules && self.following.is(Since::NewRulesDateFiles) {
             self.date_directories(&old_rules);
             self.mark_newly_kept(&old_rules, output);
@@ -108,7 +111,9 @@ impl Shard {
     /// Whether putting it back under its name would raise its copies.
     pub(super) fn is_behind_its_rule(&self, generation: &Generation) -> bool {
         let path = self.path_of(generation.id);
-        path.is_some_and(|path| generation.has_fewer(self.rules.pipeline.copies(&path)))
+        path.is_some_and(|path| {
+            generation.has_fewer(self.following.copies(&self.rules.pipeline, &path))
+        })
     }
 
     /// Marks the files of which new rules would free any version, and the old did not for that path.
@@ -174,6 +179,13 @@ pub(super) fn after_a_loss(old: &Generation, at_ns: i64) -> Generation {
 }
 
 impl Following {
+    pub(super) fn copies(&self, pipeline: &Pipeline, path: &[u8]) -> Copies {
+        match self.is(Since::StoresHaveCopies) {
+            true => pipeline.copies(path),
+            false => pipeline.file_rule(path).map_or(Copies::default(), |rule| rule.copies),
+        }
+    }
+
     /// As [`Roster::floors`].
     pub(super) fn floors(&self) -> u64 {
         self.floors.values().fold(0, |sum, (_, floor)| floor.0.wrapping_add(sum))

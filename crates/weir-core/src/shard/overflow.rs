@@ -5,7 +5,7 @@
 //! released only by the entry that lists it. It is [`Finding::Unwanted`] only for a reason that
 //! stays true, so a sweeper that is paused for any time deletes nothing that is needed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,8 @@ const PAGE: usize = 256;
 
 /// The folder that each node last said it sees at the overflow's path. Only the first shard has any.
 pub(super) type Seers = BTreeMap<NodeId, u32>;
+/// The digests of the paths at which the cluster's folder has been. Those too are the first shard's.
+pub(super) type Paths = BTreeSet<u64>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum OverflowOp {
@@ -27,6 +29,11 @@ pub enum OverflowOp {
     /// `copy` is synced there, and its bytes have this sum. The holders of a failed generation are
     /// released only if they are all `matched`: known to have nothing better.
     Stow { generation: GenId, copy: Stowed, sum: Option<Sum>, matched: Vec<Incarnation> },
+    /// The sender has checked a committed generation's file, and `copy` says what it found. This and the
+    /// next need level 12.
+    Checked { generation: GenId, copy: Stowed },
+    /// The sender has found the cluster's folder at the path with this digest.
+    SeenAt(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +46,8 @@ pub enum OverflowQuery {
     Judge(Vec<(GenId, Stowed)>),
     /// The next few files that should be there. It needs level 12.
     Listed { after: Option<GenId> },
+    /// Whether any node has logged this [`OverflowOp::SeenAt`]. It needs level 12.
+    WasSeenAt(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +56,7 @@ pub enum OverflowAnswer {
     Due(Vec<Generation>),
     Findings(Vec<Finding>),
     Listed { files: Vec<(GenId, Stowed)>, next: Option<GenId> },
+    WasSeen(bool),
 }
 
 /// What a shard says of a file in the overflow.
@@ -75,12 +85,15 @@ impl Shard {
                 self.seers.insert(sender.node(), folder);
                 return Ok(());
             }
+            OverflowOp::SeenAt(path) => {
+                self.overflow_paths.insert(path);
+                return Ok(());
+            }
+            OverflowOp::Checked { generation, copy } => {
+                return self.note_check(generation, copy, output);
+            }
         };
-        self.check_here(id)?;
-        if self.elsewhere(id).is_some() {
-            return Err(Refusal::Leaving);
-        }
-        let mut generation = self.generation(id).ok_or(Refusal::NotFound)?;
+        let mut generation = self.staying_generation(id)?;
         match generation.state {
             State::Committed(committed) if sum == Some(committed) => {
                 output.release(&generation);
@@ -100,8 +113,27 @@ impl Shard {
         Ok(())
     }
 
+    fn note_check(&mut self, id: GenId, copy: Stowed, output: &mut Output) -> Result<(), Refusal> {
+        let Generation { state, stowed, .. } = self.staying_generation(id)?;
+        if matches!(state, State::Committed(_)) && stowed.is_some_and(|it| it.is_same_file(&copy)) {
+            self.edit(id, output, |it| it.stowed = Some(Box::new(copy)));
+        }
+        Ok(())
+    }
+
+    fn staying_generation(&self, id: GenId) -> Result<Generation, Refusal> {
+        self.check_here(id)?;
+        if self.elsewhere(id).is_some() {
+            return Err(Refusal::Leaving);
+        }
+        self.generation(id).ok_or(Refusal::NotFound)
+    }
+
     pub fn answer_overflow(&self, query: &OverflowQuery) -> OverflowAnswer {
         match query {
+            OverflowQuery::WasSeenAt(path) => {
+                OverflowAnswer::WasSeen(self.overflow_paths.contains(path))
+            }
             OverflowQuery::Seers(folder) => {
                 let seers = self.seers.iter().filter(|(_, seen)| *seen == folder);
                 OverflowAnswer::Seers(seers.map(|(&node, _)| node).collect())
@@ -134,7 +166,7 @@ impl Shard {
         };
         match (generation.state, generation.stowed) {
             (State::Freed(_), _) => Finding::Unwanted,
-            (_, Some(listed)) if *listed == *copy => Finding::Wanted,
+            (_, Some(listed)) if listed.is_same_file(copy) => Finding::Wanted,
             (_, Some(listed)) if listed.worth() >= copy.worth() => Finding::Unwanted,
             _ => Finding::Orphaned,
         }

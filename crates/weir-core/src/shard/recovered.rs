@@ -45,10 +45,12 @@ impl Shard {
         Vec::from_iter(self.dirs.keys().copied()).into_iter().for_each(|dir| self.doubt(dir));
     }
 
-    /// The same for directories whose paths or rules have changed, which may be catching up with the lost time.
+    /// The same for directories whose paths or rules have changed, if they were doubted under the old ones or may
+    /// be catching up with the lost time.
     pub(super) fn doubt_if_mending(&mut self, dirs: impl IntoIterator<Item = DirId>) {
-        if self.needs_mending() && self.following.is(Since::MendingDoubtsMembers) {
-            for dir in dirs {
+        let is_mending = self.needs_mending() && self.following.is(Since::MendingDoubtsMembers);
+        for dir in dirs {
+            if is_mending || self.dirs.get(&dir).is_some_and(|it| it.is_doubted) {
                 self.doubt(dir);
                 self.touched.push(dir);
             }
@@ -56,11 +58,18 @@ impl Shard {
     }
 
     fn doubt(&mut self, dir: DirId) {
-        let Some(super::Dir { info, .. }) = self.dirs.get_mut(&dir) else { return };
-        let rule = self.rules.pipeline.dir_rule(&info.path).filter(|_| !info.fired);
-        if rule.is_some_and(|it| !matches!(it.commit, DirCommit::Files { .. })) {
-            info.work.missing += 1;
-        }
+        let Some(dir) = self.dirs.get_mut(&dir).filter(|it| !it.info.fired) else { return };
+        let (pipeline, path) = (&self.rules.pipeline, &dir.info.path);
+        dir.is_doubted = self.following.is(Since::MendingDoubtsMembers);
+        let may_end_short = match pipeline.dir_rule(path) {
+            Some(rule) => !matches!(rule.commit, DirCommit::Files { .. }),
+            None => {
+                let mut readers = pipeline.files.iter().flat_map(|rule| &rule.readers);
+                dir.is_doubted
+                    && readers.any(|it| !pipeline.inflows_to_listing(it, path).is_empty())
+            }
+        };
+        dir.info.work.missing += u64::from(may_end_short);
     }
 
     /// Names a folder in `dir`, unless another run has done so. The leader then gives it its path.

@@ -95,14 +95,18 @@ fn note_mended(host: &Server, id: GenId, start: u64) {
 pub async fn is_sound_elsewhere(host: &Server, blob: &Blob, sum: Sum) -> bool {
     let id = blob.id();
     for node in others(host, id, sum).await.into_iter().flatten() {
-        let verified = host.link_to(node).call(|token| Message::Verify { token, id }).await;
-        if verified.remains().is_some_and(|remains| remains.sum == Some(sum))
+        if is_sound_at(host, node, id, sum).await
             && (!blob.is_saved() || put_on_disk_at(host, node, id).await)
         {
             return true;
         }
     }
     false
+}
+
+pub async fn is_sound_at(host: &Server, node: NodeId, id: GenId, sum: Sum) -> bool {
+    let verified = host.link_to(node).call(|token| Message::Verify { token, id }).await;
+    verified.remains().is_some_and(|remains| remains.sum == Some(sum))
 }
 
 async fn put_on_disk_at(host: &Server, node: NodeId, id: GenId) -> bool {

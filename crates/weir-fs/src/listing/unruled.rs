@@ -111,6 +111,9 @@ async fn check_whole(call: &impl Caller, dir: DirId, path: &Name) -> Result<()> 
     if info.forgotten.is_some() {
         return Err(Why::Freed.at(path));
     }
+    if info.work.missing > 0 && !info.fired {
+        return Err(Why::MayLackMembers.at(path));
+    }
     let Some(maker) = info.last_maker() else { return Ok(()) };
     let is_whole =
         |step: &str| pipeline.whole_input(step, path).is_some_and(|it| is_writer(call, it, maker));

@@ -31,7 +31,7 @@ pub fn safe_size(generation: &Generation, safe_bytes: u64) -> u64 {
 /// The size of a generation that can be read whole, or why it cannot.
 pub fn committed_bytes(generation: &Generation) -> std::result::Result<u64, Why> {
     match &generation.state {
-        State::Committed(_) if generation.is_lost() => Err(Why::Lost),
+        State::Committed(_) if !generation.has_copy() => Err(Why::Lost),
         State::Committed(sum) => Ok(sum.bytes),
         State::Growing => Err(Why::Busy),
         State::Failed(failure) => Err(Why::Failed(failure.cause.as_str().into())),

@@ -43,6 +43,15 @@ pub(super) async fn has_failed_file(
     false
 }
 
+/// Fails a task whose outputs have committed, if the catalog has since gone back on that.
+pub(super) async fn check_commits(fs: &Fs, state: &TaskState) {
+    let mut commits = state.made.names.lock().files.clone();
+    state.failed_files().iter().for_each(|(_, id, ..)| _ = commits.remove(id));
+    if fs.node.has_lost_any(Vec::from_iter(commits)).await {
+        state.fail("wrote a file whose commit was lost with most of its shard's disks");
+    }
+}
+
 /// Whether a failed file has been deleted or written again.
 async fn is_made_good(fs: &Fs, state: &TaskState, failure: &FailedFile) -> bool {
     let (named, generation, _, is_shared) = failure;

@@ -15,7 +15,7 @@ use crate::calls::caller::handed_marks;
 use crate::calls::names::saving;
 use crate::commands::attempt::Outputs;
 use crate::commands::fence::{self, Fence};
-use crate::commands::outcome::{has_failed_file, report, settle_success, shortened};
+use crate::commands::outcome::{check_commits, has_failed_file, report, settle_success, shortened};
 use crate::commands::redirected::{Redirected, count_input, date_dirs, printed_in_mount};
 use crate::commands::retry;
 use crate::fs::Fs;
@@ -173,6 +173,7 @@ impl Task {
             self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));
         }
         if end == TaskEnd::Exited(0) && self.state.failure().is_none() {
+            drop(self.while_member(Box::pin(check_commits(&self.fs, &self.state).map(Ok))).await);
             let checked = retry::check_mended(&self.fs, &self.state, &self.run.step).map(Ok);
             // A retired node's task fails as its end is logged.
             drop(self.while_member(Box::pin(checked)).await);

@@ -88,6 +88,10 @@ impl GrowingFile {
         if !self.is_deleted() {
             inputs = Box::pin(self.will_displace(node, &place)).await?;
             Box::pin(node.date_bytes(self.id)).await?;
+            if self.has_hole() && node.roster(|it| it.level >= weir_core::Level::SETTLED) {
+                let note = Request::Shard(self.id.shard(), ShardOp::HasHole(self.id));
+                Box::pin(node.call(note)).await?;
+            }
             Box::pin(self.check_not_moved(node)).await?;
             Box::pin(self.log_final_mark(node)).await?;
         }

@@ -222,7 +222,7 @@ impl GrowingFile {
         drop(self.state.subscribe().wait_for(holds).await);
     }
 
-    fn has_hole(&self) -> bool {
+    pub(super) fn has_hole(&self) -> bool {
         match self.zeros_end.load(Relaxed) {
             0 => self.writer.has_hole(),
             zeros_end => self.writer.has_hole_from(zeros_end),

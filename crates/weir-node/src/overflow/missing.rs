@@ -1,10 +1,15 @@
-//! Finding the files that the catalog lists and the overflow lacks, before a reader needs them.
+//! Finding the listed files that are missing or damaged there, and having the catalog say so.
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
-use weir_core::{Level, OverflowAnswer, OverflowQuery, ShardId};
+use futures_util::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
+use weir_core::{
+    GenId, Level, Name, OverflowAnswer, OverflowOp, OverflowQuery, Request, ShardId, ShardOp,
+    Stowed,
+};
 
+use super::{AGREE_WITHIN, AT_ONCE, LOOK_EVERY};
 use crate::Node;
 
 /// The least rest between two looks. It is a hundred times the last look if that is longer.
@@ -13,34 +18,87 @@ const REST: Duration = Duration::from_secs(30);
 impl Node {
     pub(super) async fn seek_missing(self) {
         loop {
-            let (folder, began) = (self.overflow_folder().await, Instant::now());
+            let (_, began) = (self.overflow_folder().await, Instant::now());
             let mut changes = self.0.shell.roster_changes.subscribe();
-            if self.roster(|roster| roster.level) < Level::SETTLED {
+            if !self.logs_findings() {
                 drop(changes.changed().await);
                 continue;
             }
             for shard in self.shards_in_care() {
-                self.seek_missing_of(folder, shard).await;
+                self.seek_missing_of(shard).await;
             }
             sleep((began.elapsed() * 100).clamp(REST, REST * 100)).await;
         }
     }
 
-    async fn seek_missing_of(&self, folder: u32, shard: ShardId) {
-        let mut after = None;
+    /// For a catalog that has gone back, and may list what has since been swept. It does not wait for a
+    /// disk that is away.
+    pub async fn seek_all_missing(&self) {
+        if self.has_overflow()
+            && timeout(AGREE_WITHIN, self.overflow_folder()).await.is_ok()
+            && self.logs_findings()
+        {
+            for shard in self.roster(|roster| roster.shards()) {
+                self.seek_missing_of(shard).await;
+            }
+        }
+    }
+
+    pub(super) fn logs_findings(&self) -> bool {
+        self.roster(|roster| roster.level) >= Level::SETTLED
+    }
+
+    async fn seek_missing_of(&self, shard: ShardId) {
+        let (overflow, mut after) = (self.0.store.overflow(), None);
         while let Some(OverflowAnswer::Listed { mut files, next }) =
             self.ask_overflow(shard, OverflowQuery::Listed { after }).await
         {
-            files.retain(|(_, copy)| copy.is_copy() && copy.folder == folder);
-            for (id, copy) in self.0.store.overflow().absent(files).await.unwrap_or_default() {
-                // It may have been freed or deleted since.
-                let listed = self.0.shell.locate(id).await.and_then(|it| it.generation.stowed);
-                if listed.is_some_and(|it| *it == copy) {
-                    self.0.store.overflow().note_damage(id);
-                }
-            }
+            // Their finders may be gone, and somebody must notice when they are put back.
+            let known = files.extract_if(.., |(_, copy)| copy.is_damaged);
+            known.for_each(|(id, _)| overflow.note_damage(id));
+            files.retain(|(_, copy)| copy.is_copy());
+            let absent = overflow.absent(files).await.unwrap_or_default();
+            let check = async |(id, _)| drop(self.check_stowed(id).await);
+            stream::iter(absent).for_each_concurrent(AT_ONCE, check).await;
             let Some(next) = next else { return };
             after = Some(next);
         }
+    }
+
+    /// Damage is forgotten once its file is gone, or can be read again.
+    pub(super) async fn follow_damage(self) {
+        let overflow = self.0.store.overflow();
+        loop {
+            let (began, mut paths) = (Instant::now(), Vec::new());
+            for id in overflow.damaged() {
+                paths.extend(self.check_stowed(id).await);
+            }
+            *self.0.overflow.damaged.lock() = paths;
+            let rest = (began.elapsed() * 4).clamp(LOOK_EVERY, REST);
+            _ = timeout(rest, overflow.more_damage()).await;
+        }
+    }
+
+    /// Reads back the file that is listed now, and logs any news. Gives its path unless it is sound or gone.
+    async fn check_stowed(&self, id: GenId) -> Option<Name> {
+        let overflow = self.0.store.overflow();
+        let unsound = async {
+            let found = self.0.shell.locate(id).await?;
+            let listed = *found.generation.stowed?;
+            let is_sound = overflow.check(id, listed).await;
+            let copy =
+                Stowed { is_damaged: is_sound.map_or(listed.is_damaged, |it| !it), ..listed };
+            let op = ShardOp::Overflow(OverflowOp::Checked { generation: id, copy });
+            let is_news =
+                copy != listed && found.generation.state.sum().is_some() && self.logs_findings();
+            let is_logged = !is_news || self.call(Request::Shard(id.shard(), op)).await.is_ok();
+            (is_sound != Some(true) || !is_logged).then_some(found.path)
+        };
+        let path = unsound.await;
+        match path {
+            Some(_) => overflow.note_damage(id),
+            None => overflow.forget_damage(id),
+        }
+        path
     }
 }

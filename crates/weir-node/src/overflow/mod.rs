@@ -6,7 +6,7 @@
 //! | `room` | Each node moves its own copies before its writers stall |
 //! | `unusable` | One node for each shard moves what no step will read |
 //! | `sweep` | The same node deletes what the catalog no longer lists |
-//! | `missing` | It also finds what the catalog lists, and is not there |
+//! | `missing` | It also finds what the catalog lists, and is not there. Any node logs the damage that it meets |
 //! | `stow` | Copying one generation, and having it listed |
 
 mod missing;
@@ -54,6 +54,7 @@ impl Node {
         self.spawn(self.clone().move_unusable());
         self.spawn(self.clone().sweep_overflow());
         self.spawn(self.clone().seek_missing());
+        self.spawn(self.clone().follow_damage());
     }
 
     /// Whether a write that finds no room can hope for some, whatever fills the node.
@@ -89,17 +90,27 @@ impl Node {
 
     async fn watch_overflow(self) {
         let (overflow, mut agreed, mut has_seen) = (self.0.store.overflow(), None, false);
+        let root = self.cluster().overflow_root().unwrap_or_default();
+        let (path, mut is_logged) =
+            (weir_core::digest(0, [root.as_os_str().as_encoded_bytes()]), false);
         loop {
             let Some(lineage) = self.0.shell.with(|state, _| state.core.lineage()) else {
                 sleep(LOOK_EVERY / 20).await;
                 continue;
             };
             // A folder that has gone may be on a disk that is not mounted, so it is not made again.
-            let may_make = !has_seen && self.is_nothing_stowed().await;
+            let may_make = !has_seen
+                && self.is_nothing_stowed().await
+                && self.was_seen_at(path).await == Some(false);
             let found = overflow.folder(lineage, may_make, weir_net::trust::check_owner).await.ok();
             has_seen |= found.is_some();
+            if has_seen && !is_logged && self.logs_findings() {
+                let seen = Request::Shard(SEERS_SHARD, ShardOp::Overflow(OverflowOp::SeenAt(path)));
+                is_logged = self.call(seen).await.is_ok();
+            }
             if let Some(folder) = found.filter(|_| found != agreed) {
                 agreed = self.do_most_see(folder).await.then_some(folder);
+                overflow.agree_on(agreed);
             }
             let usable = found.filter(|_| found == agreed);
             self.0.overflow.folder.send_replace(usable);
@@ -121,6 +132,14 @@ impl Node {
             }
         }
         self.overflow_part_bytes() == 0
+    }
+
+    async fn was_seen_at(&self, path: u64) -> Option<bool> {
+        if !self.logs_findings() {
+            return Some(false);
+        }
+        let answer = self.ask_overflow(SEERS_SHARD, OverflowQuery::WasSeenAt(path)).await?;
+        Some(answer == OverflowAnswer::WasSeen(true))
     }
 
     /// A folder that only this host sees would be lost with it.

@@ -29,7 +29,14 @@ impl Node {
             }
             State::Growing | State::Freed(_) => return None,
         };
-        let copy = Stowed { folder, by: self.incarnation()?, number: random(), bytes, recency };
+        let copy = Stowed {
+            folder,
+            by: self.incarnation()?,
+            number: random(),
+            bytes,
+            recency,
+            is_damaged: false,
+        };
         if let Some(listed) = generation.stowed.as_deref().filter(|it| it.worth() >= copy.worth()) {
             return self.list_stowed(id, *listed, generation.state.sum(), matched).await;
         }

@@ -40,7 +40,6 @@ impl Node {
             let rest = (began.elapsed() * 20).clamp(LOOK_EVERY, LOOK_EVERY * 20);
             let settle = |(file, finding)| self.settle_stored(file, finding);
             stream::iter(judged).for_each_concurrent(AT_ONCE / 2, settle).await;
-            self.name_damaged().await;
             sleep(rest).await;
         }
     }
@@ -54,7 +53,14 @@ impl Node {
         }
         // A part is as good as the least whole copy: only a committed file's own makes it needless.
         let as_whole = |id: GenId| {
-            let copy = Stowed { folder, by: id.home, number: 0, bytes: 0, recency: u64::MAX };
+            let copy = Stowed {
+                folder,
+                by: id.home,
+                number: 0,
+                bytes: 0,
+                recency: u64::MAX,
+                is_damaged: false,
+            };
             Stored { id, copy, is_draft: false }
         };
         let ids = BTreeSet::from_iter(strays.values().flatten().flatten().copied());
@@ -119,21 +125,5 @@ impl Node {
         {
             self.list_stowed(file.id, file.copy, blob.sum(), Vec::new()).await;
         }
-    }
-
-    /// Damage is forgotten once its file is gone, or can be read again.
-    async fn name_damaged(&self) {
-        let (overflow, mut paths) = (self.0.store.overflow(), Vec::new());
-        for id in overflow.damaged() {
-            if let Some(found) = self.0.shell.locate(id).await
-                && let Some(copy) = found.generation.stowed
-                && !overflow.is_sound(id, *copy).await
-            {
-                paths.push(found.path);
-            } else {
-                overflow.forget_damage(id);
-            }
-        }
-        *self.0.overflow.damaged.lock() = paths;
     }
 }

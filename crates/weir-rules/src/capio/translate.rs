@@ -17,7 +17,9 @@ pub(super) fn translate(workflow: Workflow) -> Result<Draft, Fault> {
     statements.extend(folders_above(&statements));
     // A later streaming rule replaces an earlier, so the most particular goes last.
     statements.sort_by_cached_key(|Statement { mention, claim }| {
-        (matches!(claim, Claim::File(_)), mention.glob.is_literal(), mention.length)
+        let is_by_name = matches!(claim, Claim::File(_));
+        let is_literal = mention.glob.is_literal();
+        (is_by_name && is_literal, mention.length, is_by_name, is_literal)
     });
     let directories = directories(&statements);
     let cut = |exact_readers| file_regions(&statements, &directories, exact_readers)?.finish();

@@ -17,7 +17,8 @@ use crate::host::Writer;
 use crate::ms;
 use crate::world::{Pid, Server, World};
 
-pub const STREAMED: Shape = Shape { streamed: true, declared_bytes: None, copies: Copies::Two };
+pub const STREAMED: Shape =
+    Shape { streamed: true, declared_bytes: None, copies: Copies::Two, has_hole: false };
 
 /// The share of commits that are held up after the second has confirmed, so that it can die first.
 const HELD_UP: f64 = 0.12;

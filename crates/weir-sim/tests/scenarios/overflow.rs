@@ -52,7 +52,8 @@ async fn move_one(server: &Server, bug: Option<Bug>) -> Option<()> {
     let held = server.sim.with(|it| it.machine(by.node()).copies.keys().copied().collect());
     let id = any_of(server, held)?;
     let (sum, number) = (locate(server, id).await?.state.sum()?, server.sim.world().rng.u64(..));
-    let copy = Stowed { folder: 1, by, number, bytes: sum.bytes, recency: u64::MAX };
+    let copy =
+        Stowed { folder: 1, by, number, bytes: sum.bytes, recency: u64::MAX, is_damaged: false };
     if bug == Some(Bug::ListsBeforeTheSync) {
         list(server, id, copy).await;
     }

@@ -14,6 +14,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use weir_core::{GenId, NodeId};
 
@@ -49,6 +50,9 @@ pub struct SharedDisk {
     pub part_bytes: AtomicU64,
     /// The generations whose files there were found damaged or missing.
     pub damaged: Mutex<BTreeSet<GenId>>,
+    pub more_damage: tokio::sync::Notify,
+    /// The folder that the cluster uses now.
+    pub agreed: Mutex<Option<u32>>,
     pub is_closed: AtomicBool,
     /// When each call that is under way began.
     calls: Mutex<BTreeMap<u64, Instant>>,
@@ -74,6 +78,8 @@ pub struct Remote {
     file: Mutex<Option<Kept>>,
     /// What it adds to [`SharedDisk::part_bytes`].
     part_bytes: AtomicU64,
+    /// The disk has refused one of its reads for good, so no other keeps a thread for as long.
+    has_bad_block: AtomicBool,
 }
 
 pub enum Kind {
@@ -113,6 +119,8 @@ impl SharedDisk {
             made_parts: Mutex::default(),
             part_bytes: 0.into(),
             damaged: Mutex::default(),
+            more_damage: Default::default(),
+            agreed: Mutex::default(),
             is_closed: false.into(),
             calls: Mutex::default(),
             next_call: 0.into(),
@@ -130,6 +138,30 @@ impl SharedDisk {
 
     pub fn folder(&self, number: u32) -> io::Result<PathBuf> {
         Ok(self.tenant()?.root.join(format!("{number:08x}")))
+    }
+
+    /// A folder whose presence shows that the disk of this one is not away: itself, or the one that has been
+    /// made in its place.
+    pub fn stand_in_for(&self, folder: u32) -> Option<u32> {
+        let agreed = *self.agreed.lock();
+        let is_there = |it: &u32| self.folder(*it).is_ok_and(|it| self.watched(|| it.is_dir()));
+        [folder].into_iter().chain(agreed).find(is_there)
+    }
+
+    /// Unlike a look, this cannot be answered from a cache.
+    fn takes_a_write(&self, folder: u32) -> bool {
+        let write = || {
+            let path = tempfile::TempPath::try_from_path(self.scratch_path(folder)?)?;
+            let file = super::private().create_new(true).open(&path)?;
+            file.write_all_at(b"?", 0).and_then(|()| file.sync_all())
+        };
+        self.watched(write).is_ok()
+    }
+
+    pub fn note_damage(&self, id: GenId) {
+        if self.damaged.lock().insert(id) {
+            self.more_damage.notify_one();
+        }
     }
 
     pub fn parts_folder(&self, folder: u32) -> io::Result<PathBuf> {
@@ -166,8 +198,8 @@ impl SharedDisk {
     }
 
     pub fn remote(self: &Arc<Self>, folder: u32, kind: Kind) -> Arc<Remote> {
-        let (file, part_bytes) = Default::default();
-        Arc::new(Remote { disk: self.clone(), folder, kind, file, part_bytes })
+        let (file, part_bytes, has_bad_block) = Default::default();
+        Arc::new(Remote { disk: self.clone(), folder, kind, file, part_bytes, has_bad_block })
     }
 
     /// Makes a call in such a way that [`Self::trouble`] knows if it hangs.
@@ -221,15 +253,15 @@ impl Remote {
         )
     }
 
-    /// Repeats `read` for as long as the disk cannot be reached. It fails only if the folder is there
-    /// and the file is missing, short or wrong.
+    /// Repeats `read` for as long as the disk cannot be reached. It fails only if the disk is there
+    /// and the file is missing, short or wrong, or if the disk is well and goes on refusing this read.
     pub fn with_file<T>(
         &self,
         is_wanted: impl Fn() -> bool,
         mut read: impl FnMut(&File) -> io::Result<T>,
     ) -> Result<T, Damaged> {
         let disk = &self.disk;
-        let has_folder = || disk.folder(self.folder).is_ok_and(|it| disk.watched(|| it.is_dir()));
+        let mut refused_since = None;
         // The folder may have come back between a failed read and the look for it.
         let mut had_folder = false;
         while is_wanted() && !disk.is_closed.load(Relaxed) {
@@ -237,10 +269,12 @@ impl Remote {
                 Ok(value) => return Ok(value),
                 Err(error) => error,
             };
-            let is_damage = matches!(
-                error.kind(),
-                ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData
-            ) && has_folder();
+            let is_damage = match error.kind() {
+                ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => {
+                    disk.stand_in_for(self.folder).is_some()
+                }
+                _ => self.is_bad_block(&error, &mut refused_since),
+            };
             // A descriptor may have gone stale, and a damaged file may be restored.
             let stale = self.file.lock().take_if(|it| is_damage || matches!(it, Kept::Open { .. }));
             disk.watched(|| drop(stale));
@@ -252,6 +286,18 @@ impl Remote {
             std::thread::sleep(RETRY);
         }
         Err(Damaged("the store has closed".into()))
+    }
+
+    /// `since` follows for how long a disk that takes writes has given a read nothing but such errors.
+    fn is_bad_block(&self, error: &io::Error, since: &mut Option<Instant>) -> bool {
+        let is_refused =
+            matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+                && self.disk.takes_a_write(self.folder);
+        *since = is_refused.then(|| since.unwrap_or_else(Instant::now));
+        let is_known =
+            matches!(self.kind, Kind::Whole(id, _) if self.disk.damaged.lock().contains(&id));
+        let has_lasted = is_known || since.is_some_and(|it| it.elapsed() >= HUNG_AFTER);
+        is_refused && (self.has_bad_block.fetch_or(has_lasted, Relaxed) || has_lasted)
     }
 
     fn open(&self) -> io::Result<Arc<File>> {
@@ -292,7 +338,7 @@ impl Remote {
 
     fn damaged(&self, error: &io::Error) -> Damaged {
         if let Kind::Whole(id, _) = self.kind {
-            self.disk.damaged.lock().insert(id);
+            self.disk.note_damage(id);
         }
         let message = format!("cannot read {:?}: {error}", self.path().unwrap_or_default());
         tracing::warn!("{message}");

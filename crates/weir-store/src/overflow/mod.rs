@@ -76,6 +76,16 @@ impl Overflow {
         self.0.overflow.damaged.lock().iter().copied().collect()
     }
 
+    /// Returns once there are more of those than when it last did.
+    pub async fn more_damage(&self) {
+        self.0.overflow.more_damage.notified().await;
+    }
+
+    /// Names the folder that most nodes see. While that is there, any other that is missing is gone for good.
+    pub fn agree_on(&self, folder: Option<u32>) {
+        *self.0.overflow.agreed.lock() = folder;
+    }
+
     pub fn forget_damage(&self, id: GenId) {
         self.0.overflow.damaged.lock().remove(&id);
     }

@@ -17,7 +17,7 @@ use weir_core::{GenId, NodeId};
 
 use super::{DRAFT, Overflow, make_folder, names_in, random, remove, sync_parent, table};
 use crate::Blob;
-use crate::blob::extents::Extent;
+use crate::blob::extents::{Extent, PIECE};
 use crate::disk::remote::part_number;
 use crate::disk::{Place, private};
 
@@ -142,6 +142,14 @@ impl Blob {
     /// Whether any of its bytes are in the overflow.
     pub fn has_overflowed(&self) -> bool {
         self.state.lock().extents.pieces().iter().flatten().any(Extent::is_in_overflow)
+    }
+
+    /// Where one piece starts for each of its parts there.
+    pub fn pieces_of_each_part(&self) -> Vec<u64> {
+        let (state, mut met) = (self.state.lock(), BTreeSet::new());
+        let is_first = |it: &&Extent| matches!(&it.disk, Some(Place::Overflow(at)) if met.insert(Arc::as_ptr(&at.0)));
+        let pieces = state.extents.pieces().iter().take_while(|_| state.has_spilled);
+        pieces.flatten().filter(is_first).map(|it| it.start / PIECE * PIECE).collect()
     }
 
     /// Counts up as blobs are made.

@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -64,7 +65,7 @@ impl Stored {
         let [home, serial, by, number, bytes, recency] = numbers?[..] else { return None };
         Some(Self {
             id: GenId { home: Incarnation(home), serial },
-            copy: Stowed { folder, by: Incarnation(by), number, bytes, recency },
+            copy: Stowed { folder, by: Incarnation(by), number, bytes, recency, is_damaged: false },
             is_draft: name.ends_with(DRAFT),
         })
     }
@@ -161,15 +162,19 @@ impl Overflow {
         .await
     }
 
-    /// Those of `files` that are not there, though their catalog's folder is.
+    /// Those of `files` that are not there, though their disk is.
     pub async fn absent(&self, files: Vec<(GenId, Stowed)>) -> io::Result<Vec<(GenId, Stowed)>> {
         self.call(move |disk| {
             let mut absent = Vec::new();
             for (id, copy) in files {
-                let is_there = Stored { id, copy, is_draft: false }.path(disk)?.try_exists()?;
-                absent.extend(
-                    (!is_there && disk.folder(copy.folder)?.is_dir()).then_some((id, copy)),
-                );
+                let path = Stored { id, copy, is_draft: false }.path(disk)?;
+                // The disk may have come back after the first look.
+                if !path.try_exists()?
+                    && disk.stand_in_for(copy.folder).is_some()
+                    && !path.try_exists()?
+                {
+                    absent.push((id, copy));
+                }
             }
             Ok(absent)
         })
@@ -178,13 +183,19 @@ impl Overflow {
 
     /// Counts a generation among the [`damaged`](Self::damaged).
     pub fn note_damage(&self, id: GenId) {
-        self.0.overflow.damaged.lock().insert(id);
+        self.0.overflow.note_damage(id);
     }
 
     /// Whether a listed file reads back whole. It waits while the disk cannot be reached.
     pub async fn is_sound(&self, id: GenId, copy: Stowed) -> bool {
-        self.absent(vec![(id, copy)]).await.is_ok_and(|absent| absent.is_empty())
-            && async { self.open(id, copy).await?.check().await }.await.is_ok()
+        self.check(id, copy).await.unwrap_or(false)
+    }
+
+    /// The same, or none if nothing has been proved.
+    pub async fn check(&self, id: GenId, copy: Stowed) -> Option<bool> {
+        let is_sound = self.absent(vec![(id, copy)]).await.ok()?.is_empty()
+            && async { self.open(id, copy).await?.check().await }.await.is_ok();
+        (!self.0.overflow.is_closed.load(Relaxed)).then_some(is_sound)
     }
 
     /// Makes sure of the name of a file whose writer may have been lost before it had.

@@ -36,8 +36,14 @@ async fn a_file_keeps_its_holes_and_any_changed_byte_is_found() {
     let (store, folder) = open(dir.path()).await;
     let mut wanted = vec![0; 3 * PIECE_BYTES];
     wanted[PIECE_BYTES..][..3].copy_from_slice(b"sky");
-    let copy =
-        Stowed { folder, by: Incarnation(1), number: 7, bytes: wanted.len() as u64, recency: 0 };
+    let copy = Stowed {
+        folder,
+        by: Incarnation(1),
+        number: 7,
+        bytes: wanted.len() as u64,
+        recency: 0,
+        is_damaged: false,
+    };
     let mut draft = store.overflow().draft(id(0), copy).await.unwrap();
     draft.write(PIECE_BYTES as u64, b"sky".into()).await.unwrap();
     assert_eq!(draft.sum().crc, crc(&wanted));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Error, Result, anyhow, ensure};
 use futures_util::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_net::NodeSpec;
 
 use super::{Ask, Client, Overview, Survey, Vitals};
@@ -21,6 +21,10 @@ pub async fn accept(client: &Client) -> Result<()> {
         tell_until_whole(client, &Ask::AcceptLoss).await,
         "part of the catalog still does not answer; `weir status` shows which nodes it lacks"
     );
+    if client.cluster.overflow.is_some() {
+        // Should this fail, the servers' own rounds find them.
+        drop(timeout(PATIENCE, client.query::<()>(&Ask::SeekMissing)).await);
+    }
     Ok(())
 }
 

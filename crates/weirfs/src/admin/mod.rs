@@ -113,6 +113,8 @@ pub enum Ask {
     /// Nothing. The next frame is a change that a command makes as this process of the server's host, and
     /// that is refused if the process's task can change nothing more. It needs level 12.
     ForTask { pid: u32 },
+    /// Nothing, once the catalog knows which of its files the overflow lacks. It needs level 12.
+    SeekMissing,
 }
 
 /// How one server is.
@@ -390,7 +392,7 @@ impl Overview {
                 under_replicated: sum.under_replicated + shard.under_replicated,
                 lost: sum.lost + shard.lost,
                 unsaved: sum.unsaved + shard.unsaved,
-                committed_bytes: sum.committed_bytes + shard.committed_bytes,
+                committed_bytes: sum.committed_bytes.saturating_add(shard.committed_bytes),
             }
         })
     }

@@ -57,11 +57,11 @@ impl Survey {
     }
 
     /// The number of whole files there, their size, and that of the parts.
-    fn overflow_totals(&self) -> [u64; 3] {
+    pub fn overflow_totals(&self) -> [u64; 3] {
         let shards = || self.overview.iter().flat_map(|overview| overview.answered());
         [
             shards().map(|shard| shard.stowed).sum(),
-            shards().map(|shard| shard.stowed_bytes).sum(),
+            shards().map(|shard| shard.stowed_bytes).fold(0, u64::saturating_add),
             self.answering().map(|(_, vitals)| vitals.usage.overflow_part_bytes).sum(),
         ]
     }

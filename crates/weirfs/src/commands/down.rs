@@ -115,6 +115,13 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         .filter(|node| node.state == NodeState::Down)
         .map(|node| &node.spec.name)
         .collect();
+    // Unknown for a stopped cluster, which may have been discarded before.
+    let has_overflowed = survey
+        .overview
+        .as_ref()
+        .is_some_and(|it| it.is_complete())
+        .then(|| survey.overflow_totals() != [0; 3]);
+    let away = discard.then(|| crate::overflow::missing_root(&client.cluster)).flatten();
     if discard {
         weir_node::discard_bookmarks(&client.cluster.dir)?;
         crate::overflow::discard(&client.cluster);
@@ -149,6 +156,14 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         !is_left_on_hosts,
         "what save_to lacks is left on the hosts when this job ends: mend save_to, and run `weir up` and this again before then"
     );
+    if let Some(root) = away.filter(|_| has_overflowed != Some(false)) {
+        let advice = format!(
+            "the overflow's folder {} is not there, so nothing in it was discarded; if its disk is not mounted, mount it and run this again",
+            text::path(&root)
+        );
+        ensure!(has_overflowed.is_none(), advice);
+        eprintln!("weir: {advice}");
+    }
     ensure!(is_whole, "files were lost, or may have been");
     Ok(())
 }

@@ -208,7 +208,7 @@ fn catalog_problems(overview: &Overview) -> Vec<String> {
         ));
     }
     if let left_out @ 1.. = overview.answered().map(|shard| shard.left_out).sum() {
-        let bytes: u64 = overview.answered().map(|shard| shard.left_out_bytes).sum();
+        let bytes = overview.answered().map(|it| it.left_out_bytes).fold(0, u64::saturating_add);
         problems.push(format!(
             "{} left out of directories that fired short, and kept, with at least {bytes} bytes: {}; \
              copy out what is wanted, and remove it",

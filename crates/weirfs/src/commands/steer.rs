@@ -115,6 +115,8 @@ pub async fn expect(dir: &Path, args: ExpectArgs) -> Result<()> {
         let (shown, tally) = (paths::show(&path), info.tally);
         if info.fired {
             println!("{shown} has fired with {}.", text::count(tally.committed, "file"));
+        } else if info.expected_files.is_none() {
+            println!("{shown} has no directory rule, and is taken as it is.");
         } else {
             let files = text::count(args.files, "committed file");
             println!(

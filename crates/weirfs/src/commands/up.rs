@@ -53,8 +53,11 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         // Once it is remembered, a hold that is too late keeps every server from starting.
         Client::load(dir)?.check_hold(levels).await?;
     }
+    // One that it has had, and that is missing, may be on a disk that is not mounted.
+    let known = Cluster::load(dir).ok().and_then(|it| it.overflow);
+    let new_overflow = args.recipe.overflow.as_deref().filter(|&it| Some(it) != known.as_deref());
     let cluster = prepare(dir, &args, is_new, rules.as_ref(), &mut ports).await?;
-    args.recipe.overflow.as_deref().map_or(Ok(()), crate::overflow::make)?;
+    new_overflow.map_or(Ok(()), crate::overflow::make)?;
     args.server.remember(&cluster.dir)?;
     let (client, launcher) = (Client::new(cluster)?, Launcher::load(dir)?);
     let nodes = chosen(&client.cluster, &args.only, launcher.is_some())?;

@@ -115,6 +115,7 @@ impl Server {
             Ask::Tasks => return reply.send(&self.live_tasks()).await,
             Ask::Cancel(numbers) => return reply.send(&self.cancel(numbers).await).await,
             Ask::AcceptLoss => self.node.accept_loss(),
+            Ask::SeekMissing => self.node.seek_all_missing().await,
             Ask::GiveUp(node) => self.node.give_up(node),
             Ask::Ready => self.ready().await?,
             Ask::Persist => self.unless_hung(self.node.persist_all()).await??,
@@ -230,7 +231,11 @@ impl Server {
 
     async fn expect(&self, path: &Name, files: u64) -> Result<()> {
         let (pipeline, shown) = (self.node.pipeline(), paths::show(path));
-        ensure!(pipeline.dir_rule(path).is_some(), "{shown} has no directory rule");
+        ensure!(
+            pipeline.dir_rule(path).is_some()
+                || matches!(self.inspect(path).await, Facts::Dir(it) if it.has_lost_members()),
+            "{shown} has no directory rule"
+        );
         let dir = self.directory(path).await?;
         tracing::info!("the operator expects {} in {shown}", text::count(files, "file"));
         self.node

@@ -122,3 +122,12 @@ for n in range(600):
     cluster.wait_healthy();
     assert_eq!(cluster.task(0, "r", "cat d/* | wc -c").succeeds(), "600\n");
 }
+
+#[test]
+fn a_stores_files_have_its_three_copies() {
+    let cluster = cluster(5, "files = [{ path = '*.zarr', copies = 3 }]").start();
+    let make = "mkdir -p {a.zarr,draft}/sky; echo | tee {a.zarr,draft}/sky/0";
+    cluster.task(0, "w", make).succeeds();
+    cluster.task(1, "w", "mv draft b.zarr").succeeds();
+    assert_eq!(["a.zarr/sky/0", "b.zarr/sky/0"].map(|it| holders(&cluster, it).len()), [3; 2]);
+}

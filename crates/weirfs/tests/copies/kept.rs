@@ -78,3 +78,34 @@ fn a_retry_sees_the_old_time_with_the_old_bytes() {
 fn a_rename_over_a_rewrite_keeps_the_version_behind_that() {
     both_ends_outlive("echo half > done-a; mv raw-a done-a", "raw-a", "done-a");
 }
+
+#[test]
+fn the_sum_of_committed_bytes_does_not_wrap_round() {
+    let cluster = cluster(3, "").start();
+    for (line, files, bytes) in
+        [("truncate -s 1E {1..21}", 21, u64::MAX), ("rm {2..21}", 1, 1 << 60)]
+    {
+        cluster.task(0, "w", line).succeeds();
+        let status = cluster.wait_status("the count", |status| status.files.committed == files);
+        assert_eq!(status.files.more["committed_bytes"], bytes);
+    }
+}
+
+#[test]
+fn a_hole_that_is_renamed_does_not_meet_a_bytes_rule() {
+    let rules = "files = [{ path = 'small', commit.bytes = 4 },
+        { path = '*.vis', commit.bytes = '1MiB', readers = ['r'], stream = true }]";
+    let cluster = cluster(3, rules).start();
+    let make = "truncate -s 4 a; truncate -s 1M b c; head -c 1M /dev/zero > d";
+    cluster.task(0, "size", make).succeeds();
+    let fill = "mv a small; mv b b.vis; mv d d.vis; echo moved; read -r; echo sky 1<> small
+        head -c 1M < <(yes) 1<> b.vis";
+    let mut writer = cluster.task(1, "w", fill);
+    writer.wait_for_output("moved");
+    cluster.weir(&["wait", "d.vis"]).succeeds();
+    writer.send_line("");
+    writer.succeeds();
+    assert_eq!(cluster.task(2, "r", "cat small; uniq b.vis").succeeds(), "sky\ny\n");
+    cluster.task(1, "w", "mv c c.vis").fails_with("unwritten range");
+    cluster.task(2, "r", "cat c.vis").fails();
+}

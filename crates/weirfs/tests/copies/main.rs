@@ -1,5 +1,6 @@
 //! When a copy may go: only once its user has removed the file, or its successor is as safe.
 
+mod as_root;
 mod confirmed;
 mod damage;
 mod draining;

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
+use weir_testkit::scripts::script;
 use weir_testkit::{Cluster, wait_for, wait_until};
 
 use crate::{cluster, holders, make_data, save_all};
@@ -25,7 +26,7 @@ const RULES: &str = r#"
 "#;
 
 /// Four nodes, with `$SCRATCH/data` as `raw`.
-fn with_raw() -> Cluster {
+pub fn with_raw() -> Cluster {
     let cluster = cluster(4, RULES).memory("32MiB").arg("--overflow=shared").start();
     make_data(&cluster, 2_000_000);
     cluster.task(0, "ingest", "cp $SCRATCH/data raw").succeeds();
@@ -39,11 +40,112 @@ fn stored(cluster: &Cluster, folder: &str) -> Vec<PathBuf> {
 }
 
 /// Has `raw` given up, and returns its file in the overflow.
-fn stow(cluster: &Cluster) -> PathBuf {
+pub fn stow(cluster: &Cluster) -> PathBuf {
     let work = ["work", "--node", "n2", "--step", "calibrate", "--each", "raw", "--", "false"];
     cluster.weir(&work).fails();
     wait_until("it to move", || holders(cluster, "raw").is_empty());
     wait_for("its file", || stored(cluster, "/shard-").pop())
+}
+
+pub fn is_lost(cluster: &Cluster) -> bool {
+    cluster.weir(&["ls", "raw"]).succeeds().contains("lost")
+}
+
+/// The cluster's own folder there.
+fn root(cluster: &Cluster) -> PathBuf {
+    wait_for("the cluster's folder", || {
+        Some(fs::read_dir(cluster.root().join("shared")).ok()?.next()?.ok()?.path())
+    })
+}
+
+/// As when the disk above the overflow is unmounted.
+fn take_away(cluster: &Cluster) {
+    fs::rename(cluster.root().join("shared"), cluster.root().join("away")).unwrap();
+}
+
+fn bring_back(cluster: &Cluster) {
+    fs::rename(cluster.root().join("away"), cluster.root().join("shared")).unwrap();
+}
+
+#[test]
+fn damage_there_is_known_through_a_restart_and_costs_only_its_bytes() {
+    let cluster = with_raw();
+    let file = stow(&cluster);
+    save_all(&cluster);
+    let flip = || {
+        let mut bytes = fs::read(&file).unwrap();
+        bytes[0] ^= 1;
+        fs::write(&file, bytes).unwrap();
+    };
+    flip();
+    cluster.task(1, "r", "cat raw > /dev/null").fails();
+    wait_until("the catalog to know", || is_lost(&cluster));
+    cluster.weir(&["down"]).fails();
+    cluster.restart();
+    cluster.weir(&["wait", "raw"]).fails();
+    cluster.task(2, "r", "cmp -i 1900000 raw $SCRATCH/data").succeeds();
+    flip();
+    cluster.wait_healthy();
+    cluster.weir(&["wait", "raw"]).succeeds();
+    cluster.task(1, "r", "cmp raw $SCRATCH/data").succeeds();
+}
+
+#[test]
+fn a_version_that_was_swept_is_lost_after_an_accepted_loss() {
+    let cluster = with_raw();
+    let file = stow(&cluster);
+    let on_each = |line| {
+        cluster.down();
+        script(&cluster, &format!("for d in cluster/data/*; do {line}; done")).succeeds();
+    };
+    on_each("cp -a --sparse=always $d/catalog backup-${d##*/}");
+    cluster.restart();
+    cluster.task(0, "w", "rm raw").succeeds();
+    wait_until("the sweep", || !file.exists());
+    on_each("rm -r $d/catalog; mv backup-${d##*/} $d/catalog");
+    cluster.weir(&["up", "--accept-loss"]).succeeds();
+    cluster.weir(&["wait", "raw"]).fails();
+    assert!(is_lost(&cluster));
+}
+
+#[test]
+fn a_file_whose_parts_were_lost_with_the_overflow_does_not_commit_and_writers_go_on() {
+    let cluster = cluster(3, "").memory("32MiB").spill("16MiB").arg("--overflow=shared").start();
+    let line = "exec 3> large; head -c 80M /dev/urandom >&3; sync large; echo synced; read -r";
+    let mut writer = cluster.task(0, "w", line);
+    writer.wait_for_output("synced");
+    let root = root(&cluster);
+    take_away(&cluster);
+    writer.send_line("");
+    script(&cluster, &format!("mkdir -pm 700 {root:?}")).succeeds();
+    writer.fails_with("damaged");
+    cluster.task(0, "w", "for n in {1..30}; do head -c 2M /dev/urandom > $n; done").succeeds();
+}
+
+#[test]
+fn a_restart_makes_nothing_in_the_place_of_an_empty_one_that_is_away() {
+    let cluster = with_raw();
+    stow(&cluster);
+    cluster.task(0, "w", "rm raw").succeeds();
+    take_away(&cluster);
+    cluster.down();
+    cluster.weir(&["up", "--overflow=shared"]).succeeds();
+    let is_made = || cluster.root().join("shared").exists();
+    cluster.wait_status("the servers to look", |status| {
+        is_made() || status.more["problems"].to_string().contains("the folder is missing")
+    });
+    assert!(!is_made());
+}
+
+#[test]
+fn a_discard_fails_while_it_is_away() {
+    let cluster = with_raw();
+    let file = stow(&cluster);
+    take_away(&cluster);
+    cluster.spawn_weir(&["down", "--discard"]).fails_with("mount it and run this again");
+    bring_back(&cluster);
+    cluster.weir(&["down", "--discard"]).succeeds();
+    assert!(!file.exists());
 }
 
 #[test]

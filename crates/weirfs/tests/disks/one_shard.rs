@@ -124,7 +124,16 @@ fn loses_a_member(is_renamed: bool) {
 
 #[test]
 fn a_task_fails_if_the_create_of_its_output_is_undone() {
-    let cluster = nodes(10).start();
+    loses_an_output("", "its name was lost");
+}
+
+#[test]
+fn so_it_does_if_that_had_committed() {
+    loses_an_output("files = [{ path = '*/out', commit = 'close' }]", "whose commit was lost");
+}
+
+fn loses_an_output(rules: &str, cause: &str) {
+    let cluster = Cluster::builder(WEIR, rules).nodes(10).start();
     let root = voters(&cluster).remove(0);
     let (dir, lost) = folder(&cluster, "d", |it| it.is_disjoint(&root));
     cluster.shell(0, &format!("mkdir {dir}")).succeeds();
@@ -135,5 +144,44 @@ fn a_task_fails_if_the_create_of_its_output_is_undone() {
     cluster.kill_together(&Vec::from_iter(lost.iter().copied()));
     go_back(&cluster, &lost);
     writer.send_line("");
-    writer.fails_with("its name was lost");
+    writer.fails_with(cause);
+}
+
+#[test]
+fn a_folder_with_no_rule_may_have_lost_members_too_and_still_has_under_a_later_name() {
+    let rules = "steps.w.tasks = 2
+        files = [{ path = '*/*.vis', writer = 'w', readers = ['r'] }]
+        directories = [{ path = 'scan', readers = ['r'], commit.after = ['done'] }]";
+    let cluster = nodes(7).start();
+    let (dir, lost) = folder_apart(&cluster, "raw");
+    weir_testkit::operator::apply(&cluster, rules);
+    cluster.task(0, "w", &format!("mkdir {dir}; echo > {dir}/a.vis; echo > done")).succeeds();
+    back_up_all(&cluster, &lost);
+    cluster.task(0, "w", &format!("echo > {dir}/b.vis")).succeeds();
+    stop_all(&cluster, &lost);
+    go_back(&cluster, &lost);
+    cluster.task(1, "r", &format!("ls {dir}")).fails_with("Input/output error");
+    cluster.shell(0, &format!("mv {dir} scan")).succeeds();
+    cluster.weir(&["wait", "scan"]).fails();
+    cluster.shell(0, &format!("mv scan {dir}")).succeeds();
+    cluster.weir(&["expect", &dir, "--files", "1"]).succeeds();
+    assert_eq!(cluster.task(1, "r", &format!("ls {dir}")).succeeds(), "a.vis\n");
+}
+
+#[test]
+fn a_directory_whose_mkdir_was_lost_does_not_fire_on_later_members() {
+    let rules = "steps.w.tasks = 2
+        directories = [{ path = '*/scan*', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = nodes(7).start();
+    let (top, lost) = folder_apart(&cluster, "top");
+    let (dir, _) = folder(&cluster, &format!("{top}/scan"), |it| *it == lost);
+    weir_testkit::operator::apply(&cluster, rules);
+    back_up_all(&cluster, &lost);
+    cluster.task(0, "w", &format!("mkdir -p {dir}; echo > {dir}/a")).succeeds();
+    stop_all(&cluster, &lost);
+    go_back(&cluster, &lost);
+    cluster.task(0, "w", &format!("mkdir -p {dir}; echo > {dir}/b")).succeeds();
+    let is_listed = cluster.task(1, "r", &format!("ls {dir}")).wait().status.success();
+    let answers = weir_testkit::Answers { right: false, wrong: true };
+    weir_testkit::known_bug("accepted-loss-fires-half-a-directory", is_listed, answers);
 }

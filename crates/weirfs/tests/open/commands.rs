@@ -16,19 +16,6 @@ fn a_drain_lets_a_file_have_its_last_close() {
 }
 
 #[test]
-fn the_sum_of_committed_bytes_does_not_wrap_round() {
-    let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "make", "truncate -s 1E {1..21}").succeeds();
-    let status = cluster.wait_status("the commits", |status| status.files.committed == 21);
-    let answers = Answers { right: Some(u64::MAX), wrong: Some(5 << 60) };
-    known_bug(
-        "status-sum-of-bytes-wraps-round",
-        status.files.more["committed_bytes"].as_u64(),
-        answers,
-    );
-}
-
-#[test]
 fn a_line_refuses_to_run_without_what_its_caller_fed_the_task_later() {
     let cluster = Cluster::start(WEIR, "files = [{ path = 'raw', readers = ['w'] }]");
     resumed(paused(cluster.task(0, "w", "echo paused; read -r; false"))).fails();

@@ -3,22 +3,6 @@
 use crate::*;
 
 #[test]
-fn a_hole_that_is_renamed_does_not_meet_a_bytes_rule() {
-    let cluster = Cluster::start(WEIR, "files = [{ path = 'a.vis', commit = { bytes = 4 } }]");
-    cluster.task(0, "size", "truncate -s 4 a.tmp").succeeds();
-    let writer = paused(cluster.task(
-        0,
-        "w",
-        "mv a.tmp a.vis; echo paused; read -r; echo sky | dd of=a.vis conv=notrunc",
-    ));
-    let reader = settled(&cluster, cluster.task(1, "r", r"tr '\0' 0 <a.vis"));
-    resumed(writer).wait();
-    let found = answer(reader);
-    let answers = Answers { right: "sky", wrong: "0000" };
-    known_bug("renamed-hole-meets-a-bytes-rule", &*found, answers);
-}
-
-#[test]
 fn the_fifo_of_a_task_that_fails_is_no_flag() {
     let rules = "files = [{ path = 'raw', commit.after = ['checked'] }, { path = 'checked', writer = 'check' }]";
     let cluster = Cluster::start(WEIR, rules);
@@ -47,18 +31,10 @@ fn a_dash_script_reads_its_redirected_output_on_another_node() {
 }
 
 #[test]
-fn the_longer_of_two_capio_patterns_wins() {
-    let cluster = Cluster::start(WEIR, "");
-    let rules = r#"{"name": "night", "IO_Graph": [{"name": "r", "input_stream": ["images/final"]},
-        {"name": "w", "output_stream": ["images/final"], "streaming": [
-            {"name": ["*.dat"], "committed": "on_close", "mode": "no_update"},
-            {"dirname": ["images/final"], "committed": "on_termination", "mode": "update"}]}]}"#;
-    std::fs::write(cluster.root().join("night.json"), rules).unwrap();
-    cluster.weir(&["apply", "night.json"]).succeeds();
-    let writer = paused(cluster.task(0, "w", "mkdir -p images/final; cd images/final; echo one >a.dat; echo paused; read -r; echo two >>a.dat"));
-    let reader = settled(&cluster, cluster.task(1, "r", "cat images/final/a.dat"));
-    resumed(writer).wait();
-    let found = answer(reader);
-    let answers = Answers { right: "one two", wrong: "one" };
-    known_bug("capio-shorter-pattern-wins", &*found, answers);
+fn a_small_hole_that_is_renamed_does_not_meet_a_bytes_rule() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'a.vis', commit.bytes = 4 }]");
+    cluster.task(0, "size", "truncate -s 4 a.tmp").succeeds();
+    let is_committed = cluster.task(0, "w", "mv a.tmp a.vis").wait().status.success();
+    let answers = Answers { right: false, wrong: true };
+    known_bug("renamed-hole-meets-a-bytes-rule", is_committed, answers);
 }

@@ -6,7 +6,6 @@ mod as_root;
 mod calls;
 mod commands;
 mod commits;
-mod copies;
 mod firing;
 mod handles;
 mod levels;

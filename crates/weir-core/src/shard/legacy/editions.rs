@@ -54,6 +54,8 @@ pub(in crate::shard) enum Since {
     TransfersHaveReceipts,
     /// A directory that gets its rule while a loss is being mended may have lost members too.
     MendingDoubtsMembers,
+    /// A file with no rule has the copies of the store that it is in.
+    StoresHaveCopies,
     /// A directory misses a failed member that is taken away, and keeps its vacancies through a rename.
     FailuresOutlastFiles,
     /// An attempt's sealed output commits even if all its holders are retired.
@@ -79,7 +81,7 @@ impl Following {
             | OnlyTasksDateDirectories
             | RemoversKeepNames => 5,
             TransfersHaveReceipts => 6,
-            MendingDoubtsMembers => 7,
+            MendingDoubtsMembers | StoresHaveCopies => 7,
             FailuresOutlastFiles => 7,
             SealedOutputsCommit | VersionsBehindAreKept | RestoredVersionsFreeNothing => 7,
         };

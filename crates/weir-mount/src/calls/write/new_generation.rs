@@ -90,6 +90,12 @@ pub(crate) async fn start(
         Origin::Same { of, .. } | Origin::Moved { of, .. } | Origin::Linked { of, .. } => Some(of),
         Origin::New { .. } | Origin::Emptied { .. } | Origin::Copy { .. } => None,
     };
+    // Nothing says where its holes are. So its zeros neither count as written nor are final.
+    let is_unfilled =
+        terms.shape.declared_bytes.is_some() && original.is_some_and(|of| of.shape.has_hole);
+    if is_unfilled {
+        (terms.shape.streamed, terms.outlasts_tasks) = (false, true);
+    }
     let mark = match origin {
         Origin::Copy { of, .. } => of.mark(path),
         Origin::Same { of, .. } | Origin::Moved { of, .. } | Origin::Linked { of, .. } => {
@@ -190,7 +196,7 @@ pub(crate) async fn start(
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     taking::writes_over(call, place, &entry);
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
-    hold.growing().zeros_end.store(zeros_end.into_inner(), Relaxed);
+    hold.growing().zeros_end.store(if is_unfilled { 0 } else { zeros_end.into_inner() }, Relaxed);
     if !Arc::ptr_eq(&first_rules, &node.pipeline()) {
         hold.growing().follow_rules(&first_rules, &node.pipeline());
     }

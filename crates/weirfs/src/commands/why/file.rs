@@ -71,7 +71,13 @@ impl Case<'_> {
 
     fn committed(&mut self, generation: &Generation, bytes: u64, rule: Option<&FileRule>) {
         let bytes = text::count(bytes, "byte");
-        if generation.is_lost() {
+        if generation.is_lost() && generation.is_in_overflow() {
+            self.say(format!(
+                "{} is lost: it was committed with {bytes}, and its file in the overflow is damaged or missing",
+                self.path
+            ));
+            return self.remedy("restore the overflow's folder, or write it again");
+        } else if generation.is_lost() {
             self.say(format!(
                 "{} is lost: it was committed with {bytes}, and no running node has a copy",
                 self.path
