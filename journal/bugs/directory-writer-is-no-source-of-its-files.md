@@ -6,7 +6,7 @@
 
 **Cause.** Sources came from the rules for the matches and below them. An unrelated `**` rule then gave the only one.
 
-**Fix.** Unless the matches have a writer of their own, the writers of the directories and stores above them are sources too.
+**Fix.** Unless the matches have a writer of their own, the writers of the directories and stores above them are sources too, if those list the step as a reader.
 
 **Cost.** The workers wait for those steps.
 

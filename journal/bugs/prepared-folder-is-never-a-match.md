@@ -7,6 +7,7 @@
 **Cause.** The scout took every task of the step for an attempt.
 
 **Fix.** The queue keeps when its first worker came, and the keys of up to 16,384 other tasks since. The scout asks it about each maker.
+A task whose id is a match counts as an attempt even so, or the output of a trial by hand would be worked on. The scout must have come by that match already, as it has if the two lie in one folder.
 
 **Cost.** One question in each round for each of the step's tasks that has made a folder or a link that matches. A queue from 0.10.0 takes its earlier tasks for attempts.
 

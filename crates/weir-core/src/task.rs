@@ -331,7 +331,7 @@ fn bytes_of<'a>(words: impl IntoIterator<Item = &'a Name>) -> usize {
 }
 
 /// The [`Launch::key`] of a task with an id.
-pub(crate) fn task_key(step: &str, id: &[u8]) -> u64 {
+pub fn task_key(step: &str, id: &[u8]) -> u64 {
     digest(!digest(0, [step.as_bytes()]), [id])
 }
 

@@ -82,7 +82,9 @@ impl Pipeline {
                     .ok_or_else(too_complex)?
                     .into_iter()
                     .map(|it| &self.directories[it]);
-                all.extend(dirs.map(|rule| (rule.writer.as_deref(), rule.is_reader(step))));
+                all.extend(
+                    dirs.filter(|it| it.is_reader(step)).map(|it| (it.writer.as_deref(), true)),
+                );
                 let stores = above
                     .takers(&files)
                     .ok_or_else(too_complex)?
@@ -215,6 +217,7 @@ mod tests {
             directories = [{ path = "raw/*", writer = "ingest", readers = ["cal"], commit = "exit" }]
         "#;
         assert_eq!(sources(rules, "cal", "raw/*/*.vis").unwrap(), "ingest plan");
+        assert_eq!(sources(rules, "other", "raw/*/*.vis").unwrap(), "plan");
         assert_eq!(sources(rules, "cal", "a.zarr/c/[0-9]").unwrap(), "cube plan");
     }
 

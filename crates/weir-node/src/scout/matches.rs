@@ -200,10 +200,19 @@ impl Scout {
             let ask =
                 Request::Query(Query::Queue(QueueQuery::WasAttempt(self.step.clone(), maker)));
             let is_own = self.node.roster(|roster| roster.level < Level::SETTLED)
-                || self.node.call(ask).await != Err(Refusal::NotFound);
+                || self.node.call(ask).await != Err(Refusal::NotFound)
+                || self.is_named_after_a_match(maker);
             self.makers.insert(maker.number, is_own);
         }
         self.makers[&maker.number]
+    }
+
+    /// Such a task may have been run by hand before there was a queue.
+    fn is_named_after_a_match(&self, task: Attempt) -> bool {
+        let mut known = self.folders.keys().chain(self.seen.keys()).chain(self.news.keys());
+        known.any(|path| {
+            weir_core::task_key(&self.step, path) == task.key && self.each.matches(path)
+        })
     }
 
     fn sight(

@@ -422,3 +422,12 @@ fn a_new_match_does_not_need_an_input_that_went_with_last_nights() {
         cluster.weir(&["reset"]).succeeds();
     }
 }
+
+#[test]
+fn the_folder_of_a_run_by_hand_before_any_worker_is_no_match() {
+    let cluster = start("'until-deleted'", "", "");
+    cluster.task(0, "ingest", "mkdir raw/a").succeeds();
+    named(&cluster, 1, "cal", "raw/a", "mkdir raw/a.out").succeeds();
+    ends(&cluster, worker(&cluster, 1, "raw/*", "mkdir -p $1.out"), 0);
+    assert_eq!(runs(&cluster), 1);
+}
