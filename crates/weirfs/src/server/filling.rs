@@ -53,7 +53,16 @@ impl Server {
         {
             sleep(ASK_EVERY).await;
         }
-        self.await_filler(dir, path, ancestors).await?;
+        let mut dirs = vec![(dir, path.clone())];
+        let visit = |found: weir_node::Walked| {
+            if let Kind::Dir(below) = found.entry.kind {
+                dirs.push((below, path.join(&found.path)));
+            }
+        };
+        self.node.walk(dir, visit).await;
+        for (dir, path) in dirs {
+            self.await_filler(dir, &path, ancestors).await?;
+        }
         // Its maker may have added files, and ended, since the first look.
         self.wait(path, saved, caller).await
     }
@@ -61,7 +70,6 @@ impl Server {
     /// Waits until the log has the end of the process that fills `dir`, unless that is among `ancestors`.
     async fn await_filler(&self, dir: DirId, path: &Name, ancestors: &[u32]) -> Result<()> {
         loop {
-            self.node.sync(Topic::Dir(dir)).await;
             let Some(filler) = self.node.look(dir, |view| view.info().filler_at(path)).await else {
                 return Ok(());
             };
@@ -72,10 +80,14 @@ impl Server {
                 filler.pid,
                 if filler.has_failed { "failed" } else { "lost its node" }
             );
-            if ancestors.contains(&filler.pid) {
+            // The maker of a folder above has left this one to another, which may run all night.
+            if ancestors.contains(&filler.pid)
+                || self.is_filling(dir, path, ancestors).await == Some(true)
+            {
                 return Ok(());
             }
             sleep(ASK_EVERY).await;
+            self.node.sync(Topic::Dir(dir)).await;
         }
     }
 

@@ -33,3 +33,15 @@ fn a_wait_for_a_folder_fails_if_its_makers_node_is_lost_until_it_is_accepted() {
     cluster.weir(&["accept", "store"]).succeeds();
     cluster.weir(&["wait", "store"]).succeeds();
 }
+
+#[test]
+fn a_failure_counts_for_the_folders_above_until_its_own_is_removed() {
+    let cluster = Cluster::start(WEIR, "");
+    let line = r#"os.makedirs("out/store"); open("out/store/0", "w").close(); sys.exit(1)"#;
+    for _ in ["it makes out", "it finds out"] {
+        cluster.shell(0, &python(line)).fails();
+        cluster.spawn_weir(&["wait", "out"]).fails_with("that was filling it");
+        cluster.weir(&["rm", "-r", "out/store"]).succeeds();
+        cluster.weir(&["wait", "out"]).succeeds();
+    }
+}

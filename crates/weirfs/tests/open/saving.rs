@@ -39,3 +39,25 @@ fn a_wait_fails_for_a_folder_whose_maker_was_killed_before_its_first_file() {
         Answers { right: Some(1), wrong: Some(0) },
     );
 }
+
+/// What a wait gives for the store `b`, which only the night before `between` has brought.
+fn wait_for_last_nights_store(between: &str) -> Option<i32> {
+    let rules = "steps.cube.tasks = 1
+        files = [{ path = '*', save_to = 'results' }]
+        directories = [{ path = '*', writer = 'cube', commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "cube", "mkdir b; echo monday >b/0").succeeds();
+    script(&cluster, &format!("weir wait --saved b; weir rm -r /b; {between}")).succeeds();
+    cluster.task(0, "cube", "true").succeeds();
+    cluster.weir(&["wait", "--saved", "b"]).status.code()
+}
+
+#[test]
+fn a_reset_of_a_directorys_writer_begins_a_night() {
+    let found = wait_for_last_nights_store("weir reset cube");
+    known_bug(
+        "reset-of-a-directorys-writer-dates-no-night",
+        found,
+        Answers { right: Some(1), wrong: Some(0) },
+    );
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
-use weir_core::{DirId, DirInfo, Filler, Level, Note, Request, ShardOp, Topic, digest};
+use weir_core::{DirId, Filler, Level, Note, Request, ShardOp, Topic, digest};
 use weir_node::Node;
 use weir_node::awaiting::Place;
 
@@ -16,36 +16,33 @@ use crate::waits::waiters::Awaited;
 const MOST_TOLD: usize = 1 << 16;
 const TOLD_AT_ONCE: usize = 64;
 
-/// Comes before such a process makes a name that is no directory, or writes over one.
-pub(super) async fn will_add(
-    call: &Call,
-    place: &Place,
-    above: Vec<(DirId, DirInfo)>,
-) -> Result<()> {
+/// Comes before such a process makes a name that is no directory, or writes over one. Only its own directory
+/// is told, so that a failure goes with what it has spoilt.
+pub(super) async fn will_add(call: &Call, place: &Place) -> Result<()> {
     let (node, process) = (&call.fs.node, call.process());
     if process.pid == 0 || node.roster(|all| all.level) < Level::SETTLED {
         return Ok(());
     }
-    for (dir, info) in above {
-        let earlier = info.filler_at(&info.path);
-        let is_vacant = match earlier {
-            Some(it) => it.has_failed || node.roster(|all| all.is_retired(it.node)),
-            None => process.task.directories.has_written_in(&info.path).is_some(),
-        };
-        if !is_vacant || info.maker.is_some() || node.pipeline().dir_rule(&info.path).is_some() {
-            continue;
-        }
-        let command = digest(0, [&weir_process::command_line(process.pid).await[..]]);
-        call.serving(&place.path).await?;
-        if let Some(home) = node.incarnation()
-            && earlier.is_none_or(|it| it.command == command)
-        {
-            let path = digest(0, [&info.path[..]]);
-            let filler = Filler { node: home, pid: process.pid, command, path, has_failed: false };
-            // Even if it is killed meanwhile, its end must follow.
-            let begun = call.fs.runtime.spawn(begin(node.clone(), process.clone(), dir, filler));
-            drop(call.wait(&place.path, Awaited::Cluster, begun).await?);
-        }
+    let dir = place.dir;
+    let info = call.look(dir, &place.path, |view| view.info().clone()).await?;
+    let earlier = info.filler_at(&info.path);
+    let is_vacant = match earlier {
+        Some(it) => it.has_failed || node.roster(|all| all.is_retired(it.node)),
+        None => process.task.directories.has_written_in(&info.path).is_some(),
+    };
+    if !is_vacant || info.maker.is_some() || node.pipeline().dir_rule(&info.path).is_some() {
+        return Ok(());
+    }
+    let command = digest(0, [&weir_process::command_line(process.pid).await[..]]);
+    call.serving(&place.path).await?;
+    if let Some(home) = node.incarnation()
+        && earlier.is_none_or(|it| it.command == command)
+    {
+        let path = digest(0, [&info.path[..]]);
+        let filler = Filler { node: home, pid: process.pid, command, path, has_failed: false };
+        // Even if it is killed meanwhile, its end must follow.
+        let begun = call.fs.runtime.spawn(begin(node.clone(), process.clone(), dir, filler));
+        drop(call.wait(&place.path, Awaited::Cluster, begun).await?);
     }
     Ok(())
 }

@@ -33,14 +33,7 @@ pub(crate) async fn will_add(call: &Call, place: &Place) -> Result<()> {
     call.process().task.directories.will_write(&place.path);
     Box::pin(will_change(call, place, Effect::Adds)).await?;
     match call.identity().attempt {
-        None => {
-            let tell = async {
-                let dirs =
-                    call.wait(&place.path, Awaited::Cluster, above(&call.fs.node, place)).await?;
-                super::fillers::will_add(call, place, dirs).await
-            };
-            Box::pin(tell).await
-        }
+        None => Box::pin(super::fillers::will_add(call, place)).await,
         Some(_) => Ok(()),
     }
 }
