@@ -12,9 +12,13 @@
 **Fix.** From level 12, a folder with no rule is told of its maker before that writes its first file there, and again when the process has ended. The wait gives 1 if it ended badly, or if its node was lost first.
 The same command line takes the folder over when it writes there again. `weir accept`, or a rename, takes the folder as it is.
 
+**What failed.** Independent testing found three faults in the first version, which told every folder above a file and looked only at the named one.
+A failure outlasted its store in the folder above (`sound-folder-keeps-an-old-fillers-failure`), and a wait for an older folder above missed it (`wait-above-a-killed-programs-store-gives-0`). Now only a file's own folder is told, and the wait looks below.
+And a pool's workers counted as failed for the `SIGTERM` that ends them (`pools-sound-stores-are-refused`). `firing fillers` covers all three.
+
 **Cost.** Two more entries in the log for each folder that a program outside `weir run` makes and fills. Its first file there waits for one of them.
 
 **What is left.** Where the kernel shows no status, as Linux 6.1 does not to an ordinary user, the maker counts as having ended well. Otherwise every wait after a `cp -r` would give 1 there.
-A folder that is still empty is not told, nor are those after a process's first 65,536.
+A folder that is still empty is not told, nor are those after a process's first 65,536. A wait that names no path, a ruled directory or a task's folder does not look for such failures below it.
 
 **Tests.** `firing fillers::a_wait_for_a_folder_fails_if_its_maker_is_killed_until_that_is_run_again` and `…_if_its_makers_node_is_lost_until_it_is_accepted`.

@@ -45,3 +45,13 @@ fn a_failure_counts_for_the_folders_above_until_its_own_is_removed() {
         cluster.weir(&["wait", "out"]).succeeds();
     }
 }
+
+#[test]
+fn a_worker_that_its_owner_dismisses_has_not_failed() {
+    let cluster = Cluster::start(WEIR, "");
+    let pool = r#"done, tell = os.pipe(); worker = os.fork()
+if not worker: os.mkdir("store"); open("store/0", "w").close(); os.write(tell, b"x"); input()
+os.read(done, 1); os.kill(worker, 15); os.wait()"#;
+    cluster.shell(0, &python(pool)).succeeds();
+    cluster.weir(&["wait", "store"]).succeeds();
+}

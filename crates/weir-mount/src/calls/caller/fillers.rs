@@ -1,5 +1,7 @@
 //! Telling a directory that a process outside `weir run` is filling it, and then how that has ended.
 
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
@@ -50,7 +52,8 @@ pub(super) async fn will_add(call: &Call, place: &Place) -> Result<()> {
 async fn begin(node: Node, process: Arc<Process>, dir: DirId, filler: Filler) {
     let mut told = process.task.directories.told.lock().await;
     if told.is_empty() {
-        tokio::spawn(see_out(node.clone(), process.clone()));
+        let is_worker = weir_process::unwinding::pool_owner(process.pid).is_some();
+        tokio::spawn(see_out(node.clone(), process.clone(), is_worker));
     }
     if told.len() < MOST_TOLD {
         told.push((dir, filler));
@@ -60,9 +63,14 @@ async fn begin(node: Node, process: Arc<Process>, dir: DirId, filler: Filler) {
     }
 }
 
-async fn see_out(node: Node, process: Arc<Process>) {
+async fn see_out(node: Node, process: Arc<Process>, is_worker: bool) {
     process.life.recorded().await;
-    let is_well = process.life.status().map_or(!process.life.seems_killed(), |it| it.success());
+    // A pool ends its workers so, however their work went.
+    let is_dismissed = |status: ExitStatus| is_worker && status.signal() == Some(libc::SIGTERM);
+    let is_well = process
+        .life
+        .status()
+        .map_or(is_worker || !process.life.seems_killed(), |it| it.success() || is_dismissed(it));
     let told = std::mem::take(&mut *process.task.directories.told.lock().await);
     let end = |(dir, by)| tell(&node, dir, Note::Filled { by, is_well });
     stream::iter(told).for_each_concurrent(TOLD_AT_ONCE, end).await;

@@ -1,0 +1,11 @@
+# Reset of a directory's writer dates no night
+
+**Found by** independent testing of [a fix](wait-saved-takes-a-copy-of-what-never-came.md): `reset-of-a-directorys-writer-dates-no-night`.
+
+**How it shows.** After `weir reset STEP`, for a step that only a directory's rule names as a store's writer, `weir wait --saved` takes last night's copy of a store that never came.
+
+**Cause.** A reset dates only the steps that a saving file rule names. It should date directories' writers too.
+
+**Open.** No fix has been tried.
+
+**Test.** `open saving::a_reset_of_a_directorys_writer_begins_a_night`, which is marked as known to fail.
