@@ -11,6 +11,6 @@
 A task whose output had already committed in the lost time still gave 0. So a task that exits 0 now looks up each of its commits that began before the last roll call, and fails if one is unfinished again or forgotten.
 Failing every task that ran through an accepted loss was rejected, since that would fail sound files in other shards.
 
-**Cost.** After a roll call, a lookup for each earlier commit of a running task, whose end waits for those shards. Only a task's first 65,536 commits are remembered.
+**Cost.** After a roll call, a lookup for each earlier commit of a running task, whose end waits for those shards. Only a task's first 65,536 commits are remembered, and a rename that is undone goes unnoticed.
 
 **Tests.** `disks one_shard::a_task_fails_if_the_create_of_its_output_is_undone` and `so_it_does_if_that_had_committed`.
