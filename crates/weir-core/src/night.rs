@@ -49,7 +49,7 @@ pub struct Work {
     #[serde(default, deserialize_with = "crate::added")]
     pub sealed_at: u64,
     /// Under `after`, a task whose failed member has been taken away. It does not fire until that member is back
-    /// or the task has succeeded.
+    /// or the task has succeeded. So it is with a task that has made it after its flag, or in place of a held one.
     #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
     pub held_for: Option<Attempt>,
 }
@@ -86,6 +86,10 @@ pub enum Note {
     Filled {
         by: Filler,
         is_well: bool,
+    },
+    /// It has taken the place of one that was [made](DirInfo::made_at) then, and has no fewer members.
+    Remade {
+        made_at: u64,
     },
 }
 

@@ -39,6 +39,13 @@ pub enum ShardOp {
         made_at: u64,
         #[serde(default, deserialize_with = "crate::added")]
         maker: Option<Attempt>,
+        /// It is [held](crate::Work::held_for) for its maker. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+        #[serde(
+            default,
+            deserialize_with = "crate::added",
+            skip_serializing_if = "std::ops::Not::not"
+        )]
+        is_held: bool,
     },
     /// The first half of `rmdir`, in the directory's own shard. Refused unless it is empty.
     DropDir {
@@ -546,7 +553,8 @@ pub enum RootOp {
         task: TaskId,
         earlier: u64,
     },
-    /// The files that a task left growing ([`Ending::is_provisional`]) have committed, or one has failed.
+    /// The files that a task left growing ([`Ending::is_provisional`]) have committed, or one has failed. If
+    /// `ending` is provisional again, only files that its script has open are left, and those hold no directory.
     Settle {
         task: TaskId,
         succeeded: bool,

@@ -169,7 +169,7 @@ pub struct Ending {
 /// What a success comes with, from [`Level::SETTLED`](crate::Level::SETTLED) on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Caveats {
-    /// It is provisional, and for no file that its script has open.
+    /// It is provisional, and not only for files that its script has open.
     pub holds_directories: bool,
     /// Its `weir run` may be killed and run again while it is on its way. If a run that could be that
     /// one is known, it is refused with [`Refusal::Changed`](crate::Refusal::Changed), and its node looks again.

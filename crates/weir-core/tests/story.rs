@@ -100,7 +100,13 @@ impl Cluster {
             0,
             Request::Shard(
                 child.shard(),
-                ShardOp::MakeDir { dir: child, path: name.into(), made_at: 0, maker: None },
+                ShardOp::MakeDir {
+                    dir: child,
+                    path: name.into(),
+                    made_at: 0,
+                    maker: None,
+                    is_held: false,
+                },
             ),
         )
         .unwrap();

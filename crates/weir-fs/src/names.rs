@@ -35,13 +35,28 @@ impl<H: Host> Fs<H> {
         meta: Meta,
         maker: Option<weir_core::Attempt>,
     ) -> Result<Entry, Refusal> {
+        self.mkdir_held(parent, name, meta, maker, false).await
+    }
+
+    /// With `is_held`, it does not fire until its maker has succeeded.
+    pub async fn mkdir_held(
+        &self,
+        parent: DirId,
+        name: Name,
+        meta: Meta,
+        maker: Option<weir_core::Attempt>,
+        is_held: bool,
+    ) -> Result<Entry, Refusal> {
         let node = self.clone();
         self.for_caller(move |wait| async move {
             let path = wait.prepare(node.path_of(parent, &name)).await?;
             let child = wait.prepare(node.when_serving(|core| core.new_dir(parent, &path))).await?;
             let made_at = wait.prepare(node.made_at(&path)).await?;
-            node.alter(child, ShardOp::MakeDir { dir: child, path: path.clone(), made_at, maker })
-                .await?;
+            node.alter(
+                child,
+                ShardOp::MakeDir { dir: child, path: path.clone(), made_at, maker, is_held },
+            )
+            .await?;
             let link = ShardOp::LinkDir { dir: parent, name: name.clone(), meta, child };
             let link = node.with_number(link, child, path.clone(), maker).await?;
             let linked = node.alter(parent, link).await;

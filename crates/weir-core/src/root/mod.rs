@@ -161,6 +161,9 @@ impl Root {
                     .for_each(|it| self.publish_step(it, output));
                 return Ok(outcome);
             }
+            RootOp::Settle { task, ending: Ending { is_provisional: true, .. }, .. } => {
+                self.steps.let_directories_fire(task)
+            }
             RootOp::Settle { task, succeeded, ending } => {
                 let was_provisional = self.settle(task, succeeded, ending, output);
                 return if was_provisional { Ok(outcome) } else { Err(Refusal::Changed) };

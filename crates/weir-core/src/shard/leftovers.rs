@@ -220,8 +220,12 @@ mod tests {
             }
             let dir = DirId { serial: nth << 16, ..DirId::ROOT };
             let maker = Some(attempt(7, 1 + nth % 2));
-            apply(&mut shard, nth, ShardOp::MakeDir { dir, path: "d".into(), made_at: 0, maker })
-                .unwrap();
+            apply(
+                &mut shard,
+                nth,
+                ShardOp::MakeDir { dir, path: "d".into(), made_at: 0, maker, is_held: false },
+            )
+            .unwrap();
         }
         let (mut names, mut directories) = (BTreeSet::new(), 0);
         let mut next = Some(LeftoverQuery::before(attempt(7, 2)));

@@ -289,8 +289,11 @@ impl Shard {
             }
             ShardOp::Restore { dir, name } => return self.restore(dir, name, None, output),
             ShardOp::Undo { dir, name, failed } => self.undo(dir, name, failed, None, output)?,
-            ShardOp::MakeDir { dir, path, made_at, maker } => {
-                self.make_dir(dir, DirInfo { made_at, maker, ..Dir::at(path).info })?
+            ShardOp::MakeDir { dir, path, made_at, maker, is_held } => {
+                self.make_dir(dir, DirInfo { made_at, maker, ..Dir::at(path).info })?;
+                if let Some(maker) = maker.filter(|_| is_held) {
+                    self.dirs.entry(dir).and_modify(|dir| dir.hold_for(maker));
+                }
             }
             ShardOp::DropDir { dir } => self.drop_dir(dir, output)?,
             ShardOp::BeginReplacing(replacement) => {

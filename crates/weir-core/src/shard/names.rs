@@ -567,7 +567,13 @@ mod tests {
         let link = |dir| ShardOp::Symlink { dir, name: "link".into(), meta, link: "x".into() };
         for op in [
             ShardOp::Upkeep(Upkeep::Follow(Box::new(rules))),
-            ShardOp::MakeDir { dir: SET, path: "set".into(), made_at: 0, maker: None },
+            ShardOp::MakeDir {
+                dir: SET,
+                path: "set".into(),
+                made_at: 0,
+                maker: None,
+                is_held: false,
+            },
             link(DirId::ROOT),
             ShardOp::Upkeep(Upkeep::Fire { dir: SET, rules_version: 1, path: None }),
         ] {
@@ -594,8 +600,11 @@ mod tests {
     #[test]
     fn a_firing_that_was_proposed_for_another_path_does_nothing() {
         let (mut shard, dir) = (late_names().0, DirId { serial: 3 << 16, ..SET });
-        apply(&mut shard, ShardOp::MakeDir { dir, path: "set".into(), made_at: 0, maker: None })
-            .unwrap();
+        apply(
+            &mut shard,
+            ShardOp::MakeDir { dir, path: "set".into(), made_at: 0, maker: None, is_held: false },
+        )
+        .unwrap();
         for (path, fires) in [("before", false), ("set", true)] {
             let fire = Upkeep::fire(dir, &path.into(), 1, crate::Level::SETTLED);
             apply(&mut shard, ShardOp::Upkeep(fire)).unwrap();

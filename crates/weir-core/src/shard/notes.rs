@@ -42,6 +42,7 @@ impl Shard {
                 dir.vacancies.vacated.insert(digest(0, [&name[..]]));
             }
             Note::Vacating(_) => {}
+            Note::Remade { made_at } => dir.info.made_at = dir.info.made_at.min(made_at),
             Note::Mended(number) => dir.vacancies.failed.retain(|_, task| task.number != number),
             Note::NewNight { began, written_at } => {
                 let rule = self.rules.pipeline.dir_rule(&dir.info.path);
@@ -120,6 +121,11 @@ impl Dir {
             vacated.extend(removed.iter());
             info.work.missing = removed.len() as u64;
         }
+    }
+
+    /// As for a member that can never come back, since none has the empty name.
+    pub(super) fn hold_for(&mut self, maker: Attempt) {
+        self.vacancies.failed.insert(digest(0, [&b""[..]]), maker);
     }
 
     /// See [`Work::held_for`](crate::Work::held_for). The other rules are not met without such a member.

@@ -371,7 +371,13 @@ mod tests {
     fn under_way() -> (Shard, Shard, Transfer) {
         let [mut source, mut target] = [0, 1].map(|id| Shard::new(ShardId(id)));
         [&mut source, &mut target].into_iter().for_each(|shard| follow(shard, 1, HOME));
-        let make = ShardOp::MakeDir { dir: THERE, path: "d".into(), made_at: 0, maker: None };
+        let make = ShardOp::MakeDir {
+            dir: THERE,
+            path: "d".into(),
+            made_at: 0,
+            maker: None,
+            is_held: false,
+        };
         apply(&mut target, 2, make).unwrap();
         let create = Create::new(DirId::ROOT, "a".into(), FILE, Over::Nothing);
         apply(&mut source, 2, ShardOp::Create(create)).unwrap();

@@ -19,6 +19,7 @@ use weir_tasks::expand;
 use self::directory::await_dir;
 pub use self::inflows::{are_over, await_inflows};
 pub use self::prerequisites::{are_committed, await_all};
+pub use self::vacancies::end_holds;
 use crate::awaiting::links::{MOST_LINKS, await_target};
 use crate::awaiting::new_rules::{changed, sources_changed};
 use crate::awaiting::parts;

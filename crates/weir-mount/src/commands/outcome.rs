@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use weir_core::{Ending, GenId, Query, QueueQuery, Refusal, Request, RootOp, TaskId};
+use weir_core::{Ending, GenId, Level, Query, QueueQuery, Refusal, Request, RootOp, TaskId};
 use weir_node::coverage::mark;
 use weir_tasks::by_dir;
 
@@ -84,18 +84,24 @@ pub(super) async fn report(fs: &Fs, state: &TaskState) -> TaskReport {
 
 /// Frees what a task has `read` once its `unfinished` files have committed. If one fails, so has the
 /// task. The root group does that itself if this node is lost. True if the success stands.
+///
+/// The first `own_count` hold its step's directories. Its script has the rest open, and may be waiting for those.
 pub(super) async fn settle_success(
     fs: Arc<Fs>,
     state: Arc<TaskState>,
     task: TaskId,
     unfinished: Vec<Arc<GrowingFile>>,
+    own_count: usize,
     mut read: Vec<GenId>,
 ) -> bool {
-    let ends = unfinished.iter().map(|growing| growing.ended().map(move |()| growing));
+    let ends = unfinished
+        .iter()
+        .enumerate()
+        .map(|(nth, it)| it.ended().map(move |()| (nth < own_count, it)));
     let mut ends = FuturesUnordered::from_iter(ends);
-    let mut failed = None;
+    let (mut failed, mut holding) = (None, own_count);
     while failed.is_none()
-        && let Some(ended) = ends.next().await
+        && let Some((is_own, ended)) = ends.next().await
     {
         failed = report(&fs, &state).await.failed.first().map(ToString::to_string);
         // Nothing has taken the inputs' place.
@@ -106,6 +112,14 @@ pub(super) async fn settle_success(
         // The report has only the files that the task has opened itself.
         if !ended.has_task(|it| it.key == state.key) && !ended.is_deleted() {
             failed = failed.or(ended.failure().map(|why| why.at(&ended.named.path()).to_string()));
+        }
+        holding -= usize::from(is_own);
+        let is_told = fs.node.roster(|roster| roster.level) >= Level::SETTLED;
+        if is_own && holding == 0 && failed.is_none() && !ends.is_empty() && is_told {
+            let ending = Ending { is_provisional: true, ..Ending::default() };
+            drop(
+                fs.node.call(Request::Root(RootOp::Settle { task, succeeded: true, ending })).await,
+            );
         }
     }
     let (succeeded, at_ns) = (failed.is_none(), weir_node::wall_ns());

@@ -246,6 +246,8 @@ impl Task {
         let has_no_others = report.committed_count == 0 && !read.is_empty();
         if report.ok {
             redirected.log_sharing(&self.fs, &self.state).await;
+            let dated = self.state.remade.hand_on_dates(&self.fs.node).map(Ok);
+            drop(self.while_member(Box::pin(dated)).await);
         }
         let own_count = unfinished.len();
         unfinished.extend(redirected.take_outputs(&self.state, has_no_others));
@@ -263,7 +265,7 @@ impl Task {
             ..self.ending(end, &report)
         };
         ending.caveats.holds_directories = is_provisional
-            && unfinished.len() == own_count
+            && own_count > 0
             && self.fs.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED;
         if let Some(outputs) = &outputs {
             ending.attempt =
@@ -296,11 +298,15 @@ impl Task {
             if !bars_leftovers {
                 self.fs.callers.remnants.succeeded(self.tag);
             }
+            let (node, state) = (self.fs.node.clone(), self.state.clone());
+            self.fs.runtime.spawn(async move { state.remade.end_holds(&node).await });
             let (fs, state, id) = (self.fs.clone(), self.state.clone(), self.run.task);
             let settled = match is_provisional {
-                true => {
-                    Some(self.fs.runtime.spawn(settle_success(fs, state, id, unfinished, read)))
-                }
+                true => Some(
+                    self.fs
+                        .runtime
+                        .spawn(settle_success(fs, state, id, unfinished, own_count, read)),
+                ),
                 false => {
                     mark(&self.fs.node, id, &self.run.reader, read).await;
                     retry::succeeded(&fs, &state).await;

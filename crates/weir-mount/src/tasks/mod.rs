@@ -9,6 +9,7 @@ pub mod links;
 pub mod locks;
 pub mod made;
 pub mod others;
+pub mod remade;
 pub mod run;
 mod side_inputs;
 pub mod stale;

@@ -24,6 +24,7 @@ use crate::tasks::links::Links;
 use crate::tasks::locks::TaskLocks;
 use crate::tasks::made::Made;
 use crate::tasks::others::OtherAttempts;
+use crate::tasks::remade::Remade;
 use crate::tasks::run::Run;
 use crate::tasks::stale::StaleAnswers;
 use crate::tasks::totals::Totals;
@@ -78,6 +79,7 @@ pub(crate) struct TaskState {
     /// Empty under `weir run`.
     pub directories: Directories,
     pub links: Links,
+    pub remade: Remade,
     pub sources: Sources,
     pub gaps: Gaps,
     pub others: OtherAttempts,
@@ -147,6 +149,7 @@ impl TaskState {
             made,
             directories,
             links,
+            remade: Remade::default(),
             sources,
             gaps,
             others,

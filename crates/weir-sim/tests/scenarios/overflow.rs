@@ -182,7 +182,7 @@ fn run(seed: u64, bug: Option<Bug>) -> Result<usize, Violation> {
             let dir = server.core(|core, _| core.new_dir(DirId::ROOT, &path)).unwrap();
             // Two in each shard.
             let dir = DirId { serial: dir.serial & !0xffff | (nth % 3), ..dir };
-            let make = ShardOp::MakeDir { dir, path, made_at: 0, maker: None };
+            let make = ShardOp::MakeDir { dir, path, made_at: 0, maker: None, is_held: false };
             server.alter(dir.shard(), make).await.unwrap();
             dirs.push(dir);
         }

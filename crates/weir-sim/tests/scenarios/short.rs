@@ -205,7 +205,8 @@ fn only_an_ending_of_its_own_night_fires_it_before_its_deadline() {
         let reset_at = server.core(|core, _| core.roster().night_began("calibrate"));
         let make = async |path: &str, made_at| {
             let dir = server.core(|core, _| core.new_dir(DirId::ROOT, path.as_bytes())).unwrap();
-            let make = ShardOp::MakeDir { dir, path: path.into(), made_at, maker: None };
+            let make =
+                ShardOp::MakeDir { dir, path: path.into(), made_at, maker: None, is_held: false };
             server.alter(dir.shard(), make).await.unwrap();
             for name in ["a", "b", "c"] {
                 commit(&server, dir, name, None).await;

@@ -8,6 +8,7 @@ mod members;
 mod new_rules;
 mod nights;
 mod records;
+mod remade;
 mod stores;
 mod subfolders;
 

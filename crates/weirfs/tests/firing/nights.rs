@@ -135,3 +135,18 @@ fn a_jobs_open_log_does_not_hold_a_directory() {
         .shell(0, "exec > log; $WEIR run --node n1 --step w -- mkdir -v cal; $WEIR wait cal")
         .succeeds();
 }
+
+#[test]
+fn a_directory_waits_for_a_tasks_own_growing_file_and_not_for_its_log() {
+    let rules = "steps.w.tasks = 1
+        files = [{ path = 'log', writer = 'w' }, { path = 'checked', writer = 'check' },
+            { path = 'gains', writer = 'w', commit.after = 'checked' }]
+        directories = [{ path = 'cal', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let task = "$WEIR run --node n1 --step w -- sh -c 'mkdir -v cal; touch gains'";
+    let job = paused(cluster.shell(0, &format!("exec 3>&1 >log; {task}; {{ {PAUSE}; }} >&3")));
+    cluster.weir(&["wait", "--timeout", "2s", "cal"]).fails();
+    cluster.task(2, "check", "touch checked").succeeds();
+    cluster.weir(&["wait", "cal"]).succeeds();
+    resumed(job).succeeds();
+}

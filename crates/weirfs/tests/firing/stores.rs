@@ -83,3 +83,15 @@ fn a_stores_file_commits_early_only_for_its_writers_own_step() {
         look.fails();
     }
 }
+
+#[test]
+fn under_a_rule_for_any_name_a_folder_is_an_input_once_the_writer_has_worked_in_it() {
+    let cluster = Cluster::start(WEIR, &RULES.replace("*.zarr", "cubes/*"));
+    cluster.shell(0, "mkdir -p cubes/a cubes/notes").succeeds();
+    let writer =
+        paused(cluster.task(0, "w", &format!("touch cubes/a/head; {PAUSE}; echo 0 > cubes/a/0")));
+    cluster.task(1, "r", "test ! -e cubes/notes/0; ls cubes/notes").succeeds();
+    let chunk = waiting_reader(&cluster, "cubes/a/0", "cat cubes/a/0");
+    resumed(writer).succeeds();
+    assert_eq!(chunk.succeeds(), "0\n");
+}

@@ -75,7 +75,13 @@ impl Night {
             rng, bench, shards, clock: 1, night: 0, inputs, workers, told, scout, runs, started, succeeded, successes, tries,
             frees, readers: Vec::new(), freed: BTreeSet::new(),
         };
-        let make = ShardOp::MakeDir { dir: DIRS[1], path: "d".into(), made_at: 0, maker: None };
+        let make = ShardOp::MakeDir {
+            dir: DIRS[1],
+            path: "d".into(),
+            made_at: 0,
+            maker: None,
+            is_held: false,
+        };
         night.log(1, SECOND, make).unwrap();
         night
     }

@@ -85,6 +85,10 @@ impl Steps {
         }
     }
 
+    pub fn let_directories_fire(&mut self, task: TaskId) {
+        self.holding.remove(&task);
+    }
+
     /// What `Roster::provisional` is to say of `step`.
     pub fn provisional(&self, step: &str) -> Option<bool> {
         let reset_at = self.reset_at(step);

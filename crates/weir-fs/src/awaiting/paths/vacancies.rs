@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::{DirId, DirView, Level, Note, Refusal, Request, ShardOp, Tally, Topic};
+use weir_core::{Attempt, DirId, DirView, Level, Note, Refusal, Request, ShardOp, Tally, Topic};
 use weir_rules::DirRule;
 
 use super::prerequisites::end_of;
@@ -17,11 +17,8 @@ pub(super) async fn stays_held(node: &Fs<impl Host>, dir: DirId) -> Why {
     let held_for = |view: &DirView| view.info().work.held_for;
     loop {
         let task = node.wait_for(dir, None, |view, _| held_for(view)).await;
-        let is_stuck = match end_of(node, task).await {
-            Ok(()) => {
-                note(node, dir, Note::Mended(task.number)).await;
-                continue;
-            }
+        let is_stuck = match end_hold(node, dir, task).await {
+            Ok(()) => continue,
             Err(Refusal::Invalid(_)) => !node.roster(|roster| roster.is_worked(task)),
             Err(_) => false,
         };
@@ -34,6 +31,20 @@ pub(super) async fn stays_held(node: &Fs<impl Host>, dir: DirId) -> Why {
         }
         node.sleep(LOOK_EVERY).await;
     }
+}
+
+/// Ends those that can be ended now, since nobody may be waiting.
+pub async fn end_holds(node: &Fs<impl Host>, dir: DirId) {
+    node.sync(Topic::Dir(dir)).await;
+    while let Some(task) = node.look(dir, |view| view.info().work.held_for).await
+        && end_hold(node, dir, task).await.is_ok()
+    {}
+}
+
+async fn end_hold(node: &Fs<impl Host>, dir: DirId, task: Attempt) -> Result<(), Refusal> {
+    end_of(node, task).await?;
+    note(node, dir, Note::Mended(task.number)).await;
+    Ok(())
 }
 
 /// A directory that fired in an earlier night, and has been emptied since, is to be filled again.

@@ -6,7 +6,7 @@ use weir_core::{
     Refusal, Request, ShardOp, Topic,
 };
 use weir_node::Node;
-use weir_node::awaiting::Place;
+use weir_node::awaiting::{Place, are_committed};
 use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use crate::calls::call::Call;
@@ -28,6 +28,29 @@ pub(crate) async fn will_make_dir(call: &Call, place: &Place) -> Result<()> {
     Box::pin(will_change(call, place, Effect::Adds)).await
 }
 
+/// Whether a new directory under `after` is to wait for the caller's success. It would otherwise fire empty on a
+/// flag that is already there, or forget the failure in the one that the caller has taken away.
+pub(crate) async fn holds_new_dir(call: &Call, path: &Name) -> Result<bool> {
+    let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
+    let Some(rule @ DirRule { commit: DirCommit::After(flags), .. }) =
+        remade_rule(call, &pipeline, path)
+    else {
+        return Ok(false);
+    };
+    let flags = weir_tasks::expand(flags, &rule.path, path);
+    Ok(call.process().task.remade.was_held(path)
+        || call.wait(path, Awaited::Cluster, Box::pin(are_committed(node, &flags))).await?)
+}
+
+/// The rule of a directory that the caller's task fills, if a new one at `path` would fare differently under it.
+fn remade_rule<'p>(call: &Call, pipeline: &'p Pipeline, path: &Name) -> Option<&'p DirRule> {
+    pipeline.dir_rule(path).filter(|rule| {
+        !matches!(rule.commit, DirCommit::Files { .. })
+            && call.is_step(|step| fills(step, rule))
+            && call.fs.node.roster(|roster| roster.level) >= Level::SETTLED
+    })
+}
+
 /// Comes before any other name is made or written over.
 pub(crate) async fn will_add(call: &Call, place: &Place) -> Result<()> {
     call.process().task.directories.will_write(&place.path);
@@ -42,6 +65,12 @@ pub(crate) async fn will_add(call: &Call, place: &Place) -> Result<()> {
 pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
     Box::pin(will_change(call, place, Effect::Removes)).await?;
     let pipeline = call.fs.node.pipeline();
+    if let Some(rule) = remade_rule(call, &pipeline, &place.path)
+        && let Some(Entry { kind: Kind::Dir(dir), .. }) = call.entry_at(place).await?
+    {
+        let noted = call.process().task.remade.will_take(&call.fs.node, dir, &place.path, rule);
+        call.wait(&place.path, Awaited::Cluster, Box::pin(noted)).await?;
+    }
     let rule = pipeline.dir_rule(place.path.split().0).filter(|rule| rule.counts(&place.name));
     match call.is_step(|step| rule.is_some_and(|rule| fills(step, rule))) {
         true => note(call, place, place.dir, Note::Vacating(place.name.clone())).await,
@@ -66,6 +95,10 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
         stamp(call, place, dir, &info, effect).await?;
         if adds {
             begin_night(call, place, dir, &info).await?;
+            claim_input(call, place, dir, &info).await?;
+        }
+        if !info.fired && (info.tally.failed > 0 || info.work.held_for.is_some()) {
+            call.process().task.remade.may_hold(dir);
         }
     }
     Ok(())
@@ -180,6 +213,27 @@ async fn begin_night(call: &Call, place: &Place, id: DirId, dir: &DirInfo) -> Re
     match is_filled {
         true => note(call, place, id, Note::NewNight { began, written_at }).await,
         false => Ok(()),
+    }
+}
+
+/// Tells a folder that a file rule matches that its writer works in it, if another has made it. See
+/// [`is_input_folder`](weir_fs::inputs::unfinished::is_input_folder).
+async fn claim_input(call: &Call, place: &Place, id: DirId, dir: &DirInfo) -> Result<()> {
+    let pipeline = call.fs.node.pipeline();
+    let is_news = |own: &Attempt| {
+        dir.work.written_at == 0
+            && dir.maker.is_none_or(|maker| maker.step != own.step)
+            && pipeline.file_rule(&dir.path).is_some_and(|rule| {
+                !rule.readers.is_empty() && rule.writer.as_ref().is_some_and(|it| own.is_of(it))
+            })
+    };
+    // Where a directory rule goes by the date, this must not move it to another night.
+    let at = dir.worked_at().max(1);
+    match call.identity().attempt.filter(is_news) {
+        Some(_) if exit_rule(&pipeline, &dir.path).is_none() => {
+            note(call, place, id, Note::WrittenAt(at)).await
+        }
+        _ => Ok(()),
     }
 }
 

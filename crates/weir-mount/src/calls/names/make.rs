@@ -1,6 +1,6 @@
 //! `mkdir`, `mknod` and `symlink`.
 
-use weir_core::{Entry, Name, Outcome, Refusal, ShardOp, Symlink, Topic};
+use weir_core::{Entry, Kind, Name, Outcome, Refusal, ShardOp, Symlink, Topic};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
@@ -36,9 +36,14 @@ pub(crate) async fn finish_mkdir(call: &Call) -> Result<()> {
 async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
     notes::will_make_dir(call, place).await?;
     let maker = call.process().task.identity.attempt;
-    let made = call.fs.node.mkdir(place.dir, place.name.clone(), new_meta(mode), maker);
+    let is_held = Box::pin(notes::holds_new_dir(call, &place.path)).await?;
+    let made =
+        call.fs.node.mkdir_held(place.dir, place.name.clone(), new_meta(mode), maker, is_held);
     match call.logged(&place.path, made).await? {
         Ok(entry) => {
+            if let (Kind::Dir(dir), true) = (&entry.kind, is_held) {
+                call.process().task.remade.may_hold(*dir);
+            }
             saving::made(call, place, &entry).await?;
             Box::pin(notes::added(call, place)).await.map(|()| entry)
         }

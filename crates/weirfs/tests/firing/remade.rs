@@ -1,0 +1,41 @@
+//! A directory that a task removes and makes again is, to its readers, the one that was there.
+
+use crate::*;
+
+#[test]
+fn a_folder_that_a_retry_makes_afresh_does_not_fire_empty() {
+    let rules =
+        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
+    for (clear, has_flag) in [("rm -r scan", true), ("rm -r scan", false), ("mv scan old", false)] {
+        let cluster = Cluster::start(WEIR, rules);
+        let flag = || cluster.task(0, "schedule", "touch ended").succeeds();
+        named(&cluster, 0, "w", "a", "mkdir scan; touch scan/a; exit 1").fails();
+        has_flag.then(flag);
+        let line = format!("{clear}; mkdir scan; {PAUSE}; touch scan/a scan/b");
+        let retry = paused(named(&cluster, 0, "w", "a", &line));
+        (!has_flag).then(flag);
+        cluster.weir(&["wait", "--timeout", "2s", "scan"]).fails();
+        resumed(retry).succeeds();
+        // Workers go by the firing, and do not wait for it.
+        wait_until("it to fire by itself", || {
+            cluster.weir(&["why", "scan"]).stdout.contains("has fired")
+        });
+        assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a\nb\n");
+    }
+}
+
+#[test]
+fn a_folder_that_a_repeat_makes_afresh_fires_unless_it_is_short() {
+    let rules = "steps.w.tasks = 2
+        directories = [{ path = 'cal/*', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    named(&cluster, 0, "w", "a", "mkdir -p cal/{7,8}; touch cal/{7,8}/a").succeeds();
+    named(&cluster, 0, "w", "b", "touch cal/8/b").succeeds();
+    cluster.weir(&["wait", "cal/7", "cal/8"]).succeeds();
+    let line = format!("rm -r cal/*; mkdir cal/7 cal/8; {PAUSE}; touch cal/7/a cal/8/a");
+    let repeat = paused(named(&cluster, 0, "w", "a", &line));
+    let reader = waiting_reader(&cluster, "cal/7", "ls cal/7");
+    resumed(repeat).succeeds();
+    assert_eq!(reader.succeeds(), "a\n");
+    cluster.task(1, "r", "ls cal/8").fails_with(EIO);
+}
