@@ -157,7 +157,7 @@ async fn await_entry_from(
         why = given_up => why,
         main = main_file_committed(node, path) => Why::NoSuchPart(main),
         () = fired_above_hidden(node, path) => Why::LeftOut,
-        () = fired_above(node, path) => Why::LeftOut,
+        why = fired_above(node, path) => why,
     };
     // The step's end may have reached this node ahead of its last files.
     match walk(node, path, true).await? {
@@ -196,7 +196,7 @@ async fn fired_above_hidden(node: &Fs<impl Host>, path: &Name) {
 }
 
 /// Waits for the firing of a directory that speaks for all below it.
-async fn fired_above(node: &Fs<impl Host>, path: &Name) {
+async fn fired_above(node: &Fs<impl Host>, path: &Name) -> Why {
     let fired = async |dir: Name| {
         let id = match dir.is_empty() {
             true => DirId::ROOT,
@@ -209,7 +209,8 @@ async fn fired_above(node: &Fs<impl Host>, path: &Name) {
             // A count from `weir expect` says nothing of subfolders.
             (info.is_complete_at(&dir) && info.expected_files.is_none()).then_some(())
         };
-        node.wait_for(id, Some(b""), |view, _| has_fired(view.info())).await
+        node.wait_for(id, Some(b""), |view, _| has_fired(view.info())).await;
+        Box::pin(vacancies::await_release(node, id)).await.err().unwrap_or(Why::LeftOut)
     };
     let dirs = node.pipeline().directories_over(path);
     if dirs.is_empty() {
