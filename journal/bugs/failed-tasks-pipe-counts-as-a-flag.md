@@ -6,6 +6,8 @@
 
 **Cause**, from reading the code. A FIFO has no maker, so `committed` in `awaiting/paths.rs` takes it at once.
 
-**Open.** No fix has been tried.
+**Fix.** A FIFO records its task, and counts when a link would: at once under `"close"`, and otherwise once that task has succeeded. `weir wait` goes by the same test.
 
-**Test.** `open commits::the_fifo_of_a_task_that_fails_is_no_flag`, which is marked as known to fail.
+**Cost.** One stored field at level 12. A task that runs all night and makes its flags as FIFOs must give their names `commit = "close"`.
+
+**Test.** `firing flags::the_fifo_of_a_task_that_fails_is_no_flag`.

@@ -8,12 +8,11 @@ Listings ended short with status 0: of `*.flag` beside a count of `*.vis`; of a 
 
 **Fix.** A count ends a rule only if it counts all of that rule's names there. A count from `weir expect` ends no wait in a subfolder. Under `"exit"`, waits in subfolders go by the step's state until the next night. A link whose name has a directory rule is followed once its task has succeeded.
 
-A directory under `after` still does not miss what is removed from its subfolders.
-
 **Cost.** Under a file rule `scan/*` and a count of `*.vis`, a reader that the directory rule does not list waits for the whole step.
 
 **After the fix.** Independent testing of the fix (`link-to-a-fired-scan-waits-for-its-maker.sh`) showed that an all-night task's link to a fired scan could not be followed. A link that leads to another of the reader's ruled directories is now followed at once, since that directory's rule is awaited.
 
-**What remains**, from reading and with no test yet. A directory that has fired under `after` does not miss what is removed from its subfolders.
+**Subfolders under `after`.** A repeat or retry that removes a name from a subfolder of a fired directory now holds it. Until that task has succeeded, listings and looks for missing names below it wait, or give `EIO` if nothing runs.
+A first run holds nothing, since a task that runs all night and tidies its scans would stop their readers. The cost is one note at level 12 for each such task and directory.
 
 **Test.** `firing subfolders`.

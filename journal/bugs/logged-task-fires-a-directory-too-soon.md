@@ -6,6 +6,9 @@
 
 **Cause.** One record covers all that a task has left growing, and the directory cannot wait for a job's log.
 
-**Open.** Waiting for every such record [was tried](directory-fires-on-a-provisional-success.md), and hung jobs with one log. The task's own files need to be settled apart from its log.
+**Fix.** A success holds its step's directories if the task has left any file of its own. Once those have committed, its node tells the root group that only the script's files are left.
+Waiting for the whole record [was tried](directory-fires-on-a-provisional-success.md), and hung jobs with one log.
 
-**Test.** `open firing::a_directory_waits_for_the_growing_file_of_a_task_that_prints_into_the_mount`, which is marked as known to fail.
+**Cost.** One more entry in the root group's log for such a task.
+
+**Test.** `firing nights::a_directory_waits_for_a_tasks_own_growing_file_and_not_for_its_log`.

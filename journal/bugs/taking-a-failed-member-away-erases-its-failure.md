@@ -10,7 +10,7 @@ A retry's `rm` of its failed chunk fired the `after` scan without it, and the re
 
 **Cost.** An operator who deletes a failed member must also run `weir expect`. One stored field and one note are new at level 12.
 
-**After the fix.** At first the file of a program outside `weir run` held the directory too. Independent testing of the fix (`removed-draft-holds-a-whole-scan.sh`) and the simulator showed that a killed copier's temporary file then stops a whole scan, since it has no success and its name never comes back. Such a file now holds nothing once it is removed, as in 0.10.0. A hold also goes with its directory, so a retry that removes the whole folder and makes it again is not covered.
+**After the fix.** At first the file of a program outside `weir run` held the directory too. Independent testing of the fix (`removed-draft-holds-a-whole-scan.sh`) and the simulator showed that a killed copier's temporary file then stops a whole scan, since it has no success and its name never comes back. Such a file now holds nothing once it is removed, as in 0.10.0. A hold also went with its directory, which was [another bug](retrys-new-folder-fires-empty.md).
 
 **What remains**, from reading and with no test yet. Removing the failed member of a program outside `weir run` lets its `after` directory fire without it.
 

@@ -113,7 +113,13 @@ impl Trace {
             ..Generation::growing(id, Default::default(), None)
         };
         let meta = Meta { mode: self.mode, ..Meta::default() };
-        Entry { inode, version: 0, meta, kind: Kind::File(File { current, previous: None }) }
+        Entry {
+            inode,
+            version: 0,
+            maker: None,
+            meta,
+            kind: Kind::File(File { current, previous: None }),
+        }
     }
 }
 

@@ -16,6 +16,9 @@ pub struct Entry {
     pub version: u64,
     pub meta: Meta,
     pub kind: Kind,
+    /// The task that made a pipe, from [`Level::SETTLED`](crate::Level::SETTLED) on. Other kinds have their own record.
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
+    pub maker: Option<Box<Attempt>>,
 }
 
 /// The attributes that programs can set. Times count from the Unix epoch.
@@ -502,23 +505,38 @@ pub(crate) struct PackedEntry<K> {
     kind: K,
     age: u64,
     gaps_ns: [i64; 2],
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
+    maker: Option<Box<Attempt>>,
 }
 
 impl Pack for Entry {
     type Form = PackedEntry<Kind>;
 
     fn pack(&self) -> impl Serialize {
-        let Self { inode, version, meta: Meta { mode, atime_ns, mtime_ns, ctime_ns }, ref kind } =
-            *self;
+        let Self {
+            inode,
+            version,
+            meta: Meta { mode, atime_ns, mtime_ns, ctime_ns },
+            ref kind,
+            ref maker,
+        } = *self;
         let gaps_ns = [ctime_ns, atime_ns].map(|ns| mtime_ns.wrapping_sub(ns));
-        PackedEntry { mtime_ns, mode, inode, kind, age: version.wrapping_sub(inode >> 16), gaps_ns }
+        PackedEntry {
+            mtime_ns,
+            mode,
+            inode,
+            kind,
+            age: version.wrapping_sub(inode >> 16),
+            gaps_ns,
+            maker: maker.clone(),
+        }
     }
 
     fn from_form(form: Self::Form) -> Self {
-        let PackedEntry { mtime_ns, mode, inode, kind, age, gaps_ns } = form;
+        let PackedEntry { mtime_ns, mode, inode, kind, age, gaps_ns, maker } = form;
         let [ctime_ns, atime_ns] = gaps_ns.map(|gap_ns| mtime_ns.wrapping_sub(gap_ns));
         let meta = Meta { mode, atime_ns, mtime_ns, ctime_ns };
-        Self { inode, version: age.wrapping_add(inode >> 16), meta, kind }
+        Self { inode, version: age.wrapping_add(inode >> 16), meta, kind, maker }
     }
 }
 

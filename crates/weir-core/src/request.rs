@@ -187,6 +187,12 @@ pub enum ShardOp {
         dir: DirId,
         name: Name,
         meta: Meta,
+        #[serde(
+            default,
+            deserialize_with = "crate::added",
+            skip_serializing_if = "Option::is_none"
+        )]
+        maker: Option<Box<Attempt>>,
     },
     /// Notes that a hard link has been made or removed.
     Twin {
@@ -355,7 +361,13 @@ impl Create {
     pub fn entry(&self) -> Entry {
         let current = crate::Generation::growing(self.generation, self.shape, self.author);
         let kind = crate::Kind::File(crate::File { current, previous: None });
-        Entry { inode: self.inode.unwrap_or_default(), version: 0, meta: self.meta, kind }
+        Entry {
+            inode: self.inode.unwrap_or_default(),
+            version: 0,
+            maker: None,
+            meta: self.meta,
+            kind,
+        }
     }
 }
 

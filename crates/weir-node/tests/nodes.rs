@@ -204,7 +204,7 @@ async fn a_dead_nodes_rename_onto_an_empty_directory_has_happened_or_has_not() {
             log(here, ShardOp::Rename(rename)).await.unwrap();
         }
         let (other, name, meta) = (other.clone(), "in".into(), META);
-        let pipe = Request::Shard(dir.shard(), ShardOp::MakePipe { dir, name, meta });
+        let pipe = Request::Shard(dir.shard(), ShardOp::MakePipe { dir, name, meta, maker: None });
         let made = tokio::spawn(async move { other.call(pipe).await.map(drop) });
         cases.push((nth, if is_renamed { moved } else { dir }, is_renamed, made));
     }

@@ -136,7 +136,12 @@ impl Shard {
         let meta = source.former.as_ref().map_or(old.meta, |former| former.meta);
         let current = Generation { former: None, saved: false, ..source };
         let (inode, kind) = (self.new_inode(output), Kind::File(File { current, previous: None }));
-        self.put(from_dir, &from, Some(Entry { inode, version: 0, meta, kind }), output);
+        self.put(
+            from_dir,
+            &from,
+            Some(Entry { inode, version: 0, maker: None, meta, kind }),
+            output,
+        );
         self.note_crossing(dir, from_dir, output);
         self.entry(dir, &name).map(crate::Outcome::Entry)
     }

@@ -268,11 +268,11 @@ impl Shard {
         match op {
             ShardOp::LinkDir { dir, name, meta, child }
             | ShardOp::FormerLinkDir { dir, name, meta, child } => {
-                return self.link(dir, name, meta, Kind::Dir(child), output);
+                return self.link(dir, name, meta, Kind::Dir(child), None, output);
             }
             ShardOp::Symlink { dir, name, meta, link }
             | ShardOp::FormerSymlink { dir, name, meta, link } => {
-                return self.link(dir, name, meta, Kind::Symlink(link), output);
+                return self.link(dir, name, meta, Kind::Symlink(link), None, output);
             }
             ShardOp::Create(create) => return self.create(member?, create, output),
             ShardOp::FormerRename(rename) => return self.rename(member?, rename, output),
@@ -311,8 +311,8 @@ impl Shard {
                 self.remove(dir, &name, true, output)
             }
             ShardOp::Clear { dir } => return self.clear(dir, output),
-            ShardOp::MakePipe { dir, name, meta } => {
-                return self.link(dir, name, meta, Kind::Pipe, output);
+            ShardOp::MakePipe { dir, name, meta, maker } => {
+                return self.link(dir, name, meta, Kind::Pipe, maker, output);
             }
             ShardOp::Twin { generation, twin, is_linked } => {
                 self.edit(generation, output, |generation| {

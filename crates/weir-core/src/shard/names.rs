@@ -127,6 +127,7 @@ impl Shard {
         name: Name,
         meta: Meta,
         kind: Kind,
+        maker: Option<Box<crate::Attempt>>,
         output: &mut Output,
     ) -> Answer {
         if self.vacancy(dir, &name, false)?.is_some() {
@@ -136,7 +137,7 @@ impl Shard {
         self.enter(
             dir,
             &name,
-            Entry { inode: self.new_inode(output), version: 0, meta, kind },
+            Entry { inode: self.new_inode(output), version: 0, maker, meta, kind },
             output,
         )
     }
@@ -251,8 +252,13 @@ impl Shard {
             start_bytes: basis.bytes,
             ..Generation::growing(id, shape, author)
         });
-        let entry =
-            Entry { inode: chosen.unwrap_or(inode), version: 0, meta, kind: Kind::File(file) };
+        let entry = Entry {
+            inode: chosen.unwrap_or(inode),
+            version: 0,
+            maker: None,
+            meta,
+            kind: Kind::File(file),
+        };
         self.enter(dir, &name, entry, output)
     }
 

@@ -84,7 +84,7 @@ impl Shard {
             let [atime_ns, mtime_ns, ctime_ns] = [output.at_ns; 3];
             // Its mode was lost with its entry.
             let meta = Meta { mode: 0o700, atime_ns, mtime_ns, ctime_ns };
-            self.link(dir, name.clone(), meta, Kind::Dir(child), output)?;
+            self.link(dir, name.clone(), meta, Kind::Dir(child), None, output)?;
             self.moves.open.insert((dir, name), output.version);
         }
         Ok(())

@@ -427,7 +427,12 @@ mod tests {
     fn a_shard_that_is_re_formed_during_a_transfer_answers_its_next_command_truly() {
         let (mut source, ..) = under_way();
         source.reform(3, 0, &mut Output { version: 9, ..Output::default() });
-        let pipe = ShardOp::MakePipe { dir: DirId::ROOT, name: "p".into(), meta: Meta::default() };
+        let pipe = ShardOp::MakePipe {
+            dir: DirId::ROOT,
+            name: "p".into(),
+            meta: Meta::default(),
+            maker: None,
+        };
         assert_eq!(
             apply(&mut source, 10, pipe),
             source.entry(DirId::ROOT, b"p").map(Outcome::Entry)

@@ -80,7 +80,14 @@ async fn committed(
         let current = match entry.kind {
             Kind::Dir(dir) => return await_ruled(node, dir, path).await.map(|()| None),
             Kind::Symlink(link) => return Ok(Some((place, link))),
-            Kind::Pipe => return Ok(None),
+            Kind::Pipe => {
+                match Box::pin(prerequisites::await_pipe(node, path, entry.maker.map(|it| *it)))
+                    .await?
+                {
+                    true => return Ok(None),
+                    false => continue,
+                }
+            }
             Kind::File(file) => file.current,
         };
         let settled = await_settled(node, &place, current.id).await;

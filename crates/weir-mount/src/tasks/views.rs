@@ -156,6 +156,7 @@ mod tests {
                 version: 0,
                 meta: Default::default(),
                 kind: Kind::Dir(id(nth)),
+                maker: None,
             };
             views.came_by(&Place { dir: DirId::ROOT, path: name.clone(), name }, &entry, || {
                 vec![id(1)]

@@ -114,3 +114,15 @@ fn dots_after_a_link_lead_where_they_do_for_the_kernel() {
     cluster.task(0, "w", "touch night/done").succeeds();
     cluster.weir(&["wait", "ready"]).succeeds();
 }
+
+#[test]
+fn the_fifo_of_a_task_that_fails_is_no_flag() {
+    let rules = "files = [{ path = 'raw', commit.after = 'checked' }, { path = 'checked', writer = 'check' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "ingest", "echo sky >raw").succeeds();
+    let check = paused(cluster.task(1, "check", &format!("mkfifo checked; {PAUSE}; exit 1")));
+    cluster.weir(&["wait", "--timeout", "1s", "checked"]).fails();
+    resumed(check).fails();
+    cluster.wait_state(0, "raw", "failed");
+    cluster.weir(&["wait", "checked"]).fails();
+}

@@ -3,21 +3,6 @@
 use crate::*;
 
 #[test]
-fn the_fifo_of_a_task_that_fails_is_no_flag() {
-    let rules = "files = [{ path = 'raw', commit.after = ['checked'] }, { path = 'checked', writer = 'check' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "ingest", "echo sky >raw").succeeds();
-    cluster.task(1, "check", "mkfifo checked; exit 1").fails();
-    let mut reader = settled(&cluster, cluster.task(2, "r", "cat raw"));
-    let answers = Answers { right: false, wrong: true };
-    known_bug(
-        "failed-tasks-pipe-counts-as-a-flag",
-        reader.try_wait().is_some_and(|read| read.stdout == "sky\n"),
-        answers,
-    );
-}
-
-#[test]
 fn a_dash_script_reads_its_redirected_output_on_another_node() {
     let rules = "files = [{ path = 'a', writer = 'w', readers = ['r'], commit = 'exit' }]";
     let cluster = Cluster::start(WEIR, rules);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, try_join_all};
-use weir_core::{Attempt, DirId, Kind, Name, Query, Refusal, Request, Symlink, Topic};
+use weir_core::{Attempt, DirId, Kind, Name, Query, Refusal, Request, Topic};
 use weir_rules::FileCommit;
 
 use super::await_whole;
@@ -69,7 +69,7 @@ async fn counts(node: &Fs<impl Host>, path: &Name) -> Result<bool> {
                 }),
             Kind::Dir(dir) => directory_counts(node, dir, &path).await,
             Kind::Symlink(link)
-                if place.path == path && !link_counts(node, &path, &link).await? =>
+                if place.path == path && !name_counts(node, &path, link.maker).await? =>
             {
                 break;
             }
@@ -81,7 +81,7 @@ async fn counts(node: &Fs<impl Host>, path: &Name) -> Result<bool> {
                 Target::Outside => Ok(true),
                 Target::Missing => break,
             },
-            Kind::Pipe => Ok(true),
+            Kind::Pipe => name_counts(node, &path, entry.maker.map(|it| *it)).await,
         };
     }
     Ok(false)
@@ -95,10 +95,23 @@ async fn directory_counts(node: &Fs<impl Host>, dir: DirId, path: &Name) -> Resu
     Ok(node.look(dir, |view| view.info().is_complete_at(path)).await)
 }
 
-/// A link counts when a file in its place would have committed: at once under `"close"`, and otherwise, or
+/// Waits until a pipe counts, or for a while. It may have been replaced by then.
+pub(super) async fn await_pipe(
+    node: &Fs<impl Host>,
+    path: &Name,
+    maker: Option<Attempt>,
+) -> Result<bool> {
+    let counts = name_counts(node, path, maker).await?;
+    if !counts {
+        node.sleep(10 * FIRST_PAUSE).await;
+    }
+    Ok(counts)
+}
+
+/// A link or a pipe counts when a file in its place would have committed: at once under `"close"`, and otherwise, or
 /// under `weir work`, once its task has succeeded.
-async fn link_counts(node: &Fs<impl Host>, path: &Name, link: &Symlink) -> Result<bool> {
-    let Some(maker) = link.maker else { return Ok(true) };
+async fn name_counts(node: &Fs<impl Host>, path: &Name, maker: Option<Attempt>) -> Result<bool> {
+    let Some(maker) = maker else { return Ok(true) };
     let is_worked = node.roster(|roster| roster.is_worked(maker));
     let commit = node.pipeline().file_rule(path).map(|rule| rule.commit.clone());
     if commit == Some(FileCommit::Close) && !is_worked {
