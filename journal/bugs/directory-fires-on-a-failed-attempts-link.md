@@ -10,6 +10,7 @@ Each attempt linked its chunk into a scan and then checked it. One was given up,
 
 **Cost.** A task that runs all night and makes its flags as links must give their names `commit = "close"`.
 
-**What remains**, from reading and with no test yet. A directory can fire with a failed attempt's link that is no flag, or with a folder that such an attempt moved in.
+**What remains**. A directory can fire with a failed attempt's link that is no flag, or with a folder that such an attempt moved in. `open firing::a_directory_does_not_fire_with_a_failed_attempts_link` shows it.
+A hold for each link's task was considered and not built, since a task that links scans all night would then fire none.
 
 **Test.** `firing flags::a_link_is_no_flag_until_its_task_has_succeeded`.
