@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, join_all, select_all};
 use weir_core::{
-    Attempt, DirId, DirInfo, DirView, Entry, GenId, Kind, Name, Request, ShardOp, State, StepState,
-    Topic, Upkeep,
+    Attempt, DirId, DirInfo, DirView, Entry, GenId, Kind, Name, Query, Refusal, Request, ShardOp,
+    State, StepState, Topic, Upkeep,
 };
 use weir_rules::{DirCommit, DirRule, Keep};
 use weir_tasks::expand;
@@ -484,4 +484,9 @@ async fn cannot_fire(
             why => why,
         },
     }
+}
+
+/// See [`Query::Attempt`].
+async fn end_of(node: &Fs<impl Host>, task: Attempt) -> std::result::Result<(), Refusal> {
+    node.call(Request::Query(Query::Attempt(task.number))).await.map(drop)
 }

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, try_join_all};
-use weir_core::{Attempt, DirId, Kind, Name, Query, Refusal, Request, Topic};
+use weir_core::{Attempt, DirId, Kind, Name, Refusal, Topic};
 use weir_rules::FileCommit;
 
-use super::await_whole;
 use super::directory::is_whole;
+use super::{await_whole, end_of};
 use crate::awaiting::links::{MOST_LINKS, Target, follow};
 use crate::awaiting::unmet::{Result, Unmet, Why};
 use crate::awaiting::walk::{Walk, walk};
@@ -123,12 +123,4 @@ async fn name_counts(node: &Fs<impl Host>, path: &Name, maker: Option<Attempt>) 
         }
         end => Ok(end.is_ok()),
     }
-}
-
-/// See [`Query::Attempt`].
-pub(super) async fn end_of(
-    node: &Fs<impl Host>,
-    task: Attempt,
-) -> std::result::Result<(), Refusal> {
-    node.call(Request::Query(Query::Attempt(task.number))).await.map(drop)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_core::{Attempt, DirId, DirView, Level, Note, Refusal, Request, ShardOp, Tally, Topic};
 use weir_rules::DirRule;
 
-use super::prerequisites::end_of;
+use super::end_of;
 use crate::awaiting::unmet::Why;
 use crate::{Fs, Host};
 
