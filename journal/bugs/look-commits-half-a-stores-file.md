@@ -13,4 +13,6 @@ A rule for `cal/*.ms/**` holds each file until its task's exit.
 
 **Cost.** A look into a store waits for the task that is writing that file, as it does under `"exit"`.
 
+**After the fix.** Independent testing found that under `data/*` a lock file that steps share in `data/state` hung them (`shared-lock-under-a-wide-rule-hangs.sh`). A rule that takes every name now holds back only the reader's plain waits, as before, so the bug remains there.
+
 **Test.** `firing stores::a_stores_file_commits_early_only_for_its_writers_own_step`.

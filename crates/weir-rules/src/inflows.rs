@@ -92,10 +92,12 @@ impl Pipeline {
         is_part.then_some((top, rule))
     }
 
-    /// The rule of a folder that `path` is [a part](Self::input_around) of for some step.
+    /// The rule of a folder that `path` is [a part](Self::input_around) of for some step. One that takes every name
+    /// is left out, since it also matches folders that steps share.
     pub fn store_rule(&self, path: &[u8]) -> Option<&FileRule> {
         let mut readers = self.file_rules_around(path).flat_map(|(_, rule)| &rule.readers);
-        readers.find_map(|step| Some(self.input_around(step, path)?.1))
+        let (top, rule) = readers.find_map(|step| self.input_around(step, path))?;
+        (!self.takes_any_name(top)).then_some(rule)
     }
 
     /// What may yet bring a missing `path` that is [a part](Self::input_around) of an input of `step`.

@@ -348,6 +348,13 @@ impl Call {
                     never = Box::pin(work.park(&self.fs.node)) => never,
                 },
                 Awaited::Missing | Awaited::Directory => future.await,
+                // Whatever its folder's rule, a part of an input must not commit early for that input's reader.
+                _ if self
+                    .is_step(|it| self.fs.node.pipeline().input_around(it, path).is_some())
+                    && Box::pin(weir_fs::inputs::missing::is_part_of_input(self, path)).await =>
+                {
+                    future.await
+                }
                 _ => {
                     wanting(&self.fs.node, self.process().task.step.as_deref(), path, future).await
                 }

@@ -60,10 +60,11 @@ fn add_twins<R>(
     }
 }
 
-/// `None` if it spells its folders out, since those are always awaited.
+/// `None` if it spells its folders out, since those are always awaited, or if it takes every folder at the top, where
+/// readers make names of their own.
 fn narrowed(path: &Pattern) -> Option<Pattern> {
     let text = path.as_str();
     let folders = &text[..text.replace(",/}", ",_}").rfind('/')?];
-    folders.contains(['*', '?', '[']).then_some(())?;
+    (folders.contains(['*', '?', '[']) && !text.starts_with("*/")).then_some(())?;
     Pattern::new(&text.replace("*/**/", "*/").replace("**", "*")).ok()
 }

@@ -29,6 +29,14 @@ fn a_reader_does_not_wait_in_its_own_folder_or_for_a_name_that_it_makes() {
 }
 
 #[test]
+fn steps_can_share_a_folder_that_a_rule_for_any_name_matches() {
+    let cluster = Cluster::start(WEIR, &RULES.replace("*.zarr", "data/*"));
+    cluster.shell(0, "mkdir -p data/state").succeeds();
+    let _writer = paused(cluster.task(0, "w", &format!("flock data/state/lock true; {PAUSE}")));
+    cluster.task(1, "other", "flock data/state/lock true").succeeds();
+}
+
+#[test]
 fn an_optional_part_of_a_store_is_missing_once_its_main_file_has_committed() {
     let cluster = Cluster::start(WEIR, &RULES.replace("tasks = 1", "tasks = 2"));
     cluster.task(0, "w", "mkdir a.zarr; touch a.zarr/{zarr.json,sky.db}").succeeds();
