@@ -43,6 +43,7 @@ These came with [the end of early answers](no-early-answers.md), and with the fi
 | `a_listed_retry_is_the_very_same_command` | It briefly left out `--needs stdout`. It runs its line as printed again, and reads the same text from a file |
 | `a_line_has_every_variable_of_the_tasks_launcher` | It reads the same text from a file, since a retry prints where its task did |
 | `down_fails_in_a_job_whose_results_are_not_saved` | It demanded that the unsaved result was wiped, and now that the next job saves it |
+| The outside check's rule `opened` | It took `ENOENT` for a member that its writer had removed. From level 12 it demands `EIO` and status 125. An independent check found three gaps in the first version, which are closed |
 
 ## Marked tests
 

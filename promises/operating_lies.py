@@ -3,6 +3,7 @@
 from errno import EIO, ENOENT, ENOSPC
 
 from promises.case_lies import find, invent
+from promises.cluster import OLD_LEVEL
 from promises.judge.cases import Story
 from promises.judge.history import named
 from promises.record import Json
@@ -103,6 +104,13 @@ def member_missing_before_its_removal(entries: list[Json]) -> None:
     read["err"], story.all("change")[0]["ops"][0]["t0"] = EIO, read["t1"] + 0.001
 
 
+def member_missing_that_may_come_back(entries: list[Json]) -> None:
+    risen = next(each["t1"] for each in entries if each["type"] == "status" and each["healthy"] and each["level"] > OLD_LEVEL)
+    story = find(entries, "Wide", lambda story: story.facts["t0"] > risen and story.all("reader")[0]["rc"] == 0 and story.all("change"))
+    read, removal = story.all("reader")[0]["ops"][-2], story.all("change")[0]["ops"][0]
+    read.update(err=ENOENT, t0=removal["t1"], t1=removal["t1"])
+
+
 def fallen_level(entries: list[Json]) -> None:
     [each for each in entries if each["type"] == "status" and each["healthy"]][-1]["level"] -= 1
 
@@ -175,6 +183,7 @@ LIES = {
     success_through_another_mount: "astray",
     stale_file_opened_ahead: "opened",
     member_missing_before_its_removal: "opened",
+    member_missing_that_may_come_back: "opened",
     fallen_level: "level",
     rise_past_a_hold: "level",
     granted_name_made_twice: "granted",

@@ -3,7 +3,7 @@
 from errno import EIO, ENOENT
 
 from promises.cluster import OLD_LEVEL
-from promises.judge.cases import Cases, Story, holds, outcome
+from promises.judge.cases import Cases, Story, holds, outcome, trouble
 from promises.record import NEVER, Json
 
 
@@ -11,19 +11,21 @@ class Wide(Cases):
     def case_wide(self, story: Story) -> None:
         [reader] = story.all("reader")
         replaced = min((task["t1"] for task in story.all("change")[1:] if task["rc"] == 0), default=NEVER)
-        if not any(each["op"] == "get" and each.get("err") == EIO for each in reader["ops"]):
+        if any(each["op"] == "get" and each.get("err") == EIO for each in reader["ops"]):
+            self.claim("opened", reader["rc"] == 125 or not story.calm, story, trouble(reader))
+        else:
             self.works("opened", story, "reader")
         for read in (each for each in reader["ops"] if each["op"] == "get" and "err" in each):
             old, fresh = story.facts["writes"][read["path"]], story.facts["fresh"].get(read["path"])
             is_due = fresh and replaced < self.horizon(reader, read)
             fair = fresh and holds(read, fresh) or not is_due and holds(read, old) or read["err"] and not story.calm
-            fair = fair or self.says_it_may_come_back(read) and self.fell_in_the_gap(story, reader, read)
+            fair = fair or self.says_it_may_come_back(story, read) and self.fell_in_the_gap(story, reader, read)
             self.claim("opened", fair, story, f"{read['path']} gave task {reader['id']} {outcome(read)}; its first version is {old['id']}")
 
-    def says_it_may_come_back(self, read: Json) -> bool:
+    def says_it_may_come_back(self, story: Story, read: Json) -> bool:
         """Only the older level takes a member that its writer has removed for missing."""
-        was_held = (each["type"] == "status" and each["healthy"] and each["level"] == OLD_LEVEL for each in self.entries)
-        return bool(read["err"] == EIO or read["err"] == ENOENT and any(was_held))
+        risen = (each["t1"] for each in self.entries if each["type"] == "status" and each["healthy"] and each["level"] > OLD_LEVEL)
+        return bool(read["err"] == EIO or read["err"] == ENOENT and story.facts["t0"] < min(risen, default=NEVER))
 
     def fell_in_the_gap(self, story: Story, reader: Json, read: Json) -> bool:
         """Whether a read may have come between its file's removal and the create that followed."""
