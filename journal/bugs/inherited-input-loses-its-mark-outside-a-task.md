@@ -7,6 +7,7 @@
 **Cause**, from reading the code. Only `weir run` looks at inherited descriptors.
 
 **Fix.** The same look is taken for any other process, before it first makes or writes a file. Its first read would not do, since the page cache may answer that. An input that it has closed by then is not seen.
+An orphan's handle on an older version at first marked a plain `cp` too (`old-handle-marks-a-whole-files-copy`). Such handles no longer count for a process that has opened the file itself.
 
 **Cost.** One listing of `/proc/PID/fd` for each process that writes outside `weir run`.
 

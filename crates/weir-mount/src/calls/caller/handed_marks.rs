@@ -43,13 +43,17 @@ pub(crate) async fn will_write(call: &Call, path: &Name) -> crate::error::Result
     Ok(())
 }
 
-/// The handles that a descriptor of `pid` on this inode may lead to. Their openers have exited, or are above it.
+/// The handles that a descriptor of `pid` on this inode may lead to. Their openers are above it or,
+/// unless it has opened that file itself, have exited.
 fn handles_behind(fs: &Fs, pid: u32, inode: Option<u64>) -> Vec<Arc<Handle>> {
     let is_on_it = |it: &Handle| [it.file.fuse_ino, it.file.named.inode].map(Some).contains(&inode);
     let mut handles = fs.handles.matching(|it| it.may_read && is_on_it(it));
     if handles.len() > 1 {
         let above = crate::calls::caller::ancestors::ancestry(pid);
-        handles.retain(|it| above.contains(&it.opener.pid) || !weir_process::exists(it.opener.pid));
+        let has_own = handles.iter().any(|it| it.opener.pid == pid);
+        handles.retain(|it| {
+            above.contains(&it.opener.pid) || !has_own && !weir_process::exists(it.opener.pid)
+        });
     }
     handles
 }
