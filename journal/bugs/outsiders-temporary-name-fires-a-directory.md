@@ -6,9 +6,7 @@
 
 **Cause**, from reading the code. Outside `weir run`, a file with no rule commits when it is closed, and the count takes every committed name. A `matching` avoids it.
 
-**Fix.** Nothing tells a closed `2.tmp` from a closed `2.vis`, and the ingest's calls must not be refused. So the rules are: a count with readers needs a `matching`, unless it or a rule for its files names a `writer`.
-Stored rules still open, and `weir up` and `weir status` name them. A program outside `weir run` that writes where a step is declared to is not covered.
+**Open.** Nothing tells a closed `2.tmp` from a closed `2.vis`, and the ingest's calls must not be refused.
+Refusing a count that has readers, no `matching` and no `writer` was built and taken out again, since it also refused pipelines of 0.10.0 that write no temporary names.
 
-**Cost.** Such a pipeline file needs one more key.
-
-**Test.** `weir-rules declared::a_count_that_no_step_writes_needs_matching`.
+**Test.** `open firing::a_temporary_name_does_not_make_up_a_count`, which is marked as known to fail.

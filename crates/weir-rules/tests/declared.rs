@@ -56,21 +56,6 @@ fn an_until_whose_writer_is_no_reader_needs_any_version() {
 }
 
 #[test]
-fn a_count_that_no_step_writes_needs_matching() {
-    let text = |files: &str, keys: &str| {
-        format!(
-            "files = [{files}]\ndirectories = [{{ path = 'raw', readers = ['image'], {keys} }}]"
-        )
-    };
-    for files in ["", "{ path = 'raw/*' }", "{ path = 'cal/*', writer = 'w' }"] {
-        assert!(refusal(&text(files, "commit.files = 2")).unwrap().contains("add a `matching`"));
-    }
-    assert_eq!(refusal(&text("", "commit = { files = 2, matching = '*.vis' }")), None);
-    assert_eq!(refusal(&text("", "commit.files = 2, writer = 'w'")), None);
-    assert_eq!(refusal(&text("{ path = 'raw/*.vis', writer = 'w' }", "commit.files = 2")), None);
-}
-
-#[test]
 fn a_flag_that_an_exit_directory_would_wait_for_needs_a_rule() {
     let text = |left: &str, flag: &str| {
         format!(

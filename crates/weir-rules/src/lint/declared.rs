@@ -9,7 +9,6 @@ use crate::{DirCommit, DirRule, Draft, FileCommit, FileRule, Keep};
 const CHECKS: &[fn(&Draft, &mut Findings)] = &[
     until_is_opened,
     counts_are_declared,
-    counts_have_writers,
     flags_have_rules,
     save_to_is_a_directory,
     super::stores::are_declared,
@@ -76,27 +75,6 @@ fn counts_are_declared(draft: &Draft, findings: &mut Findings) {
                     rule.path, early.path, early.path.last_name().replace("**", "*")
                 ));
             }
-        }
-    }
-}
-
-/// Outside `weir run` a file commits at each close, and nothing tells a temporary name from a final one.
-fn counts_have_writers(draft: &Draft, findings: &mut Findings) {
-    let pipeline = &draft.pipeline;
-    for (rule, span) in pipeline.directories.iter().zip(&draft.dir_spans) {
-        let fills =
-            |it: &FileRule| it.writer.is_some() && rule.path.example_holding(&it.path).is_some();
-        if rule.lacks_matching()
-            && !rule.readers.is_empty()
-            && rule.writer.is_none()
-            && !pipeline.files.iter().any(fills)
-        {
-            findings.error(span, format!(
-                "\"{}\" says neither which names count nor which step writes them, and outside `weir run` a \
-                 temporary name could fire it early; add a `matching` such as \"*.vis\" to its commit, or give \
-                 it a `writer`",
-                rule.path
-            ));
         }
     }
 }

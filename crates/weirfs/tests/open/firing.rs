@@ -40,3 +40,15 @@ fn a_directory_does_not_fire_with_a_failed_attempts_link() {
     let answers = Answers { right: false, wrong: true };
     known_bug("directory-fires-on-a-failed-attempts-link", status == Some(0), answers);
 }
+
+#[test]
+fn a_temporary_name_does_not_make_up_a_count() {
+    let rules = "directories = [{ path = 'raw', readers = ['image'], commit = { files = 2 } }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir raw; echo whole >raw/1.vis; echo head >raw/2.tmp").succeeds();
+    let reader = settled(&cluster, cluster.task(1, "image", "cat raw/*"));
+    cluster.shell(0, "echo body >>raw/2.tmp; mv raw/2.tmp raw/2.vis").wait();
+    let found = answer(reader);
+    let answers = Answers { right: "whole head body", wrong: "whole head" };
+    known_bug("outsiders-temporary-name-fires-a-directory", &*found, answers);
+}

@@ -69,7 +69,7 @@ fn waits_go_by_the_rules_that_are_applied_meanwhile() {
     let file = |writer| format!(r#"{{ path = "a", writer = "{writer}", readers = ["r"] }}"#);
     let old = format!(
         r#"files = [{}, {{ path = "b", readers = ["r"] }}]
-        directories = [{{ path = "d", readers = ["r"], commit = {{ files = 5, matching = "*" }} }}]"#,
+        directories = [{{ path = "d", readers = ["r"], commit = {{ files = 5 }} }}]"#,
         file("wrong")
     );
     let cluster = Cluster::start(WEIR, &old);
