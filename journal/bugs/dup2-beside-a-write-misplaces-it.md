@@ -11,6 +11,7 @@
 **Cost.** In a program that has started a thread, `read` and `write` go through the mount. At 4 KiB a call, that was [15 to 20 times slower](../small-calls.md). `pread` and `pwrite` keep their rings. Other programs make two more system calls for each `read` or `write`. Neither was timed. The library no longer stands in for `_exit` and `execv…`.
 
 **A second `open`.** A read through another handle did not wait, and got zeros. Independent testing of the fix showed that, as `half-made-write-shows-zeros-to-another-descriptor`.
-A read now waits for a half-made write through any handle on its generation, and so for a writer that has been stopped there. The test is `calls library::a_second_open_shows_no_gap_below_an_offset_that_processes_share`.
+A read now waits for a half-made write through any handle on its generation, and so for a writer that has been stopped there. A read through the page cache cannot wait, so a read-only `open` does.
+The tests are `calls library::a_second_open_shows_no_gap_…` and `sendfile_shows_no_gap_…`.
 
 **Reproducers.** `client/dup2-beside-a-write-misplaces-it.sh` and `client/shared-descriptor-shows-zeros.sh`.

@@ -10,7 +10,9 @@
 
 **Cost.** A file that another node has removed or replaced cannot be read under a lock that is not its first, even if it was never changed.
 
-**What is left.** If the lock is on some other file, or the change was made under none, a handle still gives the old bytes of a file that another node has changed and then removed. `open handles::a_lock_on_another_file_shows_no_old_bytes_of_one_that_was_changed_and_removed` shows that, and is marked as known to fail.
+**A lock on another file.** A handle still gave the old bytes of a file that another node had changed and then removed. Assuming a change would spoil every reader of a removed file whose task uses locks.
+So each shard remembers, in memory, the last 1,024 generations that were written over, and a lock asks it about each removed file that is open. If the shard may have forgotten, and the lock has had another holder, a change is assumed.
+It costs a query for each such handle at each lock, and works from level 12. The test is `calls older::a_lock_on_another_file_shows_no_old_bytes_of_one_that_was_changed_and_removed`.
 
 **Reproducers.** `lock-shows-old-bytes-of-a-removed-file.sh` and `old-handle-keeps-its-size-after-a-lock.sh`, with `fstat-under-a-lock-gives-an-old-size.sh`.
 

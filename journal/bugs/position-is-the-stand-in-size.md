@@ -6,6 +6,7 @@
 
 **Cause**, from reading the code. A lookup for writing to another task's growing file gives the kernel `UNKNOWN_SIZE`, and the kernel places appends by that.
 
-**Open.** No fix has been tried.
+**Open.** The kernel has fixed the position before it sends the write. Two fixes were weighed, and neither was built. With the real size, `sendfile` and mappings through that handle would meet a false end.
+Refusing the append would fail each logger that opens with `"a+"`, though its bytes are right and it never asks for its position.
 
 **Test.** `open calls::the_position_after_an_append_to_anothers_growing_file_is_its_end`, which is marked as known to fail.

@@ -14,5 +14,9 @@
 
 **Later finds, now fixed.** `write-to-a-file-with-no-names-gets-eperm` came of the first fix.
 
-**Readers.** A reading handle on the removed name gave the old bytes after the new one had been changed. It now gets `ESTALE` once a task on its node changes that twin, or once a lock finds the twin changed or gone.
+**Readers.** A reading handle on the removed name gave the old bytes after the new one had been changed. It now gets `ESTALE` once its task changes that twin, or once a lock finds the twin changed.
+A first fix took a twin that had only been removed for a changed one, and independent testing showed that this ended a shell's loop (`lock-ends-a-loop-over-a-removed-hard-link`). Now [the shards are asked](lock-leaves-a-handle-on-an-old-version.md).
 The test is `calls hard_links::a_handle_on_a_removed_name_misses_no_change_under_the_new_one`.
+
+**What is left.** If another node has made the link and removed the old name, nothing here knows that the two were twins. A handle on the old name then misses a change to the new one, even after a lock.
+`open handles::a_handle_shows_its_tasks_change_under_a_name_that_another_node_has_linked` shows that, and is marked as known to fail.

@@ -673,6 +673,9 @@ pub enum Query {
     Recall(DirId),
     /// As [`Query::Sync`], but without the files that have been made under a grant and are not logged yet.
     SyncLogged(DirId),
+    /// Answered with [`Outcome::Settled`]: whether `shown` was the last generation of a removed file. What has been
+    /// forgotten `since` a version counts as a change. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    Unchanged { shard: ShardId, shown: GenId, since: Option<u64> },
 }
 
 /// How a request ended.
@@ -890,6 +893,7 @@ impl Request {
                 | Query::Audit(shard, _)
                 | Query::Absent(shard, ..)
                 | Query::Arrival(shard, _)
+                | Query::Unchanged { shard, .. }
                 | Query::Overflow(shard, _)
                 | Query::Leftovers(shard, _)
                 | Query::Retired(shard, _)

@@ -441,6 +441,9 @@ impl Leader {
             (Request::Query(Query::Arrival(_, inode)), State::Shard(shard), _) => {
                 Ok(shard.arrival(*inode))
             }
+            (Request::Query(Query::Unchanged { shown, since, .. }), State::Shard(shard), _) => {
+                Ok(Outcome::Settled(shard.rewrites.is_unchanged(*shown, *since)))
+            }
             (Request::Query(Query::Leftovers(_, query)), State::Shard(shard), _) => {
                 Ok(Outcome::Leftovers(shard.leftovers(query).into()))
             }

@@ -28,6 +28,7 @@ mod prompts;
 mod recovered;
 mod repairs;
 mod replacements;
+mod rewrites;
 mod short;
 mod size;
 mod thinned;
@@ -138,6 +139,8 @@ pub(crate) struct Shard {
     #[serde(skip)]
     arrivals: Arrivals,
     #[serde(skip)]
+    pub rewrites: rewrites::Rewrites,
+    #[serde(skip)]
     index: Index,
     /// The directories that the command being applied has changed.
     #[serde(skip)]
@@ -193,6 +196,7 @@ impl Shard {
             content_bytes: 0,
             places: Places::default(),
             arrivals: Arrivals::default(),
+            rewrites: Default::default(),
             index: Index::default(),
             departed: VecDeque::new(),
             departed_marks: VecDeque::new(),
@@ -239,6 +243,7 @@ impl Shard {
             self.touched.is_empty() && !self.has_met_transfer,
             "the last command was left half done"
         );
+        self.rewrites.watch(output.version);
         let is_transfer = matches!(op, ShardOp::Arrive(_) | ShardOp::SeeOff { .. });
         let answer = self.dispatch(sender, op, output);
         // Only now, so that the two halves of a rename are seen together.

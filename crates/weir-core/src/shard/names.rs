@@ -240,7 +240,10 @@ impl Shard {
                 let replaced = if is_named { replaced } else { Kept::default() };
                 (inode, meta, self.keep_both(source, replaced, output))
             }
-            (None, Some(old)) => (old.inode, Meta { mode: old.meta.mode, ..meta }, replaced),
+            (None, Some(old)) => {
+                old_file.inspect(|it| self.rewrites.note(it.current.id, output.version));
+                (old.inode, Meta { mode: old.meta.mode, ..meta }, replaced)
+            }
             (None, None) => (self.new_inode(output), meta, Kept::default()),
         };
         if old_file.is_none() {

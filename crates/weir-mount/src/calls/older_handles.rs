@@ -10,7 +10,6 @@ use std::time::Duration;
 use weir_process::mappings;
 
 use crate::calls::call::Call;
-use crate::calls::caller::ancestors;
 use crate::calls::pages;
 use crate::error::Why;
 use crate::growing::file::GrowingFile;
@@ -35,25 +34,13 @@ pub(crate) async fn bring_along(call: &Call, writer: &Handle, growing: &Arc<Grow
     let own_number = fuser::INodeNo(writer.file.named.inode);
     drop(call.fs.kernel.get().map(|kernel| kernel.inval_inode(own_number, -1, 0)));
     bring(call, writer.own_readers(), growing).await;
-    bring(call, inherited_readers(call, writer), growing).await;
     let entry = growing.named.last_entry();
     let before = entry.file().and_then(|file| Some(file.previous.as_ref()?.id));
-    for reader in
-        call.fs.sharing.readers_of_removed_twins(|id| id == growing.id || Some(id) == before)
-    {
-        leave_behind(call, &reader).await;
+    let is_changed = |twin| twin == growing.id || Some(twin) == before;
+    let of_twins = call.fs.sharing.readers_of_removed_twins(is_changed);
+    for reader in of_twins.iter().filter(|it| it.opener.task.key == writer.opener.task.key) {
+        leave_behind(call, reader).await;
     }
-}
-
-/// The read-only handles on `writer`'s file that the caller has from a task above it, such as its shell.
-fn inherited_readers(call: &Call, writer: &Handle) -> Vec<Arc<Handle>> {
-    let mut others = writer.readers();
-    // A page is written back in nobody's name.
-    others.retain(|it| call.tid != 0 && it.opener.task.key != call.process().task.key);
-    if others.is_empty() {
-        return others;
-    }
-    ancestors::inherited_handles(call, |handle| others.iter().any(|it| std::ptr::eq(&**it, handle)))
 }
 
 /// The same for a task that writes through a descriptor which another task has opened, such as its shell.

@@ -161,16 +161,18 @@ pub(crate) async fn is_bystander(call: &Call, holder: &Process, handle: &Handle)
     if sharing::guards(own, named, current.id) {
         return Ok(false);
     }
+    if !may_guard || handle.file.content().generation() == Some(current.id) {
+        return Ok(true);
+    }
     let is_finished = match call.fs.growing_files.get(current.id) {
-        Some(growing) if may_guard && handle.file.content().generation() != Some(current.id) => {
+        Some(growing) => {
             current_entry::hand_over(call, call.process(), &named.place()).await?;
             growing.is_decided() && growing.failure().is_none()
         }
-        Some(_) => false,
         // A lock waits for another node's commit.
         None => matches!(current.state, State::Committed(_) | State::Growing),
     };
-    Ok(!(may_guard && is_finished))
+    Ok(!is_finished)
 }
 
 /// Whether another holder of the caller's locks may have changed a file that it reads by another task's handle.
@@ -192,8 +194,7 @@ fn has_had_rival(claim: &Claim, file: &OpenFile) -> bool {
 }
 
 /// Whether a file has been removed, and may have been changed before that in a way that its handles do not
-/// show. Nothing is known of what another node did, so that is assumed of the locked file itself, if it may have
-/// had another holder since it was opened.
+/// show. That is assumed of the locked file itself, if it may have had another holder since it was opened.
 async fn may_miss_last_change(call: &Call, handle: &Handle, is_locked: bool) -> Result<bool> {
     let file = &handle.file;
     let (named, shown) = (&file.named, file.content());
@@ -203,16 +204,22 @@ async fn may_miss_last_change(call: &Call, handle: &Handle, is_locked: bool) -> 
     }
     if named.unlinked.load(Relaxed) {
         let entry = named.last_entry();
-        let (last, twins) = (entry.file().map(|last| last.current.id), twins(&entry));
-        return Ok(file.is_left_behind()
-            || shown.generation().is_some_and(|id| Some(id) != last)
-            || current_entry::named_twins(call, &named.path(), twins).await?.len() < twins.len());
+        let Some(shown) = shown.generation() else { return Ok(file.is_left_behind()) };
+        return Ok(Some(shown) != entry.file().map(|last| last.current.id)
+            || !twins(&entry).is_empty()
+                && whereabouts::was_changed(call, named, shown, None).await?);
     }
-    let is_passed_on = |claim: &Claim| claim.inode == named.inode && has_had_rival(claim, file);
-    Ok(is_locked
-        && handle.opener.task.locks.holds(is_passed_on)
-        && call.entry_of(named).await?.is_none()
-        && whereabouts::renamed(call, named).await?.is_none())
+    if call.entry_of(named).await?.is_some() || whereabouts::renamed(call, named).await?.is_some() {
+        return Ok(false);
+    }
+    let is_passed_on = |claim: &Claim| has_had_rival(claim, file);
+    let locks = [&handle.opener.task.locks, &call.process().task.locks];
+    if is_locked && locks[0].holds(|claim| claim.inode == named.inode && is_passed_on(claim)) {
+        return Ok(true);
+    }
+    let Some(shown) = shown.generation().filter(|_| handle.may_read) else { return Ok(false) };
+    let since = locks.iter().any(|it| it.holds(is_passed_on)).then_some(file.entry_version);
+    whereabouts::was_changed(call, named, shown, since).await
 }
 
 /// Gives a file its new name, if another node has both renamed and changed it.

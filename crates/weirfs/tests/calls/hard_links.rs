@@ -40,3 +40,24 @@ fn a_handle_on_a_removed_name_misses_no_change_under_the_new_one() {
     let locked = resumed(reader).wait();
     assert!(locked.stderr.contains(ESTALE), "{locked}");
 }
+
+#[test]
+fn another_tasks_handle_on_a_removed_name_stays_on_its_generation() {
+    let cluster = after("echo old > a");
+    let reader = paused(cluster.task(0, "read", &format!("exec 3< a; {PAUSE}; cat <&3")));
+    cluster.task(0, "edit", "ln a b; rm a; echo new > b").succeeds();
+    assert_eq!(answer(resumed(reader)), "old");
+}
+
+#[test]
+fn a_lock_spares_a_handle_whose_file_and_twin_were_only_removed() {
+    let cluster = after(": > lock");
+    for nodes in [[0, 0], [0, 1], [1, 1]] {
+        cluster.task(0, "make", "echo old > a; ln a b").succeeds();
+        let line = format!("exec 3< a; {PAUSE}; flock lock cat <&3");
+        let reader = paused(cluster.task(0, "read", &line));
+        cluster.task(nodes[0], "tidy", "flock lock rm a").succeeds();
+        cluster.task(nodes[1], "tidy", "flock lock rm b").succeeds();
+        assert_eq!(answer(resumed(reader)), "old");
+    }
+}

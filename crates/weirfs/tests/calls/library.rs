@@ -39,3 +39,8 @@ fn there_is_no_gap_below_an_offset_that_processes_share() {
 fn a_second_open_shows_no_gap_below_an_offset_that_processes_share() {
     assert_eq!(share(&after("true"), "reopen process"), "0\n");
 }
+
+#[test]
+fn sendfile_shows_no_gap_below_an_offset_that_processes_share() {
+    assert_eq!(share(&after("true"), "reopen process cached"), "0\n");
+}

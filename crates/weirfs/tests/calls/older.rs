@@ -9,16 +9,6 @@ fn run(cluster: &Cluster) -> String {
 }
 
 #[test]
-fn a_task_sees_its_own_append_through_its_standard_input() {
-    let cluster = after("true");
-    for append in ["echo two >> list", "echo two | tee -a list > /dev/null"] {
-        cluster.task(0, "make", "echo one > list").succeeds();
-        let seen = cluster.shell(0, &format!("{} sh -c '{append}; xargs' < list", run(&cluster)));
-        assert_eq!(seen.succeeds(), "one two\n");
-    }
-}
-
-#[test]
 fn a_tasks_write_leaves_a_handle_that_it_has_not_inherited() {
     let cluster = after("echo old > list");
     let rewrite = format!("{} sh -c 'exec 4< list; echo new > list' 3<&-", run(&cluster));
@@ -96,4 +86,30 @@ print(struct.unpack('QQqq', event)[2])",
     let first = paused(python_task(&cluster, 0, "first", &code));
     resumed(second).succeeds();
     assert_eq!(answer(resumed(first)), format!("-{} (exit status: 125)", libc::ESTALE));
+}
+
+#[test]
+fn a_lock_on_another_file_shows_no_old_bytes_of_one_that_was_changed_and_removed() {
+    let cluster = after(": > lock; mkdir done");
+    for (change, seen) in [
+        ("echo done > job; rm job", "(exit status: 1)"),
+        ("mv job done; echo done > done/job; rm done/job", "(exit status: 1)"),
+        ("ln job twin; rm job twin", "todo"),
+        ("rm job", "todo"),
+        ("echo other > new; mv new job", "todo"),
+    ] {
+        cluster.task(0, "make", "echo todo > job").succeeds();
+        let line = format!("exec 3< job; {PAUSE}; flock lock cat <&3");
+        let second = paused(cluster.task(0, "read", &line));
+        cluster.task(1, "work", &format!("flock lock sh -c '{change}'")).succeeds();
+        assert_eq!(answer(resumed(second)), seen, "{change}");
+    }
+}
+
+#[test]
+fn a_drivers_loop_outlasts_a_task_that_appends_to_its_list_and_fails() {
+    let cluster = after("seq 3 > list");
+    let fail = format!("{} sh -c 'echo 9 >> list; exit 1'", run(&cluster));
+    let line = format!("while read -r n; do test $n != 2 || {fail} || true; echo $n; done < list");
+    assert_eq!(answer(cluster.shell(0, &line)), "1 2 3");
 }

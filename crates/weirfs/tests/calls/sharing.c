@@ -1,6 +1,7 @@
 // rotate thread|handler: writes numbered records while dup2 switches files, and prints their count.
 // share thread|process: writes beside another writer, and prints how many reads below the offset had zeros.
-// reopen process: the same, and each read opens the file anew.
+// reopen process [cached]: the same, and each read opens the file anew. It may go through the page cache.
+#define _GNU_SOURCE
 #include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
@@ -9,6 +10,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -43,12 +45,18 @@ static void rotate(int unused) {
   shared->rounds++;
 }
 
-static int has_gap(int reopens) {
+static ssize_t pread_cached(int in, void *bytes, size_t count, off_t start) {
+  int copy = memfd_create("copy", 0);
+  ssize_t got = sendfile(copy, in, &start, count);
+  return got < 0 ? got : pread(copy, bytes, got, 0);
+}
+
+static int has_gap(int reopens, int is_cached) {
   static char tail[1 << 16];
   put(0);
   off_t end = lseek(out, 0, SEEK_CUR), start = end > (off_t)sizeof tail ? end - sizeof tail : 0;
   int in = reopens ? open("00", O_RDONLY) : out;
-  ssize_t got = pread(in, tail, end - start, start);
+  ssize_t got = (is_cached ? pread_cached : pread)(in, tail, end - start, start);
   if (got < 0 || (reopens && close(in))) abort();
   shared->rounds++;
   return memchr(tail, 0, got) != 0;
@@ -73,8 +81,8 @@ int main(int count, char **words) {
   long gaps = 0;
   for (long round = 0; round < ROUNDS; round++) {
     await_calls();
-    if (!strcmp(words[1], "reopen")) hold_up(child), gaps += has_gap(1);
-    else if (!rotates) gaps += has_gap(0);
+    if (!strcmp(words[1], "reopen")) hold_up(child), gaps += has_gap(1, count > 3);
+    else if (!rotates) gaps += has_gap(0, 0);
     else if (by_thread) rotate(0);
     else for (kill(child, SIGUSR1); shared->rounds == round;) usleep(50);
   }

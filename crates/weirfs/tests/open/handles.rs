@@ -20,18 +20,23 @@ print(struct.unpack_from('Q', status, 40)[0] <= 50000)",
 }
 
 #[test]
-fn a_lock_on_another_file_shows_no_old_bytes_of_one_that_was_changed_and_removed() {
+fn a_handle_shows_its_tasks_change_under_a_name_that_another_node_has_linked() {
     let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "make", "echo todo >job; touch lock").succeeds();
-    let second = paused(named(
-        &cluster,
-        0,
-        "work",
-        "b",
-        "exec 3<job; echo paused; read -r; flock lock cat <&3",
-    ));
-    named(&cluster, 1, "work", "a", "flock lock sh -c 'echo done >job; rm job'").succeeds();
-    let found = answer(resumed(second));
-    let answers = Answers { right: "(exit status: 1)", wrong: "todo" };
-    known_bug("lock-leaves-a-handle-on-an-old-version", &*found, answers);
+    cluster.task(0, "make", "echo old >a").succeeds();
+    let edit = "exec 3<a; echo paused; read -r; echo new >b; cat <&3";
+    let editor = paused(cluster.task(0, "edit", edit));
+    cluster.task(1, "move", "ln a b; rm a").succeeds();
+    cluster.task(0, "check", "cat b").succeeds();
+    let answers = Answers { right: "(exit status: 1)", wrong: "old" };
+    known_bug("write-after-link-and-unlink-is-lost", &*answer(resumed(editor)), answers);
+}
+
+#[test]
+fn a_task_sees_its_own_append_through_its_standard_input() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "make", "echo one >list").succeeds();
+    let run = format!("$WEIR run --step add --node {}", cluster.name(0));
+    let seen = cluster.shell(0, &format!("{run} -- sh -c 'echo two >> list; xargs' < list"));
+    let answers = Answers { right: "one two\n", wrong: "one\n" };
+    known_bug("handle-misses-its-tasks-change", &*seen.succeeds(), answers);
 }

@@ -38,13 +38,13 @@ pub(crate) fn is_under_lock(call: &Call, process: &Process) -> bool {
 
 /// The handles of the caller's task, and those that it has from tasks above it.
 pub(crate) fn own_and_inherited_handles(call: &Call) -> Vec<Arc<Handle>> {
-    let mut handles = inherited_handles(call, |_| true);
+    let mut handles = inherited_handles(call);
     handles.extend(call.fs.sharing.handles_of(call.process().task.key));
     handles
 }
 
-/// Those that `suit` of the handles which the caller's task has from tasks above it.
-pub(crate) fn inherited_handles(call: &Call, suits: impl Fn(&Handle) -> bool) -> Vec<Arc<Handle>> {
+/// The handles which the caller's task has from tasks above it.
+fn inherited_handles(call: &Call) -> Vec<Arc<Handle>> {
     let (process, sharing) = (call.process(), &call.fs.sharing);
     let above = other_tasks_above(call, process);
     let holders = LazyCell::new(|| {
@@ -65,5 +65,5 @@ pub(crate) fn inherited_handles(call: &Call, suits: impl Fn(&Handle) -> bool) ->
         })
     };
     let handles = above.iter().flat_map(|task| sharing.handles_of(task.key));
-    handles.filter(|handle| suits(handle) && is_held(handle)).collect()
+    handles.filter(|handle| is_held(handle)).collect()
 }

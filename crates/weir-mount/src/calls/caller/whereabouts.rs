@@ -1,7 +1,7 @@
 //! Finding an open file that another node has renamed. It may have changed since, so only its inode tells.
 
 use futures_util::future::try_join_all;
-use weir_core::{DirId, DirView, Entry, Name, Outcome, Query, Request, Topic};
+use weir_core::{DirId, DirView, Entry, GenId, Level, Name, Outcome, Query, Request, Topic};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
@@ -23,12 +23,44 @@ pub(crate) async fn renamed(call: &Call, named: &NamedFile) -> Result<Option<(Pl
         let beside = view.entries().find(|(_, entry)| entry.inode == named.inode);
         found = match beside {
             Some((name, entry)) => Some((place_in(&view, old.dir, name), entry)),
-            None if view.info().exists && view.info().crossed_at < version => None,
+            None if has_kept_all(&view, version) => None,
             None => elsewhere(call, named).await?,
         };
     }
     *named.sought.lock() = Some((version, found.as_ref().map(|found| found.0.clone())));
     Ok(found)
+}
+
+/// Whether a removed file had a later generation than `shown`, or one of its twins has had one. What its shard
+/// has forgotten `since` a version counts as one.
+pub(crate) async fn was_changed(
+    call: &Call,
+    named: &NamedFile,
+    shown: GenId,
+    since: Option<u64>,
+) -> Result<bool> {
+    let (node, Place { dir, path, .. }) = (&call.fs.node, named.place());
+    if node.roster(|roster| roster.level) < Level::SETTLED {
+        return Ok(false);
+    }
+    let version = named.last_entry().version;
+    let is_near = call.look(dir, &path, |view| has_kept_all(view, version)).await?;
+    let twins = named.last_entry().file().map_or(Vec::new(), |it| it.current.twins.clone());
+    let mut queries = Vec::new();
+    for shard in node.roster(|roster| roster.shards()) {
+        let since = since.filter(|_| shard == dir.shard());
+        let own = (!is_near || shard == dir.shard()).then_some(shown);
+        let each = twins.iter().copied().chain(own);
+        queries.extend(each.map(|shown| Query::Unchanged { shard, shown, since }));
+    }
+    let all = try_join_all(queries.into_iter().map(|query| node.call(Request::Query(query))));
+    let answers = call.wait(&path, Awaited::Cluster, all).await?;
+    Ok(answers.map_err(|refusal| Why::from(refusal).at(&path))?.contains(&Outcome::Settled(false)))
+}
+
+/// Whether no entry has left for another directory since a version.
+fn has_kept_all(view: &DirView, version: u64) -> bool {
+    view.info().exists && view.info().crossed_at < version
 }
 
 /// The shards answer at different moments, so they are asked twice before a file counts as gone.

@@ -119,7 +119,8 @@ pub(crate) fn is_same_file(call: &Call, entry: &Entry, other: &Entry) -> bool {
             Some(growing) => growing.failure().is_none() && growing.is_written_by(call.process()),
             None => matches!(current.state, State::Committed(_)) && current.restored_for.is_none(),
         };
-        is_sound && twins(entry).contains(&current.id)
+        let is_twin = |it: &File| current.twins.contains(&it.current.id);
+        is_sound && twins(entry).contains(&current.id) && entry.file().is_some_and(is_twin)
     })
 }
 

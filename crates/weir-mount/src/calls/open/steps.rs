@@ -1,6 +1,7 @@
 //! The steps in their order.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use weir_core::Name;
 use weir_fs::inputs::retry;
@@ -55,6 +56,17 @@ pub(crate) async fn open(call: &Call, fuse_ino: u64, access: Access) -> Result<O
         opened.keep_cache &= handle.file.has_pages() || !pages::is_private(call, &handle.file);
         Box::pin(older_handles::opened(call, &handle)).await;
         pages::opened(&call.fs, &handle, access.truncates()).await;
+        // A read through the page cache cannot wait for a half-made write, and no other can begin beside a reader.
+        if let Content::Growing(growing) = handle.file.content()
+            && !handle.may_write
+            && growing.ring_slot.has_misled.load(SeqCst)
+        {
+            let filled = async {
+                growing.ring_slot.drain().await;
+                handle.file.until_filled(call.tid).await;
+            };
+            drop(call.wait(&growing.named.path(), Awaited::Room, filled).await);
+        }
     }
     small::fill_cache(call, fuse_ino, &opened).await;
     Ok(opened)
