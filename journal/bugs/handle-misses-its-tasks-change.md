@@ -8,9 +8,9 @@
 
 **Tests.** `calls small::a_handle_shows_what_its_task_appends_through_its_shells_descriptor` and `a_path_descriptor_does_not_give_the_size_from_before_its_tasks_append`.
 
-**Inherited descriptors.** A reading descriptor that a task had from its shell, such as its standard input, missed the task's own write. A first write now moves those too.
-It costs a look at the caller's descriptors, where a task above it reads the file. The shell then sees the task's bytes.
-If those fail, the handle goes back to its old generation. Independent testing showed that it had stayed, which ended the shell's loop (`clean-retry-leaves-its-drivers-list-failed`). `calls older::a_drivers_loop_outlasts_a_task_that_appends_to_its_list_and_fails` guards that.
-The tests are `calls older::a_task_sees_its_own_append_through_its_standard_input` and `a_tasks_write_leaves_a_handle_that_it_has_not_inherited`.
+**What is left.** A descriptor that a task has from its shell, such as its standard input, is moved by a lock but not by the task's own write. That goes for a read-write one too.
+`open handles::a_task_sees_its_own_append_through_its_standard_input` shows that, and is marked as known to fail.
 
-**Reproducers.** `client/handle-misses-its-tasks-redirected-output.sh` and `kernels/path-descriptor-gives-an-old-size.sh`.
+**A fix that was undone.** A first write moved the inherited readers too. But one handle serves all who share the descriptor, and independent testing showed two worse bugs.
+A listed reader got half of the rewrite and a false end-of-file (`inherited-handle-gives-a-listed-reader-half-a-rewrite`). And a failed task's append ended its shell's loop with status 0 (`clean-retry-leaves-its-drivers-list-failed`).
+`ESTALE` would end that loop too. `calls older::a_drivers_loop_outlasts_a_task_that_appends_to_its_list_and_fails` guards against the move.

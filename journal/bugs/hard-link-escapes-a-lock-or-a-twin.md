@@ -14,3 +14,6 @@
 That costs four log entries for each removal of a hard link. Refusing the `link` instead was rejected: HDF5 locks whatever it reads, and a lock can be taken between `ln` and `rm`. The test is `calls hard_links::a_shared_lock_holds_under_a_new_hard_link`.
 
 **Reproducers.** `client/hard-link-gives-a-lock-two-holders.sh` and `client/racing-links-do-not-know-each-other.sh`.
+
+**What is left.** If another node has removed the name, a handle on it still gets a shared lock, which does not keep out an exclusive one under the other name. Independent testing showed that, as `remote-removal-lets-a-hard-link-escape-a-lock`.
+`lock` asks only whether this node removed it. No fix has been tried, and it has no test yet.

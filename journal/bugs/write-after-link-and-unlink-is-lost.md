@@ -18,5 +18,5 @@
 A first fix took a twin that had only been removed for a changed one, and independent testing showed that this ended a shell's loop (`lock-ends-a-loop-over-a-removed-hard-link`). Now [the shards are asked](lock-leaves-a-handle-on-an-old-version.md).
 The test is `calls hard_links::a_handle_on_a_removed_name_misses_no_change_under_the_new_one`.
 
-**What is left.** If another node has made the link and removed the old name, nothing here knows that the two were twins. A handle on the old name then misses a change to the new one, even after a lock.
+**What is left.** If another node has made the link and removed the old name, nothing here knows that the two were twins. A handle on the old name then misses a change to the new one, even after a lock. Independent testing also saw it miss its task's write after two such moves in a row.
 `open handles::a_handle_shows_its_tasks_change_under_a_name_that_another_node_has_linked` shows that, and is marked as known to fail.
