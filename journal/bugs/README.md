@@ -659,7 +659,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [homes-old-record-outranks-later-syncs](homes-old-record-outranks-later-syncs.md) | A home's old record on disk outranked bytes that were synced later | `stale-remains-outrank-later-synced-bytes` |
 | [hung-disk-hangs-a-nodes-first-task](hung-disk-hangs-a-nodes-first-task.md) **(open)** | A hung disk hangs a node's first task |  |
 | [killed-servers-child-keeps-its-lock](killed-servers-child-keeps-its-lock.md) | **Open.** A server that is killed as it starts can turn its successor away |  |
-| [inherited-input-loses-its-mark-outside-a-task](inherited-input-loses-its-mark-outside-a-task.md) | Outside `weir run`, an inherited input passes no mark on |  |
+| [inherited-input-loses-its-mark-outside-a-task](inherited-input-loses-its-mark-outside-a-task.md) **(open)** | Outside `weir run`, an inherited input passes no mark on |  |
 | [inotify-misses-changes-on-its-own-node](inotify-misses-changes-on-its-own-node.md) **(open)** | inotify misses changes on its own node |  |
 | [input-behind-a-link-is-a-directory](input-behind-a-link-is-a-directory.md) **(open)** | A missing input behind a link passes for a directory |  |
 | [job-ends-well-without-its-results](job-ends-well-without-its-results.md) | A Slurm job ended well without its results | `job-leaves-its-files-in-the-overflow`, `jobs-end-leaves-its-overflow` |

@@ -11,4 +11,6 @@ An orphan's handle on an older version at first marked a plain `cp` too (`old-ha
 
 **Cost.** One listing of `/proc/PID/fd` for each process that writes outside `weir run`.
 
+**Open.** If its shell has opened the file, as dash does, the false mark remains. An inode does not tell which of two handles a descriptor leads to, so both count.
+
 **Test.** `firing marks::an_inherited_input_passes_its_mark_on_outside_a_task`.
