@@ -11,9 +11,7 @@ REGRESSION (c75795c3). On 0.10.0 the night ends.
 
 **The cause.** `leaves_files_to_settle` (`weir-rules/src/missing.rs`) takes a flag with no rule, or with no `writer`, as unable to need the firing. So `may_take_back` holds the directory for the provisional success. See also `job-log-holds-an-exit-directory`.
 
-**Fix.** With no rule for the flag, this night looks the same as the one in which [firing is wrong](directory-fires-on-a-provisional-success.md). So such rules are refused before the night begins, with the rule to add.
-Files inside the step's `"exit"` directories need none, since they hold those in any case. Stored rules still open and wait, and `weir up` and `weir status` name them.
+**Open.** It is the cost of [a fix](directory-fires-on-a-provisional-success.md) for a wrong answer, whose rules look the same. `weir run` names the rule to add.
+Refusing such a flag with no rule was built and taken out again, since it also refused pipelines of 0.10.0 whose flag is no reader's.
 
-**Cost.** Such a pipeline file needs one more rule, also where the flag is no reader's.
-
-**Test.** `weir-rules declared::a_flag_that_an_exit_directory_would_wait_for_needs_a_rule`.
+**Test.** `open steps::an_exit_directory_does_not_wait_for_a_flag_from_its_reader`, which is marked as known to fail.

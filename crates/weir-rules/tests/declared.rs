@@ -54,18 +54,3 @@ fn an_until_whose_writer_is_no_reader_needs_any_version() {
     assert!(refusal(&text("image", "")).unwrap().contains("any_version = true"));
     assert_eq!(refusal(&text("image", ", any_version = true")), None);
 }
-
-#[test]
-fn a_flag_that_an_exit_directory_would_wait_for_needs_a_rule() {
-    let text = |left: &str, flag: &str| {
-        format!(
-            "files = [{{ path = '{left}', writer = 'cal', commit.after = 'done' }}, {flag}]
-            directories = [{{ path = 'cal', writer = 'cal', readers = ['image'], commit = 'exit' }}]"
-        )
-    };
-    assert!(refusal(&text("log", "")).unwrap().contains("give \"done\" a rule"));
-    for flag in ["{ path = 'done' }", "{ path = 'done', writer = 'image' }"] {
-        assert_eq!(refusal(&text("log", flag)), None);
-    }
-    assert_eq!(refusal(&text("cal/*", "")), None);
-}

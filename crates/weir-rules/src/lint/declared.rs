@@ -3,16 +3,11 @@
 
 use super::Findings;
 use crate::pattern::Example;
-use crate::{DirCommit, DirRule, Draft, FileCommit, FileRule, Keep};
+use crate::{Draft, FileCommit, FileRule, Keep};
 
 /// Each must be quick, since `weir status` runs it, and must name the rule and what to add.
-const CHECKS: &[fn(&Draft, &mut Findings)] = &[
-    until_is_opened,
-    counts_are_declared,
-    flags_have_rules,
-    save_to_is_a_directory,
-    super::stores::are_declared,
-];
+const CHECKS: &[fn(&Draft, &mut Findings)] =
+    &[until_is_opened, counts_are_declared, save_to_is_a_directory, super::stores::are_declared];
 
 pub(crate) fn examine(draft: &Draft) -> Findings {
     let mut findings = Findings::default();
@@ -75,31 +70,6 @@ fn counts_are_declared(draft: &Draft, findings: &mut Findings) {
                     rule.path, early.path, early.path.last_name().replace("**", "*")
                 ));
             }
-        }
-    }
-}
-
-/// An `"exit"` directory waits for the files that its step has left under `after`, unless their flags are to
-/// come from its readers. Only a flag's rule can say which it is.
-fn flags_have_rules(draft: &Draft, findings: &mut Findings) {
-    let pipeline = &draft.pipeline;
-    for (rule, span) in pipeline.files.iter().zip(&draft.file_spans) {
-        let (FileCommit::After(flags), Some(step)) = (&rule.commit, &rule.writer) else { continue };
-        let is_steps = |it: &&DirRule| it.commit == DirCommit::Exit && it.writer == rule.writer;
-        let dirs = pipeline.directories.iter().filter(is_steps);
-        if let Some(dir) = dirs.clone().find(|it| !it.readers.is_empty())
-            // A member holds its directory in any case, so its flag is no reader's.
-            && dirs.clone().all(|it| it.path.example_holding(&rule.path).is_none())
-            && let Example::Found(path) = rule.path.example(&[])
-            && let Some(flag) =
-                flags.iter().find(|it| pipeline.file_rule(&it.expand(&rule.path, &path)).is_none())
-            && pipeline.leaves_files_to_settle(step)
-        {
-            findings.error(span, format!(
-                "\"{}\" commits after \"{flag}\", which has no rule, so the readers of \"{}\" could wait for a flag \
-                 that they are to write; give \"{flag}\" a rule, with its `writer` if a step makes it",
-                rule.path, dir.path
-            ));
         }
     }
 }

@@ -78,7 +78,7 @@ fn a_directory_does_not_fire_on_a_success_that_may_yet_be_taken_back() {
     let rules = |flag| {
         format!(
             r#"steps.w.tasks = 1
-            files = [{{ path = "gains", writer = "w", commit.after = "{flag}" }}, {{ path = "checked", writer = "check" }}]
+            files = [{{ path = "gains", writer = "w", commit.after = "{flag}" }}]
             directories = [{{ path = "cal", writer = "w", readers = ["r"], commit = "exit" }}]"#
         )
     };

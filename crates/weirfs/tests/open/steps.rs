@@ -47,3 +47,14 @@ fn a_flag_that_is_written_again_for_a_freed_input_keeps_its_image() {
         Answers { right: true, wrong: false },
     );
 }
+
+#[test]
+fn an_exit_directory_does_not_wait_for_a_flag_from_its_reader() {
+    let rules = "steps.cal.tasks = 1
+        files = [{ path = 'log', writer = 'cal', commit.after = 'done' }]
+        directories = [{ path = 'cal', writer = 'cal', readers = ['image'], commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "cal", "mkdir cal; echo sky | tee cal/a log").succeeds();
+    let mut reader = cluster.task(1, "image", "cat cal/*; touch done");
+    known_hang("exit-directory-waits-for-its-own-reader", || !reader.is_running());
+}
