@@ -15,3 +15,4 @@ A later rename to another rule cleared the doubt, and a folder with no rule had 
 **Tests.** `disks one_shard::a_directory_that_may_have_lost_members_gives_an_error_until_its_count_is_given`, `so_does_one_that_was_renamed_into_place_in_the_lost_time` and `a_folder_with_no_rule_may_have_lost_members_too_and_still_has_under_a_later_name`.
 
 **Still open.** A directory that was first made in the lost time, and that a later task makes again, fires with only the later members. Nothing that survives has its path: holders know their copies only by number. Doubting every new directory of that shard would stop each later scan until `weir expect`, and under `after` with no `weir reset` would never end. Give such a rule a count.
+A marked test showed this in one run of two, and was taken out. In the other run the reader got `EIO`, perhaps because the directory was made again during the mending. A test must force that order.

@@ -167,21 +167,3 @@ fn a_folder_with_no_rule_may_have_lost_members_too_and_still_has_under_a_later_n
     cluster.weir(&["expect", &dir, "--files", "1"]).succeeds();
     assert_eq!(cluster.task(1, "r", &format!("ls {dir}")).succeeds(), "a.vis\n");
 }
-
-#[test]
-fn a_directory_whose_mkdir_was_lost_does_not_fire_on_later_members() {
-    let rules = "steps.w.tasks = 2
-        directories = [{ path = '*/scan*', writer = 'w', readers = ['r'], commit = 'exit' }]";
-    let cluster = nodes(7).start();
-    let (top, lost) = folder_apart(&cluster, "top");
-    let (dir, _) = folder(&cluster, &format!("{top}/scan"), |it| *it == lost);
-    weir_testkit::operator::apply(&cluster, rules);
-    back_up_all(&cluster, &lost);
-    cluster.task(0, "w", &format!("mkdir -p {dir}; echo > {dir}/a")).succeeds();
-    stop_all(&cluster, &lost);
-    go_back(&cluster, &lost);
-    cluster.task(0, "w", &format!("mkdir -p {dir}; echo > {dir}/b")).succeeds();
-    let is_listed = cluster.task(1, "r", &format!("ls {dir}")).wait().status.success();
-    let answers = weir_testkit::Answers { right: false, wrong: true };
-    weir_testkit::known_bug("accepted-loss-fires-half-a-directory", is_listed, answers);
-}
