@@ -551,7 +551,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [file-opened-ahead-passes-a-directorys-lock](file-opened-ahead-passes-a-directorys-lock.md) | A file that was opened ahead was read in spite of a directory's lock |  |
 | [file-opened-ahead-fails-its-writer](file-opened-ahead-fails-its-writer.md) | A file that was opened ahead for one task failed another that wrote it |  |
 | [a-backup-sweeps-its-newer-disks-parts](a-backup-sweeps-its-newer-disks-parts.md) | A disk from a backup deletes the parts that its newer disk has in the overflow |  |
-| [grown-mapping-shows-other-bytes](grown-mapping-shows-other-bytes.md) **(open for raw system calls)** | A mapping that `mremap` had grown showed other bytes of the node's memory |  |
+| [grown-mapping-shows-other-bytes](grown-mapping-shows-other-bytes.md) | A mapping that `mremap` had grown showed other bytes of the node's memory |  |
 | [sweep-misjudges-after-the-catalog-goes-back](sweep-misjudges-after-the-catalog-goes-back.md) | The overflow's sweep misjudged unlisted files after the catalog had gone back |  |
 | [replayed-release-drops-better-remains](replayed-release-drops-better-remains.md) | A replayed move to the overflow had nodes drop a failed file's synced bytes |  |
 | [a-start-on-empty-disks-empties-the-overflow](a-start-on-empty-disks-empties-the-overflow.md) | A start on empty disks empties the overflow |  |
@@ -575,24 +575,25 @@ A test that has since gone with the behaviour that it tested is named as it was 
 
 | Bug | What happened | Also seen as |
 |---|---|---|
-| [32-bit-reader-gets-false-answers](32-bit-reader-gets-false-answers.md) **(open)** | A 32-bit reader gets false answers |  |
+| [32-bit-reader-gets-false-answers](32-bit-reader-gets-false-answers.md) | A 32-bit reader gets false answers |  |
 | [accept-destroys-a-version-behind](accept-destroys-a-version-behind.md) | `weir accept` destroyed a running task's file | `accept-destroys-a-running-tasks-file` |
 | [accept-makes-a-false-match](accept-makes-a-false-match.md) | The draft of `weir accept` becomes a match | `accept-hands-its-draft-to-workers` |
 | [accept-passes-over-a-failed-file](accept-passes-over-a-failed-file.md) | `weir accept` passes over a failed file |  |
 | [accepted-loss-breaks-the-tree-of-folders](accepted-loss-breaks-the-tree-of-folders.md) | After an accepted loss, folders kept old paths or lay inside each other | `accepted-loss-frees-an-archived-scan`, `accepted-loss-puts-folders-inside-each-other` |
-| [accepted-loss-fires-half-a-directory](accepted-loss-fires-half-a-directory.md) | After an accepted loss, a directory fired with half its files | `renamed-directory-fires-with-half-after-a-loss` |
-| [accepted-loss-hides-lost-overflow-files](accepted-loss-hides-lost-overflow-files.md) **(open)** | An accepted loss hides lost files of the overflow |  |
+| [accepted-loss-fires-half-a-directory](accepted-loss-fires-half-a-directory.md) **(open)** | After an accepted loss, a directory fired with half its files | `renamed-directory-fires-with-half-after-a-loss` |
+| [accepted-loss-hides-lost-overflow-files](accepted-loss-hides-lost-overflow-files.md) | An accepted loss hides lost files of the overflow |  |
 | [accepted-output-frees-unread-inputs](accepted-output-frees-unread-inputs.md) | An accepted output freed inputs that nobody had read | `accepted-half-image-frees-unread-inputs`, `accepted-image-frees-unread-raw-data` |
 | [after-counts-a-flag-that-is-gone](after-counts-a-flag-that-is-gone.md) | A file committed `after` a flag that had gone or failed | `after-commits-half-once-its-flags-folder-is-gone`, `after-commits-though-a-prerequisite-failed` |
 | [append-at-an-old-size-overwrites-a-commit](append-at-an-old-size-overwrites-a-commit.md) | An append at a handle's old size overwrote another task's committed line |  |
 | [asynchronous-appends-are-shuffled](asynchronous-appends-are-shuffled.md) | Large appends by `io_submit` were shuffled together |  |
-| [bad-block-in-overflow-hangs-other-files](bad-block-in-overflow-hangs-other-files.md) **(open)** | A bad block in the overflow hangs other files |  |
+| [bad-block-in-overflow-hangs-other-files](bad-block-in-overflow-hangs-other-files.md) | A bad block in the overflow hangs other files |  |
 | [bad-length-in-the-index-deletes-later-copies](bad-length-in-the-index-deletes-later-copies.md) | One bad bit in a spill index deleted every later copy | `bad-bit-in-index-deletes-later-copies` |
-| [barred-process-unmounts-a-disk-in-the-mount](barred-process-unmounts-a-disk-in-the-mount.md) **(open)** | A barred process's look takes a folder from others | `barred-process-breaks-anothers-getcwd` |
+| [barred-process-unmounts-a-disk-in-the-mount](barred-process-unmounts-a-disk-in-the-mount.md) | A barred process's look takes a folder from others | `barred-process-breaks-anothers-getcwd` |
 | [cached-overflow-file-is-lost-to-its-handle](cached-overflow-file-is-lost-to-its-handle.md) | A handle lost a deleted file of the overflow if its node had cached that | `reopened-overflow-file-is-lost-to-its-handle` |
 | [cached-size-is-false-beside-the-library](cached-size-is-false-beside-the-library.md) **(open)** | With the library, a cached size was above 2^61 |  |
 | [capio-reader-takes-a-late-scan-for-empty](capio-reader-takes-a-late-scan-for-empty.md) **(open)** | Under a CAPIO-CL wildcard, a late scan passes for an empty one |  |
-| [capio-shorter-pattern-wins](capio-shorter-pattern-wins.md) **(open)** | The shorter CAPIO-CL pattern wins |  |
+| [capio-shorter-pattern-wins](capio-shorter-pattern-wins.md) | The shorter CAPIO-CL pattern wins |  |
+| [chmod-makes-last-nights-copy-tonights](chmod-makes-last-nights-copy-tonights.md) **(open)** | Chmod makes last night's copy tonight's |  |
 | [clean-retry-deletes-what-a-commit-left](clean-retry-deletes-what-a-commit-left.md) | A clean retry deleted the last copy of what a commit had destroyed | `clean-retry-deletes-all-that-is-left`, `clean-retry-loses-a-rotated-file`, `clean-retry-loses-a-file-rotated-by-rename` |
 | [clean-retry-drops-another-tasks-rows](clean-retry-drops-another-tasks-rows.md) | A clean retry dropped another task's SQLite rows | `clean-retry-drops-another-tasks-sqlite-rows` |
 | [clean-retry-misses-a-failed-link](clean-retry-misses-a-failed-link.md) | A clean retry misses its failed link to an accepted file |  |
@@ -611,50 +612,58 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [dead-nodes-rmdir-takes-effect-later](dead-nodes-rmdir-takes-effect-later.md) **(open)** | A dead node's `rmdir` takes effect later |  |
 | [descriptor-in-a-socket-commits-half](descriptor-in-a-socket-commits-half.md) **(open)** | A descriptor that dies in a socket commits half a file |  |
 | [dev-stdin-of-a-sized-stream-gives-eio](dev-stdin-of-a-sized-stream-gives-eio.md) **(open)** | `/dev/stdin` of a sized stream gives `EIO` |  |
-| [directory-fires-on-a-failed-attempts-link](directory-fires-on-a-failed-attempts-link.md) | A directory fired on the link of a task that then failed |  |
-| [directory-fires-on-a-provisional-success](directory-fires-on-a-provisional-success.md) | A directory fired on a success that was still provisional | `directory-fires-on-a-success-that-is-taken-back`, `last-redirected-chunk-is-left-out`, `job-log-holds-an-exit-directory`, `exit-directory-waits-for-its-own-reader` |
+| [directory-fires-on-a-failed-attempts-link](directory-fires-on-a-failed-attempts-link.md) **(open)** | A directory fired on the link of a task that then failed |  |
+| [directory-fires-on-a-provisional-success](directory-fires-on-a-provisional-success.md) **(open)** | A directory fired on a success that was still provisional | `directory-fires-on-a-success-that-is-taken-back`, `last-redirected-chunk-is-left-out`, `job-log-holds-an-exit-directory`, `exit-directory-waits-for-its-own-reader` |
 | [discard-after-accept-blocks-itself](discard-after-accept-blocks-itself.md) | A discard after `weir accept` waited for itself |  |
 | [discard-after-down-skips-its-checks](discard-after-down-skips-its-checks.md) | A discard after a plain stop skipped its checks |  |
 | [discard-deletes-its-scripts-own-results](discard-deletes-its-scripts-own-results.md) | A discard deleted the results of its own script |  |
-| [discard-follows-a-link-in-the-overflow](discard-follows-a-link-in-the-overflow.md) | A discard followed another user's link in the overflow | `discard-follows-anothers-link-in-the-overflow` |
-| [discard-leaves-an-unmounted-overflow-full](discard-leaves-an-unmounted-overflow-full.md) **(open)** | A discard leaves an unmounted overflow full |  |
+| [discard-follows-a-link-in-the-overflow](discard-follows-a-link-in-the-overflow.md) **(open)** | A discard followed another user's link in the overflow | `discard-follows-anothers-link-in-the-overflow` |
+| [discard-leaves-an-unmounted-overflow-full](discard-leaves-an-unmounted-overflow-full.md) | A discard leaves an unmounted overflow full |  |
 | [down-frees-inputs-of-sealed-outputs](down-frees-inputs-of-sealed-outputs.md) | `weir down` under workers freed inputs whose outputs then failed | `down-under-workers-frees-inputs-of-failed-outputs`, `down-frees-inputs-of-uncommitted-outputs` |
 | [drain-blocks-a-files-last-close](drain-blocks-a-files-last-close.md) **(open)** | A drain blocks a file's last close |  |
 | [drain-waits-for-ever-for-a-closed-file](drain-waits-for-ever-for-a-closed-file.md) **(open)** | A drain waits for ever for a closed file |  |
-| [dup2-beside-a-write-misplaces-it](dup2-beside-a-write-misplaces-it.md) **(open)** | With the library, `dup2` beside a write lost records, and a shared descriptor read zeros | `half-made-write-shows-zeros-to-another-descriptor`, `shared-descriptor-shows-zeros` |
+| [dup2-beside-a-write-misplaces-it](dup2-beside-a-write-misplaces-it.md) | With the library, `dup2` beside a write lost records, and a shared descriptor read zeros | `half-made-write-shows-zeros-to-another-descriptor`, `shared-descriptor-shows-zeros` |
 | [earlier-child-frees-a-tasks-unread-input](earlier-child-frees-a-tasks-unread-input.md) | A script's background job freed an input for the task that the script became |  |
 | [emptied-directory-stays-fired-next-night](emptied-directory-stays-fired-next-night.md) | An emptied directory stayed fired for the next night |  |
 | [emptying-an-empty-file-keeps-its-time](emptying-an-empty-file-keeps-its-time.md) | Emptying an empty file did not renew its time |  |
 | [exit-directory-waits-for-its-own-reader](exit-directory-waits-for-its-own-reader.md) **(open)** | An `"exit"` directory waits for its own reader | `job-log-holds-an-exit-directory` |
 | [failed-reader-locks-everyone-out-of-a-database](failed-reader-locks-everyone-out-of-a-database.md) **(open)** | A failed reader locks everyone out of a database |  |
 | [failed-repeat-still-frees-its-input](failed-repeat-still-frees-its-input.md) | A success that a failed repeat had replaced still freed its input | `failed-rerun-after-a-reset-still-frees-its-input`, `same-command-takes-back-other-runs-reads` |
-| [failed-tasks-pipe-counts-as-a-flag](failed-tasks-pipe-counts-as-a-flag.md) **(open)** | A failed task's FIFO counts as a flag |  |
+| [failed-tasks-pipe-counts-as-a-flag](failed-tasks-pipe-counts-as-a-flag.md) | A failed task's FIFO counts as a flag |  |
 | [file-bound-into-a-container-gives-eio](file-bound-into-a-container-gives-eio.md) **(open)** | A file that is bound into a container gives `EIO` |  |
 | [file-mapped-while-empty-commits-after-a-kill](file-mapped-while-empty-commits-after-a-kill.md) | A file that was mapped while empty committed after its writer was killed |  |
-| [finished-match-runs-again-on-freed-input](finished-match-runs-again-on-freed-input.md) | A finished match was run again on its freed input, and wiped its output | `reset-under-a-worker-destroys-input-and-output`, `reset-reruns-a-freed-match-and-loses-its-output`, `worker-reruns-a-freed-match-and-destroys-its-output`, `remade-folder-is-run-twice-and-loses-its-image`, `renamed-scan-is-run-again-and-loses-its-image`, `renamed-match-that-was-skipped-is-never-run`, `folder-with-last-nights-freed-name-is-given-up`, `clearing-freed-names-reruns-a-folder`, `folder-is-given-up-for-a-file-that-it-never-reads`, `reset-reruns-a-folder-of-links-and-loses-its-image`, `rewritten-flag-is-given-up` |
+| [finished-match-runs-again-on-freed-input](finished-match-runs-again-on-freed-input.md) **(open)** | A finished match was run again on its freed input, and wiped its output | `reset-under-a-worker-destroys-input-and-output`, `reset-reruns-a-freed-match-and-loses-its-output`, `worker-reruns-a-freed-match-and-destroys-its-output`, `remade-folder-is-run-twice-and-loses-its-image`, `renamed-scan-is-run-again-and-loses-its-image`, `renamed-match-that-was-skipped-is-never-run`, `folder-with-last-nights-freed-name-is-given-up`, `clearing-freed-names-reruns-a-folder`, `folder-is-given-up-for-a-file-that-it-never-reads`, `reset-reruns-a-folder-of-links-and-loses-its-image`, `rewritten-flag-is-given-up`, `dropped-keep-rule-reruns-a-freed-scan`, `flag-remembers-only-its-last-input`, `match-done-by-hand-first-is-run-again`, `narrower-pattern-forgets-freed-inputs`, `refused-repeat-counts-for-a-new-scan`, `renamed-match-is-run-twice` |
 | [fired-directory-denies-what-can-still-come](fired-directory-denies-what-can-still-come.md) | A fired directory denied names that could still come | `removed-member-is-called-missing`, `fired-directory-denies-a-later-steps-folder`, `look-in-a-fired-scan-waits-for-the-step` |
-| [fired-scan-denies-a-wildcard-folder](fired-scan-denies-a-wildcard-folder.md) **(open)** | A fired scan denies a folder that a wildcard allows |  |
+| [fired-scan-denies-a-wildcard-folder](fired-scan-denies-a-wildcard-folder.md) | A fired scan denies a folder that a wildcard allows |  |
 | [firing-lands-on-a-renamed-directory](firing-lands-on-a-renamed-directory.md) | A firing landed on a directory that had been renamed |  |
 | [firing-speaks-for-too-much](firing-speaks-for-too-much.md) | A firing ended waits for files that it did not cover | `count-ends-a-listing-of-uncounted-inputs`, `expected-count-ends-waits-below-it`, `fired-directory-misses-losses-below-it`, `linked-scan-is-listed-too-soon`, `link-to-a-fired-scan-waits-for-its-maker` |
-| [flagged-appends-overwrite-each-other](flagged-appends-overwrite-each-other.md) **(open)** | Appends with `RWF_APPEND` overwrote each other | `append-lands-at-the-stand-in-size` |
+| [flagged-appends-overwrite-each-other](flagged-appends-overwrite-each-other.md) | Appends with `RWF_APPEND` overwrote each other | `append-lands-at-the-stand-in-size` |
 | [flocks-command-is-no-holder](flocks-command-is-no-holder.md) | Outside `weir run`, the command of `flock` did not count as a holder | `flock-command-outside-a-task-gets-an-old-size`, `flocks-command-is-told-an-old-size`, `killed-flock-command-takes-back-an-update`, `lock-misses-an-inherited-handle`, `lock-leaves-standard-input-on-old-bytes` |
 | [forced-salvage-keeps-an-old-link](forced-salvage-keeps-an-old-link.md) | `weir salvage --force` kept an old link |  |
 | [directory-writer-is-no-source-of-its-files](directory-writer-is-no-source-of-its-files.md) | Workers ended while their matches' directory was still being filled |  |
 | [folder-matches-are-freed-before-their-step](folder-matches-are-freed-before-their-step.md) | A step beside the workers freed their folders' files |  |
+| [look-commits-half-a-stores-file](look-commits-half-a-stores-file.md) **(open)** | Anybody's look committed half of a store's file | `readers-lock-commits-half-a-stores-file` |
 | [prepared-folder-is-never-a-match](prepared-folder-is-never-a-match.md) | A folder that the step's setup task had made was no match |  |
 | [failed-tasks-link-uses-up-attempts](failed-tasks-link-uses-up-attempts.md) | A failed task's link used up its readers' attempts |  |
+| [renamed-store-is-confirmed-without-its-forgotten-chunks](renamed-store-is-confirmed-without-its-forgotten-chunks.md) | A renamed store was confirmed without its forgotten chunks |  |
+| [reset-of-a-directorys-writer-dates-no-night](reset-of-a-directorys-writer-dates-no-night.md) **(open)** | Reset of a directory's writer dates no night |  |
+| [restore-guts-a-store-whose-chunks-were-freed](restore-guts-a-store-whose-chunks-were-freed.md) | A restore took freed chunks out of a saved store |  |
+| [retries-line-drops-its-callers-pipe](retries-line-drops-its-callers-pipe.md) **(open)** | A retry's line runs without its caller's pipe |  |
+| [store-behind-a-ruled-link-gives-zeros](store-behind-a-ruled-link-gives-zeros.md) **(open)** | A store whose ruled name is a link gives zeros |  |
+| [store-under-three-copies-has-two](store-under-three-copies-has-two.md) | A store under `copies = 3` had two |  |
 | [stores-reader-gets-a-restored-chunk](stores-reader-gets-a-restored-chunk.md) | A store's reader got a chunk that was restored for a retry |  |
+| [stores-subfolder-is-listed-short](stores-subfolder-is-listed-short.md) | A store's subfolder was listed short |  |
 | [unnamed-repeat-leaves-a-provisional-success](unnamed-repeat-leaves-a-provisional-success.md) | A provisional success outlived its failed repeat |  |
 | [forgotten-match-gives-status-0](forgotten-match-gives-status-0.md) | Matches were forgotten, and the worker gave 0 | `freed-match-is-skipped-with-status-0`, `removed-match-hides-its-failed-attempt`, `clean-retry-fails-readers-two-steps-on` |
 | [forgotten-names-gut-a-saved-store](forgotten-names-gut-a-saved-store.md) | Forgotten names were taken out of a saved store |  |
 | [freed-incomplete-files-fill-the-catalog](freed-incomplete-files-fill-the-catalog.md) **(open)** | Freed files with marks fill the catalog |  |
-| [fstat-misses-its-own-tasks-set-time](fstat-misses-its-own-tasks-set-time.md) **(open)** | `fstat` misses a time that its own task has set |  |
-| [growing-file-keeps-its-old-rule](growing-file-keeps-its-old-rule.md) | A growing file kept its old rule | `apply-leaves-growing-files-their-old-rule`, `apply-leaves-growing-files-under-the-old-rule`, `apply-cannot-mend-a-growing-files-rule`, `renamed-folder-commits-half-a-file`, `moved-folders-closed-file-is-never-wanted`, `rank-cannot-rename-its-jobs-folder` |
+| [fstat-misses-its-own-tasks-set-time](fstat-misses-its-own-tasks-set-time.md) | `fstat` misses a time that its own task has set |  |
+| [growing-file-keeps-its-old-rule](growing-file-keeps-its-old-rule.md) **(open)** | A growing file kept its old rule | `apply-leaves-growing-files-their-old-rule`, `apply-leaves-growing-files-under-the-old-rule`, `apply-cannot-mend-a-growing-files-rule`, `renamed-folder-commits-half-a-file`, `moved-folders-closed-file-is-never-wanted`, `rank-cannot-rename-its-jobs-folder` |
 | [half-removed-folder-is-renamed](half-removed-folder-is-renamed.md) | A folder that had been removed could still be renamed |  |
 | [handed-descriptor-loses-its-mark](handed-descriptor-loses-its-mark.md) | A handed descriptor loses its mark |  |
-| [handle-misses-its-tasks-change](handle-misses-its-tasks-change.md) **(open)** | A descriptor did not show its own task's append | `handle-misses-its-tasks-redirected-output`, `path-descriptor-gives-an-old-size` |
-| [handle-misses-its-tasks-write-after-a-close](handle-misses-its-tasks-write-after-a-close.md) **(open)** | A handle on a removed file can miss its task's write |  |
-| [hard-link-escapes-a-lock-or-a-twin](hard-link-escapes-a-lock-or-a-twin.md) **(open)** | A hard link gave a lock two holders, or did not know of another link | `hard-link-gives-a-lock-two-holders`, `racing-links-do-not-know-each-other` |
+| [handle-misses-its-tasks-change](handle-misses-its-tasks-change.md) **(open)** | A descriptor did not show its own task's append | `handle-misses-its-tasks-redirected-output`, `path-descriptor-gives-an-old-size`, `inherited-read-write-handle-misses-its-tasks-write` |
+| [handle-misses-its-tasks-write-after-a-close](handle-misses-its-tasks-write-after-a-close.md) | A handle on a removed file can miss its task's write |  |
+| [hard-link-escapes-a-lock-or-a-twin](hard-link-escapes-a-lock-or-a-twin.md) **(open)** | A hard link gave a lock two holders, or did not know of another link | `hard-link-gives-a-lock-two-holders`, `racing-links-do-not-know-each-other`, `remote-removal-lets-a-hard-link-escape-a-lock` |
 | [hidden-python-is-taken-for-harmless](hidden-python-is-taken-for-harmless.md) **(open)** | A Python that Yama hid was taken for a harmless one | `hidden-pythons-exception-commits-half`, `tarfile-packs-a-short-file-on-6.1` |
 | [homes-old-record-outranks-later-syncs](homes-old-record-outranks-later-syncs.md) | A home's old record on disk outranked bytes that were synced later | `stale-remains-outrank-later-synced-bytes` |
 | [hung-disk-hangs-a-nodes-first-task](hung-disk-hangs-a-nodes-first-task.md) **(open)** | A hung disk hangs a node's first task |  |
@@ -662,10 +671,10 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [inherited-input-loses-its-mark-outside-a-task](inherited-input-loses-its-mark-outside-a-task.md) **(open)** | Outside `weir run`, an inherited input passes no mark on |  |
 | [inotify-misses-changes-on-its-own-node](inotify-misses-changes-on-its-own-node.md) **(open)** | inotify misses changes on its own node |  |
 | [input-behind-a-link-is-a-directory](input-behind-a-link-is-a-directory.md) **(open)** | A missing input behind a link passes for a directory |  |
-| [job-ends-well-without-its-results](job-ends-well-without-its-results.md) | A Slurm job ended well without its results | `job-leaves-its-files-in-the-overflow`, `jobs-end-leaves-its-overflow` |
-| [killed-programs-half-store-is-confirmed](killed-programs-half-store-is-confirmed.md) **(open)** | A killed program's half store is confirmed |  |
+| [job-ends-well-without-its-results](job-ends-well-without-its-results.md) **(open)** | A Slurm job ended well without its results | `job-leaves-its-files-in-the-overflow`, `jobs-end-leaves-its-overflow` |
+| [killed-programs-half-store-is-confirmed](killed-programs-half-store-is-confirmed.md) **(open)** | A killed program's half store is confirmed | `wait-above-a-killed-programs-store-gives-0` |
 | [killed-programs-rename-comes-late](killed-programs-rename-comes-late.md) | A killed program's rename was carried out after its successor's work | `killed-holders-rename-undoes-the-next-update`, `killed-attempts-rename-replaces-its-retrys-result` |
-| [killed-run-and-its-repeat-both-count](killed-run-and-its-repeat-both-count.md) | A killed run and its repeat count as two tasks |  |
+| [killed-run-and-its-repeat-both-count](killed-run-and-its-repeat-both-count.md) **(open)** | A killed run and its repeat count as two tasks |  |
 | [late-chunk-never-gets-a-slot](late-chunk-never-gets-a-slot.md) | A late chunk of the oldest scan never got a slot |  |
 | [late-worker-ends-before-its-source](late-worker-ends-before-its-source.md) | A restarted worker ends before its source |  |
 | [later-rule-breaks-a-saved-store](later-rule-breaks-a-saved-store.md) | A later, general rule broke a saved store | `general-rule-leaves-a-file-out-of-its-store`, `separate-inner-rule-leaves-a-store-mixed`, `upgrade-sets-aside-separate-results` |
@@ -673,24 +682,24 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [link-with-dots-fires-half-a-scan](link-with-dots-fires-half-a-scan.md) | A link with `..` was resolved by its text |  |
 | [listing-gives-eio-before-the-retry](listing-gives-eio-before-the-retry.md) | A listing gives `EIO` while the retry runs |  |
 | [lock-holder-is-told-too-small-a-size](lock-holder-is-told-too-small-a-size.md) | A lock's holder was told a size without the file's last hole | `lock-holder-is-told-an-old-size` |
-| [lock-leaves-a-handle-on-an-old-version](lock-leaves-a-handle-on-an-old-version.md) **(open)** | After a lock, a handle gave a removed file's old bytes, or an old size | `lock-shows-old-bytes-of-a-removed-file`, `old-handle-keeps-its-size-after-a-lock`, `fstat-under-a-lock-gives-an-old-size` |
+| [lock-leaves-a-handle-on-an-old-version](lock-leaves-a-handle-on-an-old-version.md) | After a lock, a handle gave a removed file's old bytes, or an old size | `lock-shows-old-bytes-of-a-removed-file`, `old-handle-keeps-its-size-after-a-lock`, `fstat-under-a-lock-gives-an-old-size` |
 | [lock-moves-a-handle-past-the-mark](lock-moves-a-handle-past-the-mark.md) | A lock moved a handle to a marked version without its mark | `open-database-passes-no-mark`, `wal-database-loses-a-short-scans-mark` |
-| [logged-task-fires-a-directory-too-soon](logged-task-fires-a-directory-too-soon.md) **(open)** | A task that prints into the mount fires its directory too soon |  |
+| [logged-task-fires-a-directory-too-soon](logged-task-fires-a-directory-too-soon.md) | A task that prints into the mount fires its directory too soon |  |
 | [long-names-share-a-cut-short-note](long-names-share-a-cut-short-note.md) | Two long names shared one `.weir-cut-short` note |  |
 | [long-task-stops-freeing-its-inputs](long-task-stops-freeing-its-inputs.md) **(open)** | A long task stops freeing its inputs |  |
-| [loop-frees-inputs-to-make-room](loop-frees-inputs-to-make-room.md) | A loop freed inputs before its one output had committed | `loop-frees-inputs-of-an-output-that-fails` |
-| [lost-create-counts-as-a-deletion](lost-create-counts-as-a-deletion.md) | A task whose create was undone by an accepted loss gave 0 | `lost-create-gives-0-and-frees-its-input` |
+| [loop-frees-inputs-to-make-room](loop-frees-inputs-to-make-room.md) **(open)** | A loop freed inputs before its one output had committed | `loop-frees-inputs-of-an-output-that-fails` |
+| [lost-create-counts-as-a-deletion](lost-create-counts-as-a-deletion.md) **(open)** | A task whose create was undone by an accepted loss gave 0 | `lost-create-gives-0-and-frees-its-input` |
 | [lost-ingest-node-keeps-workers-waiting](lost-ingest-node-keeps-workers-waiting.md) **(open)** | A lost ingest node kept workers waiting, and status named no problem | `lost-ingest-node-keeps-workers-for-ever` |
-| [lost-overflow-file-counts-as-healthy](lost-overflow-file-counts-as-healthy.md) | A file that was known to be missing from the overflow counted as healthy | `accepted-loss-hides-lost-overflow-files` |
-| [lost-overflow-stalls-writers-for-good](lost-overflow-stalls-writers-for-good.md) **(open)** | A lost overflow stalls writers for good |  |
+| [lost-overflow-file-counts-as-healthy](lost-overflow-file-counts-as-healthy.md) **(open)** | A file that was known to be missing from the overflow counted as healthy | `accepted-loss-hides-lost-overflow-files` |
+| [lost-overflow-stalls-writers-for-good](lost-overflow-stalls-writers-for-good.md) | A lost overflow stalls writers for good |  |
 | [many-folders-hide-a-set-aside-draft](many-folders-hide-a-set-aside-draft.md) | A reader that had seen 65,536 folders read a draft that was set aside |  |
 | [many-sizes-cut-an-archive](many-sizes-cut-an-archive.md) | An archiver that took thousands of sizes stored files cut short |  |
 | [match-is-retried-without-end](match-is-retried-without-end.md) | A match was retried without end | `worker-that-can-start-nothing-never-ends`, `long-match-is-tried-for-ever` |
 | [moved-directory-forgets-its-count-and-night](moved-directory-forgets-its-count-and-night.md) | A moved directory forgot its count and its night | `folder-moved-and-back-forgets-its-count`, `rotated-folder-fires-on-last-nights-success` |
-| [mpirun-in-a-script-leaves-its-step](mpirun-in-a-script-leaves-its-step.md) | `mpirun` in a task's script left the step | `mpirun-in-a-script-lists-half-a-scan` |
+| [mpirun-in-a-script-leaves-its-step](mpirun-in-a-script-leaves-its-step.md) **(open)** | `mpirun` in a task's script left the step | `mpirun-in-a-script-lists-half-a-scan` |
 | [nohup-does-not-keep-a-server](nohup-does-not-keep-a-server.md) | `nohup` did not keep a server |  |
 | [old-log-takes-over-by-itself](old-log-takes-over-by-itself.md) | A log that had missed a change of voters took over with no accepted loss | `old-log-takes-over-without-an-accepted-loss` |
-| [old-output-passes-for-a-later-one](old-output-passes-for-a-later-one.md) | An old output passed for a later one under `any_version` | `old-image-moved-back-frees-new-raw-data`, `refused-move-frees-new-raw-data`, `accept-frees-a-file-older-than-its-keep-rule` |
+| [old-output-passes-for-a-later-one](old-output-passes-for-a-later-one.md) **(open)** | An old output passed for a later one under `any_version` | `old-image-moved-back-frees-new-raw-data`, `refused-move-frees-new-raw-data`, `accept-frees-a-file-older-than-its-keep-rule` |
 | [one-host-gets-both-growing-copies](one-host-gets-both-growing-copies.md) | Both copies of a growing file went to one host | `one-host-gets-both-copies` |
 | [one-more-task-reopens-a-step-for-good](one-more-task-reopens-a-step-for-good.md) **(open)** | One more task reopens a step for good |  |
 | [one-slot-runs-ten-imagers](one-slot-runs-ten-imagers.md) | Attempts that never list their scan take no slot |  |
@@ -704,7 +713,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [paused-gateway-stops-its-neighbours-tasks](paused-gateway-stops-its-neighbours-tasks.md) **(open)** | A paused gateway stops its neighbours' tasks |  |
 | [paused-node-leaves-a-ghost-worker](paused-node-leaves-a-ghost-worker.md) | A paused node left workers that never ran their matches |  |
 | [paused-weir-run-makes-inputs-missing](paused-weir-run-makes-inputs-missing.md) | While `weir run` was paused, its task was told that an input was missing |  |
-| [pipe-drops-the-mark-of-a-short-scan](pipe-drops-the-mark-of-a-short-scan.md) **(open)** | A pipe drops the mark of a short scan |  |
+| [pipe-drops-the-mark-of-a-short-scan](pipe-drops-the-mark-of-a-short-scan.md) **(open)** | A pipe drops the mark of a short scan | `pipelines-early-files-have-no-mark` |
 | [polling-threads-swamp-their-server](polling-threads-swamp-their-server.md) | Threads that listed one folder swamped their server |  |
 | [position-is-the-stand-in-size](position-is-the-stand-in-size.md) **(open)** | An appender's position is the stand-in size |  |
 | [queue-fills-catalog-and-gives-up-all](queue-fills-catalog-and-gives-up-all.md) **(open)** | A long queue fills the catalog |  |
@@ -723,9 +732,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [removed-output-frees-its-input](removed-output-frees-its-input.md) | The removal of an uncommitted output freed its input |  |
 | [removed-store-leaves-a-mixed-copy](removed-store-leaves-a-mixed-copy.md) **(open)** | A removed store leaves a mixed copy |  |
 | [rename-drops-the-third-copy](rename-drops-the-third-copy.md) | A rename to another commit rule dropped a file's third copy |  |
-| [rename-onto-a-hard-link-drops-a-name](rename-onto-a-hard-link-drops-a-name.md) **(open)** | A rename onto a hard link drops a name |  |
+| [rename-onto-a-hard-link-drops-a-name](rename-onto-a-hard-link-drops-a-name.md) | A rename onto a hard link drops a name |  |
 | [renamed-hole-meets-a-bytes-rule](renamed-hole-meets-a-bytes-rule.md) **(open)** | A renamed hole meets a `bytes` rule |  |
-| [repeats-new-folder-never-fires](repeats-new-folder-never-fires.md) **(open)** | A repeat's new folder never fires |  |
+| [repeats-new-folder-never-fires](repeats-new-folder-never-fires.md) | A repeat's new folder never fires |  |
 | [requeued-job-cannot-start-its-cluster](requeued-job-cannot-start-its-cluster.md) | A requeued job cannot start its cluster |  |
 | [restart-beside-a-dead-disk-stops-cluster](restart-beside-a-dead-disk-stops-cluster.md) **(open)** | A restart beside a dead disk stops the cluster |  |
 | [restart-writes-below-bare-mount-point](restart-writes-below-bare-mount-point.md) **(open)** | A restarted server writes below a bare mount point |  |
@@ -733,16 +742,16 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [restored-backup-overwrites-a-newer-result](restored-backup-overwrites-a-newer-result.md) | A restored backup overwrote a newer result |  |
 | [restored-flag-fires-a-directory](restored-flag-fires-a-directory.md) | A clean retry's restored flag fired tonight's directory | `clean-retry-fires-half-a-directory` |
 | [restored-version-is-linked-as-tonights](restored-version-is-linked-as-tonights.md) | `ln` and `mv` took a restored version for tonight's |  |
-| [results-are-saved-below-a-bare-mount-point](results-are-saved-below-a-bare-mount-point.md) | Results were saved below a bare mount point | `first-result-is-saved-below-a-bare-mount-point`, `unmounted-bind-mount-takes-the-results` |
+| [results-are-saved-below-a-bare-mount-point](results-are-saved-below-a-bare-mount-point.md) **(open)** | Results were saved below a bare mount point | `first-result-is-saved-below-a-bare-mount-point`, `unmounted-bind-mount-takes-the-results` |
 | [retries-line-drops-daemon-and-hangs](retries-line-drops-daemon-and-hangs.md) | A line from `weir retries` lacks `--daemon` |  |
-| [retries-line-drops-streams-and-variables](retries-line-drops-streams-and-variables.md) **(open)** | A line from `weir retries` ran without its task's streams or variables | `retries-line-drops-its-output-and-frees-its-input`, `retries-line-runs-without-a-variable`, `retries-line-drops-a-users-variable`, `retries-line-runs-without-its-pipe`, `retries-line-truncates-later-tasks-results`, `retries-line-misses-a-loops-pipe`, `retries-line-truncates-a-concurrent-tasks-result` |
+| [retries-line-drops-streams-and-variables](retries-line-drops-streams-and-variables.md) **(open)** | A line from `weir retries` ran without its task's streams or variables | `retries-line-drops-its-output-and-frees-its-input`, `retries-line-runs-without-a-variable`, `retries-line-drops-a-users-variable`, `retries-line-runs-without-its-pipe`, `retries-line-truncates-later-tasks-results`, `retries-line-misses-a-loops-pipe`, `retries-line-truncates-a-concurrent-tasks-result`, `retries-line-appends-to-its-failed-attempts-output` |
 | [retries-omit-a-task-whose-row-failed](retries-omit-a-task-whose-row-failed.md) | A task whose shared output had failed was never listed |  |
-| [retrys-new-folder-fires-empty](retrys-new-folder-fires-empty.md) **(open)** | A folder that a retry makes afresh fires empty |  |
+| [retrys-new-folder-fires-empty](retrys-new-folder-fires-empty.md) | A folder that a retry makes afresh fires empty |  |
 | [returning-home-discards-its-granted-files](returning-home-discards-its-granted-files.md) | A node that rejoined discarded its good copies of small files |  |
 | [returning-node-deletes-the-last-good-copy](returning-node-deletes-the-last-good-copy.md) | A node that came back deleted the last good copy of a file in the overflow | `returning-node-deletes-the-last-good-remains`, `returning-node-cannot-mend-an-emptied-overflow`, `empty-disk-deletes-a-streams-parts` |
 | [rewound-listing-shows-removed-files](rewound-listing-shows-removed-files.md) | A rewound listing showed files that had been removed |  |
 | [rm-through-a-link-deletes-later-files](rm-through-a-link-deletes-later-files.md) | `rm -rf LINK/` deleted files that were written after it had exited |  |
-| [salvage-calls-a-marked-file-whole](salvage-calls-a-marked-file-whole.md) **(open)** | `weir salvage` calls a marked file whole |  |
+| [salvage-calls-a-marked-file-whole](salvage-calls-a-marked-file-whole.md) | `weir salvage` calls a marked file whole |  |
 | [salvage-mixes-two-versions](salvage-mixes-two-versions.md) | A salvage joined the start of one version to the end of another |  |
 | [savers-folders-were-open-to-others](savers-folders-were-open-to-others.md) | Other users could read drafts, notes and what was set aside | `anothers-work-folder-gets-the-drafts`, `set-aside-copy-leaves-its-private-folder`, `incomplete-note-is-open-to-all`, `salvage-opens-a-private-file-to-all` |
 | [scout-and-reader-disagree-on-an-input](scout-and-reader-disagree-on-an-input.md) | The scout and the reader disagreed on left-out and lost files | `left-out-file-fails-a-step`, `imager-stays-blocked-on-a-left-out-file`, `match-is-given-up-while-its-holders-restart` |
@@ -751,20 +760,20 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [set-aside-draft-gives-end-of-file](set-aside-draft-gives-end-of-file.md) | A stream that was set aside gave its reader end-of-file |  |
 | [short-scan-does-not-mark-its-reader](short-scan-does-not-mark-its-reader.md) | A short scan did not mark a program outside `weir run`, or anyone after new rules | `outside-program-makes-an-unmarked-image`, `apply-stops-a-short-scan-marking`, `apply-makes-a-short-scan-pass-for-whole`, `drivers-listing-marks-every-later-image` |
 | [snakemake-hangs-after-a-partial-run](snakemake-hangs-after-a-partial-run.md) | The Snakemake example hangs after a partial run |  |
-| [stale-part-counts-as-a-copy](stale-part-counts-as-a-copy.md) | A stale part counted as a copy of a file that its own writer had failed | `stale-remains-count-as-a-copy` |
-| [status-sum-of-bytes-wraps-round](status-sum-of-bytes-wraps-round.md) **(open)** | The sum of bytes in `weir status` wraps round |  |
+| [stale-part-counts-as-a-copy](stale-part-counts-as-a-copy.md) **(open)** | A stale part counted as a copy of a file that its own writer had failed | `stale-remains-count-as-a-copy` |
+| [status-sum-of-bytes-wraps-round](status-sum-of-bytes-wraps-round.md) | The sum of bytes in `weir status` wraps round |  |
 | [store-still-gives-zeros-by-two-routes](store-still-gives-zeros-by-two-routes.md) **(open)** | A store's chunks to come can pass for missing | `reader-of-a-store-gets-zeros` |
 | [stores-copy-is-confirmed-with-other-names](stores-copy-is-confirmed-with-other-names.md) | A store's copy was confirmed with names too many or too few | `weir-rm-leaves-a-folder-in-its-stores-copy`, `folder-moved-out-of-a-store-stays-in-its-copy`, `restored-backup-confirms-a-mixed-store`, `upgrade-confirms-a-store-with-removed-chunks`, `wait-saved-takes-an-old-link-for-a-failed-tasks`, `crash-leaves-a-link-out-of-its-stores-copy`, `removed-growing-file-leaves-its-forerunner-in-the-copy`, `weir-rm-beside-a-writer-leaves-names-in-the-copy`, `restore-leaves-a-name-in-its-stores-copy`, `clean-retry-leaves-names-in-its-stores-copy` |
 | [streams-remains-rank-by-length](streams-remains-rank-by-length.md) | A stream's remains were judged by their length, and not by what was synced | `rename-to-a-stream-drops-synced-bytes`, `accept-drops-a-streams-synced-bytes` |
 | [submitted-job-loads-anothers-library](submitted-job-loads-anothers-library.md) | A submitted job loaded another user's library |  |
-| [success-speaks-for-later-tasks](success-speaks-for-later-tasks.md) | A step's success spoke for tasks that came after it | `second-night-gets-half-a-listing`, `finished-step-hides-a-failed-repeat` |
+| [success-speaks-for-later-tasks](success-speaks-for-later-tasks.md) **(open)** | A step's success spoke for tasks that came after it | `second-night-gets-half-a-listing`, `finished-step-hides-a-failed-repeat` |
 | [synced-cut-in-a-hole-is-undone](synced-cut-in-a-hole-is-undone.md) | A crash undid a synced truncation inside a hole | `synced-truncation-in-a-hole-is-undone` |
-| [taking-a-failed-member-away-erases-its-failure](taking-a-failed-member-away-erases-its-failure.md) | Taking a failed member away erased its failure | `retrys-rm-fires-a-short-directory`, `clean-retry-empties-a-fired-directory`, `rename-above-forgets-a-missing-member`, `removed-draft-holds-a-whole-scan` |
+| [taking-a-failed-member-away-erases-its-failure](taking-a-failed-member-away-erases-its-failure.md) **(open)** | Taking a failed member away erased its failure | `retrys-rm-fires-a-short-directory`, `clean-retry-empties-a-fired-directory`, `rename-above-forgets-a-missing-member`, `removed-draft-holds-a-whole-scan` |
 | [task-by-hand-is-half-an-attempt](task-by-hand-is-half-an-attempt.md) | A task that was run by hand was only half known to the queue | `failed-repeat-of-a-match-keeps-its-success`, `retries-line-has-its-match-done-twice`, `write-off-leaves-a-workers-step-troubled`, `long-matchs-retry-line-is-refused`, `failed-task-by-hand-runs-a-removed-match` |
 | [task-commits-files-before-it-fails-for-another](task-commits-files-before-it-fails-for-another.md) | A task committed its files, and then failed for another one | `clean-retry-appends-twice-after-a-125`, `failed-tasks-redirected-output-commits` |
 | [two-files-get-one-inode](two-files-get-one-inode.md) **(open)** | Two files got one inode, and a write to one changed the other |  |
 | [two-nodes-both-win-one-rename](two-nodes-both-win-one-rename.md) | Several nodes were told that the same rename had succeeded |  |
-| [two-spellings-of-a-folder-mix-a-store](two-spellings-of-a-folder-mix-a-store.md) | Two spellings of one `save_to` mixed a store's versions | `trailing-slash-takes-files-out-of-a-saved-store` |
+| [two-spellings-of-a-folder-mix-a-store](two-spellings-of-a-folder-mix-a-store.md) **(open)** | Two spellings of one `save_to` mixed a store's versions | `trailing-slash-takes-files-out-of-a-saved-store` |
 | [unknown-status-is-taken-for-a-known-one](unknown-status-is-taken-for-a-known-one.md) **(open)** | An unknown exit status committed half a file, or failed a good one | `python-exception-commits-half-on-6.1`, `good-copy-fails-under-after-on-6.1`, `busy-node-loses-exit-statuses` |
 | [unlocked-range-stays-locked-for-other-nodes](unlocked-range-stays-locked-for-other-nodes.md) **(open)** | An unlocked range stays locked for other nodes |  |
 | [unrelated-rule-decides-when-workers-end](unrelated-rule-decides-when-workers-end.md) | An unrelated `**` rule decided when workers end | `workers-end-before-their-folders-writer`, `two-steps-of-workers-wait-for-each-other`, `workers-beside-each-other-never-end` |
@@ -772,14 +781,14 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [version-behind-takes-anothers-mode](version-behind-takes-anothers-mode.md) | A restored version had another file's mode and time | `restored-version-takes-anothers-mode-and-time` |
 | [wait-passes-a-late-half-filled-folder](wait-passes-a-late-half-filled-folder.md) | `weir wait` passed a folder that was still being filled |  |
 | [wait-saved-passes-half-of-a-ruled-store](wait-saved-passes-half-of-a-ruled-store.md) | `weir wait --saved` passed half of a store that had fired |  |
-| [wait-saved-takes-a-copy-of-what-never-came](wait-saved-takes-a-copy-of-what-never-came.md) **(open)** | `weir wait --saved` takes last night's copy of a result that never came |  |
+| [wait-saved-takes-a-copy-of-what-never-came](wait-saved-takes-a-copy-of-what-never-came.md) **(open)** | `weir wait --saved` takes last night's copy of a result that never came | `wait-saved-ignores-a-directorys-writer` |
 | [wait-saved-takes-last-nights-copy](wait-saved-takes-last-nights-copy.md) | `weir wait --saved` took last night's copy | `wait-saved-passes-a-failed-remake`, `wait-saved-takes-last-nights-copy-beside-idle-workers`, `wait-saved-takes-last-nights-image-under-workers` |
 | [warning-signal-kills-a-worker](warning-signal-kills-a-worker.md) | A scheduler's warning killed workers | `parsl-3674-warning-signal-kills-workers`, `warning-signal-kills-a-workers-attempts` |
 | [weir-rm-takes-dots](weir-rm-takes-dots.md) | `weir rm -r .*` removed the folder above | `weir-rm-of-dot-names-removes-the-night` |
 | [workers-cannot-share-a-wal-database](workers-cannot-share-a-wal-database.md) **(open)** | Workers cannot share a database in WAL mode | `nix-177-workers-cannot-read-a-wal-database` |
 | [workers-folder-is-read-as-a-pattern](workers-folder-is-read-as-a-pattern.md) | A worker's current folder was read as a pattern |  |
-| [write-after-link-and-unlink-is-lost](write-after-link-and-unlink-is-lost.md) | A synced write after `link` and `unlink` was in no file |  |
+| [write-after-link-and-unlink-is-lost](write-after-link-and-unlink-is-lost.md) **(open)** | A synced write after `link` and `unlink` was in no file |  |
 | [write-back-undoes-a-set-time](write-back-undoes-a-set-time.md) | A mapping's write-back undid a time that had been set |  |
 | [writer-takes-a-confirmed-copy-along](writer-takes-a-confirmed-copy-along.md) | A task's removal deleted a confirmed copy from the archive | `removing-a-store-deletes-its-saved-files`, `moving-a-file-away-and-back-deletes-its-saved-copy` |
-| [wrong-scan-gets-the-oldests-share](wrong-scan-gets-the-oldests-share.md) | A full cluster never drained, because the wrong scans got the reserved room | `folder-for-each-scan-never-drains`, `overtaken-scan-never-gets-room`, `last-nights-half-scan-takes-the-oldests-room` |
+| [wrong-scan-gets-the-oldests-share](wrong-scan-gets-the-oldests-share.md) **(open)** | A full cluster never drained, because the wrong scans got the reserved room | `folder-for-each-scan-never-drains`, `overtaken-scan-never-gets-room`, `last-nights-half-scan-takes-the-oldests-room` |
 | [wsclean-aborts-under-the-manuals-rule](wsclean-aborts-under-the-manuals-rule.md) **(open)** | WSClean cannot add its model column to a fired MeasurementSet |  |

@@ -8,7 +8,7 @@
 
 **Tests.** `calls small::a_handle_shows_what_its_task_appends_through_its_shells_descriptor` and `a_path_descriptor_does_not_give_the_size_from_before_its_tasks_append`.
 
-**What is left.** A descriptor that a task has from its shell, such as its standard input, is moved by a lock but not by the task's own write. That goes for a read-write one too.
+**What is left.** A descriptor that a task has from its shell, such as its standard input, is moved by a lock but not by the task's own write. Independent testing showed that for a read-write one too (`inherited-read-write-handle-misses-its-tasks-write`).
 `open handles::a_task_sees_its_own_append_through_its_standard_input` shows that, and is marked as known to fail.
 
 **A fix that was undone.** A first write moved the inherited readers too. But one handle serves all who share the descriptor, and independent testing showed two worse bugs.

@@ -11,5 +11,7 @@
 **Cost.** One look at each of the host's processes, when a marked task ends whose output is a pipe. A job's log that is written through `tee` is marked too, as one that is written directly already was.
 
 **Open.** Bytes that leave the host, pass through a socket or are kept in a variable cannot be followed: the program that writes them has nothing in common with the task that weir can see. Nor is a file marked that commits before the task ends.
+Independent testing showed that with `| split` and `| sed Nq`, and with a `dd` onto another node's mount (`pipelines-early-files-have-no-mark`): the mark is passed on only at the task's end, and on its own node.
+`cp <(weir run …) FILE` is missed too, since that pipe is nobody's standard input. So is `cat image | gzip` outside a task, where no task ends. None of these has a test.
 
 **Test.** `firing marks::a_mark_follows_a_pipe_out_of_its_task`.
