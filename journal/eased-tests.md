@@ -45,6 +45,21 @@ These came with [the end of early answers](no-early-answers.md), and with the fi
 | `down_fails_in_a_job_whose_results_are_not_saved` | It demanded that the unsaved result was wiped, and now that the next job saves it |
 | The outside check's rule `opened` | It took `ENOENT` for a member that its writer had removed. From level 12 it demands `EIO` and status 125. An independent check found three gaps in the first version, which are closed |
 
+These were replaced with the fixes to the overflow, stores, marks and handles. Each was read beside its predecessor by a model that had written neither.
+
+| Test | Change |
+|---|---|
+| `a_jobs_log_of_standard_output_alone_stalls_a_full_cluster_and_loses_nothing` | It demanded the stall. `a_killed_loop_cannot_write_over_the_rows…` now demands that nothing is lost |
+| `a_loop_keeps_all_its_inputs_however_much_room_they_take` | It is `…_its_inputs_though_they_take_much_of_memory`, with the same body |
+| `a_discard_takes_only_weirs_own_from_the_overflow` | Its folder has mode 1777, since 777 is refused. The other user still plants the link |
+| `an_exception_fails_its_file_though_a_shell_reaps_python` | Its first Python is slow to exit, where it left at once. Another case still leaves at once, and a third is new |
+| `a_hole_that_is_renamed_does_not_meet_a_bytes_rule` | **Less is covered** than while it was marked: its reader starts after the writer's end, and not between the rename and the write. It also demands that an unfilled hole fails |
+| `the_longer_of_two_capio_patterns_wins`, which was marked | **Less is covered:** its successor tests the translated rules, with no cluster |
+| `a_store_is_mirrored_though_a_separate_rule_matches_its_files`, which was marked | Its successor demands that such rules are refused. **Less is covered:** stored rules still have [the bug](bugs/separate-inner-rule-leaves-a-store-mixed.md), and no test shows it |
+| `a_file_whose_parts_were_lost_with_the_overflow_does_not_commit`, which was marked | It makes the folder again before it awaits the writer, which now waits for that. It also demands that later writers go on |
+| `a_directory_waits_for_the_growing_file_of_a_task_that_prints_into_the_mount`, which was marked | Its successor gives the flag a rule, and waits 2 s where it waited 20. It also demands that the directory then fires. **Less is covered:** a flag with no rule |
+| `a_restart_makes_nothing_in_the_place_of_an_overflow_that_is_away`, which was marked | Its successor restarts the whole cluster, where it killed one server |
+
 ## Marked tests
 
 `known_bug` took a closure and passed on any panic in it, a time-out included. `racing_bug` passed whatever happened.
