@@ -83,3 +83,29 @@ Figures are in the order of the runs, and bold marks a median that is worse than
 - Chunks of 150 MB, the paced and flat-out nights, the other cases of `weir bench`, real programs, and idle servers.
 - Separate hosts, where each added round trip takes longer than on loopback.
 - The fixes after 3bd6cde0.
+
+## The later fixes, from 0f2a5b0b to 1c6d9a1a
+
+The real scans take 25% less CPU time, and the ranges do not overlap. Small files and pairs at 4 KiB show no clear change.
+The median from firing to image is worse in all four orders, though only the listed order's ranges do not overlap. No change was traced to a commit.
+
+The two ran in turn, three times each with no warm-up, on a fresh virtual machine with 32 AMD EPYC cores. The commands were [those above](#method), with `--calls 4KiB` for the pairs. No run failed. Workers and larger calls were not timed.
+
+| | 0f2a5b0b | 1c6d9a1a |
+|---|---|---|
+| Waiting for the host, s | 2.7, 3.9, 1.9 | 0.6, 1.8, 5.0 |
+| Small files a second | 1,298, 1,210, 1,155 | 1,355, 1,217, 939 |
+| Through the mount | 1,403, 1,134, 1,179 | **1,306, 1,071, 925** |
+| Four pairs at 4 KiB, GB/s: plain | 3.36, 3.07, 2.72 | 3.25, 3.04, 2.83 |
+| Encrypted | 2.17, 2.06, 2.39 | 2.35, 2.14, 2.01 |
+| Real scans, CPU-s/GB | 351, 339, 362 | 233, 262, 279 |
+| Close to end-of-file, p99, ms | 267, 302, 355 | 298, 297, 366 |
+| Longest create, ms | 690, 580, 731 | **700, 775, 889** |
+| Last close to the image, ms: listed | 623, 606, 600 | **690, 570, 691** |
+| Sorted | 547, 655, 638 | 633, 586, 705 |
+| Shuffled | 593, 611, 845 | **740, 933, 910** |
+| Pool | 705, 792, 605 | 602, 597, 791 |
+| Firing to image, times tmpfs: listed | 3.78, 4.18, 3.46 | **5.29, 4.31, 4.70** |
+| Sorted | 2.79, 4.63, 3.38 | **4.52, 5.26, 5.13** |
+| Shuffled | 2.04, 1.94, 2.62 | **4.45, 2.41, 3.66** |
+| Pool | 2.76, 4.49, 4.14 | **5.02, 4.48, 6.08** |
