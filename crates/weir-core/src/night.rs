@@ -50,7 +50,6 @@ pub struct Work {
     pub sealed_at: u64,
     /// Under `after`, a task whose failed member has been taken away. It does not fire until that member is back
     /// or the task has succeeded. So it is with a task that has made it after its flag, or in place of a held one.
-    /// Once it has fired, a task that has removed something from a subfolder, for which the firing then does not speak.
     #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
     pub held_for: Option<Attempt>,
 }
@@ -92,8 +91,6 @@ pub enum Note {
     Remade {
         made_at: u64,
     },
-    /// This repeat or retry is about to remove a name from one of its subfolders. See [`Work::held_for`].
-    Thinning(Attempt),
 }
 
 impl DirInfo {

@@ -42,7 +42,6 @@ impl Shard {
                 dir.vacancies.vacated.insert(digest(0, [&name[..]]));
             }
             Note::Vacating(_) => {}
-            Note::Thinning(task) => dir.hold_for(task),
             Note::Remade { made_at } => dir.info.made_at = dir.info.made_at.min(made_at),
             Note::Mended(number) => dir.vacancies.failed.retain(|_, task| task.number != number),
             Note::NewNight { began, written_at } => {
@@ -124,14 +123,14 @@ impl Dir {
         }
     }
 
-    /// As for a member that can never come back, so only the task's success ends it.
-    pub(super) fn hold_for(&mut self, task: Attempt) {
-        self.vacancies.failed.insert(digest(task.number, [&b"/"[..]]), task);
+    /// As for a member that can never come back, since none has the empty name.
+    pub(super) fn hold_for(&mut self, maker: Attempt) {
+        self.vacancies.failed.insert(digest(0, [&b""[..]]), maker);
     }
 
     /// See [`Work::held_for`](crate::Work::held_for). The other rules are not met without such a member.
     pub(super) fn held_for(&self, rule: Option<&DirRule>) -> Option<Attempt> {
-        let waits = self.info.expected_files.is_none();
+        let waits = !self.info.fired && self.info.expected_files.is_none();
         let is_after = rule.is_some_and(|rule| matches!(rule.commit, DirCommit::After(_)));
         self.vacancies.failed.values().next().copied().filter(|_| waits && is_after)
     }

@@ -164,7 +164,7 @@ async fn await_entry_from(
         why = given_up => why,
         main = main_file_committed(node, path) => Why::NoSuchPart(main),
         () = fired_above_hidden(node, path) => Why::LeftOut,
-        why = fired_above(node, path) => why,
+        () = fired_above(node, path) => Why::LeftOut,
     };
     // The step's end may have reached this node ahead of its last files.
     match walk(node, path, true).await? {
@@ -203,7 +203,7 @@ async fn fired_above_hidden(node: &Fs<impl Host>, path: &Name) {
 }
 
 /// Waits for the firing of a directory that speaks for all below it.
-async fn fired_above(node: &Fs<impl Host>, path: &Name) -> Why {
+async fn fired_above(node: &Fs<impl Host>, path: &Name) {
     let fired = async |dir: Name| {
         let id = match dir.is_empty() {
             true => DirId::ROOT,
@@ -216,8 +216,7 @@ async fn fired_above(node: &Fs<impl Host>, path: &Name) -> Why {
             // A count from `weir expect` says nothing of subfolders.
             (info.is_complete_at(&dir) && info.expected_files.is_none()).then_some(())
         };
-        node.wait_for(id, Some(b""), |view, _| has_fired(view.info())).await;
-        Box::pin(vacancies::await_release(node, id)).await.err().unwrap_or(Why::LeftOut)
+        node.wait_for(id, Some(b""), |view, _| has_fired(view.info())).await
     };
     let dirs = node.pipeline().directories_over(path);
     if dirs.is_empty() {

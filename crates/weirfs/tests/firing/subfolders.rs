@@ -79,21 +79,3 @@ fn a_look_at_a_late_scan_waits_under_a_capio_wildcard() {
     assert_eq!(readers.map(|reader| reader.succeeds()), ["", ""]);
     cluster.task(1, "r", "test ! -e STOP; test ! -e scan1/STOP").succeeds();
 }
-
-#[test]
-fn a_fired_after_directory_does_not_speak_for_a_subfolder_that_a_repeat_has_cleared() {
-    let rules = "files = [{ path = 'scan/**', writer = 'w', readers = ['r'] }]
-        directories = [{ path = 'scan', writer = 'w', commit.after = 'scan/done' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.shell(0, "mkdir -p scan/vis").succeeds();
-    named(&cluster, 0, "w", "a", "touch scan/vis/a scan/done").succeeds();
-    cluster.weir(&["wait", "scan"]).succeeds();
-    named(&cluster, 0, "w", "a", "rm scan/vis/a; exit 1").fails();
-    for look in ["ls scan/vis", "stat scan/vis/a"] {
-        cluster.task(1, "r", look).fails_with(EIO);
-    }
-    let retry = paused(named(&cluster, 0, "w", "a", &format!("{PAUSE}; touch scan/vis/a")));
-    let reader = waiting_reader(&cluster, "scan/vis", "ls scan/vis");
-    resumed(retry).succeeds();
-    assert_eq!(reader.succeeds(), "a\n");
-}

@@ -7,7 +7,6 @@ use futures_util::future::{select_all, try_join_all};
 use weir_core::{DirId, Entry, Kind, Name, StepState, Topic};
 use weir_rules::{DirCommit, Inflow, Pipeline};
 
-use super::vacancies::{await_release, end_holds};
 use super::{appears, are_committed, await_commit, within};
 use crate::awaiting::new_rules::changed;
 use crate::awaiting::source::Source;
@@ -72,7 +71,11 @@ fn source(inflow: &Inflow) -> Source {
 /// under `"exit"` the step's own state decides until the next night.
 async fn speaks_for(node: &Fs<impl Host>, top: &[u8], path: &Name, inflow: &Inflow) -> bool {
     let Some(step) = inflow.writer.as_deref().filter(|_| *top != **path) else { return true };
-    let Some(dir) = dir_at(node, top).await else { return true };
+    let dir = match walk(node, &top.into(), false).await {
+        _ if top.is_empty() => DirId::ROOT,
+        Ok(Walk::Found(_, Entry { kind: Kind::Dir(dir), .. })) => dir,
+        _ => return true,
+    };
     let info = node.look(dir, |view| view.info().clone()).await;
     match node.pipeline().dir_rule(top).map(|rule| &rule.commit) {
         Some(DirCommit::Files { .. }) | None => true,
@@ -82,34 +85,10 @@ async fn speaks_for(node: &Fs<impl Host>, top: &[u8], path: &Name, inflow: &Infl
     }
 }
 
-async fn dir_at(node: &Fs<impl Host>, path: &[u8]) -> Option<DirId> {
-    match walk(node, &path.into(), false).await {
-        _ if path.is_empty() => Some(DirId::ROOT),
-        Ok(Walk::Found(_, Entry { kind: Kind::Dir(dir), .. })) => Some(dir),
-        _ => None,
-    }
-}
-
-/// A fired `top` says nothing of a `path` below it while a repeat has yet to put back what it removed.
-async fn await_refill(node: &Fs<impl Host>, top: &[u8], path: &Name) -> Result<()> {
-    match dir_at(node, top).await.filter(|_| *top != **path) {
-        Some(dir) => await_release(node, dir).await.map_err(|why| why.at(path)),
-        None => Ok(()),
-    }
-}
-
-/// Whether [`await_refill`] would not wait.
-async fn is_refilled(node: &Fs<impl Host>, top: &[u8], path: &Name) -> bool {
-    let Some(dir) = dir_at(node, top).await.filter(|_| *top != **path) else { return true };
-    end_holds(node, dir).await;
-    node.look(dir, |view| view.info().work.held_for.is_none()).await
-}
-
 async fn has_ended_early(node: &Fs<impl Host>, path: &Name, inflow: &Inflow) -> bool {
     for dir in &inflow.directories {
         if Box::pin(are_committed(node, &[dir[..].into()])).await
             && speaks_for(node, dir, path, inflow).await
-            && Box::pin(is_refilled(node, dir, path)).await
         {
             return true;
         }
@@ -152,8 +131,7 @@ async fn firing(node: &Fs<impl Host>, path: &Name, inflow: &Inflow) -> Result<()
         Err(Unmet { why, .. }) if inflow.writer.is_some() && !is_failure(&why) => pending().await,
         Err(Unmet { why: Why::NeverWritten(_) | Why::LeftOut, .. }) => Ok(()),
         Ok(_) if !speaks_for(node, dir, path, inflow).await => pending().await,
-        Ok(_) => Box::pin(await_refill(node, dir, path)).await,
-        Err(unmet) => Err(unmet),
+        fired => fired.map(drop),
     };
     if inflow.directories.is_empty() {
         return pending().await;

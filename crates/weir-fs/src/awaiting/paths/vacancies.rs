@@ -33,17 +33,6 @@ pub(super) async fn stays_held(node: &Fs<impl Host>, dir: DirId) -> Why {
     }
 }
 
-/// Waits until no task holds `dir`.
-pub(super) async fn await_release(node: &Fs<impl Host>, dir: DirId) -> Result<(), Why> {
-    node.sync(Topic::Dir(dir)).await;
-    let is_free = |view: &DirView| view.info().work.held_for.is_none().then_some(());
-    tokio::select! {
-        biased;
-        () = node.wait_for(dir, None, |view, _| is_free(view)) => Ok(()),
-        why = stays_held(node, dir) => Err(why),
-    }
-}
-
 /// Ends those that can be ended now, since nobody may be waiting.
 pub async fn end_holds(node: &Fs<impl Host>, dir: DirId) {
     node.sync(Topic::Dir(dir)).await;

@@ -96,8 +96,6 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
         if adds {
             begin_night(call, place, dir, &info).await?;
             claim_input(call, place, dir, &info).await?;
-        } else if dir != place.dir {
-            hold_thinned(call, place, dir, &info).await?;
         }
         if !info.fired && (info.tally.failed > 0 || info.work.held_for.is_some()) {
             call.process().task.remade.may_hold(dir);
@@ -216,24 +214,6 @@ async fn begin_night(call: &Call, place: &Place, id: DirId, dir: &DirInfo) -> Re
         true => note(call, place, id, Note::NewNight { began, written_at }).await,
         false => Ok(()),
     }
-}
-
-/// A directory under `after` counts only its own members. So a repeat or a retry that removes a name further down
-/// holds it, if it has fired, until that task has succeeded.
-async fn hold_thinned(call: &Call, place: &Place, id: DirId, dir: &DirInfo) -> Result<()> {
-    let (pipeline, identity) = (call.fs.node.pipeline(), call.identity());
-    let is_after = |rule: &DirRule| matches!(rule.commit, DirCommit::After(_));
-    // What it tidies away in a directory of its own making is no earlier run's work.
-    let Some(own) = identity.attempt.filter(|&own| dir.maker != Some(own)) else { return Ok(()) };
-    if dir.fired
-        && (identity.is_repeat || identity.is_retry)
-        && dir.work.held_for != Some(own)
-        && remade_rule(call, &pipeline, &dir.path).is_some_and(is_after)
-    {
-        call.process().task.remade.may_hold(id);
-        note(call, place, id, Note::Thinning(own)).await?;
-    }
-    Ok(())
 }
 
 /// Tells a folder that a file rule matches that its writer works in it, if another has made it. See
