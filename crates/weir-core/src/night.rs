@@ -87,10 +87,6 @@ pub enum Note {
         by: Filler,
         is_well: bool,
     },
-    /// It has taken the place of one that was [made](DirInfo::made_at) then, and has no fewer members.
-    Remade {
-        made_at: u64,
-    },
 }
 
 impl DirInfo {

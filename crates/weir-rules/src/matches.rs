@@ -82,6 +82,9 @@ impl Pipeline {
                     .ok_or_else(too_complex)?
                     .into_iter()
                     .map(|it| &self.directories[it]);
+                let member = each.as_str()[end + 1..].split('/').next().unwrap_or_default();
+                let is_one_name = Pattern::new(member).is_ok_and(|it| it.wildcards() == 0);
+                let dirs = dirs.filter(|it| !is_one_name || it.counts(member.as_bytes()));
                 all.extend(
                     dirs.filter(|it| it.is_reader(step)).map(|it| (it.writer.as_deref(), true)),
                 );
@@ -219,6 +222,15 @@ mod tests {
         assert_eq!(sources(rules, "cal", "raw/*/*.vis").unwrap(), "ingest plan");
         assert_eq!(sources(rules, "other", "raw/*/*.vis").unwrap(), "plan");
         assert_eq!(sources(rules, "cal", "a.zarr/c/[0-9]").unwrap(), "cube plan");
+    }
+
+    #[test]
+    fn but_not_of_a_folder_that_its_count_leaves_out() {
+        let rules = r#"directories = [
+            { path = "scans/*", writer = "plan", readers = ["cal"], commit = { files = 1, matching = "*.json" } },
+        ]"#;
+        assert_eq!(sources(rules, "cal", "scans/*/raw/*.vis").unwrap(), "");
+        assert_eq!(sources(rules, "cal", "scans/*/*").unwrap(), "plan");
     }
 
     #[test]

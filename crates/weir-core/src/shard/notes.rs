@@ -42,7 +42,6 @@ impl Shard {
                 dir.vacancies.vacated.insert(digest(0, [&name[..]]));
             }
             Note::Vacating(_) => {}
-            Note::Remade { made_at } => dir.info.made_at = dir.info.made_at.min(made_at),
             Note::Mended(number) => dir.vacancies.failed.retain(|_, task| task.number != number),
             Note::NewNight { began, written_at } => {
                 let rule = self.rules.pipeline.dir_rule(&dir.info.path);

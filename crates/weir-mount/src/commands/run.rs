@@ -246,8 +246,6 @@ impl Task {
         let has_no_others = report.committed_count == 0 && !read.is_empty();
         if report.ok {
             redirected.log_sharing(&self.fs, &self.state).await;
-            let dated = self.state.remade.hand_on_dates(&self.fs.node).map(Ok);
-            drop(self.while_member(Box::pin(dated)).await);
         }
         let own_count = unfinished.len();
         unfinished.extend(redirected.take_outputs(&self.state, has_no_others));

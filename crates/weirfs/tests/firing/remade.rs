@@ -25,17 +25,13 @@ fn a_folder_that_a_retry_makes_afresh_does_not_fire_empty() {
 }
 
 #[test]
-fn a_folder_that_a_repeat_makes_afresh_fires_unless_it_is_short() {
+fn a_folder_that_a_repeat_makes_afresh_does_not_fire_before_the_other_repeats() {
     let rules = "steps.w.tasks = 2
         directories = [{ path = 'cal/*', writer = 'w', readers = ['r'], commit = 'exit' }]";
     let cluster = Cluster::start(WEIR, rules);
-    named(&cluster, 0, "w", "a", "mkdir -p cal/{7,8}; touch cal/{7,8}/a").succeeds();
+    named(&cluster, 0, "w", "a", "mkdir -p cal/8; touch cal/8/a").succeeds();
     named(&cluster, 0, "w", "b", "touch cal/8/b").succeeds();
-    cluster.weir(&["wait", "cal/7", "cal/8"]).succeeds();
-    let line = format!("rm -r cal/*; mkdir cal/7 cal/8; {PAUSE}; touch cal/7/a cal/8/a");
-    let repeat = paused(named(&cluster, 0, "w", "a", &line));
-    let reader = waiting_reader(&cluster, "cal/7", "ls cal/7");
-    resumed(repeat).succeeds();
-    assert_eq!(reader.succeeds(), "a\n");
+    cluster.weir(&["wait", "cal/8"]).succeeds();
+    named(&cluster, 0, "w", "a", "rm -r cal/8; mkdir cal/8; touch cal/8/{a,a2}").succeeds();
     cluster.task(1, "r", "ls cal/8").fails_with(EIO);
 }
