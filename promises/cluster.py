@@ -155,7 +155,7 @@ class Cluster:
         self.find_disks()
         for node in self.nodes:
             self.start(node, held if node is self.nodes[0] else None)
-        self.first_server = self.nodes[0].server
+        self.first_server = self.nodes[0].server if held else None
 
     def is_held(self) -> bool:
         """Whether the one server that was started at an older level still runs."""
