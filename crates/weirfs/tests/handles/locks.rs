@@ -322,7 +322,8 @@ fn links_and_bytes_after(cluster: &Cluster, line: &str) -> String {
     reader.run("fd = os.open('f', O_RDONLY)");
     cluster.task(1, "move", line).succeeds();
     let shown = reader.ask("flock(fd, LOCK_SH) or (os.fstat(fd).st_nlink, os.pread(fd, 99, 0))");
-    reader.exit().succeeds();
+    let status = if shown == "ESTALE" { 125 } else { 0 };
+    assert_eq!(reader.exit().status.code(), Some(status), "{line}");
     shown
 }
 
@@ -333,7 +334,8 @@ fn a_lock_follows_a_file_that_another_node_has_renamed_and_changed() {
         ("mv f g; printf er >> g", "(1, b'older')"),
         ("printf er >> f; mv f g; printf new > f", "(1, b'older')"),
         ("mv f g.exit", "(1, b'old')"),
-        ("mv f g; printf er >> g; rm g", "(0, b'old')"),
+        ("mv f g; rm g", "(0, b'old')"),
+        ("mv f g; printf er >> g; rm g", "ESTALE"),
     ] {
         assert_eq!(links_and_bytes_after(&cluster, line), shown, "{line}");
     }
@@ -350,7 +352,8 @@ fn a_file_that_another_node_has_moved_and_changed_still_counts_its_name() {
     for (line, shown) in [
         ("printf er >> f; mv f a/g; mv a/g b/g; mv b/g b/h", "(1, b'older')"),
         ("mv f a/g", "(1, b'old')"),
-        ("mv f a/g; printf er >> a/g; rm a/g", "(0, b'old')"),
+        ("mv f a/g; rm a/g", "(0, b'old')"),
+        ("mv f a/g; printf er >> a/g; rm a/g", "ESTALE"),
         ("printf new > a/g; mv a/g f", "(0, b'old')"),
     ] {
         assert_eq!(links_and_bytes_after(&cluster, line), shown, "{line}");
