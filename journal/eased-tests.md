@@ -59,6 +59,7 @@ These were replaced with the fixes to the overflow, stores, marks and handles. E
 | `a_file_whose_parts_were_lost_with_the_overflow_does_not_commit`, which was marked | It makes the folder again before it awaits the writer, which now waits for that. It also demands that later writers go on |
 | `a_directory_waits_for_the_growing_file_of_a_task_that_prints_into_the_mount`, which was marked | Its successor gives the flag a rule, and waits 2 s where it waited 20. It also demands that the directory then fires. **Less is covered:** a flag with no rule |
 | `a_restart_makes_nothing_in_the_place_of_an_overflow_that_is_away`, which was marked | Its successor restarts the whole cluster, where it killed one server |
+| One row each of `a_lock_follows_a_file_that_another_node_has_renamed_and_changed` and its neighbour | For a file that was changed and then removed, they demanded the old bytes, which is [a bug](bugs/lock-leaves-a-handle-on-an-old-version.md). They demand `ESTALE` and status 125, and a new row keeps the bytes of one that was only removed |
 
 ## Marked tests
 

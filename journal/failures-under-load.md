@@ -13,3 +13,7 @@ While the fixes of 0.11.0 were made, the whole suite ran three times on 32 cores
 
 The audit's suspects were read too. Two tests that released a port and used it later now reserve one, and a cluster keeps its ports while it is down. The shelf's test no longer goes by descriptors' numbers,
 a test of signals waits until its read has begun, and two workloads have seeds. The suspects have not yet been repeated by themselves.
+
+## In a build that is not optimised
+
+`rm_removes_a_tree_and_frees_its_bytes` fails there. The larger program passes its allowance, so the busiest server withholds memory, which counts as kept. `a_queue_of_mkdirs_ends_within_five_seconds` has failed there too, beside other tests.

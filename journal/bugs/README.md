@@ -636,7 +636,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [fired-directory-denies-what-can-still-come](fired-directory-denies-what-can-still-come.md) | A fired directory denied names that could still come | `removed-member-is-called-missing`, `fired-directory-denies-a-later-steps-folder`, `look-in-a-fired-scan-waits-for-the-step` |
 | [fired-scan-denies-a-wildcard-folder](fired-scan-denies-a-wildcard-folder.md) | A fired scan denies a folder that a wildcard allows |  |
 | [firing-lands-on-a-renamed-directory](firing-lands-on-a-renamed-directory.md) | A firing landed on a directory that had been renamed |  |
-| [firing-speaks-for-too-much](firing-speaks-for-too-much.md) | A firing ended waits for files that it did not cover | `count-ends-a-listing-of-uncounted-inputs`, `expected-count-ends-waits-below-it`, `fired-directory-misses-losses-below-it`, `linked-scan-is-listed-too-soon`, `link-to-a-fired-scan-waits-for-its-maker` |
+| [firing-speaks-for-too-much](firing-speaks-for-too-much.md) **(open)** | A firing ended waits for files that it did not cover | `count-ends-a-listing-of-uncounted-inputs`, `expected-count-ends-waits-below-it`, `fired-directory-misses-losses-below-it`, `linked-scan-is-listed-too-soon`, `link-to-a-fired-scan-waits-for-its-maker` |
 | [flagged-appends-overwrite-each-other](flagged-appends-overwrite-each-other.md) | Appends with `RWF_APPEND` overwrote each other | `append-lands-at-the-stand-in-size` |
 | [flocks-command-is-no-holder](flocks-command-is-no-holder.md) | Outside `weir run`, the command of `flock` did not count as a holder | `flock-command-outside-a-task-gets-an-old-size`, `flocks-command-is-told-an-old-size`, `killed-flock-command-takes-back-an-update`, `lock-misses-an-inherited-handle`, `lock-leaves-standard-input-on-old-bytes` |
 | [forced-salvage-keeps-an-old-link](forced-salvage-keeps-an-old-link.md) | `weir salvage --force` kept an old link |  |
@@ -734,7 +734,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [rename-drops-the-third-copy](rename-drops-the-third-copy.md) | A rename to another commit rule dropped a file's third copy |  |
 | [rename-onto-a-hard-link-drops-a-name](rename-onto-a-hard-link-drops-a-name.md) | A rename onto a hard link drops a name |  |
 | [renamed-hole-meets-a-bytes-rule](renamed-hole-meets-a-bytes-rule.md) **(open)** | A renamed hole meets a `bytes` rule |  |
-| [repeats-new-folder-never-fires](repeats-new-folder-never-fires.md) | A repeat's new folder never fires |  |
+| [repeats-new-folder-never-fires](repeats-new-folder-never-fires.md) **(open)** | A repeat's new folder never fires |  |
 | [requeued-job-cannot-start-its-cluster](requeued-job-cannot-start-its-cluster.md) | A requeued job cannot start its cluster |  |
 | [restart-beside-a-dead-disk-stops-cluster](restart-beside-a-dead-disk-stops-cluster.md) **(open)** | A restart beside a dead disk stops the cluster |  |
 | [restart-writes-below-bare-mount-point](restart-writes-below-bare-mount-point.md) **(open)** | A restarted server writes below a bare mount point |  |
@@ -792,3 +792,10 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [writer-takes-a-confirmed-copy-along](writer-takes-a-confirmed-copy-along.md) | A task's removal deleted a confirmed copy from the archive | `removing-a-store-deletes-its-saved-files`, `moving-a-file-away-and-back-deletes-its-saved-copy` |
 | [wrong-scan-gets-the-oldests-share](wrong-scan-gets-the-oldests-share.md) **(open)** | A full cluster never drained, because the wrong scans got the reserved room | `folder-for-each-scan-never-drains`, `overtaken-scan-never-gets-room`, `last-nights-half-scan-takes-the-oldests-room` |
 | [wsclean-aborts-under-the-manuals-rule](wsclean-aborts-under-the-manuals-rule.md) **(open)** | WSClean cannot add its model column to a fired MeasurementSet |  |
+| [remade-directory-fires-before-the-other-repeats](remade-directory-fires-before-the-other-repeats.md) | A remade directory fired before its step's other repeats |  |
+| [read-directory-above-ends-the-workers](read-directory-above-ends-the-workers.md) **(open)** | Workers ran nothing below a directory that they also read |  |
+| [task-waits-for-its-own-hold](task-waits-for-its-own-hold.md) | A task waited for its own hold on a directory |  |
+| [failed-repeats-hold-outlasts-a-reset](failed-repeats-hold-outlasts-a-reset.md) | A failed repeat's hold barred the next night's readers |  |
+| [forgotten-rewrites-end-a-loop-over-a-removed-list](forgotten-rewrites-end-a-loop-over-a-removed-list.md) **(open)** | Another file's rewrites ended a loop over a removed list |  |
+| [logged-tasks-directory-waits-for-its-own-reader](logged-tasks-directory-waits-for-its-own-reader.md) **(open)** | A logged task's directory waited for its own reader |  |
+| [wait-for-a-fifo-hangs-with-its-writer](wait-for-a-fifo-hangs-with-its-writer.md) **(open)** | A wait for a FIFO hung with its writer |  |

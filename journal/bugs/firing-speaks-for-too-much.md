@@ -12,7 +12,6 @@ Listings ended short with status 0: of `*.flag` beside a count of `*.vis`; of a 
 
 **After the fix.** Independent testing of the fix (`link-to-a-fired-scan-waits-for-its-maker.sh`) showed that an all-night task's link to a fired scan could not be followed. A link that leads to another of the reader's ruled directories is now followed at once, since that directory's rule is awaited.
 
-**Subfolders under `after`.** A repeat or retry that removes a name from a subfolder of a fired directory now holds it. Until that task has succeeded, listings and looks for missing names below it wait, or give `EIO` if nothing runs.
-A first run holds nothing, since a task that runs all night and tidies its scans would stop their readers. The cost is one note at level 12 for each such task and directory.
+**Open** for subfolders under `after`, which `open firing` shows. A repeat that removed a name there was made to hold the directory. That was undone, since it [hung plain tasks](task-waits-for-its-own-hold.md) and [outlasted a reset](failed-repeats-hold-outlasts-a-reset.md).
 
 **Test.** `firing subfolders`.
