@@ -1,5 +1,8 @@
 # Checking the promises from outside
 
+Numbers after a P in this journal are those that the fault tests printed up to 0.10.0. They now print the row of [the one list](../promises/PROMISES.md).
+P1 to P5 are unchanged, and the others became: P6 row 8, P7 row 11, P8 row 9, P9 row 13, P10 row 22, P11 row 20, P12 row 24, P13 row 26, P14 row 45, P15 row 31, P19 row 12, P25 row 46, P26 row 48, P38 row 32, P44 row 40.
+
 ## The problem
 
 weir's failures are silent by nature: a false end-of-file looks like success to every program. A test

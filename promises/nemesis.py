@@ -22,7 +22,7 @@ from promises.load.round import Round, World
 from promises.load.rules import LEAST_SHARE
 from promises.record import Json, now
 
-STALL = 5  # docs/testing.md, P38
+STALL = 5  # Promise 32
 RETIRING = 10 + 5  # Where a call may have to wait until a node is retired.
 TOLD_OF_CRASH, TOLD_OF_SILENCE = 1 + 1, 11 + 1  # docs/testing.md, and a second for a busy machine.
 HEALTHY_WITHIN = 90

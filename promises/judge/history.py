@@ -18,7 +18,7 @@ from promises.record import NEVER, Json
 TRAIL = 1 + 1  # A running task's view may trail by 1 s, and this machine is busy.
 STALE = 3 + 2  # Under a fault, a view that nobody has vouched for in 3 s answers nobody.
 TIMEOUT = 10
-ON_DISK, SYNCED_ON_DISK = 90, 30  # "A minute" and "within seconds", with 30 s for the disks.
+ON_DISK = 90  # "A minute", with 30 s for the disks.
 TAINTS = (EIO, ETIMEDOUT, ENODATA, EDEADLK, ESTALE)
 JUDGED_APART = {"ledger", "race", "shuttle", "case"}  # Tasks with these tags read files of many generations, or that move.
 
@@ -155,8 +155,8 @@ class History:
         earlier = max((other for other in self.at[gen.path] if other.began < gen.began), key=lambda other: other.began, default=None)
         if earlier and not earlier.is_unlink and earlier.proved + ON_DISK < gen.began and not self.may_be_gone(earlier, gen.began):
             return gen.proved
-        synced = any(each["op"] == "fsync" and each.get("err") == 0 and each["upto"] == gen.size for each in gen.task["ops"])
-        return gen.proved + (SYNCED_ON_DISK if synced else ON_DISK)
+        synced = [each["t1"] for each in gen.task["ops"] if each["op"] == "fsync" and each.get("err") == 0 and each["upto"] == gen.size]
+        return max(gen.proved, min(synced)) if synced else gen.proved + ON_DISK
 
     def may_have_failed(self, gen: Gen, t: float) -> bool:
         if gen.is_unlink or gen.proved < NEVER:

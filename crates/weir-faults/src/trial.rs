@@ -308,7 +308,7 @@ pub(crate) fn keep_evidence(root: &Path) -> anyhow::Result<()> {
     }
     eprintln!("The record and the servers' logs are in {}", folder.display());
     let verdict = check::judge(record::load(&folder.join(RECORD))?, Limits::default())?;
-    eprintln!("So far, with the tasks that still run under P15:\n{verdict}");
+    eprintln!("So far, with the tasks that still run under P31:\n{verdict}");
     Ok(())
 }
 

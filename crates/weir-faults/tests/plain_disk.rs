@@ -30,7 +30,7 @@ fn two_merged_records_convict_a_plain_disk_of_false_ends() {
     assert_eq!(check.status.code(), Some(1), "{check}");
     let line = |number: &str| check.stdout.lines().find(|line| line.starts_with(number)).unwrap();
     assert!(line("P3 ").contains("BROKEN"), "{check}");
-    for kept in ["P8 ", "P9 ", "P15 "] {
+    for kept in ["P9 ", "P13 ", "P31 "] {
         assert!(line(kept).contains("kept"), "{check}");
     }
 }

@@ -4,29 +4,29 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-/// Numbered as in `docs/testing.md`.
+/// Numbered as in `promises/PROMISES.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     RightBytes = 1,
-    OneGeneration,
-    TrueEnd,
-    NoEarlyBytes,
-    CommitsSurvive,
-    ErrorsHaveCause,
-    FailureIsEio,
-    HealthyWritersSucceed,
-    TrueStatus,
-    Fresh,
-    TrueSizes,
-    TrueState,
-    TrueFiring,
-    CutOffCommitsNothing,
-    NoEndlessWait,
-    ErrorFailsTask = 19,
-    FreedByRule = 25,
-    SavedWhole,
-    NoStall = 38,
-    NoLostUpdate = 44,
+    OneGeneration = 2,
+    TrueEnd = 3,
+    NoEarlyBytes = 4,
+    CommitsSurvive = 5,
+    ErrorsHaveCause = 8,
+    HealthyWritersSucceed = 9,
+    FailureIsEio = 11,
+    ErrorFailsTask = 12,
+    TrueStatus = 13,
+    TrueSizes = 20,
+    Fresh = 22,
+    TrueState = 24,
+    TrueFiring = 26,
+    NoEndlessWait = 31,
+    NoStall = 32,
+    NoLostUpdate = 40,
+    CutOffCommitsNothing = 45,
+    FreedByRule = 46,
+    SavedWhole = 48,
 }
 
 impl Promise {

@@ -42,7 +42,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME")]
     step: String,
     /// What tells this task from the step's others: a run with the same ID is a repeat of it
-    /// [default: its command line, and its launcher's rank or array index]
+    /// [default: its command line, its working directory, and its launcher's rank or array index]
     #[arg(long, value_name = "ID")]
     task: Option<OsString>,
     // Empty by default, since only the task knows its inputs, and a wrong pattern fetches files for
@@ -74,7 +74,8 @@ pub struct Args {
     stop_grace: Option<Duration>,
     #[command(flatten)]
     daemons: Daemons,
-    /// The node to run on, where this host has several [default: the first that runs]
+    /// The node to run on, where this host has several [default: the one whose mount holds the
+    /// working directory, or else the first that runs]
     #[arg(long, value_name = "NAME", env = "WEIR_NODE")]
     node: Option<String>,
     // Off by default, since calls of 4 KiB are 15 to 20 times as fast with the library. It gains no

@@ -25,7 +25,8 @@ pub struct Args {
     /// Where to write the page, or - for standard output
     #[arg(short, long, value_name = "FILE", default_value = "weir-report.html")]
     output: PathBuf,
-    /// Cover only this much of the past, such as 12h [default: all since files were last discarded]
+    /// Cover only this much of the past, such as 12h [default: all since the last full reset or
+    /// discard]
     #[arg(long, value_name = "TIME", value_parser = folder::parse_time)]
     last: Option<Duration>,
 }
