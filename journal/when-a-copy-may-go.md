@@ -20,3 +20,11 @@ The catalog still does not know what is on disk. Logging that would cost an entr
 - A dead or silent node on another host is drained without a look at its disk, which is left as it is.
 - A crash of every node loses the remains of a failed file that were only in memory.
 - `ln a b; rm a` in one task removes the committed `a` while `b` still grows. Its bytes are on two nodes by then, but as remains, for `weir accept`.
+
+## One gate, in the simulator too
+
+An independent reading of the states found that the simulator had its own gate, which had drifted. It asked for two successors under `copies = 3`, and counted holders that were being drained.
+The decision is now `weir_data_logic::gate`, and the server and the simulator only gather what it asks for. The simulator still keeps no bytes of failed files, so that branch is tested on real servers alone.
+
+Disasters excused every discard, since a catalog that has gone back rightly deletes newer files. They now excuse none that took the last copy of a needed file which still has a name at the end.
+The suite's 500 nights pass with both changes.

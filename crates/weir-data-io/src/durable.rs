@@ -1,4 +1,4 @@
-//! The gate that a copy passes before it goes while its file stays: others must be as safe.
+//! Asks what [the gate](weir_data_logic::gate) needs to know before a copy goes, and puts copies on disk.
 //!
 //! Silence and errors prove nothing, so each question here has a safe answer for a node that gives none.
 
@@ -9,8 +9,9 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
-use weir_core::{GenId, Generation, Incarnation, NodeId, State};
+use weir_core::{GenId, Generation, Incarnation, NodeId};
 use weir_data_logic::Host;
+use weir_data_logic::gate::{Gate, Shown, Successors};
 
 use crate::files::Files;
 use crate::holders::{answer, ask};
@@ -102,41 +103,40 @@ pub async fn put_on_disk_here(
 /// A committed generation needs one for each copy, or a file in the overflow that reads back whole. Of a failed one this node may have more than the listed
 /// holders, so it is passed on here, and the answer is no until a node has been listed for it.
 pub async fn is_outlasted(files: &Arc<Files>, of: &Generation, spare_bytes: u64) -> bool {
-    let (id, staying) = (of.id, files.host.members());
+    let id = of.id;
     let Some(ours) = answer(files, id, 0, 0).await.remains() else { return true };
-    let copies = of.shape.copies;
-    let (needed, is_as_good): (_, &(dyn Fn(&Remains) -> bool + Sync)) = match of.state {
-        State::Committed(sum) if let Some(copy) = &of.stowed => {
-            let ours = files.host.store.get(id).filter(|_| ours.sum == Some(sum));
-            let Some(blob) = ours else { return true };
-            return files.host.store.overflow().make_sure_of(&blob, **copy).await;
+    let gate = match Gate::of(of, shown(&ours)) {
+        Gate::Open => return true,
+        Gate::Overflow(file) => {
+            let Some(blob) = files.host.store.get(id) else { return true };
+            return files.host.store.overflow().make_sure_of(&blob, file).await;
         }
-        State::Committed(sum) if ours.sum == Some(sum) => {
-            (copies.count(), &move |it| it.sum == Some(sum))
-        }
-        State::Failed(_) if ours.extent_bytes > 0 => {
-            (copies.count() - 1, &|it| it.worth() >= ours.worth())
-        }
-        State::Growing if let Some(file) = files.get(id) => {
+        Gate::Release => {
+            let Some(file) = files.get(id) else { return true };
             // Its home leaves a second that is not staying.
             let released = file.wait(|file| (!file.is_counted_on()).then_some(()));
             return timeout(MOVE_LIMIT, released).await.is_ok();
         }
-        _ => return true,
+        Gate::Successors(gate) => gate,
     };
-    let is_other = |node: &&Incarnation| files.host.net.me() != Some(node.node());
-    let listed = of.holders.iter().filter(is_other).filter(|holder| staying.contains(holder));
-    let answers = listed.map(async |&holder| {
-        ask(files, holder.node(), id, 0, 0).await.remains().filter(is_as_good).map(|_| holder)
+    let listed = Successors::candidates(of, files.host.net.me(), &files.host.members());
+    let answers = listed.into_iter().map(async |holder| {
+        let theirs = ask(files, holder.node(), id, 0, 0).await.remains()?;
+        gate.is_as_good(shown(&theirs)).then_some(holder)
     });
     let successors = Vec::from_iter(join_all(answers).await.into_iter().flatten());
-    if matches!(of.state, State::Failed(_)) && !copies.are_met_by(successors.len()) {
+    if gate.are_short_of_remains(successors.len()) {
         remains::pass_on(files, id, &ours, &[], &successors).await;
     }
     let save = async |holder: &Incarnation| {
         let saved = put_on_disk_at(files, holder.node(), id, spare_bytes, true);
         timeout(DISK_LIMIT, saved).await == Ok(true)
     };
-    successors.len() >= needed
-        && (!ours.is_on_disk || join_all(successors.iter().map(save)).await.contains(&true))
+    gate.are_enough(successors.len())
+        && (!gate.need_a_disk() || join_all(successors.iter().map(save)).await.contains(&true))
+}
+
+fn shown(copy: &Remains) -> Shown {
+    let &Remains { sum, recency, extent_bytes, is_on_disk, .. } = copy;
+    Shown { sum, recency, extent_bytes, is_on_disk }
 }

@@ -20,6 +20,7 @@
 //! | `flow`, `watch` | The ranges owed to one peer, and whether that peer is getting on |
 //! | `host` | What a file can look at, and what it can ask for |
 //! | `node`, `peers`, `turns`, `closed` | What all files on a node share |
+//! | `gate` | What others must have shown before a copy goes |
 //! | `overflow`, `room`, `eviction` | What leaves the node, who may take memory, and what leaves that first |
 //! | `message`, `error`, `ranges` | Plain values |
 
@@ -33,6 +34,7 @@ mod fetch_server;
 mod file;
 mod flow;
 mod further_copies;
+pub mod gate;
 mod host;
 pub mod message;
 mod node;

@@ -16,6 +16,11 @@ impl Ledger {
         self.may_lose && !(self.spares_three_copies && self.wanted(id) == 3)
     }
 
+    /// Whether weir itself, and no fault, took its last copy.
+    pub(super) fn was_discarded(&self, id: GenId) -> bool {
+        self.generations.get(&id).is_some_and(|record| record.last_discard.is_some())
+    }
+
     /// A file that a rename has brought under a rule has that rule's copies before anybody sees it there,
     /// unless it had been lost.
     pub(super) fn saw_named(&mut self, dir: DirId, name: &[u8], file: &Generation) {
@@ -77,12 +82,16 @@ impl Ledger {
         let unnoticed = unnoticed.count();
         let is_too_few = is_whole && record.copies.len() + unnoticed < record.wanted;
         let is_last_on_disk = is_whole && was_on_disk && record.on_disk.len() + unnoticed == 0;
+        let is_last = is_whole && record.copies.is_empty() && record.is_committed();
         if is_healthy || (is_too_few && record.is_committed()) {
             self.forgot("copies", format!("node {} discarded {id}, which is needed", node.0));
         } else if is_last_on_disk && record.is_committed() {
             self.forgot("disks", format!("node {} discarded the last {id} on a disk", node.0));
         } else if is_too_few {
             self.edit(id, |record| record.suspect_discard = Some(node));
+        }
+        if is_last {
+            self.edit(id, |record| record.last_discard = Some(node));
         }
     }
 }

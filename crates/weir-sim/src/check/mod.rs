@@ -137,6 +137,8 @@ struct Record {
     destroyed_at: Vec<Duration>,
     /// A discard that was wrong if this turns out to be committed.
     suspect_discard: Option<NodeId>,
+    /// The node that discarded its last copy while it was needed. No disaster excuses that if it keeps a name.
+    last_discard: Option<NodeId>,
 }
 
 impl Ledger {
@@ -373,6 +375,7 @@ impl Record {
             ever_held_by: BTreeSet::new(),
             destroyed_at: Vec::new(),
             suspect_discard: None,
+            last_discard: None,
         }
     }
 

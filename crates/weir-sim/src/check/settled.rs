@@ -117,6 +117,7 @@ impl World {
             State::Failed(_) | State::Freed(_) => true,
             State::Committed(sum) if holders.is_empty() => {
                 self.ledger.may_be_lost(*id)
+                    && !self.ledger.was_discarded(*id)
                     && !pids.iter().any(|pid| self.has_copy(pid.node, *id, sum))
             }
             State::Committed(sum) => {

@@ -1,8 +1,9 @@
-//! Making sure of a spare copy's successors, as `weir-data-io`'s gate does.
+//! Takes a spare copy through the servers' own gate.
 
-use weir_core::{GenId, Generation, Input, NodeId, Outcome, Query, Request, State};
+use weir_core::{GenId, Generation, Input, NodeId, Outcome, Query, Request};
+use weir_data_logic::gate::{Gate, Shown, Successors};
 
-use crate::world::{Server, World};
+use crate::world::{Pid, Server, World};
 
 impl Server {
     pub async fn outlast(&self, generation: GenId) {
@@ -10,7 +11,7 @@ impl Server {
         let world = &mut *self.sim.world();
         let is_safe = match found {
             Ok(Outcome::Located(found)) => {
-                found.is_none_or(|found| world.is_outlasted(self.pid.node, &found.generation))
+                found.is_none_or(|found| world.is_outlasted(self.pid, &found.generation))
             }
             _ => false,
         };
@@ -19,19 +20,35 @@ impl Server {
 }
 
 impl World {
-    fn is_outlasted(&mut self, node: NodeId, of: &Generation) -> bool {
-        let State::Committed(sum) = of.state else { return true };
-        if of.stowed.is_some() {
-            // The simulated overflow damages nothing.
-            return true;
-        }
-        let mut successors = Vec::from_iter(of.holders.iter().map(|holder| holder.node()));
-        successors.retain(|&other| {
-            other != node && self.reach(node, other).is_some() && self.has_copy(other, of.id, sum)
+    /// The simulator keeps no bytes of failed files.
+    fn shown(&self, node: NodeId, id: GenId) -> Option<Shown> {
+        let sum = *self.machine(node).copies.get(&id)?;
+        let extent_bytes = sum.map_or(0, |sum| sum.bytes);
+        Some(Shown { sum, recency: 0, extent_bytes, is_on_disk: self.ledger.is_on_disk(id, node) })
+    }
+
+    fn is_outlasted(&mut self, pid: Pid, of: &Generation) -> bool {
+        let Some(plane) = self.plane(pid) else { return false };
+        let Some(ours) = self.shown(pid.node, of.id) else { return true };
+        let gate = match Gate::of(of, ours) {
+            Gate::Open => return true,
+            Gate::Overflow(_) => return self.ledger.is_in_overflow(of.id),
+            Gate::Release => {
+                return plane.awake.borrow().get(&of.id).is_none_or(|it| !it.file.is_counted_on());
+            }
+            Gate::Successors(gate) => gate,
+        };
+        let staying = self.process(pid).map(|own| Vec::from_iter(own.core.roster().staying()));
+        let mut successors =
+            Successors::candidates(of, Some(pid.node), &staying.unwrap_or_default());
+        successors.retain(|other| {
+            self.reach(pid.node, other.node()).is_some()
+                && self.shown(other.node(), of.id).is_some_and(|theirs| gate.is_as_good(theirs))
         });
-        if self.ledger.is_on_disk(of.id, node) {
-            successors.iter().for_each(|&other| self.ledger.put_on_disk(of.id, other));
+        let is_safe = gate.are_enough(successors.len());
+        if is_safe && gate.need_a_disk() {
+            successors.iter().for_each(|other| self.ledger.put_on_disk(of.id, other.node()));
         }
-        successors.len() >= 2
+        is_safe
     }
 }
