@@ -27,4 +27,5 @@ An independent reading of the states found that the simulator had its own gate, 
 The decision is now `weir_data_logic::gate`, and the server and the simulator only gather what it asks for. The simulator still keeps no bytes of failed files, so that branch is tested on real servers alone.
 
 Disasters excused every discard, since a catalog that has gone back rightly deletes newer files. They now excuse none that took the last copy of a needed file which still has a name at the end.
-The suite's 500 nights pass with both changes.
+The suite's 500 nights pass with both changes. They also pass with a gate that asks for no successor at all: a copy reaches the gate only after its shard has called it spare for two timeouts, and by then the listed holders have theirs.
+So the nights do not test the gate's refusals. The `copies` tests do, on real servers.
