@@ -11,8 +11,10 @@ Interrupting the drain and `weir up` leave n4 `draining`. Only `--force` or a re
 
 **Promise.** M5: nodes are drained during a night with no loss.
 
-**Cause.** `check_open` (`crates/weirfs/src/server/mod.rs:216`) refuses all tasks from the drain's start, while `work_left` (`commands/members.rs`) waits for files that only new tasks on that node can commit. A fix: take tasks of the writer's step while such a file grows, or refuse the drain and say why; and let a drain be called off without a restart.
+**Cause.** The node refused all tasks from the drain's start, while the drain waited for a file that only a new task on that node could commit.
 
-**Open.** No fix has been tried.
+**Fix.** A node that is being drained takes a task of the file's writer step, or of any if the rule names none, while a file there lacks closes and has no running task.
 
-**Test.** `open commands::a_drain_lets_a_file_have_its_last_close`, which is marked as known to fail.
+**Cost.** weir cannot know which file a task will write, so others of that step get in too, and the drain waits for them.
+
+**Test.** `commands members::a_drain_lets_a_file_have_its_last_close`.

@@ -5,8 +5,11 @@
 **How it shows.** Files that a program outside `weir run` writes after `weir drain` has closed its mount stay growing, so the drain never ends.
 The program stood in the mount, wrote 64 files once that had been detached, and exited 0.
 
-**Cause**, from reading the code. Its exit drops the mount's last reference, and the kernel probably ends the connection before it has delivered the releases. `mount_is_lost` ignores that end for a node that is leaving.
+**Cause.** Its exit dropped the mount's last reference, so the kernel ended the connection before it had delivered the releases.
 
-**Open.** No fix has been tried.
+**Fix.** The server opens the top of its mount with `O_PATH` before a drain detaches it, so the connection lasts as long as the server.
+Releasing every handle at the connection's end was rejected: an aborted connection ends in the same way, and would commit half a file.
 
-**No test.** The program must write between two steps of the drain, and that order was not forced.
+**Cost.** One descriptor.
+
+**Test.** `commands members::a_drain_takes_the_files_that_the_last_user_of_its_closed_mount_leaves`.

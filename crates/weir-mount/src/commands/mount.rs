@@ -172,6 +172,15 @@ impl Mount {
         self.fs.node.end_removals(|it| it.pid.is_some_and(|pid| pids.contains(&pid))).await
     }
 
+    /// Whether a file grows here that a new task of `step` may have to close.
+    pub fn awaits_task_of(&self, step: &str) -> bool {
+        let pipeline = self.fs.node.pipeline();
+        self.fs.growing_files.within(b"").filter(|it| it.awaits_another_task()).any(|growing| {
+            let rule = pipeline.file_rule(&growing.named.path());
+            rule.and_then(|rule| rule.writer.as_deref()).is_none_or(|writer| writer == step)
+        })
+    }
+
     /// What `path` still needs in order to commit, if it is growing on this node.
     pub fn growing(&self, path: &[u8]) -> Option<String> {
         let mut growing_files = self.fs.growing_files.within(path);

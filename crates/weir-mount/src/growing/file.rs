@@ -274,6 +274,14 @@ impl GrowingFile {
         growth.terms().commit != FileCommit::Exit && !growth.is_reserved()
     }
 
+    /// Whether its rule asks for more closes, which only a new task can bring.
+    pub fn awaits_another_task(&self) -> bool {
+        let growth = &self.state.borrow().growth;
+        matches!(growth.terms().commit, FileCommit::Closes(all) if growth.closes() < all)
+            && growth.is_growing()
+            && !growth.has_running_task()
+    }
+
     /// `None` if it is too late.
     pub fn hold(self: &Arc<Self>) -> Option<Hold> {
         self.update(|state| {

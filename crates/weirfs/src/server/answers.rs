@@ -126,7 +126,7 @@ impl Server {
                 reply.send(&()).await?;
                 std::future::pending().await
             }
-            Ask::Unmount => self.unmount().await?,
+            Ask::Unmount => self.unmount_for_drain().await?,
             Ask::Stop { discard: true, is_all_saved } => {
                 self.catch_up(true).await;
                 self.stop(true).await?;

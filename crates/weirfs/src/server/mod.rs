@@ -20,12 +20,14 @@ mod unusable;
 mod vitals;
 mod workers;
 
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use record::{Event, Record};
+use rustix::fs::{Mode, OFlags};
 use tokio::sync::{Notify, OnceCell, SetOnce};
 use weir_mount::Mount;
 use weir_net::{Cluster, NodeSpec};
@@ -70,6 +72,8 @@ struct Server {
     /// Set once the mount is going, so that no task starts without one.
     is_leaving: AtomicBool,
     is_stopping: AtomicBool,
+    /// The top of the mount, once a drain has detached it.
+    drained_mount: OnceLock<OwnedFd>,
     /// How stopping went.
     stopped: OnceCell<Result<(), String>>,
     /// A command has stopped the server and has been told how that went.
@@ -177,6 +181,7 @@ async fn serve(
         running_tasks: 0.into(),
         is_leaving: false.into(),
         is_stopping: false.into(),
+        drained_mount: OnceLock::new(),
         stopped: OnceCell::new(),
         dismissed: Notify::new(),
     });
@@ -210,15 +215,17 @@ async fn serve(
 }
 
 impl Server {
-    /// Refuses unless this node takes new tasks.
-    fn check_open(&self) -> Result<(), String> {
+    /// Refuses unless this node takes new tasks. While it is drained, it takes those of `step` that a file needs,
+    /// since no other node can write that.
+    fn check_open(&self, step: Option<&str>) -> Result<(), String> {
         let spec = self.node.spec();
         if self.node.roster(|roster| {
             roster
                 .members
                 .get(&spec.id)
                 .is_some_and(|me| me.standing == weir_core::Standing::Draining)
-        }) {
+        }) && !step.is_some_and(|step| self.mount.awaits_task_of(step))
+        {
             return Err(format!("node {} is being drained; run the task on another", spec.name));
         }
         if self.is_leaving.load(std::sync::atomic::Ordering::SeqCst) {
@@ -284,6 +291,19 @@ impl Server {
     /// Without the mount, a task would take every file for absent.
     fn fail_tasks(&self) {
         self.mount.fail_tasks("lost its node's mount");
+    }
+
+    /// The kernel ends a detached mount with its last user, and drops that one's releases, without which no file
+    /// commits. So the server stays a user.
+    async fn unmount_for_drain(&self) -> Result<()> {
+        if let Some(path) = self.mounted_at().await {
+            let open =
+                move || rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+            if let Ok(top) = tokio::task::spawn_blocking(open).await? {
+                drop(self.drained_mount.set(top));
+            }
+        }
+        self.unmount().await
     }
 
     async fn unmount(&self) -> Result<()> {

@@ -168,7 +168,7 @@ async fn begin(
 ) -> Result<Task, String> {
     let spec = server.node.spec();
     let pid = check_caller(server, socket)?;
-    server.check_open()?;
+    server.check_open(Some(step))?;
     if !weir_process::descriptors::has_room_for_task(socket) {
         return Err(format!(
             "node {} is short of file descriptors; run fewer tasks on it, \

@@ -132,7 +132,7 @@ impl Session<'_> {
         had_failed
             .retain(|step| node.roster(|roster| roster.step(step)) == weir_core::StepState::Failed);
         loop {
-            self.server.check_open()?;
+            self.server.check_open(None)?;
             let rules = node.roster(|roster| roster.rules.version);
             let sources = match &joined {
                 Some((version, sources)) if *version == rules => sources.clone(),

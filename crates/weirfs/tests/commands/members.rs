@@ -106,3 +106,34 @@ fn a_forced_drain_does_not_take_a_stored_cluster_for_one_that_has_not_begun() {
     let said = cluster.weir(&["drain", "--force", "n1"]).succeeds();
     assert_says(&said, &["n1 is drained"]);
 }
+
+#[test]
+fn a_drain_lets_a_file_have_its_last_close() {
+    let rules = "files = [{ path = 'table', writer = 'fill', commit.closes = 2 }]";
+    let cluster = Cluster::builder(WEIR, rules).nodes(4).start();
+    named(&cluster, 3, "fill", "1", "echo 1 >>table").succeeds();
+    let drain = cluster.spawn_weir(&["drain", "n4"]);
+    weir_testkit::wait_until("the drain to wait", || drain.stderr().contains("1 growing file"));
+    cluster.task(3, "other", "true").fails_with("being drained");
+    named(&cluster, 3, "fill", "2", "echo 2 >>table").succeeds();
+    drain.succeeds();
+    assert_eq!(cluster.task(0, "read", "cat table").succeeds(), "1\n2\n");
+}
+
+#[test]
+fn a_drain_takes_the_files_that_the_last_user_of_its_closed_mount_leaves() {
+    use weir_testkit::tasks::{paused, python, resumed};
+    let cluster = Cluster::builder(WEIR, "").nodes(4).start();
+    let late = r#"input("paused")
+for beam in range(64): os.write(os.open(f"late{beam}", os.O_WRONLY | os.O_CREAT), b"x")"#;
+    let writer = paused(cluster.shell(3, &format!("exec {}", python(late))));
+    // The drain needs it for its last look.
+    let lock = std::fs::File::create(cluster.folder().join("lock")).unwrap();
+    lock.lock().unwrap();
+    let drain = cluster.spawn_weir(&["drain", "n4"]);
+    weir_testkit::wait_until("the mount to close", || cluster.sandbox().mounts().len() == 3);
+    resumed(writer).succeeds();
+    drop(lock);
+    drain.succeeds();
+    assert_eq!(cluster.task(0, "read", "cat late* | wc -c").succeeds(), "64\n");
+}
