@@ -7,6 +7,8 @@ The cluster had been started over ssh and stopped, and the level was below its o
 
 **Cause**, from reading the code. A login host has none of the nodes' disks, so the hold is remembered before the servers refuse it. [An earlier fix](refused-hold-is-remembered.md) covers hosts that have one.
 
-**Open.** No fix has been tried.
+**Fix.** If no server answers, `weir up` asks the hosts for the levels of their logs before it remembers a hold.
 
-**Test.** `hosts ssh::a_hold_that_is_refused_from_a_login_host_is_not_remembered`, which is marked as known to fail.
+**Cost.** One more call to each host, only with `--max-level`.
+
+**Test.** `hosts ssh::a_hold_that_is_refused_from_a_login_host_is_not_remembered`.

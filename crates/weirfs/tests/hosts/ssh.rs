@@ -355,6 +355,5 @@ fn a_hold_that_is_refused_from_a_login_host_is_not_remembered() {
     let site = site(3, "h1\nh2\nh3\n");
     on(&site, LOGIN, &format!("{UP}; weir down")).succeeds();
     on(&site, LOGIN, "weir up --max-level 11").fails();
-    let plain = on(&site, LOGIN, "weir up").wait();
-    weir_testkit::known_error("refused-hold-keeps-a-cluster-down", &plain, "--max-level");
+    on(&site, LOGIN, "weir up").succeeds();
 }

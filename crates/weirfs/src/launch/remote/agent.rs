@@ -70,6 +70,11 @@ async fn obey(envelope: Envelope<Value>, host: &str, stay: &mut Option<Stay>) ->
         Order::IsBlank { nodes } => {
             return Ok(nodes.on(host)?.1.iter().all(|node| !node.data_dir.exists()).into());
         }
+        Order::Levels { nodes } => {
+            let (cluster, here) = nodes.on(host)?;
+            let levels = here.iter().filter_map(|node| weir_node::stored_level(&cluster, node));
+            return Ok(serde_json::to_value(Vec::from_iter(levels))?);
+        }
         Order::TakeNotes { nodes } => {
             let (cluster, _) = nodes.on(host)?;
             let removed = fs::remove_file(cluster.dir.join(folder::MAY_LACK_RESULTS));

@@ -17,6 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use weir_core::Level;
 use weir_net::{Cluster, NodeSpec, trust};
 
 use crate::launch::local::Found;
@@ -68,6 +69,8 @@ enum Order {
     TakeNotes { nodes: Nodes },
     /// Whether this host keeps nothing of these.
     IsBlank { nodes: Nodes },
+    /// The levels of their logs.
+    Levels { nodes: Nodes },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -173,6 +176,14 @@ impl Launcher {
         let hosts: BTreeSet<_> = cluster.nodes.iter().map(|node| self.host_of(node)).collect();
         let outcomes = self.send::<bool>(&hosts, &order).await.unwrap_or_default();
         outcomes.into_values().flatten().filter(|&is_blank| is_blank).count() == hosts.len()
+    }
+
+    /// Those of the logs on the hosts that answer.
+    pub async fn stored_levels(&self, cluster: &Cluster) -> Vec<Level> {
+        let order = Order::Levels { nodes: self.nodes(cluster, &Vec::from_iter(&cluster.nodes)) };
+        let hosts = cluster.nodes.iter().map(|node| self.host_of(node)).collect();
+        let outcomes = self.send::<Vec<Level>>(&hosts, &order).await.unwrap_or_default();
+        outcomes.into_values().flatten().flatten().collect()
     }
 
     /// A node that `weir add` made is reached at its address.
