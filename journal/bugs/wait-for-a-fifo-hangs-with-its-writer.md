@@ -4,8 +4,10 @@
 
 **How it showed.** A task made a FIFO and opened it for writing. Another ran `weir wait` on it before reading it, and both hung. That had worked before [the fix to FIFOs as flags](failed-tasks-pipe-counts-as-a-flag.md).
 
-**Cause**, from reading the code. `await_pipe` waits for the maker's success, also for a FIFO that is no rule's flag. The maker cannot succeed until the FIFO is read.
+**Cause.** `await_pipe` waited for the maker's success, also for a FIFO that is no rule's flag. The maker cannot succeed until the FIFO is read.
 
-**Open.** No fix has been tried. A listed reader can open the FIFO without `weir wait`.
+**Fix.** Only a FIFO that some `after` may name waits for its maker. Any other counts once it is there, unless its maker has failed.
 
-The fix that brought this was kept, since it ends a wrong answer.
+**Cost.** For a FIFO that no rule names as a flag, a 0 says only that it exists, as in 0.10.0.
+
+**Test.** `firing flags::a_wait_for_a_fifo_that_is_no_flag_does_not_wait_for_its_maker`.

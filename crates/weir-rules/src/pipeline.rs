@@ -296,6 +296,14 @@ impl Pipeline {
             && !self.directories.iter().any(|rule| rule.is_reader(step))
     }
 
+    /// Whether some `after` rule may wait for `path`.
+    pub fn may_be_flag(&self, path: &[u8]) -> bool {
+        let names = |flags: &[Template]| flags.iter().any(|flag| flag.may_name(path));
+        self.files.iter().any(|it| matches!(&it.commit, FileCommit::After(all) if names(all)))
+            || (self.directories.iter())
+                .any(|it| matches!(&it.commit, DirCommit::After(all) if names(all)))
+    }
+
     /// Every step that is named anywhere.
     pub fn step_names(&self) -> BTreeSet<&str> {
         let files = (self.files.iter())

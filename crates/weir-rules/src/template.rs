@@ -76,6 +76,11 @@ impl Template {
         names.collect::<Vec<_>>().join(&b'/')
     }
 
+    /// Whether it gives `path` for some values of the wildcards.
+    pub fn may_name(&self, path: &[u8]) -> bool {
+        fits(&self.pieces, path)
+    }
+
     /// The template in its normal spelling.
     pub fn as_str(&self) -> &str {
         &self.text
@@ -88,6 +93,19 @@ impl Template {
             Piece::Wildcard(number) => *number,
         });
         numbers.max().unwrap_or(0)
+    }
+}
+
+fn fits(pieces: &[Piece], path: &[u8]) -> bool {
+    match pieces {
+        [] => path.is_empty(),
+        [Piece::Char(char), rest @ ..] => {
+            let left = path.strip_prefix(char.encode_utf8(&mut [0; 4]).as_bytes());
+            left.is_some_and(|left| fits(rest, left))
+        }
+        // An empty one takes its slash with it.
+        [Piece::Wildcard(_), Piece::Char('/'), rest @ ..] if fits(rest, path) => true,
+        [Piece::Wildcard(_), rest @ ..] => (0..=path.len()).any(|end| fits(rest, &path[end..])),
     }
 }
 

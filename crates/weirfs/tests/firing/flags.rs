@@ -126,3 +126,14 @@ fn the_fifo_of_a_task_that_fails_is_no_flag() {
     cluster.wait_state(0, "raw", "failed");
     cluster.weir(&["wait", "checked"]).fails();
 }
+
+#[test]
+fn a_wait_for_a_fifo_that_is_no_flag_does_not_wait_for_its_maker() {
+    let rules =
+        "files = [{ path = 'raw*', commit.after = 'done{1}' }, { path = '*', writer = 'w' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let maker = paused(cluster.task(0, "w", "mkfifo queue done1; echo paused; echo hi >queue"));
+    cluster.weir(&["wait", "--timeout", "1s", "done1"]).fails();
+    assert_eq!(cluster.task(0, "r", "$WEIR wait queue; cat queue").succeeds(), "hi\n");
+    maker.succeeds();
+}

@@ -95,13 +95,14 @@ async fn directory_counts(node: &Fs<impl Host>, dir: DirId, path: &Name) -> Resu
     Ok(node.look(dir, |view| view.info().is_complete_at(path)).await)
 }
 
-/// Waits until a pipe counts, or for a while. It may have been replaced by then.
+/// Waits until a pipe counts, or for a while. It may have been replaced by then. One that is no flag is
+/// there to be opened, and its maker may be waiting for that.
 pub(super) async fn await_pipe(
     node: &Fs<impl Host>,
     path: &Name,
     maker: Option<Attempt>,
 ) -> Result<bool> {
-    let counts = name_counts(node, path, maker).await?;
+    let counts = name_counts(node, path, maker).await? || !node.pipeline().may_be_flag(path);
     if !counts {
         node.sleep(10 * FIRST_PAUSE).await;
     }
