@@ -18,9 +18,12 @@ And a pool's workers counted as failed for the `SIGTERM` that ends them (`pools-
 
 **Cost.** Two more entries in the log for each folder that a program outside `weir run` makes and fills. Its first file there waits for one of them.
 
+**With no path.** `weir wait --saved` at first gave 0 for such a store, and now looks at each folder of every store. `weir down` and a job's end do not: they lose nothing of it, and a job's time limit would otherwise keep its cluster on the hosts.
+`saving nights::a_wait_with_no_path_fails_for_the_half_store_of_a_killed_program` covers both.
+
 **What is left.** Where the kernel shows no status, as Linux 6.1 does not to an ordinary user, the maker counts as having ended well. Otherwise every wait after a `cp -r` would give 1 there.
-A folder that is still empty is not told, nor are those after a process's first 65,536. A wait that names no path, a ruled directory or a task's folder does not look for such failures below it.
-So a bare `weir wait --saved` gives 0 for half a store. And a rerun in place with other arguments does not take the folder over, so the wait gives 1 until `weir accept`.
+A folder that is still empty is not told, nor are those after a process's first 65,536. A wait that names a ruled directory or a task's folder does not look for such failures below it.
+And a rerun in place with other arguments does not take the folder over, so the wait gives 1 until `weir accept`.
 Only the empty folder has a marked test, `open saving::a_wait_fails_for_a_folder_whose_maker_was_killed_before_its_first_file`.
 
 **Tests.** `firing fillers::a_wait_for_a_folder_fails_if_its_maker_is_killed_until_that_is_run_again` and `…_if_its_makers_node_is_lost_until_it_is_accepted`.

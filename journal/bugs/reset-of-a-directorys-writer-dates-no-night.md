@@ -4,8 +4,10 @@
 
 **How it shows.** After `weir reset STEP`, for a step that only a directory's rule names as a store's writer, `weir wait --saved` takes last night's copy of a store that never came.
 
-**Cause.** A reset dates only the steps that a saving file rule names. It should date directories' writers too.
+**Cause.** A reset dated only the steps that a saving file rule names.
 
-**Open.** No fix has been tried.
+**Fix.** It dates every step that the rules name. A wait for a folder also asks the writers of the directories below it.
 
-**Test.** `open saving::a_reset_of_a_directorys_writer_begins_a_night`, which is marked as known to fail.
+**Cost.** One small record in the roster for each step that has been reset by name.
+
+**Test.** `saving nights::a_reset_of_a_directorys_writer_begins_a_night`.

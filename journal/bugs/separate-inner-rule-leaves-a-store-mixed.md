@@ -18,5 +18,6 @@ The same happens if the second rule is `out/*.zarr/**` with `separate = true`. T
 **Fix.** Such rules can mean either, so `weir check`, `weir up` and `weir apply` refuse a later `separate` rule whose `**` takes the files of an earlier rule's stores. One that names its own folder or depth says what it means, and is accepted.
 
 **Cost.** Such a pipeline file needs one more line. Stored rules still work as they did, and are reported until they are applied again.
+Under those, the wait gives 1 if the copy of a store that the mount has lacks such a file, or has one too many. Nothing is set aside, since the rule may mean what it says.
 
-**Test.** `weir-rules saving::a_later_separate_rule_may_not_take_a_stores_files`.
+**Test.** `weir-rules saving::a_later_separate_rule_may_not_take_a_stores_files` and `saving nights::no_copy_is_confirmed_that_an_earlier_releases_rules_have_mixed`.

@@ -1,6 +1,7 @@
 //! What `save_to` can be given, and which folders are saved as one thing.
 
-use crate::Pipeline;
+use crate::lint::stores::store_broken_by;
+use crate::{FileRule, Pipeline};
 
 /// Why nothing can be saved to `save_to`, if it is a URL.
 ///
@@ -41,6 +42,11 @@ impl Pipeline {
         rule.is_some_and(|rule| {
             rule.save_to.is_some() && !rule.separate && !rule.path.as_str().contains("**")
         })
+    }
+
+    /// The `separate` rules that take files out of stores. Only an earlier release can have stored one.
+    pub fn store_breakers(&self) -> Vec<&FileRule> {
+        self.files.iter().filter(|rule| store_broken_by(rule, &self.files).is_some()).collect()
     }
 
     fn is_ruled_after(&self, path: &[u8], other: &[u8]) -> bool {

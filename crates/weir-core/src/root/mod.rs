@@ -281,11 +281,9 @@ impl Root {
             let nights = self.roster.next_night(name, output.version);
             self.change(Change::Nights(name.into(), nights), output);
         }
-        let savers = pipeline.files.iter().filter(|rule| rule.save_to.is_some());
-        let savers =
-            std::collections::BTreeSet::from_iter(savers.filter_map(|it| it.writer.as_deref()));
-        let savers = steps.iter().map(|it| &**it).filter(|it| savers.contains(it));
-        for step in savers.chain(steps.is_empty().then_some(ALL_STEPS)) {
+        let ruled = pipeline.step_names();
+        let dated = steps.iter().map(|it| &**it).filter(|it| ruled.contains(it));
+        for step in dated.chain(steps.is_empty().then_some(ALL_STEPS)) {
             self.date_night(step, Dusk { at_ns: output.at_ns, is_first: false }, output);
         }
         let remembers =

@@ -10,6 +10,7 @@ use rustix::fs::{self, AtFlags, FileType};
 use rustix::io::Errno;
 use tokio::task::spawn_blocking;
 use weir_core::{Action, DirId, DirInfo, Entry, Errand, Kind, Name, Refusal, State, Topic};
+use weir_rules::{FileRule, Pattern, Pipeline};
 
 use super::doubts::changed_at;
 use super::fence::{list, open_dir, unless};
@@ -27,6 +28,8 @@ pub struct Differences {
     pub surplus: BTreeSet<Name>,
     /// A file of a store that a later rule than the store's keeps from being saved.
     pub unruled: Option<Name>,
+    /// The names that only a store's copy has, and that the rules from [`strays`] keep there.
+    pub stray: BTreeSet<Name>,
     /// What would mend the rest, by the directory that it is about. One for a task's link or empty folder has
     /// [`Errand::unless_failed`].
     pub errands: Vec<(DirId, Errand)>,
@@ -56,9 +59,11 @@ impl Node {
         {
             self.compare_name(parent, top.clone(), &entry, &mut pending, &mut found).await?;
         }
+        let breakers = pipeline.store_breakers();
         while let Some((dir, path)) = pending.pop() {
             if let Some(save_to) = pipeline.product_saved_to(&path).filter(|_| !path.is_empty()) {
-                self.compare_store(save_to, dir, &path, &mut found).await?;
+                let strays = strays(&pipeline, &breakers, save_to, &path).await;
+                self.compare_store(save_to, dir, &path, &strays, &mut found).await?;
             } else if pipeline.saves_within(&path) {
                 for (name, entry) in self.read_dir(dir).await.1 {
                     self.compare_name(dir, path.join(&name), &entry, &mut pending, &mut found)
@@ -108,6 +113,7 @@ impl Node {
         save_to: &str,
         store: DirId,
         top: &Name,
+        strays: &[Pattern],
         found: &mut Differences,
     ) -> Result<(), Refusal> {
         let (mut tree, pipeline) = (self.tree(store, top).await, self.pipeline());
@@ -118,6 +124,11 @@ impl Node {
         let is_part = |path: &Name| {
             pipeline.store_of(path).is_some() && pipeline.save_to(path) == Some(save_to)
         };
+        let is_stray = |path: &Name| {
+            strays.iter().any(|stray| {
+                pipeline.saving_rule(path).is_some_and(|rule| rule.path.as_str() == stray.as_str())
+            })
+        };
         let filled =
             BTreeSet::from_iter(tree.entries.keys().map(|path| Name::from(path.split().0)));
         let is_left_out = |(path, entry): &(&Name, &Entry)| {
@@ -126,7 +137,8 @@ impl Node {
         if let Some((path, _)) = tree.entries.iter().find(is_left_out) {
             found.unruled = Some(path.clone());
         }
-        tree.entries.retain(|path, entry| is_part(path) && entry.kind != Kind::Pipe);
+        tree.entries
+            .retain(|path, entry| (is_part(path) || is_stray(path)) && entry.kind != Kind::Pipe);
         // Until one of its files is saved, the copy may be the earlier version. Nor is a part of it a result.
         let files = || tree.entries.values().filter_map(Entry::file).map(|file| &file.current);
         if !files().any(|file| file.saved) || files().any(|file| file.state.sum().is_none()) {
@@ -150,7 +162,9 @@ impl Node {
             found.lacking.extend(lacking);
             return Ok(());
         }
-        let errands = tree.to_set_aside(top, &copies).into_iter().filter(|it| is_part(&it.path));
+        let extra = tree.to_set_aside(top, &copies);
+        found.stray.extend(extra.iter().map(|it| it.path.clone()).filter(is_stray));
+        let errands = extra.into_iter().filter(|it| is_part(&it.path));
         let errands = Vec::from_iter(errands.chain(tree.to_remake(&copies, &filled)));
         let leaving =
             errands.iter().map(|it| it.path.clone()).filter(|path| copies.contains_key(path));
@@ -233,6 +247,29 @@ impl Tree {
         };
         self.entries.iter().filter_map(errand).collect()
     }
+}
+
+/// The rules whose files land in the copy of the store `top`, though the saver does not take them for parts of it:
+/// `breakers`, and those that have another name for its `save_to`.
+async fn strays(
+    pipeline: &Pipeline,
+    breakers: &[&FileRule],
+    save_to: &str,
+    top: &Name,
+) -> Vec<Pattern> {
+    let mut strays = Vec::new();
+    for rule in pipeline.files.iter().filter(|rule| rule.path.can_match_below(top)) {
+        let is_stray = match rule.save_to.as_deref() {
+            Some(own) if own == save_to => breakers.iter().any(|it| std::ptr::eq(*it, rule)),
+            Some(own) if !rule.separate => {
+                let real = tokio::fs::canonicalize(own).await.ok();
+                real.is_some() && real == tokio::fs::canonicalize(save_to).await.ok()
+            }
+            _ => false,
+        };
+        strays.extend(is_stray.then(|| rule.path.clone()));
+    }
+    strays
 }
 
 fn is_unsaved(entry: &Entry) -> bool {

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use weir_core::Site;
@@ -11,6 +11,7 @@ use weir_core::Site;
 /// Finds the folder, or makes it, and gives its site if that is news. One that is `known` is made again
 /// only in the very folder that it was in, and is not taken for the bare mount point of its disk.
 pub(super) fn reach(save_to: &Path, known: Option<&Site>) -> io::Result<Option<Site>> {
+    check_is_mounted(save_to)?;
     let is_missing = !save_to.try_exists()?;
     if is_missing {
         if known.is_some_and(|known| !was_removed(save_to, known)) {
@@ -39,8 +40,29 @@ pub(super) fn reach(save_to: &Path, known: Option<&Site>) -> io::Result<Option<S
 
 /// The site of the folder or, if that is yet to be made, of the nearest one above it. `/` proves nothing.
 pub(super) fn first_site(save_to: &Path) -> io::Result<Option<Site>> {
+    check_is_mounted(save_to)?;
     let site = site_of(nearest(save_to).ok_or(ErrorKind::NotFound)?)?;
     Ok((!site.inodes.is_empty()).then_some(site))
+}
+
+/// A mount point whose disk weir has never seen looks like any folder, unless the host lists it.
+fn check_is_mounted(folder: &Path) -> io::Result<()> {
+    let Ok(table) = std::fs::read("/etc/fstab") else { return Ok(()) };
+    let table = String::from_utf8_lossy(&table);
+    let lines = table.lines().filter(|line| !line.trim_start().starts_with('#'));
+    let points = lines.filter_map(|line| line.split_whitespace().nth(1));
+    let points = Vec::from_iter(points.map(|it| PathBuf::from(it.replace("\\040", " "))));
+    let Some(there) = nearest(folder) else { return Ok(()) };
+    let Ok(mut real) = there.canonicalize() else { return Ok(()) };
+    real.extend(folder.iter().skip(there.iter().count()));
+    let mut on_mount =
+        real.ancestors().take_while(|it| it.parent().is_some() && !is_mount_root(it));
+    match on_mount.find(|above| points.iter().any(|point| point == above)) {
+        Some(point) => Err(io::Error::other(format!(
+            "/etc/fstab has a disk for {point:?}, and that is not mounted; mount it, or apply rules with another save_to"
+        ))),
+        None => Ok(()),
+    }
 }
 
 fn nearest(path: &Path) -> Option<&Path> {

@@ -3,7 +3,7 @@
 pub(crate) mod declared;
 mod dependencies;
 mod steps;
-mod stores;
+pub(crate) mod stores;
 
 use crate::finding::{Fault, Span};
 use crate::pattern::Example;

@@ -41,7 +41,7 @@ pub(super) fn are_declared(draft: &Draft, findings: &mut Findings) {
 }
 
 /// The path of an earlier rule for stores whose files `rule` takes out of them, by a `**` that may be meant for others.
-fn store_broken_by<'r>(rule: &FileRule, all: &'r [FileRule]) -> Option<&'r str> {
+pub(crate) fn store_broken_by<'r>(rule: &FileRule, all: &'r [FileRule]) -> Option<&'r str> {
     if !rule.separate || !is_deep(rule) {
         return None;
     }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tokio::time::{sleep, timeout};
-use weir_core::{Attempt, DirId, Entry, Kind, Name, Note, Query, Refusal, Request, ShardOp, Topic};
+use weir_core::{
+    Attempt, DirId, Entry, Filler, Kind, Name, Note, Query, Refusal, Request, ShardOp, Topic,
+};
 use weir_net::{Lane, write_frame};
 
 use weir_node::awaiting::{await_commit, past_links};
@@ -37,6 +39,10 @@ impl Server {
             && let Some(target) = await_commit(&self.node, path).await?
         {
             return self.wait_for_target((&target, saved), caller, ancestors).await;
+        }
+        // `weir down` asks too, and has no ancestors. It would lose nothing of such a store.
+        if path.is_empty() && saved && !ancestors.is_empty() {
+            return self.check_stores_fillers().await;
         }
         if path.is_empty() || self.node.pipeline().dir_rule(path).is_some() {
             return Ok(());
@@ -73,13 +79,7 @@ impl Server {
             let Some(filler) = self.node.look(dir, |view| view.info().filler_at(path)).await else {
                 return Ok(());
             };
-            let is_lost = self.node.roster(|roster| roster.is_retired(filler.node));
-            ensure!(
-                !filler.has_failed && !is_lost,
-                "the process that was filling it ({}) has {}; run that command again, or `weir accept` the folder",
-                filler.pid,
-                if filler.has_failed { "failed" } else { "lost its node" }
-            );
+            self.check_filler(filler)?;
             // The maker of a folder above has left this one to another, which may run all night.
             if ancestors.contains(&filler.pid)
                 || self.is_filling(dir, path, ancestors).await == Some(true)
@@ -89,6 +89,37 @@ impl Server {
             sleep(ASK_EVERY).await;
             self.node.sync(Topic::Dir(dir)).await;
         }
+    }
+
+    fn check_filler(&self, filler: Filler) -> Result<()> {
+        ensure!(
+            !filler.has_failed && !self.node.roster(|roster| roster.is_retired(filler.node)),
+            "the process that was filling it ({}) has {}; run that command again, or `weir accept` the folder",
+            filler.pid,
+            if filler.has_failed { "failed" } else { "lost its node" }
+        );
+        Ok(())
+    }
+
+    /// Refuses a saved store that a process has left unfinished, since its copy looks whole.
+    async fn check_stores_fillers(&self) -> Result<()> {
+        let (pipeline, mut pending) = (self.node.pipeline(), vec![(DirId::ROOT, Name::default())]);
+        while let Some((dir, path)) = pending.pop() {
+            self.node.sync(Topic::Dir(dir)).await;
+            let filler = self.node.look(dir, |view| {
+                pending.extend(view.entries().filter_map(|(name, entry)| {
+                    let Kind::Dir(below) = entry.kind else { return None };
+                    Some((below, path.join(&name))).filter(|it| pipeline.saves_within(&it.1))
+                }));
+                view.info().filler_at(&path)
+            });
+            if let Some(filler) = filler.await
+                && pipeline.is_declared_store(&path)
+            {
+                self.check_filler(filler).with_context(|| paths::show(&path))?;
+            }
+        }
+        Ok(())
     }
 
     async fn wait_for_target(

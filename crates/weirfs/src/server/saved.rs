@@ -115,7 +115,8 @@ impl Server {
                  or put it before the store's rule to leave such files out"
             );
         }
-        if first.lacking.is_empty() && first.surplus.is_empty() && first.errands.is_empty() {
+        let names = [&first.lacking, &first.surplus, &first.stray];
+        if names.iter().all(|it| it.is_empty()) && first.errands.is_empty() {
             return Ok(!first.is_behind);
         }
         // A difference that a running change explains is gone once that is saved.
@@ -132,6 +133,13 @@ impl Server {
             bail!(
                 "{:?} has {path}, which its store lacks, and which a catalog that has been lost may have saved; \
                  copy it into the mount, or move it out of the store's copy",
+                self.node.save_to(path).unwrap_or_default()
+            );
+        }
+        if let Some(path) = first.stray.intersection(&second.stray).next() {
+            bail!(
+                "{:?} has {path}, which its store lacks, and which its rule saves apart from the store; \
+                 move it out of the store's copy, or mend the rules and run `weir apply`",
                 self.node.save_to(path).unwrap_or_default()
             );
         }

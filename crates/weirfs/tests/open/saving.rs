@@ -40,24 +40,13 @@ fn a_wait_fails_for_a_folder_whose_maker_was_killed_before_its_first_file() {
     );
 }
 
-/// What a wait gives for the store `b`, which only the night before `between` has brought.
-fn wait_for_last_nights_store(between: &str) -> Option<i32> {
-    let rules = "steps.cube.tasks = 1
-        files = [{ path = '*', save_to = 'results' }]
-        directories = [{ path = '*', writer = 'cube', commit = 'exit' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "cube", "mkdir b; echo monday >b/0").succeeds();
-    script(&cluster, &format!("weir wait --saved b; weir rm -r /b; {between}")).succeeds();
-    cluster.task(0, "cube", "true").succeeds();
-    cluster.weir(&["wait", "--saved", "b"]).status.code()
-}
-
 #[test]
-fn a_reset_of_a_directorys_writer_begins_a_night() {
-    let found = wait_for_last_nights_store("weir reset cube");
-    known_bug(
-        "reset-of-a-directorys-writer-dates-no-night",
-        found,
-        Answers { right: Some(1), wrong: Some(0) },
-    );
+fn no_result_is_saved_below_a_mount_point_that_the_host_does_not_list() {
+    let cluster = Cluster::start(WEIR, "");
+    script(&cluster, "mkdir mount-point").succeeds();
+    apply(&cluster, "files = [{ path = 'a', save_to = 'mount-point/results' }]");
+    cluster.task(0, "image", "echo sky >a").succeeds();
+    let is_confirmed = cluster.weir(&["wait", "--saved", "--timeout", "30s"]).status.success();
+    let answers = Answers { right: false, wrong: true };
+    known_bug("results-are-saved-below-a-bare-mount-point", is_confirmed, answers);
 }

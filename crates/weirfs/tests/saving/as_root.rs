@@ -15,7 +15,8 @@ fn with_mounts(line: &str) -> weir_testkit::Finished {
         write() { $WEIR run --step image -- sh -c "seq 1000000 > \$WEIR_MOUNT/$1"; }
         unmount() { until umount $1; do sleep 0.1; done; }"#;
     let mut command = sandbox.command("unshare");
-    command.env_remove("WEIR_CLUSTER").env("WEIR", WEIR);
+    command.env_remove("WEIR_CLUSTER");
+    command.env("WEIR", std::env::var_os("WEIR_TEST_PROGRAM").unwrap_or(WEIR.into()));
     command.args(["--mount", "bash", "-ec", &format!("{start}\n{line}")]);
     Running::spawn(&sandbox, command).wait()
 }
@@ -113,4 +114,12 @@ fn a_note_and_a_salvaged_copy_are_as_private_as_their_file() {
     cluster.weir(&["accept", "out/a"]).succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
     assert_eq!(mode(&archive(&cluster).join("out/a.weir-cut-short")), 0o600);
+}
+
+#[test]
+fn a_disk_that_the_host_lists_is_missed_though_it_has_never_been_seen() {
+    let line = r#"mkdir archive disk; echo "none $(pwd -P)/disk nfs nofail" > fstab; mount --bind fstab /etc/fstab
+        up; write a; ! $WEIR wait --saved --timeout 2s || exit
+        mount --bind archive disk; $WEIR wait --saved; ls archive/results"#;
+    assert_eq!(with_mounts(line).succeeds(), "a\n");
 }

@@ -10,6 +10,7 @@ mod keeping;
 mod large;
 mod model;
 mod names;
+mod nights;
 mod parked;
 mod proofs;
 mod successors;

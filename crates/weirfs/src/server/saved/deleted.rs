@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use weir_core::{Attempt, Name, Outcome, Query, Request, StepReport, StepState, Topic};
@@ -126,9 +127,13 @@ fn age_of(copy: &Path, dusk_ns: i64, is_first_night: bool) -> io::Result<Age> {
     }
     let is_new =
         |secs: i64, nanos| secs.saturating_mul(1_000_000_000).saturating_add(nanos) >= dusk_ns;
-    let is_put = is_new(found.ctime(), found.ctime_nsec());
+    // A `chmod` of the archive renews the time of last change, but not that of birth.
+    let birth = found.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let is_born = birth.filter(|it| !it.is_zero()).map(|it| it.as_nanos() as i64 >= dusk_ns);
+    let is_put = is_born.unwrap_or(is_new(found.ctime(), found.ctime_nsec()));
     // Last night's file may have been saved late, and a program may have given tonight's an old time.
-    let is_written = is_new(found.mtime(), found.mtime_nsec()) || is_put && is_first_night;
+    let is_written =
+        is_new(found.mtime(), found.mtime_nsec()) || is_born == Some(true) && is_first_night;
     Ok(below.unwrap_or(match (is_put, is_written) {
         (true, true) => Age::Tonight,
         (false, false) => Age::Earlier,
@@ -153,8 +158,9 @@ fn writers_of<'a>(pipeline: &'a Pipeline, path: &Name) -> Vec<Option<&'a str>> {
     let mut all =
         Vec::from_iter(rules_saving(pipeline, path).iter().map(|it| it.writer.as_deref()));
     if all.contains(&None) {
-        let folders = path.ancestors().filter_map(|it| pipeline.dir_rule(it)?.writer.as_deref());
-        all.extend(folders.map(Some));
+        let above = path.ancestors().filter_map(|it| pipeline.dir_rule(it));
+        let below = pipeline.directories.iter().filter(|rule| rule.path.can_match_below(path));
+        all.extend(above.chain(below).filter_map(|rule| rule.writer.as_deref()).map(Some));
     }
     all
 }
