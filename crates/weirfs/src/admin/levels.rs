@@ -5,25 +5,25 @@ use serde_json::{Value, json};
 use weir_core::{Level, Levels, Standing};
 
 use super::{Client, Overview, Survey};
-use crate::launch::remote::Launcher;
 use crate::text;
 
 impl Client {
-    /// Refuses `levels` if a server, or a log on a host that can be reached, says that the cluster has risen above them.
-    pub async fn check_hold(&self, levels: Levels) -> Result<()> {
+    /// Refuses `levels` if a server, or a log on this host, says that the cluster has risen above them.
+    /// If no server answers, the levels from `elsewhere` count too.
+    pub async fn check_hold(
+        &self,
+        levels: Levels,
+        elsewhere: impl Future<Output = Option<Vec<Level>>>,
+    ) -> Result<()> {
         let stored = |node| weir_node::stored_level(&self.cluster, node);
         let spoken = Survey::take(self).await.overview.map(|it| it.level);
-        let mut reached =
-            Vec::from_iter(self.cluster.nodes.iter().filter_map(stored).chain(spoken));
-        if spoken.is_none()
-            && let Some(launcher) = Launcher::load(&self.cluster.dir)?
-        {
-            reached.extend(launcher.stored_levels(&self.cluster).await);
-        }
-        reached
-            .into_iter()
-            .try_for_each(|level| levels.check_reach(level))
-            .map_err(anyhow::Error::msg)
+        let others = if spoken.is_some() {
+            Vec::from_iter(spoken)
+        } else {
+            elsewhere.await.unwrap_or_default()
+        };
+        let mut reached = self.cluster.nodes.iter().filter_map(stored).chain(others);
+        reached.try_for_each(|level| levels.check_reach(level)).map_err(anyhow::Error::msg)
     }
 }
 

@@ -51,7 +51,9 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     let levels = args.server.levels()?;
     if !is_new && levels != Levels::SPOKEN {
         // Once it is remembered, a hold that is too late keeps every server from starting.
-        Client::load(dir)?.check_hold(levels).await?;
+        let (client, launcher) = (Client::load(dir)?, Launcher::load(dir)?);
+        let on_hosts = launcher.as_ref().map(|it| it.stored_levels(&client.cluster));
+        client.check_hold(levels, OptionFuture::from(on_hosts)).await?;
     }
     // One that it has had, and that is missing, may be on a disk that is not mounted.
     let known = Cluster::load(dir).ok().and_then(|it| it.overflow);
