@@ -23,7 +23,11 @@ pub(crate) fn report_read(fs: &Fs, tid: u32, error: &Error) -> i32 {
 
 pub(crate) fn report_open(fs: &Fs, tid: u32, error: &Error) -> i32 {
     let harm = error.why.harm();
-    give(fs, tid, error, if harm == Harm::Rival { Harm::None } else { harm })
+    if harm != Harm::Rival {
+        return give(fs, tid, error, harm);
+    }
+    fs.callers.process(tid).task.busy.refused(&error.path);
+    give(fs, tid, error, Harm::None)
 }
 
 fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {

@@ -109,6 +109,7 @@ impl Hold {
     /// Makes `process` and its task writers of the file.
     pub fn enlist(&self, process: &Arc<Process>) {
         let task = &process.task;
+        task.busy.written(|| self.0.named.path());
         let mut has_joined = false;
         self.0.update(|state| {
             state.add_author(process);

@@ -18,6 +18,7 @@ use crate::files::gaps::Gaps;
 use crate::files::named::NamedFile;
 use crate::files::sources::Sources;
 use crate::files::told_sizes::ToldSizes;
+use crate::tasks::busy::BusyFiles;
 use crate::tasks::directories::Directories;
 use crate::tasks::gate::Gate;
 use crate::tasks::links::Links;
@@ -89,6 +90,7 @@ pub(crate) struct TaskState {
     pub totals: Arc<Totals>,
     pub locks: TaskLocks,
     pub stale: StaleAnswers,
+    pub busy: BusyFiles,
     pub told_sizes: ToldSizes,
     /// The first path whose error failed it.
     pub failed_input: OnceLock<Name>,
@@ -158,6 +160,7 @@ impl TaskState {
             totals,
             locks: Default::default(),
             stale: StaleAnswers::default(),
+            busy: BusyFiles::default(),
             told_sizes: ToldSizes::default(),
             failed_input: OnceLock::new(),
             turns_to_commit: Semaphore::new(ENDED_AT_ONCE),

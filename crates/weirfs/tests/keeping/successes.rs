@@ -86,6 +86,22 @@ fn a_reader_whose_result_is_refused_fails_and_keeps_its_inputs() {
     assert_eq!(read(&cluster, "raw/a"), "sky\n");
 }
 
+#[test]
+fn a_task_keeps_its_inputs_until_it_has_written_a_file_that_was_busy() {
+    let cluster = start(UNTIL_READ, "", "");
+    cluster.task(0, "ingest", "echo sky | tee raw/{a,b}").succeeds();
+    let rival =
+        paused(cluster.task(0, "cal", &format!("exec 3>> cal/rows; echo first >&3; {PAUSE}")));
+    cluster.task(1, "cal", "sky=$(cat raw/a); echo $sky >> cal/rows || true").succeeds();
+    let again =
+        format!("sky=$(cat raw/b); echo $sky >> cal/rows || {{ {PAUSE}; echo $sky >> cal/rows; }}");
+    let patient = paused(cluster.task(1, "cal", &again));
+    resumed(rival).succeeds();
+    resumed(patient).succeeds();
+    wait_freed(&cluster, "raw/b");
+    assert!(stays(&cluster, "raw/a"));
+}
+
 /// Each leaves a file that fails, and exits 0.
 const FAILING_FILES: [&str; 2] =
     ["(exec > side; echo half; kill -9 $BASHPID) || true", "echo short > side.sized"];

@@ -58,3 +58,13 @@ fn an_exit_directory_does_not_wait_for_a_flag_from_its_reader() {
     let mut reader = cluster.task(1, "image", "cat cal/*; touch done");
     known_hang("exit-directory-waits-for-its-own-reader", || !reader.is_running());
 }
+
+#[test]
+fn a_task_that_ignores_a_busy_output_fails() {
+    let cluster = Cluster::start(WEIR, "");
+    let _rival = paused(cluster.task(0, "w", &format!("exec 3>> rows; echo first >&3; {PAUSE}")));
+    let finished = cluster.task(1, "w", "echo second >> rows || true").wait();
+    assert_says(&finished.stderr, &["Device or resource busy"]);
+    let answers = Answers { right: Some(125), wrong: Some(0) };
+    known_bug("busy-output-frees-its-input", finished.status.code(), answers);
+}
