@@ -1,9 +1,13 @@
-# A clean retry finds its earlier attempt's FIFO
+# A clean retry found its earlier attempt's FIFO
 
-**How it shows.** An attempt runs `mkfifo pipe` and fails. Its clean retry's `mkfifo` gets `EEXIST`.
+**Found by** a review of what a clean retry restores.
 
-**Cause.** A link records the attempt that made it, and a FIFO does not, so the restore cannot tell it from one that was there before.
+**How it showed.** An attempt ran `mkfifo pipe` and failed. Its clean retry's `mkfifo` got `EEXIST`.
 
-**Open.** It needs a maker in the stored entry. Remove the FIFO before making it, or make it outside the mount.
+**Cause.** A link recorded the attempt that made it, and a FIFO did not, so the restore could not tell it from one that was there before.
 
-**Test.** `retries going_back::clean::a_retry_makes_its_pipe_again`, which is expected to fail.
+**Fix.** From level 12 a FIFO has its maker, and the restore removes it as it does a link.
+
+**Cost.** A program that is already waiting in `open` on the old FIFO does not meet the retry, as after `rm -f`.
+
+**Test.** `retries going_back::clean::a_retry_makes_its_pipe_again`.

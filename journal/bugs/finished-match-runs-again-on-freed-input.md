@@ -39,6 +39,18 @@ Independent testing found these too broad at first. Another step's freed files o
 Inputs that had gone with last night's match barred a new one (`next-nights-reader-is-refused`, `last-nights-optional-input-bars-a-new-match`). Neither counts now.
 One cost stays: a rewritten file that no longer needs its last success's freed input is given up, unless that name has been removed.
 
-**Still open.** A flag that is written again is started if any other input is there, if the freed name has gone, or if the flag was freed or missed by a survey in between. Which input it stands for shows only once its command runs.
-To refuse it would give up each flag that is used for scan after scan (`rewritten-flag-is-given-up`). The cure is to hold back an attempt's removals until its success, which has not been tried.
-The marked test is `open steps::a_flag_that_is_written_again_for_a_freed_input_keeps_its_image`.
+**A flag that is made anew** is started if any other input is there, or if the freed name has gone. Which input it stands for shows only once its command runs.
+So an attempt's removal of a file that an earlier run of its match had committed now counts as a rewrite. The shard keeps that version without a name, as it does an unsaved one, until an attempt succeeds.
+After a failure it comes back behind a failed version, with any folders that it needs.
+
+| Option | Why not |
+|---|---|
+| Refuse the match, or the removal | It gives up each flag that is used for scan after scan (`rewritten-flag-is-given-up`) |
+| Leave the name, and hide it from the attempt alone | Each lookup, listing, create and `rmdir` would need a case |
+| Move it to a hidden folder | Patterns with `**` would save it, and take it for a match |
+| Put it back as committed | After an ordinary failure, readers would take the last scan's image for this one's |
+
+**Its cost.** The earlier outputs take room until the attempt ends. A repeat or retry asks each shard once more at its end. Only pipelines with some `keep` pay either.
+If the last attempt's node is lost, the files stay without names until that match is run again in the same night. A flag under another name is another match, whose removals take effect at once.
+
+**Its tests** are in `keeping spared`.

@@ -17,6 +17,7 @@ pub struct Entry {
     pub meta: Meta,
     pub kind: Kind,
     /// The task that made a pipe, from [`Level::SETTLED`](crate::Level::SETTLED) on. Other kinds have their own record.
+    /// For a file without a name, the attempt that it is [spared](crate::LeftoverOp::Spare) from.
     #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
     pub maker: Option<Box<Attempt>>,
 }

@@ -676,6 +676,9 @@ pub enum Query {
     /// Answered with [`Outcome::Settled`]: whether `shown` was the last generation of a removed file. What has been
     /// forgotten `since` a version counts as a change. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
     Unchanged { shard: ShardId, shown: GenId, since: Option<u64> },
+    /// Answered with [`Outcome::Spared`]: the next few files that `last` and the earlier runs of its task have
+    /// [spared](crate::LeftoverOp::Spare), in order. Only from that level on.
+    Spared { shard: ShardId, last: crate::Attempt, after: Option<GenId> },
 }
 
 /// How a request ended.
@@ -753,6 +756,8 @@ pub enum Outcome {
     Orders(Box<crate::Orders>),
     Overflow(crate::OverflowAnswer),
     Names(Vec<Name>),
+    /// Each with the path that it had.
+    Spared(Vec<(GenId, Name)>),
 }
 
 /// When a lock was granted, in versions of its shard.
@@ -894,6 +899,7 @@ impl Request {
                 | Query::Absent(shard, ..)
                 | Query::Arrival(shard, _)
                 | Query::Unchanged { shard, .. }
+                | Query::Spared { shard, .. }
                 | Query::Overflow(shard, _)
                 | Query::Leftovers(shard, _)
                 | Query::Retired(shard, _)

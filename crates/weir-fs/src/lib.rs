@@ -36,6 +36,6 @@ pub use locks::NodeLock;
 pub use removals::{Removal, Remover};
 pub use replacing::BEYOND_ALLOWANCE;
 pub use restore::{Leftovers, TakenBack};
-pub use task::{Earlier, Identity};
+pub use task::{Earlier, Identity, Spared};
 pub use trees::Walked;
 pub use views::Missing;

@@ -32,7 +32,7 @@ pub struct TakenBack {
 /// What the earlier attempts of a task have left in this night.
 #[derive(Default)]
 pub struct Leftovers {
-    /// Failed files and links, with their paths from the top of the mount.
+    /// Failed files, links and pipes, with their paths from the top of the mount.
     pub names: Vec<Walked>,
     /// Whether the log has anything that they have [`Taken`].
     pub has_taken: bool,

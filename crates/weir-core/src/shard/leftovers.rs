@@ -22,10 +22,15 @@ pub enum LeftoverOp {
     Take(Attempt, Taken),
     /// This attempt has succeeded, so nothing of it or of those before it will be restored.
     Forget(Attempt),
-    /// Removes a symbolic link, unless something else has its name by now.
+    /// Removes a symbolic link or a pipe, unless something else has its name by now.
     RemoveLink { dir: DirId, name: Name, inode: u64 },
     /// As [`ShardOp::Undo`](crate::ShardOp::Undo). What comes back is [marked](crate::Generation::restored_for).
     UndoFor { dir: DirId, name: Name, failed: GenId, retry: Attempt },
+    /// As [`ShardOp::Unlink`](crate::ShardOp::Unlink), or `Retract` if it `is_by_writer`. What an earlier run of that
+    /// task had committed there is kept without a name. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    Spare { dir: DirId, name: Name, by: Attempt, is_by_writer: bool },
+    /// These need be spared no longer.
+    LetGo(Vec<GenId>),
 }
 
 /// Something that was there before an attempt, and that it has removed, moved or altered.
@@ -46,7 +51,7 @@ pub struct LeftoverQuery {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LeftoverPage {
-    /// Failed files and symbolic links, each with its directory and its path.
+    /// Failed files, symbolic links and pipes, each with its directory and its path.
     pub names: Vec<(DirId, Name, Entry)>,
     /// The directories that they made, each with its path and its maker.
     pub directories: Vec<(DirId, Name, Attempt)>,
@@ -73,12 +78,13 @@ impl Attempt {
 }
 
 impl Entry {
-    /// The attempts that have failed this file, or the one that made this link.
+    /// The attempts that have failed this file, or the one that made this link or pipe.
     pub fn left_by(&self) -> Vec<Attempt> {
         match &self.kind {
             Kind::File(file) => file.current.failed_attempts().collect(),
             Kind::Symlink(link) => link.maker.into_iter().collect(),
-            Kind::Dir(_) | Kind::Pipe => Vec::new(),
+            Kind::Pipe => self.maker.as_deref().copied().into_iter().collect(),
+            Kind::Dir(_) => Vec::new(),
         }
     }
 }
@@ -143,7 +149,9 @@ impl Shard {
                 self.takers.taken.extract_if((key, 0)..=(key, number), |_, _| true).for_each(drop)
             }
             LeftoverOp::RemoveLink { dir, name, inode } => {
-                let is_it = |it: Entry| it.inode == inode && matches!(it.kind, Kind::Symlink(_));
+                let is_it = |it: Entry| {
+                    it.inode == inode && matches!(it.kind, Kind::Symlink(_) | Kind::Pipe)
+                };
                 if !self.entry(dir, &name).is_ok_and(is_it) {
                     return Err(Refusal::Changed);
                 }
@@ -152,6 +160,10 @@ impl Shard {
             LeftoverOp::UndoFor { dir, name, failed, retry } => {
                 self.undo(dir, name, failed, Some(retry), output)?
             }
+            LeftoverOp::Spare { dir, name, by, is_by_writer } => {
+                self.spare((dir, &name), by, is_by_writer, output)?
+            }
+            LeftoverOp::LetGo(ids) => ids.into_iter().for_each(|id| self.let_go(id, output)),
         }
         Ok(())
     }

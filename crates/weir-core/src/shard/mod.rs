@@ -31,6 +31,7 @@ mod replacements;
 mod rewrites;
 mod short;
 mod size;
+mod spared;
 mod thinned;
 mod trails;
 mod transfers;
@@ -526,7 +527,7 @@ impl Shard {
         let old = self.put(dir, name, entry, output);
         let generations = old.iter().flat_map(Entry::generations);
         for gone in generations.filter(|old| !staying.contains(&old.id)) {
-            if old.as_ref().is_some_and(|old| self.keep_if_owed(dir, old, gone, output)) {
+            if old.as_ref().is_some_and(|old| self.keep_nameless((dir, name), old, gone, output)) {
                 continue;
             }
             output.release(gone);

@@ -138,38 +138,46 @@ impl Shard {
         self.replace(dir, name, None, output);
     }
 
-    /// Keeps a generation of `entry` that has just lost its name, if it is owed under a path that it
-    /// has left. Says whether it did.
-    pub(super) fn keep_if_owed(
+    /// Keeps a generation of `entry` that has just lost its name, if it is [spared](super::spared), or owed under
+    /// a path that it has left. Says whether it did.
+    pub(super) fn keep_nameless(
         &mut self,
-        dir: DirId,
+        (dir, name): (DirId, &Name),
         entry: &Entry,
         gone: &Generation,
         output: &mut Output,
     ) -> bool {
-        let owed_at = gone.owed_at.as_ref().filter(|_| matches!(gone.state, State::Committed(_)));
-        let Some(owed_at) =
-            owed_at.filter(|it| dir != self.nameless() && self.save_to(&it.path).is_some())
-        else {
+        if dir == self.nameless() || !matches!(gone.state, State::Committed(_)) {
             return false;
+        }
+        let maker = entry.maker.clone().filter(|by| gone.is_result_before(**by));
+        let path = match (&gone.owed_at, self.dir(dir)) {
+            (_, Ok(dir)) if maker.is_some() => dir.info.path.join(name),
+            (Some(it), _) if self.save_to(&it.path).is_some() => it.path.clone(),
+            _ => return false,
         };
-        let name = [&owed_at.path[..], format!(" (deleted, {})", gone.id).as_bytes()].concat();
+        let name = [&path[..], suffix(gone.id).as_bytes()].concat();
         let meta = gone.former.as_ref().map_or(entry.meta, |former| former.meta);
         let current = Generation { saved: true, brought: Vec::new(), former: None, ..gone.clone() };
         let kind = Kind::File(File { current, previous: None });
         let nameless = self.make_nameless();
-        self.put(nameless, &name[..].into(), Some(Entry { kind, meta, ..entry.clone() }), output);
+        self.put(
+            nameless,
+            &name[..].into(),
+            Some(Entry { kind, meta, maker, ..entry.clone() }),
+            output,
+        );
         true
     }
 
-    /// Strikes off what is owed of a generation. One without a name then goes.
+    /// Strikes off what is owed of a generation. One without a name then goes, unless it is spared.
     pub(super) fn settle(&mut self, id: GenId, copy: Option<Fingerprint>, output: &mut Output) {
-        let Some((dir, name, _)) = self.place(id) else { return };
+        let Some((dir, name, entry)) = self.place(id) else { return };
         self.edit(id, output, |generation| {
             generation.saved |= generation.owed_at.take().is_none();
             generation.fingerprint = copy.or(generation.fingerprint);
         });
-        if dir == self.nameless() {
+        if dir == self.nameless() && entry.maker.is_none() {
             self.replace(dir, &name, None, output);
         }
     }
@@ -258,11 +266,21 @@ impl Shard {
 
     pub(super) fn drop_if_settled(&mut self, name: &Name, output: &mut Output) {
         if let Ok(entry) = self.entry(self.nameless(), name)
+            && entry.maker.is_none()
             && entry.file().is_none_or(|file| self.debt_of(file.current.id).is_none())
         {
             self.replace(self.nameless(), name, None, output);
         }
     }
+}
+
+/// What follows its path in the name of a file that has lost that.
+fn suffix(id: GenId) -> String {
+    format!(" (deleted, {id})")
+}
+
+pub(super) fn former_path(nameless: &Name, id: GenId) -> Option<Name> {
+    nameless.strip_suffix(suffix(id).as_bytes()).map(Name::from)
 }
 
 /// Whether every path is saved in the same way under both.

@@ -2,6 +2,8 @@
 
 mod earlier;
 mod identity;
+mod spared;
 
 pub use earlier::Earlier;
 pub use identity::Identity;
+pub use spared::Spared;

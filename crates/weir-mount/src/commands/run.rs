@@ -275,6 +275,12 @@ impl Task {
         if bars_leftovers {
             self.state.gate.shut().await;
         }
+        if let Some(work) = work.filter(|_| !report.ok) {
+            drop(self.while_member(Box::pin(work.spared.settle(&self.fs.node, false))).await);
+        }
+        // A repeat that was not started has replaced nothing.
+        let may_stand =
+            report.ok && work.and_then(|it| it.look.get()).is_some_and(|it| it.freed.is_none());
         if *is_logged {
             report.cause = self.state.failure().map(|cause| format!("it {cause}"));
         } else if let Err(refusal) = self.send_end(&mut report, ending).await {
@@ -292,6 +298,9 @@ impl Task {
             && let Err(cause) = outputs.commit().await
         {
             (report.ok, report.cause) = (false, Some(cause));
+        }
+        if let Some(work) = work.filter(|_| may_stand) {
+            drop(self.while_member(Box::pin(work.spared.settle(&self.fs.node, report.ok))).await);
         }
         if report.ok {
             if !bars_leftovers {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use weir_core::{GenId, Launch, Name, Started, TaskId, Version};
-use weir_fs::Earlier;
+use weir_fs::{Earlier, Spared};
 use weir_node::awaiting::Place;
 use weir_node::{Gatherer, Node};
 use weir_rules::Keep;
@@ -83,7 +83,14 @@ impl Run {
         let each = launch.claim.clone().map(|claim| claim.each).or(started.each.clone());
         let work = each.zip(launch.id.clone()).map(|(each, path)| {
             gatherer.is_for(path.clone());
-            Box::new(Work::new(task, step.clone(), path, each, launch.claim.is_none()))
+            Box::new(Work::new(
+                task,
+                step.clone(),
+                path,
+                each,
+                launch.claim.is_none(),
+                Spared::of(started),
+            ))
         });
         let (has_programs, counted, first, stopped) = Default::default();
         Self {

@@ -3,6 +3,7 @@
 mod any_version;
 mod matches;
 mod restores;
+mod spared;
 mod standings;
 mod successes;
 mod until;

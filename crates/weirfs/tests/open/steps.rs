@@ -28,27 +28,6 @@ fn a_second_night_with_the_same_names_is_not_listed_short() {
 }
 
 #[test]
-fn a_flag_that_is_written_again_for_a_freed_input_keeps_its_image() {
-    let rules = "files = [
-        { path = 'raw/*', writer = 'w', readers = ['r'], keep = 'until-read' },
-        { path = 'flag*', writer = 'w' },
-    ]";
-    let cluster = Cluster::start(WEIR, rules);
-    let work = format!("$WEIR work --node {} --step r --each 'flag*'", cluster.name(0));
-    for line in ["mkdir raw; echo sky | tee raw/a raw/b flag", "echo again >flag"] {
-        cluster.task(0, "w", line).succeeds();
-        end_step(&cluster, "w");
-        cluster.shell(0, &format!("{work} -- sh -c 'rm -f image; cp raw/a image'")).wait();
-    }
-    let is_kept = cluster.state(0, "image").as_deref() == Some("committed");
-    known_bug(
-        "finished-match-runs-again-on-freed-input",
-        is_kept,
-        Answers { right: true, wrong: false },
-    );
-}
-
-#[test]
 fn an_exit_directory_does_not_wait_for_a_flag_from_its_reader() {
     let rules = "steps.cal.tasks = 1
         files = [{ path = 'log', writer = 'cal', commit.after = 'done' }]

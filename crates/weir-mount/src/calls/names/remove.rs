@@ -35,10 +35,13 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     let (entry, hold) = current_entry::held_entry(call, &place, false).await?;
     let _unlocked = Box::pin(twin_locks::will_remove(call, &place, entry.as_ref())).await?;
     let is_own = entry.as_ref().is_some_and(|entry| process.task.made.has(entry));
-    let unlink = match is_own && saving::takes_copy(call, &place.path).await? {
+    let is_by_writer = is_own && saving::takes_copy(call, &place.path).await?;
+    let sparing = (process.task.work().zip(entry.as_ref()))
+        .and_then(|(work, entry)| work.spared.removal(&call.fs.node, &place, entry, is_by_writer));
+    let unlink = sparing.unwrap_or(match is_by_writer {
         true => ShardOp::Retract { dir: place.dir, name },
         false => ShardOp::Unlink { dir: place.dir, name },
-    };
+    });
     let removal = Box::pin(thinning::begin(call, &place, entry.as_ref(), hold.is_some())).await?;
     call.change(&place, unlink).await?;
     call.logged(&place.path, thinning::took(removal, &place, entry.as_ref())).await?;

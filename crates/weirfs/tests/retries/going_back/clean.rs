@@ -409,8 +409,8 @@ fn weir_wait_gives_an_error_for_a_folder_that_holds_a_version_restored_in_vain()
 fn a_retry_makes_its_pipe_again() {
     let cluster = start("");
     named(&cluster, 0, "w", "a", "mkfifo pipe; exit 1").fails();
-    let retry = named(&cluster, 1, "w", "a", "mkfifo pipe");
-    known_error("clean-retry-meets-its-pipe", &retry.wait(), "File exists");
+    named(&cluster, 0, "w", "b", "mkfifo other").succeeds();
+    named(&cluster, 1, "w", "a", "mkfifo pipe; [ -p other ]").succeeds();
 }
 
 #[test]

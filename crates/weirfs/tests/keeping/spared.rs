@@ -1,0 +1,67 @@
+//! What an attempt removes of its match's earlier outputs is kept until a success.
+
+use crate::*;
+
+/// The flag names its input. The command clears its outputs, one of which is a folder, before it reads that.
+const IMAGE: &str = r#"rm -rf cal/image cal/cube; [ ! -e $SCRATCH/hold ] || { touch $SCRATCH/cleared; await never; }
+    mkdir -p cal/cube/0; cp $(< "$1") cal/image; cp cal/image cal/cube/0/a"#;
+const OUTPUTS: &str = "cal/image cal/cube/0/a";
+
+/// `raw/a` has been freed for its outputs, and `raw/b` is there.
+fn imaged(more: &str) -> Cluster {
+    let rules = format!(
+        "files = [
+            {{ path = 'raw/*', writer = 'ingest', readers = ['cal'], keep = 'until-read' }},
+            {{ path = 'flag*', writer = 'ingest' }},
+        ]
+        {more}"
+    );
+    let cluster = Cluster::start(WEIR, &rules);
+    let line = "mkdir raw cal; echo a > raw/a; echo b > raw/b; echo raw/a > flag";
+    cluster.task(0, "ingest", line).succeeds();
+    ends(&cluster, worker(&cluster, 1, "flag*", IMAGE), 0);
+    wait_freed(&cluster, "raw/a");
+    cluster
+}
+
+fn restored(cluster: &Cluster) -> String {
+    cluster.task(0, "check", "cat cal/image").fails_with(EIO);
+    cluster.weir(&["salvage", "--restore", "cal"]).succeeds();
+    read(cluster, OUTPUTS)
+}
+
+#[test]
+fn a_flag_that_is_written_again_for_a_freed_input_keeps_its_outputs() {
+    for (before, retry) in [(":", ""), ("rm raw/a", ""), (":", "steps.cal.retry = 'clean'")] {
+        let cluster = imaged(retry);
+        cluster.task(0, "ingest", &format!("{before}; echo raw/a > flag")).succeeds();
+        ends(&cluster, worker(&cluster, 1, "flag*", IMAGE), 1);
+        assert_eq!(restored(&cluster), "a\na\n");
+    }
+}
+
+#[test]
+fn they_outlast_the_node_of_the_attempt_that_removed_them() {
+    let cluster = imaged("");
+    cluster.task(0, "ingest", "echo raw/a > flag").succeeds();
+    touch(&cluster, "hold");
+    let _lost = worker(&cluster, 2, "flag*", IMAGE);
+    wait_touched(&cluster, "cleared");
+    cluster.kill(2);
+    std::fs::remove_file(cluster.scratch().join("hold")).unwrap();
+    ends(&cluster, worker(&cluster, 1, "flag*", IMAGE), 1);
+    assert_eq!(restored(&cluster), "a\na\n");
+}
+
+#[test]
+fn they_go_once_an_attempt_has_succeeded() {
+    let cluster = imaged("");
+    cluster.task(0, "ingest", "echo raw/b > flag").succeeds();
+    let fails_once = format!("{IMAGE}; [ -e $SCRATCH/failed ] || ! touch $SCRATCH/failed");
+    ends(&cluster, worker(&cluster, 1, "flag*", &fails_once), 0);
+    assert_eq!((read(&cluster, OUTPUTS), runs(&cluster)), ("b\nb\n".into(), 3));
+    // A later failure would put back whatever were still kept.
+    cluster.task(0, "ingest", "rm -r cal/*; echo raw/c | tee raw/c > flag").succeeds();
+    ends(&cluster, worker(&cluster, 1, "flag*", "exit 1"), 1);
+    assert_eq!(cluster.task(0, "check", "ls cal").succeeds(), "");
+}
