@@ -598,7 +598,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [clean-retry-drops-another-tasks-rows](clean-retry-drops-another-tasks-rows.md) | A clean retry dropped another task's SQLite rows | `clean-retry-drops-another-tasks-sqlite-rows` |
 | [clean-retry-misses-a-failed-link](clean-retry-misses-a-failed-link.md) | A clean retry misses its failed link to an accepted file |  |
 | [clean-retry-removes-a-held-lock-file](clean-retry-removes-a-held-lock-file.md) | A clean retry removed a lock file that another task held |  |
-| [close-in-an-exit-handler-keeps-its-lock](close-in-an-exit-handler-keeps-its-lock.md) **(open)** | A close in an exit handler keeps its lock |  |
+| [close-in-an-exit-handler-keeps-its-lock](close-in-an-exit-handler-keeps-its-lock.md) | A close in an exit handler keeps its lock |  |
 | [closed-files-vanish-with-their-node](closed-files-vanish-with-their-node.md) | Files that had been made and closed were missing after their node's crash | `synced-folder-loses-its-names`, `synced-journal-names-files-that-are-missing` |
 | [closed-store-goes-on-spilling](closed-store-goes-on-spilling.md) | A store went on spilling after it was closed |  |
 | [closes-that-no-program-made-count](closes-that-no-program-made-count.md) | Closes that no program made, and those of a repeat, made up a count | `flock-counts-as-a-close`, `truncate-counts-as-a-close`, `repeat-makes-up-a-count-of-closes`, `same-command-never-meets-its-closes` |
@@ -611,7 +611,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [dead-lock-holder-undoes-its-successors-update](dead-lock-holder-undoes-its-successors-update.md) | A dead node's last rename replaced what its lock's next holder had committed |  |
 | [dead-nodes-rmdir-takes-effect-later](dead-nodes-rmdir-takes-effect-later.md) **(open)** | A dead node's `rmdir` takes effect later |  |
 | [descriptor-in-a-socket-commits-half](descriptor-in-a-socket-commits-half.md) **(open)** | A descriptor that dies in a socket commits half a file |  |
-| [dev-stdin-of-a-sized-stream-gives-eio](dev-stdin-of-a-sized-stream-gives-eio.md) **(open)** | `/dev/stdin` of a sized stream gives `EIO` |  |
+| [dev-stdin-of-a-sized-stream-gives-eio](dev-stdin-of-a-sized-stream-gives-eio.md) | `/dev/stdin` of a sized stream gives `EIO` |  |
 | [directory-fires-on-a-failed-attempts-link](directory-fires-on-a-failed-attempts-link.md) **(open)** | A directory fired on the link of a task that then failed |  |
 | [directory-fires-on-a-provisional-success](directory-fires-on-a-provisional-success.md) **(open)** | A directory fired on a success that was still provisional | `directory-fires-on-a-success-that-is-taken-back`, `last-redirected-chunk-is-left-out`, `job-log-holds-an-exit-directory`, `exit-directory-waits-for-its-own-reader` |
 | [discard-after-accept-blocks-itself](discard-after-accept-blocks-itself.md) | A discard after `weir accept` waited for itself |  |
@@ -663,7 +663,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [handed-descriptor-loses-its-mark](handed-descriptor-loses-its-mark.md) | A handed descriptor loses its mark |  |
 | [handle-misses-its-tasks-change](handle-misses-its-tasks-change.md) **(open)** | A descriptor did not show its own task's append | `handle-misses-its-tasks-redirected-output`, `path-descriptor-gives-an-old-size`, `inherited-read-write-handle-misses-its-tasks-write` |
 | [handle-misses-its-tasks-write-after-a-close](handle-misses-its-tasks-write-after-a-close.md) | A handle on a removed file can miss its task's write |  |
-| [hard-link-escapes-a-lock-or-a-twin](hard-link-escapes-a-lock-or-a-twin.md) **(open)** | A hard link gave a lock two holders, or did not know of another link | `hard-link-gives-a-lock-two-holders`, `racing-links-do-not-know-each-other`, `remote-removal-lets-a-hard-link-escape-a-lock` |
+| [hard-link-escapes-a-lock-or-a-twin](hard-link-escapes-a-lock-or-a-twin.md) | A hard link gave a lock two holders, or did not know of another link | `hard-link-gives-a-lock-two-holders`, `racing-links-do-not-know-each-other`, `remote-removal-lets-a-hard-link-escape-a-lock` |
 | [hidden-python-is-taken-for-harmless](hidden-python-is-taken-for-harmless.md) **(open)** | A Python that Yama hid was taken for a harmless one | `hidden-pythons-exception-commits-half`, `tarfile-packs-a-short-file-on-6.1` |
 | [homes-old-record-outranks-later-syncs](homes-old-record-outranks-later-syncs.md) | A home's old record on disk outranked bytes that were synced later | `stale-remains-outrank-later-synced-bytes` |
 | [hung-disk-hangs-a-nodes-first-task](hung-disk-hangs-a-nodes-first-task.md) **(open)** | A hung disk hangs a node's first task |  |
@@ -719,7 +719,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [queue-fills-catalog-and-gives-up-all](queue-fills-catalog-and-gives-up-all.md) **(open)** | A long queue fills the catalog |  |
 | [quotes-in-a-steps-name-stop-a-new-cluster](quotes-in-a-steps-name-stop-a-new-cluster.md) | Quotation marks in a step's name stopped a new cluster |  |
 | [read-only-query-waits-for-the-writer](read-only-query-waits-for-the-writer.md) **(open)** | A read-only query waits for the database's writer | `litefs-123-read-only-query-waits-for-the-writer` |
-| [read-past-the-end-gives-einval](read-past-the-end-gives-einval.md) **(open)** | A read past the end gives `EINVAL` |  |
+| [read-past-the-end-gives-einval](read-past-the-end-gives-einval.md) | A read past the end gives `EINVAL` |  |
 | [reader-of-a-store-gets-zeros](reader-of-a-store-gets-zeros.md) | A reader of a zarr store got zeros for chunks that were still to come | `reader-hangs-in-a-committed-store` |
 | [reading-back-own-files-floods-the-servers](reading-back-own-files-floods-the-servers.md) | A task that read back its own files flooded the servers |  |
 | [refused-discard-loses-results-on-a-full-disk](refused-discard-loses-results-on-a-full-disk.md) | A refused discard lost the results that it had refused to delete |  |
@@ -776,7 +776,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [two-nodes-both-win-one-rename](two-nodes-both-win-one-rename.md) | Several nodes were told that the same rename had succeeded |  |
 | [two-spellings-of-a-folder-mix-a-store](two-spellings-of-a-folder-mix-a-store.md) **(open)** | Two spellings of one `save_to` mixed a store's versions | `trailing-slash-takes-files-out-of-a-saved-store` |
 | [unknown-status-is-taken-for-a-known-one](unknown-status-is-taken-for-a-known-one.md) **(open)** | An unknown exit status committed half a file, or failed a good one | `python-exception-commits-half-on-6.1`, `good-copy-fails-under-after-on-6.1`, `busy-node-loses-exit-statuses` |
-| [unlocked-range-stays-locked-for-other-nodes](unlocked-range-stays-locked-for-other-nodes.md) **(open)** | An unlocked range stays locked for other nodes |  |
+| [unlocked-range-stays-locked-for-other-nodes](unlocked-range-stays-locked-for-other-nodes.md) | An unlocked range stays locked for other nodes |  |
 | [unrelated-rule-decides-when-workers-end](unrelated-rule-decides-when-workers-end.md) | An unrelated `**` rule decided when workers end | `workers-end-before-their-folders-writer`, `two-steps-of-workers-wait-for-each-other`, `workers-beside-each-other-never-end` |
 | [unseen-damage-and-one-crash-lose-a-file](unseen-damage-and-one-crash-lose-a-file.md) **(open)** | Unseen damage and the loss of the other holder make a file unreadable |  |
 | [version-behind-takes-anothers-mode](version-behind-takes-anothers-mode.md) | A restored version had another file's mode and time | `restored-version-takes-anothers-mode-and-time` |

@@ -8,9 +8,9 @@ It passes under `commit = "close"`, and without the first `head`.
 
 **The promise.** B14 and A8: a reader gets the whole file unless its writer fails. The manual has `EIO` for a file that has failed or is lost.
 
-**The cause** (from reading). The handle lives on a `Role::Growing` FUSE inode, which no longer suits after the commit (`weir-mount/src/calls/open/fuse_ino.rs:60`), and the kernel looks nothing up for `/dev/fd`.
-So `calls/open/handle.rs:52` falls back on `reopen`, which uses `node.open_file()`. For a shared inode that is only the last file to have been attached (`calls/open/opening.rs:58`), and it has been closed.
+**The cause.** The handle lives on the FUSE inode of a growing file, which no longer suited after the commit, and the kernel looks nothing up for `/dev/fd`.
+The server fell back on the last file to have been opened through that inode, which had been closed.
 
-**Open.** No fix has been tried.
+**Fix.** The kernel's second attempt is served on that inode, since its declared size is the committed one. It costs nothing.
 
-**Test.** `open calls::standard_input_can_be_opened_again_after_a_sized_stream_has_committed`, which is marked as known to fail.
+**Test.** `calls small::standard_input_can_be_opened_again_after_a_sized_stream_has_committed`.

@@ -15,5 +15,8 @@ That costs four log entries for each removal of a hard link. Refusing the `link`
 
 **Reproducers.** `client/hard-link-gives-a-lock-two-holders.sh` and `client/racing-links-do-not-know-each-other.sh`.
 
-**What is left.** If another node has removed the name, a handle on it still gets a shared lock, which does not keep out an exclusive one under the other name. Independent testing showed that, as `remote-removal-lets-a-hard-link-escape-a-lock`.
-`lock` asks only whether this node removed it. No fix has been tried, and it has no test yet.
+**A removal by another node.** A handle on that name still got a shared lock, since `lock` asked only whether this node had removed it. Independent testing showed that, as `remote-removal-lets-a-hard-link-escape-a-lock`.
+Now a lock on a file with twins looks for its name once it is held and the views are fresh, and gets `EPERM` if only the other is left. That costs a query in that case alone.
+The test is `calls hard_links::a_hard_link_that_another_node_has_removed_cannot_be_locked`.
+
+A handle that is older than the link as well knows of no twin. That is part of [another bug](write-after-link-and-unlink-is-lost.md).

@@ -8,9 +8,12 @@ It passes if the position is 100. The error is visible, so this is a small one.
 
 **The promise.** J8: the handle gives the new bytes or `ESTALE`. K9.
 
-**The cause** (from reading). Such a handle goes through the page cache, and the kernel asks for the page even though it lies past the size. `read` answers any such request on a growing file with a plain `EINVAL`
-(`weir-mount/src/calls/read/checked.rs:31`), as if it could only be read-ahead.
+**The cause.** Such a handle goes through the page cache, and the kernel still had the old size, so it asked for a page past the end. The same happened after a lock, if the last holder had cut the file.
+The server refuses such a page on purpose. After an empty answer the kernel cuts its size to the wrong place, or not at all if a write has come in between, and then hands out zeros.
 
-**Open.** No fix has been tried.
+**Fix.** After a cut, the kernel is made to ask for the size again, as it already was for an appender's handle.
 
-**Test.** `open calls::a_read_past_the_end_of_a_rewritten_file_gives_nothing`, which is marked as known to fail.
+**Cost.** Such a truncation or lock looks through the opener's descriptors, and starts a shell for each one whose size is too large.
+If the opener has handed its descriptor on and closed it, or is hidden from the server, the read still gets the error.
+
+**Tests.** `calls older::a_read_past_the_end_of_a_file_that_its_task_has_cut_gives_nothing` and `…_that_the_last_holder_has_cut_gives_nothing`. `…_that_its_task_has_added_to_gives_nothing` covers the seek, which did not fail there.

@@ -4,8 +4,10 @@
 
 **How it shows.** The part of a record lock that has been unlocked stays locked for other nodes.
 
-**Cause**, from reading the code. What is left of a lock keeps its whole claim in the catalog. It should claim the parts that are left, and then drop the whole.
+**Cause.** What was left of a lock kept its whole claim in the catalog. So did the rest of one that had been made shared in part.
 
-**Open.** No fix has been tried.
+**Fix.** The node claims each part that is left, and then drops the whole. Like any unlock, that follows the call. A new claim keeps the first one's record of rivals, and is not used if the node has lost its locks meanwhile.
 
-**Test.** `open locks::an_unlocked_part_of_a_range_is_free_for_other_nodes`, which is marked as known to fail.
+**Cost.** Two log entries for each part. A node that has no room for more locks keeps the whole claim.
+
+**Test.** `calls locks::only_what_is_left_of_a_range_keeps_other_nodes_out`.

@@ -1,6 +1,6 @@
 //! The library that `weir run` preloads into programs, and the memory that it shares with a server.
 //!
-//! But for [`LOCK_DIRECTORY`], it only takes short cuts.
+//! But for [`LOCK_DIRECTORY`], [`IS_LEAVING`] and [`IS_SENT`], it only takes short cuts.
 //! Files are opened and closed through the mount, the kernel keeps
 //! their offsets, and every wait, error and end-of-file comes from the mount. A server lends a
 //! [`ring`] for a run of reads or writes that it already knows the answers to, and takes it back
@@ -39,6 +39,10 @@ pub const DEVICE_VARIABLE: &CStr = c"WEIR_DEVICE";
 /// The `ioctl` that has a directory's `flock` hold between nodes, since the kernel keeps that to
 /// itself. It takes the call's operation, as an `i32`.
 pub const LOCK_DIRECTORY: u32 = 1 << 30 | 4 << 16 | (b'w' as u32) << 8 | 0xf0;
+/// The `ioctl` that comes before a `close` by a process which has called `exit` with a status other than 0.
+pub const IS_LEAVING: u32 = (b'w' as u32) << 8 | 0xf1;
+/// The `ioctl` that comes before a descriptor is put into a socket. It takes 1 as an `i32`, or -1 to take that back.
+pub const IS_SENT: u32 = 1 << 30 | 4 << 16 | (b'w' as u32) << 8 | 0xf2;
 
 /// The extended attribute, of the directory where a walk begins, that announces a `mkdir`. The path
 /// follows in its name. `EEXIST` says that the directory exists. Otherwise its one byte counts the names that come

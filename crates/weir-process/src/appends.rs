@@ -64,7 +64,7 @@ pub async fn activity(tid: u32, inodes: [u64; 2]) -> Activity {
 }
 
 /// Has the kernel ask again for the size of a file that has been cut to `size`, through each of a process's
-/// descriptors that append to it. The kernel knows the file by one of `inodes`. It may block.
+/// descriptors that append to it or only read it. The kernel knows the file by one of `inodes`. It may block.
 ///
 /// A server that called its own mount could not be killed while it waited, so a shell makes the call.
 pub fn refresh_size(pid: u32, inodes: [u64; 2], size: u64) {
@@ -72,7 +72,8 @@ pub fn refresh_size(pid: u32, inodes: [u64; 2], size: u64) {
     for fd in open.filter_map(|it| it.file_name().into_string().ok()) {
         let path = format!("/proc/{pid}/fd/{fd}");
         let is_too_long = |it: libc::statx| inodes.contains(&it.stx_ino) && it.stx_size > size;
-        if appends(pid, &fd) == Some(true) && remembered(&path).is_some_and(is_too_long) {
+        let goes_by_size = |flags| flags & libc::O_APPEND != 0 || flags & libc::O_ACCMODE == 0;
+        if flags(pid, &fd).is_some_and(goes_by_size) && remembered(&path).is_some_and(is_too_long) {
             let mut shell = Command::new("/bin/sh");
             shell.args(["-c", r#"test -s "$0""#, &path]).env_clear().stdin(Stdio::null());
             drop(shell.status());
@@ -93,7 +94,11 @@ pub(crate) fn remembered(path: &str) -> Option<libc::statx> {
 
 /// Whether a descriptor has `O_APPEND`.
 fn appends(pid: u32, fd: &str) -> Option<bool> {
+    Some(flags(pid, fd)? & libc::O_APPEND != 0)
+}
+
+fn flags(pid: u32, fd: &str) -> Option<i32> {
     let info = super::text_of(&format!("/proc/{pid}/fdinfo/{fd}")).ok()?;
     let flags = info.lines().find_map(|line| line.strip_prefix("flags:"))?;
-    Some(i32::from_str_radix(flags.trim(), 8).ok()? & libc::O_APPEND != 0)
+    i32::from_str_radix(flags.trim(), 8).ok()
 }

@@ -14,12 +14,16 @@ use weir_node::awaiting::{Place, await_settled, wanting};
 
 use crate::calls::call::Call;
 use crate::calls::caller::ancestors::ancestry;
+use crate::calls::caller::whereabouts;
 use crate::calls::killed::LateUnlock;
 use crate::calls::lock_files::keep_in_place;
 use crate::calls::renewal::{Renewal, renew_all};
+use crate::calls::stat::other_names::twins;
 use crate::calls::write::current_entry::{self, BUSY_GRACE};
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Claim, Lock, Locks};
+use crate::files::named::NamedFile;
+use crate::fs::Fs;
 use crate::processes::lost_holders::Mark;
 use crate::processes::process::Process;
 use crate::waits::waiters::Awaited;
@@ -37,6 +41,7 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
     let Some(is_exclusive) = lock.exclusive else {
         handle.before_unlock();
         named.locks.unlock(lock);
+        narrow_claims(call, named);
         return Ok(());
     };
     let path = named.path();
@@ -76,11 +81,13 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
         drop(claim);
         let is_same_taker = named.locks.kept.note_taker(taker);
         let renewal = renew_all(call, &handle, is_exclusive, !(is_kept && is_same_taker)).await;
-        // The node may have lost its membership meanwhile, and the lock with it.
-        let renewal = match renewal {
-            Ok(renewal) => call.admit(&path).await.map(|()| renewal),
-            failed => failed,
+        let renewal = async {
+            let renewal = renewal?;
+            Box::pin(check_named(call, named)).await?;
+            // The node may have lost its membership meanwhile, and the lock with it.
+            call.admit(&path).await.map(|()| renewal)
         };
+        let renewal = renewal.await;
         match renewal {
             Ok(Renewal::Moved) if is_too_late => {}
             Ok(Renewal::Current | Renewal::Moved) => {
@@ -88,6 +95,7 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
                     named.locks.kept.keep(taker, taken);
                 }
                 named.locks.vouch(&lock, || handle.vouch(call.process(), &lock));
+                narrow_claims(call, named);
                 return Ok(());
             }
             _ => {}
@@ -100,6 +108,45 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
             return Err(if sleep { Why::Busy.at(&place.path) } else { busy() });
         }
     }
+}
+
+/// Refuses a lock on a hard link that another node has removed. Once the lock is held, none can.
+async fn check_named(call: &Call, named: &NamedFile) -> Result<()> {
+    let entry = named.last_entry();
+    if twins(&entry).is_empty()
+        || call.entry_of(named).await?.is_some()
+        || whereabouts::renamed(call, named).await?.is_some()
+    {
+        return Ok(());
+    }
+    current_entry::check_single(call, &named.place(), &entry).await
+}
+
+/// Lets other nodes have the parts of locks that have been given up. Like any unlock, that follows the call.
+fn narrow_claims(call: &Call, named: &Arc<NamedFile>) {
+    if !named.locks.start_narrowing() {
+        return;
+    }
+    let (fs, named) = (call.fs.clone(), named.clone());
+    call.fs.runtime.spawn(async move {
+        while let Some((lock, wide)) = named.locks.next_remnant(check_room(&fs).is_err()) {
+            let taken = fs.node.lock(lock.span(named.inode), BUSY_GRACE).await;
+            // After a loss, another node may have had the range in between.
+            let wide = wide.upgrade().filter(|wide| !wide.taken.is_lost());
+            let Some((taken, wide)) = taken.map(Arc::new).zip(wide) else { continue };
+            let _late_unlock = Arc::new(LateUnlock(Arc::downgrade(&fs), taken.clone()));
+            let narrow = Arc::new(Claim { taken, _late_unlock, ..Claim::clone(&wide) });
+            if let Ok(handle) = fs.handles.get(lock.handle) {
+                handle.opener.task.locks.took(&narrow);
+            }
+            named.locks.narrow(&wide, &narrow);
+        }
+    });
+}
+
+fn check_room(fs: &Fs) -> std::result::Result<(), Why> {
+    let held = fs.node.locks_held();
+    fs.growing_files.has_room_for(held * LOCK_BYTES).then_some(()).ok_or(Why::TooManyLocks(held))
 }
 
 /// Returns once no process on this node is in the way of a lock on an inode.
@@ -149,10 +196,7 @@ pub(crate) async fn claim(
     span: LockSpan,
     sleep: bool,
 ) -> Result<Option<NodeLock>> {
-    let held = call.fs.node.locks_held();
-    if !call.fs.growing_files.has_room_for(held * LOCK_BYTES) {
-        return Err(Why::TooManyLocks(held).at(path));
-    }
+    check_room(&call.fs).map_err(|why| why.at(path))?;
     if sleep && let Some(taken) = call.attempt_lock(path, span).await? {
         return Ok(Some(taken));
     }
@@ -172,17 +216,18 @@ pub(crate) fn guard(
     path: Name,
     taken: Arc<NodeLock>,
 ) -> Result<Arc<Claim>> {
-    let _mark = Box::new(mark_holders(call, holder).map_err(|why| why.at(&path))?);
+    let _mark = Arc::new(mark_holders(call, holder).map_err(|why| why.at(&path))?);
     let (task, at, lost) = (holder.task.clone(), path.clone(), taken.lost());
-    let _watch = AbortOnDropHandle::new(tokio::spawn(async move {
+    let _watch = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
         lost.await;
         drop(task.locks.lost.set(at.clone()));
         task.fail(&format!("lost its lock on {at} while its node was cut off"));
-    }));
+    })));
     let LockSpan { inode, is_flock, is_shared, .. } = taken.span();
     let is_exclusive = !is_shared;
-    let _late_unlock = Box::new(LateUnlock(Arc::downgrade(&call.fs), taken.clone()));
+    let _late_unlock = Arc::new(LateUnlock(Arc::downgrade(&call.fs), taken.clone()));
     Ok(Arc::new(Claim {
+        last_rival_at: taken.grant().last_rival_at,
         taken,
         inode,
         dir,

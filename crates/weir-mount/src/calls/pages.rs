@@ -139,11 +139,13 @@ async fn emptied(fs: &Arc<Fs>, by: &Handle, growing: &Arc<GrowingFile>) {
 }
 
 /// After a file may have been cut, for FUSE inodes that know nothing of that. The kernel puts an append's
-/// position after the size that it holds, and takes a lower one only as the answer to a program's call.
+/// position after the size that it holds, and fills its cache up to there. It takes a lower one only as the answer
+/// to a program's call.
 pub(crate) async fn lower_sizes(files: Vec<Arc<OpenFile>>, caller: Option<u32>) {
     let mut stale = BTreeSet::new();
     for handle in files.iter().flat_map(|file| file.handles()) {
-        if handle.may_write && handle.appends.load(SeqCst) {
+        let is_cached = !handle.may_write && handle.file.has_pages();
+        if is_cached || handle.may_write && handle.appends.load(SeqCst) {
             let (inodes, size) = ([handle.file.fuse_ino, handle.file.named.inode], handle.size());
             let opener = Some(handle.opener.pid).filter(|_| handle.opener.life.is_running());
             stale.extend(opener.or(caller).map(|pid| (pid, inodes, size)));

@@ -190,7 +190,7 @@ fn may_guard_inherited(call: &Call, handle: &Handle) -> bool {
 fn has_had_rival(claim: &Claim, file: &OpenFile) -> bool {
     // Two shards' versions cannot be compared.
     let has_crossed = claim.taken.span().shard() != file.named.dir().shard();
-    claim.taken.grant().last_rival_at > if has_crossed { 0 } else { file.entry_version }
+    claim.last_rival_at > if has_crossed { 0 } else { file.entry_version }
 }
 
 /// Whether a file has been removed, and may have been changed before that in a way that its handles do not

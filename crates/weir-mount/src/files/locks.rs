@@ -2,9 +2,9 @@
 //!
 //! The kernel would keep them for each FUSE inode, and one file has several.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -26,20 +26,23 @@ pub(crate) struct Lock {
     pub exclusive: Option<bool>,
 }
 
-/// Keeps other nodes out while any part of a lock is left.
+/// Keeps other nodes out while any part of a lock is left, or until [`Locks::narrow`] has given each part its own.
+#[derive(Clone)]
 pub(crate) struct Claim {
     pub taken: Arc<NodeLock>,
+    /// That of the grant under which its range was first taken.
+    pub last_rival_at: u64,
     pub inode: u64,
     pub dir: DirId,
     pub path: Name,
     pub is_flock: bool,
     pub is_exclusive: bool,
     /// Fails the task if the lock is lost.
-    pub _watch: AbortOnDropHandle<()>,
+    pub _watch: Arc<AbortOnDropHandle<()>>,
     /// Tells the next server of its holder, should this one crash.
-    pub _mark: Box<dyn Send + Sync>,
+    pub _mark: Arc<dyn Send + Sync>,
     /// Keeps other nodes out for longer, if the holder is killed in a change.
-    pub _late_unlock: Box<dyn Send + Sync>,
+    pub _late_unlock: Arc<dyn Send + Sync>,
 }
 
 impl Claim {
@@ -50,6 +53,10 @@ impl Claim {
 }
 
 type Held = (Lock, Option<Arc<Claim>>);
+
+fn is_remnant((lock, claim): &Held) -> bool {
+    claim.as_ref().is_some_and(|it| it.taken.span() != lock.span(it.inode) && !it.taken.is_lost())
+}
 
 impl Lock {
     pub fn span(&self, inode: u64) -> LockSpan {
@@ -83,6 +90,8 @@ pub(crate) struct Locks {
     may_be_leaving: AtomicBool,
     /// A read-only handle has taken one, and its `close` may send nothing but the RELEASE.
     pub may_leave_unseen: AtomicBool,
+    /// Somebody is working through [`Locks::next_remnant`].
+    is_narrowing: AtomicBool,
 }
 
 impl Locks {
@@ -122,6 +131,31 @@ impl Locks {
         held.extend(wanted.exclusive.map(|_| (wanted, claim.clone())));
         self.changed.notify_waiters();
         true
+    }
+
+    /// Whether the caller is to narrow the remnants: there are some, and nobody else is at it.
+    pub fn start_narrowing(&self) -> bool {
+        let held = self.held.lock();
+        held.iter().any(is_remnant) && !self.is_narrowing.swap(true, Relaxed)
+    }
+
+    /// A part of a lock whose claim covers more. With none, or if the caller `gives_up`, its turn is over.
+    pub fn next_remnant(&self, gives_up: bool) -> Option<(Lock, Weak<Claim>)> {
+        let held = self.held.lock();
+        let next = held.iter().find(|held| !gives_up && is_remnant(held));
+        self.is_narrowing.store(next.is_some(), Relaxed);
+        next.and_then(|(lock, claim)| Some((*lock, Arc::downgrade(claim.as_ref()?))))
+    }
+
+    /// Puts `narrow` in the place of `wide`, for the parts that it covers.
+    pub fn narrow(&self, wide: &Arc<Claim>, narrow: &Arc<Claim>) {
+        let span = narrow.taken.span();
+        for (lock, claim) in &mut *self.held.lock() {
+            let is_covered = span.first <= lock.first && lock.last <= span.last;
+            if is_covered && claim.as_ref().is_some_and(|claim| Arc::ptr_eq(claim, wide)) {
+                *claim = Some(narrow.clone());
+            }
+        }
     }
 
     pub fn are_held(&self) -> bool {

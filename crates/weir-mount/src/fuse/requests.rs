@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use fuser::{
@@ -59,7 +60,7 @@ fn new_lock(
 impl Filesystem for Edge {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let maps = config.capabilities().contains(fuser::InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
-        self.fs.maps_direct_files.store(maps, std::sync::atomic::Ordering::Relaxed);
+        self.fs.maps_direct_files.store(maps, Relaxed);
         negotiate(config, self.fs.node.usage().memory_cap_bytes)
     }
 
@@ -443,6 +444,16 @@ impl Filesystem for Edge {
                 let locked = directory_locks::lock_directory(&call, fh.0, i32::from_ne_bytes(operation));
                 replies::answer(&call, reply, locked.await, |reply, ()| reply.ioctl(0, &[]));
             });
+        }
+        if command == weir_preload::IS_LEAVING {
+            return serve!(self, request, |call| {
+                call.process().is_leaving.store(true, Relaxed);
+                reply.ioctl(0, &[]);
+            });
+        }
+        if let (false, weir_preload::IS_SENT, Ok(count)) = (is_dir, command, input.try_into()) {
+            drop(self.fs.handles.get(fh.0).map(|handle| handle.sent.add(i32::from_ne_bytes(count))));
+            return reply.ioctl(0, &[]);
         }
         let is_order = command == ring::LEND && !is_dir;
         let order = ring::Order::from_bytes(input).filter(|_| is_order);

@@ -25,6 +25,7 @@ use crate::handles::guards::Guards;
 use crate::handles::handovers::Handovers;
 use crate::handles::passing::Passing;
 use crate::handles::redirection::Redirection;
+use crate::handles::sent::Sent;
 use crate::handles::unlisted::Unlisted;
 use crate::processes::process::Process;
 use crate::shared_memory::flow::Voucher;
@@ -46,6 +47,7 @@ pub(crate) struct Handle {
     pub position: Position,
     pub claims: Claims,
     pub redirection: Redirection,
+    pub sent: Sent,
     pub mapping: Mutex<Mapping>,
     /// All of its task's.
     pub siblings: Arc<Member<Siblings>>,
@@ -162,6 +164,7 @@ impl Handle {
             position: Position::default(),
             claims: Claims::default(),
             redirection: Redirection::default(),
+            sent: Sent::default(),
             mapping: Mutex::default(),
             uring: Default::default(),
             write_handle: OnceLock::new(),

@@ -11,6 +11,7 @@ pub mod mappers;
 pub mod pages;
 pub mod passing;
 pub mod redirection;
+pub mod sent;
 pub mod sharing;
 pub mod table;
 pub mod unlisted;

@@ -115,6 +115,7 @@ impl Callers {
             task,
             bar,
             life,
+            is_leaving: false.into(),
             cleared_in: u64::MAX.into(),
             marks: Default::default(),
             rings: Default::default(),

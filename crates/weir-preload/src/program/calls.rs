@@ -9,6 +9,7 @@ use core::sync::atomic::Ordering::Relaxed;
 use super::kernel::{self, AT_FDCWD, Part};
 use super::originals::{is_last, original};
 use super::polls::{Question, STAT, STATX};
+use super::sending::{self, Message};
 use super::slots::{self, Stream};
 use super::transfer::Transfer;
 use super::{controls, is_mounts, sizes};
@@ -270,15 +271,22 @@ pub unsafe extern "C" fn exit(status: c_int) -> ! {
     }
 }
 
-/// gfortran closes its files after `error stop`, which would commit them. Left open, they are
-/// closed by the kernel a moment later, when the server can see the status.
+/// gfortran closes its files after `error stop`, which would commit them. A server that is told so waits
+/// for the status. For any other they are left open, until it can see that.
 #[cfg_attr(preloaded, unsafe(no_mangle))]
 pub unsafe extern "C" fn close(fd: c_int) -> c_int {
-    if IS_FAILING.load(Relaxed) && is_mounts(fd) {
+    if IS_FAILING.load(Relaxed) && is_mounts(fd) && kernel::tell(fd, crate::IS_LEAVING, 0).is_err()
+    {
         kernel::keep_open(fd);
     }
     // SAFETY: passed on to the caller.
     unsafe { original::close(fd) }
+}
+
+#[cfg_attr(preloaded, unsafe(no_mangle))]
+pub unsafe extern "C" fn sendmsg(fd: c_int, message: *const Message, flags: c_int) -> isize {
+    // SAFETY: passed on to the caller.
+    unsafe { sending::run(message, || original::sendmsg(fd, message, flags)) }
 }
 
 /// AddressSanitizer would refuse to start behind any preloaded library. `weir run` also says so in

@@ -88,7 +88,7 @@ pub fn flock(fd: c_int, operation: c_int, ask_kernel: impl Fn(c_int) -> c_int) -
     let is_ours = |file: kernel::Statx| file.is_dir() && Some(file.device()) == super::device();
     if result == 0
         && kernel::identify(fd, c"").is_some_and(is_ours)
-        && let Err(errno) = kernel::lock_directory(fd, operation)
+        && let Err(errno) = kernel::tell(fd, crate::LOCK_DIRECTORY, operation)
     {
         ask_kernel(LOCK_UN);
         sys::set_errno(errno);

@@ -1,5 +1,5 @@
 //! What the library asks the kernel. None of it reaches a server, except [`order_ring`],
-//! [`read_at`], [`write_at`], [`refresh_size`], [`lock_directory`] and [`watch`].
+//! [`read_at`], [`write_at`], [`refresh_size`], [`tell`] and [`watch`].
 
 use core::ffi::{CStr, c_int, c_void};
 use core::mem::MaybeUninit;
@@ -173,10 +173,10 @@ pub fn order_ring(fd: c_int, mut order: Order) -> Option<Order> {
     Some(order)
 }
 
-pub fn lock_directory(fd: c_int, operation: c_int) -> Result<usize, c_int> {
-    let command = crate::LOCK_DIRECTORY as usize;
-    // SAFETY: the call reads `operation`, whose size is part of the command.
-    unsafe { call(sys::IOCTL, [fd as usize, command, &raw const operation as usize]) }
+/// For one of the mount's commands that takes an `i32`, or nothing.
+pub fn tell(fd: c_int, command: u32, value: c_int) -> Result<usize, c_int> {
+    // SAFETY: the call reads no more than `value`, whose size is part of the command.
+    unsafe { call(sys::IOCTL, [fd as usize, command as usize, &raw const value as usize]) }
 }
 
 pub fn watch(path: &CStr) -> Option<Watch> {

@@ -17,6 +17,7 @@ mod opens;
 mod originals;
 mod padding;
 mod polls;
+mod sending;
 mod sizes;
 mod slots;
 mod stdio;

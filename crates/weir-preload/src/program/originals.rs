@@ -8,6 +8,7 @@ use core::sync::atomic::Ordering::Relaxed;
 use core::sync::atomic::{AtomicBool, AtomicPtr};
 
 use super::kernel::Part;
+use super::sending::Message;
 use crate::sys;
 
 /// The next definition of a function: the C library's, or another preloaded library's.
@@ -134,6 +135,7 @@ originals! {
     closedir = c"closedir"(listing: isize) -> c_int;
     isatty = c"isatty"(fd: c_int) -> c_int;
     close = c"close"(fd: c_int) -> c_int;
+    sendmsg = c"sendmsg"(fd: c_int, message: *const Message, flags: c_int) -> isize;
     exit = c"exit"(status: c_int) -> c_int;
     version = c"gnu_get_libc_version"() -> isize;
     test_cancel = c"pthread_testcancel"() -> c_int;

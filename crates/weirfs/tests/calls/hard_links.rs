@@ -61,3 +61,12 @@ fn a_lock_spares_a_handle_whose_file_and_twin_were_only_removed() {
         assert_eq!(answer(resumed(reader)), "old");
     }
 }
+
+#[test]
+fn a_hard_link_that_another_node_has_removed_cannot_be_locked() {
+    let cluster = after("echo data > job; ln job job.1");
+    let holder = paused(cluster.task(0, "hold", &format!("exec 9< job; {PAUSE}; flock -s 9")));
+    cluster.task(1, "move", "rm job").succeeds();
+    resumed(holder).fails_with("Operation not permitted");
+    assert_eq!(look(&cluster, "flock job.1 echo held"), "held\n");
+}

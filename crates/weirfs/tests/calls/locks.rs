@@ -1,5 +1,7 @@
 //! A lock's holder sees all that earlier holders did, or gets an error.
 
+use weir_testkit::scripts::*;
+
 use crate::*;
 
 #[test]
@@ -89,4 +91,42 @@ fn a_holder_on_another_node_is_told_the_size_of_a_stream_with_a_gap() {
     let skip = "echo first >> table; echo last | dd of=table bs=1M seek=3 conv=notrunc";
     let _first = paused(cluster.task(0, "add", &format!("flock lock sh -c '{skip}'; {PAUSE}")));
     assert_eq!(cluster.shell(1, "flock lock stat -c %s table").succeeds(), "3145733\n");
+}
+
+#[test]
+fn a_close_in_an_exit_handler_frees_its_lock_and_commits_nothing() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'log', commit = 'close' }]");
+    let code = r#"#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/file.h>
+#include <unistd.h>
+void note(void) {
+    int fd = open("log", O_WRONLY | O_APPEND | O_CREAT, 0644);
+    if (!flock(fd, LOCK_EX) && write(fd, "line\n", 5) == 5 && !close(fd)) write(1, "noted\n", 6);
+}
+int main(void) { atexit(note); atexit(note); exit(1); }"#;
+    std::fs::write(cluster.scratch().join("leave.c"), code).unwrap();
+    cluster.shell(0, "cd $SCRATCH; cc leave.c").succeeds();
+    assert_eq!(cluster.task(0, "w", "$SCRATCH/a.out; true").wait().stdout, "noted\nnoted\n");
+    cluster.task(1, "look", "cat log").fails_with(EIO);
+}
+
+#[test]
+fn only_what_is_left_of_a_range_keeps_other_nodes_out() {
+    let cluster = after("echo data > table");
+    let open = "from fcntl import *; fd = os.open('table', os.O_RDWR)";
+    let hold = format!(
+        "{open}; lockf(fd, LOCK_EX, 100); lockf(fd, LOCK_UN, 20, 40); lockf(fd, LOCK_SH, 10, 90)
+input('paused')"
+    );
+    let holder = paused(python_task(&cluster, 0, "produce", &hold));
+    let take = format!(
+        "{open}; lockf(fd, LOCK_EX, 20, 40); lockf(fd, LOCK_SH, 10, 90)
+for kind, at in (LOCK_SH, 0), (LOCK_SH, 39), (LOCK_SH, 60), (LOCK_SH, 89), (LOCK_EX, 90):
+    try: lockf(fd, kind | LOCK_NB, 1, at)
+    except BlockingIOError: print(at)"
+    );
+    assert_eq!(answer(python_task(&cluster, 1, "consume", &take)), "0 39 60 89 90");
+    finish(holder);
+    python_task(&cluster, 2, "all", &format!("{open}; lockf(fd, LOCK_EX)")).succeeds();
 }

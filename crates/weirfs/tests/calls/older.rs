@@ -113,3 +113,36 @@ fn a_drivers_loop_outlasts_a_task_that_appends_to_its_list_and_fails() {
     let line = format!("while read -r n; do test $n != 2 || {fail} || true; echo $n; done < list");
     assert_eq!(answer(cluster.shell(0, &line)), "1 2 3");
 }
+
+#[test]
+fn a_read_past_the_end_of_a_file_that_its_task_has_cut_gives_nothing() {
+    for cut in ["open('list', 'w').write('a')", "os.truncate('list', 1)"] {
+        let cluster = after("seq 10000 > list");
+        let code = format!(
+            "fd = os.open('list', os.O_RDONLY); os.read(fd, 20000); {cut}
+print(len(os.read(fd, 100)), len(os.pread(fd, 100, 900000)), len(os.pread(fd, 100, 0)))"
+        );
+        assert_eq!(answer(python_task(&cluster, 0, "edit", &code)), "0 0 1");
+    }
+}
+
+#[test]
+fn a_read_past_the_end_of_a_file_that_the_last_holder_has_cut_gives_nothing() {
+    let cluster = after("seq 10000 > list");
+    let code = "import fcntl
+fd = os.open('list', os.O_RDONLY); os.read(fd, 20000); input('paused')
+fcntl.flock(fd, fcntl.LOCK_SH); print('', len(os.read(fd, 100)), len(os.pread(fd, 100, 0)))";
+    let reader = paused(python_task(&cluster, 0, "read", code));
+    cluster.task(1, "cut", "flock list truncate -s 1 list").succeeds();
+    assert_eq!(answer(resumed(reader)), "0 1");
+}
+
+#[test]
+fn a_read_past_the_end_of_a_file_that_its_task_has_added_to_gives_nothing() {
+    let cluster = after("seq 10000 > list");
+    let code = "fd = os.open('list', os.O_RDONLY); os.read(fd, 20000)
+log = open('list', 'ab', 0); log.write(b'a')
+for at in 48895, 49152, 900000:
+    os.lseek(fd, at, 0); print(len(os.read(fd, 100)), os.copy_file_range(fd, os.open('to', 65), 9))";
+    assert_eq!(answer(python_task(&cluster, 0, "edit", code)), "0 0 0 0 0 0");
+}

@@ -119,3 +119,20 @@ for _ in range(8):
         r#"log = open("log", "rb"); print({len(set(log.read(2 << 20))) for _ in range(16)})"#;
     assert_eq!(look(&cluster, &python(letters)), "{1}\n");
 }
+
+#[test]
+fn standard_input_can_be_opened_again_after_a_sized_stream_has_committed() {
+    let rules =
+        "files = [{ path = 'a', writer = 'w', readers = ['r'], stream = true, commit.bytes = 8 }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let writer =
+        paused(cluster.task(0, "w", "exec 3>a; echo one >&3; echo paused; read -r; echo two >&3"));
+    let reader = paused(cluster.task(
+        1,
+        "r",
+        "exec 3<a; head -c 4 /dev/fd/3; echo paused; read -r; xargs -a /dev/fd/3",
+    ));
+    finish(writer);
+    cluster.task(1, "check", "cat a").succeeds();
+    assert_eq!(resumed(reader).succeeds(), "one\npaused\none two\n");
+}

@@ -56,37 +56,3 @@ print(min(os.lseek(fd, 0, os.SEEK_CUR), 1 << 61)); os.close(fd)"#;
     let answers = Answers { right: "8", wrong: "2305843009213693952" };
     known_bug("position-is-the-stand-in-size", &*found, answers);
 }
-
-#[test]
-fn a_read_past_the_end_of_a_rewritten_file_gives_nothing() {
-    let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "make", "seq 10000 >list").succeeds();
-    let finished = python_task(
-        &cluster,
-        0,
-        "edit",
-        "fd = os.open('list', os.O_RDONLY); os.read(fd, 20000)
-with open('list', 'w') as new: new.write('a')
-assert os.read(fd, 100) == b''",
-    )
-    .wait();
-    known_error("read-past-the-end-gives-einval", &finished, "Invalid argument");
-}
-
-#[test]
-fn standard_input_can_be_opened_again_after_a_sized_stream_has_committed() {
-    let rules =
-        "files = [{ path = 'a', writer = 'w', readers = ['r'], stream = true, commit.bytes = 8 }]";
-    let cluster = Cluster::start(WEIR, rules);
-    let writer =
-        paused(cluster.task(0, "w", "exec 3>a; echo one >&3; echo paused; read -r; echo two >&3"));
-    let reader = paused(cluster.task(
-        1,
-        "r",
-        "exec 3<a; head -c 4 /dev/fd/3; echo paused; read -r; xargs -a /dev/fd/3",
-    ));
-    finish(writer);
-    cluster.task(1, "check", "cat a").succeeds();
-    let finished = resumed(reader).wait();
-    known_error("dev-stdin-of-a-sized-stream-gives-eio", &finished, "Input/output error");
-}

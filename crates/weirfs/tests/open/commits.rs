@@ -23,3 +23,16 @@ fn a_small_hole_that_is_renamed_does_not_meet_a_bytes_rule() {
     let answers = Answers { right: false, wrong: true };
     known_bug("renamed-hole-meets-a-bytes-rule", is_committed, answers);
 }
+
+#[test]
+fn a_descriptor_that_dies_in_a_socket_fails_its_file_without_the_library() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'a', commit = 'close' }]");
+    let code = r#"import socket
+(ours, theirs), (go, says_go) = socket.socketpair(), os.pipe()
+if not os.fork(): os.read(go, 1); os.kill(os.getpid(), 9)
+theirs.close(); fd = os.open("a", os.O_WRONLY | os.O_CREAT); os.write(fd, b"half")
+socket.send_fds(ours, [b"x"], [fd]); os.close(fd); os.write(says_go, b"x"); os.wait()"#;
+    task_with(&cluster, 0, "w", &["--no-preload"], &python(code)).wait();
+    let found = cluster.task(1, "look", "cat a").wait().stdout;
+    known_bug("descriptor-in-a-socket-commits-half", &*found, Answers { right: "", wrong: "half" });
+}

@@ -3,45 +3,6 @@
 use crate::*;
 
 #[test]
-fn a_close_in_an_exit_handler_frees_its_lock() {
-    let cluster = Cluster::start(WEIR, "");
-    let code = r#"#include <fcntl.h>
-#include <stdlib.h>
-#include <sys/file.h>
-#include <unistd.h>
-void note(void) {
-    int fd = open("log", O_WRONLY | O_APPEND | O_CREAT, 0644);
-    flock(fd, LOCK_EX); write(fd, "line\n", 5); close(fd); write(1, "paused\n", 7);
-}
-int main(void) { atexit(note); atexit(note); exit(1); }"#;
-    std::fs::write(cluster.scratch().join("leave.c"), code).unwrap();
-    script(&cluster, "cd $SCRATCH; cc leave.c").succeeds();
-    let mut task = paused(cluster.task(0, "w", "$SCRATCH/a.out"));
-    known_hang("close-in-an-exit-handler-keeps-its-lock", || !task.is_running());
-}
-
-#[test]
-fn an_unlocked_part_of_a_range_is_free_for_other_nodes() {
-    let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "make", "echo data >table").succeeds();
-    let _holder = paused(python_task(
-        &cluster,
-        0,
-        "produce",
-        "from fcntl import *
-fd = os.open('table', os.O_RDWR); lockf(fd, LOCK_EX, 100); lockf(fd, LOCK_UN, 50); input('paused')",
-    ));
-    let mut next = paused(python_task(
-        &cluster,
-        1,
-        "consume",
-        "from fcntl import *
-fd = os.open('table', os.O_RDWR); print('paused', flush=True); lockf(fd, LOCK_EX, 10)",
-    ));
-    known_hang("unlocked-range-stays-locked-for-other-nodes", || !next.is_running());
-}
-
-#[test]
 fn a_read_only_query_is_answered_beside_a_writer() {
     let cluster = Cluster::start(WEIR, "");
     cluster.task(0, "prepare", "sqlite3 db 'create table scans(n)'").succeeds();

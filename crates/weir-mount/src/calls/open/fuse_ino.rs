@@ -59,7 +59,12 @@ impl Opening<'_> {
             (Role::Committed(id), _) => want == Want::Read && generation == Some(id),
             (Role::Growing(id), Plan::Read(found, pace)) => {
                 let is_sized = found.shape.declared_bytes.is_some() && *pace != Pace::AfterCommit;
-                is_sized && found.id == id && want == Want::Follow && !self.access.may_write()
+                // The kernel looks nothing up for `/dev/stdin`, and the size that it has is right.
+                let is_whole = self.is_second_walk
+                    && found.state.sum().is_some_and(|sum| Some(sum.bytes) == node.final_size);
+                (is_sized && want == Want::Follow || is_whole)
+                    && found.id == id
+                    && !self.access.may_write()
             }
             (Role::Growing(_), _) => false,
             _ if want == Want::Append

@@ -18,9 +18,9 @@ use crate::error::{Result, Why};
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::growing::write_handle::{Close, WriteHandle};
-use crate::handles::claims;
 use crate::handles::handle::{Content, Handle};
 use crate::handles::mappers::is_sent_away;
+use crate::handles::{claims, sent};
 use crate::waits::waiters::Awaited;
 
 /// A RELEASE that comes this long after the last FLUSH did not come of that `close`.
@@ -28,6 +28,7 @@ const LATE: Duration = Duration::from_secs(1);
 
 pub(crate) async fn flush(call: &Call, handle: &Handle, lock_owner: u64) -> Result<()> {
     let named = &handle.file.named;
+    handle.sent.note_close();
     if named.locks.are_held() {
         handle.before_unlock();
     }
@@ -78,7 +79,10 @@ async fn close(
     finish: impl Future<Output = Result<()>>,
 ) -> Result<()> {
     let (growing, process) = (&write_handle.growing, call.process());
-    let exit = process.life.of_thread(call.tid);
+    let exit = match process.life.of_thread(call.tid) {
+        Exit::Running if process.is_leaving.load(Relaxed) => Exit::Unseen,
+        exit => exit,
+    };
     handle.redirection.closed_by(process, exit, growing.len());
     if handle.is_written_back() && !growing.has_author(process) {
         judge_mapper(call, handle, growing, exit).await;
@@ -230,6 +234,9 @@ pub(crate) fn release(fs: &Arc<Fs>, number: u64) {
     };
     if handle.claims.have_left_a_gap(handle.file.seen.own_changes.load(Relaxed)) {
         write_handle.growing.fail(claims::LEFT_A_GAP);
+    }
+    if handle.sent.has_lost_one() && write_handle.growing.commits_on_a_close() {
+        write_handle.growing.fail(sent::NEVER_TAKEN);
     }
     handle.judge_release(write_handle);
     write_handle.growing.release(write_handle);
