@@ -13,6 +13,12 @@ A rule for `cal/*.ms/**` holds each file until its task's exit.
 
 **Cost.** A look into a store waits for the task that is writing that file, as it does under `"exit"`.
 
-**After the fix.** Independent testing found that under `data/*` a lock file that steps share in `data/state` hung them (`shared-lock-under-a-wide-rule-hangs.sh`). A rule that takes every name now holds back only the reader's plain waits, as before, so the bug remains there.
+**After the fix.** Independent testing found that under `data/*` a lock file that steps share in `data/state` hung them (`shared-lock-under-a-wide-rule-hangs.sh`). A rule that takes every name now holds back only the reader's plain waits, as before.
 
-**Test.** `firing stores::a_stores_file_commits_early_only_for_its_writers_own_step`.
+**Second fix.** That left two routes: a task of the writer's step, and anybody under a rule that takes every name. Those still get their early commit, so nothing new waits for them. But the log now notes that it was early,
+and the listed reader waits for the writing task as it would have without the look. It gets `EIO` if that task fails, until a retry has succeeded or the step is reset.
+Under a rule that takes every name, a file that is kept under a lock counts as shared, and is not noted.
+
+**Its cost.** One more entry in the log for each early commit in a store, a flag of level 12, and a request to the root group for each of the reader's opens of that file. The reader's `ln` or `mv` of it gets `EIO` while the task runs.
+
+**Test.** `firing stores::a_stores_file_commits_early_only_for_its_writers_own_step` and `a_stores_file_that_has_committed_early_reaches_its_reader_only_with_its_tasks_success`.

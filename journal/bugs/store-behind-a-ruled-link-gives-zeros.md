@@ -6,6 +6,9 @@
 
 **Cause.** The kernel follows the link, so `input_around` sees only the target's path, which has no rule. The wait at the link is only for the task that made it.
 
-**Open.** No fix has been tried. The wait in `readlink` could last as a listing of the store does, where the link leads to a folder with no rule. Moving the folder into place avoids it.
+**Fix.** A task remembers each such link that it follows, and its later calls on the target are judged by the link's path. The writer step must have made the link or the folder.
+Waiting in `readlink` for the whole writer step was turned down, since a reader whose chunks are all there would wait too. That is done only once a task has followed 4,096 such links.
 
-**Test.** `open firing::a_reader_waits_for_the_chunks_of_a_store_behind_a_link`, which is marked as known to fail.
+**Cost.** The kernel asks for such a link at each walk. A listing behind it, or a look for a name that never comes, lasts until the writer step ends, as it does in a folder that was moved there.
+
+**Test.** `firing stores::a_reader_waits_for_the_chunks_of_a_store_behind_a_link`.

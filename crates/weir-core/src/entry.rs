@@ -278,13 +278,26 @@ pub struct Shape {
     /// The most that a rule has asked for, under any of its names. It never falls.
     #[serde(default, deserialize_with = "crate::added")]
     pub copies: Copies,
-    /// It had an unwritten range at its commit. Only the catalog sets this.
-    #[serde(
-        default,
-        deserialize_with = "crate::added",
-        skip_serializing_if = "std::ops::Not::not"
-    )]
+    /// Only the catalog sets these.
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Flaws::are_none")]
+    pub flaws: Flaws,
+}
+
+/// What was amiss with a generation at its commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flaws {
+    /// It had an unwritten range.
     pub has_hole: bool,
+    /// It is in a store, and committed for somebody who wanted it while the task of its signature still ran.
+    pub is_early: bool,
+}
+
+impl Flaws {
+    pub const NONE: Self = Self { has_hole: false, is_early: false };
+
+    pub fn are_none(&self) -> bool {
+        *self == Self::NONE
+    }
 }
 
 impl Shape {
@@ -630,6 +643,11 @@ impl Generation {
         {
             self.past_paths.push(crate::digest(0, [path]));
         }
+    }
+
+    /// Whether its readers may have to wait for a task's success, though it has committed.
+    pub fn is_tentative(&self) -> bool {
+        self.restored_for.is_some() || self.shape.flaws.is_early
     }
 
     /// Whether it is only what survived of a failed generation.

@@ -291,8 +291,8 @@ pub enum ShardOp {
     /// Gives a growing generation [`Author::Unrepeatable`](crate::Author::Unrepeatable). Only from
     /// [`Level::SETTLED`](crate::Level::SETTLED) on.
     Unrepeatable(GenId),
-    /// Sets [`Shape::has_hole`](crate::Shape::has_hole), ahead of the commit. It needs level 12.
-    HasHole(GenId),
+    /// Sets [`Shape::flaws`](crate::Shape::flaws), ahead of the commit. It needs level 12.
+    HasFlaws(GenId, crate::Flaws),
 }
 
 /// What a lock covers.

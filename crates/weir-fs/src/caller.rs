@@ -7,6 +7,7 @@ use weir_core::{DirId, DirView, Entry, Mark, Name};
 
 use crate::awaiting::Place;
 use crate::error::Result;
+use crate::inputs::parts::InputLink;
 use crate::{Fs, Host, Identity};
 
 /// One call of a program, real or simulated.
@@ -29,6 +30,10 @@ pub trait Caller {
     /// Whether its task made `entry`, or is writing it.
     fn is_own(&self, entry: &Entry) -> bool;
     fn holds_record_lock_in(&self, dir: DirId) -> bool;
+    /// A link that its task has followed to `path`, or to a folder above it.
+    fn link_over(&self, _path: &Name) -> Option<InputLink> {
+        None
+    }
     /// Has all that its task writes marked as incomplete.
     fn mark_incomplete(&self, mark: &Mark) -> impl Future<Output = ()>;
 

@@ -92,12 +92,71 @@ impl Pipeline {
         is_part.then_some((top, rule))
     }
 
-    /// The rule of a folder that `path` is [a part](Self::input_around) of for some step. One that takes every name
-    /// is left out, since it also matches folders that steps share.
-    pub fn store_rule(&self, path: &[u8]) -> Option<&FileRule> {
+    /// The folder that `path` is [a part](Self::input_around) of for some step, with its rule.
+    pub fn store_around<'a>(&self, path: &'a [u8]) -> Option<(&'a [u8], &FileRule)> {
         let mut readers = self.file_rules_around(path).flat_map(|(_, rule)| &rule.readers);
-        let (top, rule) = readers.find_map(|step| self.input_around(step, path))?;
-        (!self.takes_any_name(top)).then_some(rule)
+        readers.find_map(|step| self.input_around(step, path))
+    }
+
+    /// That rule, unless it takes every name, since it then also matches folders that steps share.
+    pub fn store_rule(&self, path: &[u8]) -> Option<&FileRule> {
+        self.store_around(path).filter(|(top, _)| !self.takes_any_name(top)).map(|(_, rule)| rule)
+    }
+
+    /// The directory that is to have `path` once it has fired, if only its directory rule lists `step`.
+    pub fn directory_around<'a>(&self, step: &str, path: &'a [u8]) -> Option<&'a [u8]> {
+        let mut upwards = std::iter::successors(Some(path), |path| Some(split(path).0))
+            .take_while(|below| !split(below).0.is_empty());
+        let (member, rule) = upwards.find_map(|it| Some((it, self.dir_rule(split(it).0)?)))?;
+        let (top, name) = split(member);
+        let is_awaited = rule.is_reader(step) && !rule.streams_to(step) && rule.counts(name);
+        let has_file_rules = || {
+            let mut read =
+                self.files.iter().filter(|it| it.is_reader(step) || it.is_polled_by(step));
+            read.any(|it| it.path.matches(top) || it.path.can_match_below(top))
+        };
+        let is_anothers = || {
+            let mut writers = self.file_rules_around(path).flat_map(|(_, it)| &it.writer);
+            writers.any(|writer| Some(writer) != rule.writer.as_ref())
+        };
+        let is_part = is_awaited
+            && rule.writer.as_deref().is_some_and(|writer| writer != step)
+            && (member == path || !matches!(rule.commit, DirCommit::Files { .. }))
+            && self.dir_rule(path).is_none()
+            && !has_file_rules()
+            && !is_anothers();
+        is_part.then_some(top)
+    }
+
+    /// What may bring names to [such a directory](Self::directory_around).
+    pub fn inflows_until_fired(&self, dir: &[u8]) -> Vec<Inflow> {
+        let limit = self.dir_rule(dir).map(|rule| rule.wait_limit);
+        let inflow =
+            |limit| Inflow { writer: None, only_name: None, directories: vec![dir.into()], limit };
+        Vec::from_iter(limit.map(inflow))
+    }
+
+    /// The rule under which a link at `path` stands for a folder that `step` reads, and that only its writer
+    /// step's end would make whole.
+    pub fn linked_input(&self, step: &str, path: &[u8]) -> Option<&FileRule> {
+        let ends_sooner = self.dir_rule(path).is_some_and(|rule| rule.commit != DirCommit::Exit);
+        self.whole_input(step, path).filter(|rule| rule.writer.is_some() && !ends_sooner)
+    }
+
+    /// What may still come in the folder that [such a link](Self::linked_input) leads to.
+    pub fn inflows_by_link(&self, step: &str, link: &[u8]) -> Vec<Inflow> {
+        let rules = Vec::from_iter(self.linked_input(step, link).map(Rule::from));
+        let mut all = self.inflows(rules, link, |_| None);
+        all.iter_mut().for_each(|inflow| inflow.directories.retain(|dir| dir != link));
+        all
+    }
+
+    /// Whether some rule says what `path` is to `step`.
+    pub fn speaks_of(&self, step: &str, path: &[u8]) -> bool {
+        let mut around = self.file_rules_around(path);
+        self.dir_rule(path).is_some()
+            || self.is_own_name(step, path)
+            || around.any(|(_, rule)| rule.is_reader(step) || rule.is_polled_by(step))
     }
 
     /// What may yet bring a missing `path` that is [a part](Self::input_around) of an input of `step`.

@@ -45,7 +45,7 @@ impl Terms {
                         streamed: rule.is_streamed(),
                         declared_bytes,
                         copies: rule.copies,
-                        has_hole: false,
+                        flaws: Default::default(),
                     },
                     step: rule.writer.as_deref().map(Arc::from).or_else(|| writer_step.cloned()),
                     prerequisites,

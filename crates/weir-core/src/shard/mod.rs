@@ -328,7 +328,7 @@ impl Shard {
             }
             ShardOp::Link { original, twin } => self.note_link(original, twin, output)?,
             ShardOp::Cut(id) => self.edit(id, output, |generation| generation.start_bytes = 0),
-            ShardOp::HasHole(id) => self.edit(id, output, |it| it.shape.has_hole = true),
+            ShardOp::HasFlaws(id, flaws) => self.edit(id, output, |it| it.shape.flaws = flaws),
             ShardOp::AddErrands(errands) => self.errands.add(errands, output.version)?,
             ShardOp::ErrandsDone(ids) => self.errands.done(&ids),
             ShardOp::Arrive(transfer) => return self.arrive(sender, *transfer, output),

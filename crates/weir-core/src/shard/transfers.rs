@@ -183,7 +183,7 @@ impl Shard {
             | ShardOp::Twin { generation, .. }
             | ShardOp::Link { original: generation, .. }
             | ShardOp::Cut(generation)
-            | ShardOp::HasHole(generation)
+            | ShardOp::HasFlaws(generation, _)
             | ShardOp::RaiseCopies(generation, _)
             | ShardOp::Share(generation)
             | ShardOp::Unrepeatable(generation)

@@ -21,10 +21,18 @@ use weir_store::Store;
 use crate::wiretap::Wiretap;
 
 pub const MIB: usize = 1 << 20;
-pub const STREAMED: Shape =
-    Shape { streamed: true, declared_bytes: None, copies: Copies::Two, has_hole: false };
-pub const PLAIN: Shape =
-    Shape { streamed: false, declared_bytes: None, copies: Copies::Two, has_hole: false };
+pub const STREAMED: Shape = Shape {
+    streamed: true,
+    declared_bytes: None,
+    copies: Copies::Two,
+    flaws: weir_core::Flaws::NONE,
+};
+pub const PLAIN: Shape = Shape {
+    streamed: false,
+    declared_bytes: None,
+    copies: Copies::Two,
+    flaws: weir_core::Flaws::NONE,
+};
 
 pub struct Rig {
     pub nodes: Vec<Node>,

@@ -162,7 +162,7 @@ async fn await_entry_from(
             found => return found,
         },
         why = given_up => why,
-        main = main_file_committed(node, path) => Why::NoSuchPart(main),
+        main = main_file_committed(node, path, node.pipeline().main_files(path)) => Why::NoSuchPart(main),
         () = fired_above_hidden(node, path) => Why::LeftOut,
         () = fired_above(node, path) => Why::LeftOut,
     };
@@ -225,9 +225,9 @@ async fn fired_above(node: &Fs<impl Host>, path: &Name) {
     select_all(dirs.iter().map(|dir| Box::pin(fired(dir[..].into())))).await.0
 }
 
-/// Waits for the commit of a file of which `path` would be an optional part, and logs that this is
+/// Waits for the commit of one of the `mains`, of which `path` would be an optional part, and logs that this is
 /// denied.
-pub async fn main_file_committed(node: &Fs<impl Host>, path: &Name) -> Name {
+pub async fn main_file_committed(node: &Fs<impl Host>, path: &Name, mains: Vec<Vec<u8>>) -> Name {
     let committed = async |main: Name| {
         let Ok((place, _)) = appears(node, &main).await else { return pending().await };
         let committed = |view: &DirView| {
@@ -238,7 +238,6 @@ pub async fn main_file_committed(node: &Fs<impl Host>, path: &Name) -> Name {
         parts::deny(node, path, &found).await;
         main
     };
-    let mains = node.pipeline().main_files(path);
     if mains.is_empty() {
         return pending().await;
     }

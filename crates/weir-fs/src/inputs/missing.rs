@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use weir_core::{Entry, Kind, Name};
+use weir_core::{Entry, Name};
 use weir_rules::{Inflow, Pipeline};
 
 use crate::awaiting::Why::NeverWritten;
 use crate::awaiting::{Place, Walk, await_inflows, gone_quiet, main_file_committed, walk};
 use crate::error::{Error, Result, Why};
+use crate::inputs::parts::Whole;
 use crate::inputs::retry;
-use crate::inputs::unfinished::is_input_folder;
 use crate::{Awaited, Caller, Host};
 
 /// Waits for a missing name. False if a directory on the way has come as a link, or if another has taken
@@ -29,27 +29,15 @@ pub async fn await_name(call: &impl Caller, path: &Name) -> Result<bool> {
     Ok(place.path == *path && first_dir.is_none_or(|dir| dir == place.dir))
 }
 
-/// Whether `path` is no input of the caller by itself, and is in a folder that is one.
-pub async fn is_part_of_input(call: &impl Caller, path: &Name) -> bool {
-    let (node, pipeline) = (call.node(), call.node().pipeline());
-    let around = call.step().and_then(|step| pipeline.input_around(step, path));
-    let Some(top) = around.map(|(top, _)| Name::from(top)) else { return false };
-    let Ok(Walk::Found(_, Entry { kind: Kind::Dir(dir), .. })) = walk(node, &top, false).await
-    else {
-        return false;
-    };
-    is_input_folder(call, &top, &node.look(dir, |view| view.info().clone()).await)
-}
-
 /// Waits until `path` exists, or cannot come: by its own rule, as a directory of the caller's inputs, or as a
 /// part of one input.
 pub async fn await_file_or_dir(call: &impl Caller, path: &Name) -> Result<(Place, Entry)> {
     let (node, step) = (call.node(), call.step().unwrap_or_default());
     // A look goes by `await_folders`, and a listing does not. New rules may change the first.
     let is_look = node.pipeline().awaits_name(step, path);
-    let is_part = Box::pin(is_part_of_input(call, path)).await;
+    let whole = &Box::pin(Whole::of(call, path)).await;
     let inflows = |pipeline: &Pipeline| match is_look && !pipeline.awaits_name(step, path) {
-        _ if is_part => pipeline.inflows_to_part(step, path),
+        _ if let Some(whole) = whole => whole.inflows(pipeline, step, path),
         true => Vec::new(),
         false => pipeline.inflows_to_missing(step, path),
     };
@@ -61,11 +49,12 @@ pub async fn await_file_or_dir(call: &impl Caller, path: &Name) -> Result<(Place
         }
     }
     let ended = || {
+        let mains = whole.iter().flat_map(|it| it.main_files(&node.pipeline(), path)).collect();
         let ended = async move {
             tokio::select! {
                 biased;
                 ended = await_inflows(node, path, inflows) => Ok(ended?),
-                _ = Box::pin(main_file_committed(node, path)), if is_part => Ok(()),
+                _ = Box::pin(main_file_committed(node, path, mains)) => Ok(()),
             }
         };
         call.wait_within(path, Awaited::Missing, longest_wait(&inflows(&node.pipeline())), ended)

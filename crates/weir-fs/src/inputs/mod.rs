@@ -3,12 +3,14 @@
 //! | Module | The input is |
 //! |---|---|
 //! | [`missing`] | not there yet |
+//! | [`parts`] | a whole folder |
 //! | [`unfinished`] | still being written |
 //! | [`retry`] | failed, and may be written again |
-//! | [`restored`] | an older version, put back for a retry |
+//! | [`restored`] | an older version that is put back for a retry, or one that committed before its task ended |
 //! | [`short`] | in a directory that may fire without it |
 
 pub mod missing;
+pub mod parts;
 pub mod restored;
 pub mod retry;
 pub mod short;

@@ -1,8 +1,9 @@
 //! An input that a clean retry has had restored is an older version, and not what its readers are waiting for.
+//! Nor need a part of a store be that has committed before its task ended.
 
 use std::time::Duration;
 
-use weir_core::{Attempt, DirView, Generation, Name, Refusal, Topic};
+use weir_core::{Attempt, DirView, Generation, Name, Refusal, Topic, digest};
 
 use crate::awaiting::{Place, Source, TROUBLE_LIMIT};
 use crate::error::{Result, Why};
@@ -23,8 +24,28 @@ pub fn others_retry(
     (is_tonights && !caller.is_some_and(|it| it.is_of(writer))).then_some(retry)
 }
 
-/// The retry for which this was restored, if the caller is to wait for it.
+/// Tonight's task that had yet to end when this part of the caller's input committed. Its key is not known.
+fn early_writer(call: &impl Caller, path: &Name, current: &Generation) -> Option<Attempt> {
+    let number = current.signature.filter(|_| current.shape.flaws.is_early)?.number;
+    let pipeline = call.node().pipeline();
+    let writer = pipeline.input_around(call.step()?, path)?.1.writer.as_deref()?;
+    let is_tonights = number > call.node().roster(|roster| roster.night_began(writer));
+    is_tonights.then(|| Attempt { key: 0, number, step: digest(0, [writer.as_bytes()]) })
+}
+
+/// Why `version` is not to be had before some task's success.
+pub fn doubt(version: &Generation) -> &'static str {
+    match version.restored_for {
+        Some(_) => "it is an older version, restored for a retry",
+        None => "it was committed early, for a task",
+    }
+}
+
+/// The retry for which this was restored, or the task that may not be done with it, if the caller is to wait for that.
 pub fn awaited_retry(call: &impl Caller, path: &Name, current: &Generation) -> Option<Attempt> {
+    if current.restored_for.is_none() {
+        return early_writer(call, path, current);
+    }
     let retry = others_retry(call.node(), current, call.identity().attempt)?;
     let pipeline = call.node().pipeline();
     let of_dir = pipeline.dir_rule(path.split().0);
@@ -80,9 +101,11 @@ pub async fn outcome(
         _ if node.look(place.dir, is_replaced).await => return Ok(true),
         Ok(()) => return Ok(false),
         Err(Refusal::Invalid(_)) => Why::Failed(
-            "it is an older version, restored for a retry that has failed too; \
-                 run that task again, or take this version with `weir reset`"
-                .into(),
+            format!(
+                "{} that has failed; run that task again, or take this version with `weir reset`",
+                doubt(restored)
+            )
+            .into(),
         ),
         Err(refusal) => refusal.into(),
     };

@@ -7,6 +7,7 @@ use weir_rules::{Inflow, Pipeline};
 use crate::awaiting::Why::{Endless, StepFailed, Unfilled};
 use crate::awaiting::{Place, are_over, await_inflows, await_rewrite};
 use crate::error::{Error, Result, Why};
+use crate::inputs::parts::{InputLink, Whole};
 use crate::inputs::unfinished::{is_input_folder, is_writer};
 use crate::inputs::{missing, retry};
 use crate::listing::in_place::while_in_place;
@@ -62,7 +63,9 @@ pub async fn check_filled(
 
 /// Whether the directory is itself an input of the caller, or a part of one that is not its own step's.
 pub async fn is_input(call: &impl Caller, dir: DirId, path: &Name) -> Result<bool> {
-    if Box::pin(missing::is_part_of_input(call, path)).await {
+    if InputLink::over(call, path).is_some()
+        || matches!(Box::pin(Whole::of(call, path)).await, Some(Whole::Store(_)))
+    {
         let maker = call.look(dir, path, |view| view.info().maker).await?;
         return Ok(!maker.is_some_and(|maker| call.is_step(|step| maker.is_of(step))));
     }
@@ -79,7 +82,10 @@ pub fn inflows(
     let Some(step) = call.step() else { return Vec::new() };
     let mut inflows = pipeline.inflows_to_listing(step, path);
     if is_input {
-        inflows.extend(pipeline.inflows_to_input(step, path));
+        inflows.extend(match InputLink::over(call, path) {
+            Some(link) => pipeline.inflows_by_link(step, &link.path),
+            None => pipeline.inflows_to_input(step, path),
+        });
     }
     inflows
 }

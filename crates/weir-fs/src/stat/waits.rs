@@ -5,6 +5,7 @@ use weir_rules::FileRule;
 
 use crate::awaiting::{Place, Walk, await_settled, walk};
 use crate::error::{Error, Result, Why};
+use crate::inputs::parts::Whole;
 use crate::inputs::{missing, retry};
 use crate::stat::need::{Need, size_need};
 use crate::{Awaited, Caller, Host};
@@ -22,7 +23,7 @@ pub async fn await_final(call: &impl Caller, path: &Name) -> Result<Error> {
         match walked {
             Walk::Missing(_)
                 if call.is_step(|step| pipeline.awaits_name(step, path))
-                    || Box::pin(missing::is_part_of_input(call, path)).await =>
+                    || Box::pin(Whole::of(call, path)).await.is_some() =>
             {
                 missing::await_name(call, path).await?;
             }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::{join_all, poll_immediate};
 use weir_core::{DirId, DirView, Entry, LockSpan, Name, Outcome, Request, ShardOp, Topic};
 use weir_fs::Identity;
+use weir_fs::inputs::parts;
 use weir_node::NodeLock;
 use weir_node::awaiting::{self, Place, Source, TROUBLE_LIMIT, wanting, within};
 use weir_tasks::Terms;
@@ -349,9 +350,8 @@ impl Call {
                 },
                 Awaited::Missing | Awaited::Directory => future.await,
                 // Whatever its folder's rule, a part of an input must not commit early for that input's reader.
-                _ if self
-                    .is_step(|it| self.fs.node.pipeline().input_around(it, path).is_some())
-                    && Box::pin(weir_fs::inputs::missing::is_part_of_input(self, path)).await =>
+                _ if parts::Whole::by_rules(self, path).is_some()
+                    && Box::pin(parts::is_part_of_input(self, path)).await =>
                 {
                     future.await
                 }

@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::{OptionFuture, join_all};
 use tokio::sync::Semaphore;
-use weir_core::{Attempt, MadeFrom, Refusal, Request, ShardOp, Taken, Topic};
+use weir_core::{Attempt, Flaws, MadeFrom, Refusal, Request, ShardOp, Taken, Topic};
 use weir_node::Node;
 use weir_node::awaiting::{Place, denied_by};
+use weir_rules::FileCommit;
 use weir_tasks::{Ending, Event};
 
 use crate::error::describe_rule;
@@ -88,8 +89,9 @@ impl GrowingFile {
         if !self.is_deleted() {
             inputs = Box::pin(self.will_displace(node, &place)).await?;
             Box::pin(node.date_bytes(self.id)).await?;
-            if self.has_hole() && node.roster(|it| it.level >= weir_core::Level::SETTLED) {
-                let note = Request::Shard(self.id.shard(), ShardOp::HasHole(self.id));
+            let flaws = Flaws { has_hole: self.has_hole(), is_early: self.is_early(node, &place) };
+            if !flaws.are_none() && node.roster(|it| it.level >= weir_core::Level::SETTLED) {
+                let note = Request::Shard(self.id.shard(), ShardOp::HasFlaws(self.id, flaws));
                 Box::pin(node.call(note)).await?;
             }
             Box::pin(self.check_not_moved(node)).await?;
@@ -104,6 +106,24 @@ impl GrowingFile {
             cause = work.await_failure() => Err(Refusal::Invalid(cause.to_string())),
             ended = self.writer.commit_after(mtime_ns, &inputs, |sealed| work.await_success(sealed)) => ended.map(drop),
         }
+    }
+
+    /// See [`Flaws::is_early`]. Under a rule that takes every name, what is kept under a lock is shared, and is no input.
+    fn is_early(&self, node: &Node, place: &Place) -> bool {
+        let (pipeline, sharers) = (node.pipeline(), &self.named.sharers);
+        let is_wanted = {
+            let growth = &self.state.borrow().growth;
+            growth.terms().is_unruled && growth.has_running_task()
+        };
+        let Some((top, rule)) = is_wanted.then(|| pipeline.store_around(&place.path)).flatten()
+        else {
+            return false;
+        };
+        let is_shared = sharers.is_kept_under_lock() || !sharers.guards.lock().1.is_empty();
+        let step = self.first_task().and_then(|task| task.step.clone());
+        rule.commit != FileCommit::Close
+            && step.is_some_and(|step| rule.writer.as_deref() == Some(&*step))
+            && !(is_shared && pipeline.takes_any_name(top))
     }
 
     /// Gives what its tasks have put into it of the files that are kept until a commit at `place`.

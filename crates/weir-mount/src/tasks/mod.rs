@@ -6,6 +6,7 @@
 pub mod busy;
 pub mod directories;
 pub mod gate;
+pub mod input_links;
 pub mod links;
 pub mod locks;
 pub mod made;

@@ -21,6 +21,7 @@ use crate::files::told_sizes::ToldSizes;
 use crate::tasks::busy::BusyFiles;
 use crate::tasks::directories::Directories;
 use crate::tasks::gate::Gate;
+use crate::tasks::input_links::InputLinks;
 use crate::tasks::links::Links;
 use crate::tasks::locks::TaskLocks;
 use crate::tasks::made::Made;
@@ -80,6 +81,7 @@ pub(crate) struct TaskState {
     /// Empty under `weir run`.
     pub directories: Directories,
     pub links: Links,
+    pub input_links: InputLinks,
     pub remade: Remade,
     pub sources: Sources,
     pub gaps: Gaps,
@@ -151,6 +153,7 @@ impl TaskState {
             made,
             directories,
             links,
+            input_links: InputLinks::default(),
             remade: Remade::default(),
             sources,
             gaps,

@@ -112,7 +112,7 @@ impl Server {
             .sim
             .with(|it| Some(it.process(self.pid)?.core.roster().rules.pipeline.copies(&path)));
         let shape = Shape {
-            has_hole: false,
+            flaws: Default::default(),
             streamed: self.roll(2) == 0,
             declared_bytes: None,
             copies: copies.unwrap_or_default(),

@@ -17,8 +17,12 @@ use crate::host::Writer;
 use crate::ms;
 use crate::world::{Pid, Server, World};
 
-pub const STREAMED: Shape =
-    Shape { streamed: true, declared_bytes: None, copies: Copies::Two, has_hole: false };
+pub const STREAMED: Shape = Shape {
+    streamed: true,
+    declared_bytes: None,
+    copies: Copies::Two,
+    flaws: weir_core::Flaws::NONE,
+};
 
 /// The share of commits that are held up after the second has confirmed, so that it can die first.
 const HELD_UP: f64 = 0.12;

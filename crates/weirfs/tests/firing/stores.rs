@@ -103,3 +103,64 @@ fn under_a_rule_for_any_name_a_folder_is_an_input_once_the_writer_has_worked_in_
     resumed(writer).succeeds();
     assert_eq!(chunk.succeeds(), "0\n");
 }
+
+#[test]
+fn a_reader_waits_for_the_chunks_of_a_store_behind_a_link() {
+    for pattern in ["*.zarr", "*.zarr/**"] {
+        let rules = RULES.replace("tasks = 1", "tasks = 2").replace("*.zarr", pattern);
+        let cluster = Cluster::start(WEIR, &rules);
+        cluster.task(0, "w", "mkdir draft; touch draft/zarr.json; ln -s draft a.zarr").succeeds();
+        cluster.task(1, "r", "cat a.zarr/zarr.json; test ! -e a.zarr/.zattrs").succeeds();
+        cluster.task(1, "r", "test ! -e draft/c").succeeds();
+        let readers = [
+            waiting_reader(&cluster, "draft/c", "cat a.zarr/c/0"),
+            waiting_reader(&cluster, "draft", "ls a.zarr/"),
+            waiting_reader(&cluster, "draft/none", "cd a.zarr; test -e none || echo missing"),
+        ];
+        cluster.task(0, "w", "mkdir a.zarr/c; echo 0 > a.zarr/c/0").succeeds();
+        assert_eq!(readers.map(|reader| reader.succeeds()), ["0\n", "c\nzarr.json\n", "missing\n"]);
+    }
+}
+
+#[test]
+fn a_reader_waits_for_the_chunks_of_a_store_that_has_only_a_directory_rule() {
+    let rules =
+        "directories = [{ path = '*.zarr', writer = 'w', readers = ['r'], commit.after = 'done' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir -p a.zarr/c").succeeds();
+    cluster.task(1, "r", "test ! -e a.zarr/.git; mkdir own.zarr; test ! -e own.zarr/0").succeeds();
+    let chunk = waiting_reader(&cluster, "a.zarr/c/0", "cat a.zarr/c/0");
+    let none = waiting_reader(&cluster, "a.zarr/c/1", "test -e a.zarr/c/1 || echo missing");
+    cluster.task(0, "w", "echo 0 > a.zarr/c/0").succeeds();
+    assert_eq!(chunk.succeeds(), "0\n");
+    cluster.task(0, "w", "touch done").succeeds();
+    assert_eq!(none.succeeds(), "missing\n");
+    cluster.task(1, "r", "test ! -e a.zarr/1; test ! -e a.zarr/c/2").succeeds();
+}
+
+#[test]
+fn a_stores_file_that_has_committed_early_reaches_its_reader_only_with_its_tasks_success() {
+    for (pattern, looker) in [("data/*.ms", "w"), ("data/*", "monitor")] {
+        let rules = RULES.replace("tasks = 1", "tasks = 3").replace("*.zarr", pattern);
+        let cluster = Cluster::start(WEIR, &rules);
+        for (name, rest, read) in [
+            ("a", "true", Some("half\n")),
+            ("b", "echo rest >> $f", Some("half\nrest\n")),
+            ("c", "exit 1", None),
+        ] {
+            let path = format!("data/{name}.ms/rows");
+            let line = format!("f={path}; mkdir -p ${{f%/*}}; echo half > $f; {PAUSE}; {rest}");
+            let writer = paused(named(&cluster, 0, "w", name, &line));
+            assert_eq!(
+                named(&cluster, 2, looker, "look", &format!("cat {path}")).succeeds(),
+                "half\n"
+            );
+            let reader = waiting_reader(&cluster, &path, &format!("cat {path}"));
+            resumed(writer).wait();
+            match read {
+                Some(read) => assert_eq!(reader.succeeds(), read),
+                None => drop(reader.fails_with(EIO)),
+            }
+        }
+    }
+}

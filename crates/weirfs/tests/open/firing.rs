@@ -16,19 +16,6 @@ fn a_table_in_a_fired_directory_can_be_rewritten_as_casacore_does() {
 }
 
 #[test]
-fn a_reader_waits_for_the_chunks_of_a_store_behind_a_link() {
-    let rules = "steps.w.tasks = 2
-        files = [{ path = '*.zarr', writer = 'w', readers = ['r'] }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "mkdir draft; ln -s draft a.zarr").succeeds();
-    let reader =
-        settled(&cluster, cluster.task(1, "r", "test -e a.zarr/0 && echo found || echo missing"));
-    cluster.task(0, "w", "touch a.zarr/0").succeeds();
-    let answers = Answers { right: "found", wrong: "missing" };
-    known_bug("store-behind-a-ruled-link-gives-zeros", &*answer(reader), answers);
-}
-
-#[test]
 fn a_directory_does_not_fire_with_a_failed_attempts_link() {
     let rules =
         "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use weir_core::{DirId, DirView, Entry, Mark, Name};
+use weir_fs::inputs::parts::InputLink;
 use weir_fs::{Awaited, Caller, Identity};
 use weir_node::Parts;
 use weir_process::python;
@@ -37,6 +38,10 @@ impl Caller for Call {
 
     fn holds_record_lock_in(&self, dir: DirId) -> bool {
         self.process().task.locks.holds(|claim| claim.is_record_in(dir))
+    }
+
+    fn link_over(&self, path: &Name) -> Option<InputLink> {
+        self.process().task.input_links.over(path)
     }
 
     fn mark_incomplete(&self, mark: &Mark) -> impl Future<Output = ()> {

@@ -1,10 +1,11 @@
 //! READLINK. It holds no lock and comes in the middle of any call's path, so a reader can wait in it.
 
 use weir_core::{Attempt, Kind, Name, Symlink, Topic};
+use weir_fs::inputs::parts::InputLink;
 use weir_fs::inputs::{missing, unfinished};
-use weir_node::awaiting::{Source, past_links};
+use weir_node::awaiting::{Source, await_inflows, past_links};
 use weir_process::syscall;
-use weir_rules::FileCommit;
+use weir_rules::{FileCommit, Pipeline};
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs;
@@ -22,16 +23,38 @@ pub(crate) async fn readlink(call: &Call, fuse_ino: u64) -> Result<Name> {
             }
         }
         Inode::Special(named) => match named.last_entry().kind {
-            Kind::Symlink(link) => follow(call, named, link).await,
+            Kind::Symlink(link) => {
+                let maker = link.maker;
+                let target = follow(call, named, link).await?;
+                Box::pin(note_input(call, &named.path(), maker)).await.map(|()| target)
+            }
             _ => Err(Error::plain(libc::EINVAL)),
         },
         _ => Err(Error::plain(libc::EINVAL)),
     }
 }
 
+/// Whether the kernel must ask each time that the caller follows the link at `path`.
+pub(crate) fn must_ask(call: &Call, path: &Name, link: &Symlink) -> bool {
+    awaited_maker(call, path, link).is_some()
+        || call.is_step(|step| call.fs.node.pipeline().linked_input(step, path).is_some())
+}
+
+/// Remembers a link to an input folder. With no room for that, it waits until the folder is whole.
+async fn note_input(call: &Call, path: &Name, maker: Option<Attempt>) -> Result<()> {
+    let (node, task) = (&call.fs.node, &call.process().task);
+    let link = call.wait(path, Awaited::Cluster, InputLink::at(call, path, maker)).await?;
+    if link.is_none_or(|link| task.input_links.note(&link)) {
+        return Ok(());
+    }
+    let step = task.step.as_deref().unwrap_or_default();
+    let inflows = |pipeline: &Pipeline| pipeline.inflows_by_link(step, path);
+    Ok(call.wait(path, Awaited::Directory, await_inflows(node, path, inflows)).await??)
+}
+
 /// The task whose end the caller must wait for before it follows a link at `path`. Until then the task
 /// may replace the link, or add to a target that has no rule and would commit for being wanted.
-pub(crate) fn awaited_maker(call: &Call, path: &Name, link: &Symlink) -> Option<Attempt> {
+fn awaited_maker(call: &Call, path: &Name, link: &Symlink) -> Option<Attempt> {
     let (step, pipeline) = (call.process().task.step.as_deref()?, call.fs.node.pipeline());
     if let Some(rule) = pipeline.dir_rule(path).filter(|rule| rule.is_reader(step)) {
         let is_writer =

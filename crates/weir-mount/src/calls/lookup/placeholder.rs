@@ -9,7 +9,7 @@
 //! | any of these, for a name below | a directory | |
 
 use weir_core::Name;
-use weir_fs::inputs::missing::is_part_of_input;
+use weir_fs::inputs::parts::Whole;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
@@ -38,7 +38,7 @@ pub(crate) async fn placeholder(call: &Call, path: Name) -> Option<Placeholder> 
     let file_rule = pipeline.file_rule(&path);
     let file = file_rule.is_some_and(|rule| rule.is_reader(step));
     let dir = !pipeline.awaited_below(step, &path).is_empty();
-    if pipeline.input_around(step, &path).is_some() && Box::pin(awaits_part(call, &path)).await {
+    if Whole::by_rules(call, &path).is_some() && Box::pin(awaits_part(call, &path)).await {
         return Some(Placeholder { path, is_dir: false, stat: OnStat::Link });
     }
     if !file && !dir {
@@ -85,7 +85,7 @@ pub(crate) async fn placeholder(call: &Call, path: Name) -> Option<Placeholder> 
 
 /// Whether the caller is to wait for a missing name with no rule, such as a chunk of a store that it reads.
 async fn awaits_part(call: &Call, path: &Name) -> bool {
-    is_part_of_input(call, path).await
+    Whole::of(call, path).await.is_some()
         && match syscall::current(call.tid).await {
             Syscall::Naming => false,
             Syscall::Open { flags, .. } => flags & (libc::O_CREAT | libc::O_WRONLY) == 0,

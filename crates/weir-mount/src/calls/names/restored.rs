@@ -13,8 +13,9 @@ pub(crate) async fn refuse(call: &Call, path: &Name, entry: &Entry) -> Result<()
     let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
     let mut retries = std::collections::BTreeMap::new();
     let mut note = |path: Name, entry: &Entry| {
-        let retry = entry.file().and_then(|it| restored::awaited_retry(call, &path, &it.current));
-        retries.extend(retry.map(|retry| (retry.number, path)));
+        let Some(file) = entry.file() else { return };
+        let retry = restored::awaited_retry(call, &path, &file.current);
+        retries.extend(retry.map(|retry| (retry.number, (path, restored::doubt(&file.current)))));
     };
     note(path.clone(), entry);
     let follows_clean_step =
@@ -25,13 +26,12 @@ pub(crate) async fn refuse(call: &Call, path: &Name, entry: &Entry) -> Result<()
         let walked = node.walk(top, |found| note(path.join(&found.path), &found.entry));
         call.wait(path, Awaited::Cluster, walked).await?;
     }
-    for (retry, path) in retries {
+    for (retry, (path, doubt)) in retries {
         let end = node.call(Request::Query(Query::Attempt(retry)));
         match call.wait(&path, Awaited::Cluster, end).await? {
             Ok(_) => {}
             Err(Refusal::Busy { .. } | Refusal::Invalid(_)) => {
-                let cause = "it is an older version, restored for a retry that has yet to succeed; \
-                             `weir wait` waits for that";
+                let cause = format!("{doubt} that has yet to succeed; opening it waits for that");
                 return Err(Why::Failed(cause.into()).at(&path));
             }
             Err(refusal) => return Err(Why::from(refusal).at(&path)),

@@ -48,7 +48,7 @@ impl Opening<'_> {
         // replace one that was restored.
         if let Some(FileNode { role: Role::Committed(id), .. }) = self.node
             && let Some(seen) = entry.generation(*id).filter(|seen| committed_bytes(seen).is_ok())
-            && seen.restored_for.is_none()
+            && !seen.is_tentative()
             && !access.may_write()
             && !call.fs.growing_here(entry).is_some_and(|growing| sharing::shares(call, &growing))
         {

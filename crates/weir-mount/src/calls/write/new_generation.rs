@@ -92,7 +92,7 @@ pub(crate) async fn start(
     };
     // Nothing says where its holes are. So its zeros neither count as written nor are final.
     let is_unfilled =
-        terms.shape.declared_bytes.is_some() && original.is_some_and(|of| of.shape.has_hole);
+        terms.shape.declared_bytes.is_some() && original.is_some_and(|of| of.shape.flaws.has_hole);
     if is_unfilled {
         (terms.shape.streamed, terms.outlasts_tasks) = (false, true);
     }

@@ -73,7 +73,7 @@ fn plain_version(entry: &Entry, path: &Name) -> Option<GenId> {
     let is_plain = matches!(current.state, State::Committed(sum) if sum.bytes <= SMALL_BYTES)
         && !current.is_lost()
         && !current.is_left_out
-        && current.restored_for.is_none()
+        && !current.is_tentative()
         && current.mark(path).is_none()
         && attributes.links == 1
         && entry.meta.mode & 0o400 != 0;
