@@ -1,0 +1,69 @@
+//! A script's loop of tasks that print into one file, which the script has opened.
+
+use crate::*;
+
+/// Sums `raw/1` to `raw/3` on node 1, with `redirect` after each command.
+fn each(cluster: &Cluster, redirect: &str) -> String {
+    let task = format!("$WEIR run --step cal --task $n --node {} -- wc -l raw/$n", cluster.name(1));
+    format!("for n in 1 2 3; do {task} {redirect}; done")
+}
+
+fn with_inputs() -> Cluster {
+    let cluster = start(UNTIL_READ, "", "");
+    cluster.task(0, "ingest", "echo sky | tee raw/{1,2,3}").succeeds();
+    cluster
+}
+
+#[test]
+fn every_task_whose_row_has_failed_is_to_be_run_again() {
+    let cluster = with_inputs();
+    cluster.shell(1, "echo header > all").succeeds();
+    cluster.shell(1, &format!("exec >> all; {}; kill -9 $$", each(&cluster, ""))).fails();
+    wait_until("all three are listed", || {
+        cluster.weir(&["retries"]).succeeds().matches("wc -l").count() == 3
+    });
+    cluster.weir(&["salvage", "--restore", "all"]).succeeds();
+    retry_all(&cluster, "").succeeds();
+    assert_eq!(read(&cluster, "all").lines().count(), 4);
+}
+
+#[test]
+fn a_repeat_keeps_the_input_of_a_row_that_commits_meanwhile() {
+    let cluster = with_inputs();
+    let line = format!("exec 3> all; {}; {PAUSE}", each(&cluster, ">&3"));
+    let job = paused(cluster.shell(1, &line));
+    let repeat = paused(named(&cluster, 0, "cal", "2", &format!("{PAUSE}; cat raw/2 > again")));
+    resumed(job).succeeds();
+    wait_freed(&cluster, "raw/3");
+    assert!(stays(&cluster, "raw/2"));
+    resumed(repeat).succeeds();
+}
+
+#[test]
+fn a_log_with_the_only_rows_of_freed_inputs_is_neither_written_over_nor_restored() {
+    let cluster = with_inputs();
+    cluster.shell(1, "echo header > all").succeeds();
+    let rows = each(&cluster, ">&3 2>&3");
+    cluster.shell(1, &format!("exec 3>> all; {rows}; kill -9 $$")).fails();
+    cluster.wait_state(1, "all", "failed");
+    assert!(is_freed(&cluster, "raw/3"));
+    cluster.shell(1, ": > all").fails_with("Invalid argument");
+    assert_says(
+        &cluster.weir(&["salvage", "--restore", "all"]).fails(),
+        &["inputs have been freed"],
+    );
+    let rows = cluster.scratch().join("rows");
+    cluster.weir(&["salvage", "--partial", "all", rows.to_str().unwrap()]).succeeds();
+    assert_eq!(std::fs::read_to_string(rows).unwrap().lines().count(), 4);
+}
+
+#[test]
+fn a_task_that_is_refused_at_once_fails_the_file_that_dash_has_opened_for_it() {
+    let cluster = with_inputs();
+    let other = format!("--node {}", cluster.name(0));
+    for (name, flags) in [("a", "--node none"), ("b", "--no-such-flag"), ("c", &other)] {
+        let line = format!("dash -c '$WEIR run --step cal {flags} -- cat raw/1 > {name}; true'");
+        cluster.shell(1, &line).succeeds();
+        cluster.task(2, "look", &format!("cat {name}")).fails_with("Input/output error");
+    }
+}
