@@ -8,6 +8,6 @@
 
 **Fix.** The task fails, unless that file is also its standard error. One task's error in a job's log still fails no other.
 
-**Not checked.** A task that has given 0 before the other fails their file.
+A task that has given 0 before their file fails is [another bug](killed-loops-rows-are-lost.md).
 
 **Tests.** `retries shared_output::a_task_whose_row_fails_with_anothers_is_listed`.

@@ -47,7 +47,7 @@ impl Order {
     /// Asks for no ring. It comes from `weir run`, and says that the file is its task's standard output.
     pub const OUTPUT: u64 = 4;
 
-    /// Only for a standard output that is in a mount.
+    /// Only for a standard output that is in a FUSE mount.
     #[cfg(not(preloaded))]
     pub fn mark_output() {
         let mut order = Self { kind: Self::OUTPUT, ..Self::default() };

@@ -130,7 +130,16 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Cli { cluster, command } = Cli::parse();
+    let Cli { cluster, command } = Cli::try_parse().unwrap_or_else(|error| {
+        let typed = Cli::command().ignore_errors(true).try_get_matches();
+        if typed.is_ok_and(|it| it.subcommand_name() == Some("run")) {
+            run::mark_output();
+        }
+        error.exit()
+    });
+    if matches!(command, Command::Run(_)) {
+        run::mark_output();
+    }
     let failure =
         if matches!(command, Command::Run(_) | Command::Work(_)) { run::FAILED } else { 1 };
     dispatch(&cluster, command).unwrap_or_else(|error| {

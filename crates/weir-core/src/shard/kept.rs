@@ -94,6 +94,7 @@ impl Shard {
             return Err(Refusal::Invalid("it has not failed".into()));
         }
         check_settled(current)?;
+        check_repeatable(current)?;
         let mut brought = current.brought.clone();
         let former = failed.file().and_then(|it| it.previous.as_ref()?.former.clone());
         let ways_back = former.iter().chain(brought.first().and_then(|it| it.former.as_ref()));
@@ -186,6 +187,16 @@ impl Shard {
 /// What came before `failed` is not known while something grows behind it.
 fn check_settled(failed: &Generation) -> Result<(), Refusal> {
     failed.growing_behind().map_or(Ok(()), |growing| Err(Refusal::Busy { home: growing.home }))
+}
+
+/// Only its removal may take the bytes of a failed file that nothing could make again.
+pub(super) fn check_repeatable(file: &Generation) -> Result<(), Refusal> {
+    if matches!(file.state, State::Failed(_)) && file.author == Some(crate::Author::Unrepeatable) {
+        let why = "it has failed, and holds what tasks printed whose inputs have been freed; \
+            keep that with `weir accept`, or copy it with `weir salvage --partial` and remove it";
+        return Err(Refusal::Invalid(why.into()));
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -543,16 +543,10 @@ fn check_replaceable(old: &Entry, renamer: Option<Incarnation>) -> Result<(), Re
         Some(current) if current.state == State::Growing && Some(current.id.home) != renamer => {
             Err(Refusal::Busy { home: current.id.home })
         }
-        Some(Generation {
-            state: State::Failed(_),
-            author: Some(crate::Author::Unrepeatable),
-            ..
-        }) => Err(Refusal::Invalid(
-            "it has failed, and holds what tasks printed whose inputs have been freed; \
-                 keep that with `weir accept` or `weir salvage`, or remove it"
-                .into(),
-        )),
-        _ => check_kind(old, None),
+        Some(current) => {
+            super::kept::check_repeatable(current).and_then(|()| check_kind(old, None))
+        }
+        None => check_kind(old, None),
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! One that it writes may be the task's result, or the log of a job that runs all night, and both get the same
 //! calls. So the task's inputs always stay until those bytes are safe. If the task has no other output, and
-//! the file is not its standard error, they stay until the file commits, so that the task can be run again.
-//! Where that could fill the cluster, the file is guarded instead: nothing may write over what it holds.
+//! the file is not its standard error, its success is provisional until the file commits, so that it can be run again.
+//! For a standard error, or where that could fill the cluster, the file is guarded instead: nothing may write over what it holds.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -35,6 +35,8 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 const SHARE_OF_ROOM: u64 = 8;
 /// What each counts for beside its bytes.
 const RECORD_BYTES: u64 = 4096;
+/// No more of a node's tasks than this await such commits, since the root group remembers each.
+const MOST_TASKS: u64 = 256;
 
 /// A server has one mount.
 static HELD_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -50,13 +52,11 @@ pub(super) struct Redirected {
     unsynced: Vec<Arc<GrowingFile>>,
 }
 
-/// Keeps a task's inputs from being freed.
-pub(super) struct Held {
-    until_synced: Vec<Arc<GrowingFile>>,
-    until_committed: Vec<Arc<GrowingFile>>,
-    /// Its part of [`HELD_BYTES`].
-    bytes: u64,
-}
+/// Keeps a task's inputs from being freed until these files' bytes are on two nodes.
+pub(super) struct Held(Vec<Arc<GrowingFile>>);
+
+/// A task's part of [`HELD_BYTES`].
+pub(super) struct Share(u64);
 
 impl Redirected {
     /// `pid` is that of the task's `weir run`.
@@ -127,26 +127,32 @@ impl Redirected {
         self.unsynced = join_all(unsynced).await.into_iter().flatten().collect();
     }
 
-    /// For a task that has read `count` inputs, with `bytes` in all. `None` if they are to go at once.
-    pub async fn hold(
-        self,
+    /// For a task that has no other output, and has read `count` inputs with `bytes` in all. Takes the files on which its
+    /// success is to depend, so that those inputs stay. The rest are guarded, since the inputs go.
+    pub async fn take_results(
+        &mut self,
         node: &Node,
-        has_no_others: bool,
         count: usize,
         bytes: u64,
-    ) -> Option<Held> {
-        let mut held = Held { until_synced: self.unsynced, until_committed: Vec::new(), bytes: 0 };
-        if has_no_others && !self.others.is_empty() {
-            let bytes = bytes + count as u64 * RECORD_BYTES;
-            let room = node.net().settings().memory_bytes.saturating_add(node.room().spill_bytes);
-            if HELD_BYTES.load(Relaxed) + bytes <= room / SHARE_OF_ROOM
-                || join_all(self.others.iter().map(|it| guard(node, it))).await.contains(&false)
-            {
-                HELD_BYTES.fetch_add(bytes, Relaxed);
-                (held.until_committed, held.bytes) = (self.others, bytes);
-            }
+    ) -> Option<(Vec<Arc<GrowingFile>>, Share)> {
+        // At level 11 a log cannot be guarded, and must still not fill the cluster.
+        join_all(self.logs.iter().map(|it| guard(node, it))).await;
+        let room = node.net().settings().memory_bytes.saturating_add(node.room().spill_bytes);
+        let limit = room / SHARE_OF_ROOM;
+        let share = Share::take((bytes + count as u64 * RECORD_BYTES).max(limit / MOST_TASKS));
+        if HELD_BYTES.load(Relaxed) > limit
+            && !join_all(self.others.iter().map(|it| guard(node, it))).await.contains(&false)
+            || self.others.is_empty()
+        {
+            return None;
         }
-        (!held.until_committed.is_empty() || !held.until_synced.is_empty()).then_some(held)
+        self.unsynced.retain(|file| self.others.iter().all(|other| other.id != file.id));
+        Some((std::mem::take(&mut self.others), share))
+    }
+
+    /// `None` if the task's inputs need wait for no second copy.
+    pub fn hold(self) -> Option<Held> {
+        (!self.unsynced.is_empty()).then_some(Held(self.unsynced))
     }
 }
 
@@ -180,15 +186,20 @@ async fn has_stalled(node: &Node, writer: &Writer) {
 impl Held {
     /// Waits until the inputs may go. False if a file has failed or been removed, so that they must stay.
     pub async fn released(self) -> bool {
-        let synced = join_all(self.until_synced.iter().map(|it| make_safe(it))).await;
-        let committed = join_all(self.until_committed.iter().map(|it| commits(it))).await;
-        !synced.contains(&false) && !committed.contains(&false)
+        !join_all(self.0.iter().map(|it| make_safe(it))).await.contains(&false)
     }
 }
 
-impl Drop for Held {
+impl Share {
+    fn take(bytes: u64) -> Self {
+        HELD_BYTES.fetch_add(bytes, Relaxed);
+        Self(bytes)
+    }
+}
+
+impl Drop for Share {
     fn drop(&mut self) {
-        HELD_BYTES.fetch_sub(self.bytes, Relaxed);
+        HELD_BYTES.fetch_sub(self.0, Relaxed);
     }
 }
 

@@ -253,7 +253,11 @@ impl Task {
         if !read.is_empty() {
             redirected.sync(&self.fs).await;
         }
-        let held = redirected.hold(&self.fs.node, has_no_others, read.len(), read_bytes).await;
+        let results = (has_no_others && report.ok)
+            .then(|| redirected.take_results(&self.fs.node, read.len(), read_bytes));
+        let (results, share) = OptionFuture::from(results).await.flatten().unzip();
+        unfinished.extend(results.into_iter().flatten());
+        let held = redirected.hold();
         // The root group is not told of these, so they stay if this node is lost.
         let held = held.map(|held| (held, std::mem::take(&mut read)));
         let is_provisional = report.ok && !unfinished.is_empty();
@@ -310,11 +314,10 @@ impl Task {
             self.fs.runtime.spawn(async move { state.remade.end_holds(&node).await });
             let (fs, state, id) = (self.fs.clone(), self.state.clone(), self.run.task);
             let settled = match is_provisional {
-                true => Some(
-                    self.fs
-                        .runtime
-                        .spawn(settle_success(fs, state, id, unfinished, own_count, read)),
-                ),
+                true => Some(self.fs.runtime.spawn(async move {
+                    let _share = share;
+                    settle_success(fs, state, id, unfinished, own_count, read).await
+                })),
                 false => {
                     mark(&self.fs.node, id, &self.run.reader, read).await;
                     retry::succeeded(&fs, &state).await;

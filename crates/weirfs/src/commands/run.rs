@@ -164,6 +164,14 @@ pub(super) fn patterns(cluster: &Cluster, typed: &[PathBuf]) -> Result<Vec<Strin
     typed.iter().map(named).collect()
 }
 
+/// Has a standard output in a mount fail with this process. That must come before any refusal, since a
+/// shell that has opened the file would otherwise commit it empty.
+pub fn mark_output() {
+    if rustix::fs::fstatfs(std::io::stdout()).is_ok_and(|it| it.f_type == libc::FUSE_SUPER_MAGIC) {
+        weir_preload::ring::Order::mark_output();
+    }
+}
+
 pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     ensure!((1..=255).contains(&args.step.len()), "a step's name has from 1 to 255 bytes");
     let is_fit =
@@ -177,9 +185,6 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     setting::refuse_other_mounts(&cluster, node)?;
     let mut server = Server::new(node, socket);
     let mut launch = launch::describe(&cluster, &args.step, args.task.as_deref(), &args.command);
-    if setting::output(&cluster).is_some() {
-        weir_preload::ring::Order::mark_output();
-    }
     let input_position = setting::input_position();
     launch.setting.launcher.extend(args.as_variables());
     launch.waits_for_retries = args.wait_for_retries;

@@ -47,3 +47,17 @@ fn a_task_that_ignores_a_busy_output_fails() {
     let answers = Answers { right: Some(125), wrong: Some(0) };
     known_bug("busy-output-frees-its-input", finished.status.code(), answers);
 }
+
+#[test]
+fn a_killed_loop_keeps_the_rows_of_tasks_that_also_wrote_another_file() {
+    let rules = "files = [{ path = 'raw', readers = ['r'], keep = 'until-read' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "echo sky > raw").succeeds();
+    let task =
+        format!("$WEIR run --step r --node {} -- sh -c 'cat raw; echo > stamp'", cluster.name(1));
+    cluster.shell(1, &format!("exec 3> all; {task} >&3; kill -9 $$")).fails();
+    cluster.wait_state(1, "all", "failed");
+    let is_wiped = cluster.shell(1, ": > all").wait().status.success();
+    let is_lost = is_wiped && is_freed(&cluster, "raw");
+    known_bug("killed-loops-rows-are-lost", is_lost, Answers { right: false, wrong: true });
+}

@@ -1,0 +1,22 @@
+# A killed loop's rows were lost by four routes
+
+A script ran `for …; do weir run …; done > all` over `"until-read"` inputs.
+
+**Found by** independent testing of the core and of the operator's tools.
+
+| Reproducer | How it showed | Cause |
+|---|---|---|
+| `retries-omit-a-killed-loops-later-rows` | After the advised restore and retries, the step had succeeded with one row of three | Only the first task was provisional. The others only held their inputs, in their node's memory |
+| `held-input-is-freed-under-its-repeat` | A repeat got `ENODATA` once `all` committed | That hold did not look for a repeat |
+| `job-log-with-stderr-is-not-guarded` | With `2>&1`, the second run's `>` wiped the only rows | A standard error was never guarded |
+| `restore-wipes-rows-whose-inputs-were-freed` | `weir salvage --restore` destroyed a guarded file's rows | Only a replacement asked about the guard |
+
+**Fix.** The second kind of hold is gone: every such task within the limit is provisional, as the first was. A standard error is guarded if a task with no other output frees inputs after printing there. One check, `check_repeatable`, now stands before a restore and a replacement.
+
+**Tests.** The first three in `keeping loops`. Each failed without the fix.
+
+**Cost.** The root group remembers up to 256 more provisional successes for each node. A longer loop frees its inputs and guards its file, where it kept them up to an eighth of the room.
+Each task with no other output that prints into a job's log makes one more request, and that job gets `EINVAL` for `> log` after it was killed, until its log is accepted or removed.
+
+**Still open.** A task that also writes any other file frees its inputs with no guard, since its standard output is then taken for a log. To guard that too would stop the restart of every killed job whose log is in the mount.
+A rule that names the file's `writer` avoids it. `open steps::a_killed_loop_keeps_the_rows_of_tasks_that_also_wrote_another_file` marks this.
