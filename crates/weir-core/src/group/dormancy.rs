@@ -1,5 +1,5 @@
 //! A disk may be an old copy, so a replica found on one stays silent while the group can do without
-//! it. A leader then replaces it with a new replica.
+//! it. A leader then replaces it with a new replica, or steps down if too few disks work for that.
 //!
 //! With no leader, it asks the other nodes how far they had come. It wakes when all have said, or
 //! most have and the rest have had their time. Until it has caught up, it then votes for no log
@@ -24,6 +24,8 @@ const ELECTION_LIMIT: Duration = Duration::from_secs(20);
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 pub(super) struct Dormancy {
+    /// When it last told a leader that it is still here.
+    reminded_at: Duration,
     until: Duration,
     led_at: Duration,
     /// The voters that have said that they are awake, since `until` was last put off.
@@ -136,7 +138,7 @@ impl Doubt {
 impl Dormancy {
     pub fn new(out: &Outbox) -> Self {
         let (until, (awake, dormant)) = (out.now + DORMANT_FOR, Default::default());
-        Self { until, led_at: out.now, awake, dormant, majority_since: None }
+        Self { reminded_at: out.now, until, led_at: out.now, awake, dormant, majority_since: None }
     }
 
     pub fn is_over(&mut self, doubt: &Doubt, own: &Survivor, out: &Outbox) -> bool {
@@ -156,14 +158,19 @@ impl Dormancy {
     }
 
     pub fn heard_leader(&mut self, out: &Outbox) {
-        *self = Self::new(out);
+        *self = Self { reminded_at: self.reminded_at, ..Self::new(out) };
+    }
+
+    /// Whether to give its position though it hears a leader, which should have replaced it by now.
+    pub fn reminds(&mut self, out: &mut Outbox) -> bool {
+        out.every(DORMANT_FOR, &mut self.reminded_at)
     }
 
     pub fn heard(&mut self, node: NodeId, position: &Position, out: &Outbox) {
         let Some(other) = &position.survivor else { return };
         if !position.is_awake {
             self.dormant.insert(node);
-        } else if other.voters.contains(&other.replica_id) {
+        } else if other.voters.contains(&other.replica_id) && !position.is_stalled {
             self.awake.insert(node);
             let can_elect = self.awake.len() > other.voters.len() / 2;
             if can_elect && out.since(self.led_at) < ELECTION_LIMIT {

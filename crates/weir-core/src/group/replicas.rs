@@ -109,6 +109,16 @@ impl Replicas {
         voters.iter().filter(|&&id| self.is_answering(id, out)).count() > voters.len() / 2
     }
 
+    /// Whether it leads only by the word of stalled voters, and could commit again if `dormant` woke.
+    pub fn needs(&self, dormant: NodeId, replica: &Replica, out: &Outbox) -> bool {
+        let voters = replica.voters();
+        let is_stalled = |id: &ReplicaId| id.node() != dormant && self.stalled.contains(&id.node());
+        let stalled = voters.iter().filter(|id| is_stalled(id)).count();
+        stalled > 0
+            && voters.len() - stalled > voters.len() / 2
+            && !self.can_do_without_stalled(replica, out)
+    }
+
     /// Whether the group has the voters that it should have, and would outlast the loss of any.
     pub fn are_settled(&self, replica: &Replica, views: &Views, out: &Outbox) -> bool {
         let voters = replica.voters();

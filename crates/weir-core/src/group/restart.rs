@@ -88,16 +88,32 @@ impl Group {
     }
 
     /// The nodes that it asks for their positions.
-    pub fn asks(&self, out: &Outbox) -> Vec<NodeId> {
+    pub fn asks(&mut self, out: &mut Outbox) -> Vec<NodeId> {
+        let reminds = self.dormancy.as_mut().is_some_and(|dormancy| dormancy.reminds(out));
         let wait = if self.dormancy.is_some() { TICK * 3 } else { Duration::ZERO };
         let is_lonely = self.replica.leader().is_none() && out.since(self.stirred_at) > wait;
-        let doubt = self.doubt.as_ref().filter(|_| is_lonely && self.stopped.is_none());
+        let doubt =
+            self.doubt.as_ref().filter(|_| (is_lonely || reminds) && self.stopped.is_none());
         doubt.into_iter().flat_map(|doubt| doubt.nodes(&self.survivor())).collect()
     }
 
     pub fn on_position(&mut self, from: NodeId, position: Position, out: &mut Outbox) {
         if !position.is_awake && self.stopped.is_none() {
             self.replace_leader(from, out);
+            let is_voter = |it: &Survivor| self.replica.voters().contains(&it.replica_id);
+            if position.survivor.as_ref().is_some_and(is_voter)
+                && self
+                    .leader
+                    .as_ref()
+                    .is_some_and(|it| it.replicas.needs(from, &self.replica, out))
+            {
+                tracing::warn!(
+                    group = ?self.id,
+                    "too few disks work to replace node {}'s replica, so this node stops leading",
+                    from.0
+                );
+                self.replica.forget_leader();
+            }
         }
         self.dormancy.iter_mut().for_each(|dormancy| dormancy.heard(from, &position, out));
         let own = self.survivor();

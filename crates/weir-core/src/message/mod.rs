@@ -328,4 +328,7 @@ pub(crate) struct Position {
     /// From a node with no replica: those that its roster lists.
     pub hints: Vec<NodeId>,
     pub wants_answer: bool,
+    /// Its disk takes no writes, so it elects nobody. It is told from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stalled: bool,
 }

@@ -4,7 +4,7 @@ use super::Core;
 use super::keeper::Keeper;
 use crate::group::Group;
 use crate::message::{Body, Position};
-use crate::{Bookmarks, GroupId, LogWrite, NodeId};
+use crate::{Bookmarks, GroupId, Level, LogWrite, NodeId};
 
 /// Stored in place of the root group's log on a member that has no replica in it, before that group's
 /// lineage. Without this, a cluster whose nodes mostly hold nothing could be founded a second time.
@@ -65,7 +65,7 @@ impl Core {
     }
 
     pub(super) fn ask_for_positions(&mut self) {
-        let asking = self.groups.iter().map(|(&id, group)| (id, group.asks(&self.out)));
+        let asking = self.groups.iter_mut().map(|(&id, group)| (id, group.asks(&mut self.out)));
         for (id, nodes) in asking.collect::<Vec<_>>() {
             nodes.into_iter().for_each(|node| self.send_position(node, id, true));
         }
@@ -109,6 +109,7 @@ impl Core {
             bookmark: self.bookmarks.get(id),
             hints: hints.cloned().unwrap_or_default(),
             wants_answer,
+            is_stalled: self.stalled_for().is_some() && self.level() >= Level::SETTLED,
         };
         self.out.send(to, Body::Position(id, Box::new(position)));
     }

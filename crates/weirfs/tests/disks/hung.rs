@@ -222,9 +222,8 @@ mod as_root {
         cluster.spawn_node(2 - leader, &[]);
         let mut task = cluster.task(leader, "w", CHANGE);
         let end = weir_testkit::poll(Duration::from_secs(15), || task.try_wait());
-        let answers = weir_testkit::Answers { right: Some(true), wrong: None };
-        let bug = "restart-beside-a-dead-disk-stops-cluster";
-        weir_testkit::known_bug(bug, end.map(|end| end.status.success()), answers);
+        end.expect("the changes to be logged").succeeds();
+        assert_eq!(cluster.task(leader, "r", "cat d?/made | uniq").succeeds(), "new\n");
     }
 
     #[test]
