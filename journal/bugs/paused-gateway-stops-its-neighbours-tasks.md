@@ -2,10 +2,12 @@
 
 **Found by** independent testing of the catalog: `paused-gateway-stops-its-neighbours-tasks`.
 
-**How it shows.** Above 64 nodes, if the root group's leader also leads a shard, no task ends on the neighbours of a paused gateway.
+**How it showed.** Above 64 nodes, if the root group's leader also led a shard, no task ended on the neighbours of a paused gateway.
 
-**Cause**, from reading the code. `ways_back` is kept by node and not by group, so the root group's answers go by way of that gateway even after its retirement.
+**Cause.** A leader answers a node by the way that its last request to a shard came. Requests to the root group always come directly, and did not change that way, so their answers went by the gateway even after its retirement.
 
-**Open.** No fix has been tried.
+**Fix.** Any direct request makes the way back direct.
 
-**No test.** It needs 66 servers, and minutes.
+**Cost.** At that one leader, a few more answers go directly.
+
+**Test.** `weir-core node::gateway::tests::the_root_groups_answer_does_not_go_by_the_gateway_of_a_shards_request`.

@@ -139,14 +139,12 @@ impl Gateways {
             Body::Gateway(Gateway::From(sender, body)) => (sender, *body, Some(from)),
             body => (from, body, None),
         };
-        if let Body::Leader(GroupId::Shard(_), ToLeader::Ask(_) | ToLeader::Watch { .. }) = body {
+        // The root group's too: they come directly, and are all that a node may send while its gateway hangs.
+        if let Body::Leader(_, ToLeader::Ask(_) | ToLeader::Watch { .. }) | Body::Asks(_) = body {
             match via {
                 Some(via) => self.ways_back.insert(sender, via),
                 None => self.ways_back.remove(&sender),
             };
-        }
-        if matches!(&body, Body::Asks(asks) if asks.group != GroupId::Root) {
-            self.ways_back.remove(&sender);
         }
         Some((sender, body))
     }
@@ -194,5 +192,34 @@ impl Sent {
         let is_new = self.highest < Some(id);
         (self.highest, self.at) = (self.highest.max(Some(id)), now);
         is_new && self.in_a_row < most
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DirId, Now, Topic};
+
+    #[test]
+    fn the_root_groups_answer_does_not_go_by_the_gateway_of_a_shards_request() {
+        let [leader, gateway, asker] = [0, 1, 2].map(NodeId);
+        let (mut gateways, out) =
+            (Gateways::default(), &mut Outbox::new(leader, 0, Now::default()));
+        let mut way_back = |from, body| {
+            gateways.receive(from, body, out);
+            let message = Body::View(Topic::Roster, ToView::Parent(gateway)).into();
+            match gateways.route(Effect::Send { to: asker, message }, out) {
+                Effect::Send { to, .. } => to,
+                other => panic!("{other:?}"),
+            }
+        };
+        let watch =
+            |group, topic| Body::Leader(group, ToLeader::Watch { topic, have: None, avoid: None });
+        let of_shard = watch(GroupId::Shard(DirId::ROOT.shard()), Topic::Dir(DirId::ROOT));
+        assert_eq!(
+            way_back(gateway, Body::Gateway(Gateway::From(asker, of_shard.into()))),
+            gateway
+        );
+        assert_eq!(way_back(asker, watch(GroupId::Root, Topic::Roster)), asker);
     }
 }
