@@ -2,10 +2,14 @@
 
 **Found by** independent testing of the catalog: `hung-disk-hangs-a-nodes-first-task`.
 
-**How it shows.** If a node's disk hangs before its first task, every `weir run` there hangs.
+**How it showed.** If a node's disk hung before its first task, every `weir run` there hung.
 
-**Cause**, from reading the code. `weir run` writes the library into the `data_dir`, and tries the next place only after an error.
+**Cause.** `weir run` wrote the library into the `data_dir`, and tries the next place only after an error.
 
-**Open.** No fix has been tried.
+**Fix.** The server writes it there as it starts. A time limit on the write was rejected: a process with a thread in a frozen file system cannot end.
 
-**No test.** The library goes to a `data_dir` only outside `/tmp`, where the tests' clusters are.
+**Cost.** One file of 100 KiB at a node's first start.
+
+**Test.** `commands as_root::a_nodes_first_task_writes_nothing_to_its_data_dir`.
+
+**What is left.** A `weir run` of another release than its server still writes its own library. Like any program on that disk, the library must be read from it if the kernel has dropped its pages.

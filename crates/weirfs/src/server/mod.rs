@@ -92,6 +92,7 @@ pub fn run(dir: &Path, args: Args) -> Result<()> {
     let options = args.options.or_remembered(&cluster.dir)?;
     let _lock = data_dir::lock(&spec.data_dir)?;
     crate::sentence::serve(&cluster, &spec).context("cannot discard this node's old files")?;
+    crate::task::preload::install_ahead(&spec.data_dir);
     let record_path = record_files::path(&cluster, &spec, args.log_file.is_some());
     if options.allow_other {
         private::open_way_to(&spec.mount, &cluster.dir)?;

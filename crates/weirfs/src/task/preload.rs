@@ -68,6 +68,14 @@ pub fn install(cluster: &Cluster, node: &NodeSpec) -> io::Result<PathBuf> {
     installed
 }
 
+/// A server does this at its start, so that no task has to write to a disk that may hang by then.
+pub fn install_ahead(data_dir: &Path) {
+    if let Some(dir) = data_dir.canonicalize().ok().filter(|dir| private::is_out_of_reach(dir)) {
+        // A task tries again, and then the other places.
+        drop(install_in(&dir));
+    }
+}
+
 /// A file outlives `weir run`, as its descendants may. Its name tells releases apart.
 fn install_in(dir: &Path) -> io::Result<PathBuf> {
     let mut hash = DefaultHasher::new();

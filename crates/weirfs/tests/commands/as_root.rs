@@ -76,6 +76,20 @@ fn no_library_is_preloaded_from_where_another_host_may_have_another_users() {
     assert_eq!(with_other(&sandbox(), line).succeeds(), "\n");
 }
 
+/// So a disk that hangs by then does not hold it up.
+#[test]
+fn a_nodes_first_task_writes_nothing_to_its_data_dir() {
+    // The library is kept only where no other user can write above it.
+    let place = tempfile::tempdir_in("/run").unwrap();
+    let line = format!(
+        r#"up --data-dir {place:?}; before=$(find {place:?} -name 'libweir-*' -printf '%p %i\n')
+        library=$(env -u WEIR_NO_PRELOAD "$WEIR" run --step s -- printenv LD_PRELOAD)
+        now=$(stat -c '%n %i' "${{library##*:}}"); weir down --discard; grep -qxF "$now" <<<"$before""#,
+        place = place.path()
+    );
+    bash(&sandbox(), &line).succeeds();
+}
+
 #[test]
 fn a_discard_takes_only_weirs_own_from_the_overflow() {
     let line = r#"mkdir -m 1777 shared; mkdir -p archive/20270109; echo sky | tee archive/a archive/20270109/a >&2
