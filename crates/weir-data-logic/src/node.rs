@@ -1,14 +1,15 @@
 //! What all the files on one node share.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use weir_core::{GenId, NodeId};
 
 use crate::closed::Closed;
+use crate::host::Host;
 use crate::peers::Peers;
 use crate::turns::Turns;
 use crate::unsent::Unsent;
@@ -53,6 +54,8 @@ pub struct Node {
     /// Each fetch that programs are reading through has a clone.
     pub(crate) fetches: Arc<()>,
     tokens: AtomicU64,
+    /// When it first became a member.
+    joined_at: OnceLock<Duration>,
 }
 
 impl Node {
@@ -75,7 +78,20 @@ impl Node {
             repairs_out: Turns::default(),
             fetches: Arc::default(),
             tokens: 1.into(),
+            joined_at: OnceLock::new(),
         }
+    }
+
+    /// The host calls this whenever its roster has changed.
+    pub fn note_roster(&self, host: &impl Host) {
+        if host.me().is_some() {
+            self.joined_at.get_or_init(|| host.now());
+        }
+    }
+
+    /// When a whole cluster starts, its holders may have yet to join and claim their copies.
+    pub fn may_be_starting(&self, now: Duration) -> bool {
+        now < self.joined_at.get().copied().unwrap_or_default() + self.settings.timeout
     }
 
     /// A number that this node has not used before, and greater than all that it has.

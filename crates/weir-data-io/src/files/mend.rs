@@ -139,7 +139,7 @@ async fn fetch_piece(host: &Server, id: GenId, sum: Sum, start: u64) -> Option<V
     let deadline = Instant::now() + patience;
     while Instant::now() < deadline {
         let others = others(host, id, sum).await?;
-        if others.is_empty() && host.started_at.elapsed() >= patience {
+        if others.is_empty() && !host.node.may_be_starting(host.now()) {
             return None;
         }
         let mut unreadable = 0;

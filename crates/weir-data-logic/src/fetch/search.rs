@@ -146,10 +146,8 @@ impl Search {
                     self.retry_at = cx.now;
                 }
                 let lost = if self.saw_damage { ReadError::Damaged } else { ReadError::Lost };
-                // When a whole cluster starts, its holders may have yet to claim their copies.
-                let may_be_claimed = cx.now < cx.node.settings.timeout;
                 let is_hopeless = if holders.is_empty() {
-                    !may_be_claimed
+                    !cx.node.may_be_starting(cx.now)
                 } else {
                     is_denied && spent >= ABSENT_LIMIT || self.damaged_rounds >= DAMAGED_ROUNDS
                 };

@@ -62,6 +62,7 @@ impl World {
     pub fn roster_changed(&mut self, pid: Pid) {
         let Some(plane) = self.plane(pid) else { return };
         plane.known.take();
+        plane.node.note_roster(&*plane);
         plane.links.all().iter().for_each(|link| self.tend_bound(link));
     }
 
