@@ -1,8 +1,8 @@
 //! Changes of names that span two shards: a directory's entries are in one, its name in another.
 //!
 //! Each runs in a task of its own, so that a caller who leaves does not leave it half done. One that
-//! has changed nothing by then is given up. A rename that a dying node leaves half done is finished by the shard's leader, and anything else by
-//! whoever next uses the directory.
+//! has changed nothing by then is given up. A rename or `rmdir` that a dying node leaves half done is finished by the
+//! shard's leader. An `rmdir` of 0.10.0 drops the directory first, and is finished by whoever next uses it.
 
 mod pins;
 
@@ -135,8 +135,8 @@ impl<H: Host> Fs<H> {
         name: Name,
         child: DirId,
     ) -> Result<(), Refusal> {
-        self.drop_dir(child).await?;
-        self.unlink_dir(dir, name, child).await
+        let place = (dir, name.clone());
+        self.drop_after(child, [place.clone(), place], self.unlink_dir(dir, name, child)).await
     }
 
     /// Brings the directory under `name` into line with that name, if a rename or `rmdir` has left it
@@ -172,7 +172,7 @@ impl<H: Host> Fs<H> {
         (!exists || !fits).then_some((child, exists))
     }
 
-    /// The second half of an `rmdir`, which [`Self::mend_dir`] may have done already.
+    /// Takes a directory's name away, unless [`Self::mend_dir`] has done so.
     async fn unlink_dir(&self, dir: DirId, name: Name, child: DirId) -> Result<(), Refusal> {
         self.raise_floor(dir, &name).await?;
         match self.alter(dir, ShardOp::UnlinkDir { dir, name, child }).await {
@@ -228,19 +228,28 @@ impl<H: Host> Fs<H> {
         };
         // Were it held up between its steps, so would be other nodes' changes in that directory.
         let _passing = self.0.gate.read().await;
+        let places = [(rename.from_dir, rename.from.clone()), (rename.to_dir, rename.to.clone())];
+        let request = Request::Shard(rename.from_dir.shard(), ShardOp::Rename(rename));
+        self.drop_after(dir, places, self.ask(request)).await
+    }
+
+    /// Keeps the pinned `dir` empty while `change` takes its name, `to`, and drops it if that succeeds.
+    async fn drop_after<T>(
+        &self,
+        dir: DirId,
+        [from, to]: [(DirId, Name); 2],
+        change: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
         let by = self.incarnation().ok_or(Refusal::Retired)?;
-        let (from, to) =
-            ((rename.from_dir, rename.from.clone()), (rename.to_dir, rename.to.clone()));
         let replacement = Replacement { dir, pin: pin_of(dir).inode, by, from, to };
         match self.alter_empty(dir, ShardOp::BeginReplacing(replacement.into())).await {
             // One that is gone already is the first half of an `rmdir` whose node died.
             Ok(_) | Err(Refusal::NotFound) => {}
             Err(refusal) => return Err(refusal),
         }
-        let request = Request::Shard(rename.from_dir.shard(), ShardOp::Rename(rename));
-        let answer = self.ask(request).await;
+        let answer = change.await;
         // A retired node does not know how it ended.
-        if answer != Err(Refusal::Retired) {
+        if !matches!(answer, Err(Refusal::Retired)) {
             self.alter(dir, ShardOp::EndReplacing { dir, by, is_replaced: answer.is_ok() }).await?;
         }
         answer

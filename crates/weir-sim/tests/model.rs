@@ -82,3 +82,31 @@ fn a_folder_whose_remover_died_halfway_cannot_be_renamed() {
     });
     ended.unwrap();
 }
+
+/// journal/bugs/dead-nodes-rmdir-takes-effect-later.md
+#[test]
+fn a_folder_is_there_or_is_not_whenever_its_remover_dies() {
+    let is_left = |steps: u32| {
+        let setup = Setup { nodes: 8, weather: Default::default(), ..model::plan(0) };
+        let ended = Sim::run(setup, async move |sim| {
+            let night = Night::new(sim.clone(), 0);
+            night.start_all().await;
+            night.recover().await;
+            let (looker, remover) = (night.operator(), sim.with(|it| it.pids()[7]));
+            let dir = looker.make_dirs("removed").await.unwrap();
+            sim.world().spawn(remover, async |server| {
+                drop(server.fs().rmdir(DirId::ROOT, "removed".into()).await)
+            });
+            sim.sleep(ms(1) * steps / 4).await;
+            sim.world().stop(remover.node, weir_sim::world::Stop::Crash);
+            sim.sleep(ms(30_000)).await;
+            let is_named = looker.look(DirId::ROOT, |view| view.get(b"removed").is_some()).await;
+            let exists = looker.look(dir, |view| view.info().exists).await;
+            assert_eq!(is_named, exists, "after {steps} steps");
+            is_named
+        });
+        ended.unwrap()
+    };
+    let left: Vec<bool> = (0..160).into_par_iter().map(is_left).collect();
+    assert!(left[0] && !left[159], "the deaths do not span the call");
+}

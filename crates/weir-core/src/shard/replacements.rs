@@ -1,4 +1,5 @@
-//! A directory's rename onto an empty one, which may be in a third shard.
+//! A directory's rename onto an empty one, which may be in a third shard. An `rmdir` takes the same steps,
+//! with the removal of the name as its second.
 //!
 //! 1. The empty directory's shard logs a *replacement*. Whatever would change that directory waits.
 //! 2. The rename is logged, or refused.

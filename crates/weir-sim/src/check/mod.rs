@@ -190,6 +190,7 @@ impl Ledger {
                 record.is_late = self.has_succeeded;
             }
             ShardOp::DropDir { dir } => self.dirs.entry(*dir).or_default().drops.push(ticket),
+            ShardOp::BeginReplacing(it) => self.dirs.entry(it.dir).or_default().drops.push(ticket),
             ShardOp::Expect { dir, files } => {
                 let lowest = &mut self.dirs.entry(*dir).or_default().lowest_expected;
                 *lowest = Some(lowest.map_or(*files, |lowest| lowest.min(*files)));
