@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::{
-    GenId, Level, Name, OverflowAnswer, OverflowOp, OverflowQuery, Request, ShardId, ShardOp,
-    Stowed,
+    Entry, GenId, Kind, Level, Name, OverflowAnswer, OverflowOp, OverflowQuery, Request, ShardId,
+    ShardOp, Stowed,
 };
 
 use super::{AGREE_WITHIN, AT_ONCE, LOOK_EVERY};
@@ -14,6 +14,8 @@ use crate::Node;
 
 /// The least rest between two looks. It is a hundred times the last look if that is longer.
 const REST: Duration = Duration::from_secs(30);
+/// So many files are looked for in one call, which has a time limit.
+const SOUGHT_AT_ONCE: usize = 64;
 
 impl Node {
     pub(super) async fn seek_missing(self) {
@@ -44,6 +46,43 @@ impl Node {
         }
     }
 
+    /// Looks for the files at or below `path` that are listed there, and says whether any is missing. The
+    /// catalog then knows. It does not wait for a disk that is away, which shows no loss.
+    pub async fn seek_missing_at(&self, path: &Name) -> bool {
+        if !self.has_overflow() || !self.logs_findings() {
+            return false;
+        }
+        let mut files = Vec::new();
+        let mut note = |entry: Entry| {
+            let current = entry.file().map(|file| &file.current);
+            files.extend(current.and_then(|it| Some((it.id, **it.stowed.as_ref()?))));
+        };
+        match self.resolve(path, false).await {
+            Ok((_, Entry { kind: Kind::Dir(dir), .. })) => {
+                self.walk(dir, |it| note(it.entry)).await
+            }
+            Ok((_, entry)) => note(entry),
+            Err(_) => {}
+        }
+        files.retain(|(_, copy)| copy.is_copy());
+        let mut is_any_missing = false;
+        for some in files.chunks(SOUGHT_AT_ONCE) {
+            let look = async {
+                self.overflow_folder().await;
+                self.0.store.overflow().absent(some.into()).await
+            };
+            let Ok(Ok(absent)) = timeout(AGREE_WITHIN, look).await else { break };
+            is_any_missing |= !absent.is_empty();
+            self.check_each(absent).await;
+        }
+        is_any_missing
+    }
+
+    async fn check_each(&self, files: Vec<(GenId, Stowed)>) {
+        let check = async |(id, _)| drop(self.check_stowed(id).await);
+        stream::iter(files).for_each_concurrent(AT_ONCE, check).await;
+    }
+
     pub(super) fn logs_findings(&self) -> bool {
         self.roster(|roster| roster.level) >= Level::SETTLED
     }
@@ -57,9 +96,7 @@ impl Node {
             let known = files.extract_if(.., |(_, copy)| copy.is_damaged);
             known.for_each(|(id, _)| overflow.note_damage(id));
             files.retain(|(_, copy)| copy.is_copy());
-            let absent = overflow.absent(files).await.unwrap_or_default();
-            let check = async |(id, _)| drop(self.check_stowed(id).await);
-            stream::iter(absent).for_each_concurrent(AT_ONCE, check).await;
+            self.check_each(overflow.absent(files).await.unwrap_or_default()).await;
             let Some(next) = next else { return };
             after = Some(next);
         }

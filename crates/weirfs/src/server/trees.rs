@@ -21,7 +21,12 @@ impl Server {
         if saved {
             return self.wait_saved(path, caller).await;
         }
-        Ok(weir_node::awaiting::await_whole(&self.node, path, caller).await?)
+        let whole = || weir_node::awaiting::await_whole(&self.node, path, caller);
+        whole().await?;
+        if self.node.seek_missing_at(path).await {
+            whole().await?;
+        }
+        Ok(())
     }
 
     /// Undoes what failed tasks did to a file or to a folder's files. The files and empty folders that

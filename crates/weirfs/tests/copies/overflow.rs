@@ -203,6 +203,29 @@ fn a_file_that_is_missing_there_is_found_with_no_read_and_is_not_healthy() {
 }
 
 #[test]
+fn a_wait_finds_out_for_itself_that_a_file_has_gone_from_there() {
+    for path in ["raw", "."] {
+        let cluster = with_raw();
+        let file = stow(&cluster);
+        cluster.weir(&["wait", path]).succeeds();
+        fs::remove_file(file).unwrap();
+        cluster.spawn_weir(&["wait", path]).fails_with("node");
+    }
+}
+
+#[test]
+fn a_wait_fails_for_a_file_that_is_damaged_there() {
+    let cluster = with_raw();
+    let file = stow(&cluster);
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[0] ^= 1;
+    fs::write(&file, bytes).unwrap();
+    let status = cluster.weir(&["wait", "raw"]).status.code();
+    let answers = weir_testkit::Answers { right: Some(1), wrong: Some(0) };
+    weir_testkit::known_bug("lost-overflow-file-counts-as-healthy", status, answers);
+}
+
+#[test]
 fn a_handle_keeps_a_deleted_file_there_though_it_was_opened_from_a_cache() {
     let cluster = with_raw();
     let node = (0..4).find(|node| !holders(&cluster, "raw").contains(node)).unwrap();
