@@ -41,6 +41,11 @@ impl Node {
         self.0.shell.with(|state, _| state.core.may_be_forgotten(generation))
     }
 
+    /// Tells which retirements this node has acted on: see [`weir_core::Roster::floors`].
+    pub fn heeded_floors(&self) -> u64 {
+        self.0.shell.heeded_floors.load(Ordering::Acquire)
+    }
+
     pub(crate) async fn drive(self, mut alarm: clock::Alarm) {
         let mut chores = Chores::default();
         loop {
@@ -147,6 +152,8 @@ impl Node {
         }
         if std::mem::take(&mut chores.roster_changed) {
             self.0.data.roster_changed();
+            let floors = self.roster(|roster| roster.floors());
+            self.0.shell.heeded_floors.store(floors, Ordering::Release);
             self.0.shell.roster_changes.send_replace(());
         }
         chores.woken.wake();

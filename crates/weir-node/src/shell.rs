@@ -34,6 +34,8 @@ pub(crate) struct Shell {
     pub serving_until_ns: AtomicU64,
     /// The standby has moved that on since the last poll, perhaps just after it had passed.
     pub was_renewed: AtomicBool,
+    /// The last [`weir_core::Roster::floors`] whose effects have all been carried out.
+    pub heeded_floors: AtomicU64,
     pub roster_changes: watch::Sender<()>,
     pub retirements: watch::Sender<u64>,
     pub on_effect: OnceLock<OnEffect>,
@@ -105,6 +107,7 @@ impl Shell {
             awaits_copies: false.into(),
             serving_until_ns: AtomicU64::new(0),
             was_renewed: false.into(),
+            heeded_floors: 0.into(),
             roster_changes: watch::Sender::new(()),
             retirements: watch::Sender::new(0),
             on_effect: OnceLock::new(),

@@ -119,6 +119,7 @@ pub enum Ask {
 
 /// How one server is.
 #[derive(Clone, Serialize, Deserialize)]
+#[cfg_attr(test, derive(Default))]
 pub struct Vitals {
     pub pid: u32,
     pub data_dir: Name,
@@ -161,6 +162,9 @@ pub struct Vitals {
     pub log_sync: Option<std::time::Duration>,
     /// The leaders that it has helped to replace for being slow, and how long ago.
     pub replaced_as_slow: Vec<(NodeId, std::time::Duration)>,
+    /// Which retirements it knew of as it counted its unsettled copies, from level 12 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floors: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

@@ -140,7 +140,12 @@ impl Survey {
 
     /// See [`Vitals::unsettled_copies`].
     pub fn unsettled_copies(&self) -> u64 {
-        self.answering().map(|(_, vitals)| vitals.unsettled_copies).sum()
+        // Only a failed file's holders know which parts match, and one may not have heard of a loss yet.
+        let floors =
+            self.overview.as_ref().filter(|it| it.files().failed > 0).map(Overview::floors);
+        let is_behind = |vitals: &Vitals| vitals.floors.zip(floors).is_some_and(|(a, b)| a != b);
+        let counted = self.answering().map(|(_, vitals)| vitals.unsettled_copies).sum();
+        u64::max(counted, self.answering().any(|(_, vitals)| is_behind(vitals)).into())
     }
 
     /// The open files that one more loss could take from their readers. Some may have no name.
@@ -201,11 +206,16 @@ impl Overview {
             live().map(|member| member.incarnation).filter(|it| is_well(it.node())).collect();
         let copies = self.answered().flat_map(|shard| &shard.copies);
         let unsure: u64 = copies.filter(|(holder, _)| !well.contains(holder)).map(|it| it.1).sum();
-        let floors = self.members.values().fold(0, |sum, it| it.floor().0.wrapping_add(sum));
+        let floors = self.floors();
         let is_sound = self.is_settled()
             && well.len() == live().count()
             && self.answered().all(|shard| shard.floors == floors);
         (self.files().under_replicated + unsure).max(u64::from(!is_sound))
+    }
+
+    /// As [`weir_core::Roster::floors`].
+    fn floors(&self) -> u64 {
+        self.members.values().fold(0, |sum, it| it.floor().0.wrapping_add(sum))
     }
 
     pub fn racks(&self) -> Racks {
@@ -310,5 +320,39 @@ async fn ask_all(client: &Client) -> (BTreeMap<NodeId, Result<Vitals>>, Option<O
             }
             else => return (answers, best),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::ShardStats;
+
+    use super::*;
+
+    #[test]
+    fn a_failed_file_is_not_safe_on_the_word_of_a_node_that_has_not_heard_of_a_loss() {
+        let unsettled = |failed, floors| {
+            let files = FileCounts { failed, ..FileCounts::default() };
+            let overview = Overview {
+                members: BTreeMap::new(),
+                replicas: BTreeMap::new(),
+                rules: Default::default(),
+                steps: None,
+                is_root_settled: true,
+                shards: vec![Some(ShardStats { files, ..ShardStats::default() })],
+                level: weir_core::Level::SETTLED,
+            };
+            let (name, address, mount, data_dir, rack) = Default::default();
+            let node = SurveyedNode {
+                spec: NodeSpec { id: NodeId(0), name, address, mount, data_dir, rack },
+                state: NodeState::Up,
+                vitals: Ok(Vitals { floors, ..Vitals::default() }),
+                member: None,
+            };
+            let (nodes, overview, unusable) = (vec![node], Some(overview), Default::default());
+            Survey { nodes, overview, overflow: None, unusable }.unsettled_copies()
+        };
+        assert_eq!(unsettled(1, Some(7)), 1);
+        assert_eq!([unsettled(1, Some(0)), unsettled(1, None), unsettled(0, Some(7))], [0; 3]);
     }
 }

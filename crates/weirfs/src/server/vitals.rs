@@ -57,6 +57,8 @@ impl Server {
             written_bytes: totals.bytes_written,
             read_bytes: totals.bytes_read,
         };
+        let is_told = self.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED;
+        let floors = is_told.then(|| self.node.heeded_floors());
         let troubles = self.node.troubles();
         let is_full = |stall: &Stall| {
             stall.lacks == Shortage::Room && matches!(stall.class, Class::Home { .. })
@@ -92,6 +94,7 @@ impl Server {
             replaced_as_slow: self.node.replaced_as_slow(),
             cut_links: self.node.cut_links(),
             overflow_trouble: self.node.overflow_trouble(),
+            floors,
         }
     }
 
