@@ -94,7 +94,8 @@ impl Data {
 
     /// Moves copies and reads away from members that have been retired.
     pub fn roster_changed(&self) {
-        self.0.host.node.note_roster(&self.0.host);
+        let host = &self.0.host;
+        host.node.note_roster(host.me().is_some(), host.now());
         self.0.roster_changed.notify_one();
         for link in self.0.host.links.all() {
             self.0.tend_all(link.bound());

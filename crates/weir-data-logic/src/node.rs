@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use weir_core::{GenId, NodeId};
 
 use crate::closed::Closed;
-use crate::host::Host;
 use crate::peers::Peers;
 use crate::turns::Turns;
 use crate::unsent::Unsent;
@@ -83,9 +82,9 @@ impl Node {
     }
 
     /// The host calls this whenever its roster has changed.
-    pub fn note_roster(&self, host: &impl Host) {
-        if host.me().is_some() {
-            self.joined_at.get_or_init(|| host.now());
+    pub fn note_roster(&self, is_member: bool, now: Duration) {
+        if is_member {
+            self.joined_at.get_or_init(|| now);
         }
     }
 

@@ -24,7 +24,7 @@ mod writing;
 use std::rc::Rc;
 
 use weir_core::{GenId, NodeId, Sum};
-use weir_data_logic::{Resting, Settings};
+use weir_data_logic::{Host, Resting, Settings};
 
 pub use self::content::Content;
 pub use self::host::Plane;
@@ -62,7 +62,7 @@ impl World {
     pub fn roster_changed(&mut self, pid: Pid) {
         let Some(plane) = self.plane(pid) else { return };
         plane.known.take();
-        plane.node.note_roster(&*plane);
+        plane.node.note_roster(plane.me().is_some(), plane.now());
         plane.links.all().iter().for_each(|link| self.tend_bound(link));
     }
 
