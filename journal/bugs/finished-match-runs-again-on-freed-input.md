@@ -30,6 +30,7 @@ Seed 355 of the queues' nights was the scout's case: the step failed for a versi
 | `match-done-by-hand-first-is-run-again` | Any task whose id is a path logs its inputs, and the queue takes its success over |
 | `narrower-pattern-forgets-freed-inputs` | A survey keeps the latest 16,384 records that its pattern leaves out |
 | `refused-repeat-counts-for-a-new-scan` | A repeat that is not started leaves the success with the version that had it |
+| `scan-moved-back-is-rerun-on-freed-inputs` | It also keeps the latest 2,048 of matches that have gone |
 | `renamed-match-is-run-twice` | A rename to another commit rule tells the queues what its copy stands for |
 
 They cost the look in pipelines with no `keep` too, a second question to the root group before each attempt, and about 400 bytes for each success with such inputs. Where any rule has `keep`, each task with an id looks that up as a path.
@@ -39,7 +40,7 @@ Independent testing found these too broad at first. Another step's freed files o
 Inputs that had gone with last night's match barred a new one (`next-nights-reader-is-refused`, `last-nights-optional-input-bars-a-new-match`). Neither counts now.
 One cost stays: a rewritten file that no longer needs its last success's freed input is given up, unless that name has been removed.
 
-**A flag that is made anew** is started if any other input is there, or if the freed name has gone. Which input it stands for shows only once its command runs.
+**A flag that is made anew** is started if any other input is there, or if the freed name has gone. So is an old one whose four remembered inputs are all there (`flag-remembers-four-of-its-inputs`). Which input it stands for shows only once its command runs.
 So an attempt's removal of a file that an earlier run of its match had committed now counts as a rewrite. The shard keeps that version without a name, as it does an unsaved one, until an attempt succeeds.
 After a failure it comes back behind a failed version, with any folders that it needs.
 

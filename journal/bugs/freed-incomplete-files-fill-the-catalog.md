@@ -1,4 +1,4 @@
-# Freed files with marks fill the catalog
+# Freed files with marks filled the catalog
 
 **Found by** independent testing of a cluster under faults: `freed-incomplete-files-fill-the-catalog`.
 
@@ -7,6 +7,9 @@ On nodes of 32 MiB it took 6,000 files, each with the mark of four short scans t
 
 **Cause**, from reading the code. A marked, cut-short or left-out file is never condensed, and only condensed names are forgotten.
 
-**Open.** No fix has been tried.
+**Fix.** From level 12 a condensed name keeps its mark, so a marked file is condensed and forgotten like any other. Names that count up and have one mark share one record.
+A cut-short or left-out file still keeps its entry. The first takes a `weir accept`, and the second is not read, so few are ever freed.
 
-**No test.** It needs thousands of files, and minutes.
+**Cost.** One more stored field.
+
+**Test.** Core's `a_freed_file_is_condensed_with_its_mark_once_every_replica_would_keep_that`.

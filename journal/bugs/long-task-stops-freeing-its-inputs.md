@@ -1,4 +1,4 @@
-# A long task stops freeing its inputs
+# A long task stopped freeing its inputs
 
 **Found by** independent testing of load and size: `long-task-stops-freeing-its-inputs`.
 
@@ -6,6 +6,6 @@
 
 **Cause**, from reading the code. `Made::wrote` keeps only a task's first 65,536 generations, deleted ones too, so a later output passes for another task's. The generation's logged author would tell.
 
-**Open.** A rename now also goes by the commit's signature, which should free the input. The reproducer did not finish on an unoptimised build, so that is not confirmed. Saving still asks the bounded record.
+**Fix.** A rename and a removal also go by the signature that a commit keeps of its task. So the input is freed, and a temporary name leaves `save_to`. It costs nothing.
 
-**No test.** It needs 66,000 creates, and minutes.
+**Test.** The mount's `a_task_knows_its_file_after_any_number_of_others`. On real servers it needs 66,000 creates, and minutes.

@@ -13,7 +13,7 @@ If such a file fails, the catalog refuses to write over it until it is accepted 
 
 **Cost.** A job that is killed after passing the limit gets `EINVAL` for its `> log` when it is started again, until the operator has dealt with that file. Each task beyond the limit makes one more request. At level 11 the inputs stay.
 
-**Open.** `weir why` advises writing such a log again, as for any failed file, and that gives `EINVAL`. No fix has been tried, and it has no test.
+`weir why` at first advised writing such a log again, as for any failed file. It now says that nothing may.
 
 **Test.** In `keeping successes`: `a_loop_keeps_its_inputs_though_they_take_much_of_memory`, `a_killed_loop_cannot_write_over_the_rows_of_inputs_that_it_had_no_room_to_keep`,
 and `a_jobs_log_of_standard_output_lets_more_inputs_through_than_the_cluster_holds` as it was in 0.10.0.

@@ -10,4 +10,5 @@ Every scan had fired, and no worker ever exited.
 
 **Test.** `keeping workers::status_names_a_troubled_step_that_idle_workers_wait_for`.
 
-**Still open**, from reading the code, with no test. Such a night does not finish with nobody awake.
+**Still open.** Such a night does not finish with nobody awake. weir is not told which node was to run a task that has not begun, so this looks exactly like a pause between two scans.
+The marked test is `open steps::workers_end_after_a_node_is_lost_with_ingest_tasks_that_it_had_not_begun`.

@@ -7,8 +7,9 @@ Its worker exited 0 once `plan` had ended, and ran no match. It had run both bef
 
 **Cause**, from reading the code. If no rule names the matches' writer, the writer of a directory above them that lists the step becomes their only source, even if its `matching` leaves them out.
 
-**Fix.** Such a writer is no source if the pattern names a member that the directory does not count. It costs nothing.
+**Fix.** Such a writer ends the step by itself only if its rule takes in all the matches, or may take in some and the step has no `tasks` of its own. A count takes in nothing of a subfolder.
+Otherwise it is waited for only beside the step's other sources. A first fix looked only at members with no wildcard.
 
-**Open** where the pattern has a wildcard for that member. Name the matches' `writer`.
+**Cost.** Workers on the subfolders of a counted directory need a `writer` for their matches, `tasks` or `weir finish`, as in 0.10.0.
 
-**Test.** `weir-rules matches::tests::but_not_of_a_folder_that_its_count_leaves_out`.
+**Tests.** `weir-rules matches::tests::but_not_of_a_folder_that_its_count_leaves_out`, and `keeping workers::workers_outlast_the_writer_of_a_directory_above_that_does_not_count_their_matches`.

@@ -1,9 +1,11 @@
-# A reader that waits for a retry fails if that makes its folder afresh
+# A reader that waited for a retry failed if that made its folder afresh
 
-**Open.** Under `--wait-for-retries`, `cat cal/7/a` waits for a failed file. If the retry begins with `rm -rf cal/7`, the reader gets `ESTALE`, though the retry succeeds. It is an error, never a wrong answer. A check of the fix for listings found it.
+**Found by** a check of the fix for listings.
 
-**Cause.** Not traced. Probably the wait ends when the name goes, and the kernel's one second walk is spent before the folder is back. No fix has been tried.
+**How it showed.** Under `--wait-for-retries`, `cat cal/7/a` waited for a failed file. The retry began with `rm -rf cal/7`, and the reader got `ESTALE`, though the retry succeeded.
 
-**To avoid it,** run the reader again after the retry, or leave the folder in place.
+**Cause.** The wait ended when the name went. The kernel's one second walk was then spent before the folder was back.
 
-**Test.** `waits paths::a_reader_waits_for_a_retry_that_makes_its_folder_afresh`, which keeps the folder away until the reader has met that, and is expected to fail.
+**Fix.** A listed reader's wait goes on until the path exists again, or cannot any more. It costs nothing.
+
+**Test.** `waits paths::a_reader_waits_for_a_retry_that_makes_its_folder_afresh`.

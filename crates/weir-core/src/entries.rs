@@ -1,7 +1,7 @@
 //! A directory's entries, by name.
 //!
 //! A freed file's name must go on giving an error and counting towards its directory's rule, for
-//! as many nights as nobody deletes it. So its entry is in the end *condensed* to its size, its mode and
+//! as many nights as nobody deletes it. So its entry is in the end *condensed* to its size, its mode, its mark and
 //! what its saved copy is known by. Condensed names that count up, as `chunk-08.vis` to `chunk-99.vis` do, are kept as one *run*.
 
 use std::hash::BuildHasher;
@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::packed::{Pack, Packed};
 use crate::{
-    DirId, Entry, File, Fingerprint, GenId, Generation, Incarnation, Kind, Meta, Name, OwedAt,
-    State, Sum,
+    DirId, Entry, File, Fingerprint, GenId, Generation, Incarnation, Kind, Mark, Meta, Name,
+    OwedAt, State, Sum,
 };
 
 /// The bits of a condensed entry's inode that are a hash. Those below are its shard, and the one
@@ -61,6 +61,9 @@ pub(crate) struct Trace {
     /// For a file that has been saved, what its copy is known by, and [`Generation::owed_at`].
     #[serde(default, deserialize_with = "crate::added")]
     copy: Option<Box<(Fingerprint, Option<Box<OwedAt>>)>>,
+    /// See [`Generation::incomplete`]. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
+    incomplete: Option<Mark>,
 }
 
 /// `count` names that end with `last`.
@@ -93,7 +96,15 @@ impl Trace {
     fn new(seed: u64, mode: u16, freed: &Generation, is_uncopied: bool) -> Option<Self> {
         let (bytes, left_in) = (freed.state.sum()?.bytes, freed.left_in);
         let copy = freed.fingerprint.map(|fingerprint| (fingerprint, freed.owed_at.clone()).into());
-        Some(Self { seed, mode, bytes, is_uncopied, left_in, copy })
+        Some(Self {
+            seed,
+            mode,
+            bytes,
+            is_uncopied,
+            left_in,
+            copy,
+            incomplete: freed.incomplete.clone(),
+        })
     }
 
     fn of(entry: &Entry, name: &[u8]) -> Option<Self> {
@@ -108,6 +119,7 @@ impl Trace {
             state: State::Freed(Sum { bytes: self.bytes, crc: 0 }),
             saved: !self.is_uncopied,
             left_in: self.left_in,
+            incomplete: self.incomplete.clone(),
             fingerprint: self.copy.as_ref().map(|copy| copy.0),
             owed_at: self.copy.as_ref().and_then(|copy| copy.1.clone()),
             ..Generation::growing(id, Default::default(), None)
@@ -197,7 +209,9 @@ impl Entries {
                 let bytes = size_of::<Run>() + run.last.len();
                 if bytes < 8 * run.count as usize {
                     forgotten.run_bytes += bytes;
-                    forgotten.runs.push(run);
+                    forgotten
+                        .runs
+                        .push(Run { trace: Trace { incomplete: None, ..run.trace }, ..run });
                 } else {
                     forgotten.digests.extend(run.names().map(|name| crate::digest(0, [&name[..]])));
                 }
@@ -344,8 +358,16 @@ mod tests {
     use super::*;
 
     fn condensed(name: &str, bytes: u64) -> Entry {
-        Trace { seed: 1 << 62, mode: 0o644, bytes, is_uncopied: false, left_in: 0, copy: None }
-            .entry(name.as_bytes())
+        Trace {
+            seed: 1 << 62,
+            mode: 0o644,
+            bytes,
+            is_uncopied: false,
+            left_in: 0,
+            copy: None,
+            incomplete: None,
+        }
+        .entry(name.as_bytes())
     }
 
     #[test]

@@ -67,6 +67,17 @@ pub fn survey_script(top: u32) -> Survey {
     }
 }
 
+/// Whether a thread at or below `top` is in an uninterruptible sleep, as one is that waits for a directory's lock.
+pub fn is_held_in_kernel(top: u32) -> bool {
+    let (is_held, mut has_found) =
+        (|&tid: &u32| super::status(tid).is_ok_and(|it| it.state.starts_with('D')), false);
+    walk(top, |_, threads| {
+        has_found = has_found || threads.iter().any(is_held);
+        !has_found
+    });
+    has_found
+}
+
 /// Nearest first.
 pub fn ancestors(pid: u32) -> Vec<u32> {
     let parent = |&pid: &u32| super::family(pid).ok().map(|it| it.1).filter(|&parent| parent > 1);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::pattern::Example;
-use crate::{FileCommit, Keep, Pattern, Pipeline};
+use crate::{DirCommit, DirRule, FileCommit, Keep, Pattern, Pipeline};
 
 /// How often a match is tried in a step that does not say.
 const ATTEMPTS: u32 = 3;
@@ -53,6 +53,8 @@ impl Pipeline {
             Some(Vec::from_iter(files.chain(dirs)))
         };
         let mut all = writers(each).ok_or_else(too_complex)?;
+        // They may not be the matches' writers, so the step must not end with them alone.
+        let mut doubtful = Vec::new();
         let all_have = |rules: &[&Pattern]| matches!(each.example(rules), Example::Taken(_));
         // A rule that ends in `**` matches folders' names too, so it does not show that the matches are files.
         let of_files = Vec::from_iter(files.iter().copied().filter(|it| it.last_name() != "**"));
@@ -82,12 +84,15 @@ impl Pipeline {
                     .ok_or_else(too_complex)?
                     .into_iter()
                     .map(|it| &self.directories[it]);
-                let member = each.as_str()[end + 1..].split('/').next().unwrap_or_default();
-                let is_one_name = Pattern::new(member).is_ok_and(|it| it.wildcards() == 0);
-                let dirs = dirs.filter(|it| !is_one_name || it.counts(member.as_bytes()));
-                all.extend(
-                    dirs.filter(|it| it.is_reader(step)).map(|it| (it.writer.as_deref(), true)),
-                );
+                for rule in dirs.filter(|it| it.is_reader(step)) {
+                    let has_count = self.steps.get(step).is_some_and(|it| it.tasks.is_some());
+                    match rule.takes_in(&each.as_str()[end + 1..]) {
+                        Share::All => &mut all,
+                        Share::Some if !has_count => &mut all,
+                        Share::Some | Share::None => &mut doubtful,
+                    }
+                    .push((rule.writer.as_deref(), true));
+                }
                 let stores = above
                     .takers(&files)
                     .ok_or_else(too_complex)?
@@ -101,7 +106,11 @@ impl Pipeline {
         let source = |(writer, is_input): (Option<&'p str>, bool)| {
             writer.filter(|&it| it != step && (is_input || !self.leads_to(step, it)))
         };
-        Ok(all.into_iter().filter_map(source).collect())
+        let mut sources = BTreeSet::from_iter(all.into_iter().filter_map(source));
+        if !sources.is_empty() {
+            sources.extend(doubtful.into_iter().filter_map(source));
+        }
+        Ok(sources)
     }
 
     /// Refuses inputs, under the rule at `index`, that a step frees which does not wait for `step`.
@@ -122,6 +131,35 @@ impl Pipeline {
         let earlier = Vec::from_iter(self.files[..index].iter().map(|rule| &rule.path));
         let Example::Found(path) = self.files[index].path.example(&earlier) else { return None };
         self.file_rule(&self.kept_until(&path)?)?.writer.as_deref()
+    }
+}
+
+/// How many of a pattern's matches a directory above them waits for.
+enum Share {
+    All,
+    Some,
+    None,
+}
+
+impl DirRule {
+    /// `rest` is the part of the pattern below the directory.
+    fn takes_in(&self, rest: &str) -> Share {
+        let is_deep = rest.contains('/') || rest == "**";
+        let matching = match &self.commit {
+            // A folder is no part of a count.
+            DirCommit::Files { .. } if rest.contains('/') && !rest.starts_with("**") => {
+                return Share::None;
+            }
+            _ if is_deep => return Share::Some,
+            DirCommit::Files { matching: Some(matching), .. } => matching,
+            _ => return Share::All,
+        };
+        let Ok(names) = Pattern::new(rest) else { return Share::Some };
+        match names.example(&[matching]) {
+            Example::Taken(_) => Share::All,
+            _ if names.takers(&[matching]).is_some_and(|it| it.is_empty()) => Share::None,
+            _ => Share::Some,
+        }
     }
 }
 
@@ -229,8 +267,15 @@ mod tests {
         let rules = r#"directories = [
             { path = "scans/*", writer = "plan", readers = ["cal"], commit = { files = 1, matching = "*.json" } },
         ]"#;
-        assert_eq!(sources(rules, "cal", "scans/*/raw/*.vis").unwrap(), "");
+        for each in ["scans/*/raw/*.vis", "scans/*/*/*.vis", "scans/*/*.vis"] {
+            assert_eq!(sources(rules, "cal", each).unwrap(), "");
+        }
         assert_eq!(sources(rules, "cal", "scans/*/*").unwrap(), "plan");
+        let counted = format!("steps.cal.tasks = 2\n{rules}");
+        assert_eq!(sources(&counted, "cal", "scans/*/*").unwrap(), "");
+        assert_eq!(sources(&counted, "cal", "scans/*/*.json").unwrap(), "plan");
+        let beside = format!("files = [{{ path = '**/*.log', writer = 'note' }}]\n{rules}");
+        assert_eq!(sources(&beside, "cal", "scans/*/*/*").unwrap(), "note plan");
     }
 
     #[test]

@@ -149,6 +149,11 @@ impl Group {
         self.machine.state.heap_bytes()
     }
 
+    /// See `Root::backlog_bytes`.
+    pub fn backlog_bytes(&self) -> usize {
+        if let State::Root(root) = &self.machine.state { root.backlog_bytes() } else { 0 }
+    }
+
     pub fn rules(&self) -> &Rules {
         match &self.machine.state {
             State::Root(root) => &root.roster.rules,

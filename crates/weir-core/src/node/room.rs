@@ -19,6 +19,8 @@ pub struct Footprint {
     pub burst_bytes: usize,
     /// The root group's part of that. Its records of tasks have limits of their own, and keep no name out.
     root_burst_bytes: usize,
+    /// The part of `steady_bytes` that is matches of `weir work`. Only their outputs can make that less.
+    backlog_bytes: usize,
     /// Its share of the copies of a node that may be lost. Repair is never refused.
     pub repair_bytes: usize,
     /// [`Config::catalog_bytes`](crate::Config::catalog_bytes).
@@ -26,13 +28,13 @@ pub struct Footprint {
 }
 
 impl Footprint {
-    /// What counts towards the limit.
+    /// What counts towards the limit, which a backlog may raise by a third.
     pub fn bytes(&self) -> usize {
         self.steady_bytes + self.burst_bytes - self.root_burst_bytes + self.repair_bytes
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes() > self.limit_bytes
+        self.bytes() - self.backlog_bytes.min(self.limit_bytes / 3) > self.limit_bytes
     }
 
     /// Whether it is time to forget old freed names.
@@ -57,10 +59,17 @@ impl Core {
         let root_burst_bytes = root_bytes * SNAPSHOT_COPIES;
         let stored_bytes: usize = shards().map(|shard| shard.snapshot_bytes()).sum();
         let burst_bytes = stored_bytes * SNAPSHOT_COPIES + root_burst_bytes;
+        let backlog_bytes = self.groups.get(&GroupId::Root).map_or(0, |root| root.backlog_bytes());
         let limit_bytes = self.config.catalog_bytes;
         let was_full = self.footprint.is_full();
-        self.footprint =
-            Footprint { steady_bytes, burst_bytes, root_burst_bytes, repair_bytes, limit_bytes };
+        self.footprint = Footprint {
+            steady_bytes,
+            burst_bytes,
+            root_burst_bytes,
+            backlog_bytes,
+            repair_bytes,
+            limit_bytes,
+        };
         let is_full = self.footprint.is_full();
         match (was_full, is_full) {
             (false, true) => tracing::error!(

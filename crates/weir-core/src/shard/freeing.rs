@@ -141,3 +141,44 @@ pub(super) fn free(generation: &mut Generation, output: &mut Output) {
         );
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Create, Following, Incarnation, Mark, NodeId, Over, ShardId, ShardOp, Sum, Upkeep,
+    };
+
+    #[test]
+    fn a_freed_file_is_condensed_with_its_mark_once_every_replica_would_keep_that() {
+        let [home, second] = [0, 1].map(|node| Incarnation::new(NodeId(node), 2));
+        let (generation, mark) = (GenId { home, serial: 1 << 16 }, Mark::of("short"));
+        let follow = |edition: u8| {
+            let rules = "files = [{ path = 'f', readers = ['r'], keep = 'until-read' }]".into();
+            let (version, edition) = (edition.into(), edition.into());
+            let following =
+                Following { version, edition, rules_version: 1, rules, ..Default::default() };
+            ShardOp::Upkeep(Upkeep::Follow(following.into()))
+        };
+        let mut shard = Shard::new(ShardId(0));
+        let mut due_after = |op| {
+            shard.apply(Some(home), op, &mut Output::default()).unwrap();
+            shard.index.lately_freed.len()
+        };
+        let (sum, (third, mtime_ns, made_from)) = (Sum { bytes: 0, crc: 0 }, Default::default());
+        for op in [
+            follow(6),
+            ShardOp::Create(Create::new(DirId::ROOT, "f".into(), generation, Over::Nothing)),
+            ShardOp::Incomplete(generation, mark.clone()),
+            ShardOp::Commit { generation, sum, second, third, mtime_ns, made_from },
+            ShardOp::MarkRead { generations: vec![generation], step: "r".into() },
+        ] {
+            assert_eq!(due_after(op), 0);
+        }
+        assert_eq!(due_after(follow(7)), 1);
+        assert_eq!(due_after(ShardOp::Upkeep(Upkeep::Condense(vec![generation]))), 0);
+        let entry = shard.entry(DirId::ROOT, b"f").unwrap();
+        assert!(entry.is_condensed());
+        assert_eq!(entry.file().unwrap().current.incomplete, Some(mark));
+    }
+}

@@ -221,8 +221,10 @@ impl Index {
             State::Freed(_) => {
                 count(&mut self.freed, 1);
                 // A condensed name would pass for a whole file's, and for a member's.
-                let is_plain =
-                    !current.is_cut_short() && current.incomplete.is_none() && !current.is_left_out;
+                let is_plain = !current.is_cut_short()
+                    && !current.is_left_out
+                    && (current.incomplete.is_none()
+                        || judged.following.is(Since::MarksAreCondensed));
                 if !entry.is_condensed() && is_plain {
                     mark(&mut self.lately_freed, (entry.version, current.id), add);
                 }

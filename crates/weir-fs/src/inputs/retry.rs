@@ -45,8 +45,19 @@ pub async fn await_retry(call: &impl Caller, path: &Name) -> Result<()> {
                 let is_sound = |view: &DirView| {
                     !view.get(&place.name).is_some_and(|it| it.file().is_some_and(is_anothers))
                 };
+                if node.look(place.dir, is_sound).await {
+                    return Ok(());
+                }
                 let name = Some(&place.name[..]);
                 node.wait_for(place.dir, name, |view, _| is_sound(view).then_some(())).await;
+                // The retry may have removed its folder too, and the kernel looks a path up again only once.
+                if node
+                    .pipeline()
+                    .file_rule(path)
+                    .is_some_and(|it| call.is_step(|step| it.is_reader(step)))
+                {
+                    drop(Box::pin(awaiting::await_entry(node, path)).await);
+                }
             }
         }
         Ok(())

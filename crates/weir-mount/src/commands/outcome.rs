@@ -105,9 +105,11 @@ pub(super) async fn settle_success(
     {
         failed = report(&fs, &state).await.failed.first().map(ToString::to_string);
         // Nothing has taken the inputs' place.
-        if ended.is_deleted() && !std::mem::take(&mut read).is_empty() {
+        if !ended.keeps_work_of(&state) && !std::mem::take(&mut read).is_empty() {
             let path = ended.named.path();
-            tracing::warn!("{path} was removed before it committed, so its task's inputs stay");
+            tracing::warn!(
+                "{path} was removed or replaced before it committed, so its task's inputs stay"
+            );
         }
         // The report has only the files that the task has opened itself.
         if !ended.has_task(|it| it.key == state.key) && !ended.is_deleted() {

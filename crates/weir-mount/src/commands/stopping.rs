@@ -7,14 +7,18 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use weir_core::{Request, RootOp};
+use weir_process::idleness::is_held_in_kernel;
 
 use crate::fs::Fs;
 use crate::library::rings::Rings;
 use crate::tasks::run::{First, Run};
+use crate::waits::waiters::{Awaited, Patience, Waiter};
 
 /// Tasks are timed by sampling, so that no call pays for it. A sample counts this much however late it
 /// is, so a server that is held up charges nobody.
 const TICK: Duration = Duration::from_millis(50);
+/// Others may be waiting in the kernel behind a change that has taken this long.
+const SLOW_CHANGE: Duration = Duration::from_millis(200);
 
 /// Fences the task, and then sets [`Run::stopped`], unless something else came [`First`]. `cause` completes "it …".
 pub(super) fn stop(fs: &Fs, run: &Arc<Run>, cause: Arc<str>) {
@@ -39,7 +43,7 @@ pub(super) async fn keep_time(fs: Weak<Fs>, rings: Arc<Rings>) {
         changes.mark_unchanged();
         let has_limits = fs.node.pipeline().steps.values().any(|step| step.time_limit.is_some());
         if has_limits && fs.node.is_serving() {
-            sample(&fs, &rings);
+            sample(&fs, &rings).await;
         }
         drop(fs);
         match has_limits {
@@ -49,11 +53,11 @@ pub(super) async fn keep_time(fs: Weak<Fs>, rings: Arc<Rings>) {
     }
 }
 
-fn sample(fs: &Fs, rings: &Rings) {
+async fn sample(fs: &Fs, rings: &Rings) {
     let pipeline = fs.node.pipeline();
-    let limited = Vec::from_iter(fs.callers.tasks.iter().filter_map(|task| {
+    let mut limited = Vec::from_iter(fs.callers.tasks.iter().filter_map(|task| {
         let run = task.run.as_ref().filter(|run| run.has_programs.load(Relaxed))?;
-        Some((task.key, run.clone(), pipeline.steps.get(&*run.step)?.time_limit?))
+        Some(((task.key, *task.key()), run.clone(), pipeline.steps.get(&*run.step)?.time_limit?))
     }));
     if limited.is_empty() {
         return;
@@ -61,7 +65,20 @@ fn sample(fs: &Fs, rings: &Rings) {
     let threads = Vec::from_iter(fs.waiters.waiting.iter().map(|waiter| waiter.tid));
     let in_calls = threads.into_iter().map(|tid| fs.callers.process(tid).task.key);
     let waiting: HashSet<u64> = in_calls.chain(rings.waiting_tasks()).collect();
-    for (_, run, limit) in limited.iter().filter(|(key, ..)| !waiting.contains(key)) {
+    limited.retain(|((key, _), ..)| !waiting.contains(key));
+    // The kernel keeps a call back while another has its directory's lock.
+    let is_slow_change = |it: &Waiter| {
+        (it.patience == Patience::Change || it.awaited == Awaited::Copy)
+            && it.since.elapsed() > SLOW_CHANGE
+    };
+    if fs.waiters.waiting.iter().any(|it| is_slow_change(&it)) {
+        let free = move || {
+            limited.retain(|&((_, pid), ..)| !is_held_in_kernel(pid));
+            limited
+        };
+        limited = tokio::task::spawn_blocking(free).await.unwrap_or_default();
+    }
+    for (_, run, limit) in &limited {
         let mut counted = run.counted.lock();
         *counted += TICK;
         if *counted > *limit {

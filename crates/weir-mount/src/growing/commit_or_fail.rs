@@ -135,7 +135,9 @@ impl GrowingFile {
         let mut all = Vec::new();
         for task in self.writing_tasks() {
             let (inputs, first) = task.sources.inputs_of(&place.path, closed);
-            all.extend(inputs);
+            if self.keeps_work_of(&task) {
+                all.extend(inputs);
+            }
             // An attempt's files commit all or none, and an ended task's last file leaves none to fail.
             let is_last = task.is_over()
                 && task.growing_files(2) == [self.id]

@@ -106,6 +106,8 @@ pub(super) struct State {
     pub unwinding: u32,
     /// How often it has been opened again with `O_TRUNC`.
     pub restarts: u32,
+    /// The keys of the tasks that had ended when it was last cut to nothing.
+    pub erased: Vec<u64>,
     /// Under `closes`, the task behind each close that counts.
     pub closers: Vec<weir_core::Attempt>,
     pub tasks: Vec<Arc<TaskState>>,
@@ -268,6 +270,20 @@ impl GrowingFile {
             || self.state.borrow().growth.is_deleted()
     }
 
+    /// Comes with each cut to nothing.
+    pub fn note_emptying(&self) {
+        let ended = self.writing_tasks().into_iter().filter(|task| task.is_over());
+        let ended = Vec::from_iter(ended.map(|task| task.key));
+        self.update(|state| state.erased = ended);
+    }
+
+    /// False if what `task` wrote has been removed, replaced or cut away.
+    pub fn keeps_work_of(&self, task: &TaskState) -> bool {
+        !self.is_deleted()
+            && !self.is_displaced.load(Relaxed)
+            && !self.state.borrow().erased.contains(&task.key)
+    }
+
     /// Whether a `close` can meet its rule before its task has ended.
     pub fn commits_on_a_close(&self) -> bool {
         let growth = &self.state.borrow().growth;
@@ -360,6 +376,7 @@ impl State {
             suspects: Vec::new(),
             unwinding: 0,
             restarts: 0,
+            erased: Vec::new(),
             closers: Vec::new(),
             tasks: Vec::new(),
             is_left: false,

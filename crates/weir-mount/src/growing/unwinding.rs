@@ -173,6 +173,7 @@ impl GrowingFile {
 
     /// It has been cut to nothing, so what an earlier exception left of it is gone.
     pub fn restarted(&self) {
+        self.note_emptying();
         self.update(|state| state.restarts += 1);
     }
 

@@ -4,15 +4,15 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use weir_core::{Entry, GenId};
+use weir_core::{Attempt, Entry, GenId, Signature};
 
 use crate::files::named::NamedFile;
 
-/// Beyond this many of a kind, a task's names are treated like another task's.
+/// Beyond this many of a kind, a task's names are treated like another task's, but for the files that bear its signature.
 pub(crate) const REMEMBERED: usize = 1 << 16;
 
-#[derive(Default)]
 pub(crate) struct Made {
+    signature: Option<Signature>,
     pub names: Mutex<Names>,
 }
 
@@ -30,6 +30,10 @@ pub(crate) struct Names {
 }
 
 impl Made {
+    pub fn by(attempt: Option<Attempt>) -> Self {
+        Self { signature: attempt.map(Attempt::signature), names: Mutex::default() }
+    }
+
     /// A store that the task has had confirmed is more than its scratch.
     pub fn await_saved(&self) {
         let Names { others, awaited, .. } = &mut *self.names.lock();
@@ -55,10 +59,30 @@ impl Made {
 
     /// Whether the task made this directory or link, or wrote this file and has seen it end.
     pub fn has(&self, entry: &Entry) -> bool {
-        let names = self.names.lock();
         match entry.file() {
-            Some(file) => names.files.contains(&file.current.id),
-            None => names.others.contains_key(&entry.inode),
+            Some(file) => self.has_file(file.current.id, file.current.signature),
+            None => self.names.lock().others.contains_key(&entry.inode),
         }
+    }
+
+    fn has_file(&self, generation: GenId, signature: Option<Signature>) -> bool {
+        signature.is_some() && signature == self.signature || self.wrote_already(generation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::{Incarnation, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn a_task_knows_its_file_after_any_number_of_others() {
+        let [own, earlier] = [7, 6].map(|number| Attempt { number, ..Attempt::default() });
+        let id = |serial| GenId { home: Incarnation::new(NodeId(0), 2), serial: serial as u64 };
+        let made = Made::by(Some(own));
+        (0..=REMEMBERED).for_each(|nth| made.wrote(id(nth), false));
+        let has = |by: Option<Attempt>| made.has_file(id(REMEMBERED), by.map(Attempt::signature));
+        assert_eq!([Some(own), Some(earlier), None].map(has), [true, false, false]);
     }
 }

@@ -139,7 +139,8 @@ impl TaskState {
         remembers: bool,
     ) -> Arc<Self> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
-        let (made, directories, links, gaps, others, ledger) = Default::default();
+        let made = Made::by(identity.attempt);
+        let (directories, links, gaps, others, ledger) = Default::default();
         let sources = Sources::default();
         let shelf = sources.shelf.clone();
         Arc::new(Self {

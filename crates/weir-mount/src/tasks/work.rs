@@ -90,6 +90,11 @@ impl Work {
             self.opened_below.lock().get_or_insert_with(|| [place.clone(), place.clone()])[1] =
                 place.clone();
         }
+        if let Some(Look { version: Some(link), target: Some(target), .. }) = self.look.get()
+            && place.path.is_within(target)
+        {
+            self.opened.lock().get_or_insert((*link, false));
+        }
         if place.path == self.path {
             let (version, mut opened) = (Version::of_file(generation), self.opened.lock());
             let (first, has_mixed) = opened.get_or_insert((version, false));

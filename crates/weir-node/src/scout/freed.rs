@@ -22,6 +22,8 @@ pub struct Look {
     /// `None` if it is not there.
     pub version: Option<Version>,
     pub is_file: bool,
+    /// Where it leads, if it is a link to something in the mount.
+    pub target: Option<Name>,
     /// One of the step's inputs for it that has been freed, or that a committed output is about to free.
     pub freed: Option<(Freed, Name)>,
     /// Whether an earlier success of the step still counts towards freeing one of those inputs.
@@ -57,6 +59,7 @@ pub async fn look_at_match(node: &Node, step: &str, path: &Name) -> Look {
     let Ok((_, entry)) = node.resolve(path, true).await else { return Look::default() };
     let mut look = Look::of(step, &entry);
     let reached = reached_from(node, path.clone(), entry).await;
+    look.target = reached.last().map(|(top, _)| top.clone()).filter(|top| top != path);
     let mut freed = first_freed(node, step, reached, |at| at == path, &mut look.is_read).await;
     if freed.is_none() && look.version.is_some() {
         freed = lacking_input(node, step, path, &mut look).await;
@@ -175,7 +178,7 @@ async fn side_inputs(
     (there, gone)
 }
 
-/// What `entry` is or links to, and all that is below that.
+/// All that is below what `entry` is or links to, and then that.
 async fn reached_from(node: &Node, mut path: Name, mut entry: Entry) -> Vec<(Name, Entry)> {
     // Only the links before a path's last name are followed, so it is given one more.
     if let Kind::Symlink(_) = entry.kind

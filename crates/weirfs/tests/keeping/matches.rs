@@ -431,3 +431,30 @@ fn the_folder_of_a_run_by_hand_before_any_worker_is_no_match() {
     ends(&cluster, worker(&cluster, 1, "raw/*", "mkdir -p $1.out"), 0);
     assert_eq!(runs(&cluster), 1);
 }
+
+#[test]
+fn a_flag_that_is_moved_aside_for_a_night_is_not_run_once_it_is_back() {
+    let cluster = start_with_flags();
+    cluster
+        .task(0, "ingest", "mkdir -p old n/raw/7; echo sky > n/raw/7/a; touch n/ready")
+        .succeeds();
+    for (status, then) in [(0, "mv n old"), (0, "mv old/n ."), (1, ":")] {
+        let image = "rm -f n/image; cat n/raw/7/a > n/image";
+        ends(&cluster, worker(&cluster, 1, "*/ready", image), status);
+        cluster.shell(0, then).succeeds();
+        cluster.weir(&["reset"]).succeeds();
+    }
+    assert_eq!((read(&cluster, "n/image"), runs(&cluster)), ("sky\n".into(), 1));
+}
+
+#[test]
+fn a_link_that_has_been_read_through_is_not_run_again_under_another_name() {
+    let cluster = start("'until-deleted'", "", "");
+    let make = "mkdir scan; echo sky | tee scan/a file; ln -s ../file raw/a; ln -s ../scan raw/b";
+    cluster.task(0, "ingest", make).succeeds();
+    let night = || ends(&cluster, worker(&cluster, 1, "raw/*", r#"grep -r sky "$1""#), 0);
+    night();
+    cluster.task(0, "ingest", "mv raw/a raw/c; mv raw/b raw/d").succeeds();
+    night();
+    assert_eq!(runs(&cluster), 2);
+}

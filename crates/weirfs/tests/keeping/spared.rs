@@ -65,3 +65,21 @@ fn they_go_once_an_attempt_has_succeeded() {
     ends(&cluster, worker(&cluster, 1, "flag*", "exit 1"), 1);
     assert_eq!(cluster.task(0, "check", "ls cal").succeeds(), "");
 }
+
+#[test]
+fn a_flag_keeps_its_image_if_only_the_last_of_many_inputs_has_been_freed() {
+    let rules = "files = [
+        { path = 'raw/*', writer = 'ingest', readers = ['cal', 'check'], keep = 'until-read' },
+        { path = 'flag*', writer = 'ingest' },
+    ]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "ingest", "mkdir raw; echo sky | tee raw/{1..6} flag").succeeds();
+    let night = || worker(&cluster, 1, "flag*", "rm -f image; cat raw/* > image");
+    ends(&cluster, night(), 0);
+    read(&cluster, "raw/6");
+    wait_freed(&cluster, "raw/6");
+    cluster.weir(&["reset"]).succeeds();
+    ends(&cluster, night(), 1);
+    cluster.weir(&["salvage", "--restore", "image"]).succeeds();
+    assert_eq!(read(&cluster, "image"), "sky\n".repeat(6));
+}

@@ -201,6 +201,8 @@ fn a_killed_loop_cannot_write_over_the_rows_of_inputs_that_it_had_no_room_to_kee
     cluster.wait_state(1, "all", "failed");
     assert!(is_freed(&cluster, "raw3"));
     cluster.shell(1, &line).fails_with("all: Invalid argument");
+    let why = cluster.weir(&["why", "all"]).stdout;
+    assert!(why.contains("nothing may write over it") && !why.contains("write all again"), "{why}");
     cluster.weir(&["accept", "all"]).succeeds();
     assert_eq!(read(&cluster, "all").lines().count(), 3);
     cluster.shell(0, "echo next > all").succeeds();

@@ -62,3 +62,21 @@ fn a_second_look_at_a_stream_does_not_keep_it() {
     task.succeeds();
     wait_freed(&cluster, "raw/a");
 }
+
+#[test]
+fn an_output_that_is_replaced_or_emptied_before_its_commit_frees_nothing() {
+    for keep in [UNTIL_READ, UNTIL] {
+        let cluster = start(keep, ", commit = { after = ['checked'] }", "");
+        cluster.task(0, "ingest", "echo sky | tee raw/{a..d}").succeeds();
+        for name in ["a", "b", "c", "d"] {
+            cluster.task(1, "cal", &format!("cat raw/{name} > cal/{name}")).succeeds();
+        }
+        let line = "echo > draft; mv draft cal/a; echo > cal/b; truncate -s 0 cal/c; echo >> cal/d";
+        cluster.task(1, "cal", line).succeeds();
+        cluster.task(2, "check", "touch checked").succeeds();
+        cluster.weir(&["wait", "cal/a", "cal/b", "cal/c"]).succeeds();
+        wait_freed(&cluster, "raw/d");
+        assert!(stays(&cluster, "raw/a"));
+        assert_eq!(read(&cluster, "raw/{a..c}"), "sky\n".repeat(3));
+    }
+}

@@ -91,3 +91,18 @@ fn the_folder_that_a_worker_starts_in_is_no_pattern() {
         format!("$WEIR work --node {} --step cal --each '*.vis' -- echo {{1}}", cluster.name(0));
     assert_eq!(cluster.shell(0, &format!("cd 'M31[OIII]'; {work}")).succeeds(), "a\n");
 }
+
+#[test]
+fn workers_outlast_the_writer_of_a_directory_above_that_does_not_count_their_matches() {
+    let rules = "steps = { plan.tasks = 1, cal.tasks = 2 }
+        directories = [{ path = 'scan', writer = 'plan', readers = ['cal'], commit.files = 1 }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "plan", "mkdir -p scan/raw; echo > scan/plan").succeeds();
+    cluster.shell(0, "echo > scan/raw/a.vis").succeeds();
+    let mut worker = worker(&cluster, 1, "scan/*/*.vis", "true");
+    wait_until("the first match", || runs(&cluster) == 1 && step(&cluster, "cal").1 == 1);
+    worker.assert_blocked();
+    cluster.shell(0, "echo > scan/raw/b.vis").succeeds();
+    worker.succeeds();
+    assert_eq!(runs(&cluster), 2);
+}

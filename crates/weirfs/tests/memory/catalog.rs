@@ -199,3 +199,26 @@ fn open_listings_share_their_names() {
     }
     assert_within_cap(&cluster, [1]);
 }
+
+#[test]
+fn a_queue_of_matches_keeps_no_output_out_of_a_catalog_that_is_nearly_full() {
+    const LIMIT: u64 = 48 * MIB;
+    let cluster = small("", "1GiB").start();
+    let make = r#"mkdir in links; perl -e 'symlink "x", "in/$_" or die for 1..500'"#;
+    cluster.task(0, "w", make).succeeds();
+    let charge = || total(&cluster.status(), "catalog_bytes") / 3;
+    let mut numbers = 0..;
+    // Each is charged 16 kB, and eight steps' matches will be charged 1.3 MB.
+    while let room @ 700_000.. = LIMIT - charge() {
+        for number in numbers.by_ref().take(room as usize / 64_000) {
+            symlink(target(number), cluster.path(0, format!("links/{number}"))).unwrap();
+        }
+    }
+    let work = format!("$WEIR work --node {} --each 'in/*'", cluster.name(1));
+    let worker = |nth| cluster.shell(1, &format!("exec {work} --step r{nth} -- sleep 600"));
+    let _workers = Vec::from_iter((0..8).map(worker));
+    wait_until("the matches to be charged", || charge() > LIMIT);
+    assert!(!cluster.weir(&["status"]).stdout.contains("has filled"));
+    cluster.task(2, "r0", "echo sky > out").succeeds();
+    assert_within_cap(&cluster, 0..3);
+}

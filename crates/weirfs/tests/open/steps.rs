@@ -61,3 +61,19 @@ fn a_killed_loop_keeps_the_rows_of_tasks_that_also_wrote_another_file() {
     let is_lost = is_wiped && is_freed(&cluster, "raw");
     known_bug("killed-loops-rows-are-lost", is_lost, Answers { right: false, wrong: true });
 }
+
+#[test]
+fn workers_end_after_a_node_is_lost_with_ingest_tasks_that_it_had_not_begun() {
+    let rules = "steps.w.tasks = 3
+        files = [{ path = 'raw*', writer = 'w', readers = ['r'], wait_limit = '1s' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    named(&cluster, 0, "w", "a", "echo sky >raw1").succeeds();
+    let _lost = paused(named(&cluster, 2, "w", "b", PAUSE));
+    cluster.kill(2);
+    wait_until("its loss", || step(&cluster, "w").0 == "troubled");
+    let work = format!("exec $WEIR work --node {} --step r --each 'raw*'", cluster.name(1));
+    let mut worker = cluster.shell(1, &format!("{work} -- cp {{}} copy"));
+    cluster.weir(&["wait", "raw1"]).succeeds();
+    wait_until("its match", || cluster.state(1, "copy").as_deref() == Some("committed"));
+    known_hang("lost-ingest-node-keeps-workers-waiting", || !worker.is_running());
+}

@@ -88,9 +88,7 @@ fn a_pause_of_the_server_does_not_count() {
     assert_eq!(cluster.task(1, "r", "cat out").succeeds(), "whole\n");
 }
 
-/// journal/bugs/time-limit-counts-a-wait-for-a-directorys-lock.md
 #[test]
-#[should_panic = "ran longer than its step's time_limit"]
 fn a_wait_behind_another_tasks_call_in_the_same_directory_does_not_count() {
     let cluster = Cluster::builder(WEIR, &rules("1h")).arg("--timeout=120s").start();
     let tasks = ["a", "b"].map(|name| {

@@ -205,6 +205,5 @@ fn a_reader_waits_for_a_retry_that_makes_its_folder_afresh() {
     reader.assert_blocked();
     retry.send_line("");
     retry.succeeds();
-    let bug = "waiter-for-a-retry-fails-if-its-folder-is-remade";
-    weir_testkit::known_error(bug, &reader.wait(), "Stale file handle");
+    assert_eq!(reader.succeeds(), "1\n");
 }

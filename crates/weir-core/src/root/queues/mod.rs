@@ -121,6 +121,11 @@ impl Queues {
 }
 
 impl Root {
+    /// What the matches that have not succeeded take of its memory.
+    pub fn backlog_bytes(&self) -> usize {
+        self.queues.0.values().map(|it| it.open.len() * OPEN_BYTES).sum()
+    }
+
     /// Refuses a start under a claim that is void, or a success that may not stand. Says what `op` means for the queues.
     pub(super) fn admit(&self, op: &mut RootOp) -> Result<Event, Refusal> {
         Ok(match op {

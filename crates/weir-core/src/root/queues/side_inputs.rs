@@ -6,6 +6,8 @@ use crate::{Condition, Name, Sighting, Version, task_key};
 
 /// So many are kept of the matches that the workers' present pattern leaves out.
 const MOST_UNMATCHED: usize = 1 << 14;
+/// And so many of those that have left their paths. They may have been moved aside, and come back.
+const MOST_GONE: usize = 1 << 11;
 
 impl SideInputs {
     /// Their paths if the match is now at `path`. Those in the folder that was renamed have moved with it.
@@ -31,9 +33,13 @@ impl Queue {
     pub fn forget_unseen(&mut self) {
         let (each, all) = (weir_rules::Pattern::new(&self.each), &mut self.remembered.side_inputs);
         let mut unseen = Vec::from_iter(all.extract_if(.., |_, it| it.round != self.round));
-        unseen.retain(|(_, it)| each.as_ref().is_ok_and(|each| !each.matches(&it.matched)));
-        unseen.sort_by_key(|(_, it)| it.round);
-        all.extend(unseen.into_iter().rev().take(MOST_UNMATCHED));
+        unseen.sort_by_key(|(_, it)| std::cmp::Reverse(it.round));
+        let (gone, unmatched): (Vec<_>, Vec<_>) = unseen
+            .into_iter()
+            .partition(|(_, it)| each.as_ref().is_ok_and(|each| each.matches(&it.matched)));
+        all.extend(
+            gone.into_iter().take(MOST_GONE).chain(unmatched.into_iter().take(MOST_UNMATCHED)),
+        );
     }
 
     /// The version under which the queue knows `version`.

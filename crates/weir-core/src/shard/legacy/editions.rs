@@ -64,6 +64,8 @@ pub(in crate::shard) enum Since {
     VersionsBehindAreKept,
     /// A version that is put back forgets what it was made from.
     RestoredVersionsFreeNothing,
+    /// A freed file keeps its mark when it is condensed.
+    MarksAreCondensed,
 }
 
 impl Following {
@@ -82,6 +84,7 @@ impl Following {
             | RemoversKeepNames => 5,
             TransfersHaveReceipts => 6,
             MendingDoubtsMembers | StoresHaveCopies => 7,
+            MarksAreCondensed => 7,
             FailuresOutlastFiles => 7,
             SealedOutputsCommit | VersionsBehindAreKept | RestoredVersionsFreeNothing => 7,
         };

@@ -359,6 +359,9 @@ async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
         }
         return Ok(());
     }
+    if size == 0 {
+        growing.note_emptying();
+    }
     set_size(call, handle, write_handle, size, growing.writer.truncate(size)).await
 }
 

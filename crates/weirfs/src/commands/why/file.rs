@@ -1,6 +1,6 @@
 //! Why a file is as it is.
 
-use weir_core::{Failure, File, Generation, Kind, Progress, State};
+use weir_core::{Author, Failure, File, Generation, Kind, Progress, State};
 use weir_rules::{FileCommit, FileRule, Keep};
 
 use super::Case;
@@ -138,6 +138,9 @@ impl Case<'_> {
         let word = self.word();
         let is_known = self.failure_behind(&file.current);
         match rule.and_then(|rule| rule.writer.as_ref()) {
+            _ if file.current.author == Some(Author::Unrepeatable) => self.say(
+                "it holds what tasks printed whose inputs have been freed, so nothing may write over it until it is accepted or removed",
+            ),
             _ if is_known => {}
             Some(step) if !retries::is_repeatable(step, self.overview) => {
                 self.say(text::printable(&retries::not_repeated(step)))
