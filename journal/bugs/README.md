@@ -95,7 +95,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | Bug | What happened | Also seen as |
 |---|---|---|
 | [apply-leaves-waiters-hanging](apply-leaves-waiters-hanging.md) | Waits kept the rules that they began under |  |
-| [cancelled-job-saves-half-results](cancelled-job-saves-half-results.md) | A cancelled Slurm job saved half a result |  |
+| [cancelled-job-saves-half-results](cancelled-job-saves-half-results.md) **(open)** | A cancelled Slurm job saved half a result |  |
 | [circle-through-after-never-ends](circle-through-after-never-ends.md) | A circle through `after` never ended |  |
 | [failed-repeat-keeps-success](failed-repeat-keeps-success.md) | A repeat without `--task` was not recognised | `resumed-task-counts-twice` |
 | [header-peek-frees-an-input](header-peek-frees-an-input.md) | A buffered look at a header freed a file |  |
@@ -122,7 +122,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [older-attempt-overwrites-its-repeat](older-attempt-overwrites-its-repeat.md) | An older attempt overwrote its repeat's result |  |
 | [temporary-name-fires-a-directory](temporary-name-fires-a-directory.md) | A temporary name fired a directory |  |
 | [until-frees-for-last-nights-output](until-frees-for-last-nights-output.md) | Last night's output freed tonight's input |  |
-| [wait-ends-during-retry](wait-ends-during-retry.md) | `weir wait` passed a half-written folder | `half-written-folder-passes-wait` |
+| [wait-ends-during-retry](wait-ends-during-retry.md) **(open)** | `weir wait` passed a half-written folder | `half-written-folder-passes-wait` |
 | [wait-for-retries-gives-up-early](wait-for-retries-gives-up-early.md) | `--wait-for-retries` gave up between two retries |  |
 | [wait-passes-folder-being-written](wait-passes-folder-being-written.md) | A folder that was being filled counted as whole |  |
 | [wait-passes-symlink](wait-passes-symlink.md) | A link counted as committed |  |
@@ -191,7 +191,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 |---|---|---|
 | [crowd-of-renames-waits](crowd-of-renames-waits.md) | Each rename of a folder slept for 30 ms |  |
 | [deep-rm-aborts-server](deep-rm-aborts-server.md) | Deep trees overflowed a server's stack | `retry-in-deep-folder-kills-server` |
-| [earlier-signal-hides-sigint](earlier-signal-hides-sigint.md) | An earlier signal hid one that should have ended a wait |  |
+| [earlier-signal-hides-sigint](earlier-signal-hides-sigint.md) **(open)** | An earlier signal hid one that should have ended a wait |  |
 | [edits-on-full-disk-hang-reads](edits-on-full-disk-hang-reads.md) | Edits in place used up the memory that is kept for reads |  |
 | [full-cluster-never-drains](full-cluster-never-drains.md) | A task that wrote more than fits waited for ever |  |
 | [open-files-outgrow-memory](open-files-outgrow-memory.md) | The documented number of open files did not fit |  |
@@ -217,9 +217,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [discard-fails-on-a-shared-disk](discard-fails-on-a-shared-disk.md) | `down --discard` gave "Directory not empty" on a shared disk |  |
 | [discard-wipes-other-cluster](discard-wipes-other-cluster.md) | `down --discard` wiped another cluster |  |
 | [file-size-limit-kills-servers](file-size-limit-kills-servers.md) | A result above `ulimit -f` killed its holders |  |
-| [idle-callers-keep-nodes-out](idle-callers-keep-nodes-out.md) | Idle callers kept nodes and commands out |  |
+| [idle-callers-keep-nodes-out](idle-callers-keep-nodes-out.md) **(open)** | Idle callers kept nodes and commands out |  |
 | [idle-metrics-callers-abort-servers](idle-metrics-callers-abort-servers.md) | Callers for metrics cost without bound | `idle-metrics-callers-stop-tasks`, `metrics-request-outgrows-memory` |
-| [lazily-unmounted-folder-takes-writes](lazily-unmounted-folder-takes-writes.md) | A detached mount became a local folder |  |
+| [lazily-unmounted-folder-takes-writes](lazily-unmounted-folder-takes-writes.md) **(open)** | A detached mount became a local folder |  |
 | [library-path-outlives-its-folder](library-path-outlives-its-folder.md) | Another user's library was preloaded |  |
 | [lingering-does-not-keep-servers](lingering-does-not-keep-servers.md) | Lingering did not keep servers past their login |  |
 | [logs-are-open-in-own-folder](logs-are-open-in-own-folder.md) | Other users could read logs |  |
@@ -238,7 +238,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [stopped-drain-leaves-node-unmounted](stopped-drain-leaves-node-unmounted.md) | An interrupted drain gave false advice |  |
 | [stopped-job-loses-its-folder](stopped-job-loses-its-folder.md) | A second job took a stopped job's folder |  |
 | [strangers-mount-stops-up-and-down](strangers-mount-stops-up-and-down.md) | A mount whose name is not UTF-8 stopped `up` and `down` |  |
-| [tmp-cleaning-deletes-saved-files](tmp-cleaning-deletes-saved-files.md) | The cleaning of `/var/tmp` deleted saved files |  |
+| [tmp-cleaning-deletes-saved-files](tmp-cleaning-deletes-saved-files.md) **(open)** | The cleaning of `/var/tmp` deleted saved files |  |
 | [translated-rules-are-refused](translated-rules-are-refused.md) | weir refused its own translation of CAPIO-CL |  |
 | [up-during-drain-leaves-ghost](up-during-drain-leaves-ghost.md) | `weir up` during a drain left a member that no command could name |  |
 | [up-fails-in-heterogeneous-job](up-fails-in-heterogeneous-job.md) | One `srun` named hosts that Slurm would not give it | `lost-host-stops-restart-of-another` |
@@ -261,7 +261,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [apply-and-back-mixes-two-versions](apply-and-back-mixes-two-versions.md) | Going back to a target mixed two versions of a folder |  |
 | [astropy-reads-a-whole-image-and-it-is-never-freed](astropy-reads-a-whole-image-and-it-is-never-freed.md) | An image that was read through a mapping was never freed |  |
 | [async-with-commits-half](async-with-commits-half.md) | An exception in `async with` committed half a file |  |
-| [away-host-brings-back-old-rules](away-host-brings-back-old-rules.md) | A host that had missed new rules brought the old ones back |  |
+| [away-host-brings-back-old-rules](away-host-brings-back-old-rules.md) **(open)** | A host that had missed new rules brought the old ones back |  |
 | [backup-with-its-bookmarks-undoes-commits](backup-with-its-bookmarks-undoes-commits.md) **(open)** | A backup that its bookmarks do not give away can undo commits |  |
 | [busy-holders-update-dies-with-the-next](busy-holders-update-dies-with-the-next.md) | A lock holder's closed update was lost with the next holder |  |
 | [busy-mapping-refused-beside-own-change](busy-mapping-refused-beside-own-change.md) | A busy mapping was refused beside its own task's change |  |
@@ -282,7 +282,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [copy-misses-a-mapped-change](copy-misses-a-mapped-change.md) | A copy missed what its task had just changed in a mapping |  |
 | [crashed-accept-leaves-a-failed-draft](crashed-accept-leaves-a-failed-draft.md) | A node's death in `weir accept` left a failed draft |  |
 | [cut-short-copy-loses-its-note](cut-short-copy-loses-its-note.md) | A cut-short file's note was set aside with last night's version |  |
-| [daemon-overwrites-a-repeat](daemon-overwrites-a-repeat.md) | A daemon of a run that had succeeded overwrote its repeat's result |  |
+| [daemon-overwrites-a-repeat](daemon-overwrites-a-repeat.md) **(open)** | A daemon of a run that had succeeded overwrote its repeat's result |  |
 | [dangling-link-fires-a-directory](dangling-link-fires-a-directory.md) | A link to nothing met an `after` rule |  |
 | [dead-first-host-blocks-the-next-night](dead-first-host-blocks-the-next-night.md) | A dead founder blocked the next night |  |
 | [deleted-folder-lands-on-deleted-file](deleted-folder-lands-on-deleted-file.md) | A deleted folder took the place of the deleted file that followed it |  |
@@ -291,7 +291,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [discard-brings-back-old-rules-on-other-hosts](discard-brings-back-old-rules-on-other-hosts.md) | A discard brought back the old rules |  |
 | [discard-of-the-old-copy-wipes-the-moved-cluster](discard-of-the-old-copy-wipes-the-moved-cluster.md) | A discard of an old copy of the folder wiped the cluster that had moved |  |
 | [discard-over-ssh-deletes-unsaved-results](discard-over-ssh-deletes-unsaved-results.md) | Over ssh, `down --discard` deleted unsaved results |  |
-| [disk-from-an-undone-history-takes-over](disk-from-an-undone-history-takes-over.md) | After a restore of all disks, one from the undone time took over |  |
+| [disk-from-an-undone-history-takes-over](disk-from-an-undone-history-takes-over.md) **(open)** | After a restore of all disks, one from the undone time took over |  |
 | [disk-mounted-late-is-not-missed](disk-mounted-late-is-not-missed.md) | A disk that was mounted after the saver's first look was not missed when it went |  |
 | [drain-then-discard-leaves-no-founder](drain-then-discard-leaves-no-founder.md) | After a drain and a discard, no node founded the catalog |  |
 | [drain-wipes-version-kept-behind-a-rewrite](drain-wipes-version-kept-behind-a-rewrite.md) | A drain wiped the version that was kept behind a failed rewrite |  |
@@ -487,7 +487,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [removed-folder-counts-as-whole](removed-folder-counts-as-whole.md) | A folder that had just been removed counted as whole |  |
 | [run-gives-0-while-a-rename-holds-its-file](run-gives-0-while-a-rename-holds-its-file.md) | `weir run` gave 0 while another task's call held its file |  |
 | [salvage-calls-a-cut-short-file-whole](salvage-calls-a-cut-short-file-whole.md) | `weir salvage` called an accepted file whole |  |
-| [saved-copy-is-taken-for-another-with-its-own-crc](saved-copy-is-taken-for-another-with-its-own-crc.md) | One saved copy was taken for another |  |
+| [saved-copy-is-taken-for-another-with-its-own-crc](saved-copy-is-taken-for-another-with-its-own-crc.md) **(open)** | One saved copy was taken for another |  |
 | [saved-store-mixes-two-versions-under-a-tree-rule](saved-store-mixes-two-versions-under-a-tree-rule.md) | Under `out/*.zarr/**`, a store was saved mixed with last night's |  |
 | [scan-by-scan-script-hangs-in-a-listing](scan-by-scan-script-hangs-in-a-listing.md) | A script that writes and reads scan by scan hangs |  |
 | [second-re-forming-repeats-versions](second-re-forming-repeats-versions.md) | A shard ignored the roster after a second re-forming |  |
@@ -510,17 +510,17 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [term-gives-up-on-a-hung-disk](term-gives-up-on-a-hung-disk.md) | A server that was told to stop gave up on a disk that hung for a while |  |
 | [thinned-directory-never-fires](thinned-directory-never-fires.md) | A directory whose writer only removed files did not fire |  |
 | [threads-exception-beside-its-stack-commits-half](threads-exception-beside-its-stack-commits-half.md) | A thread's exception that lay beside its stack committed half |  |
-| [timer-ends-wait-when-short-of-descriptors](timer-ends-wait-when-short-of-descriptors.md) | A timer ended a wait while the server was short of descriptors |  |
+| [timer-ends-wait-when-short-of-descriptors](timer-ends-wait-when-short-of-descriptors.md) **(open)** | A timer ended a wait while the server was short of descriptors |  |
 | [truncate-brings-back-a-removed-name](truncate-brings-back-a-removed-name.md) | Cutting a file to nothing brought its removed name back |  |
 | [truncate-that-loses-a-race-fails-its-task](truncate-that-loses-a-race-fails-its-task.md) | A truncation that lost to a removal failed its task |  |
 | [two-dead-seconds-in-a-row](two-dead-seconds-in-a-row.md) | A lost rack delayed a scan by over three seconds |  |
-| [unlisted-failure-counts-twice](unlisted-failure-counts-twice.md) | A step failed though all its failed tasks had been retried |  |
+| [unlisted-failure-counts-twice](unlisted-failure-counts-twice.md) **(open)** | A step failed though all its failed tasks had been retried |  |
 | [until-keeps-inputs-whose-output-has-committed](until-keeps-inputs-whose-output-has-committed.md) | `until` keeps some inputs whose output has committed |  |
 | [up-after-killed-down-fails](up-after-killed-down-fails.md) | `weir up` failed once after a killed `weir down` |  |
 | [up-one-node-drops-its-pipeline](up-one-node-drops-its-pipeline.md) | `weir up --node` dropped its new rules |  |
 | [upgrade-doubts-a-freed-file-that-was-touched](upgrade-doubts-a-freed-file-that-was-touched.md) **(open)** | After an upgrade, a freed file that was touched does not count as saved |  |
 | [upgrade-fires-other-nights-directories](upgrade-fires-other-nights-directories.md) | The first night after an upgrade fired other nights' directories |  |
-| [upgrade-forgets-a-failed-folder](upgrade-forgets-a-failed-folder.md) | A folder that had failed before an upgrade passed for whole |  |
+| [upgrade-forgets-a-failed-folder](upgrade-forgets-a-failed-folder.md) **(open)** | A folder that had failed before an upgrade passed for whole |  |
 | [upgrade-mixes-unsaved-folder](upgrade-mixes-unsaved-folder.md) | An upgrade mixed a folder that was yet to be saved with its last version |  |
 | [upgrade-saves-a-failed-tasks-links](upgrade-saves-a-failed-tasks-links.md) | An upgrade saved a failed task's links |  |
 | [upgrade-saves-folder-without-its-links](upgrade-saves-folder-without-its-links.md) | After an upgrade, a folder was saved without its links and empty folders |  |
@@ -593,7 +593,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [cached-size-is-false-beside-the-library](cached-size-is-false-beside-the-library.md) **(open)** | With the library, a cached size was above 2^61 |  |
 | [capio-reader-takes-a-late-scan-for-empty](capio-reader-takes-a-late-scan-for-empty.md) **(open)** | Under a CAPIO-CL wildcard, a late scan passes for an empty one |  |
 | [capio-shorter-pattern-wins](capio-shorter-pattern-wins.md) | The shorter CAPIO-CL pattern wins |  |
-| [chmod-makes-last-nights-copy-tonights](chmod-makes-last-nights-copy-tonights.md) **(open)** | Chmod makes last night's copy tonight's |  |
+| [chmod-makes-last-nights-copy-tonights](chmod-makes-last-nights-copy-tonights.md) | Chmod makes last night's copy tonight's |  |
 | [clean-retry-deletes-what-a-commit-left](clean-retry-deletes-what-a-commit-left.md) | A clean retry deleted the last copy of what a commit had destroyed | `clean-retry-deletes-all-that-is-left`, `clean-retry-loses-a-rotated-file`, `clean-retry-loses-a-file-rotated-by-rename` |
 | [clean-retry-drops-another-tasks-rows](clean-retry-drops-another-tasks-rows.md) | A clean retry dropped another task's SQLite rows | `clean-retry-drops-another-tasks-sqlite-rows` |
 | [clean-retry-misses-a-failed-link](clean-retry-misses-a-failed-link.md) | A clean retry misses its failed link to an accepted file |  |
@@ -619,9 +619,10 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [discard-deletes-its-scripts-own-results](discard-deletes-its-scripts-own-results.md) | A discard deleted the results of its own script |  |
 | [discard-follows-a-link-in-the-overflow](discard-follows-a-link-in-the-overflow.md) **(open)** | A discard followed another user's link in the overflow | `discard-follows-anothers-link-in-the-overflow` |
 | [discard-leaves-an-unmounted-overflow-full](discard-leaves-an-unmounted-overflow-full.md) | A discard leaves an unmounted overflow full |  |
+| [down-fails-a-file-that-was-just-closed](down-fails-a-file-that-was-just-closed.md) **(open)** | `weir down` failed a file that had just been closed |  |
 | [down-frees-inputs-of-sealed-outputs](down-frees-inputs-of-sealed-outputs.md) | `weir down` under workers freed inputs whose outputs then failed | `down-under-workers-frees-inputs-of-failed-outputs`, `down-frees-inputs-of-uncommitted-outputs` |
-| [drain-blocks-a-files-last-close](drain-blocks-a-files-last-close.md) **(open)** | A drain blocks a file's last close |  |
-| [drain-waits-for-ever-for-a-closed-file](drain-waits-for-ever-for-a-closed-file.md) **(open)** | A drain waits for ever for a closed file |  |
+| [drain-blocks-a-files-last-close](drain-blocks-a-files-last-close.md) | A drain blocks a file's last close |  |
+| [drain-waits-for-ever-for-a-closed-file](drain-waits-for-ever-for-a-closed-file.md) | A drain waits for ever for a closed file |  |
 | [dup2-beside-a-write-misplaces-it](dup2-beside-a-write-misplaces-it.md) | With the library, `dup2` beside a write lost records, and a shared descriptor read zeros | `half-made-write-shows-zeros-to-another-descriptor`, `shared-descriptor-shows-zeros` |
 | [earlier-child-frees-a-tasks-unread-input](earlier-child-frees-a-tasks-unread-input.md) | A script's background job freed an input for the task that the script became |  |
 | [emptied-directory-stays-fired-next-night](emptied-directory-stays-fired-next-night.md) | An emptied directory stayed fired for the next night |  |
@@ -642,11 +643,13 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [forced-salvage-keeps-an-old-link](forced-salvage-keeps-an-old-link.md) | `weir salvage --force` kept an old link |  |
 | [directory-writer-is-no-source-of-its-files](directory-writer-is-no-source-of-its-files.md) | Workers ended while their matches' directory was still being filled |  |
 | [folder-matches-are-freed-before-their-step](folder-matches-are-freed-before-their-step.md) | A step beside the workers freed their folders' files |  |
+| [hung-archive-hangs-apply-and-up](hung-archive-hangs-apply-and-up.md) | A hung archive hung `weir apply` and `weir up --pipeline` |  |
 | [look-commits-half-a-stores-file](look-commits-half-a-stores-file.md) **(open)** | Anybody's look committed half of a store's file | `readers-lock-commits-half-a-stores-file` |
 | [prepared-folder-is-never-a-match](prepared-folder-is-never-a-match.md) | A folder that the step's setup task had made was no match |  |
 | [failed-tasks-link-uses-up-attempts](failed-tasks-link-uses-up-attempts.md) | A failed task's link used up its readers' attempts |  |
 | [renamed-store-is-confirmed-without-its-forgotten-chunks](renamed-store-is-confirmed-without-its-forgotten-chunks.md) | A renamed store was confirmed without its forgotten chunks |  |
-| [reset-of-a-directorys-writer-dates-no-night](reset-of-a-directorys-writer-dates-no-night.md) **(open)** | Reset of a directory's writer dates no night |  |
+| [reset-of-a-directorys-writer-dates-no-night](reset-of-a-directorys-writer-dates-no-night.md) | Reset of a directory's writer dates no night |  |
+| [restore-drops-an-unsaved-stores-freed-chunks](restore-drops-an-unsaved-stores-freed-chunks.md) | A restore, or a clean retry, took freed chunks out of a store | `clean-retry-guts-a-saved-store` |
 | [restore-guts-a-store-whose-chunks-were-freed](restore-guts-a-store-whose-chunks-were-freed.md) | A restore took freed chunks out of a saved store |  |
 | [retries-line-drops-its-callers-pipe](retries-line-drops-its-callers-pipe.md) **(open)** | A retry's line runs without its caller's pipe |  |
 | [store-behind-a-ruled-link-gives-zeros](store-behind-a-ruled-link-gives-zeros.md) **(open)** | A store whose ruled name is a link gives zeros |  |
@@ -723,7 +726,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [reader-of-a-store-gets-zeros](reader-of-a-store-gets-zeros.md) | A reader of a zarr store got zeros for chunks that were still to come | `reader-hangs-in-a-committed-store` |
 | [reading-back-own-files-floods-the-servers](reading-back-own-files-floods-the-servers.md) | A task that read back its own files flooded the servers |  |
 | [refused-discard-loses-results-on-a-full-disk](refused-discard-loses-results-on-a-full-disk.md) | A refused discard lost the results that it had refused to delete |  |
-| [refused-hold-keeps-a-cluster-down](refused-hold-keeps-a-cluster-down.md) **(open)** | A refused `--max-level` keeps a cluster down |  |
+| [refused-hold-keeps-a-cluster-down](refused-hold-keeps-a-cluster-down.md) | A refused `--max-level` keeps a cluster down |  |
 | [refused-mapped-page-fails-no-task](refused-mapped-page-fails-no-task.md) | A mapped page that was refused failed no task |  |
 | [refused-mv-takes-the-file-away](refused-mv-takes-the-file-away.md) | A `mv` that got `ENOSPC` had already taken the old name away | `folder-mv-locks-a-full-node` |
 | [refused-result-frees-its-inputs](refused-result-frees-its-inputs.md) | A reader whose result was refused gave 0, and freed its inputs | `refused-result-gives-0-and-frees-its-inputs` |
@@ -759,7 +762,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [savers-folders-were-open-to-others](savers-folders-were-open-to-others.md) | Other users could read drafts, notes and what was set aside | `anothers-work-folder-gets-the-drafts`, `set-aside-copy-leaves-its-private-folder`, `incomplete-note-is-open-to-all`, `salvage-opens-a-private-file-to-all` |
 | [scout-and-reader-disagree-on-an-input](scout-and-reader-disagree-on-an-input.md) | The scout and the reader disagreed on left-out and lost files | `left-out-file-fails-a-step`, `imager-stays-blocked-on-a-left-out-file`, `match-is-given-up-while-its-holders-restart` |
 | [second-job-discards-the-first-jobs-night](second-job-discards-the-first-jobs-night.md) | A second Slurm job discarded the first one's night |  |
-| [separate-inner-rule-leaves-a-store-mixed](separate-inner-rule-leaves-a-store-mixed.md) **(open)** | A later `separate` rule leaves a store's copy mixed |  |
+| [separate-inner-rule-leaves-a-store-mixed](separate-inner-rule-leaves-a-store-mixed.md) | A later `separate` rule leaves a store's copy mixed |  |
 | [set-aside-draft-gives-end-of-file](set-aside-draft-gives-end-of-file.md) | A stream that was set aside gave its reader end-of-file |  |
 | [short-scan-does-not-mark-its-reader](short-scan-does-not-mark-its-reader.md) | A short scan did not mark a program outside `weir run`, or anyone after new rules | `outside-program-makes-an-unmarked-image`, `apply-stops-a-short-scan-marking`, `apply-makes-a-short-scan-pass-for-whole`, `drivers-listing-marks-every-later-image` |
 | [snakemake-hangs-after-a-partial-run](snakemake-hangs-after-a-partial-run.md) | The Snakemake example hangs after a partial run |  |
@@ -776,13 +779,14 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [task-commits-files-before-it-fails-for-another](task-commits-files-before-it-fails-for-another.md) | A task committed its files, and then failed for another one | `clean-retry-appends-twice-after-a-125`, `failed-tasks-redirected-output-commits` |
 | [two-files-get-one-inode](two-files-get-one-inode.md) **(open)** | Two files got one inode, and a write to one changed the other |  |
 | [two-nodes-both-win-one-rename](two-nodes-both-win-one-rename.md) | Several nodes were told that the same rename had succeeded |  |
-| [two-spellings-of-a-folder-mix-a-store](two-spellings-of-a-folder-mix-a-store.md) **(open)** | Two spellings of one `save_to` mixed a store's versions | `trailing-slash-takes-files-out-of-a-saved-store` |
+| [two-spellings-of-a-folder-mix-a-store](two-spellings-of-a-folder-mix-a-store.md) | Two spellings of one `save_to` mixed a store's versions | `trailing-slash-takes-files-out-of-a-saved-store` |
 | [unknown-status-is-taken-for-a-known-one](unknown-status-is-taken-for-a-known-one.md) **(open)** | An unknown exit status committed half a file, or failed a good one | `python-exception-commits-half-on-6.1`, `good-copy-fails-under-after-on-6.1`, `busy-node-loses-exit-statuses` |
 | [unlocked-range-stays-locked-for-other-nodes](unlocked-range-stays-locked-for-other-nodes.md) | An unlocked range stays locked for other nodes |  |
 | [unrelated-rule-decides-when-workers-end](unrelated-rule-decides-when-workers-end.md) | An unrelated `**` rule decided when workers end | `workers-end-before-their-folders-writer`, `two-steps-of-workers-wait-for-each-other`, `workers-beside-each-other-never-end` |
 | [unseen-damage-and-one-crash-lose-a-file](unseen-damage-and-one-crash-lose-a-file.md) **(open)** | Unseen damage and the loss of the other holder make a file unreadable |  |
 | [version-behind-takes-anothers-mode](version-behind-takes-anothers-mode.md) | A restored version had another file's mode and time | `restored-version-takes-anothers-mode-and-time` |
 | [wait-passes-a-late-half-filled-folder](wait-passes-a-late-half-filled-folder.md) | `weir wait` passed a folder that was still being filled |  |
+| [wait-saved-passes-a-file-that-was-just-closed](wait-saved-passes-a-file-that-was-just-closed.md) | `weir wait --saved` passed over a file that had just been closed |  |
 | [wait-saved-passes-half-of-a-ruled-store](wait-saved-passes-half-of-a-ruled-store.md) | `weir wait --saved` passed half of a store that had fired |  |
 | [wait-saved-takes-a-copy-of-what-never-came](wait-saved-takes-a-copy-of-what-never-came.md) **(open)** | `weir wait --saved` takes last night's copy of a result that never came | `wait-saved-ignores-a-directorys-writer` |
 | [wait-saved-takes-last-nights-copy](wait-saved-takes-last-nights-copy.md) | `weir wait --saved` took last night's copy | `wait-saved-passes-a-failed-remake`, `wait-saved-takes-last-nights-copy-beside-idle-workers`, `wait-saved-takes-last-nights-image-under-workers` |
@@ -801,4 +805,4 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [failed-repeats-hold-outlasts-a-reset](failed-repeats-hold-outlasts-a-reset.md) | A failed repeat's hold barred the next night's readers |  |
 | [forgotten-rewrites-end-a-loop-over-a-removed-list](forgotten-rewrites-end-a-loop-over-a-removed-list.md) **(open)** | Another file's rewrites ended a loop over a removed list |  |
 | [logged-tasks-directory-waits-for-its-own-reader](logged-tasks-directory-waits-for-its-own-reader.md) **(open)** | A logged task's directory waited for its own reader |  |
-| [wait-for-a-fifo-hangs-with-its-writer](wait-for-a-fifo-hangs-with-its-writer.md) **(open)** | A wait for a FIFO hung with its writer |  |
+| [wait-for-a-fifo-hangs-with-its-writer](wait-for-a-fifo-hangs-with-its-writer.md) | A wait for a FIFO hung with its writer |  |

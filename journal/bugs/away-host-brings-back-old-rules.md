@@ -11,3 +11,5 @@ The same happened if the rules were applied and discarded on a host and the clus
 `rules_that_a_host_applied_and_discarded_with_outlive_a_start_over_ssh`.
 
 **Cost.** Protocol 8. The dates are the hosts' own, and only grow on each. So a clock that is ahead by more than the time between two changes can still favour the older. A founder that restarts in the moment of founding goes by its own copy.
+
+**No test of the clocks.** The tests' hosts share one kernel, which has one wall clock.

@@ -9,3 +9,5 @@
 **Test.** `tasks endings::a_cancellation_that_reaches_the_command_first_still_fails_its_task`.
 
 **Cost.** Each task in a Slurm job, and its `"exit"` files, end half a second later.
+
+**Open** for a later signal, since nothing tells such an exit from a good one. `open commands::a_cancellation_fails_a_task_however_late_it_reaches_weir_run` is marked as known to fail.

@@ -10,3 +10,5 @@ To bar them only when a repeat starts would break less, but the catalog would ha
 **Test.** `retries fencing::a_daemon_of_an_attempt_that_succeeded_does_not_overwrite_its_repeat`, and the two after it.
 
 **Cost.** A daemon that needs the mount must start outside such a run. A node remembers the last 65,536 barred runs, which now include these successes. A process of an older one that has not used the mount yet is not barred.
+
+**No test of that bound.** It takes 65,536 runs on one node.

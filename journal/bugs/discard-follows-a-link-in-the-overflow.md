@@ -11,3 +11,5 @@
 **Limit.** Between two checks, servers still go by the path. So `weir up --overflow` refuses a path on which any user can rename a folder, which `commands as_root::an_overflow_is_refused_where_any_user_could_swap_its_folder` shows. A folder that only its group can write is accepted, as most projects' are.
 
 **Tests.** `commands as_root::a_discard_takes_only_weirs_own_from_the_overflow`.
+
+The swap in a group's folder has no test, since nothing outside a server can hold it between its check and its use of the path. To refuse such folders would refuse most projects' disks.

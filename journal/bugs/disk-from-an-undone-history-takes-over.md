@@ -11,3 +11,5 @@ a later term in the place of a committed entry is given up and replaced.
 **Test.** `disks old::a_disk_from_the_time_that_a_restore_has_undone_counts_as_old`.
 
 **Cost.** Terms can be large. Such a start may take one more election. It relies on the clock not being behind that of an earlier such start, and does not help [if the bookmarks' block device is rolled back too](backup-with-its-bookmarks-undoes-commits.md).
+
+**No test of the clocks.** The tests' hosts share one kernel, which has one wall clock.

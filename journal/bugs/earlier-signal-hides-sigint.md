@@ -8,3 +8,5 @@
 A signal that is sent straight to such a process still leaves no trace that a server could find.
 
 **Test.** `an_earlier_signal_does_not_hide_one_that_ends_the_wait`.
+
+`open commands::a_signal_that_is_sent_straight_to_a_program_ends_its_wait_after_an_earlier_one` is marked as known to fail.

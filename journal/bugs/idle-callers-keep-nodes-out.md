@@ -9,3 +9,5 @@
 **Test.** `commands`: `idle_callers_keep_no_command_out`, `callers_that_stall_in_their_hello_keep_no_command_out`.
 
 **Cost.** That name is sent in the clear, so one who can read the cluster's traffic can still delay others. What they cost stays bounded.
+
+That has no test, since it takes an attack with captured traffic.

@@ -14,3 +14,5 @@ An orphan's handle on an older version at first marked a plain `cp` too (`old-ha
 **Open.** If its shell has opened the file, as dash does, the false mark remains. An inode does not tell which of two handles a descriptor leads to, so both count.
 
 **Test.** `firing marks::an_inherited_input_passes_its_mark_on_outside_a_task`.
+
+The closed input and the false mark each have a test in `open marks`, which is marked as known to fail.

@@ -9,3 +9,5 @@
 **Test.** `commands`: `a_mount_that_is_detached_while_in_use_becomes_no_local_folder`.
 
 **Cost.** Root can still write there in the moment between its own `umount` and the server's waking. An immutable folder would close that, but could not be removed after a crash.
+
+`open as_root::root_cannot_write_below_a_mount_that_it_has_just_detached` shows that, and is marked as known to fail.

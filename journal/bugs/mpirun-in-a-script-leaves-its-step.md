@@ -11,3 +11,5 @@
 **Limit.** A plain `ssh HOST COMMAND` passes nothing on, so its command is outside any task.
 
 **Tests.** `tasks endings::what_a_task_starts_with_mpirun_on_another_host_is_refused`.
+
+`hosts ssh::what_a_task_starts_with_ssh_lists_no_half_scan` shows the limit, and is marked as known to fail.

@@ -8,10 +8,12 @@
 
 **Fix.** When a marked task ends, its `weir run` still has the pipe open, so the rest of the pipeline is still running. Those processes are found in `/proc` by their standard input, and they and their outputs are marked.
 
-**Cost.** One look at each of the host's processes, when a marked task ends whose output is a pipe. A job's log that is written through `tee` is marked too, as one that is written directly already was.
+That missed files that commit before the task ends, as with `| split` and `| sed Nq` (`pipelines-early-files-have-no-mark`). So the pipeline is also marked as soon as the task is, before the task gets the bytes.
 
-**Open.** Bytes that leave the host, pass through a socket or are kept in a variable cannot be followed: the program that writes them has nothing in common with the task that weir can see. Nor is a file marked that commits before the task ends.
-Independent testing showed that with `| split` and `| sed Nq`, and with a `dd` onto another node's mount (`pipelines-early-files-have-no-mark`): the mark is passed on only at the task's end, and on its own node.
-`cp <(weir run …) FILE` is missed too, since that pipe is nobody's standard input. So is `cat image | gzip` outside a task, where no task ends. None of these has a test.
+**Cost.** Two looks at each of the host's processes, for a marked task whose output is a pipe. A job's log that is written through `tee` is marked too, as one that is written directly already was.
 
-**Test.** `firing marks::a_mark_follows_a_pipe_out_of_its_task`.
+**Open.** Bytes that leave the host, pass through a socket or are kept in a variable cannot be followed: the program that writes them has nothing in common with the task that weir can see.
+Nor is a file marked that is written through another node's mount, or by a short program that a loop in the pipeline starts.
+`cp <(weir run …) FILE` is missed too, since that pipe is nobody's standard input. So is `cat image | gzip` outside a task, where `gzip` may not have started when `cat` opens the image.
+
+**Tests.** `firing marks::a_mark_follows_a_pipe_out_of_its_task` and `a_mark_reaches_a_pipelines_files_that_commit_before_its_task_ends`. Those in `open marks` are marked as known to fail.

@@ -6,7 +6,8 @@
 
 **Cause.** A pipe that is empty at the start passes for no input, unless a shell's command is seen to feed it. `srun` and `sshd` give every task such a pipe.
 
-**Open.** A named pipe and a process substitution [are fixed](retries-line-drops-streams-and-variables.md). These ways were weighed for the rest, and none was built:
+**Fix.** `weir run` opens the pipe once more, with `O_ASYNC`, so the kernel signals it for each write and for the last writer's close. A real-time signal keeps those apart.
+The first write is logged at once, so it counts for a task whose node is lost too. The line then has `--needs stdin`. These ways were rejected:
 
 | Way | Why not |
 |---|---|
@@ -14,4 +15,9 @@
 | Watch the pipe for a read with inotify | Each task would take one of its user's 128 instances from the programs. A lost node would still report nothing |
 | Relay the pipe through `weir run` | It would take bytes that a script's later commands are to read |
 
-**Test.** `open commands::a_line_refuses_to_run_without_what_its_caller_fed_the_task_later`, which is marked as known to fail.
+**Cost.** One descriptor, and one entry in the log at level 12 for a task that is fed. A line also refuses if its task was sent bytes that it never read.
+
+**Open.** A socket cannot be opened again, nor can another user's pipe, and the flags of the task's own descriptor are not weir's to change. A node can also be lost before the entry is logged.
+
+**Tests.** `retries lines::a_line_needs_a_pipe_that_was_empty_at_first_only_if_that_was_written_to` and `the_line_of_a_lost_task_needs_the_pipe_that_it_was_fed_through`.
+`open commands::a_line_refuses_to_run_without_what_its_caller_sent_through_a_socket_later` is marked as known to fail.

@@ -18,3 +18,5 @@ From dash or Python, a line appended to its failed attempt's half output on anot
 **Limit.** If a rule's writer also prints a result into such pipes, its line prints that to the terminal. To refuse it would refuse nearly every line of a night under `srun`.
 
 **Tests.** `retries lines::a_line_prints_into_the_same_file_on_another_disk` and `a_line_refuses_to_run_without_its_pipes_or_any_variable`.
+
+`open commands::a_writers_line_refuses_to_drop_what_it_printed_into_two_pipes` shows the limit, and is marked as known to fail.

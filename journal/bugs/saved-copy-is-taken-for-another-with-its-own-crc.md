@@ -12,3 +12,5 @@ A withdrawal still goes by the checksum. If it takes last night's copy for its o
 **Tests.** In `saving parked`: `files_that_end_in_their_own_checksums_are_told_apart`, `a_condensed_name_is_not_given_another_copy_of_its_size` and `a_condensed_name_keeps_its_copy_and_gets_it_when_it_comes_back`.
 
 **Cost.** The saver hashes what it copies. A saved file's record is about 20 bytes longer, and its condensed name no longer joins a run. Log format 7. Names that an earlier release condensed still go by their size.
+
+Those names have no test, since nothing that was stored of them tells a right copy from a wrong one.

@@ -9,3 +9,5 @@
 **Test.** `a_timer_ends_no_wait_while_the_server_is_short_of_descriptors`.
 
 **Cost.** A waiting process that is killed meanwhile dies only once the server has a descriptor.
+
+That has no test, since any descriptor that the server frees meanwhile ends it.

@@ -9,3 +9,5 @@
 **Test.** `commands`: `the_cleaning_of_var_tmp_spares_saved_files`.
 
 **Cost.** Cleaners that ignore the bit, such as `tmpreaper`, still need a `--data-dir` elsewhere.
+
+**No test of that.** Such a cleaner wipes the disks like any `rm`, which no program can prevent.

@@ -9,3 +9,5 @@ After about 7,700 failures in any steps, a step of six tasks was declared failed
 **Test.** `weir-core root::steps::tests::a_failure_past_the_limit_is_not_counted_beside_its_retry`.
 
 **Cost.** Up to 1 MiB for 65,536 keys. As before, `weir retries` does not list these tasks, and without `--task` their retries are not known as such.
+
+**No test of the omission.** It is a declared bound, which `weir retries` reports, and takes thousands of failed tasks.

@@ -13,3 +13,5 @@ and the last attempt from 0.4.0, failed or still running, answers for that night
 So a folder that had failed before such a reset passes for whole, as it did under 0.4.0. Remove it, or write it again.
 
 **Tests.** `commands upgrade::a_folder_that_failed_before_an_upgrade_stays_so_until_a_retry_succeeds` and `a_folder_whose_retry_had_not_succeeded_before_an_upgrade_is_not_whole`, on a cluster that 0.4.0 stored.
+
+The folder from before a reset has no test, since what 0.4.0 stored of it is just what it stored of a whole one.

@@ -9,3 +9,5 @@ It gave 0 while a retry filled the folder, and after its killed maker was writte
 **Fix.** The root remembers the last 32,768 failed attempts that no retry has made good, through write-offs and resets, and follows them to a running retry. A repeat that changes the folder logs that it answers for it.
 
 **Test.** `waits paths::a_folders_wait_lasts_while_a_retry_or_a_repeat_fills_it`, `a_failed_tasks_folder_stays_unfinished_until_it_is_written_again`.
+
+**Limit.** An older failure is forgotten, and its folder then passes for whole. That has no test, since it takes 32,768 failed tasks.

@@ -16,3 +16,5 @@ If the two times disagree, the wait gives 1. A folder is as new as its newest fi
 **Limit.** Without a reset, the cluster's last version of a name is tonight's. A cluster that 0.10.0 founded has no such time until its first reset at level 12.
 
 **Tests.** `saving proofs::last_nights_copy_does_not_stand_for_a_result_that_never_came`, `last_nights_result_is_not_tonights_for_being_saved_late` and `a_directorys_writer_may_still_bring_its_store`.
+
+`open levels::an_earlier_nights_copy_is_not_taken_for_tonights_after_an_upgrade` shows the limit, and is marked as known to fail.

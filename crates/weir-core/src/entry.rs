@@ -170,7 +170,7 @@ pub struct Generation {
     /// Its copy in the overflow. A committed one then has no holders.
     #[serde(default, deserialize_with = "crate::added")]
     pub stowed: Option<Box<Stowed>>,
-    /// Known only where some rule has `any_version`, from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    /// Known only where some rule has `keep`, from [`Level::SETTLED`](crate::Level::SETTLED) on.
     #[serde(
         default,
         deserialize_with = "crate::added",

@@ -18,6 +18,9 @@ pub struct Dates {
     pub named_at: u64,
     /// When its bytes first met a commit rule. Renames, links and their copies leave this as it is.
     pub written_at: u64,
+    /// It is unfinished, and came after a file of its name that was freed. So removing the name does not undo it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replaces_freed: bool,
 }
 
 impl Dates {

@@ -583,6 +583,9 @@ pub enum RootOp {
     /// Answered with [`Outcome::Numbers`]: one that is greater than every earlier answer. Only from
     /// [`Level::SETTLED`](crate::Level::SETTLED) on.
     Tick,
+    /// A running task's standard input, which was an empty pipe, has been written to. Only from
+    /// [`Level::SETTLED`](crate::Level::SETTLED) on.
+    Fed(TaskId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -227,6 +227,10 @@ impl<H: Host> Fs<H> {
         self.0.gate.clone().write_owned().await
     }
 
+    pub fn is_holding_changes(&self) -> bool {
+        self.0.gate.try_read().is_err()
+    }
+
     pub fn shards(&self) -> Vec<ShardId> {
         self.roster(|roster| roster.shards().collect())
     }

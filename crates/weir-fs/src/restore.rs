@@ -176,6 +176,7 @@ impl<H: Host> Fs<H> {
         let former = file.previous.as_ref().and_then(|it| it.former.as_ref());
         if former.is_some_and(|it| it.place != Some((found.dir, name.into())))
             || file.current.growing_behind().is_some()
+            || file.current.dates.replaces_freed && file.previous.is_none()
         {
             return false;
         }

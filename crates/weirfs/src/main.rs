@@ -23,6 +23,7 @@ mod record_files;
 mod rules;
 mod sentence;
 mod server;
+mod shared_disk;
 mod task;
 mod text;
 

@@ -4,17 +4,14 @@ use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
-use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, Dir, Mode, unlinkat};
 use weir_net::Cluster;
 use weir_net::trust::open_own_folder;
 
+use crate::shared_disk::with_limit;
 use crate::text;
-
-const CALL_LIMIT: Duration = Duration::from_secs(5);
 
 pub fn parse(text: &str) -> Result<PathBuf> {
     let path = std::path::absolute(text)?;
@@ -134,18 +131,5 @@ fn unless_gone(removed: io::Result<()>) -> io::Result<()> {
     match removed {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed,
-    }
-}
-
-/// Gives up on `work` once it has not said for a while that it has got on.
-fn with_limit(work: impl FnOnce(&dyn Fn()) -> std::io::Result<()> + Send + 'static) -> Result<()> {
-    let (tell, news) = mpsc::channel();
-    std::thread::spawn(move || tell.send(Some(work(&|| drop(tell.send(None))))));
-    loop {
-        let heard =
-            news.recv_timeout(CALL_LIMIT).map_err(|_| anyhow!("its disk does not answer"))?;
-        if let Some(outcome) = heard {
-            return Ok(outcome?);
-        }
     }
 }

@@ -10,6 +10,7 @@ use weir_net::NodeSpec;
 use weir_rules::Pipeline;
 
 use crate::paths::{self, Mounts};
+use crate::shared_disk::with_limit;
 use crate::text;
 
 /// The rules in `file` as servers take them: TOML, with each `save_to` made absolute.
@@ -17,10 +18,17 @@ use crate::text;
 /// Each folder gets one spelling, since the saver keeps order only among the debts that have the same.
 pub fn for_servers(file: &Path, mounts: &Mounts) -> Result<String> {
     let mut pipeline = read(file, mounts)?;
-    let mut spellings = HashMap::new();
+    let is_alone = pipeline.targets().len() == 1;
+    let (mut folders, mut spellings) = (HashMap::new(), HashMap::new());
     for save_to in pipeline.files.iter_mut().filter_map(|rule| rule.save_to.as_mut()) {
         let absolute = std::path::absolute(&save_to).context("cannot tell where save_to is")?;
-        let absolute = spellings.entry(paths::real(&absolute)).or_insert(absolute);
+        // A folder that hangs is known by its name alone.
+        let folder = folders.entry(absolute.clone()).or_insert_with(|| {
+            let path = absolute.clone();
+            let real = (!is_alone).then(|| with_limit(move |_| Ok(paths::real(&path))).ok());
+            real.flatten().unwrap_or(absolute.clone())
+        });
+        let absolute = spellings.entry(folder.clone()).or_insert(absolute);
         *save_to = absolute.to_str().context("the path of save_to must be UTF-8")?.to_owned();
     }
     Ok(pipeline.to_toml())

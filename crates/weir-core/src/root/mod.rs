@@ -188,6 +188,7 @@ impl Root {
                 self.change(Change::SucceededAt(step, succeeded.then_some(output.version)), output);
             }
             RootOp::Reset { steps } => self.reset(&steps, output),
+            RootOp::Fed(task) => self.steps.note_fed(task),
             RootOp::WriteOff { tasks } => self.steps.write_off(tasks),
             RootOp::Drain { node } => self.drain(node, output)?,
             RootOp::Remove { node } => {

@@ -160,6 +160,12 @@ impl Steps {
             && self.running_with(launch.key).next().is_none()
     }
 
+    pub fn note_fed(&mut self, task: TaskId) {
+        if let Some((_, launch)) = self.launches.get_mut(&task) {
+            launch.setting.input = crate::Stdin::Spent;
+        }
+    }
+
     /// Returns its step.
     pub fn end(
         &mut self,

@@ -66,7 +66,7 @@ impl Shard {
             )));
         }
         committed.state = State::Committed(sum);
-        committed.start_bytes = 0;
+        (committed.start_bytes, committed.dates.replaces_freed) = (0, false);
         if !made_from.is_empty() {
             committed.made_from.extend(made_from);
             committed.made_from.sort_unstable();

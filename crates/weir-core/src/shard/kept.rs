@@ -8,8 +8,8 @@ use super::Shard;
 use super::legacy::Since;
 use crate::output::Output;
 use crate::{
-    Answer, Attempt, DirId, Entry, File, Former, GenId, Generation, Kind, Meta, Name, Refusal,
-    State,
+    Answer, Attempt, Dates, DirId, Entry, File, Former, GenId, Generation, Kind, Meta, Name,
+    Refusal, State,
 };
 
 #[derive(Default)]
@@ -18,12 +18,14 @@ pub(super) struct Kept {
     brought: Vec<Generation>,
     /// See [`Generation::behind`].
     pub unfinished: Vec<Generation>,
+    replaces_freed: bool,
 }
 
 impl Kept {
     pub fn behind(self, current: Generation) -> File {
-        let Self { previous, brought, unfinished } = self;
-        File { current: Generation { brought, behind: unfinished, ..current }, previous }
+        let Self { previous, brought, unfinished, replaces_freed } = self;
+        let dates = Dates { replaces_freed, ..current.dates };
+        File { current: Generation { brought, behind: unfinished, dates, ..current }, previous }
     }
 }
 
@@ -46,13 +48,16 @@ impl Shard {
         };
         let brought = std::mem::take(&mut current.brought);
         if !matches!(current.state, State::Committed(_)) {
+            let replaces_freed = current.dates.replaces_freed
+                || matches!(current.state, State::Freed(_))
+                    && self.following.is(Since::RewritesRecallFreeing);
             let mut unfinished = current.behind;
             unfinished.retain(|it| it.state == State::Growing || it.is_nobodys());
-            return Kept { previous, brought, unfinished };
+            return Kept { previous, brought, unfinished, replaces_freed };
         }
         let place = self.dir(dir).is_ok_and(|dir| dir.info.exists).then(|| (dir, name.clone()));
         current.former = self.keeps_all().then(|| Box::new(Former::at(place, entry.meta)));
-        Kept { previous: Some(Box::new(current)), brought, unfinished: Vec::new() }
+        Kept { previous: Some(Box::new(current)), brought, ..Kept::default() }
     }
 
     /// What is kept after a rename of `source` over `target`.
@@ -76,7 +81,12 @@ impl Shard {
         if !self.keeps_all() {
             brought.drain(..).for_each(|source| output.release(&source));
         }
-        Kept { previous, brought, unfinished: target.unfinished }
+        Kept {
+            previous,
+            brought,
+            unfinished: target.unfinished,
+            replaces_freed: target.replaces_freed,
+        }
     }
 
     /// Puts the previous generation back in place of a failed one. A renamed file goes back to the

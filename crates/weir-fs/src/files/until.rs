@@ -24,7 +24,7 @@ impl<H: Host> Fs<H> {
         if !self.dates_files() || self.pipeline().any_version_kept_until(path).is_none() {
             return Ok(());
         }
-        self.log_dates(kept, Dates { named_at: self.tick().await?, written_at: 0 }).await
+        self.log_dates(kept, Dates { named_at: self.tick().await?, ..Dates::default() }).await
     }
 
     /// Comes before a commit. Any file may be renamed later to a path that others are kept until.
@@ -32,7 +32,7 @@ impl<H: Host> Fs<H> {
         if !self.dates_files() {
             return Ok(());
         }
-        self.log_dates(file, Dates { named_at: 0, written_at: self.tick().await? }).await
+        self.log_dates(file, Dates { written_at: self.tick().await?, ..Dates::default() }).await
     }
 
     /// A `copy` that a rename or a link makes of `original` is no newer than that.

@@ -172,6 +172,12 @@ impl Mount {
         self.fs.node.end_removals(|it| it.pid.is_some_and(|pid| pids.contains(&pid))).await
     }
 
+    /// Waits for the commits that are on their way here. A `close`, or its program's end, does not.
+    pub async fn settle(&self, saved_only: bool) {
+        let pipeline = self.fs.node.pipeline();
+        self.fs.growing_files.settle(|path| !saved_only || pipeline.save_to(path).is_some()).await;
+    }
+
     /// Whether a file grows here that a new task of `step` may have to close.
     pub fn awaits_task_of(&self, step: &str) -> bool {
         let pipeline = self.fs.node.pipeline();

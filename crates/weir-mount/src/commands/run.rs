@@ -76,6 +76,7 @@ impl Task {
             fs.callers.totals(&step),
             true,
         );
+        handed_marks::follow_pipe(&fs, &state, pid);
         Box::pin(handed_marks::inherit(&fs, &state, pid)).await;
         count_input(&fs, &state, pid).await;
         fs.callers.tasks.insert(pid, state.clone());
@@ -139,6 +140,17 @@ impl Task {
     /// Returns once it has been fenced and its programs are to be ended. The cause completes "it …".
     pub async fn stopped(&self) -> Arc<str> {
         self.run.stopped.wait().await.clone()
+    }
+
+    /// Logs that its standard input has been written to.
+    pub fn log_fed(&self) -> tokio::task::JoinHandle<()> {
+        let (node, op) = (self.fs.node.clone(), weir_core::RootOp::Fed(self.run.task));
+        self.fs.runtime.spawn(async move {
+            // Only a retired node is refused.
+            if node.call(weir_core::Request::Root(op)).await.is_ok() {
+                tracing::debug!("a task has been fed through its standard input");
+            }
+        })
     }
 
     /// Tells it from the mount's other tasks.

@@ -1,17 +1,20 @@
 //! Letting a `close` take effect. Its RELEASE comes after it has returned.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, timeout, timeout_at};
+use weir_core::Name;
 use weir_node::Node;
 use weir_node::awaiting::are_committed;
 use weir_rules::FileCommit;
 use weir_tasks::{Event, Phase};
 
-use crate::growing::file::{GrowingFile, State};
+use crate::growing::file::{GrowingFile, GrowingFiles, State};
 use crate::growing::write_handle::WriteHandle;
-use crate::tasks::task::TaskState;
+use crate::tasks::task::{ENDED_AT_ONCE, TaskState};
 
 /// How long after a `close` its RELEASE is expected. The kernel queues it before `close` returns,
 /// so only a race between the mount's threads lets a later call overtake it.
@@ -147,6 +150,43 @@ impl GrowingFile {
             self.judged().await;
         }
         self.logged_if_decided().await
+    }
+}
+
+impl GrowingFiles {
+    /// Returns once the log has the end of each file at such a path whose writers have done their part by now.
+    pub async fn settle(&self, is_it: impl Fn(&Name) -> bool) {
+        let pipeline = self.node.pipeline();
+        let all = self.all_awake().into_iter();
+        let (flags, mut others): (Vec<_>, Vec<_>) =
+            all.partition(|it| pipeline.may_be_flag(&it.named.path()));
+        others.retain(|it| is_it(&it.named.path()));
+        for some in [flags, others] {
+            let settle =
+                |growing: Arc<GrowingFile>| async move { growing.settle(&self.node).await };
+            stream::iter(some).for_each_concurrent(ENDED_AT_ONCE, settle).await;
+        }
+    }
+}
+
+impl GrowingFile {
+    async fn settle(&self, node: &Node) {
+        self.await_release().await;
+        if self.is_open() {
+            return;
+        }
+        let conclusion = async {
+            // Outside `weir run`, a task's end is seen only after its process has been collected.
+            let authors = self.state.borrow().authors.clone();
+            if !authors.is_empty()
+                && authors.iter().all(|it| it.task.step.is_none() && !it.life.is_running())
+            {
+                self.until(|it| !it.growth.is_growing() || !it.growth.has_running_task()).await;
+            }
+            self.conclude(node).await
+        };
+        drop(timeout(LAST_RELEASE_LAG, conclusion).await);
+        self.logged_if_decided().await;
     }
 }
 

@@ -49,7 +49,7 @@ impl GrowingFiles {
         self.mark_tasks(vec![task.clone()], mark).await;
     }
 
-    /// Marks `tasks`, their open outputs, the tasks here that follow those, and so on.
+    /// Marks `tasks`, their open outputs, the tasks here that follow those or read their pipes, and so on.
     async fn mark_tasks(&self, mut tasks: Vec<Arc<TaskState>>, mark: &Mark) {
         let (mut keys, mut ids) = (HashSet::new(), HashSet::new());
         let (mut marked_tasks, mut marked_files) = (Vec::new(), Vec::new());
@@ -59,7 +59,12 @@ impl GrowingFiles {
                 break;
             }
             tasks.iter().for_each(|task| _ = Mark::add(&mut task.gaps.mark.lock(), mark));
-            marked_tasks.append(&mut tasks);
+            for task in std::mem::take(&mut tasks) {
+                if let Some(piped) = task.piped.get() {
+                    tasks.extend(Box::pin(piped.tasks()).await);
+                }
+                marked_tasks.push(task);
+            }
             let mut open = self.all_awake();
             open.retain(|file| {
                 file.is_open()

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -64,6 +64,20 @@ pub(crate) trait Output: Send + Sync {
     fn is_shared(&self) -> bool;
 }
 
+/// The tasks that follow one in a shell's pipeline. They are looked for once, when it is first marked.
+pub(crate) struct Piped {
+    pub find: Arc<dyn Fn() -> Vec<Weak<TaskState>> + Send + Sync>,
+    pub found: tokio::sync::OnceCell<Vec<Weak<TaskState>>>,
+}
+
+impl Piped {
+    pub async fn tasks(&self) -> impl Iterator<Item = Arc<TaskState>> {
+        let find = self.find.clone();
+        let look = async || tokio::task::spawn_blocking(move || find()).await.unwrap_or_default();
+        self.found.get_or_init(look).await.iter().filter_map(Weak::upgrade)
+    }
+}
+
 /// What the mount keeps about a task.
 pub(crate) struct TaskState {
     pub key: u64,
@@ -85,6 +99,8 @@ pub(crate) struct TaskState {
     pub remade: Remade,
     pub sources: Sources,
     pub gaps: Gaps,
+    /// Set under `weir run`.
+    pub piped: OnceLock<Box<Piped>>,
     pub others: OtherAttempts,
     pub reads: Reads,
     /// The last that it opened of the files that a rule is to free.
@@ -158,6 +174,7 @@ impl TaskState {
             remade: Remade::default(),
             sources,
             gaps,
+            piped: OnceLock::new(),
             others,
             reads: Reads::default(),
             last_input: Mutex::default(),

@@ -115,6 +115,8 @@ pub enum Ask {
     ForTask { pid: u32 },
     /// Nothing, once the catalog knows which of its files the overflow lacks. It needs level 12.
     SeekMissing,
+    /// Nothing, once the commits that are on their way on this node are logged. It needs level 12.
+    Settle { saved_only: bool },
 }
 
 /// How one server is.

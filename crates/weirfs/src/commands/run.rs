@@ -21,8 +21,8 @@ use crate::task::helpers::{Daemons, Helpers};
 use crate::task::opening::Opening;
 use crate::task::supervise::{Attendant, Signals, Supervised, supervise};
 use crate::task::{
-    Begin, Begun, Ended, Ending, Notice, Passed, Report, SOCKET_NAME, SocketPath, WillRead, launch,
-    preload, setting, sight, to_line,
+    Begin, Begun, Ended, Ending, Fed, Notice, Passed, Report, SOCKET_NAME, SocketPath, WillRead,
+    launch, preload, setting, sight, to_line,
 };
 use crate::{folder, paths, text};
 
@@ -197,6 +197,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         will_read_bytes: args.will_read_bytes,
     })?;
     let begun = begun.map_err(|refusal| anyhow!(refusal))?;
+    server.asks_if_fed = begun.asks_if_fed;
     if begun.rings != weir_preload::ring::LEND && !args.no_preload {
         eprintln!("weir: node {} runs another release, so small calls will be slower", node.name);
     }
@@ -330,6 +331,7 @@ struct Server<'n> {
     /// What has come of its next line.
     line: Vec<u8>,
     has_said_stop: bool,
+    asks_if_fed: bool,
 }
 
 impl AsFd for Server<'_> {
@@ -339,10 +341,16 @@ impl AsFd for Server<'_> {
 }
 
 impl Attendant for Server<'_> {
-    /// A server that is not listening must not hold the next signal up.
     fn passed(&self, passed: Passed) {
-        let line = to_line(&passed).unwrap_or_default();
-        _ = rustix::net::send(self, &line, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+        self.mention(&passed);
+    }
+
+    fn asks_if_fed(&self) -> bool {
+        self.asks_if_fed
+    }
+
+    fn fed(&self) {
+        self.mention(&Fed { is_fed: true });
     }
 
     fn has_said_stop(&self) -> bool {
@@ -367,7 +375,14 @@ impl<'n> Server<'n> {
             socket: BufReader::new(socket),
             line: Vec::new(),
             has_said_stop: false,
+            asks_if_fed: false,
         }
+    }
+
+    /// A server that is not listening must not hold the next signal up.
+    fn mention(&self, message: &impl Serialize) {
+        let line = to_line(message).unwrap_or_default();
+        _ = rustix::net::send(self, &line, SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
     }
 
     /// Takes the line that has come, if it is a whole notice.

@@ -103,23 +103,16 @@ impl Server {
 
     /// Refuses a saved store that a process has left unfinished, since its copy looks whole.
     async fn check_stores_fillers(&self) -> Result<()> {
-        let (pipeline, mut pending) = (self.node.pipeline(), vec![(DirId::ROOT, Name::default())]);
-        while let Some((dir, path)) = pending.pop() {
-            self.node.sync(Topic::Dir(dir)).await;
-            let filler = self.node.look(dir, |view| {
-                pending.extend(view.entries().filter_map(|(name, entry)| {
-                    let Kind::Dir(below) = entry.kind else { return None };
-                    Some((below, path.join(&name))).filter(|it| pipeline.saves_within(&it.1))
-                }));
-                view.info().filler_at(&path)
-            });
-            if let Some(filler) = filler.await
-                && pipeline.is_declared_store(&path)
-            {
-                self.check_filler(filler).with_context(|| paths::show(&path))?;
-            }
-        }
-        Ok(())
+        let mut fillers = Vec::new();
+        self.visit_saving_dirs(|path, view| {
+            fillers.extend(view.info().filler_at(path).map(|it| (path.clone(), it)))
+        })
+        .await;
+        let pipeline = self.node.pipeline();
+        let mut of_stores =
+            fillers.into_iter().filter(|(path, _)| pipeline.is_declared_store(path));
+        of_stores
+            .try_for_each(|(path, it)| self.check_filler(it).with_context(|| paths::show(&path)))
     }
 
     async fn wait_for_target(

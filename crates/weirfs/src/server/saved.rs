@@ -1,5 +1,6 @@
 //! `weir wait --saved`, and the mark by which `weir down` knows that results may be unsaved.
 
+mod arriving;
 mod deleted;
 mod leftovers;
 mod parts;
@@ -42,7 +43,7 @@ impl Server {
         }
     }
 
-    /// The top of the mount stands for all that is committed by now.
+    /// The top of the mount stands for all that has met its rule by now.
     ///
     /// The proof is made last: whatever a wait has let change is judged afresh.
     pub(super) async fn wait_saved(&self, path: &Name, caller: Option<Attempt>) -> Result<()> {
@@ -51,6 +52,10 @@ impl Server {
             bail!("{why}, and run `weir apply`");
         }
         if path.is_empty() {
+            // `weir down` has done that, and now holds all commits up.
+            if !self.node.is_holding_changes() {
+                Box::pin(self.await_arriving()).await;
+            }
             // What is on its way may be in the copy by then.
             drop(self.node.await_saved(path).await);
             Box::pin(self.check_leftovers()).await?;

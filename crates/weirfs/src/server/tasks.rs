@@ -13,14 +13,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
-use weir_core::{Launch, StepState};
+use weir_core::{Launch, Level, Stdin, StepState};
 use weir_mount::{Task, TaskEnd, TaskReport};
 use weir_rules::Pattern;
 
 use super::Server;
 use super::long_waits::LongWaits;
 use crate::task::{
-    Begin, Begun, Ended, Ending, FirstLine, LaterLine, Notice, Report, SocketPath, WillRead,
+    Begin, Begun, Ended, Ending, Fed, FirstLine, LaterLine, Notice, Report, SocketPath, WillRead,
     to_line,
 };
 use crate::text;
@@ -90,13 +90,15 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
         () = server.node.serving() => {}
         _ = socket.fill_buf() => return Ok(()),
     }
+    let asks_if_fed = launch.setting.input == Stdin::Empty
+        && server.node.roster(|roster| roster.level) >= Level::SETTLED;
     let task = match begin(server, &step, launch, socket.get_ref()).await {
         Ok(task) => task,
         Err(refusal) => return send(&mut socket, &Err::<Begun, _>(refusal)).await,
     };
     // `weir run` has checked them.
     drop(will_read(server, socket.get_ref(), &patterns, bytes));
-    let key = task.key();
+    let (key, mut feeding) = (task.key(), None);
     server.record.begin_task(key, &step);
     let run = async {
         let is_late = task.started.step == StepState::Succeeded;
@@ -106,6 +108,7 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
             is_late,
             attempt,
             rings: weir_preload::ring::LEND,
+            asks_if_fed,
         };
         send(&mut socket, &Ok::<_, String>(begun)).await?;
         let (mut long_waits, mut is_stopped) = (LongWaits::of(key), false);
@@ -122,6 +125,7 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
             }
             match receive(&mut socket).await? {
                 LaterLine::Passed(passed) => server.mount.signal_sent(passed.pid, passed.signal),
+                LaterLine::Fed(Fed { is_fed }) => feeding = is_fed.then(|| task.log_fed()),
                 LaterLine::Ended(ended) => break ended,
             }
         };
@@ -133,6 +137,12 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
         Ok((Ending::Signalled(signal), input)) => (TaskEnd::Signalled(signal), input),
         Err(_) => (TaskEnd::Vanished, false),
     };
+    if let Some(logged) = feeding {
+        tokio::select! {
+            _ = logged => {}
+            _ = socket.fill_buf() => {}
+        }
+    }
     if server.check_mount().await.is_err() {
         server.fail_tasks();
     }

@@ -58,6 +58,7 @@ impl Server {
         let (mut added, mut left) = (Vec::new(), 0);
         for found in new {
             if is_culprit(attempt(&found))
+                && found.entry.generations().all(|it| !it.dates.replaces_freed)
                 && !self.may_have_been_freed(&top.join(&found.path)).await
             {
                 added.push(found);
@@ -88,7 +89,8 @@ impl Server {
         Ok(Restored { files: restored, removed, left })
     }
 
-    /// Whether a saved store may have had a version of `path` that was freed, of which a rewrite keeps no trace.
+    /// Whether a saved store may have had a version of `path` that was freed, of which a rewrite before level 12
+    /// keeps no trace.
     async fn may_have_been_freed(&self, path: &Name) -> bool {
         let pipeline = self.node.pipeline();
         pipeline.store_of(path).is_some()

@@ -1,6 +1,7 @@
 //! What `weir run` and its node's server say to each other, one JSON line at a time, over a Unix
 //! socket in the node's `data_dir`. The connection lasts as long as the task.
 
+mod feeding;
 pub mod helpers;
 pub mod launch;
 pub mod opening;
@@ -57,6 +58,9 @@ pub struct Begun {
     pub attempt: u64,
     /// The server's [`weir_preload::ring::LEND`], which names the layout of its rings.
     pub rings: u32,
+    /// Whether it wants to be sent [`Fed`].
+    #[serde(default)]
+    pub asks_if_fed: bool,
 }
 
 #[derive(Deserialize)]
@@ -64,6 +68,13 @@ pub struct Begun {
 pub enum LaterLine {
     Passed(Passed),
     Ended(Ended),
+    Fed(Fed),
+}
+
+/// The task's standard input, which was an empty pipe, has been written to. There is no answer.
+#[derive(Serialize, Deserialize)]
+pub struct Fed {
+    pub is_fed: bool,
 }
 
 /// `weir run` has passed a signal on to its command. There is no answer.

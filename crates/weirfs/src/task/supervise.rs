@@ -16,6 +16,7 @@ use rustix::process::{
     WaitOptions, getpid, getppid, set_child_subreaper, set_parent_process_death_signal, wait,
 };
 
+use super::feeding::{Watch, is_from_watch};
 use super::helpers::Helpers;
 use super::{Ending, Passed};
 
@@ -78,6 +79,9 @@ impl Signals {
 /// The task's server, while its command runs. Nothing here may block.
 pub trait Attendant: AsFd {
     fn passed(&self, passed: Passed);
+    /// Whether it wants to hear of the first write to the task's standard input.
+    fn asks_if_fed(&self) -> bool;
+    fn fed(&self);
     /// Whether the task's processes are to be ended.
     fn has_said_stop(&self) -> bool;
     /// It has said something. False once it has hung up.
@@ -109,10 +113,15 @@ pub fn supervise(
         }
         Ok(inherited.thread_set_mask()?)
     };
+    let mut watch = server.asks_if_fed().then(Watch::begin).flatten();
+    if watch.take_if(|it| it.has_bytes()).is_some() {
+        server.fed();
+    }
     // SAFETY: `prepare` makes three system calls, and neither allocates nor locks.
     let child = unsafe { command.pre_exec(prepare) }.spawn();
-    let supervised =
-        child.and_then(|child| relay(&signals, Pid::from_raw(child.id() as i32), helpers, server));
+    let supervised = child.and_then(|child| {
+        relay(&signals, Pid::from_raw(child.id() as i32), helpers, watch, server)
+    });
     if supervised.is_err() {
         inherited.thread_set_mask()?;
     }
@@ -123,6 +132,7 @@ fn relay(
     signals: &SignalFd,
     child: Pid,
     helpers: Helpers,
+    mut watch: Option<Watch>,
     server: &mut impl Attendant,
 ) -> io::Result<Supervised> {
     let mut family =
@@ -140,7 +150,8 @@ fn relay(
             if may_succeed && family.has_children && !server.has_said_stop() {
                 patience = family.helpers.remain();
             }
-            if patience.is_none() {
+            // The signal of a write may be waiting behind that of the command's end.
+            if patience.is_none() && (watch.is_none() || !is_waiting(signals)) {
                 return Ok(Supervised { command, interrupted_by, reaped: family.reaped.into() });
             }
         }
@@ -159,6 +170,12 @@ fn relay(
             Ok(None) | Err(nix::Error::EINTR) => continue,
             Err(error) => return Err(error.into()),
         };
+        if is_from_watch(&info) {
+            if watch.take_if(Watch::hear).is_some() {
+                server.fed();
+            }
+            continue;
+        }
         let signal = info.ssi_signo as i32;
         if signal == libc::SIGCHLD {
             family.reap();
@@ -180,6 +197,11 @@ fn relay(
         }
         server.passed(Passed { pid: child.as_raw().cast_unsigned(), signal });
     }
+}
+
+fn is_waiting(signals: &SignalFd) -> bool {
+    let mut watched = [PollFd::new(signals, PollFlags::IN)];
+    poll(&mut watched, Some(&Default::default())).is_ok_and(|ready| ready > 0)
 }
 
 /// The command, and this process's other children.

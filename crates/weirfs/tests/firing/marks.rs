@@ -123,6 +123,16 @@ fn a_mark_follows_a_pipe_out_of_its_task() {
 }
 
 #[test]
+fn a_mark_reaches_a_pipelines_files_that_commit_before_its_task_ends() {
+    let cluster = with_short_scan();
+    for (rest, name) in [("sed 1q > a", "a"), ("split -l 1 - part", "partaa")] {
+        let end = format!("until test -s {name}; do sleep 0.05; done; $WEIR wait {name}");
+        with_tasks(&cluster, &format!("run r 'cat scan/* scan/* | cat; {end}' | {rest}"));
+        assert_marked(&cluster, name);
+    }
+}
+
+#[test]
 fn an_inherited_input_passes_its_mark_on_outside_a_task() {
     let cluster = with_short_scan();
     cluster.task(0, "r", "cat scan/* > image").succeeds();

@@ -314,3 +314,23 @@ fn a_lost_host_does_not_keep_another_from_starting_again() {
     site.on(LOGIN, "weir up").fails_with("1 of 2 hosts did not start: h4");
     wait_until("h2", || site.on(LOGIN, "weir status").wait().stdout.contains("3 of 4 nodes up"));
 }
+
+#[test]
+fn a_job_that_ends_without_its_results_has_failed() {
+    let site = Site::new(3).with_slurm();
+    site.write("night.toml", "[[files]]\npath = '*'\nsave_to = 'results'\n");
+    site.write("results", "in the way");
+    let script = "weir up --pipeline night.toml --memory 64MiB
+         weir run --step any -- bash -c 'echo sky > $WEIR_MOUNT/image'
+         echo ready";
+    let job = submit(&site, "--nodes 3", script);
+    wait_until_ready(&site, &job);
+    wait_until("the job's end", || has_ended(&site, &job));
+    let facts = site.on(LOGIN, &format!("scontrol show job {job}")).succeeds();
+    let answers = weir_testkit::Answers { right: false, wrong: true };
+    weir_testkit::known_bug(
+        "job-ends-well-without-its-results",
+        facts.contains("JobState=COMPLETED"),
+        answers,
+    );
+}

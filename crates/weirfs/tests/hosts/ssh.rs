@@ -357,3 +357,19 @@ fn a_hold_that_is_refused_from_a_login_host_is_not_remembered() {
     on(&site, LOGIN, "weir up --max-level 11").fails();
     on(&site, LOGIN, "weir up").succeeds();
 }
+
+#[test]
+fn what_a_task_starts_with_ssh_lists_no_half_scan() {
+    let site = site(3, "h1\nh2\nh3\n");
+    site.write(
+        "night.toml",
+        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.files = 2 }]",
+    );
+    on(&site, LOGIN, &format!("{UP} --pipeline night.toml")).succeeds();
+    task(&site, "h1", "w", "mkdir scan; echo > scan/1").succeeds();
+    let list = r#"ssh -F $OLDPWD/ssh_config h2 "ls ${WEIR_MOUNT@Q}/scan > $OLDPWD/listed""#;
+    task(&site, "h1", "r", list).wait();
+    let listed = site.read("listed");
+    let answers = weir_testkit::Answers { right: "", wrong: "1\n" };
+    weir_testkit::known_bug("mpirun-in-a-script-leaves-its-step", &*listed, answers);
+}

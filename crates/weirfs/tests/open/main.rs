@@ -10,6 +10,7 @@ mod firing;
 mod handles;
 mod levels;
 mod locks;
+mod marks;
 mod saving;
 mod steps;
 

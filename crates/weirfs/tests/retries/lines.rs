@@ -221,3 +221,43 @@ fn a_stat_that_waits_for_a_retry_outlasts_its_drafts() {
     resumed(retry).succeeds();
     assert_eq!(reader.succeeds(), "4\n");
 }
+
+#[test]
+fn a_line_needs_a_pipe_that_was_empty_at_first_only_if_that_was_written_to() {
+    let cluster = Cluster::builder(WEIR, REPEATABLE).nodes(4).start();
+    let needs = || cluster.weir(&["retries"]).succeeds().matches("--needs stdin").count();
+    let start = |id| paused(named(&cluster, 3, "w", id, &format!("{PAUSE}; false")));
+    let mut closed = start("closed");
+    closed.close_input();
+    closed.fails();
+    assert_eq!(needs(), 0);
+
+    resumed(start("fed")).fails();
+    assert_eq!(needs(), 1);
+
+    // Its `weir run` learns of the write, the close and the end at once.
+    let line = format!("{PAUSE}; cat; touch $SCRATCH/read; false");
+    let mut late = paused(named(&cluster, 3, "w", "late", &line));
+    late.signal(weir_testkit::Signal::STOP);
+    late.send_line("");
+    late.close_input();
+    wait_until("the read", || cluster.scratch().join("read").exists());
+    late.signal(weir_testkit::Signal::CONT);
+    late.fails();
+    assert_eq!(needs(), 2);
+}
+
+#[test]
+fn the_line_of_a_lost_task_needs_the_pipe_that_it_was_fed_through() {
+    let cluster = Cluster::builder(WEIR, REPEATABLE)
+        .nodes(4)
+        .env("WEIR_LOG", "weir_mount::commands::run=debug")
+        .start();
+    let _idle = paused(named(&cluster, 3, "w", "idle", PAUSE));
+    let line = format!("{PAUSE}; sleep 600");
+    let _fed = resumed(paused(named(&cluster, 3, "w", "fed", &line)));
+    wait_until("the log to hear of it", || cluster.logs().contains("has been fed"));
+    cluster.kill(3);
+    wait_until("their loss", || awaited(&cluster) == 2);
+    assert_eq!(cluster.weir(&["retries"]).succeeds().matches("--needs stdin").count(), 1);
+}

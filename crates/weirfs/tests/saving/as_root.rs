@@ -123,3 +123,13 @@ fn a_disk_that_the_host_lists_is_missed_though_it_has_never_been_seen() {
         mount --bind archive disk; $WEIR wait --saved; ls archive/results"#;
     assert_eq!(with_mounts(line).succeeds(), "a\n");
 }
+
+#[test]
+fn rules_are_applied_while_an_archive_hangs() {
+    let line = r#"mkdir disk; up
+        exec 9<>/dev/fuse; mount -i -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 hung disk
+        echo 'files = [{ path = "a", save_to = "other" }, { path = "b", save_to = "disk/results" }]' > new.toml
+        for rules in rules.toml new.toml; do timeout -s KILL 20 $WEIR apply $rules >&2 9>&-; done
+        write a; $WEIR wait --saved a; ls other"#;
+    assert_eq!(with_mounts(line).succeeds(), "a\n");
+}

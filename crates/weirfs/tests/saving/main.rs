@@ -1,5 +1,6 @@
 //! What `save_to` has confirmed is in the archive.
 
+mod arriving;
 mod as_root;
 mod contents;
 mod discarding;

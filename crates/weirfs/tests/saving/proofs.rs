@@ -219,3 +219,38 @@ fn a_restore_does_not_take_the_rewrite_of_a_freed_chunk_for_a_new_file() {
     assert_says(&cluster.weir(&["salvage", "--restore", "out/z"]).fails(), "1 failed file");
     assert_eq!(saved(&cluster, "out/z"), ["chunk: old", "index: old"]);
 }
+
+/// A task has failed in a rewrite of the store `out/z`, whose chunk had been freed.
+fn with_failed_rewrite(save_to: &str) -> Cluster {
+    let rules = format!("steps.image.retry = 'clean'
+        files = [{{ path = 'out/*'{save_to} }},
+        {{ path = 'out/*/chunk*', writer = 'image', readers = ['r'], keep = 'until-read'{save_to} }}]");
+    let cluster = start(Cluster::builder(WEIR, &rules));
+    named_task(&cluster, 0, "1", "mkdir out/z; echo old | tee out/z/{index,chunk1,chunk2}")
+        .succeeds();
+    cluster.task(1, "r", "cat out/z/chunk{1,2}").succeeds();
+    weir_testkit::wait_until("the freeing", || {
+        ["out/z/chunk1", "out/z/chunk2"]
+            .iter()
+            .all(|it| weir_testkit::operator::is_freed(&cluster, it))
+    });
+    let line =
+        "echo new | tee out/z/{index,chunk1,chunk3,draft}; mv out/z/draft out/z/chunk2; false";
+    named_task(&cluster, 0, "2", line).fails();
+    cluster
+}
+
+#[test]
+fn a_clean_retry_does_not_take_the_rewrite_of_a_freed_chunk_for_a_new_file() {
+    let cluster = with_failed_rewrite(", save_to = 'results'");
+    named_task(&cluster, 0, "2", "false").fails();
+    assert_eq!(cluster.shell(1, "ls out/z").succeeds(), "chunk1\nchunk2\nindex\n");
+    assert_eq!(saved(&cluster, "out/z"), ["chunk1: old", "chunk2: old", "index: old"]);
+}
+
+#[test]
+fn nor_does_a_restore_of_a_store_that_is_not_saved() {
+    let cluster = with_failed_rewrite("");
+    assert_says(&cluster.weir(&["salvage", "--restore", "out/z"]).fails(), "2 failed files");
+    assert_eq!(cluster.shell(1, "ls out/z").succeeds(), "chunk1\nchunk2\nindex\n");
+}

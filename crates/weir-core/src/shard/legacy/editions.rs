@@ -66,6 +66,8 @@ pub(in crate::shard) enum Since {
     RestoredVersionsFreeNothing,
     /// A freed file keeps its mark when it is condensed.
     MarksAreCondensed,
+    /// An unfinished generation knows whether it has taken a freed one's place.
+    RewritesRecallFreeing,
 }
 
 impl Following {
@@ -86,6 +88,7 @@ impl Following {
             MendingDoubtsMembers | StoresHaveCopies => 7,
             MarksAreCondensed => 7,
             FailuresOutlastFiles => 7,
+            RewritesRecallFreeing => 7,
             SealedOutputsCommit | VersionsBehindAreKept | RestoredVersionsFreeNothing => 7,
         };
         self.edition >= first

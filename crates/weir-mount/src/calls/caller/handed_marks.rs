@@ -11,7 +11,7 @@ use crate::calls::call::Call;
 use crate::fs::Fs;
 use crate::growing::incomplete::final_mark;
 use crate::handles::handle::Handle;
-use crate::tasks::task::TaskState;
+use crate::tasks::task::{Piped, TaskState};
 
 /// Gives `task` the marks of what its first process, `pid`, has open for reading. Only the first call looks.
 pub(crate) async fn inherit(fs: &Fs, task: &Arc<TaskState>, pid: u32) {
@@ -32,6 +32,19 @@ pub(crate) async fn inherit(fs: &Fs, task: &Arc<TaskState>, pid: u32) {
         }
     };
     task.gaps.inherited.get_or_init(look).await;
+}
+
+/// Lets the marks of the task whose `weir run` has `pid` reach the rest of its pipeline ahead of its bytes.
+pub(crate) fn follow_pipe(fs: &Fs, task: &TaskState, pid: u32) {
+    let callers = Arc::downgrade(&fs.callers);
+    let find = move || {
+        let Some(callers) = callers.upgrade() else { return Vec::new() };
+        let tasks = piped_from(pid).into_iter().flat_map(|(pid, _)| {
+            [Some(callers.process(pid).task.clone()), callers.tasks.get(&pid).map(|it| it.clone())]
+        });
+        tasks.flatten().map(|task| Arc::downgrade(&task)).collect()
+    };
+    task.piped.get_or_init(|| Box::new(Piped { find: Arc::new(find), found: Default::default() }));
 }
 
 /// Comes before a process makes or writes a file. Outside `weir run`, nothing else tells of its start.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
-use weir_core::{Author, File, Member, Name, NodeId, State};
+use weir_core::{Author, File, Level, Member, Name, NodeId, State};
 use weir_net::{Cluster, Conn, NodeSpec};
 use weir_rules::Pipeline;
 
@@ -21,6 +21,8 @@ use crate::{folder, private, text};
 const SAVE_PATIENCE: Duration = Duration::from_secs(600);
 /// The same, when copies are known to be failing or to have no source.
 const FAILING_SAVE_PATIENCE: Duration = Duration::from_secs(5);
+/// How long commits that are on their way may take. They can be waiting for room that will never come.
+const COMMIT_LIMIT: Duration = Duration::from_secs(30);
 /// How long the copies that are there may take to be looked at.
 const CHECK_LIMIT: Duration = Duration::from_secs(120);
 
@@ -39,6 +41,7 @@ pub struct Results {
 impl Results {
     /// Waits for the copies, while they are being made.
     pub async fn settle(client: &Client, asks_discard: bool) -> Result<(Survey, Self)> {
+        finish_commits(client).await;
         let holds = hold_changes(client).await;
         let survey = finish_save_to(client).await;
         let may_commit = |node: &SurveyedNode| {
@@ -169,6 +172,25 @@ fn is_unaccounted(cluster: &Cluster) -> bool {
     !cluster.dir.join(ACCOUNTED_FOR).exists()
         && !Pipeline::reread(&cluster.rules).is_ok_and(|it| it.targets().is_empty())
         && cluster.nodes.iter().any(may_have_files)
+}
+
+/// Lets the files commit that have met their rules, since a script cannot tell that they have yet to.
+async fn finish_commits(client: &Client) {
+    let survey = Survey::take(client).await;
+    if survey.overview.as_ref().is_none_or(|it| it.level < Level::SETTLED) {
+        return;
+    }
+    let busy =
+        survey.answering().filter(|(_, vitals)| vitals.serving && vitals.usage.growing_files > 0);
+    let (busy, ask) =
+        (Vec::from_iter(busy.map(|(node, _)| node.id)), Ask::Settle { saved_only: false });
+    let round = || {
+        join_all(busy.iter().map(|&node| client.while_alive(node, client.ask::<()>(node, &ask))))
+    };
+    // One node's file may be the flag of another's.
+    if timeout(COMMIT_LIMIT, async { (round().await, round().await) }).await.is_err() {
+        eprintln!("weir: some closed files have not committed in time, and will fail");
+    }
 }
 
 /// Keeps the servers from committing results after they have been counted. A member that is silent

@@ -1,0 +1,47 @@
+//! A file that has met its rule is a result, though its commit is still on its way.
+
+use super::*;
+
+/// Rewrites `closed/a` outside `weir run`. That commits only
+/// when it is on a disk, since the last version is.
+fn rewrite(cluster: &Cluster, node: usize) {
+    cluster
+        .shell(node, "echo old >closed/a; $WEIR wait --saved closed/a; sync closed/a")
+        .succeeds();
+    cluster
+        .shell(node, "head -c 100M /dev/urandom >$SCRATCH/new; cp $SCRATCH/new closed/a")
+        .succeeds();
+}
+
+fn assert_saved(cluster: &Cluster) {
+    let [copy, new] = [archive(cluster).join("closed/a"), cluster.scratch().join("new")];
+    assert!(fs::read(copy).unwrap() == fs::read(new).unwrap(), "the copy is the old version");
+}
+
+#[test]
+fn a_wait_with_no_path_covers_a_file_that_was_just_closed() {
+    let cluster = cluster();
+    for node in 0..3 {
+        rewrite(&cluster, node);
+        cluster.weir(&["wait", "--saved"]).succeeds();
+        assert_saved(&cluster);
+    }
+}
+
+#[test]
+fn down_saves_a_file_that_was_just_closed() {
+    let cluster = cluster();
+    rewrite(&cluster, 1);
+    cluster.weir(&["down"]).succeeds();
+    assert_saved(&cluster);
+}
+
+#[test]
+fn down_saves_the_files_whose_flag_has_just_come() {
+    let rules = "files = [{ path = 'out/*', commit.after = 'done', save_to = 'results' }]";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    cluster.task(0, "image", "for n in {1..2000}; do echo $n >out/$n; done").succeeds();
+    cluster.shell(1, "touch done").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    assert_eq!(contents(&archive(&cluster).join("out")).len(), 2000);
+}

@@ -1,0 +1,15 @@
+# `weir down` failed a file that had just been closed
+
+**Found by** independent testing of the operator's tools: `down-fails-a-file-that-was-just-closed`.
+
+**How it showed.** After `cp new MOUNT/images/sky && weir down`, the file had failed and was not saved. So had 2,000 files whose `after` flag had just been written.
+
+**Cause.** `weir down` held all commits up at once, also those whose rules had been met.
+
+**Fix.** From level 12, it first has each node log the commits that are on their way, [as a wait does](wait-saved-passes-a-file-that-was-just-closed.md). It asks twice, since a flag may be on another node.
+
+**Cost.** One more survey of the nodes, and up to 30 s in a cluster that is too full to commit.
+
+**Limit.** A commit that takes longer fails, and the command says so. That has no test, since a disk that is held up for so long counts as hung.
+
+**Tests.** `saving arriving::down_saves_a_file_that_was_just_closed` and `down_saves_the_files_whose_flag_has_just_come`.

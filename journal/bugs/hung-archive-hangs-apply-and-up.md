@@ -1,0 +1,13 @@
+# A hung archive hung `weir apply` and `weir up --pipeline`
+
+**Found by** independent testing of the operator's tools: `hung-archive-hangs-apply-and-up`.
+
+**How it showed.** With a `save_to` on a disk that did not answer, both commands hung before they had done anything. 0.10.0 did not.
+
+**Cause.** [A fix](two-spellings-of-a-folder-mix-a-store.md) resolved each `save_to`, with no limit.
+
+**Fix.** That is done only if the rules have several, and is given up after 5 s. A folder that hangs is then known by its name.
+
+**Cost.** Up to 5 s for each folder that hangs.
+
+**Test.** `saving as_root::rules_are_applied_while_an_archive_hangs`.
