@@ -7,6 +7,7 @@ mod restores;
 mod spared;
 mod standings;
 mod successes;
+mod taken;
 mod until;
 mod workers;
 

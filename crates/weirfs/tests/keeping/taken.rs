@@ -1,0 +1,42 @@
+//! An output frees nothing if it was taken away, or was made before its task opened the input.
+
+use crate::*;
+
+#[test]
+fn an_output_that_another_takes_away_under_its_task_frees_nothing() {
+    for (node, line) in [(1, "rm cal/a"), (2, "rm cal/a"), (1, "echo > b; mv b cal/a")] {
+        let cluster = start(UNTIL_READ, "", "");
+        cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+        let task = paused(cluster.task(1, "cal", &format!("cat raw/a > cal/a; {PAUSE}")));
+        cluster.task(node, "tidy", line).succeeds();
+        resumed(task).wait();
+        assert!(stays(&cluster, "raw/a"), "{line} on {node}");
+    }
+}
+
+#[test]
+fn a_task_that_removes_or_replaces_its_own_drafts_frees_its_input() {
+    let cluster = start(UNTIL_READ, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    let drafts = "cat raw/a | tee cal/{a,b} > cal/c; rm cal/b; mv cal/c cal/a";
+    cluster.task(1, "cal", drafts).succeeds();
+    wait_freed(&cluster, "raw/a");
+}
+
+#[test]
+fn only_a_tasks_own_file_frees_an_input_by_a_link_or_its_folders_move() {
+    for put in ["mkdir cal/$n; ln cache/$n/out cal/$n/out", "mv cache/$n cal/$n"] {
+        let rules = "files = [
+            { path = 'raw/*', readers = ['cal'], keep = { until = 'cal/{1}/out' } },
+            { path = 'cal/*/out', writer = 'cal' },
+        ]";
+        let cluster = Cluster::start(WEIR, rules);
+        let earlier =
+            "mkdir -p raw cal cache/{a,b}; echo old > cache/a/out; echo sky | tee raw/{a,b}";
+        cluster.task(0, "earlier", earlier).succeeds();
+        cluster.task(1, "cal", &format!("n=a; cat raw/a; {put}")).succeeds();
+        cluster.task(1, "cal", &format!("n=b; cat raw/b > cache/b/out; {put}")).succeeds();
+        wait_freed(&cluster, "raw/b");
+        assert!(!is_freed(&cluster, "raw/a"), "{put}");
+    }
+}
