@@ -237,8 +237,7 @@ impl Task {
         let mut report = report(&self.fs, &self.state).await;
         let (exited_well, mut read, mut read_bytes) = (end == TaskEnd::Exited(0), Vec::new(), 0);
         let has_lost_output = report.failed_count > 0 || !self.state.failed_borrowed().is_empty();
-        if exited_well && !has_lost_output && misled.is_none() && self.state.busy.are_all_written()
-        {
+        if exited_well && !has_lost_output && misled.is_none() && self.state.missing.is_empty() {
             (read, read_bytes) = self.state.reads.take_read_through(&self.fs.node).await;
         }
         let side_inputs = self.run.side_inputs.choose(&self.fs.node.pipeline(), &read, &written);

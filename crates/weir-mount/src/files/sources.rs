@@ -137,12 +137,12 @@ impl Sources {
         }
     }
 
-    /// A hard link has been made to one of the task's outputs, and was closed when that was.
-    pub fn linked(&self, original: u64, twin: u64) {
+    /// A link or a move has made `copy` from `original`, and so it was closed when that was. One that
+    /// the task has not written was closed before it opened anything.
+    pub fn copied(&self, original: u64, copy: u64) {
         let closed_at = &mut self.known().closed_at;
-        if let Some(at) = closed_at.iter().find_map(|half| half.get(&original).copied()) {
-            insert(closed_at, twin, at);
-        }
+        let at = closed_at.iter().find_map(|half| half.get(&original).copied());
+        insert(closed_at, copy, at.unwrap_or(0));
     }
 
     /// Those that are kept until a commit at `path`, and the path of the first. If the output has been

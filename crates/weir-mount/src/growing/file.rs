@@ -77,6 +77,8 @@ pub(crate) struct GrowingFile {
     pub extensions: Extensions,
     /// Another task's unfinished file has taken its name, and it grows on behind that.
     pub is_displaced: AtomicBool,
+    /// Whether its tasks have been told that it has lost its name.
+    pub(super) is_taken: AtomicBool,
     /// Writes that have returned may still be in here.
     pub ring_slot: RingSlot,
     /// The end of the last zeros that were left as a hole when it was copied, or 0. They count as
@@ -164,6 +166,7 @@ impl GrowingFile {
             written_ns: wall_ns().into(),
             append_turns: AppendTurns::default(),
             is_displaced: false.into(),
+            is_taken: false.into(),
             extensions: Default::default(),
             ring_slot: Default::default(),
             zeros_end: 0.into(),
@@ -341,7 +344,22 @@ impl GrowingFile {
 
     /// What is open of it lives on as scratch space, until it is closed.
     pub fn delete(&self) {
+        self.note_taken();
         self.change_terms(Event::Deleted);
+    }
+
+    /// Tells the tasks whose ruled output it is, once, that it has lost its name.
+    pub fn note_taken(&self) {
+        let Some(table) = self.table.upgrade().filter(|_| !self.is_taken.swap(true, Relaxed))
+        else {
+            return;
+        };
+        let (pipeline, path) = (table.node.pipeline(), self.named.path());
+        let Some(rule) = pipeline.file_rule(&path) else { return };
+        let is_its = |task: &&Arc<TaskState>| {
+            rule.writer.is_none() || rule.writer.as_deref() == task.step.as_deref()
+        };
+        self.writing_tasks().iter().filter(is_its).for_each(|task| task.missing.note(&path));
     }
 
     fn change_terms(&self, event: Event) {

@@ -109,7 +109,9 @@ impl Hold {
     /// Makes `process` and its task writers of the file.
     pub fn enlist(&self, process: &Arc<Process>) {
         let task = &process.task;
-        task.busy.written(|| self.0.named.path());
+        if !self.0.is_taken.load(Relaxed) {
+            task.missing.forget(|| self.0.named.path());
+        }
         let mut has_joined = false;
         self.0.update(|state| {
             state.add_author(process);

@@ -3,13 +3,13 @@
 //! The root group decides which task one is and how it has ended. [`task::TaskState`] owns all that its
 //! node keeps about it meanwhile, and the other modules here are parts of that.
 
-pub mod busy;
 pub mod directories;
 pub mod gate;
 pub mod input_links;
 pub mod links;
 pub mod locks;
 pub mod made;
+pub mod missing;
 pub mod others;
 pub mod remade;
 pub mod run;

@@ -18,13 +18,13 @@ use crate::files::gaps::Gaps;
 use crate::files::named::NamedFile;
 use crate::files::sources::Sources;
 use crate::files::told_sizes::ToldSizes;
-use crate::tasks::busy::BusyFiles;
 use crate::tasks::directories::Directories;
 use crate::tasks::gate::Gate;
 use crate::tasks::input_links::InputLinks;
 use crate::tasks::links::Links;
 use crate::tasks::locks::TaskLocks;
 use crate::tasks::made::Made;
+use crate::tasks::missing::MissingResults;
 use crate::tasks::others::OtherAttempts;
 use crate::tasks::remade::Remade;
 use crate::tasks::run::Run;
@@ -108,7 +108,7 @@ pub(crate) struct TaskState {
     pub totals: Arc<Totals>,
     pub locks: TaskLocks,
     pub stale: StaleAnswers,
-    pub busy: BusyFiles,
+    pub missing: MissingResults,
     pub told_sizes: ToldSizes,
     /// The first path whose error failed it.
     pub failed_input: OnceLock<Name>,
@@ -181,7 +181,7 @@ impl TaskState {
             totals,
             locks: Default::default(),
             stale: StaleAnswers::default(),
-            busy: BusyFiles::default(),
+            missing: MissingResults::default(),
             told_sizes: ToldSizes::default(),
             failed_input: OnceLock::new(),
             turns_to_commit: Semaphore::new(ENDED_AT_ONCE),

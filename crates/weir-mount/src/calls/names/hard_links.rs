@@ -103,7 +103,7 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
     let mtime_ns = growing
         .map_or(twin.named.last_entry().meta.mtime_ns, |growing| growing.mtime_ns.load(Relaxed));
     twin.mtime_ns.store(mtime_ns, Relaxed);
-    call.process().task.sources.linked(source.inode, twin.named.inode);
+    call.process().task.sources.copied(source.inode, twin.named.inode);
     twin.release(&write_handle);
     drop(starting);
     filled?;

@@ -201,6 +201,7 @@ async fn hold(call: &Call, place: Place, to: &Name, held: &mut HeldBelow) -> Res
     let origin = Origin::Same { of, bytes };
     let hold = new_generation::start(call, &place, &place, origin).await?;
     hold.growing().mtime_ns.store(hold.growing().named.last_entry().meta.mtime_ns, Relaxed);
+    call.process().task.sources.copied(named.inode, hold.growing().named.inode);
     hold.growing().release(&hold.write_handle(call.process()));
     let growing = hold.growing().clone();
     held.regrown.push(hold);

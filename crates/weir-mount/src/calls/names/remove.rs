@@ -58,6 +58,8 @@ async fn deleted(call: &Call, place: &Place, entry: Option<Entry>) -> Result<()>
 pub(crate) async fn removed(call: &Call, place: &Place, entry: &Entry) {
     if call.logged(&place.path, is_gone(&call.fs, place, entry)).await.unwrap_or(false) {
         unlinked(&call.fs, place, entry);
+        // A task does not miss what it has removed itself.
+        call.process().task.missing.forget(|| place.path.clone());
         untwin(call, place, entry).await;
     }
 }
@@ -106,6 +108,7 @@ fn unlinked(fs: &Fs, place: &Place, entry: &Entry) {
         let now = fs.node.try_look(place.dir, |view| view.get(&place.name)).flatten();
         let is_displaced = now.is_some_and(|now| now.record(growing.id).is_some());
         growing.is_displaced.store(is_displaced, Relaxed);
+        growing.note_taken();
         is_displaced
     });
     fs.inodes.named(place.clone(), entry).unlinked.store(true, Relaxed);
