@@ -157,4 +157,5 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Reading it against the sources of what it relies on](reading-the-sources.md) |  |
 | [Reading the sources again](reading-the-sources-again.md) |  |
 | [The tests that had been eased](eased-tests.md) |  |
+| [Which admitted limits are bugs](admitted-limits.md) |  |
 | [What failed when the suite ran under load](failures-under-load.md) |  |

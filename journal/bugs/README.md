@@ -136,13 +136,13 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [copy-of-own-file-gets-zeros](copy-of-own-file-gets-zeros.md) **(open)** | `sendfile` beside a write gives zeros |  |
 | [directory-flock-has-two-holders](directory-flock-has-two-holders.md) **(open)** | Without the library, a directory's lock has a holder on each node |  |
 | [directory-flock-held-twice](directory-flock-held-twice.md) | A streamed directory's lock had two holders on one node |  |
-| [exit-beside-writing-thread-leaves-zeros](exit-beside-writing-thread-leaves-zeros.md) | The library left zeros when a writing thread was ended |  |
+| [exit-beside-writing-thread-leaves-zeros](exit-beside-writing-thread-leaves-zeros.md) **(open)** | The library left zeros when a writing thread was ended |  |
 | [failed-file-looks-empty-and-is-replaced](failed-file-looks-empty-and-is-replaced.md) | A failed file looked empty, and a write at its start replaced it | `patch-of-failed-file-drops-the-rest` |
 | [fallocate-cuts-file](fallocate-cuts-file.md) | `fallocate` cut a file |  |
 | [fresh-open-gets-old-generation](fresh-open-gets-old-generation.md) | A fresh `open` read the old generation |  |
 | [hard-links-diverge](hard-links-diverge.md) | Two names of a growing file diverged |  |
 | [hidden-noappend-appends](hidden-noappend-appends.md) | A hidden program's `RWF_NOAPPEND` was appended |  |
-| [killed-mapping-writer-commits](killed-mapping-writer-commits.md) | A forked worker's death did not fail the file that it had mapped | `mapping-worker-exits-1-and-half-commits` |
+| [killed-mapping-writer-commits](killed-mapping-writer-commits.md) **(open)** | A forked worker's death did not fail the file that it had mapped | `mapping-worker-exits-1-and-half-commits` |
 | [large-appends-interleave](large-appends-interleave.md) | Large appends were shuffled together |  |
 | [lock-with-dirty-page-deadlocks](lock-with-dirty-page-deadlocks.md) | A lock with a changed page deadlocked |  |
 | [locked-file-tells-a-size-so-far](locked-file-tells-a-size-so-far.md) | One `fcntl` lock showed a file's size so far to every task on its node |  |
@@ -266,7 +266,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [busy-holders-update-dies-with-the-next](busy-holders-update-dies-with-the-next.md) | A lock holder's closed update was lost with the next holder |  |
 | [busy-mapping-refused-beside-own-change](busy-mapping-refused-beside-own-change.md) | A busy mapping was refused beside its own task's change |  |
 | [busy-server-passes-its-cap](busy-server-passes-its-cap.md) | A busy server passed its cap |  |
-| [caught-exception-fails-a-workers-file](caught-exception-fails-a-workers-file.md) | A caught exception failed a worker's file |  |
+| [caught-exception-fails-a-workers-file](caught-exception-fails-a-workers-file.md) **(open)** | A caught exception failed a worker's file |  |
 | [checker-misjudges-a-restore](checker-misjudges-a-restore.md) | The simulator's checker took a restore for a view that went back |  |
 | [checkpoint-saved-in-an-except-block-fails](checkpoint-saved-in-an-except-block-fails.md) | A file that was saved in an `except` block failed |  |
 | [circle-of-after-rules-aborts-server](circle-of-after-rules-aborts-server.md) | A directory that fired after itself aborted a server |  |
@@ -422,7 +422,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [redirected-output-is-lost-after-status-0](redirected-output-is-lost-after-status-0.md) | `weir run` gave 0 before a redirected output's commit |  |
 | [fifo-fires-a-directory](fifo-fires-a-directory.md) | A FIFO served as a flag, which is no bug |  |
 | [python-in-the-background-commits-half](python-in-the-background-commits-half.md) | A file that Python dropped on its way out committed half |  |
-| [read-ahead-fails-a-task](read-ahead-fails-a-task.md) | A task failed for an error that it never saw |  |
+| [read-ahead-fails-a-task](read-ahead-fails-a-task.md) **(open)** | A task failed for an error that it never saw |  |
 | [read-goes-on-after-a-hidden-error](read-goes-on-after-a-hidden-error.md) | A read went on after an error that the kernel had hidden |  |
 | [reader-cannot-open-a-wal-database](reader-cannot-open-a-wal-database.md) | A listed reader could not open a database in WAL mode |  |
 | [reader-cannot-remove-its-own-scratch-folder](reader-cannot-remove-its-own-scratch-folder.md) | A reader could not remove its own scratch folder |  |
@@ -808,3 +808,16 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [forgotten-rewrites-end-a-loop-over-a-removed-list](forgotten-rewrites-end-a-loop-over-a-removed-list.md) **(open)** | Another file's rewrites ended a loop over a removed list |  |
 | [logged-tasks-directory-waits-for-its-own-reader](logged-tasks-directory-waits-for-its-own-reader.md) **(open)** | A logged task's directory waited for its own reader |  |
 | [wait-for-a-fifo-hangs-with-its-writer](wait-for-a-fifo-hangs-with-its-writer.md) | A wait for a FIFO hung with its writer |  |
+
+## Limits that are bugs
+
+| Bug | What happened | Also seen as |
+|---|---|---|
+| [folders-times-miss-some-changes](folders-times-miss-some-changes.md) **(open)** | A folder's times miss some changes |  |
+| [early-lister-gets-eio](early-lister-gets-eio.md) **(open)** | A program that opens a folder of inputs by itself gets `EIO` |  |
+| [unknown-archiver-packs-a-part-before-6.6](unknown-archiver-packs-a-part-before-6.6.md) **(open)** | Before Linux 6.6, an unknown archiver packs part of a growing file |  |
+| [hidden-calls-can-be-misplaced](hidden-calls-can-be-misplaced.md) **(open)** | Two kinds of call that the server cannot see can be misplaced |  |
+| [copied-cluster-shares-an-overflow](copied-cluster-shares-an-overflow.md) **(open)** | A copy of a cluster deletes the original's files in the overflow |  |
+| [rename-with-no-receipt-loses-its-name](rename-with-no-receipt-loses-its-name.md) **(open)** | Some renames can lose both names after an accepted loss |  |
+| [rejecting-firewall-shows-old-names](rejecting-firewall-shows-old-names.md) **(open)** | A node behind a rejecting firewall shows old names for 3 s |  |
+| [racing-names-give-needless-errors](racing-names-give-needless-errors.md) **(open)** | Races of names give errors that a disk does not |  |

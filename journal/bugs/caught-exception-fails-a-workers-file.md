@@ -10,3 +10,5 @@
 **Test.** `commits unwinding`: `an_exception_that_a_pools_worker_catches_fails_no_file`, and `a_worker_that_is_terminated_for_its_exception_commits_nothing`.
 
 **Cost.** A program that catches such an exception, and fails for another reason within 10 s, still loses the file.
+
+**Open.** A file that was closed after a caught exception still fails if its process then fails. That is among the known issues, and has no marked test.

@@ -14,3 +14,5 @@ when the ring closes. If it is still set at the handle's last close, and somethi
 **Test.** `handles appends::a_thread_that_is_ended_in_a_write_leaves_no_gap`, `a_write_that_is_left_half_made…` and `a_thread_that_a_raw_exit_ends…`.
 
 **Cost.** Such a program's file can fail where a disk would have kept it. `weir run --no-preload` avoids that.
+
+**Open.** A raw exit beside a writing thread fails the file, and a bad buffer gives `SIGSEGV`. A disk does neither, so both are among the known issues. Neither has a marked test.

@@ -35,3 +35,5 @@ They differ only in what the worker would have done next, so even a perfect sign
 | A pool logs to a disk | 0 | 2 | 0 |
 
 So each fails a common, correct program at random.
+
+**Open.** The brief promises an error when a writer dies, so this stays among the known issues, though a disk gives the same half. The two tests of `commits declared` that show it are marked.

@@ -9,3 +9,5 @@
 **Test.** `an_error_that_only_read_ahead_gets_fails_no_task`.
 
 **Cost.** Read-ahead of just one page looks like the program's own request, so its error still fails the task.
+
+**Open.** That needless failure is among the known issues. It has no test, since the kernel chooses how much it reads ahead.

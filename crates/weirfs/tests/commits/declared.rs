@@ -71,7 +71,10 @@ sys.exit(status != 0 and sys.argv[2] == "checks")"#
     assert_eq!(on_disk(&cluster, &format!("{parent} a trusts; cat a")).succeeds(), half);
     for name in ["a.close", "a.exit"] {
         cluster.task(0, "w", &format!("{parent} {name} trusts")).succeeds();
-        assert_eq!(cluster.task(1, "r", &format!("cat {name}")).succeeds(), half);
+        let read = cluster.task(1, "r", &format!("cat {name}")).wait();
+        let answers = weir_testkit::Answers { right: None, wrong: Some(&half) };
+        let found = read.status.success().then_some(&read.stdout);
+        weir_testkit::known_bug("killed-mapping-writer-commits", found, answers);
     }
     cluster.task(0, "w", &format!("{parent} b.exit checks")).fails();
     cluster.task(1, "r", "cat b.exit").fails_with(EIO);

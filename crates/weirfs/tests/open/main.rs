@@ -9,6 +9,7 @@ mod commits;
 mod firing;
 mod handles;
 mod levels;
+mod limits;
 mod locks;
 mod marks;
 mod saving;

@@ -1,0 +1,11 @@
+# A copy of a cluster deletes the original's files in the overflow
+
+If a cluster's folder and disks are copied, and both run with one `--overflow` folder, each sweeps away the other's newer files.
+
+**Found by** an audit of the limits that the manual and the journal admitted.
+
+**Cause.** Both have one identity, so each takes the other's files for garbage. The copy cannot be told from a restored backup, which must sweep them.
+
+**Open.** Not tried.
+
+**Test.** None.
