@@ -85,6 +85,16 @@ fn a_backups_debt_sets_a_newer_copy_aside() {
 }
 
 #[test]
+fn so_does_a_change_of_the_mode_or_time_of_a_backups_file() {
+    for change in ["chmod -R g+w out", "touch out/a"] {
+        let cluster = restored(true);
+        cluster.shell(0, change).succeeds();
+        assert_eq!(saved(&cluster, "out"), ["a: 1"]);
+        assert_eq!(set_aside(&cluster, "out/a"), [": 2"]);
+    }
+}
+
+#[test]
 fn a_stores_copy_keeps_the_names_that_a_backup_lacks() {
     let cluster = restored_after("mkdir out/z; echo 1 > out/z/a", "echo 2 > out/z/b", true);
     assert_says(&cluster.weir(&["wait", "--saved", "out/z"]).fails(), "out/z/b");

@@ -54,7 +54,10 @@ impl Round<'_> {
             let now = owed.get(&(debt.shard, file.generation.id)).filter(|now| is_alike(now, file));
             match (now, draft) {
                 (Some(now), Ok(draft)) => {
-                    let may_be_outdated = now.meta.ctime_ns <= unbroken_since_ns[&debt.shard];
+                    // A `chmod`, a `touch` or a rename renews the entry's time, but not that of its last copy.
+                    let copied = now.generation.fingerprint.map_or(i64::MAX, |it| it.mtime_ns);
+                    let may_be_outdated =
+                        now.meta.ctime_ns.min(copied) <= unbroken_since_ns[&debt.shard];
                     installs.push((debt, install(now, draft, may_be_outdated)))
                 }
                 (_, Err(cause)) if drafter != self.saver.node.spec().id => {
