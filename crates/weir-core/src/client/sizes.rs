@@ -25,6 +25,11 @@ impl Sizes {
         self.reported.retain(|id, _| GroupId::Shard(id.shard()) != group);
     }
 
+    /// These have gone to another shard, whose leader knows none of them.
+    pub fn forget_moved(&mut self, ids: &[GenId]) {
+        ids.iter().for_each(|id| _ = self.reported.remove(id));
+    }
+
     pub fn report(
         &mut self,
         growing: Vec<(GenId, Progress)>,

@@ -540,7 +540,12 @@ impl Core {
             Body::View(topic, message) => self.views.handle(from, topic, message, out),
             // Only a node of 0.10.0 holds a grant.
             Body::Recall(..) => {}
-            Body::Holder(message) => self.copies.handle(message, self.membership.incarnation, out),
+            Body::Holder(message) => {
+                if let crate::message::ToHolder::Moved(ids) = &message {
+                    self.sizes.forget_moved(ids);
+                }
+                self.copies.handle(message, self.membership.incarnation, out)
+            }
             Body::Wanted(generation) => out.emit(Effect::Wanted(generation)),
             Body::Bypass(_) | Body::Standby(_) | Body::Gateway(_) => {}
             Body::Position(id, position) => self.on_position(from, id, *position),

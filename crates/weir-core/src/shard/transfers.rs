@@ -326,6 +326,9 @@ impl Shard {
         }
         let forwards = entry.generations().map(|generation| (generation.id, (to, output.version)));
         self.transfers.forwards.extend(forwards);
+        // The log has no sizes, so a home must give its file's again.
+        let growing = entry.generations().filter(|it| it.state == crate::State::Growing);
+        output.moved.extend(growing.map(|it| (it.id.home.node(), it.id)));
         if let Ok(Outcome::Entry(arrived)) = answer
             && !arrived.is_condensed()
             && self.following.is(Since::TransfersHaveReceipts)

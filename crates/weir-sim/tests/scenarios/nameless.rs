@@ -200,3 +200,27 @@ fn an_old_file_is_found_in_a_folder_whose_making_was_forgotten() {
     };
     assert_eq!(restore_after(0, old_file, after), ["2/b 2"]);
 }
+
+#[test]
+fn a_growing_file_takes_its_size_to_another_shard() {
+    let setup = Setup { shards: 3, ..weir_sim::measure::setup(0, 7, "") };
+    let ended = Sim::run(setup, async move |sim| {
+        let night = Night::new(sim.clone(), 0);
+        night.start_all().await;
+        night.recover().await;
+        let mut dirs = [DirId::ROOT; 3];
+        for (shard, dir) in (0..).map(ShardId).zip(&mut dirs) {
+            *dir = dir_in(&night, shard).await;
+        }
+        let home = night.operator();
+        let id = home.create(dirs[0], "a".into(), Over::Nothing, None).await.unwrap();
+        home.write_at(id, 0..1000).await.unwrap();
+        // Sizes are repeated every 5 s, which can hide the loss of only one of these.
+        for (from, to) in [(0, 1), (1, 2)] {
+            sim.sleep(ms(500)).await;
+            rename(&night, (dirs[from], "a"), (dirs[to], "a")).await;
+            assert_eq!(home.look(dirs[to], |view| view.progress(id).written_bytes).await, 1000);
+        }
+    });
+    ended.unwrap();
+}
