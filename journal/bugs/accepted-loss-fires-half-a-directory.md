@@ -10,9 +10,13 @@
 
 A later rename to another rule cleared the doubt, and a folder with no rule had none. So the doubt is now stored with each unfired directory until `weir expect`, and is applied again under each new path or rule. A folder with no rule gives `EIO` to the listed readers whose listings wait for it to be filled.
 
-**Cost.** A stored field of level 12. Nothing says whether a folder with no rule was finished before the lost time, so each one in that shard needs `weir expect`.
+A directory that was first made in the lost time was made afresh by a later task, and fired with only the later members. Its name is mostly in another shard, and was taken for the rest of an `rmdir`.
+The mending, or any look before that has ended, now makes such a directory again with the same doubt, if its rule has no count.
 
-**Tests.** `disks one_shard::a_directory_that_may_have_lost_members_gives_an_error_until_its_count_is_given`, `so_does_one_that_was_renamed_into_place_in_the_lost_time` and `a_folder_with_no_rule_may_have_lost_members_too_and_still_has_under_a_later_name`.
+**Cost.** A stored field and an op of level 12. Nothing says whether a folder with no rule was finished before the lost time, so each one in that shard needs `weir expect`.
 
-**Still open.** A directory that was first made in the lost time, and that a later task makes again, fires with only the later members. Nothing that survives has its path: holders know their copies only by number. Doubting every new directory of that shard would stop each later scan until `weir expect`, and under `after` with no `weir reset` would never end. Give such a rule a count.
-A marked test showed this in one run of two, and was taken out. In the other run the reader got `EIO`, perhaps because the directory was made again during the mending. A test must force that order.
+**Tests.** `disks one_shard::a_directory_that_may_have_lost_members_gives_an_error_until_its_count_is_given`, `so_does_one_that_was_renamed_into_place_in_the_lost_time`, `a_folder_with_no_rule_may_have_lost_members_too_and_still_has_under_a_later_name` and `a_directory_that_was_first_made_in_the_lost_time_does_not_fire_with_its_later_members`.
+
+**Still open.** If the parent's shard has lost the name too, nothing that survives has the path: holders know their copies only by number. Doubting every new directory of that shard would stop each later scan until `weir expect`, and under `after` with no `weir reset` would never end. Give such a rule a count.
+A lost folder with no rule is not made again either, since `weir wait` and most listings would then take it for empty, where they now miss it.
+`nor_does_one_whose_name_was_lost_with_it` is marked as known to fail.

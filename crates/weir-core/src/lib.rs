@@ -79,7 +79,7 @@ pub use roster::*;
 pub use shard::{
     Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, Finding, FolderReview, Gone,
     LeftoverOp, LeftoverPage, LeftoverQuery, NewFolder, OverflowAnswer, OverflowOp, OverflowQuery,
-    OwedFile, Rank, Replacement, SavingOp, SavingQuery, Site, Taken, Transfer, Unsaved,
+    OwedFile, Rank, Replacement, SavingOp, SavingQuery, Site, Taken, TrailOp, Transfer, Unsaved,
     finish_move, take_number,
 };
 pub use short::{Mark, Quorum, Shortfall};

@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_core::{
-    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, RenameSource, Replacement,
-    Request, ShardId, ShardOp, State, Topic, digest, finish_move,
+    DirId, Entry, Kind, Level, LockSpan, Meta, Name, Outcome, Refusal, Rename, RenameSource,
+    Replacement, Request, ShardId, ShardOp, State, Topic, TrailOp, digest, finish_move,
 };
 use weir_rules::DirCommit;
 
@@ -149,7 +149,7 @@ impl<H: Host> Fs<H> {
         self.to_the_end(async move {
             match node.misfit(parent, &name, true).await {
                 Some((_, true)) => node.set_paths(parent, name).await?,
-                Some((child, false)) => node.unlink_dir(parent, name, child).await?,
+                Some((child, false)) => _ = node.finish_removal(parent, name, child).await?,
                 None => {}
             }
             Ok(true)
@@ -346,7 +346,8 @@ impl<H: Host> Fs<H> {
         if self.0.mending.lock().insert(shard) {
             let node = self.clone();
             self.spawn(async move {
-                drop(shard.mend_trails(node.shards(), |request| node.call(request)).await);
+                let level = node.roster(|roster| roster.level);
+                drop(shard.mend_trails(node.shards(), level, |request| node.call(request)).await);
                 node.0.mending.lock().remove(&shard);
             });
         }
@@ -382,6 +383,17 @@ impl<H: Host> Fs<H> {
         self.sync(Topic::Dir(child)).await;
         if self.look(child, |view| view.info().exists).await {
             return Ok(false);
+        }
+        // That name may be all that is left of a directory whose shard has gone back.
+        let revive = TrailOp::Revive { dir: child, path: self.path_of(dir, &name).await };
+        if self.roster(|roster| roster.level) >= Level::SETTLED {
+            match self.alter(child, ShardOp::Trail(revive)).await {
+                Err(Refusal::NotFound) => {}
+                revived => {
+                    self.sync(Topic::Dir(child)).await;
+                    return revived.map(|_| false);
+                }
+            }
         }
         self.unlink_dir(dir, name, child).await.map(|()| true)
     }

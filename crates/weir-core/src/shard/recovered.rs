@@ -2,16 +2,16 @@
 //!
 //! It gets its old name if that is to be had, and otherwise one at the top of the mount.
 
-use weir_rules::DirCommit;
+use weir_rules::{DirCommit, DirRule};
 
-use super::Shard;
 use super::legacy::Since;
 use super::names::MAX_NAME_BYTES;
 use super::node_death::after_a_loss;
 use super::trips::{Receipt, Trip};
 use super::unsaved::each_generation;
+use super::{Dir, Shard};
 use crate::output::Output;
-use crate::{DirId, Incarnation, Kind, Meta, Name, Rename, ShardOp};
+use crate::{DirId, DirInfo, Incarnation, Kind, Meta, Name, Refusal, Rename, ShardOp};
 
 impl Shard {
     /// Takes back an entry whose target has forgotten it.
@@ -57,12 +57,27 @@ impl Shard {
         }
     }
 
+    /// See [`TrailOp::Revive`](super::trails::TrailOp::Revive). Made afresh by a later task, it would fire with
+    /// only that one's members.
+    pub(super) fn revive(&mut self, dir: DirId, path: Name) -> Result<(), Refusal> {
+        if self.dirs.contains_key(&dir) {
+            return Ok(());
+        } else if !self.needs_mending()
+            || !self.rules.pipeline.dir_rule(&path).is_some_and(has_no_count)
+        {
+            return Err(Refusal::NotFound);
+        }
+        self.make_dir(dir, DirInfo { made_at: self.following.version, ..Dir::at(path).info })?;
+        self.doubt(dir);
+        Ok(())
+    }
+
     fn doubt(&mut self, dir: DirId) {
         let Some(dir) = self.dirs.get_mut(&dir).filter(|it| !it.info.fired) else { return };
         let (pipeline, path) = (&self.rules.pipeline, &dir.info.path);
         dir.is_doubted = self.following.is(Since::MendingDoubtsMembers);
         let may_end_short = match pipeline.dir_rule(path) {
-            Some(rule) => !matches!(rule.commit, DirCommit::Files { .. }),
+            Some(rule) => has_no_count(rule),
             None => {
                 let mut readers = pipeline.files.iter().flat_map(|rule| &rule.readers);
                 dir.is_doubted
@@ -79,7 +94,7 @@ impl Shard {
         name: Name,
         child: DirId,
         output: &mut Output,
-    ) -> Result<(), crate::Refusal> {
+    ) -> Result<(), Refusal> {
         if !self.entry(dir, &name).is_ok_and(|it| it.kind == Kind::Dir(child)) {
             let [atime_ns, mtime_ns, ctime_ns] = [output.at_ns; 3];
             // Its mode was lost with its entry.
@@ -89,6 +104,10 @@ impl Shard {
         }
         Ok(())
     }
+}
+
+fn has_no_count(rule: &DirRule) -> bool {
+    !matches!(rule.commit, DirCommit::Files { .. })
 }
 
 pub(super) fn spare_name(id: &str, old: &[u8]) -> Name {

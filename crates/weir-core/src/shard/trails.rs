@@ -46,6 +46,9 @@ pub enum TrailOp {
     TakeBack(Vec<Trip>),
     /// This folder has no name, since its parent has forgotten it.
     Adopt { dir: DirId, name: Name, child: DirId },
+    /// This folder has only a name. It is made again, as one that has lost members, if its shard may have
+    /// forgotten it and its rule could not tell. From [`Level::SETTLED`](crate::Level::SETTLED) on.
+    Revive { dir: DirId, path: Name },
 }
 
 /// The answer to a [`TrailQuery`].
@@ -232,6 +235,7 @@ impl Shard {
                 trips.iter().for_each(|trip| self.take_back(mender, trip, output))
             }
             TrailOp::Adopt { dir, name, child } => self.adopt(dir, name, child, output)?,
+            TrailOp::Revive { dir, path } => self.revive(dir, path)?,
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use super::{Catalog, index};
 use crate::shard::moves::finish_move;
 use crate::shard::recovered::spare_name;
 use crate::shard::trails::{Folder, Named, TrailOp, Trails};
-use crate::{Answer, DirId, Outcome, Query, Refusal, Request};
+use crate::{Answer, DirId, Level, Name, Outcome, Query, Refusal, Request};
 
 /// One look at all folders.
 struct Tree {
@@ -41,6 +41,14 @@ impl Tree {
         all.filter(|it| !it.is_empty && !self.named.contains(&it.id)).cloned().collect()
     }
 
+    /// Those that have only a name, with the path that it gives.
+    fn forgotten(&self) -> BTreeSet<(DirId, Name)> {
+        let named = self.names.iter().filter(|(id, _)| !self.folders.contains_key(id));
+        named
+            .filter_map(|(&id, it)| Some((id, self.folders.get(&it.dir)?.path.join(&it.name))))
+            .collect()
+    }
+
     /// The names of those that go by another path than their parent's and that name.
     fn misplaced(&self) -> impl Iterator<Item = &Named> {
         self.names.iter().filter_map(|(id, name)| {
@@ -54,6 +62,17 @@ impl<F: Future<Output = Answer>, C: Fn(Request) -> F> Catalog<C> {
     /// Says whether the tree was whole, but for paths, which are right now.
     pub(super) async fn mend_folders(&self, states: &[Trails]) -> Result<bool, Refusal> {
         let (before, mut tree) = (self.tree().await?, self.tree().await?);
+        let (forgotten, mut has_revived) = (&before.forgotten() & &tree.forgotten(), false);
+        for (dir, path) in forgotten.into_iter().filter(|_| self.level >= Level::SETTLED) {
+            match self.tell(dir.shard(), TrailOp::Revive { dir, path }).await {
+                Err(Refusal::NotFound) => {}
+                answer => has_revived |= answer.map(|_| true)?,
+            }
+        }
+        // The next run can name their subfolders in them.
+        if has_revived {
+            return Ok(false);
+        }
         let rings = &before.rings() & &tree.rings();
         let orphans = &before.orphans() & &tree.orphans();
         let is_whole = rings.is_empty() && orphans.is_empty();
