@@ -11,6 +11,8 @@
 A task whose output had already committed in the lost time still gave 0. So a task that exits 0 now looks up each of its commits that began before the last roll call, and fails if one is unfinished again or forgotten.
 Failing every task that ran through an accepted loss was rejected, since that would fail sound files in other shards.
 
-**Cost.** After a roll call, a lookup for each earlier commit of a running task, whose end waits for those shards. Only a task's first 65,536 commits are remembered, and a rename that is undone goes unnoticed.
+A task whose rename, link or `mkdir` was undone still gave 0, and so did one that lost a commit after its first 65,536. A task now keeps the version of its last name in each shard, and fails if a re-forming has leapt over that. Past 65,536 commits, it fails if a shard that it wrote to before a roll call has ever been re-formed with a loss.
 
-**Tests.** `disks one_shard::a_task_fails_if_the_create_of_its_output_is_undone` and `so_it_does_if_that_had_committed`.
+**Cost.** After a roll call, a lookup for each earlier commit of a running task and a query to each shard in which it has made a name. Its end waits for those shards. A sent field of level 12.
+
+**Tests.** `disks one_shard::a_task_fails_if_the_create_of_its_output_is_undone`, `so_it_does_if_that_had_committed` and `a_task_fails_if_the_rename_of_its_output_is_undone`. The case past 65,536 commits has none.

@@ -816,6 +816,9 @@ pub struct ShardStats {
     /// The generations in the overflow, and their size.
     pub stowed: u64,
     pub stowed_bytes: u64,
+    /// The versions that its re-formings have leapt over, from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_versions: Vec<std::ops::Range<u64>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

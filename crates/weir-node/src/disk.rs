@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
-use weir_core::{GenId, GroupId, Input, NodeId, Obstacle, Outcome, Query, Request};
+use weir_core::{
+    GenId, GroupId, Input, NodeId, Obstacle, Outcome, Query, Request, ShardId, ShardStats,
+};
 
 use crate::Node;
 
@@ -28,8 +30,7 @@ impl Node {
             Some(found) => found.generation.state.sum().is_none(),
             // The release of one that has just been deleted may be on its way.
             None => {
-                let stats = self.call(Request::Query(Query::Stats(id.shard()))).await;
-                !matches!(stats, Ok(Outcome::Stats(it)) if it.reformed_ns.is_none())
+                self.stats_of(id.shard()).await.is_none_or(|it| it.reformed_ns.is_some())
                     && self.may_be_forgotten(id)
             }
         };
@@ -38,6 +39,30 @@ impl Node {
             .buffer_unordered(LOCATED_AT_ONCE)
             .any(std::future::ready)
             .await
+    }
+
+    /// Whether a re-formed shard may have undone this commit of this node's, or a later one.
+    pub async fn may_have_lost_from(&self, first: GenId) -> bool {
+        self.0.shell.with(|state, _| state.core.is_doubted(first))
+            && self.stats_of(first.shard()).await.is_none_or(|it| it.reformed_ns.is_some())
+    }
+
+    /// Whether a re-formed shard has undone its change of this version.
+    pub async fn has_undone(&self, shard: ShardId, version: u64) -> bool {
+        let stats = self.stats_of(shard).await;
+        stats.is_none_or(|it| it.lost_versions.iter().any(|lost| lost.contains(&version)))
+    }
+
+    async fn stats_of(&self, shard: ShardId) -> Option<Box<ShardStats>> {
+        match self.call(Request::Query(Query::Stats(shard))).await {
+            Ok(Outcome::Stats(stats)) => Some(stats),
+            _ => None,
+        }
+    }
+
+    /// See [`weir_core::Core::rolls_answered`].
+    pub fn rolls_answered(&self) -> u64 {
+        self.0.shell.state.lock().core.rolls_answered()
     }
 
     /// Has no group wait for `node`, until that is heard from.

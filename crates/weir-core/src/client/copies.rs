@@ -71,6 +71,8 @@ pub(crate) struct Copies {
     last_doubted: Option<GenId>,
     /// Those of them that no shard knew, though none had released them.
     forgotten: BTreeSet<GenId>,
+    /// See [`Core::rolls_answered`](crate::Core::rolls_answered).
+    pub rolls_answered: u64,
     cursor: Option<GenId>,
     swept_at: Duration,
     retried_at: Duration,
@@ -119,6 +121,7 @@ impl Copies {
 
     /// This node answers a shard's roll call, as all must before that is re-formed.
     pub fn doubt_creates(&mut self, me: Incarnation) {
+        self.rolls_answered += 1;
         let own =
             self.held.range(GenId { home: me, serial: 0 }..=GenId { home: me, serial: u64::MAX });
         self.last_doubted = own.map(|(&id, _)| id).next_back().max(self.last_doubted);

@@ -475,10 +475,12 @@ impl Leader {
                 let roster = around.views.roster();
                 let settled = self.replicas.are_settled(replica, around.views, around.out)
                     && shard.is_following(roster);
-                Ok(Outcome::Stats(Box::new(match &self.role {
+                let mut stats = match &self.role {
                     Role::Shard(duties) => duties.stats(shard, settled),
                     _ => shard.stats(settled),
-                })))
+                };
+                stats.lost_versions.retain(|_| around.out.level >= crate::Level::SETTLED);
+                Ok(Outcome::Stats(stats.into()))
             }
             _ => Err(Refusal::Invalid("the query went to the wrong group".into())),
         }

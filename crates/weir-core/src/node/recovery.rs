@@ -45,6 +45,11 @@ impl Core {
         self.copies.is_doubted(generation)
     }
 
+    /// While this stays the same, no group is re-formed.
+    pub fn rolls_answered(&self) -> u64 {
+        self.copies.rolls_answered
+    }
+
     pub(super) fn accept_loss(&mut self) {
         self.accepts_loss_until = self.out.now + ACCEPTED_FOR;
     }

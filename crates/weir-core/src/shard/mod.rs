@@ -749,6 +749,7 @@ impl Shard {
             rules_version: self.rules.version,
             settled,
             reformed_ns: self.reformed_ns,
+            lost_versions: self.lost_versions.clone(),
             floors: self.following.floors(),
             copies: self.index.copies.clone(),
             together: (self.index.together.len() + self.index.remains_together.len()) as u64,

@@ -92,6 +92,7 @@ impl Call {
         path: &Name,
         change: impl Future<Output = T>,
     ) -> impl Future<Output = Result<T>> {
+        self.process().task.made.rolls_before.get_or_init(|| self.fs.node.rolls_answered());
         // Once its task is lost, it must not go on under the node's next incarnation.
         let change = Box::pin(async move {
             let pass = self.pass_for_change(path)?;
@@ -267,6 +268,9 @@ impl Call {
         self.admit(&place.path).await?;
         let request = self.fs.node.call(Request::Shard(place.dir.shard(), change));
         let answer = self.logged(&place.path, request).await?;
+        if let Ok(Outcome::Entry(entry)) = &answer {
+            self.process().task.made.named(place.dir, entry);
+        }
         answer.map_err(|refusal| Why::from(refusal).at(&place.path))
     }
 

@@ -43,12 +43,29 @@ pub(super) async fn has_failed_file(
     false
 }
 
-/// Fails a task whose outputs have committed, if the catalog has since gone back on that.
+/// Fails a task whose outputs have committed or got their names, if the catalog has since gone back on that.
 pub(super) async fn check_commits(fs: &Fs, state: &TaskState) {
-    let mut commits = state.made.names.lock().files.clone();
+    let (mut commits, unremembered, versions) = {
+        let names = state.made.names.lock();
+        (names.files.clone(), names.unremembered.clone(), names.versions.clone())
+    };
     state.failed_files().iter().for_each(|(_, id, ..)| _ = commits.remove(id));
     if fs.node.has_lost_any(Vec::from_iter(commits)).await {
         state.fail("wrote a file whose commit was lost with most of its shard's disks");
+    }
+    for first in unremembered.into_values() {
+        if fs.node.may_have_lost_from(first).await {
+            state.fail(
+                "wrote files whose commits may have been lost with most of their shard's disks",
+            );
+        }
+    }
+    if state.made.rolls_before.get().is_some_and(|&rolls| rolls != fs.node.rolls_answered()) {
+        for ((shard, _), version) in versions {
+            if fs.node.has_undone(shard, version).await {
+                state.fail("made a name that was lost with most of its shard's disks");
+            }
+        }
     }
 }
 

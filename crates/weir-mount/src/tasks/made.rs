@@ -1,19 +1,24 @@
-//! The names that a task has made, for `save_to`.
+//! The names that a task has made, for `save_to`, and to tell whether the catalog has gone back on them.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use weir_core::{Attempt, Entry, GenId, Signature};
+use weir_core::{Attempt, DirId, Entry, GenId, ShardId, Signature};
 
 use crate::files::named::NamedFile;
 
 /// Beyond this many of a kind, a task's names are treated like another task's, but for the files that bear its signature.
 pub(crate) const REMEMBERED: usize = 1 << 16;
 
+/// A re-formed shard's versions leap by more than this, so no such span has a lost one and a later one.
+const VERSIONS_IN_SPAN: u64 = 1 << 29;
+
 pub(crate) struct Made {
     signature: Option<Signature>,
     pub names: Mutex<Names>,
+    /// [`weir_node::Node::rolls_answered`] before its first change of a name.
+    pub rolls_before: OnceLock<u64>,
 }
 
 #[derive(Default)]
@@ -27,11 +32,15 @@ pub(crate) struct Names {
     pub awaited: HashSet<u64>,
     /// Whether it has made one while the pipeline saved nothing.
     pub has_unnoted: bool,
+    /// In each shard, the first of the files that it has written beyond those that are remembered.
+    pub unremembered: HashMap<ShardId, GenId>,
+    /// The version of the last name that it has made, in each shard and span of versions.
+    pub versions: HashMap<(ShardId, u64), u64>,
 }
 
 impl Made {
     pub fn by(attempt: Option<Attempt>) -> Self {
-        Self { signature: attempt.map(Attempt::signature), names: Mutex::default() }
+        Self { signature: attempt.map(Attempt::signature), names: Mutex::default(), rolls_before: OnceLock::new() }
     }
 
     /// A store that the task has had confirmed is more than its scratch.
@@ -41,11 +50,21 @@ impl Made {
     }
 
     pub fn wrote(&self, generation: GenId, is_shared: bool) {
-        let Names { files, shared, .. } = &mut *self.names.lock();
+        let Names { files, shared, unremembered, .. } = &mut *self.names.lock();
         if files.len() < REMEMBERED {
             files.insert(generation);
             shared.extend(is_shared.then_some(generation));
+        } else {
+            let first = unremembered.entry(generation.shard()).or_insert(generation);
+            *first = generation.min(*first);
         }
+    }
+
+    /// The task has given `entry` its name in `dir`.
+    pub fn named(&self, dir: DirId, entry: &Entry) {
+        let versions = &mut self.names.lock().versions;
+        let last = versions.entry((dir.shard(), entry.version / VERSIONS_IN_SPAN)).or_default();
+        *last = entry.version.max(*last);
     }
 
     pub fn wrote_alone(&self, generation: GenId) -> bool {

@@ -167,3 +167,69 @@ fn a_folder_with_no_rule_may_have_lost_members_too_and_still_has_under_a_later_n
     cluster.weir(&["expect", &dir, "--files", "1"]).succeeds();
     assert_eq!(cluster.task(1, "r", &format!("ls {dir}")).succeeds(), "a.vis\n");
 }
+
+#[test]
+fn a_directory_that_was_first_made_in_the_lost_time_does_not_fire_with_its_later_members() {
+    let (cluster, scan) = make_again_in("");
+    cluster.task(1, "r", &format!("ls {scan}")).fails_with("Input/output error");
+    cluster.weir(&["expect", &scan, "--files", "1"]).succeeds();
+    assert_eq!(cluster.task(1, "r", &format!("ls {scan}")).succeeds(), "b\n");
+}
+
+#[test]
+fn nor_does_one_whose_name_was_lost_with_it() {
+    let (cluster, scan) = make_again_in("night");
+    let listing = cluster.task(1, "r", &format!("ls {scan}")).wait();
+    let answers = weir_testkit::Answers { right: (false, ""), wrong: (true, "b\n") };
+    let found = (listing.status.success(), &*listing.stdout);
+    weir_testkit::known_bug("accepted-loss-fires-half-a-directory", found, answers);
+}
+
+/// The first of two tasks makes a scan in the lost time. It is at the top, or in a folder that goes back too.
+fn make_again_in(above: &str) -> (Cluster, String) {
+    let cluster = nodes(7).start();
+    let (stem, (scan, lost)) = match above {
+        "" => (String::new(), folder_apart(&cluster, "scan")),
+        _ => {
+            let (above, lost) = folder_apart(&cluster, above);
+            (format!("{above}/"), folder(&cluster, &format!("{above}/scan"), |it| *it == lost))
+        }
+    };
+    let rules = format!(
+        "steps.w.tasks = 2
+        directories = [{{ path = '{stem}scan*', writer = 'w', readers = ['r'], commit = 'exit' }}]"
+    );
+    weir_testkit::operator::apply(&cluster, &rules);
+    back_up_all(&cluster, &lost);
+    cluster.task(0, "w", &format!("mkdir {scan}; echo > {scan}/a")).succeeds();
+    stop_all(&cluster, &lost);
+    go_back(&cluster, &lost);
+    cluster.wait_healthy();
+    cluster
+        .task(0, "w", &format!("ls -d {scan}/. || true; mkdir -p {scan}; echo > {scan}/b"))
+        .succeeds();
+    (cluster, scan)
+}
+
+#[test]
+fn a_task_fails_if_the_rename_of_its_output_is_undone() {
+    let cluster =
+        Cluster::builder(WEIR, "files = [{ path = '**', commit = 'close' }]").nodes(10).start();
+    let root = voters(&cluster).remove(0);
+    let (dir, lost) = folder(&cluster, "d", |it| it.is_disjoint(&root));
+    cluster.shell(0, &format!("mkdir {dir}; echo > {dir}/draft")).succeeds();
+    back_up_all(&cluster, &lost);
+    let node = *root.first().unwrap();
+    let mut renamer =
+        cluster.task(node, "w", &format!("mv {dir}/draft {dir}/out; echo moved; read -r"));
+    let mut later =
+        cluster.task(node, "w", &format!("echo begun; read -r; mv {dir}/draft {dir}/good"));
+    renamer.wait_for_output("moved");
+    later.wait_for_output("begun");
+    cluster.kill_together(&Vec::from_iter(lost.iter().copied()));
+    go_back(&cluster, &lost);
+    renamer.send_line("");
+    renamer.fails_with("that was lost");
+    later.send_line("");
+    later.succeeds();
+}

@@ -41,6 +41,7 @@ async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
         call.fs.node.mkdir_held(place.dir, place.name.clone(), new_meta(mode), maker, is_held);
     match call.logged(&place.path, made).await? {
         Ok(entry) => {
+            call.process().task.made.named(place.dir, &entry);
             if let (Kind::Dir(dir), true) = (&entry.kind, is_held) {
                 call.process().task.remade.may_hold(*dir);
             }

@@ -123,6 +123,7 @@ async fn move_entry(
         growing.inspect(|growing| growing.fail("a process was killed while it renamed it"));
     })?;
     below.may_have_moved = renamed.is_ok();
+    renamed.iter().for_each(|entry| call.process().task.made.named(to.dir, entry));
     match (growing.zip(old_shape), &renamed) {
         (Some((growing, _)), Ok(_)) => growing.set_terms(terms.clone()),
         (Some((growing, shape)), Err(_)) => drop(growing.writer.reshape(shape)),
