@@ -40,7 +40,11 @@ pub(crate) struct Names {
 
 impl Made {
     pub fn by(attempt: Option<Attempt>) -> Self {
-        Self { signature: attempt.map(Attempt::signature), names: Mutex::default(), rolls_before: OnceLock::new() }
+        Self {
+            signature: attempt.map(Attempt::signature),
+            names: Mutex::default(),
+            rolls_before: OnceLock::new(),
+        }
     }
 
     /// A store that the task has had confirmed is more than its scratch.

@@ -168,9 +168,29 @@ fn a_folder_with_no_rule_may_have_lost_members_too_and_still_has_under_a_later_n
     assert_eq!(cluster.task(1, "r", &format!("ls {dir}")).succeeds(), "a.vis\n");
 }
 
+/// The first of two tasks makes a scan in the lost time, and the second makes it again.
+fn make_again(is_name_lost: bool) -> (Cluster, String) {
+    let rules = "steps.w.tasks = 2
+        directories = [{ path = 'scan*', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = nodes(7).start();
+    let top = voters(&cluster).remove(1);
+    let (scan, lost) = match is_name_lost {
+        true => folder(&cluster, "scan", |it| *it == top),
+        false => folder_apart(&cluster, "scan"),
+    };
+    weir_testkit::operator::apply(&cluster, rules);
+    back_up_all(&cluster, &lost);
+    cluster.task(0, "w", &format!("mkdir {scan}; echo > {scan}/a")).succeeds();
+    stop_all(&cluster, &lost);
+    go_back(&cluster, &lost);
+    let again = format!("ls -d {scan}/. || true; mkdir -p {scan}; echo > {scan}/b");
+    cluster.task(0, "w", &again).succeeds();
+    (cluster, scan)
+}
+
 #[test]
 fn a_directory_that_was_first_made_in_the_lost_time_does_not_fire_with_its_later_members() {
-    let (cluster, scan) = make_again_in("");
+    let (cluster, scan) = make_again(false);
     cluster.task(1, "r", &format!("ls {scan}")).fails_with("Input/output error");
     cluster.weir(&["expect", &scan, "--files", "1"]).succeeds();
     assert_eq!(cluster.task(1, "r", &format!("ls {scan}")).succeeds(), "b\n");
@@ -178,37 +198,11 @@ fn a_directory_that_was_first_made_in_the_lost_time_does_not_fire_with_its_later
 
 #[test]
 fn nor_does_one_whose_name_was_lost_with_it() {
-    let (cluster, scan) = make_again_in("night");
+    let (cluster, scan) = make_again(true);
     let listing = cluster.task(1, "r", &format!("ls {scan}")).wait();
     let answers = weir_testkit::Answers { right: (false, ""), wrong: (true, "b\n") };
     let found = (listing.status.success(), &*listing.stdout);
     weir_testkit::known_bug("accepted-loss-fires-half-a-directory", found, answers);
-}
-
-/// The first of two tasks makes a scan in the lost time. It is at the top, or in a folder that goes back too.
-fn make_again_in(above: &str) -> (Cluster, String) {
-    let cluster = nodes(7).start();
-    let (stem, (scan, lost)) = match above {
-        "" => (String::new(), folder_apart(&cluster, "scan")),
-        _ => {
-            let (above, lost) = folder_apart(&cluster, above);
-            (format!("{above}/"), folder(&cluster, &format!("{above}/scan"), |it| *it == lost))
-        }
-    };
-    let rules = format!(
-        "steps.w.tasks = 2
-        directories = [{{ path = '{stem}scan*', writer = 'w', readers = ['r'], commit = 'exit' }}]"
-    );
-    weir_testkit::operator::apply(&cluster, &rules);
-    back_up_all(&cluster, &lost);
-    cluster.task(0, "w", &format!("mkdir {scan}; echo > {scan}/a")).succeeds();
-    stop_all(&cluster, &lost);
-    go_back(&cluster, &lost);
-    cluster.wait_healthy();
-    cluster
-        .task(0, "w", &format!("ls -d {scan}/. || true; mkdir -p {scan}; echo > {scan}/b"))
-        .succeeds();
-    (cluster, scan)
 }
 
 #[test]
