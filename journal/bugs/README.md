@@ -674,7 +674,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [killed-servers-child-keeps-its-lock](killed-servers-child-keeps-its-lock.md) | **Open.** A server that is killed as it starts can turn its successor away |  |
 | [inherited-input-loses-its-mark-outside-a-task](inherited-input-loses-its-mark-outside-a-task.md) **(open)** | Outside `weir run`, an inherited input passes no mark on |  |
 | [inotify-misses-changes-on-its-own-node](inotify-misses-changes-on-its-own-node.md) **(open)** | inotify misses changes on its own node |  |
-| [input-behind-a-link-is-a-directory](input-behind-a-link-is-a-directory.md) **(open)** | A missing input behind a link passes for a directory |  |
+| [input-behind-a-link-is-a-directory](input-behind-a-link-is-a-directory.md) | A missing input behind a link passes for a directory |  |
 | [job-ends-well-without-its-results](job-ends-well-without-its-results.md) **(open)** | A Slurm job ended well without its results | `job-leaves-its-files-in-the-overflow`, `jobs-end-leaves-its-overflow` |
 | [killed-programs-half-store-is-confirmed](killed-programs-half-store-is-confirmed.md) **(open)** | A killed program's half store is confirmed | `wait-above-a-killed-programs-store-gives-0` |
 | [killed-programs-rename-comes-late](killed-programs-rename-comes-late.md) | A killed program's rename was carried out after its successor's work | `killed-holders-rename-undoes-the-next-update`, `killed-attempts-rename-replaces-its-retrys-result` |
@@ -809,6 +809,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [forgotten-rewrites-end-a-loop-over-a-removed-list](forgotten-rewrites-end-a-loop-over-a-removed-list.md) **(open)** | Another file's rewrites ended a loop over a removed list |  |
 | [logged-tasks-directory-waits-for-its-own-reader](logged-tasks-directory-waits-for-its-own-reader.md) **(open)** | A logged task's directory waited for its own reader |  |
 | [wait-for-a-fifo-hangs-with-its-writer](wait-for-a-fifo-hangs-with-its-writer.md) | A wait for a FIFO hung with its writer |  |
+| [mkdir-locks-holder-gets-an-old-size](mkdir-locks-holder-gets-an-old-size.md) | The holder of a `mkdir` lock was told an old size |  |
 
 ## Limits that are bugs
 

@@ -4,8 +4,13 @@
 
 **How it shows.** After a dash script has run `weir run … > FILE` under `"exit"`, its reader on another node waits for ever. Redirect inside the task.
 
-**Cause**, from reading the code. dash opens the file before it forks, so the script's shell is one of its writers, and the file commits only when that exits. [An earlier fix](sh-script-hangs-on-its-tasks-redirected-exit-file.md) covers readers on the script's own node.
+**Cause.** dash opens the file before it forks, so the script's shell is one of its writers, and the file commits only when that exits. [An earlier fix](sh-script-hangs-on-its-tasks-redirected-exit-file.md) covers readers on the script's own node.
 
-**Open.** No fix has been tried.
+**Fix.** While the script has a child that is another node's `weir run`, its node asks the others who waits. A waiter below the script then counts like one of its own.
 
-**Test.** `open commits::a_dash_script_reads_its_redirected_output_on_another_node`, which is marked as known to fail.
+**Cost.** That question goes to every node about once a second, for as long as such a script runs such a task.
+
+**Tests.** `calls callers::a_dash_script_reads_all_of_its_redirected_output_on_another_node`, and for what is left, `open commits::a_dash_script_reads_its_redirected_output_on_another_host`.
+
+**Open.** Nothing ties a reader that `ssh` or `srun` has started to the script. To take any waiting task of that step for it would commit the file before the script's next append, which is a [wrong answer](sh-script-hangs-on-its-tasks-redirected-exit-file.md).
+On one host, the hang also stays if the reader's `weir run` is behind a wrapper, such as `timeout`.

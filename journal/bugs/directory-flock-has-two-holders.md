@@ -9,7 +9,8 @@ One that was opened as `opendir` and `fts` do, with `O_NONBLOCK`, is left alone 
 
 **Test.** `handles locks::a_directorys_lock_holds_between_nodes_without_the_library` and `…_although_it_was_listed_first`, and for what is left, `a_directorys_lock_is_refused_at_once_without_the_library`.
 
-**Open.** The `flock` call itself returns on both nodes, even with `LOCK_NB`. No fix is possible: it sends the server no request. A lock that is taken on `dirfd` after `readdir` is not looked for, nor one whose holder uses only files that it has open. Of two such holders that update one file, the later gets `ESTALE`.
+**Open.** The `flock` call itself returns on both nodes, even with `LOCK_NB`. No fix is possible: it sends the server no request. In Linux, `fuse_dir_operations` has no `flock`, so the system call goes straight to `locks_lock_file_wait`, and cannot be refused either.
+A lock that is taken on `dirfd` after `readdir` is not looked for, nor one whose holder uses only files that it has open. Of two such holders that update one file, the later gets `ESTALE`.
 
 **Cost.** A look in `/proc` for each name that such a process uses.
 

@@ -20,5 +20,6 @@ Both tests now work and sleep on their way out.
 
 **What is left.** A hidden Python that opens another file in the mount on its way out, or is asleep 10 s after its exception, still commits half a file.
 To hold each file until its process ends would be exact. But under Yama a notebook, or a writer that runs all night, would then commit nothing, and its readers would hang.
+`open as_root::a_hidden_pythons_exception_fails_its_file_though_it_opens_another` shows that.
 
 **Reproducers.** `kernels/hidden-pythons-exception-commits-half.sh` and `kernels/tarfile-packs-a-short-file-on-6.1.sh`.

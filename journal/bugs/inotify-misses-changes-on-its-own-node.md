@@ -6,6 +6,6 @@
 
 **Cause**, from reading the code. A watch on a file stays on one FUSE inode, and writers get others. In a crowd a file is made in an OPEN, for which the kernel sends no `IN_CREATE`.
 
-**Open.** No fix has been tried.
+**Open.** No fix was built. A server cannot raise an event, so the writer would need the watcher's FUSE inode, [which readers have too](open-file-is-said-to-be-deleted.md). Poll with `stat`, or use `weir wait`.
 
 **Test.** `open calls::a_watch_on_a_file_hears_of_an_append_on_its_node`, which is marked as known to fail.

@@ -9,5 +9,6 @@
 **Tests.** `order early_answers::every_new_file_has_a_higher_inode_than_all_before_it`.
 
 **What is left.** Two files to which 0.10.0 has already given one inode keep it. Copying one of them to a new name gives it an inode of its own.
+That has no test, since this release cannot make such a pair, and 0.10.0 does so only by the chance of its random serials.
 
 **Reproducers.** `leads/two-files-get-one-inode.py`.

@@ -11,6 +11,7 @@
 **Cost.** With no status, a file also fails if Python had handled the exception and exited 0 soon after. Its task is told.
 
 **What is left.** On Linux 6.1 under Yama, Python outside `weir run` shows neither why it closes a file nor how it ends. Its file commits, as on a disk. To fail it would fail every such program's files behind a status 0.
+That has no test: it needs a kernel that keeps no status, and the guests run only tests that pass on the host too.
 
 `python-exception-commits-half-on-6.1`, whose Python is in a task, still gave half a file to 2 of 8 readers on a loaded host. By reading, the look at the process had timed out, and the hold then ended by its timer, as for [a hidden Python](hidden-python-is-taken-for-harmless.md). That timer is gone.
 

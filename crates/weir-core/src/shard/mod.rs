@@ -492,6 +492,7 @@ impl Shard {
             invariants::check_change(old.as_ref(), entry);
         }
         self.places.update(id, name, old.as_ref(), entry.as_deref());
+        self.rewrites.note_leaving(old.as_ref(), entry.as_deref(), output.version);
         self.arrivals.update((id, &dir.info), name, old.as_ref(), entry.as_deref());
         self.index.account_link(&judged, (id, name), old.as_ref(), entry.as_deref());
         self.index.account(&judged, old.as_ref(), false, &mut dir.info.tally);

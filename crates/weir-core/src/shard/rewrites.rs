@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 
-use crate::GenId;
+use crate::{Entry, GenId};
 
 const REMEMBERED: usize = 1024;
 
@@ -14,6 +14,8 @@ pub(crate) struct Rewrites {
     latest: VecDeque<(GenId, u64)>,
     /// None is missing that came after this version.
     whole_after: Option<u64>,
+    /// Oldest first: a generation that was its file's last when that left a name, and the version of that.
+    left: VecDeque<(GenId, u64)>,
 }
 
 impl Rewrites {
@@ -29,8 +31,21 @@ impl Rewrites {
         self.latest.push_back((old, version));
     }
 
+    /// For each change of what has a name.
+    pub fn note_leaving(&mut self, old: Option<&Entry>, new: Option<&Entry>, version: u64) {
+        let old = old.filter(|old| new.is_none_or(|new| new.inode != old.inode));
+        if let Some(file) = old.and_then(Entry::file) {
+            if self.left.len() == REMEMBERED {
+                self.left.pop_front();
+            }
+            self.left.push_back((file.current.id, version));
+        }
+    }
+
     /// See [`crate::Query::Unchanged`].
     pub fn is_unchanged(&self, shown: GenId, since: Option<u64>) -> bool {
+        let left_at = self.left.iter().rfind(|left| left.0 == shown).map(|left| left.1);
+        let since = since.map(|since| since.max(left_at.unwrap_or(0)));
         self.latest.iter().all(|rewrite| rewrite.0 != shown)
             && since.is_none_or(|since| self.whole_after.is_some_and(|it| it <= since))
     }

@@ -219,7 +219,14 @@ async fn may_miss_last_change(call: &Call, handle: &Handle, is_locked: bool) -> 
     }
     let Some(shown) = shown.generation().filter(|_| handle.may_read) else { return Ok(false) };
     let since = locks.iter().any(|it| it.holds(is_passed_on)).then_some(file.entry_version);
-    whereabouts::was_changed(call, named, shown, since).await
+    if *file.seen.known_last.lock() == Some(shown) {
+        return Ok(false);
+    }
+    let was_changed = whereabouts::was_changed(call, named, shown, since).await?;
+    if !was_changed && since.is_some() && twins(&named.last_entry()).is_empty() {
+        *file.seen.known_last.lock() = Some(shown);
+    }
+    Ok(was_changed)
 }
 
 /// Gives a file its new name, if another node has both renamed and changed it.

@@ -289,6 +289,8 @@ pub(crate) struct CacheState {
     pub was_measured: AtomicBool,
     /// Its task has changed the file, or a lock has found it changed, and it cannot show that.
     pub is_left_behind: AtomicBool,
+    /// What its shard has vouched for as the last generation of its removed file. The shard will forget that.
+    pub known_last: Mutex<Option<GenId>>,
     pub handovers: Handovers,
     /// Its part of [`Sharers::changes`].
     pub own_changes: AtomicU64,

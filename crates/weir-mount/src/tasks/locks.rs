@@ -21,6 +21,8 @@ pub(crate) struct TaskLocks {
     /// Oldest first.
     pub claims: Mutex<Vec<Weak<Claim>>>,
     pub locked_dirs: Mutex<HashSet<DirId>>,
+    /// It has made a name that may be a lock, or a command that it has run outside `weir run` has.
+    pub has_made_name: AtomicBool,
     /// The file whose lock it has lost.
     pub lost: OnceLock<Name>,
 }

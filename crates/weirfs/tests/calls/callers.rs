@@ -1,5 +1,8 @@
 //! Callers that are unlike most: barred ones, and 32-bit programs.
 
+use std::time::Duration;
+
+use weir_testkit::poll;
 use weir_testkit::scripts::*;
 
 use crate::*;
@@ -32,4 +35,20 @@ fn a_listed_reader_of_32_bits_makes_a_folder() {
     cluster.task(0, "ingest", "mkdir -p night/1").succeeds();
     cluster.task(1, "image", "$SCRATCH/a.out night/images").succeeds();
     assert_eq!(look(&cluster, "ls night"), "1\nimages\n");
+}
+
+#[test]
+fn a_dash_script_reads_all_of_its_redirected_output_on_another_node() {
+    let rules = "files = [{ path = 'a', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let mut job = paused(script(
+        &cluster,
+        "dash -c 'weir run --node n1 --step w -- echo one >$N1/a
+        weir run --node n2 --step other -- sh -c \"echo paused; read line\"; echo two >>$N1/a
+        weir run --node n2 --step r -- cat $N2/a; true'",
+    ));
+    let mut stranger = cluster.task(1, "r", "cat a");
+    assert!(poll(Duration::from_secs(5), || (!stranger.is_running()).then_some(())).is_none());
+    job.send_line("");
+    assert_eq!([job.succeeds(), stranger.succeeds()], ["paused\none\ntwo\n", "one\ntwo\n"]);
 }

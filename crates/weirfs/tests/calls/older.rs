@@ -146,3 +146,19 @@ for at in 48895, 49152, 900000:
     os.lseek(fd, at, 0); print(len(os.read(fd, 100)), os.copy_file_range(fd, os.open('to', 65), 9))";
     assert_eq!(answer(python_task(&cluster, 0, "edit", code)), "0 0 0 0 0 0");
 }
+
+#[test]
+fn rewrites_of_another_file_do_not_end_a_loop_over_a_removed_list() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'count.*', commit = 'close' }]");
+    cluster.task(0, "make", "seq 3 > list; : > lock").succeeds();
+    let count = "for f in count.{1..20}; do for i in {1..55}; do echo $i > $f; done & done; wait";
+    cluster.task(1, "count", count).succeeds();
+    let line = format!("while read -r n <&3; do echo $n; {PAUSE}; flock lock true; done 3< list");
+    let mut reader = paused(cluster.task(0, "loop", &line));
+    cluster.task(1, "remove", "flock lock rm list").succeeds();
+    reader.send_line("");
+    reader.wait_for_output("2\npaused");
+    cluster.task(1, "count", count).succeeds();
+    reader.send_line("");
+    assert_eq!(answer(resumed(reader)), "1 2 3");
+}

@@ -136,3 +136,19 @@ fn standard_input_can_be_opened_again_after_a_sized_stream_has_committed() {
     cluster.task(1, "check", "cat a").succeeds();
     assert_eq!(resumed(reader).succeeds(), "one\npaused\none two\n");
 }
+
+#[test]
+fn a_read_write_open_waits_for_an_input_behind_a_link() {
+    let rules = "files = [{ path = 'raw/**', writer = 'w', readers = ['r'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "prepare", "mkdir raw; ln -s raw/a.vis input; ln -s raw/7 scan").succeeds();
+    let opens = ["'input', os.O_RDWR", "'input', os.O_RDWR | os.O_CREAT", "'scan/b', os.O_RDWR"];
+    let readers = opens.map(|open| {
+        let code = format!("print(os.read(os.open({open}), 3))");
+        let mut reader = python_task(&cluster, 1, "r", &code);
+        reader.assert_blocked();
+        reader
+    });
+    cluster.task(0, "w", "echo sky > raw/a.vis; mkdir raw/7; echo sky > raw/7/b").succeeds();
+    assert_eq!(readers.map(|reader| reader.succeeds()), ["b'sky'\n"; 3]);
+}

@@ -26,3 +26,34 @@ fn root_cannot_write_below_a_mount_that_it_has_just_detached() {
     let answers = Answers { right: "", wrong: "written\n" };
     known_bug("lazily-unmounted-folder-takes-writes", &*found, answers);
 }
+
+#[test]
+fn a_container_cannot_write_below_the_mount_after_a_restart() {
+    let cluster = Cluster::start(WEIR, "");
+    let line = format!("unshare --mount bash -c 'cd /; {PAUSE}; echo sky >$N1/a && echo written'");
+    let container = paused(script(&cluster, &line));
+    cluster.kill(0);
+    cluster.restart();
+    let found = (resumed(container).wait().stdout.contains("written"), cluster.state(1, "a"));
+    let answers = Answers { right: (false, None), wrong: (true, None) };
+    known_bug("container-writes-below-the-mount", found, answers);
+}
+
+#[test]
+fn a_hidden_pythons_exception_fails_its_file_though_it_opens_another() {
+    const BLIND: &str = "setpriv --bounding-set=-sys_ptrace";
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'a', commit = 'close' }]");
+    cluster.kill(0);
+    cluster.shell(1, &format!("cd /; {BLIND} \"$WEIR\" up")).succeeds();
+    cluster.restart();
+    let code = python(
+        r#"import ctypes; ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE
+try:
+    with open("a", "w") as out: out.write("half"); raise KeyError
+finally: report = open("report", "w"); input("paused")"#,
+    );
+    let _writer = paused(cluster.shell(0, &format!("{BLIND} {code}")));
+    let end = || cluster.state(1, "a").filter(|state| state != "growing");
+    let answers = Answers { right: None, wrong: Some("committed".into()) };
+    known_bug("hidden-python-is-taken-for-harmless", poll(Duration::from_secs(30), end), answers);
+}

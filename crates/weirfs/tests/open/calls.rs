@@ -21,18 +21,6 @@ print(len(select.select([events], [], [], 0)[0]))",
 }
 
 #[test]
-fn a_read_write_open_waits_for_an_input_behind_a_link() {
-    let rules = "files = [{ path = 'raw/**', writer = 'w', readers = ['r'] }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "prepare", "mkdir raw; ln -s raw/a.vis input").succeeds();
-    let reader =
-        settled(&cluster, python_task(&cluster, 1, "r", "print(open('input', 'r+').read())"));
-    cluster.task(0, "w", "echo sky >raw/a.vis").succeeds();
-    let finished = reader.wait();
-    known_error("input-behind-a-link-is-a-directory", &finished, "Is a directory");
-}
-
-#[test]
 fn the_path_of_an_open_file_outlasts_a_look_at_it() {
     let cluster = Cluster::start(WEIR, "");
     cluster.task(0, "make", "echo data >table").succeeds();

@@ -3,19 +3,6 @@
 use crate::*;
 
 #[test]
-fn a_dash_script_reads_its_redirected_output_on_another_node() {
-    let rules = "files = [{ path = 'a', writer = 'w', readers = ['r'], commit = 'exit' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    let mut job = script(
-        &cluster,
-        "dash -c 'weir run --node n1 --step w -- echo made >$N1/a
-        weir run --node n2 --step r -- cat $N2/a; true'",
-    );
-    wait_ended_or_waiting(&cluster, &mut job, "a");
-    known_hang("dash-script-waits-for-its-own-output", || !job.is_running());
-}
-
-#[test]
 fn a_small_hole_that_is_renamed_does_not_meet_a_bytes_rule() {
     let cluster = Cluster::start(WEIR, "files = [{ path = 'a.vis', commit.bytes = 4 }]");
     cluster.task(0, "size", "truncate -s 4 a.tmp").succeeds();
@@ -35,4 +22,20 @@ socket.send_fds(ours, [b"x"], [fd]); os.close(fd); os.write(says_go, b"x"); os.w
     task_with(&cluster, 0, "w", &["--no-preload"], &python(code)).wait();
     let found = cluster.task(1, "look", "cat a").wait().stdout;
     known_bug("descriptor-in-a-socket-commits-half", &*found, Answers { right: "", wrong: "half" });
+}
+
+#[test]
+fn a_dash_script_reads_its_redirected_output_on_another_host() {
+    let rules = "files = [{ path = 'a', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    // As after `ssh`, the reader is no descendant of the script, which waits for it through a pipe.
+    script(&cluster, "mkfifo $SCRATCH/back").succeeds();
+    let mut job = paused(script(
+        &cluster,
+        "dash -c 'weir run --node n1 --step w -- echo made >$N1/a
+        echo paused; cat $SCRATCH/back; true'",
+    ));
+    let _reader = cluster.task(1, "r", "cat a >$SCRATCH/back");
+    wait_ended_or_waiting(&cluster, &mut job, "a");
+    known_hang("dash-script-waits-for-its-own-output", || !job.is_running());
 }

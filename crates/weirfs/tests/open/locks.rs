@@ -55,3 +55,16 @@ fn a_database_in_wal_mode_can_be_read_after_a_reader_has_failed() {
     let finished = cluster.task(0, "image", "sqlite3 -readonly db 'select * from sky'").wait();
     known_error("failed-reader-locks-everyone-out-of-a-database", &finished, "disk I/O error");
 }
+
+#[test]
+fn a_lock_long_after_a_removal_leaves_a_handle_on_the_unchanged_file() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'count.*', commit = 'close' }]");
+    cluster.task(0, "make", "seq 3 >list; : >lock").succeeds();
+    let reader =
+        paused(cluster.task(0, "r", &format!("exec 3<list; {PAUSE}; flock lock true; cat <&3")));
+    let line = "flock lock rm list
+        for f in count.{1..20}; do for i in {1..55}; do echo $i >$f; done & done; wait";
+    cluster.task(1, "count", line).succeeds();
+    let finished = resumed(reader).wait();
+    known_error("forgotten-rewrites-end-a-loop-over-a-removed-list", &finished, "Stale file");
+}

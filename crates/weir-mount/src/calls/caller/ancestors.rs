@@ -5,6 +5,7 @@
 
 use std::cell::LazyCell;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use weir_process::places;
 
@@ -34,6 +35,15 @@ pub(crate) fn is_under_lock(call: &Call, process: &Process) -> bool {
     let holds = |task: &Arc<TaskState>| task.locks.holds(|_| true);
     holds(&process.task)
         || call.fs.node.locks_held() > 0 && other_tasks_above(call, process).iter().any(holds)
+}
+
+/// As [`is_under_lock`], or one of them has made a name that may be a lock. Nothing shows for how long that counts.
+pub(crate) fn may_be_under_lock(call: &Call, process: &Process) -> bool {
+    let has_made_name = |task: &Arc<TaskState>| task.locks.has_made_name.load(Relaxed);
+    has_made_name(&process.task)
+        || is_under_lock(call, process)
+        || call.fs.callers.outsiders().iter().any(|it| has_made_name(&it.task))
+            && other_tasks_above(call, process).iter().any(has_made_name)
 }
 
 /// The handles of the caller's task, and those that it has from tasks above it.

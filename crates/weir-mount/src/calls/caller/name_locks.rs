@@ -24,8 +24,12 @@ pub(crate) async fn taken(call: &Call, place: &Place) -> Result<()> {
     call.logged(&place.path, node.sync(Topic::Dir(place.dir))).await?;
     task.views.forget();
     task.views.needs_sync(place.dir).inspect(|&round| task.views.note_synced(place.dir, round));
+    task.locks.has_made_name.store(true, Relaxed);
     // `mkdir` leaves the lock to its shell.
     if task.step.is_none() {
+        if let Ok((_, shell @ 2..)) = weir_process::family(call.process().pid) {
+            call.fs.callers.process(shell).task.locks.has_made_name.store(true, Relaxed);
+        }
         let outsiders = call.fs.callers.outsiders();
         let others = outsiders.iter().filter(|it| it.task.key != task.key);
         others.for_each(|it| it.task.views.forget());

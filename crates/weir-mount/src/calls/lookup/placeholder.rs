@@ -110,15 +110,23 @@ async fn for_open(
     {
         return None;
     }
-    let is_last = match expected.file || creates {
+    let (is_last, is_behind_link) = match expected.file || creates {
         true => match syscall::path(call.tid, path_address).await {
-            Some(passed) => ends_at(&passed, path),
-            None => !expected.dir,
+            Some(passed) => {
+                let mut names = passed.split(|&byte| byte == b'/');
+                (ends_at(&passed, path), names.all(|name| name != path.split().1))
+            }
+            None => (!expected.dir, false),
         },
-        false => false,
+        false => (false, false),
     };
+    let is_input = expected.file && (reads || expected.is_awaited && expected.has_writer);
+    // It may be the last name, and as a directory the kernel would refuse it with `EISDIR`.
+    let may_change = creates || flags & libc::O_ACCMODE != libc::O_RDONLY;
+    if is_behind_link && is_input && expected.dir && may_change {
+        return Some((false, OnStat::Link));
+    }
     if is_last && flags & libc::O_DIRECTORY == 0 {
-        let is_input = expected.file && (reads || expected.is_awaited && expected.has_writer);
         // A link on the way may have led here, and then more names may follow.
         let may_be_dir = expected.dir && !creates && flags & libc::O_NOFOLLOW == 0;
         return is_input

@@ -28,7 +28,7 @@ pub(crate) async fn written_bytes(
         }
         return Ok(Some(here.writer.progress().written_bytes.max(here.writer.start_bytes())));
     }
-    let is_exact = ancestors::is_under_lock(call, call.process());
+    let is_exact = ancestors::may_be_under_lock(call, call.process());
     let in_view = async {
         loop {
             let seen = node.look(place.dir, |view| {

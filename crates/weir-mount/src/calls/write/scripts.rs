@@ -4,9 +4,11 @@
 //! can do nothing more until it has.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use weir_process::idleness::{self, Survey};
+use weir_process::unwinding;
 
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
@@ -31,14 +33,26 @@ pub(super) async fn commit_if_awaited(
     }
 }
 
-/// The waiting threads and the state of `script`, if it only waits for what waits here for `growing`.
+/// The waiting threads and the state of `script`, if it only waits for what waits on this host for `growing`.
 async fn stuck_on(fs: &Fs, growing: &GrowingFile, script: u32) -> Option<(Vec<u32>, Survey)> {
     let path = growing.named.path();
     let waiters = fs.waiters.waiting.iter().filter(|it| {
         matches!(it.awaited, Awaited::Commit | Awaited::Size | Awaited::Bytes) && it.path == path
     });
     let mut threads = Vec::from_iter(waiters.map(|it| it.tid));
+    let is_others_run =
+        |pid: &u32| !fs.callers.tasks.contains_key(pid) && weir_process::program(*pid) == "weir";
+    if unwinding::children(script).iter().any(is_others_run) {
+        fs.waiters.is_curious.store(true, Relaxed);
+    }
+    let heard = fs.waiters.everywhere.lock().clone();
+    let mut heard = Vec::from_iter(heard.into_iter().filter(|it| it.1 == path).map(|it| it.0));
+    heard.retain(|&pid| idleness::ancestors(pid).contains(&script));
+    let above_heard = Vec::from_iter(heard.iter().flat_map(|&pid| idleness::ancestors(pid)));
+    let here = threads.clone();
+    threads.extend(heard);
     threads.sort_unstable();
+    threads.dedup();
     if threads.is_empty() {
         return None;
     }
@@ -50,9 +64,9 @@ async fn stuck_on(fs: &Fs, growing: &GrowingFile, script: u32) -> Option<(Vec<u3
         (is_idle, idleness::survey_script(script))
     };
     let (is_idle, survey) = tokio::task::spawn_blocking(look).await.ok()?;
-    let waits = |&(run, _): &(u32, u64)| {
-        let task = fs.callers.tasks.get(&run).map(|task| task.key);
-        threads.iter().any(|&tid| Some(fs.callers.process(tid).task.key) == task)
+    let waits = |&(run, _): &(u32, u64)| match fs.callers.tasks.get(&run).map(|task| task.key) {
+        Some(task) => here.iter().any(|&tid| fs.callers.process(tid).task.key == task),
+        None => above_heard.contains(&run),
     };
     let only_waits =
         survey.is_asleep && survey.launched_afar.is_empty() && survey.launched.iter().all(waits);
