@@ -77,3 +77,13 @@ fn workers_end_after_a_node_is_lost_with_ingest_tasks_that_it_had_not_begun() {
     wait_until("its match", || cluster.state(1, "copy").as_deref() == Some("committed"));
     known_hang("lost-ingest-node-keeps-workers-waiting", || !worker.is_running());
 }
+
+#[test]
+fn a_clean_retry_leaves_a_folder_that_another_task_is_about_to_fill() {
+    let cluster = Cluster::start(WEIR, "steps.w.retry = 'clean'");
+    named(&cluster, 0, "w", "a", "mkdir -p out; exit 1").fails();
+    let other =
+        paused(named(&cluster, 0, "w", "b", &format!("mkdir -p out; {PAUSE}; echo >out/b")));
+    let _retry = paused(named(&cluster, 0, "w", "a", &format!("{PAUSE}; mkdir -p out")));
+    known_error("clean-retry-removes-a-shared-folder", &resumed(other).wait(), "No such file");
+}

@@ -45,7 +45,7 @@ async fn look_until_whole(
     path: &Name,
     caller: Option<Attempt>,
 ) -> Result<()> {
-    let mut rests = crate::endings::Rests::default();
+    let (mut rests, mut maker) = (crate::endings::Rests::default(), None);
     while node.pipeline().dir_rule(path).is_none() {
         let began = node.now();
         let dir = match path.is_empty() {
@@ -53,17 +53,38 @@ async fn look_until_whole(
             false => match walk(node, path, true).await? {
                 Walk::Found(_, entry) if let Kind::Dir(dir) = entry.kind => dir,
                 Walk::Found(..) => break,
-                Walk::Missing(_) => return Err(Why::Gone.at(path)),
+                Walk::Missing(_) => {
+                    // A retry may remove it, and make it again.
+                    match maker.take() {
+                        Some(it) if is_being_retried(node, it, caller).await => {
+                            maker = Some(it);
+                            node.sleep(LOOK_EVERY).await
+                        }
+                        // That may have ended since the walk.
+                        Some(_) => {}
+                        None => return Err(Why::Gone.at(path)),
+                    }
+                    continue;
+                }
             },
         };
         if is_whole(node, dir, path, caller).await? {
             break;
         }
         let pause = LOOK_EVERY.max(4 * (node.now() - began));
-        let maker = node.look(dir, |view| view.info().last_maker()).await;
+        maker = node.look(dir, |view| view.info().last_maker()).await.or(maker);
         rests.take(node, maker.filter(|&maker| Some(maker) != caller), pause).await;
     }
     Ok(())
+}
+
+/// Whether `maker` has failed, and a retry other than `caller` runs.
+async fn is_being_retried(node: &Fs<impl Host>, maker: Attempt, caller: Option<Attempt>) -> bool {
+    let runs =
+        async |query| matches!(node.call(Request::Query(query)).await, Err(Refusal::Busy { .. }));
+    caller.is_none_or(|it| it.key != maker.key)
+        && !runs(Query::OwnEnd(maker.number)).await
+        && runs(Query::Attempt(maker.number)).await
 }
 
 /// False while it is being written, and then an error if a part has failed.
