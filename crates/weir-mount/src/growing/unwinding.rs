@@ -21,7 +21,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use weir_core::GenId;
 use weir_process::exit::{Exit, mishap};
 use weir_process::interpreter::{self, Python};
 use weir_process::unwinding::{self, Activity, Closing, Exception};
@@ -34,7 +33,6 @@ use crate::processes::process::Process;
 use crate::waits::waiters::{Awaited, Waiters};
 
 const ANCESTORS_SEARCHED: usize = 32;
-const FILES_COMPARED: usize = 64;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 const LOOK_SELDOM: Duration = Duration::from_millis(200);
 /// A process that has worked for this long since its `close` has gone on.
@@ -202,7 +200,7 @@ impl GrowingFile {
         let Some((hold, table)) = self.hold().zip(self.table.upgrade()) else { return };
         self.update(|state| state.unwinding += 1);
         process.life.will_need_status();
-        let files = process.task.growing_files(FILES_COMPARED);
+        let begun = process.outputs_begun.load(Relaxed);
         table.runtime.spawn(async move {
             let growing = hold.growing().clone();
             let is_terminated =
@@ -210,7 +208,7 @@ impl GrowingFile {
             let verdict = tokio::select! {
                 biased;
                 () = taken_up => Verdict::Well,
-                verdict = verdict(&process, tid, sign, &files) => verdict,
+                verdict = verdict(&process, tid, sign, begun) => verdict,
             };
             let fail = |mishap: &str| {
                 let pid = process.pid;
@@ -263,13 +261,13 @@ fn is_below(tid: u32, processes: &[u32]) -> bool {
     line.take(ANCESTORS_SEARCHED).any(|(process, _)| processes.contains(&process))
 }
 
-async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Verdict {
+async fn verdict(process: &Process, tid: u32, sign: Sign, begun: u64) -> Verdict {
     if sign == Sign::Leaving {
-        return end_of(process, tid, sign, files).await;
+        return end_of(process, tid, sign, begun).await;
     }
     let mut was_in_doubt = false;
     loop {
-        if let Ok(verdict) = timeout(LONGEST_HOLD, end_of(process, tid, sign, files)).await {
+        if let Ok(verdict) = timeout(LONGEST_HOLD, end_of(process, tid, sign, begun)).await {
             return verdict;
         }
         let is_in_doubt = match sign {
@@ -287,12 +285,11 @@ async fn verdict(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Ve
 }
 
 /// How `process` ends. It is also well once it has gone on, which is not looked for after an
-/// exception. Its task was writing `files`.
-async fn end_of(process: &Process, tid: u32, sign: Sign, files: &[GenId]) -> Verdict {
+/// exception. It had `begun` so many outputs by its `close`.
+async fn end_of(process: &Process, tid: u32, sign: Sign, begun: u64) -> Verdict {
     let (mut first, mut last) = (None::<Activity>, None::<Activity>);
     let closed_at = Instant::now();
-    let writes_another =
-        || process.task.growing_files(FILES_COMPARED).iter().any(|id| !files.contains(id));
+    let writes_another = || process.outputs_begun.load(Relaxed) != begun;
     loop {
         match process.life.now() {
             Exit::Running => {}

@@ -114,6 +114,7 @@ impl Hold {
         }
         let mut has_joined = false;
         self.0.update(|state| {
+            process.outputs_begun.fetch_add((!state.has_author(process)).into(), Relaxed);
             state.add_author(process);
             if state.tasks.iter().all(|known| known.key != task.key) {
                 if state.excludes(task) {

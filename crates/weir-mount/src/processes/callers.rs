@@ -127,6 +127,7 @@ impl Callers {
             removals: Default::default(),
             mkdirs: Default::default(),
             last_lookups: Default::default(),
+            outputs_begun: 0.into(),
         })
     }
 

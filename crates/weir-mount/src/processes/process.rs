@@ -46,6 +46,8 @@ pub(crate) struct Process {
     pub is_leaving: AtomicBool,
     /// The node's incarnation when it was last found to be under no lost lock.
     pub cleared_in: AtomicU64,
+    /// How many files it has opened to write.
+    pub outputs_begun: AtomicU64,
     pub marks: Mutex<Marks>,
     /// Those of io_uring.
     pub rings: Rings,

@@ -39,3 +39,26 @@ fn runs_of_one_command_line_with_no_id_each_count() {
     }
     assert_eq!(cluster.state(0, "table").unwrap(), "committed");
 }
+
+#[test]
+fn another_programs_create_does_not_commit_what_a_crashing_python_has_left() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'out', commit = 'close' }]");
+    // The file is closed first, and the slow object goes later in the same shutdown.
+    let code = r#"
+import os, sys
+class Slow:
+    def __del__(self, read=os.read, write=os.write):
+        write(1, b"paused\n"); read(0, 1)
+def main():
+    out = open("out", "w"); out.write("half")
+    slow = Slow()
+    raise ValueError
+main()"#;
+    std::fs::write(cluster.root().join("crash.py"), code).unwrap();
+    let line = format!(
+        "python3 {}/crash.py < <(read -r; exec 3> other; sleep 1) || exit 1",
+        cluster.root().display()
+    );
+    resumed(paused(cluster.task(0, "w", &line))).fails();
+    assert_eq!(cluster.state(0, "out").unwrap(), "failed");
+}
