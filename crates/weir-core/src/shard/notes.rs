@@ -77,20 +77,21 @@ impl Shard {
 
 impl Dir {
     /// Takes back an earlier night's firing, unless that was short, or was for a count that is still met.
+    /// A count that was lowered goes too, unless that was done ahead of the first file.
     fn reopen(&mut self, rule: &DirRule) {
         let info = &mut self.info;
         let of_rule =
             if let DirCommit::Files { count, .. } = rule.commit { Some(count) } else { None };
         let is_met =
             info.expected_files.or(of_rule).is_some_and(|count| info.tally.committed >= count);
-        if !info.fired || info.short.is_some() || is_met {
+        let is_unused = !info.fired && info.removed_at == 0 && info.tally == Tally::default();
+        if is_unused || info.short.is_some() || info.fired && is_met {
             return;
         }
-        info.fired = false;
         // That night's shortage is not this one's.
         info.expected_files.take_if(|expected| of_rule.is_none_or(|count| *expected < count));
         // Its old flag may still be there, and then it fires again at once.
-        if !matches!(rule.commit, DirCommit::After(_)) {
+        if std::mem::take(&mut info.fired) && !matches!(rule.commit, DirCommit::After(_)) {
             (self.vacancies, info.work.missing) = Default::default();
         }
     }

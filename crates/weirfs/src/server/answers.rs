@@ -239,6 +239,17 @@ impl Server {
         );
         let dir = self.directory(path).await?;
         tracing::info!("the operator expects {} in {shown}", text::count(files, "file"));
+        // Without a date, tonight's first file would take this for an earlier night's count.
+        self.node.sync(weir_core::Topic::Roster).await;
+        self.node.sync(weir_core::Topic::Dir(dir)).await;
+        if self
+            .node
+            .look(dir, |view| !view.info().fired && view.info().tally.committed < files)
+            .await
+        {
+            let date = weir_core::Note::WrittenAt(self.node.roster(|roster| roster.version));
+            self.node.call(Request::Shard(dir.shard(), ShardOp::Note(dir, date))).await?;
+        }
         self.node
             .call(Request::Shard(dir.shard(), ShardOp::Expect { dir, files }))
             .await

@@ -150,3 +150,24 @@ fn a_directory_waits_for_a_tasks_own_growing_file_and_not_for_its_log() {
     cluster.weir(&["wait", "cal"]).succeeds();
     resumed(job).succeeds();
 }
+
+#[test]
+fn a_lowered_count_that_was_never_met_lasts_only_for_its_night() {
+    let rules = "directories = [{ path = 'cal', writer = 'w', readers = ['r'], commit.files = 3 }]";
+    for is_tonights in [false, true] {
+        let cluster = Cluster::start(WEIR, rules);
+        let lower = || cluster.weir(&["expect", "cal", "--files", "2"]).succeeds();
+        write(&cluster, "a", "cal/a");
+        lower();
+        cluster.weir(&["rm", "cal/a"]).succeeds();
+        cluster.weir(&["reset"]).succeeds();
+        is_tonights.then(lower);
+        write(&cluster, "a", "cal/a");
+        let reader = waiting_reader(&cluster, "cal", "ls cal");
+        write(&cluster, "b", "cal/b");
+        if !is_tonights {
+            write(&cluster, "c", "cal/c");
+        }
+        assert_eq!(reader.succeeds(), if is_tonights { "a\nb\n" } else { "a\nb\nc\n" });
+    }
+}

@@ -47,11 +47,11 @@ async fn end_hold(node: &Fs<impl Host>, dir: DirId, task: Attempt) -> Result<(),
     Ok(())
 }
 
-/// A directory that fired in an earlier night, and has been emptied since, is to be filled again.
+/// A directory that fired or was given a count in an earlier night, and has been emptied since, is to be filled again.
 pub(super) async fn reopen_if_emptied(node: &Fs<impl Host>, dir: DirId, rule: &DirRule) {
     let is_emptied = |view: &DirView| {
         let info = view.info();
-        info.fired
+        (info.fired || info.expected_files.is_some())
             && info.tally == Tally::default()
             && info.removed_at != 0
             && !view.entries().any(|(name, _)| rule.counts(&name))
