@@ -14,6 +14,6 @@ A folder's rename gets `EBUSY` if it would take a file into a stricter rule whil
 
 **After the fix.** Independent testing of the fix (`rank-cannot-rename-its-jobs-folder.sh`) showed that a rank could no longer move its job's folder into place. A task's file with no rule already waits for its exit, so `"exit"` no longer counts as stricter for it.
 
-**What remains**, from reading and with no test yet. `weir apply` does not wait for each node to judge its growing files again, so a file that is closed just afterwards can commit by its old rule.
+`weir apply` at first waited only for the shards, so a file that was closed just afterwards could commit by its old rule. From level 12 it waits for every member's word, or for its retirement if it is silent.
 
 **Test.** `firing new_rules`.

@@ -92,6 +92,11 @@ impl Mount {
         self.fs.growing_files.bound_to_old_rules(new)
     }
 
+    /// Returns once the files that grow here go by this version of the rules.
+    pub async fn await_rules(&self, version: u64) {
+        self.fs.growing_files.await_rules(version).await
+    }
+
     /// Whether a file's commit is held back for a program that may be waiting for that file's reader.
     pub fn take_curiosity(&self) -> bool {
         self.fs.waiters.is_curious.swap(false, Relaxed)

@@ -43,6 +43,8 @@ pub(crate) struct GrowingFiles {
     pub(super) unlogged_sizes: DashMap<GenId, u64>,
     /// The tasks here that have opened a generation which still grows, here or elsewhere.
     pub(super) followers: DashMap<GenId, Vec<Weak<TaskState>>>,
+    /// The version of the rules that all have been judged by.
+    pub(super) followed_rules: tokio::sync::watch::Sender<u64>,
     pub(super) commits: Pace,
     pub(super) failures: Pace,
 }

@@ -15,11 +15,12 @@ impl GrowingFiles {
     /// Judges the files that grow here again, whenever the rules change.
     pub(super) fn follow_rules(self: &Arc<Self>) {
         let (table, mut changes) = (Arc::downgrade(self), self.node.roster_changes());
-        let mut old = self.node.pipeline();
+        let (mut old, version) = rules_of(&self.node);
+        self.followed_rules.send_replace(version);
         self.runtime.spawn(async move {
             while changes.changed().await.is_ok() {
                 let Some(table) = table.upgrade() else { return };
-                let new = table.node.pipeline();
+                let (new, version) = rules_of(&table.node);
                 if !Arc::ptr_eq(&old, &new) {
                     for growing in table.within(b"") {
                         growing.follow_rules(&old, &new);
@@ -27,8 +28,16 @@ impl GrowingFiles {
                     }
                     old = new;
                 }
+                table
+                    .followed_rules
+                    .send_if_modified(|it| std::mem::replace(it, version) != version);
             }
         });
+    }
+
+    /// Returns once all go by this version of the rules, or a later one.
+    pub async fn await_rules(&self, version: u64) {
+        drop(self.followed_rules.subscribe().wait_for(|&it| it >= version).await);
     }
 
     /// The first few files that could not go by `new` rules, since the log has another size for them.
@@ -126,6 +135,10 @@ impl GrowingFile {
             }
         }
     }
+}
+
+fn rules_of(node: &Node) -> (Arc<Pipeline>, u64) {
+    node.roster(|roster| (roster.rules.pipeline.clone(), roster.rules.version))
 }
 
 /// The path that `place` has now, by the view of its directory.

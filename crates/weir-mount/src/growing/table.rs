@@ -63,6 +63,7 @@ impl GrowingFiles {
             last_rested: None.into(),
             unlogged_sizes: DashMap::new(),
             followers: DashMap::new(),
+            followed_rules: Default::default(),
             commits: Pace::new(most_awake(node)),
             failures: Pace::new(most_awake(node)),
         });

@@ -117,6 +117,8 @@ pub enum Ask {
     SeekMissing,
     /// Nothing, once the commits that are on their way on this node are logged. It needs level 12.
     Settle { saved_only: bool },
+    /// `()`, once this server's growing files go by this version of the rules. It needs level 12.
+    FollowsRules(u64),
 }
 
 /// How one server is.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tokio::time::{Instant, sleep};
-use weir_core::{RootOp, StepReport};
+use weir_core::{Level, RootOp, StepReport};
 use weir_net::Cluster;
 
 use crate::admin::{Ask, Client, Facts, Overview};
@@ -68,7 +68,7 @@ pub fn remember_rules(cluster: &Cluster, overview: Option<&Overview>) {
     }
 }
 
-/// Returns whether `rules` were new, once every shard goes by them.
+/// Returns whether `rules` were new, once every shard and every growing file goes by them.
 pub async fn put_in_force(client: &Client, rules: String) -> Result<bool> {
     let overview = client.any_overview().await?;
     if overview.is_complete() && *overview.rules.text == rules {
@@ -95,16 +95,27 @@ pub async fn put_in_force(client: &Client, rules: String) -> Result<bool> {
         let overview = client.any_overview().await?;
         if overview.is_complete()
             && overview.answered().all(|shard| shard.rules_version >= overview.rules.version)
+            && do_all_follow(client, &overview).await
         {
             println!("The new rules are in force.");
             return Ok(true);
         }
         ensure!(
             Instant::now() < deadline,
-            "the rules are logged, but a part of the catalog has yet to take them up; see `weir status`"
+            "the rules are logged, but a node or a part of the catalog has yet to take them up; see `weir status`"
         );
         sleep(Duration::from_millis(20)).await;
     }
+}
+
+/// Whether each member has judged its growing files again. Those of one that is down have failed.
+async fn do_all_follow(client: &Client, overview: &Overview) -> bool {
+    let (ask, is_known) =
+        (Ask::FollowsRules(overview.rules.version), overview.level >= Level::SETTLED);
+    let live = overview.members.iter().filter(|(_, member)| is_known && member.is_live());
+    let answers = live.map(|(&node, _)| client.ask_soon::<()>(node, &ask));
+    let answers = futures_util::future::join_all(answers).await;
+    answers.into_iter().filter_map(Result::err).all(|error| Client::is_down(&error))
 }
 
 pub async fn expect(dir: &Path, args: ExpectArgs) -> Result<()> {

@@ -115,6 +115,7 @@ impl Server {
             Ask::Tasks => return reply.send(&self.live_tasks()).await,
             Ask::Cancel(numbers) => return reply.send(&self.cancel(numbers).await).await,
             Ask::AcceptLoss => self.node.accept_loss(),
+            Ask::FollowsRules(version) => self.mount.await_rules(version).await,
             Ask::SeekMissing => self.node.seek_all_missing().await,
             Ask::GiveUp(node) => self.node.give_up(node),
             Ask::Ready => self.ready().await?,

@@ -20,6 +20,23 @@ fn new_rules_reach_the_files_that_are_growing() {
 }
 
 #[test]
+fn apply_waits_for_a_node_that_has_yet_to_judge_its_files_again() {
+    let rules = |commit| format!("files = [{{ path = 'a', commit = '{commit}' }}]");
+    let cluster = Cluster::builder(WEIR, &rules("close")).arg("--timeout=60s").start();
+    let line = format!("exec 3> a; echo half >&3; {PAUSE}; exec 3>&-; exit 1");
+    let writer = paused(cluster.task(2, "w", &line));
+    std::fs::write(cluster.root().join("new.toml"), rules("exit")).unwrap();
+    cluster.pause(2);
+    let mut apply = cluster.spawn_weir(&["apply", "new.toml"]);
+    wait_until("the rules to be logged", || cluster.weir(&["why", "a"]).stdout.contains("exit"));
+    assert!(weir_testkit::poll(std::time::Duration::from_secs(10), || apply.try_wait()).is_none());
+    cluster.resume(2);
+    apply.succeeds();
+    resumed(writer).fails();
+    assert_eq!(cluster.state(0, "a").unwrap(), "failed");
+}
+
+#[test]
 fn rules_that_would_change_a_growing_files_declared_size_are_refused() {
     let rules = |bytes| format!(r#"files = [{{ path = "chunk", commit.bytes = {bytes} }}]"#);
     let cluster = Cluster::start(WEIR, &rules(4));
