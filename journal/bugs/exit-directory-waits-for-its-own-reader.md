@@ -13,5 +13,6 @@ REGRESSION (c75795c3). On 0.10.0 the night ends.
 
 **Open.** It is the cost of [a fix](directory-fires-on-a-provisional-success.md) for a wrong answer, whose rules look the same. `weir run` names the rule to add.
 Refusing such a flag with no rule was built and taken out again, since it also refused pipelines of 0.10.0 whose flag is no reader's.
+`EDEADLK` was turned down, since any later task or a person may write a flag that has no `writer`, so no circle can be proved. A limit of 10 minutes would fail the nights whose flag comes at dawn.
 
 **Test.** `open steps::an_exit_directory_does_not_wait_for_a_flag_from_its_reader`, which is marked as known to fail.

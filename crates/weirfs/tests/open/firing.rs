@@ -65,3 +65,72 @@ fn a_fired_after_directory_does_not_speak_for_a_subfolder_that_a_repeat_has_clea
     let is_listed = cluster.task(1, "r", "ls scan/vis").wait().status.success();
     known_bug("firing-speaks-for-too-much", is_listed, Answers { right: false, wrong: true });
 }
+
+#[test]
+fn a_reader_waits_in_a_store_that_another_step_has_made_under_a_rule_for_any_name() {
+    let rules = "steps.w.tasks = 1
+        files = [{ path = 'cubes/*', writer = 'w', readers = ['r'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "prepare", "mkdir -p cubes/a").succeeds();
+    let look = "test -e cubes/a/0 && echo found || echo missing";
+    let reader = settled(&cluster, cluster.task(1, "r", look));
+    cluster.task(0, "w", "touch cubes/a/0").succeeds();
+    let answers = Answers { right: "found", wrong: "missing" };
+    known_bug("store-still-gives-zeros-by-two-routes", &*answer(reader), answers);
+}
+
+#[test]
+fn a_look_at_a_late_scan_waits_under_a_capio_pattern_that_starts_with_a_star() {
+    let cluster = Cluster::start(WEIR, "");
+    let rules = r#"{"name": "night", "IO_Graph": [{"name": "w", "output_stream": ["*/*.dat"]},
+        {"name": "r", "input_stream": ["*/*.dat"]}]}"#;
+    std::fs::write(cluster.root().join("night.json"), rules).unwrap();
+    cluster.weir(&["apply", "night.json"]).succeeds();
+    let look = "test -d scan && echo found || echo missing";
+    let reader = settled(&cluster, cluster.task(1, "r", look));
+    cluster.task(0, "w", "mkdir scan; touch scan/a.dat").succeeds();
+    let answers = Answers { right: "found", wrong: "missing" };
+    known_bug("capio-reader-takes-a-late-scan-for-empty", &*answer(reader), answers);
+}
+
+#[test]
+fn a_directory_does_not_fire_without_the_removed_failed_member_of_a_program_outside_a_task() {
+    let rules = "directories = [{ path = 'scan', readers = ['r'], commit.after = 'done' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir scan; touch scan/a; exec 3> scan/b; kill -9 $$").fails();
+    cluster.wait_state(0, "scan/b", "failed");
+    cluster.shell(0, "touch done; rm scan/b").succeeds();
+    let mut reader = cluster.task(1, "r", "ls scan");
+    let status = poll(Duration::from_secs(60), || reader.try_wait()?.status.code());
+    let answers = Answers { right: false, wrong: true };
+    known_bug("taking-a-failed-member-away-erases-its-failure", status == Some(0), answers);
+}
+
+#[test]
+fn a_directory_does_not_fire_on_a_success_that_its_readers_step_takes_back() {
+    let rules = "steps.w.tasks = 1
+        files = [{ path = 'gains', writer = 'w', commit.after = 'checked' }, { path = 'checked', writer = 'r' }]
+        directories = [{ path = 'cal', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir cal; touch cal/a gains").succeeds();
+    let reader = settled(&cluster, cluster.task(1, "r", "ls cal"));
+    cluster.task(2, "r", "touch checked; exit 1").fails();
+    cluster.wait_state(0, "gains", "failed");
+    let answers = Answers { right: false, wrong: true };
+    known_bug("directory-fires-on-a-provisional-success", reader.wait().status.success(), answers);
+}
+
+#[test]
+fn a_logged_tasks_directory_does_not_wait_for_a_flag_from_its_reader() {
+    let rules = "steps.w.tasks = 1
+        files = [{ path = 'summary', writer = 'w', commit.after = 'checked' }, { path = 'job.log', writer = 'w' }]
+        directories = [{ path = 'out', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let line = format!(
+        "cd $N1; exec 3> job.log; weir run --node n1 --step w -- sh -c 'echo hi; mkdir out; touch out/a summary' >&3; {PAUSE}"
+    );
+    let _job = paused(script(&cluster, &line));
+    let mut reader = cluster.task(1, "r", "ls out; touch checked");
+    wait_ended_or_waiting(&cluster, &mut reader, "out");
+    known_hang("logged-tasks-directory-waits-for-its-own-reader", || !reader.is_running());
+}
