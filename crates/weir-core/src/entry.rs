@@ -438,6 +438,12 @@ pub struct DirTimes {
     /// Since when it has had a file that its rule counts, or 0. It is only shown.
     #[serde(default, deserialize_with = "crate::added")]
     pub filling_since_ns: i64,
+    #[serde(
+        default,
+        deserialize_with = "crate::added",
+        skip_serializing_if = "crate::Lineage::is_plain"
+    )]
+    pub lineage: crate::Lineage,
 }
 
 impl DirTimes {

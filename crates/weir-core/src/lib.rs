@@ -70,7 +70,7 @@ pub use likeness::{Digester, Likeness};
 pub use lost_majority::Obstacle;
 pub use made_from::MadeFrom;
 pub use message::Message;
-pub use night::{Note, Work};
+pub use night::{Lineage, Note, Remake, Work};
 pub use node::{Core, Footprint};
 pub use queue::*;
 pub use racks::Racks;

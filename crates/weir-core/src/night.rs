@@ -54,6 +54,28 @@ pub struct Work {
     pub held_for: Option<Attempt>,
 }
 
+/// What decides whether a directory under `"exit"` can stand for the one whose place it has taken.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Another task of its maker's step has added to it, so one repeat does not fill it again.
+    pub is_shared: bool,
+    pub remake: Option<Box<Remake>>,
+}
+
+/// A task has put a directory in place of one that it alone had filled. Once it has succeeded, the new one gets
+/// the old one's [`DirInfo::made_at`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remake {
+    pub by: Attempt,
+    pub made_at: u64,
+}
+
+impl Lineage {
+    pub(crate) fn is_plain(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// What a directory is told ahead of a change.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Note {
@@ -74,7 +96,7 @@ pub enum Note {
         mtime_ns: i64,
         touch: Option<crate::Touch>,
     },
-    /// The task of the attempt with this number has succeeded. See [`Work::held_for`].
+    /// The task of the attempt with this number has succeeded. See [`DirInfo::awaited_task`].
     Mended(u64),
     /// It is to be filled in the night that `began` then, so a firing from before that is void.
     NewNight {
@@ -87,6 +109,9 @@ pub enum Note {
         by: Filler,
         is_well: bool,
     },
+    /// See [`Lineage`]. Both need [`Level::SETTLED`](crate::Level::SETTLED).
+    Shared,
+    Remade(Remake),
 }
 
 impl DirInfo {
@@ -98,6 +123,11 @@ impl DirInfo {
     /// The task that answers for what is in it.
     pub fn last_maker(&self) -> Option<Attempt> {
         self.work.heir.or(self.maker).filter(|maker| maker.number != self.work.accepted)
+    }
+
+    /// A task whose success it must be told of before it can fire.
+    pub fn awaited_task(&self) -> Option<Attempt> {
+        self.work.held_for.or(self.times.lineage.remake.as_ref().map(|it| it.by))
     }
 
     /// A time in the last night in which it was made or written in.

@@ -42,7 +42,13 @@ impl Shard {
                 dir.vacancies.vacated.insert(digest(0, [&name[..]]));
             }
             Note::Vacating(_) => {}
-            Note::Mended(number) => dir.vacancies.failed.retain(|_, task| task.number != number),
+            Note::Mended(number) => {
+                dir.vacancies.failed.retain(|_, task| task.number != number);
+                let remake = dir.info.times.lineage.remake.take_if(|it| it.by.number == number);
+                remake.inspect(|it| dir.info.made_at = dir.info.made_at.min(it.made_at));
+            }
+            Note::Shared => dir.info.times.lineage.is_shared = true,
+            Note::Remade(remake) => dir.info.times.lineage.remake = Some(Box::new(remake)),
             Note::NewNight { began, written_at } => {
                 let rule = self.rules.pipeline.dir_rule(&dir.info.path);
                 if let Some(rule) = rule.filter(|_| dir.info.worked_at() < began) {

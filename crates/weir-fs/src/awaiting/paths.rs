@@ -435,6 +435,9 @@ async fn cannot_fire(
             let mut changes = node.roster_changes();
             let info = node.look(dir, |view| view.info().clone()).await;
             match node.roster(|all| (all.step(&step), all.has_succeeded_for(rule, &info))) {
+                (StepState::Succeeded, false)
+                    if let Some(task) = info.awaited_task()
+                        && Box::pin(vacancies::follow_remake(node, dir, task)).await => {}
                 (StepState::Succeeded, false) => break Why::MadeLate(step),
                 (StepState::Succeeded, true) if changes.changed().await.is_err() => pending().await,
                 _ => {}

@@ -217,9 +217,17 @@ pub(super) async fn date_dirs(fs: &Fs, task: &TaskState, printed: Option<&Name>)
         |rule: &DirRule| rule.commit == DirCommit::Exit && rule.writer.as_deref() == Some(step);
     for path in BTreeSet::from_iter(all.filter(|it| pipeline.dir_rule(it).is_some_and(is_its))) {
         if let Ok((_, Entry { kind: Kind::Dir(dir), .. })) = node.resolve(&path, true).await {
-            let note = ShardOp::Note(dir, Note::WrittenAt(attempt.number));
-            // Only a retired node is refused, and then the task's end is too.
-            drop(node.call(Request::Shard(dir.shard(), note)).await);
+            let info = node.look(dir, |view| view.info().clone()).await;
+            let is_shared = crate::calls::caller::notes::comes_to_share(node, &info, attempt)
+                && !info.maker.is_some_and(|maker| maker.precedes(attempt));
+            for note in is_shared
+                .then_some(Note::Shared)
+                .into_iter()
+                .chain([Note::WrittenAt(attempt.number)])
+            {
+                // Only a retired node is refused, and then the task's end is too.
+                drop(node.call(Request::Shard(dir.shard(), ShardOp::Note(dir, note))).await);
+            }
         }
     }
 }

@@ -1,10 +1,10 @@
 //! The ruled directories that a task has taken away, or made again. To its readers the new one is the old one,
-//! so it must not fire empty.
+//! so it must not fire empty, nor fail to fire.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use parking_lot::Mutex;
-use weir_core::{DirId, DirView, Name, Topic};
+use weir_core::{Attempt, DirId, Name, Topic};
 use weir_node::Node;
 use weir_node::awaiting::end_holds;
 use weir_rules::{DirCommit, DirRule};
@@ -13,23 +13,41 @@ use weir_rules::{DirCommit, DirRule};
 pub(crate) struct Remade {
     /// Those that a failure had kept from firing.
     taken: Mutex<HashSet<Name>>,
+    /// Those under `"exit"` that only this task had filled, each with its date.
+    dates: Mutex<HashMap<Name, u64>>,
     /// Those that may be held for the task.
     held: Mutex<HashSet<DirId>>,
 }
 
 impl Remade {
-    pub async fn will_take(&self, node: &Node, dir: DirId, path: &Name, rule: &DirRule) {
-        if rule.commit == DirCommit::Exit {
-            return;
-        }
+    pub async fn will_take(
+        &self,
+        node: &Node,
+        own: Attempt,
+        dir: DirId,
+        path: &Name,
+        rule: &DirRule,
+    ) {
         node.sync(Topic::Dir(dir)).await;
-        let is_held = |view: &DirView| {
-            let info = view.info();
-            !info.fired && (info.work.held_for.is_some() || info.is_broken())
-        };
-        if node.look(dir, is_held).await {
+        let info = node.look(dir, |view| view.info().clone()).await;
+        let lineage = &info.times.lineage;
+        if rule.commit == DirCommit::Exit {
+            let mut dates = self.dates.lock();
+            dates.remove(path);
+            if info.maker.is_some_and(|it| it == own || it.precedes(own)) && !lineage.is_shared {
+                dates.insert(
+                    path.clone(),
+                    lineage.remake.as_ref().map_or(info.made_at, |it| it.made_at),
+                );
+            }
+        } else if !info.fired && (info.work.held_for.is_some() || info.is_broken()) {
             self.taken.lock().insert(path.clone());
         }
+    }
+
+    /// The date of what the task has taken from `path`, for the directory that has come in its place.
+    pub fn take_date(&self, path: &Name) -> Option<u64> {
+        self.dates.lock().remove(path)
     }
 
     pub fn was_held(&self, path: &Name) -> bool {

@@ -35,3 +35,30 @@ fn a_folder_that_a_repeat_makes_afresh_does_not_fire_before_the_other_repeats() 
     named(&cluster, 0, "w", "a", "rm -r cal/8; mkdir cal/8; touch cal/8/{a,a2}").succeeds();
     cluster.task(1, "r", "ls cal/8").fails_with(EIO);
 }
+
+#[test]
+fn a_folder_that_a_repeat_makes_afresh_fires_once_that_has_succeeded() {
+    let rules = "steps.w.tasks = 2
+        directories = [{ path = 'cal/*', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    for make in ["rm -rf cal/7; mkdir -p cal/7", "mkdir -p cal tmp; rm -rf cal/7; mv tmp cal/7"] {
+        for is_finished in [false, true] {
+            let cluster = Cluster::start(WEIR, rules);
+            named(&cluster, 0, "w", "7", &format!("{make}; touch cal/7/old")).succeeds();
+            named(&cluster, 0, "w", "8", "mkdir cal/8").succeeds();
+            cluster.weir(&["wait", "cal/7"]).succeeds();
+            if is_finished {
+                end_step(&cluster, "w");
+            }
+            named(&cluster, 1, "w", "7", &format!("{make}; exit 1")).fails();
+            let line = format!("{make}; touch cal/7/a; {PAUSE}; touch cal/7/b");
+            let retry = paused(named(&cluster, 2, "w", "7", &line));
+            let reader = waiting_reader(&cluster, "cal/7", "ls cal/7");
+            resumed(retry).succeeds();
+            assert_eq!(reader.succeeds(), "a\nb\n");
+            named(&cluster, 0, "w", "7", make).succeeds();
+            wait_until("it to fire by itself", || {
+                cluster.weir(&["why", "cal/7"]).stdout.contains("has fired")
+            });
+        }
+    }
+}

@@ -41,19 +41,6 @@ fn a_temporary_name_does_not_make_up_a_count() {
 }
 
 #[test]
-fn a_folder_that_a_repeat_makes_afresh_fires() {
-    let rules = "steps.cal.tasks = 2
-        files = [{ path = 'cal/*/*.vis', writer = 'cal', readers = ['image'] }]
-        directories = [{ path = 'cal/*', writer = 'cal', readers = ['image'], commit = 'exit' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    named(&cluster, 0, "cal", "7", "mkdir -p cal/7; echo sky >cal/7/a.vis").succeeds();
-    named(&cluster, 0, "cal", "8", "mkdir cal/8").succeeds();
-    named(&cluster, 0, "cal", "7", "rm -r cal/7; mkdir cal/7; echo sky >cal/7/a.vis").succeeds();
-    let finished = cluster.task(1, "image", "ls cal/7").wait();
-    known_error("repeats-new-folder-never-fires", &finished, "Input/output error");
-}
-
-#[test]
 fn a_fired_after_directory_does_not_speak_for_a_subfolder_that_a_repeat_has_cleared() {
     let rules = "files = [{ path = 'scan/**', writer = 'w', readers = ['r'] }]
         directories = [{ path = 'scan', writer = 'w', commit.after = 'scan/done' }]";

@@ -36,9 +36,19 @@ pub(super) async fn stays_held(node: &Fs<impl Host>, dir: DirId) -> Why {
 /// Ends those that can be ended now, since nobody may be waiting.
 pub async fn end_holds(node: &Fs<impl Host>, dir: DirId) {
     node.sync(Topic::Dir(dir)).await;
-    while let Some(task) = node.look(dir, |view| view.info().work.held_for).await
+    while let Some(task) = node.look(dir, |view| view.info().awaited_task()).await
         && end_hold(node, dir, task).await.is_ok()
     {}
+}
+
+/// Gives a remade directory its date, or rests while its task runs. False if that has failed.
+pub(super) async fn follow_remake(node: &Fs<impl Host>, dir: DirId, task: Attempt) -> bool {
+    match end_hold(node, dir, task).await {
+        Err(Refusal::Invalid(_)) => return false,
+        Err(_) => node.sleep(LOOK_EVERY).await,
+        Ok(()) => {}
+    }
+    true
 }
 
 async fn end_hold(node: &Fs<impl Host>, dir: DirId, task: Attempt) -> Result<(), Refusal> {

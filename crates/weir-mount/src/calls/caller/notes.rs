@@ -3,7 +3,7 @@
 
 use weir_core::{
     Attempt, Author, DirId, DirInfo, DirView, Entry, Generation, Kind, Level, Name, Note, Query,
-    Refusal, Request, ShardOp, Topic,
+    Refusal, Remake, Request, ShardOp, Topic,
 };
 use weir_node::Node;
 use weir_node::awaiting::{Place, are_committed};
@@ -66,9 +66,11 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
     Box::pin(will_change(call, place, Effect::Removes)).await?;
     let pipeline = call.fs.node.pipeline();
     if let Some(rule) = remade_rule(call, &pipeline, &place.path)
+        && let Some(own) = call.identity().attempt
         && let Some(Entry { kind: Kind::Dir(dir), .. }) = call.entry_at(place).await?
     {
-        let noted = call.process().task.remade.will_take(&call.fs.node, dir, &place.path, rule);
+        let noted =
+            call.process().task.remade.will_take(&call.fs.node, own, dir, &place.path, rule);
         call.wait(&place.path, Awaited::Cluster, Box::pin(noted)).await?;
     }
     let rule = pipeline.dir_rule(place.path.split().0).filter(|rule| rule.counts(&place.name));
@@ -96,12 +98,36 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
         if adds {
             begin_night(call, place, dir, &info).await?;
             claim_input(call, place, dir, &info).await?;
+            if identity.attempt.is_some_and(|own| {
+                comes_to_share(node, &info, own) && !repeats_maker(call, &info, own)
+            }) {
+                note(call, place, dir, Note::Shared).await?;
+            }
         }
-        if !info.fired && (info.tally.failed > 0 || info.work.held_for.is_some()) {
+        if !info.fired && (info.tally.failed > 0 || info.awaited_task().is_some()) {
             call.process().task.remade.may_hold(dir);
         }
     }
     Ok(())
+}
+
+/// Whether it is news to a directory under `"exit"` that a task other than its maker, as `own` may be, adds to it.
+pub(crate) fn comes_to_share(node: &Node, dir: &DirInfo, own: Attempt) -> bool {
+    !dir.times.lineage.is_shared
+        && [dir.maker, dir.work.heir].iter().all(|&it| it != Some(own))
+        && dir.maker.is_some_and(|maker| maker.step == own.step)
+        && exit_rule(&node.pipeline(), &dir.path).is_some()
+        && node.roster(|roster| roster.level) >= Level::SETTLED
+}
+
+/// Follows the logging of a directory's name, which may be that of one that the caller's task has taken away.
+pub(crate) async fn dir_placed(call: &Call, place: &Place, dir: DirId) -> Result<()> {
+    let remade = &call.process().task.remade;
+    let Some((by, made_at)) = call.identity().attempt.zip(remade.take_date(&place.path)) else {
+        return Ok(());
+    };
+    remade.may_hold(dir);
+    note(call, place, dir, Note::Remade(Remake { by, made_at })).await
 }
 
 /// Follows the logging of a new name.

@@ -42,8 +42,11 @@ async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
     match call.logged(&place.path, made).await? {
         Ok(entry) => {
             call.process().task.made.named(place.dir, &entry);
-            if let (Kind::Dir(dir), true) = (&entry.kind, is_held) {
-                call.process().task.remade.may_hold(*dir);
+            if let Kind::Dir(dir) = entry.kind {
+                if is_held {
+                    call.process().task.remade.may_hold(dir);
+                }
+                Box::pin(notes::dir_placed(call, place, dir)).await?;
             }
             saving::made(call, place, &entry).await?;
             Box::pin(notes::added(call, place)).await.map(|()| entry)

@@ -78,11 +78,12 @@ pub(crate) async fn rename(
     if from != to {
         saving::moved(call, &from, &to, &entry, removal).await?;
     }
-    if let Kind::Dir(_) = entry.kind {
+    if let Kind::Dir(dir) = entry.kind {
         // The kernel moves its FUSE inode too.
         let moved = call.fs.inodes.id_of(&Key::of_dir(parents.0, &entry));
         moved.inspect(|&id| call.fs.inodes.rekey(id, Key::of_dir(parents.1, &entry)));
         new_rule::follow_directory(call, &from.path, &to.path);
+        Box::pin(notes::dir_placed(call, &to, dir)).await?;
     }
     call.fs.inodes.get(parents.1).iter().for_each(|parent| parent.note_slow_call(call.tid));
     if is_new { Box::pin(notes::added(call, &to)).await } else { Ok(()) }
