@@ -6,6 +6,9 @@
 
 **Cause**, from reading the code. casacore rewrites `table.dat` by way of `table.dat_tmp`, a new name that the fired directory refuses.
 
-**Open.** No fix has been tried.
+**Fix.** The refusal tells a late writer that readers have missed its file. A listed reader's change to its own input is no such file, so the log takes it, if a file rule makes the whole directory one input of that step.
+Counts, other steps' names and a reader's lock files are refused as before.
 
-**Test.** `open firing::a_table_in_a_fired_directory_can_be_rewritten_as_casacore_does`, which is marked as known to fail.
+**Cost.** Another reader's listing shows what the first has added, as it would with no directory rule. It needs level 12.
+
+**Test.** `firing stores::only_its_reader_can_add_to_a_store_that_has_fired_as_casacore_does`.

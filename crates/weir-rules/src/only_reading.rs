@@ -11,6 +11,20 @@ impl Pipeline {
         inputs.any(|rule| rule.readers.len() > 1 || rule.save_to.is_some())
     }
 
+    /// Whether a task for which `is_own` holds may add `path` to a directory that has fired: that is one whole input
+    /// of its step, which it changes as casacore does a table, and the name is nobody's awaited output.
+    pub fn lets_reader_add(&self, path: &[u8], is_own: impl Fn(&str) -> bool) -> bool {
+        let dir = crate::path::split(path).0;
+        let Some(rule) = self.dir_rule(dir) else { return false };
+        let Some(step) = rule.readers.iter().find(|step| is_own(step)) else { return false };
+        let has_same_writer = |it: &crate::FileRule| it.writer == rule.writer;
+        !matches!(rule.commit, crate::DirCommit::Files { .. })
+            && rule.writer.is_some()
+            && self.whole_input(step, dir).is_some_and(has_same_writer)
+            && self.file_rule(path).is_none_or(has_same_writer)
+            && !self.is_readers_lock(step, path)
+    }
+
     /// Whether `path` is a lock file in another step's directory, which `step` reads, and no rule makes it
     /// an output. Open MPI's ranks try to make `FILE-JOB.lock` and `FILE.locktest.RANK` beside what they read.
     pub fn is_readers_lock(&self, step: &str, path: &[u8]) -> bool {

@@ -9,8 +9,8 @@ use super::{Dir, Shard};
 use crate::change::Change;
 use crate::output::Output;
 use crate::{
-    Answer, Create, DirId, DirInfo, Entry, File, GenId, Generation, Incarnation, Kind, Meta,
-    MetaChange, Name, Outcome, Over, Refusal, Rename, RenameSource, ShardOp, State, Topic,
+    Answer, Author, Create, DirId, DirInfo, Entry, File, GenId, Generation, Incarnation, Kind,
+    Meta, MetaChange, Name, Outcome, Over, Refusal, Rename, RenameSource, ShardOp, State, Topic,
 };
 
 /// The longest name that Linux allows.
@@ -207,7 +207,7 @@ impl Shard {
             let interim = Generation::growing(id, shape, author);
             return self.create_behind(dir, name, front, interim, output);
         }
-        let old = self.vacancy(dir, &name, true)?;
+        let old = self.vacancy(dir, &name, !self.is_readers_edit(dir, &name, author))?;
         let old = old.as_ref();
         let over = old
             .and_then(Entry::file)
@@ -349,7 +349,8 @@ impl Shard {
             return if no_replace { Err(Refusal::Exists) } else { Ok(Outcome::Entry(entry)) };
         }
         let mut replaced = Kept::default();
-        if let Some(old) = self.vacancy(to_dir, &to, entry.file().is_some())? {
+        let is_checked = |file: &File| !self.is_readers_edit(to_dir, &to, file.current.author);
+        if let Some(old) = self.vacancy(to_dir, &to, entry.file().is_some_and(is_checked))? {
             replaced = self.kept_of(to_dir, &to, &old);
             if let Kind::File(file) = &mut entry.kind {
                 let author = &mut file.current.author;
@@ -466,12 +467,28 @@ impl Shard {
             ShardOp::Rename(rename) => match self.entry(rename.from_dir, &rename.from)?.kind {
                 // It is late, and will be left out.
                 Kind::File(_) if dir.info.short.is_some() => return Ok(()),
+                Kind::File(it) if self.is_readers_edit(rename.to_dir, name, it.current.author) => {
+                    return Ok(());
+                }
                 kind => matches!(kind, Kind::Dir(_)),
             },
             op => matches!(op, ShardOp::LinkDir { .. }),
         };
         let is_apart = is_folder && pipeline.admits_folder(rule, &dir.info.path.join(name));
         if is_apart { Ok(()) } else { Err(Refusal::Fired) }
+    }
+
+    /// Whether a file of this `author` may come after its directory has fired. No reader has missed it.
+    pub(super) fn is_readers_edit(&self, id: DirId, name: &Name, author: Option<Author>) -> bool {
+        let (Some(dir), Some(Author::Task(task))) = (self.dirs.get(&id), author) else {
+            return false;
+        };
+        dir.info.fired
+            && self.following.is(Since::ReadersEditStores)
+            && self
+                .rules
+                .pipeline
+                .lets_reader_add(&dir.info.path.join(name), |step| task.is_of(step))
     }
 
     /// What is under a name that is about to be given to a file, or to something else.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use weir_rules::{DirCommit, DirRule};
+use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use super::{Dir, Shard};
 use crate::output::Output;
@@ -104,12 +104,21 @@ impl Dir {
 
     /// Comes before [`Self::note_member`], as a member's entry changes from `old` to `new`. Taking a failed member
     /// away does not undo its failure, whoever does it.
-    pub(super) fn note_change(&mut self, name: &Name, old: Option<&Entry>, new: Option<&Entry>) {
+    pub(super) fn note_change(
+        &mut self,
+        pipeline: &Pipeline,
+        name: &Name,
+        old: Option<&Entry>,
+        new: Option<&Entry>,
+    ) {
         let (Vacancies { removed, vacated, failed }, info) = (&mut self.vacancies, &mut self.info);
+        let path = || info.path.join(name);
+        let is_readers = |task: Attempt| pipeline.lets_reader_add(&path(), |step| task.is_of(step));
         let name = || digest(0, [&name[..]]);
         let Some(new) = new else {
             match old.and_then(Entry::file).map(|file| &file.current) {
                 Some(old) if !matches!(old.state, State::Failed(_)) => {}
+                Some(_) if info.fired && old.is_some_and(|it| is_new_and(it, is_readers)) => {}
                 Some(_) if info.fired => _ = vacated.insert(name()),
                 // A program outside `weir run` has no success that could end a hold.
                 Some(old) => failed.extend(old.failed_attempt().map(|task| (name(), task))),
@@ -162,4 +171,10 @@ impl Dir {
         self.vacancies.failed.clear();
         self.info.work.missing = 0;
     }
+}
+
+/// Whether a file that has failed had no earlier version, and `is_it` holds for its task.
+fn is_new_and(entry: &Entry, is_it: impl Fn(Attempt) -> bool) -> bool {
+    let new = entry.file().filter(|file| file.previous.is_none());
+    new.and_then(|file| file.current.failed_attempt()).is_some_and(is_it)
 }

@@ -164,3 +164,24 @@ fn a_stores_file_that_has_committed_early_reaches_its_reader_only_with_its_tasks
         }
     }
 }
+
+#[test]
+fn only_its_reader_can_add_to_a_store_that_has_fired_as_casacore_does() {
+    for pattern in ["*.ms/**", "*.ms"] {
+        let rules = format!(
+            "steps.r.retry = 'clean'
+            files = [{{ path = '{pattern}', writer = 'w', readers = ['r'] }}]
+            directories = [{{ path = '*.ms', writer = 'w', readers = ['r'], commit.after = '{{1}}.ms/table.dat' }}]"
+        );
+        let cluster = Cluster::start(WEIR, &rules);
+        cluster.task(0, "w", "mkdir a.ms; echo old > a.ms/table.dat").succeeds();
+        cluster.weir(&["wait", "a.ms"]).succeeds();
+        named(&cluster, 1, "r", "a", "echo half > a.ms/table.f1; exit 1").fails();
+        let edit = "cd a.ms; ls; echo model > table.f1; echo new > table.dat_tmp; mv table.dat_tmp table.dat";
+        assert_eq!(named(&cluster, 1, "r", "a", edit).succeeds(), "table.dat\n");
+        assert_eq!(named(&cluster, 2, "r", "b", "cat a.ms/*").succeeds(), "new\nmodel\n");
+        for step in ["w", "other"] {
+            cluster.task(0, step, "echo > a.ms/late").fails_with("not permitted");
+        }
+    }
+}

@@ -58,6 +58,8 @@ pub(in crate::shard) enum Since {
     StoresHaveCopies,
     /// A directory misses a failed member that is taken away, and keeps its vacancies through a rename.
     FailuresOutlastFiles,
+    /// A store's reader may add files to it after its firing.
+    ReadersEditStores,
     /// An attempt's sealed output commits even if all its holders are retired.
     SealedOutputsCommit,
     /// A generation behind another keeps its own attributes, and no accepted file takes its place.
@@ -87,8 +89,8 @@ impl Following {
             TransfersHaveReceipts => 6,
             MendingDoubtsMembers | StoresHaveCopies => 7,
             MarksAreCondensed => 7,
-            FailuresOutlastFiles => 7,
             RewritesRecallFreeing => 7,
+            FailuresOutlastFiles | ReadersEditStores => 7,
             SealedOutputsCommit | VersionsBehindAreKept | RestoredVersionsFreeNothing => 7,
         };
         self.edition >= first
