@@ -299,6 +299,9 @@ impl Signature {
 }
 
 impl Attempt {
+    /// Stands for a program outside `weir run`, which never succeeds.
+    pub const NOBODY: Self = Self { key: 0, number: 0, step: 0 };
+
     pub fn is_of(self, step: &str) -> bool {
         self.step == digest(0, [step.as_bytes()])
     }

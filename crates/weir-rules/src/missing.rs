@@ -183,6 +183,12 @@ impl Pipeline {
         self.file_rule(path).is_some_and(|rule| rule.path.matches(&other))
     }
 
+    /// Whether some step reads `path` under a rule that does not take any name in its folder.
+    pub fn singles_out_input(&self, path: &[u8]) -> bool {
+        self.file_rule(path).is_some_and(|rule| !rule.readers.is_empty())
+            && !self.takes_any_name(path)
+    }
+
     /// The files of which `path` is an optional part, by their formats. Once one of them has
     /// committed, so have all its parts: to add one later is to write the file again.
     pub fn main_files(&self, path: &[u8]) -> Vec<Vec<u8>> {

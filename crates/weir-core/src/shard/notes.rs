@@ -120,8 +120,11 @@ impl Dir {
                 Some(old) if !matches!(old.state, State::Failed(_)) => {}
                 Some(_) if info.fired && old.is_some_and(|it| is_new_and(it, is_readers)) => {}
                 Some(_) if info.fired => _ = vacated.insert(name()),
-                // A program outside `weir run` has no success that could end a hold.
-                Some(old) => failed.extend(old.failed_attempt().map(|task| (name(), task))),
+                Some(old) => {
+                    // No success ends a hold for a program outside `weir run`, so its name must be no draft's.
+                    let nobody = || pipeline.singles_out_input(&path()).then_some(Attempt::NOBODY);
+                    failed.extend(old.failed_attempt().or_else(nobody).map(|task| (name(), task)));
+                }
                 None => {}
             }
             return;

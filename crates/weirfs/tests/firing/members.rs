@@ -113,3 +113,16 @@ fn a_fired_scan_does_not_deny_a_folder_that_a_wildcard_allows() {
     cluster.task(0, "w", "mkdir scan/beam").succeeds();
     reader.succeeds();
 }
+
+#[test]
+fn a_failed_input_of_a_program_outside_a_task_holds_its_directory_until_it_is_back() {
+    let rules = "files = [{ path = 'scan/*.vis', readers = ['r'] }]
+        directories = [{ path = 'scan', readers = ['r'], commit.after = 'done' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir scan; touch scan/a.vis; exec 3> scan/b.vis; kill -9 $$").fails();
+    cluster.wait_state(0, "scan/b.vis", "failed");
+    cluster.shell(0, "touch done; rm scan/b.vis").succeeds();
+    cluster.task(1, "r", "ls scan").fails_with(EIO);
+    cluster.shell(0, "touch scan/b.vis").succeeds();
+    assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a.vis\nb.vis\n");
+}

@@ -52,6 +52,9 @@ pub(super) async fn follow_remake(node: &Fs<impl Host>, dir: DirId, task: Attemp
 }
 
 async fn end_hold(node: &Fs<impl Host>, dir: DirId, task: Attempt) -> Result<(), Refusal> {
+    if task == Attempt::NOBODY {
+        return Err(Refusal::Invalid("it was no task".into()));
+    }
     end_of(node, task).await?;
     note(node, dir, Note::Mended(task.number)).await;
     Ok(())
