@@ -13,6 +13,7 @@ A retry's `rm` of its failed chunk fired the `after` scan without it, and the re
 **After the fix.** At first the file of a program outside `weir run` held the directory too. Independent testing of the fix (`removed-draft-holds-a-whole-scan.sh`) and the simulator showed that a killed copier's temporary file then stops a whole scan, since it has no success and its name never comes back. Such a file now holds nothing once it is removed, as in 0.10.0. A hold also went with its directory, which was [another bug](retrys-new-folder-fires-empty.md).
 
 Such a file now holds the directory again if a rule with readers singles its name out, since that says that it is no draft. Only its return or `weir expect` ends that hold.
+The simulator demanded the old firing. It now allows a hold only where its own ledger has a file that never committed, under a name that is gone.
 
 **What remains.** Under a rule that takes every name, or none, nothing tells that program's failed member from its draft. Removing it lets the directory fire, as `open firing` shows.
 

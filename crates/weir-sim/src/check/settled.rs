@@ -183,7 +183,16 @@ impl World {
             _ => false,
         };
         require(info.tally.committed == committed, || format!("{path} is miscounted"))?;
-        require(info.fired || !(is_met && is_quiet), || format!("{path} has not fired"))
+        // A failed input that was taken away holds it, until a file commits under that name.
+        let is_vacant = |name: &Name| listing.entries.iter().all(|(other, _)| other != name);
+        let is_held = info.work.held_for.is_some()
+            && self.ledger.generations.values().any(|record| {
+                let mut names = record.names.iter().map(|(_, slot)| slot);
+                !matches!(record.fate, Some((true, _)))
+                    && names
+                        .any(|(at, name)| *at == dir && name.ends_with(b".vis") && is_vacant(name))
+            });
+        require(info.fired || is_held || !(is_met && is_quiet), || format!("{path} has not fired"))
     }
 }
 
