@@ -21,4 +21,6 @@ Under a rule that takes every name, a file that is kept under a lock counts as s
 
 **Its cost.** One more entry in the log for each early commit in a store, a flag of level 12, and a request to the root group for each of the reader's opens of that file. The reader's `ln` or `mv` of it gets `EIO` while the task runs.
 
+**Open.** Independent testing found two more routes (`store-still-gives-half-or-zeros-by-other-routes`), which `open firing` shows. A second task's append starts a version that does not know of the first task. And a file's home does not know that a link makes its folder a store.
+
 **Test.** `firing stores::a_stores_file_commits_early_only_for_its_writers_own_step` and `a_stores_file_that_has_committed_early_reaches_its_reader_only_with_its_tasks_success`.

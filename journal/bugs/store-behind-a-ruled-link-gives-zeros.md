@@ -6,9 +6,11 @@
 
 **Cause.** The kernel follows the link, so `input_around` sees only the target's path, which has no rule. The wait at the link is only for the task that made it.
 
-**Fix.** A task remembers each such link that it follows, and its later calls on the target are judged by the link's path. The writer step must have made the link or the folder.
+**Fix.** A task remembers each such link that it follows, and its later calls on the target are judged by the link's path. The writer step must have made the folder, since a link to any other [only stages it](staged-link-hangs-its-reader.md). A link inside a store counts too.
 Waiting in `readlink` for the whole writer step was turned down, since a reader whose chunks are all there would wait too. That is done only once a task has followed 4,096 such links.
 
 **Cost.** The kernel asks for such a link at each walk. A listing behind it, or a look for a name that never comes, lasts until the writer step ends, as it does in a folder that was moved there.
+
+**Open.** A link above the store, and one to a folder that another step made for the writer to fill, still give zeros. `open firing` shows both.
 
 **Test.** `firing stores::a_reader_waits_for_the_chunks_of_a_store_behind_a_link`.

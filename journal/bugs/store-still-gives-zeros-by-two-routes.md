@@ -20,11 +20,10 @@ A rule that takes every name, such as `cubes/*`, also matches scratch folders an
 
 **Cost.** A look for a name that never comes, in a store that was staged beforehand, lasts until the writer step ends or the store's directory rule fires.
 
-**A third route.** Chunks also passed for missing in a store that had only a directory rule. A listed reader's look for a member now waits until that fires, as its listing does, unless a file rule speaks of the reader there.
-It costs a wait for a name that never comes, and a few requests for each such look after the firing.
+**What failed.** Chunks also pass for missing in a store that has only a directory rule. A listed reader's look for a member was made to wait for the firing, as its listing does.
+That was undone, since it [hung plain readers](directory-rule-hangs-a-readers-own-looks.md), so this route is open too.
 
 **Open.** Under a rule that takes every name, chunks pass for missing in a store that another step made, until the writer step first writes in it.
 Until then nothing tells it from a staged folder that the writer will never touch, where a wait would hang a script that runs a writer and a reader for each scan.
 
-**Test.** In `firing stores`: `a_reader_waits_for_the_chunks_of_a_store_whoever_made_it_and_whatever_else_matches_them`, `under_a_rule_for_any_name_a_folder_is_an_input_once_the_writer_has_worked_in_it`
-and `a_reader_waits_for_the_chunks_of_a_store_that_has_only_a_directory_rule`. `open firing` shows what is open.
+**Test.** In `firing stores`: `a_reader_waits_for_the_chunks_of_a_store_whoever_made_it_and_whatever_else_matches_them` and `under_a_rule_for_any_name_a_folder_is_an_input_once_the_writer_has_worked_in_it`. `open firing` shows what is open.

@@ -103,44 +103,12 @@ impl Pipeline {
         self.store_around(path).filter(|(top, _)| !self.takes_any_name(top)).map(|(_, rule)| rule)
     }
 
-    /// The directory that is to have `path` once it has fired, if only its directory rule lists `step`.
-    pub fn directory_around<'a>(&self, step: &str, path: &'a [u8]) -> Option<&'a [u8]> {
-        let mut upwards = std::iter::successors(Some(path), |path| Some(split(path).0))
-            .take_while(|below| !split(below).0.is_empty());
-        let (member, rule) = upwards.find_map(|it| Some((it, self.dir_rule(split(it).0)?)))?;
-        let (top, name) = split(member);
-        let is_awaited = rule.is_reader(step) && !rule.streams_to(step) && rule.counts(name);
-        let has_file_rules = || {
-            let mut read =
-                self.files.iter().filter(|it| it.is_reader(step) || it.is_polled_by(step));
-            read.any(|it| it.path.matches(top) || it.path.can_match_below(top))
-        };
-        let is_anothers = || {
-            let mut writers = self.file_rules_around(path).flat_map(|(_, it)| &it.writer);
-            writers.any(|writer| Some(writer) != rule.writer.as_ref())
-        };
-        let is_part = is_awaited
-            && rule.writer.as_deref().is_some_and(|writer| writer != step)
-            && (member == path || !matches!(rule.commit, DirCommit::Files { .. }))
-            && self.dir_rule(path).is_none()
-            && !has_file_rules()
-            && !is_anothers();
-        is_part.then_some(top)
-    }
-
-    /// What may bring names to [such a directory](Self::directory_around).
-    pub fn inflows_until_fired(&self, dir: &[u8]) -> Vec<Inflow> {
-        let limit = self.dir_rule(dir).map(|rule| rule.wait_limit);
-        let inflow =
-            |limit| Inflow { writer: None, only_name: None, directories: vec![dir.into()], limit };
-        Vec::from_iter(limit.map(inflow))
-    }
-
-    /// The rule under which a link at `path` stands for a folder that `step` reads, and that only its writer
+    /// The rule under which a link at `path` stands for a folder that `step` reads, or a part of one, and that only its writer
     /// step's end would make whole.
     pub fn linked_input(&self, step: &str, path: &[u8]) -> Option<&FileRule> {
         let ends_sooner = self.dir_rule(path).is_some_and(|rule| rule.commit != DirCommit::Exit);
-        self.whole_input(step, path).filter(|rule| rule.writer.is_some() && !ends_sooner)
+        let rule = self.whole_input(step, path).or_else(|| Some(self.input_around(step, path)?.1));
+        rule.filter(|rule| rule.writer.is_some() && !ends_sooner)
     }
 
     /// What may still come in the folder that [such a link](Self::linked_input) leads to.

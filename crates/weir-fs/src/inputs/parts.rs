@@ -1,6 +1,6 @@
 //! The inputs that are whole folders, such as zarr stores. A name in one may be awaited with no rule of its own.
 
-use weir_core::{Attempt, DirInfo, Entry, Kind, Name};
+use weir_core::{DirInfo, Entry, Kind, Name};
 use weir_rules::{Inflow, Pipeline};
 
 use crate::awaiting::{Walk, past_links, walk};
@@ -20,13 +20,11 @@ pub enum Whole {
     Store(Name),
     /// One that the caller's task has come to by a link.
     Linked(InputLink),
-    /// A directory that has only a directory rule.
-    Directory(Name),
 }
 
 impl InputLink {
     /// The link at `path`, if the caller is to take what it leads to as though that had been moved there.
-    pub async fn at(call: &impl Caller, path: &Name, maker: Option<Attempt>) -> Option<Self> {
+    pub async fn at(call: &impl Caller, path: &Name) -> Option<Self> {
         let (step, pipeline) = (call.step()?, call.node().pipeline());
         let rule = pipeline.linked_input(step, path)?;
         let inside = past_links(call.node(), &path.join(b"_")).await?;
@@ -34,9 +32,8 @@ impl InputLink {
         if path.is_within(&target) || pipeline.speaks_of(step, &target) {
             return None;
         }
-        let makers = [maker, info_at(call, &target).await?.maker].into_iter().flatten();
-        let is_input = makers.clone().any(|maker| is_writer(call, rule, maker))
-            && !makers.clone().any(|maker| maker.is_of(step));
+        // A link to what others have made only stages that.
+        let is_input = is_writer(call, rule, info_at(call, &target).await?.maker?);
         is_input.then(|| Self { path: path.clone(), target })
     }
 
@@ -68,8 +65,7 @@ impl Whole {
             return Some(Self::Store(top.into()));
         }
         let linked = InputLink::over(call, path).filter(|link| link.target != *path);
-        let directory = || Some(Self::Directory(pipeline.directory_around(step, path)?.into()));
-        linked.map(Self::Linked).or_else(directory)
+        linked.map(Self::Linked)
     }
 
     pub async fn of(call: &impl Caller, path: &Name) -> Option<Self> {
@@ -77,21 +73,14 @@ impl Whole {
         let is_input = match &whole {
             Self::Store(top) => is_input_folder(call, top, &info_at(call, top).await?),
             Self::Linked(_) => true,
-            Self::Directory(top) => {
-                let maker = info_at(call, top).await?.maker;
-                !maker.is_some_and(|maker| call.is_step(|step| maker.is_of(step)))
-            }
         };
         is_input.then_some(whole)
     }
 
     /// What may yet bring its missing part at `path`.
     pub fn inflows(&self, pipeline: &Pipeline, step: &str, path: &Name) -> Vec<Inflow> {
-        let all = match self {
-            Self::Store(_) => return pipeline.inflows_to_part(step, path),
-            Self::Linked(link) => pipeline.inflows_by_link(step, &link.path),
-            Self::Directory(top) => pipeline.inflows_until_fired(top),
-        };
+        let Self::Linked(link) = self else { return pipeline.inflows_to_part(step, path) };
+        let all = pipeline.inflows_by_link(step, &link.path);
         all.into_iter().map(|it| Inflow { only_name: Some(path.to_vec()), ..it }).collect()
     }
 
@@ -102,9 +91,9 @@ impl Whole {
     }
 }
 
-/// Whether `path` is no input of the caller by itself, and is in a folder that a file rule makes one.
+/// Whether `path` is no input of the caller by itself, and is in a folder that is one.
 pub async fn is_part_of_input(call: &impl Caller, path: &Name) -> bool {
-    matches!(Whole::of(call, path).await, Some(Whole::Store(_) | Whole::Linked(_)))
+    Whole::of(call, path).await.is_some()
 }
 
 async fn info_at(call: &impl Caller, path: &Name) -> Option<DirInfo> {

@@ -123,22 +123,6 @@ fn a_reader_waits_for_the_chunks_of_a_store_behind_a_link() {
 }
 
 #[test]
-fn a_reader_waits_for_the_chunks_of_a_store_that_has_only_a_directory_rule() {
-    let rules =
-        "directories = [{ path = '*.zarr', writer = 'w', readers = ['r'], commit.after = 'done' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "mkdir -p a.zarr/c").succeeds();
-    cluster.task(1, "r", "test ! -e a.zarr/.git; mkdir own.zarr; test ! -e own.zarr/0").succeeds();
-    let chunk = waiting_reader(&cluster, "a.zarr/c/0", "cat a.zarr/c/0");
-    let none = waiting_reader(&cluster, "a.zarr/c/1", "test -e a.zarr/c/1 || echo missing");
-    cluster.task(0, "w", "echo 0 > a.zarr/c/0").succeeds();
-    assert_eq!(chunk.succeeds(), "0\n");
-    cluster.task(0, "w", "touch done").succeeds();
-    assert_eq!(none.succeeds(), "missing\n");
-    cluster.task(1, "r", "test ! -e a.zarr/1; test ! -e a.zarr/c/2").succeeds();
-}
-
-#[test]
 fn a_stores_file_that_has_committed_early_reaches_its_reader_only_with_its_tasks_success() {
     for (pattern, looker) in [("data/*.ms", "w"), ("data/*", "monitor")] {
         let rules = RULES.replace("tasks = 1", "tasks = 3").replace("*.zarr", pattern);
@@ -184,4 +168,24 @@ fn only_its_reader_can_add_to_a_store_that_has_fired_as_casacore_does() {
             cluster.task(0, step, "echo > a.ms/late").fails_with("not permitted");
         }
     }
+}
+
+#[test]
+fn a_reader_waits_behind_a_link_in_a_store_but_not_in_a_folder_that_was_only_staged() {
+    let cluster = Cluster::start(WEIR, &RULES.replace("tasks = 1", "tasks = 2"));
+    cluster.shell(0, "mkdir old; echo model > old/a").succeeds();
+    cluster.task(0, "w", "ln -s old old.zarr; mkdir a.zarr c; ln -s ../c a.zarr/c").succeeds();
+    cluster.task(1, "r", "cat old.zarr/*; ls old; cp old/a old/b").succeeds();
+    let reader = waiting_reader(&cluster, "c/0", "cat a.zarr/c/0");
+    cluster.task(0, "w", "echo 0 > a.zarr/c/0").succeeds();
+    assert_eq!(reader.succeeds(), "0\n");
+}
+
+#[test]
+fn with_only_a_directory_rule_a_reader_can_query_and_copy_before_the_firing() {
+    let rules =
+        "directories = [{ path = 'night', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir night; touch night/db").succeeds();
+    cluster.task(1, "r", "cd night; test ! -e db-journal; cp db copy").succeeds();
 }

@@ -46,11 +46,7 @@ fn a_reader_waits_in_a_store_that_another_step_has_made_under_a_rule_for_any_nam
         files = [{ path = 'cubes/*', writer = 'w', readers = ['r'] }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "prepare", "mkdir -p cubes/a").succeeds();
-    let look = "test -e cubes/a/0 && echo found || echo missing";
-    let reader = settled(&cluster, cluster.task(1, "r", look));
-    cluster.task(0, "w", "touch cubes/a/0").succeeds();
-    let answers = Answers { right: "found", wrong: "missing" };
-    known_bug("store-still-gives-zeros-by-two-routes", &*answer(reader), answers);
+    known_bug("store-still-gives-zeros-by-two-routes", &*look_for(&cluster, "cubes/a/0"), FOUND);
 }
 
 #[test]
@@ -107,4 +103,52 @@ fn a_logged_tasks_directory_does_not_wait_for_a_flag_from_its_reader() {
     let mut reader = cluster.task(1, "r", "ls out; touch checked");
     wait_ended_or_waiting(&cluster, &mut reader, "out");
     known_hang("logged-tasks-directory-waits-for-its-own-reader", || !reader.is_running());
+}
+
+/// What a reader makes of a `chunk` that a task of `w` writes only afterwards.
+fn look_for(cluster: &Cluster, chunk: &str) -> String {
+    let look = format!("test -e {chunk} && echo found || echo missing");
+    let reader = settled(cluster, cluster.task(1, "r", &look));
+    cluster.task(0, "w", &format!("touch {chunk}")).succeeds();
+    answer(reader)
+}
+
+const FOUND: Answers<&str> = Answers { right: "found", wrong: "missing" };
+
+#[test]
+fn a_reader_waits_for_the_chunks_of_a_store_that_has_only_a_directory_rule() {
+    let rules =
+        "directories = [{ path = '*.zarr', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir a.zarr").succeeds();
+    known_bug("store-still-gives-zeros-by-two-routes", &*look_for(&cluster, "a.zarr/0"), FOUND);
+}
+
+#[test]
+fn a_reader_waits_behind_a_link_above_a_store_or_to_another_steps_folder() {
+    let rules = "files = [{ path = 'cubes/*/*.zarr', writer = 'w', readers = ['r'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "prepare", "mkdir -p cubes/1 empty").succeeds();
+    let link = "ln -s ../../empty cubes/1/a.zarr; mkdir -p 2/a.zarr; ln -s ../2 cubes/2";
+    cluster.task(0, "w", link).succeeds();
+    for chunk in ["cubes/1/a.zarr/0", "cubes/2/a.zarr/0"] {
+        known_bug("store-behind-a-ruled-link-gives-zeros", &*look_for(&cluster, chunk), FOUND);
+    }
+}
+
+#[test]
+fn a_second_writer_or_a_look_behind_a_link_gives_a_stores_reader_no_half() {
+    let rules = "files = [{ path = '*.ms', writer = 'w', readers = ['r'] }]";
+    for (make, other) in [("mkdir a.ms", "echo >> a.ms/f"), ("mkdir d; ln -s d a.ms", "cat a.ms/f")]
+    {
+        let cluster = Cluster::start(WEIR, rules);
+        cluster.task(0, "w", make).succeeds();
+        let line = format!("echo half > a.ms/f; {PAUSE}; echo rest >> a.ms/f");
+        let writer = paused(cluster.task(0, "w", &line));
+        cluster.task(2, "w", other).succeeds();
+        let reader = settled(&cluster, cluster.task(1, "r", "cat a.ms/f"));
+        resumed(writer).succeeds();
+        let answers = Answers { right: "half rest", wrong: "half" };
+        known_bug("look-commits-half-a-stores-file", &*answer(reader), answers);
+    }
 }

@@ -24,9 +24,8 @@ pub(crate) async fn readlink(call: &Call, fuse_ino: u64) -> Result<Name> {
         }
         Inode::Special(named) => match named.last_entry().kind {
             Kind::Symlink(link) => {
-                let maker = link.maker;
                 let target = follow(call, named, link).await?;
-                Box::pin(note_input(call, &named.path(), maker)).await.map(|()| target)
+                Box::pin(note_input(call, &named.path())).await.map(|()| target)
             }
             _ => Err(Error::plain(libc::EINVAL)),
         },
@@ -41,9 +40,9 @@ pub(crate) fn must_ask(call: &Call, path: &Name, link: &Symlink) -> bool {
 }
 
 /// Remembers a link to an input folder. With no room for that, it waits until the folder is whole.
-async fn note_input(call: &Call, path: &Name, maker: Option<Attempt>) -> Result<()> {
+async fn note_input(call: &Call, path: &Name) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
-    let link = call.wait(path, Awaited::Cluster, InputLink::at(call, path, maker)).await?;
+    let link = call.wait(path, Awaited::Cluster, InputLink::at(call, path)).await?;
     if link.is_none_or(|link| task.input_links.note(&link)) {
         return Ok(());
     }
