@@ -6,8 +6,8 @@
 
 **Cause**, from reading the code. A starting server makes the overflow's root, with its parents, if the catalog lists nothing there.
 
-**Fix.** The first shard logs each path at which a node has found the cluster's folder, before that node uses it. No server makes the folder at such a path again. `weir up --overflow` makes only a path that is new to the cluster.
+**Fix.** The first shard logs each path at which a node has found the cluster's folder, before that node uses it. No server makes the folder at such a path again. `weir up --overflow` makes only a path that is new to the cluster. Nor does a server make it below a mount point that `/etc/fstab` lists, until that is mounted.
 
-**Cost.** A stored field, an op and a query of level 12. An empty folder that was really deleted must be made by hand, as status says. A new catalog, or one below level 12, still cannot tell a bare mount point from an empty disk.
+**Cost.** A stored field, an op and a query of level 12. An empty folder that was really deleted must be made by hand, as status says. A new catalog, or one below level 12, still cannot tell a bare mount point that the host does not list from an empty disk: both are plain folders.
 
-**Test.** `copies overflow::a_restart_makes_nothing_in_the_place_of_an_empty_one_that_is_away`.
+**Tests.** `copies overflow::a_restart_makes_nothing_in_the_place_of_an_empty_one_that_is_away` and `as_root::a_new_cluster_makes_nothing_below_a_mount_point_that_the_host_lists`. `overflow::nor_does_a_start_after_a_discard` is marked as known to fail.

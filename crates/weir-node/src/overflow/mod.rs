@@ -44,6 +44,12 @@ pub(crate) struct Overflowing {
     damaged: Mutex<Vec<Name>>,
 }
 
+/// A disk that hangs is mounted.
+async fn is_known_to_be_unmounted(root: std::path::PathBuf) -> bool {
+    let check = tokio::task::spawn_blocking(move || crate::save::check_is_mounted(&root));
+    matches!(tokio::time::timeout(AGREE_WITHIN, check).await, Ok(Ok(Err(_))))
+}
+
 impl Node {
     pub(crate) fn start_overflow(&self) {
         if !self.has_overflow() {
@@ -101,7 +107,8 @@ impl Node {
             // A folder that has gone may be on a disk that is not mounted, so it is not made again.
             let may_make = !has_seen
                 && self.is_nothing_stowed().await
-                && self.was_seen_at(path).await == Some(false);
+                && self.was_seen_at(path).await == Some(false)
+                && !is_known_to_be_unmounted(root.clone()).await;
             let found = overflow.folder(lineage, may_make, weir_net::trust::check_owner).await.ok();
             has_seen |= found.is_some();
             if has_seen && !is_logged && self.logs_findings() {

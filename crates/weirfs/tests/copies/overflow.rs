@@ -138,6 +138,21 @@ fn a_restart_makes_nothing_in_the_place_of_an_empty_one_that_is_away() {
 }
 
 #[test]
+fn nor_does_a_start_after_a_discard() {
+    let cluster = with_raw();
+    root(&cluster);
+    cluster.weir(&["down", "--discard"]).succeeds();
+    take_away(&cluster);
+    cluster.restart();
+    let is_made = || cluster.root().join("shared").exists();
+    cluster.wait_status("the servers to look", |status| {
+        is_made() || status.more["problems"].to_string().contains("the folder is missing")
+    });
+    let answers = weir_testkit::Answers { right: false, wrong: true };
+    weir_testkit::known_bug("restart-writes-below-bare-mount-point", is_made(), answers);
+}
+
+#[test]
 fn a_discard_fails_while_it_is_away() {
     let cluster = with_raw();
     let file = stow(&cluster);
