@@ -6,6 +6,11 @@
 
 **Cause**, from reading the code. Nothing counts or limits them. An open input takes about 4 KiB, a task that follows a stream 85 KiB, and a folder that the scout follows 3 KiB.
 
-**Open.** No fix has been tried.
+**Fix, for open inputs.** They take from the heap's room, as growing files and waiting calls do. Past that, `open` gives `ENFILE`, and the task fails.
 
-**No test.** It needs tens of thousands of files, and minutes.
+**Cost.** A node with 32 MiB holds 16,000 such handles, or 9,600 if it is full. One with 1 GiB holds 110,000.
+
+**Test.** `memory heap::more_open_inputs_than_fit_are_refused_until_some_are_closed`.
+
+**Still open,** for tasks and the scout. A task that waited for room could hold up those that it feeds, and one that was refused would fail a night that now ends well. The store gives up memory for them, so only a server with less than about 100 KiB of `--memory` for each task passes its limit.
+`memory heap::a_task_for_each_chunk_of_a_scan_stays_within_the_cap` is marked as known to fail.

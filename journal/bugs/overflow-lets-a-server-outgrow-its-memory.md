@@ -6,6 +6,6 @@
 
 **Cause**, from reading the code. `Budget::records` counts the extents in the spill, and not those in the overflow.
 
-**Open.** No fix has been tried.
+**Open.** Counting them would only stall that writer for good, or refuse it, where it now finishes. They cannot be merged, since each range that was written is kept apart from the holes around it. A fix needs records that are paged out.
 
-**No test.** It needs gigabytes of offsets, and minutes.
+**Test.** `memory heap::scattered_writes_that_go_to_the_overflow_stay_within_the_cap`, which is marked as known to fail.

@@ -100,6 +100,10 @@ pub enum Why {
         "{0} locks are held on this node, which is all that its memory can keep track of; give it more"
     )]
     TooManyLocks(u64),
+    #[error(
+        "{0} files are open for reading on this node, which is all that its memory can keep track of; give it more"
+    )]
+    TooManyOpen(u64),
     #[error("weir has no way to change a file in place while it has a second name")]
     Linked,
     #[error("another node is writing it")]
@@ -201,6 +205,7 @@ impl Why {
             | Self::Remnant
             | Self::TooManyWaiting(_)
             | Self::TooManyLocks(_)
+            | Self::TooManyOpen(_)
             | Self::Unmarked(_)
             | Self::LockLost(_)
             | Self::UnderLostLock
@@ -227,6 +232,7 @@ impl Why {
             Self::Linked | Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
             Self::TooBig => libc::EFBIG,
             Self::TooManyWaiting(_) => libc::ENOMEM,
+            Self::TooManyOpen(_) => libc::ENFILE,
             Self::TooManyLocks(_) | Self::Unmarked(_) => libc::ENOLCK,
             Self::SizeUnknown => libc::ESPIPE,
             Self::Crowded

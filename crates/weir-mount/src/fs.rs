@@ -34,6 +34,8 @@ pub(crate) struct Fs {
     pub callers: Arc<Callers>,
     pub inodes: Inodes,
     pub handles: Table<Handle>,
+    /// How many of them are only for reading.
+    pub reading_handles: std::sync::atomic::AtomicU64,
     pub sharing: Sharing,
     pub listings: Table<Listing>,
     pub growing_files: Arc<GrowingFiles>,
@@ -83,6 +85,7 @@ impl Fs {
             callers: Arc::new(Callers::new(mountpoint)),
             inodes,
             handles: Table::default(),
+            reading_handles: 0.into(),
             listings: Table::default(),
 
             waiters: Arc::default(),

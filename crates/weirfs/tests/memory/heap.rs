@@ -8,12 +8,59 @@ use super::*;
 
 fn assert_within_cap(cluster: &Cluster, memory_mib: u64) {
     for node in 0..cluster.node_count() {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(node)));
-        let status = status.unwrap();
-        let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
-        let peak_mib = peak.parse::<u64>().unwrap() / 1024;
+        let peak_mib = peak_mib(cluster, node);
         assert!(peak_mib <= memory_mib + 96, "node {node} peaked at {peak_mib} MiB");
     }
+}
+
+fn peak_mib(cluster: &Cluster, node: usize) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(node))).unwrap();
+    let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
+    peak.parse::<u64>().unwrap() / 1024
+}
+
+/// For a small node that the bug `name` takes past its cap.
+#[track_caller]
+fn known_excess(name: &str, cluster: &Cluster, node: usize) {
+    let answers = weir_testkit::Answers { right: true, wrong: false };
+    weir_testkit::known_bug(name, peak_mib(cluster, node) <= 32 + 96, answers);
+}
+
+#[test]
+fn a_task_for_each_chunk_of_a_scan_stays_within_the_cap() {
+    let rules = r#"files = [
+        { path = "raw*", writer = "ingest", readers = ["calibrate"], commit = "close", stream = true },
+        { path = "cal*", writer = "calibrate" },
+    ]"#;
+    let cluster = small(rules, "1GiB").start();
+    let write = "ulimit -n 2100; for n in {1..2000}; do exec {fd}> raw$n; echo $n >&$fd; done
+        echo begun; read";
+    let mut writer = cluster.task(0, "ingest", write);
+    writer.wait_for_output("begun");
+    let copy = r#"cd "$WEIR_MOUNT"; exec dd status=none bs=2 if=raw$0 of=cal$0"#;
+    let work = ["work", "--node=n2", "--step=calibrate", "--each=raw*", "--slots=2000", "--"];
+    let _worker = cluster.spawn_weir(&[&work[..], &["sh", "-c", copy, "{1}"]].concat());
+    for running in (200..=2000).step_by(200) {
+        cluster.wait_status("more tasks", |status| {
+            status.files.growing >= 2000 + running || peak_mib(&cluster, 1) > 32 + 96
+        });
+    }
+    known_excess("open-inputs-outgrow-memory", &cluster, 1);
+}
+
+#[test]
+fn scattered_writes_that_go_to_the_overflow_stay_within_the_cap() {
+    let cluster = small("", "0").arg("--overflow=shared").start();
+    let write = "
+table = os.open('table', os.O_WRONLY | os.O_CREAT)
+for row in range(1_500_000):
+    os.pwrite(table, b'x' * 64, row * 128)
+    if row % 50_000 == 0: print(f'at {row}.', flush=True)";
+    let mut writer = python_task(&cluster, 0, "w", write);
+    for row in (0..1_500_000).step_by(50_000).take_while(|_| peak_mib(&cluster, 0) <= 32 + 96) {
+        writer.wait_for_output(&format!("at {row}."));
+    }
+    known_excess("overflow-lets-a-server-outgrow-its-memory", &cluster, 0);
 }
 
 #[test]
@@ -50,6 +97,25 @@ def wait(name):
 for n in range(4500): threading.Thread(target=wait, args=[f'in{n}']).start()";
     python_task(&cluster, 0, "read", wait).wait_for_output("Cannot allocate memory");
     assert_within_cap(&cluster, 32);
+}
+
+#[test]
+fn more_open_inputs_than_fit_are_refused_until_some_are_closed() {
+    let cluster = small("", "1GiB").start();
+    cluster.task(0, "w", "echo sky > in").succeeds();
+    let open = "
+held = 0
+try:
+    for held in range(1000): os.open('in', os.O_RDONLY)
+except OSError as error: assert error.errno == 23
+print(held, flush=True), input()";
+    let mut tasks = Vec::from_iter((0..20).map(|_| python_task(&cluster, 1, "r", open)));
+    let counts = tasks.iter_mut().map(|it| it.wait_for_output("\n").trim().parse::<u64>().unwrap());
+    let held = counts.sum::<u64>();
+    assert!((9000..17_000).contains(&held), "{held} are open");
+    tasks.iter_mut().for_each(|task| task.send_line(""));
+    tasks.into_iter().for_each(|task| drop(task.wait()));
+    wait_until("room", || cluster.task(1, "again", "cat in").wait().stdout == "sky\n");
 }
 
 #[test]

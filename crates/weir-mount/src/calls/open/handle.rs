@@ -330,5 +330,8 @@ pub(crate) fn new_handle(
         handle.file.kernel_end.resized(0, true);
         handle.note_change(hold.growing());
     }
+    call.fs
+        .reading_handles
+        .fetch_add((!handle.may_write).into(), std::sync::atomic::Ordering::Relaxed);
     call.fs.handles.insert(handle)
 }

@@ -21,6 +21,9 @@ use crate::ids::inode::{Inode, OnStat, Placeholder};
 use crate::processes::second_walk::{SecondWalk, Want};
 use crate::waits::waiters::Awaited;
 
+/// What a node needs to keep track of a file that is open for reading.
+const READING_BYTES: u64 = 5 << 10;
+
 pub(crate) async fn open(call: &Call, fuse_ino: u64, access: Access) -> Result<Opened> {
     if let Some(supply) = for_shelf::supply_of(call) {
         return Box::pin(for_shelf::open(call, &supply, fuse_ino)).await;
@@ -105,6 +108,10 @@ pub(crate) async fn open_node(
         Inode::Placeholder(placeholder) => (None, placeholder.path.clone()),
         _ => return Err(Error::plain(libc::EISDIR)),
     };
+    let open = call.fs.reading_handles.load(SeqCst);
+    if !access.may_write() && !call.fs.growing_files.has_room_beside(open * READING_BYTES) {
+        return Err(Why::TooManyOpen(open).at(&path));
+    }
     node.inspect(|node| node.expected.lock().retain(|&tid| tid != call.tid));
     let second_walk = call.take_second_walk().filter(|second_walk| second_walk.leads_to(&path));
     guests::refuse(call, &path).await?;

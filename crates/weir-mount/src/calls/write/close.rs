@@ -221,6 +221,7 @@ async fn sync_under_known_rules(call: &Call, growing: &GrowingFile) -> Result<()
 
 pub(crate) fn release(fs: &Arc<Fs>, number: u64) {
     let Some(handle) = fs.handles.remove(number) else { return };
+    fs.reading_handles.fetch_sub((!handle.may_write).into(), std::sync::atomic::Ordering::Relaxed);
     handle.file.named.locks.release(|lock| lock.handle == number);
     let _runtime = fs.runtime.enter();
     if let Content::Reader(reader) = handle.file.content()
