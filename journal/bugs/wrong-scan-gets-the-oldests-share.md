@@ -10,4 +10,5 @@
 
 **Test.** `memory full::of_scans_with_folders_of_their_own_only_one_is_the_oldest` and `a_scan_is_as_old_as_its_first_input`, with `an_earlier_nights_unfinished_scan_does_not_keep_the_room`.
 
-**Still open.** A scan that never fires keeps its own group's share until four later ones have been read.
+**Still open.** A scan that never fires keeps its own group's share until four later ones have been read. And scans with several directories each look just like nights with several scans, one of which was left unfinished. Nothing tells whether the older one's missing writer is late or gone, and either choice stalls the other layout.
+`memory full::only_one_scan_is_the_oldest_though_each_has_several_directories` is marked as known to fail.

@@ -38,17 +38,29 @@ fn a_streams_synced_bytes_after_a_hole_survive_on_its_home_and_on_its_second() {
 #[test]
 fn a_barely_begun_copy_of_a_renamed_stream_does_not_outrank_the_synced_one() {
     let cluster = cluster(4, STREAM).separate_networks().start();
-    make_data(&cluster, 20_000_000);
+    assert!(outlasts_a_barely_begun_copy(&cluster));
+}
+
+/// journal/ranking-remains.md
+#[test]
+fn nor_does_it_at_level_11() {
+    let cluster = cluster(4, STREAM).separate_networks().env("WEIR_MAX_LEVEL", "11").start();
+    let answers = weir_testkit::Answers { right: true, wrong: false };
+    weir_testkit::known_bug("ranking-remains", outlasts_a_barely_begun_copy(&cluster), answers);
+}
+
+fn outlasts_a_barely_begun_copy(cluster: &Cluster) -> bool {
+    make_data(cluster, 20_000_000);
     let line = "exec 3> draft; cat $SCRATCH/data >&3; sync draft; echo synced
         read -r; mv draft f; echo renamed; read -r";
     let mut writer = cluster.task(0, "w", line);
     writer.wait_for_output("synced");
-    let second = second(&cluster);
+    let second = second(cluster);
     cluster.network().limit_rate(0, Some("8mbit"));
     cluster.stop(second);
     writer.send_line("");
     writer.wait_for_output("renamed");
-    let copied = || memory_bytes(&cluster)[1..].iter().sum::<u64>();
+    let copied = || memory_bytes(cluster)[1..].iter().sum::<u64>();
     let before = copied();
     wait_until("another copy to begin", || copied() > before + 1_000_000);
     cluster.kill(0);
@@ -56,7 +68,7 @@ fn a_barely_begun_copy_of_a_renamed_stream_does_not_outrank_the_synced_one() {
     cluster.restart();
     cluster.wait_healthy();
     cluster.weir(&["accept", "f"]).succeeds();
-    cluster.task(1, "r", "cmp f $SCRATCH/data").succeeds();
+    cluster.task(1, "r", "cmp f $SCRATCH/data").wait().status.success()
 }
 
 #[test]

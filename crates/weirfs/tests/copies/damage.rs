@@ -142,3 +142,15 @@ fn unseen_damage_beside_a_lost_holder_gives_an_error_until_that_is_back() {
     cluster.restart();
     cluster.task(other, "r", "cmp f $SCRATCH/data").succeeds();
 }
+
+#[test]
+fn a_copy_that_is_damaged_does_not_count_as_healthy() {
+    let cluster = cluster(3, "").start();
+    make_data(&cluster, 400_000);
+    cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
+    save_all(&cluster);
+    holders(&cluster, "f").into_iter().for_each(|node| flip(&cluster, node, 1));
+    let answers = weir_testkit::Answers { right: false, wrong: true };
+    let bug = "unseen-damage-and-one-crash-lose-a-file";
+    weir_testkit::known_bug(bug, cluster.status().healthy, answers);
+}

@@ -308,3 +308,19 @@ fn a_later_steps_copies_leave_a_readers_node_room_for_its_own_writers() {
     }
     cluster.task(0, "ingest", "head -c 1M /dev/zero > raw").succeeds();
 }
+
+#[test]
+fn only_one_scan_is_the_oldest_though_each_has_several_directories() {
+    let rules = night(UNTIL_CAL).replace("cal/*", "*/cal/*");
+    let cluster = small(&rules, "0").start();
+    cluster.task(0, "calibrate", "mkdir -p 1/cal/{a,b}; echo > 1/cal/a/1").succeeds();
+    let later = "mkdir -p 2/cal/{a,b}; head -c 30M /dev/zero > 2/cal/a/0";
+    let _later = cluster.task(0, "calibrate", later);
+    wait_until_full(&cluster);
+    // The later scan has its turn at the shares within a second of its stall.
+    std::thread::sleep(Duration::from_secs(3));
+    let write = "for chunk in 0 2; do head -c 1M /dev/zero > 1/cal/a/$chunk; done";
+    let mut late = cluster.task(0, "calibrate", write);
+    let has_ended_well = || late.try_wait().is_some_and(|end| end.status.success());
+    weir_testkit::known_hang("wrong-scan-gets-the-oldests-share", has_ended_well);
+}
