@@ -75,7 +75,7 @@ A small file's two copies travel side by side. Its figure for two copies include
 
 ## Two waits of 20 s
 
-Losing two of five voters meets these more often than losing one. Both cost only time, status is not healthy meanwhile, and neither is fixed.
+Losing two of five voters meets these more often than losing one. Both cost only time, status is not healthy meanwhile, and neither is fixed. Neither has a test, since one turns on a random number and the other on which replica wakes first.
 
 | When | Cause |
 |---|---|

@@ -6,6 +6,6 @@ If a cluster's folder and disks are copied, and both run with one `--overflow` f
 
 **Cause.** Both have one identity, so each takes the other's files for garbage. The copy cannot be told from a restored backup, which must sweep them.
 
-**Open.** Not tried.
+**Open.** The overflow sees the same in both cases, so a sweep would have to be given up after every restore, or wait for an operator's word. That needs a new command.
 
-**Test.** None.
+**Test.** `copies overflow::a_copy_of_the_cluster_leaves_the_originals_files_there`, which is marked as known to fail.

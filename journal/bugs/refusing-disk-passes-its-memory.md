@@ -6,4 +6,4 @@
 
 **Fix.** The log is read only once the new file's header has been written. A disk that takes the header and then fills still costs that memory.
 
-**Tests.** None of its own. The outside check's rule `memory` looks for it.
+**Tests.** None of its own, since the log must be tens of MiB long, and the disk fill between two writes. The outside check's rule `memory` looks for it.

@@ -8,4 +8,4 @@ A firewall that rejects connections looks like a crash, so the node is retired a
 
 **Open.** Not tried. To wait for the node's lease would delay the news of every real crash from 1 s to 3.
 
-**Test.** None.
+**No test.** The retirement, a change and a look must all fall within the last 3 s of a lease, which a test on a busy machine cannot force.

@@ -8,4 +8,4 @@ After `weir up --accept-loss`, a file that a release before 0.10.0 moved between
 
 **Open.** No fix can reach what earlier releases logged. A receipt for condensed names was not tried.
 
-**Test.** None. It was reasoned, and not seen.
+**No test.** It was reasoned, and not seen. One case needs a log from before 0.10.0, and the other a nearly full catalog in a shard that then goes back.

@@ -314,7 +314,7 @@ fn a_sync_reaches_the_other_names_of_a_file() {
 /// journal/a-holder-that-starts-last.md
 #[test]
 fn a_holder_that_starts_last_leaves_no_spare_copy() {
-    let cluster = crate::cluster(3, "").spill("0").arg("--timeout=3s").start();
+    let cluster = crate::cluster(3, "").arg("--timeout=30s").start();
     crate::make_data(&cluster, 2_000_000);
     cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
     crate::leave_out(&cluster, &[0]);
@@ -325,7 +325,6 @@ fn a_holder_that_starts_last_leaves_no_spare_copy() {
         let figures = &cluster.status().nodes[*node].more;
         ["memory_bytes", "spill_bytes"].iter().any(|it| figures[*it].as_u64() >= Some(2_000_000))
     };
-    // A spare copy is kept for two timeouts in any case.
-    std::thread::sleep(std::time::Duration::from_secs(6));
-    weir_testkit::known_hang("a-holder-that-starts-last", || (0..3).filter(has_copy).count() == 2);
+    let answers = weir_testkit::Answers { right: 2, wrong: 3 };
+    weir_testkit::known_bug("a-holder-that-starts-last", (0..3).filter(has_copy).count(), answers);
 }

@@ -153,6 +153,26 @@ fn nor_does_a_start_after_a_discard() {
 }
 
 #[test]
+fn a_copy_of_the_cluster_leaves_the_originals_files_there() {
+    let cluster = with_raw();
+    let while_down = |line: &str| {
+        cluster.down();
+        script(&cluster, &format!("for it in $(ls cluster | grep -vx mnt); do {line}; done"))
+            .succeeds();
+        cluster.restart();
+        cluster.wait_healthy();
+    };
+    cluster.task(0, "w", "rm raw").succeeds();
+    while_down("mkdir -p copy; cp -a --sparse=always cluster/$it copy");
+    cluster.task(0, "ingest", "cp $SCRATCH/data raw").succeeds();
+    let file = stow(&cluster);
+    while_down("rm -r cluster/$it; [ ! -e copy/$it ] || mv copy/$it cluster");
+    let is_swept = weir_testkit::poll(weir_testkit::PATIENCE, || (!file.exists()).then_some(()));
+    let answers = weir_testkit::Answers { right: None, wrong: Some(()) };
+    weir_testkit::known_bug("copied-cluster-shares-an-overflow", is_swept, answers);
+}
+
+#[test]
 fn a_discard_fails_while_it_is_away() {
     let cluster = with_raw();
     let file = stow(&cluster);

@@ -324,3 +324,13 @@ fn only_one_scan_is_the_oldest_though_each_has_several_directories() {
     let has_ended_well = || late.try_wait().is_some_and(|end| end.status.success());
     weir_testkit::known_hang("wrong-scan-gets-the-oldests-share", has_ended_well);
 }
+
+#[test]
+fn a_node_that_is_full_of_its_own_files_goes_on_while_others_have_room() {
+    let cluster = small(&until_read("close"), "0").nodes(6).start();
+    let write = "for n in {1..30}; do head -c 1M /dev/zero > raw$n; done";
+    let mut writer = cluster.task(0, "ingest", write);
+    wait_until_full(&cluster);
+    let has_ended_well = || writer.try_wait().is_some_and(|end| end.status.success());
+    weir_testkit::known_hang("full-node-stalls-while-others-have-room", has_ended_well);
+}

@@ -54,7 +54,7 @@ fn scattered_writes_that_go_to_the_overflow_stay_within_the_cap() {
     let write = "
 table = os.open('table', os.O_WRONLY | os.O_CREAT)
 for row in range(1_500_000):
-    os.pwrite(table, b'x' * 64, row * 128)
+    os.pwrite(table, b'x' * 256, row * 2048)
     if row % 50_000 == 0: print(f'at {row}.', flush=True)";
     let mut writer = python_task(&cluster, 0, "w", write);
     for row in (0..1_500_000).step_by(50_000).take_while(|_| peak_mib(&cluster, 0) <= 32 + 96) {
@@ -102,11 +102,11 @@ for n in range(4500): threading.Thread(target=wait, args=[f'in{n}']).start()";
 #[test]
 fn more_open_inputs_than_fit_are_refused_until_some_are_closed() {
     let cluster = small("", "1GiB").start();
-    cluster.task(0, "w", "echo sky > in").succeeds();
+    cluster.task(0, "w", "echo sky | tee in{0..199}").succeeds();
     let open = "
 held = 0
 try:
-    for held in range(1000): os.open('in', os.O_RDONLY)
+    for held in range(1000): os.open(f'in{held % 200}', os.O_RDONLY)
 except OSError as error: assert error.errno == 23
 print(held, flush=True), input()";
     let mut tasks = Vec::from_iter((0..20).map(|_| python_task(&cluster, 1, "r", open)));
@@ -115,7 +115,7 @@ print(held, flush=True), input()";
     assert!((9000..17_000).contains(&held), "{held} are open");
     tasks.iter_mut().for_each(|task| task.send_line(""));
     tasks.into_iter().for_each(|task| drop(task.wait()));
-    wait_until("room", || cluster.task(1, "again", "cat in").wait().stdout == "sky\n");
+    wait_until("room", || cluster.task(1, "again", "cat in0").wait().stdout == "sky\n");
 }
 
 #[test]
