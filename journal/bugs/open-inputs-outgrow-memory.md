@@ -6,9 +6,9 @@
 
 **Cause**, from reading the code. Nothing counts or limits them. An open input takes about 4 KiB, a task that follows a stream 85 KiB, and a folder that the scout follows 3 KiB.
 
-**Fix, for open inputs.** They take from the heap's room, as growing files and waiting calls do. Past that, `open` gives `ENFILE`, and the task fails.
+**Fix, for open inputs.** They are limited by the heap's room, as locks are. Past that, `open` gives `ENFILE`, and the task fails. Sharing that room with the growing files was rejected: it would refuse the readers of 10,000 files on their writer's node.
 
-**Cost.** A node with 32 MiB holds 16,000 such handles, or 9,600 if it is full. One with 1 GiB holds 110,000.
+**Cost.** A node with 32 MiB holds 16,000 such handles, or 12,000 if it is full. One with 1 GiB holds 110,000.
 
 **Test.** `memory heap::more_open_inputs_than_fit_are_refused_until_some_are_closed`.
 

@@ -112,7 +112,7 @@ print(held, flush=True), input()";
     let mut tasks = Vec::from_iter((0..20).map(|_| python_task(&cluster, 1, "r", open)));
     let counts = tasks.iter_mut().map(|it| it.wait_for_output("\n").trim().parse::<u64>().unwrap());
     let held = counts.sum::<u64>();
-    assert!((9000..17_000).contains(&held), "{held} are open");
+    assert!((12_000..17_000).contains(&held), "{held} are open");
     tasks.iter_mut().for_each(|task| task.send_line(""));
     tasks.into_iter().for_each(|task| drop(task.wait()));
     wait_until("room", || cluster.task(1, "again", "cat in0").wait().stdout == "sky\n");

@@ -23,6 +23,8 @@ use crate::waits::waiters::Awaited;
 
 /// What a node needs to keep track of a file that is open for reading.
 const READING_BYTES: u64 = 5 << 10;
+/// Even a full node takes so many, which is more than the smallest can have growing.
+const ALWAYS_READING: u64 = 12_000;
 
 pub(crate) async fn open(call: &Call, fuse_ino: u64, access: Access) -> Result<Opened> {
     if let Some(supply) = for_shelf::supply_of(call) {
@@ -109,7 +111,9 @@ pub(crate) async fn open_node(
         _ => return Err(Error::plain(libc::EISDIR)),
     };
     let open = call.fs.reading_handles.load(SeqCst);
-    if !access.may_write() && !call.fs.growing_files.has_room_beside(open * READING_BYTES) {
+    let has_room =
+        || open < ALWAYS_READING || call.fs.growing_files.has_room_for(open * READING_BYTES);
+    if !access.may_write() && !has_room() {
         return Err(Why::TooManyOpen(open).at(&path));
     }
     node.inspect(|node| node.expected.lock().retain(|&tid| tid != call.tid));
