@@ -11,4 +11,4 @@
 
 **Cost.** A program that catches such an exception, and fails for another reason within 10 s, still loses the file.
 
-**Open.** A file that was closed after a caught exception still fails if its process then fails. That is among the known issues, and has no marked test.
+**Open.** A file that was closed after a caught exception still fails if its process then fails. `open commits::a_file_that_is_closed_for_a_caught_exception_outlasts_a_later_failure` shows that.

@@ -96,7 +96,11 @@ pub(crate) async fn catch_up(call: &Call) -> Result<()> {
         let (process, mut line) = (call.process(), None);
         open.retain(|it| {
             let is_akin = it.opener.task.key == process.task.key
-                || it.opener.task.step.is_none() && process.task.step.is_none();
+                || it.opener.task.step.is_none() && process.task.step.is_none()
+                || process
+                    .first_line
+                    .get_or_init(|| ancestry(process.pid))
+                    .contains(&it.opener.pid);
             is_akin && line.get_or_insert_with(|| ancestry(process.pid)).contains(&it.opener.pid)
         });
     }

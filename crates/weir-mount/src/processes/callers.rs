@@ -115,6 +115,7 @@ impl Callers {
             task,
             bar,
             life,
+            first_line: Default::default(),
             is_leaving: false.into(),
             cleared_in: u64::MAX.into(),
             marks: Default::default(),

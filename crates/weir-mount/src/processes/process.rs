@@ -1,7 +1,7 @@
 //! One process.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -42,6 +42,8 @@ pub(crate) struct Process {
     pub task: Arc<TaskState>,
     pub bar: Option<Bar>,
     pub life: Life,
+    /// The processes above it when that was first asked. None can be added later.
+    pub first_line: OnceLock<Vec<u32>>,
     /// It runs its exit handlers with a status other than 0, so what it closes waits for its end.
     pub is_leaving: AtomicBool,
     /// The node's incarnation when it was last found to be under no lost lock.

@@ -143,3 +143,19 @@ fn the_maker_of_a_lock_directory_is_told_the_true_size() {
     assert_eq!(cluster.task(1, "add", &turns).succeeds(), "1 2 3 4 5 6 7 8 9\n");
     assert_eq!(cluster.shell(2, &turns).succeeds(), "10 11 12 13 14 15 16 17 18\n");
 }
+
+#[test]
+fn a_directorys_lock_holds_for_a_task_that_is_started_under_it() {
+    let cluster = after("mkdir db; echo 0 > db/count");
+    let add = |node, pause| {
+        let run = format!("$WEIR run --step add --task {node} --node {} --", cluster.name(node));
+        let update = format!("read n < db/count; {pause}; echo $((n + 1)) > db/count");
+        cluster.shell(node, &format!("flock db {run} bash -ec '{update}'"))
+    };
+    let first = paused(add(0, PAUSE));
+    let mut second = add(1, "true");
+    second.assert_blocked();
+    finish(first);
+    second.succeeds();
+    assert_eq!(look(&cluster, "cat db/count"), "2\n");
+}

@@ -44,3 +44,24 @@ print(min(os.lseek(fd, 0, os.SEEK_CUR), 1 << 61)); os.close(fd)"#;
     let answers = Answers { right: "8", wrong: "2305843009213693952" };
     known_bug("position-is-the-stand-in-size", &*found, answers);
 }
+
+#[test]
+fn a_write_from_a_bad_buffer_gives_an_error() {
+    let cluster = Cluster::start(WEIR, "");
+    let found = answer(python_task(
+        &cluster,
+        0,
+        "w",
+        "import ctypes
+libc = ctypes.CDLL(None)
+if not (child := os.fork()):
+    fd = os.open('a', os.O_WRONLY | os.O_CREAT)
+    for _ in range(20):
+        for _ in range(1000): os.write(fd, b'x')
+        assert libc.write(fd, 8, 100) == -1
+    os._exit(0)
+print(os.waitstatus_to_exitcode(os.wait()[1]), flush=True); os.remove('a')",
+    ));
+    let answers = Answers { right: Some("0"), wrong: Some("-11") };
+    known_bug("exit-beside-writing-thread-leaves-zeros", found.split(' ').next(), answers);
+}

@@ -39,3 +39,18 @@ fn a_dash_script_reads_its_redirected_output_on_another_host() {
     wait_ended_or_waiting(&cluster, &mut job, "a");
     known_hang("dash-script-waits-for-its-own-output", || !job.is_running());
 }
+
+#[test]
+fn a_file_that_is_closed_for_a_caught_exception_outlasts_a_later_failure() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'a', commit = 'close' }]");
+    let code = "try:
+    with open('a', 'w') as out: out.write('whole'); raise KeyError
+except KeyError: pass
+os._exit(1)";
+    python_task(&cluster, 0, "w", code).fails();
+    known_error(
+        "caught-exception-fails-a-workers-file",
+        &cluster.task(1, "r", "cat a").wait(),
+        EIO,
+    );
+}

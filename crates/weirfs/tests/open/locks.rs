@@ -68,3 +68,13 @@ fn a_lock_long_after_a_removal_leaves_a_handle_on_the_unchanged_file() {
     let finished = resumed(reader).wait();
     known_error("forgotten-rewrites-end-a-loop-over-a-removed-list", &finished, "Stale file");
 }
+
+#[test]
+fn a_lock_moves_a_handle_on_a_large_file_that_another_task_has_open() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "make", "truncate -s 65M table").succeeds();
+    let open = format!("exec 3<table; {PAUSE}; flock -s 3");
+    let [reader, _other] = ["one", "two"].map(|step| paused(cluster.task(0, step, &open)));
+    cluster.task(1, "edit", "flock table sh -c 'echo new >table'").succeeds();
+    known_error("older-handles", &resumed(reader).wait(), "Stale file handle");
+}
