@@ -1,12 +1,12 @@
-//! From [`Level::BATCHES`] on, the requests that leave for one group in one poll share a message, and so
+//! From [`Level::BATCHES`](crate::Level::BATCHES) on, the requests that leave for one group in one poll share a message, and so
 //! do the replies for one node.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ask, Body, Bypass, Gateway, Message, ToLeader};
-use crate::{Effect, GroupId, Incarnation, Level, Query, QueueQuery, Request, RequestId};
+use super::{Ask, Body, Message, ToLeader};
+use crate::{Effect, GroupId, Incarnation, Request, RequestId};
 
 /// The fields are as in [`Ask`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +20,10 @@ pub(crate) struct Asks {
 }
 
 impl Asks {
+    pub fn requests(&self) -> impl Iterator<Item = &Request> {
+        self.requests.iter().map(|(_, request)| request)
+    }
+
     pub fn into_bodies(self) -> impl Iterator<Item = Body> {
         let Self { group, sender, oldest, at_ns, requests } = self;
         requests.into_iter().map(move |(offset, request)| {
@@ -60,27 +64,4 @@ pub(crate) fn gather(effects: Vec<Effect>) -> Vec<Effect> {
         }
     }
     gathered
-}
-
-impl Message {
-    /// The lowest level at which it may be sent.
-    pub fn needs(&self) -> Level {
-        needs(&self.0)
-    }
-}
-
-fn needs(body: &Body) -> Level {
-    match body {
-        Body::Bypass(Bypass::To(_, body) | Bypass::From(_, body))
-        | Body::Gateway(Gateway::To(_, body) | Gateway::From(_, body)) => needs(body),
-        Body::Asks(_)
-        | Body::Replies(_)
-        | Body::Lacks(..)
-        | Body::Leader(_, ToLeader::Awaits(_)) => Level::BATCHES,
-        Body::Leader(_, ToLeader::Ask(ask)) => match ask.request {
-            Request::Query(Query::Queue(QueueQuery::Ended(_))) => Level::BATCHES,
-            _ => Level::NONE,
-        },
-        _ => Level::NONE,
-    }
 }

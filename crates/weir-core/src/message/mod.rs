@@ -1,6 +1,7 @@
 //! What cores say to each other.
 
 pub(crate) mod batch;
+mod levels;
 pub(crate) mod raft;
 mod update;
 
