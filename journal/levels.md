@@ -23,3 +23,8 @@ The level rose with the last node. All 645 files whose tasks had exited 0 were r
 `weir status` and `weir up` said why they did not, with the node's disk and without it.
 
 The fault test of an upgrade timed out in all six runs that ended while four unoptimised copies of it shared a machine at a load of about 600. Shards then missed the 1.5 s that `weir status` gives them.
+
+## Checking level 12
+
+`Message::needs` knew none of level 12's requests, so the simulator could not have seen one leave early. It now names them all. The mount and the scout are not simulated, so once the `keeping`, `work`, `firing`, `saving` and `retries` tests
+were run on clusters held at level 11, with a patch that noted any such request. None came. Many of those tests fail there, since the fixes that they test need level 12.
