@@ -49,7 +49,9 @@ impl Node {
     /// Looks for the files at or below `path` that are listed there, and says whether any is missing. The
     /// catalog then knows. It does not wait for a disk that is away, which shows no loss.
     pub async fn seek_missing_at(&self, path: &Name) -> bool {
-        if !self.has_overflow() || !self.logs_findings() {
+        let overflow = self.0.store.overflow();
+        let is_there = self.0.overflow.folder.borrow().is_some() && overflow.trouble().is_none();
+        if !is_there || !self.logs_findings() {
             return false;
         }
         let mut files = Vec::new();
@@ -67,10 +69,7 @@ impl Node {
         files.retain(|(_, copy)| copy.is_copy());
         let mut is_any_missing = false;
         for some in files.chunks(SOUGHT_AT_ONCE) {
-            let look = async {
-                self.overflow_folder().await;
-                self.0.store.overflow().absent(some.into()).await
-            };
+            let look = overflow.absent(some.into());
             let Ok(Ok(absent)) = timeout(AGREE_WITHIN, look).await else { break };
             is_any_missing |= !absent.is_empty();
             self.check_each(absent).await;

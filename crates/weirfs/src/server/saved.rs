@@ -69,7 +69,7 @@ impl Server {
                     return self.await_saved(path).await;
                 }
             }
-            Box::pin(self.wait(path, false, caller)).await?;
+            Box::pin(weir_node::awaiting::await_whole(&self.node, path, caller)).await?;
             let whole = self.node.resolve(path, true).await.ok().map(|(_, entry)| entry);
             if self.are_parts_committed(path, caller).await? {
                 self.prepare(path).await?;

@@ -249,6 +249,17 @@ fn a_wait_finds_out_for_itself_that_a_file_has_gone_from_there() {
 }
 
 #[test]
+fn a_wait_does_not_stand_for_each_path_while_it_is_away() {
+    let cluster = with_raw();
+    stow(&cluster);
+    take_away(&cluster);
+    cluster.wait_status("it to be missed", |status| {
+        status.more["problems"].to_string().contains("the folder is missing")
+    });
+    cluster.weir(&[&["wait", "--timeout=30s"][..], &["raw"; 20]].concat()).succeeds();
+}
+
+#[test]
 fn a_wait_fails_for_a_file_that_is_damaged_there() {
     let cluster = with_raw();
     let file = stow(&cluster);
