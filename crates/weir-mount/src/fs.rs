@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use weir_core::{Entry, Meta};
+use weir_core::{Entry, Incarnation, Meta, Name};
 use weir_node::{Node, wall_ns};
 use weir_tasks::Policy;
 
@@ -27,6 +28,8 @@ use crate::waits::resumed::Resumed;
 use crate::waits::waiters::Waiters;
 use crate::weak_collections::WeakMap;
 
+type SettleElsewhere = dyn Fn(Incarnation, Name) -> BoxFuture<'static, ()> + Send + Sync;
+
 pub(crate) struct Fs {
     pub node: Node,
     pub runtime: tokio::runtime::Handle,
@@ -39,6 +42,7 @@ pub(crate) struct Fs {
     pub sharing: Sharing,
     pub listings: Table<Listing>,
     pub growing_files: Arc<GrowingFiles>,
+    pub settle_elsewhere: OnceLock<Box<SettleElsewhere>>,
     pub waiters: Arc<Waiters>,
     pub resumed: Resumed,
     pub errors: ErrorLog,
@@ -75,6 +79,7 @@ impl Fs {
         let inodes = Inodes::new();
         Ok(Arc::new(Self {
             stocker: node.new_thread("shelves")?,
+            settle_elsewhere: OnceLock::new(),
             growing_files: GrowingFiles::new(&node, &eager, &events, &inodes.named),
             lost_holders: LostHolders::new(&node, mountpoint),
             node,

@@ -7,7 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Launch, Refusal};
+use futures_util::future::BoxFuture;
+use weir_core::{Incarnation, Launch, Name, Refusal};
 use weir_node::{Gatherer, Node};
 
 use crate::commands::run::Task;
@@ -173,9 +174,20 @@ impl Mount {
     }
 
     /// Waits for the commits that are on their way here. A `close`, or its program's end, does not.
-    pub async fn settle(&self, saved_only: bool) {
+    pub async fn settle(&self, results_at: Option<&Name>) {
         let pipeline = self.fs.node.pipeline();
-        self.fs.growing_files.settle(|path| !saved_only || pipeline.save_to(path).is_some()).await;
+        let is_it = |path: &Name| {
+            results_at.is_none_or(|top| path.is_within(top) && pipeline.save_to(path).is_some())
+        };
+        self.fs.growing_files.settle(is_it).await;
+    }
+
+    /// Gives the mount a way to have another node [settle](Self::settle) the result at a path. There can be one.
+    pub fn settle_elsewhere_by(
+        &self,
+        ask: impl Fn(Incarnation, Name) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+    ) {
+        drop(self.fs.settle_elsewhere.set(Box::new(ask)));
     }
 
     /// Whether a file grows here that a new task of `step` may have to close.

@@ -28,6 +28,8 @@ use weir_core::{
 pub use client::{Client, NoQuorum, Refused, in_doubt, next_frame};
 pub use survey::{NodeState, Survey, SurveyedNode};
 
+/// How long commits that are on their way may take. They can be waiting for room that will never come.
+pub const COMMIT_LIMIT: Duration = Duration::from_secs(30);
 /// The most that a frame may hold: room for a large pipeline file.
 pub const FRAME_BYTES: usize = 16 << 20;
 /// Begins the temporary name of the copy that [`Ask::Accept`] makes.
@@ -115,8 +117,9 @@ pub enum Ask {
     ForTask { pid: u32 },
     /// Nothing, once the catalog knows which of its files the overflow lacks. It needs level 12.
     SeekMissing,
-    /// Nothing, once the commits that are on their way on this node are logged. It needs level 12.
-    Settle { saved_only: bool },
+    /// Nothing, once the commits that are on their way on this node are logged: all, or those of the results
+    /// at or below a path. It needs level 12.
+    Settle { results_at: Option<Name> },
     /// `()`, once this server's growing files go by this version of the rules. It needs level 12.
     FollowsRules(u64),
 }

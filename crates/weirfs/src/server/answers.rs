@@ -122,7 +122,7 @@ impl Server {
             Ask::Persist => self.unless_hung(self.node.persist_all()).await??,
             Ask::SaveRepairs => self.node.save_repairs().await?,
             Ask::EndRemovals { pids } => self.mount.end_removals_above(&pids).await,
-            Ask::Settle { saved_only } => self.mount.settle(saved_only).await,
+            Ask::Settle { results_at } => self.mount.settle(results_at.as_ref()).await,
             Ask::HoldChanges => {
                 let _held = self.node.hold_changes().await;
                 reply.send(&()).await?;

@@ -104,7 +104,7 @@ impl Server {
     /// Refuses a saved store that a process has left unfinished, since its copy looks whole.
     async fn check_stores_fillers(&self) -> Result<()> {
         let mut fillers = Vec::new();
-        self.visit_saving_dirs(|path, view| {
+        self.visit_saving_dirs((DirId::ROOT, Name::default()), |path, view| {
             fillers.extend(view.info().filler_at(path).map(|it| (path.clone(), it)))
         })
         .await;

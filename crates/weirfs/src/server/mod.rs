@@ -38,6 +38,8 @@ use crate::{data_dir, folder, host, kernel, mountpoint, private, record_files, t
 pub use options::Options;
 /// The most threads in each of a server's pools, and in those of one kind for each of a host's cores.
 const MOST_WORKERS: usize = 8;
+/// How long a server that is signalled to stop waits for commits that are on their way. The others may be gone.
+const LAST_COMMITS: std::time::Duration = std::time::Duration::from_secs(5);
 /// How many blocking calls can run at once while the server is refused new threads.
 const SPARE_THREADS: usize = 4;
 const MOUNT_IS_GONE: &str = "the mount was removed, so its server stops; `weir up` starts it again";
@@ -172,6 +174,10 @@ async fn serve(
     let device = mountpoint::device(&spec.mount).context("cannot find the new mount")?;
     let recorder = record.clone();
     mount.on_file_event(move |event| recorder.add_file_event(event));
+    let asker = node.clone();
+    mount.settle_elsewhere_by(move |home, path| {
+        Box::pin(saved::settle_elsewhere(asker.clone(), home, path))
+    });
     let server = Arc::new(Server {
         node,
         mount,
@@ -205,7 +211,7 @@ async fn serve(
     let mut is_in_step = Ok(());
     tokio::select! {
         cause = server.node.left_behind() => is_in_step = Err(anyhow::anyhow!(cause)),
-        () = signals.next(), if !is_kept => {}
+        () = signals.next(), if !is_kept => drop(tokio::time::timeout(LAST_COMMITS, server.mount.settle(None)).await),
         () = server.dismissed.notified() => {}
         () = server.mount_is_lost() => {}
     }

@@ -13,6 +13,7 @@ use anyhow::{Result, bail, ensure};
 use weir_core::{Action, Attempt, Errand, Kind, Name, Query, Request};
 use weir_node::{Doubt, Walked};
 
+pub(super) use self::arriving::settle_elsewhere;
 use super::Server;
 use crate::folder::{KEEPS_RESULTS, MAY_LACK_RESULTS};
 use crate::text;
@@ -54,7 +55,7 @@ impl Server {
         if path.is_empty() {
             // `weir down` has done that, and now holds all commits up.
             if !self.node.is_holding_changes() {
-                Box::pin(self.await_arriving()).await;
+                Box::pin(self.await_arriving(path)).await;
             }
             // What is on its way may be in the copy by then.
             drop(self.node.await_saved(path).await);

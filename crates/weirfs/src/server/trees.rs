@@ -3,12 +3,13 @@
 use std::collections::HashSet;
 
 use anyhow::{Result, ensure};
+use tokio::time::timeout;
 use weir_core::{Attempt, Kind, Name, Request, ShardOp, State, Symlink};
 use weir_node::{TakenBack, Walked};
 use weir_rules::Keep;
 
 use super::Server;
-use crate::admin::Restored;
+use crate::admin::{COMMIT_LIMIT, Restored};
 use crate::{paths, text};
 
 impl Server {
@@ -102,6 +103,12 @@ impl Server {
     pub(super) async fn remove(&self, path: &Name, recursive: bool) -> Result<u64> {
         ensure!(!path.is_empty(), "it is the top of the mount; name what is in it");
         self.node.finish_moves().await?;
+        if self.node.pipeline().saves_within(path) {
+            ensure!(
+                timeout(COMMIT_LIMIT, Box::pin(self.await_arriving(path))).await.is_ok(),
+                "a result there has met its rule, and has yet to commit; if `weir status` says that it lacks room, remove other files first"
+            );
+        }
         let (dir, entry) = match self.node.resolve(path, true).await {
             Ok(found) => found,
             Err(missing) => match self.node.give_up_lost(path).await? {

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
-use weir_core::{Entry, Name, Outcome, Query, Request, ShardOp};
+use weir_core::{Entry, Name, Outcome, Query, Request, ShardOp, State, Topic};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
@@ -12,6 +12,7 @@ use crate::calls::names::{saving, thinning, twin_locks};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
+use crate::waits::waiters::Awaited;
 
 pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
     let place = places::new_place(call, parent, name).await?;
@@ -31,6 +32,7 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     let (place, process) = (places::new_place(call, parent, name.clone()).await?, call.process());
     notes::will_remove(call, &place).await?;
     Box::pin(taking::will_remove(call, &place)).await?;
+    Box::pin(await_result_elsewhere(call, &place)).await?;
     // Readers that have it open are owed the commit of a file that was closed before this.
     let (entry, hold) = current_entry::held_entry(call, &place, false).await?;
     let _unlocked = Box::pin(twin_locks::will_remove(call, &place, entry.as_ref())).await?;
@@ -46,6 +48,24 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
     call.change(&place, unlink).await?;
     call.logged(&place.path, thinning::took(removal, &place, entry.as_ref())).await?;
     deleted(call, &place, entry).await
+}
+
+/// A result that has met its rule is saved though it is deleted. Only the node that it grows on knows whether it has.
+async fn await_result_elsewhere(call: &Call, place: &Place) -> Result<()> {
+    let node = &call.fs.node;
+    let settle = call.fs.settle_elsewhere.get();
+    let Some(settle) = settle.filter(|_| node.pipeline().save_to(&place.path).is_some()) else {
+        return Ok(());
+    };
+    let settled = async {
+        node.sync(Topic::Dir(place.dir)).await;
+        let entry = node.look(place.dir, |view| view.get(&place.name)).await;
+        let growing =
+            entry.iter().flat_map(Entry::generations).filter(|it| it.state == State::Growing);
+        let homes = growing.map(|it| it.id.home).filter(|&home| Some(home) != node.incarnation());
+        join_all(homes.map(|home| settle(home, place.path.clone()))).await;
+    };
+    call.wait(&place.path, Awaited::Cluster, settled).await
 }
 
 async fn deleted(call: &Call, place: &Place, entry: Option<Entry>) -> Result<()> {

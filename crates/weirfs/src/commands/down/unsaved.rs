@@ -11,7 +11,8 @@ use weir_net::{Cluster, Conn, NodeSpec};
 use weir_rules::Pipeline;
 
 use crate::admin::{
-    Ask, Client, Listed, NodeState, Overview, Survey, SurveyedNode, Vitals, next_frame,
+    Ask, COMMIT_LIMIT, Client, Listed, NodeState, Overview, Survey, SurveyedNode, Vitals,
+    next_frame,
 };
 use crate::folder::{KEEPS_RESULTS, MAY_LACK_RESULTS};
 use crate::launch::remote::{Launcher, Means};
@@ -21,8 +22,6 @@ use crate::{folder, private, text};
 const SAVE_PATIENCE: Duration = Duration::from_secs(600);
 /// The same, when copies are known to be failing or to have no source.
 const FAILING_SAVE_PATIENCE: Duration = Duration::from_secs(5);
-/// How long commits that are on their way may take. They can be waiting for room that will never come.
-const COMMIT_LIMIT: Duration = Duration::from_secs(30);
 /// How long the copies that are there may take to be looked at.
 const CHECK_LIMIT: Duration = Duration::from_secs(120);
 
@@ -183,7 +182,7 @@ async fn finish_commits(client: &Client) {
     let busy =
         survey.answering().filter(|(_, vitals)| vitals.serving && vitals.usage.growing_files > 0);
     let (busy, ask) =
-        (Vec::from_iter(busy.map(|(node, _)| node.id)), Ask::Settle { saved_only: false });
+        (Vec::from_iter(busy.map(|(node, _)| node.id)), Ask::Settle { results_at: None });
     let round = || {
         join_all(busy.iter().map(|&node| client.while_alive(node, client.ask::<()>(node, &ask))))
     };

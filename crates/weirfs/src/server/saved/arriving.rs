@@ -4,20 +4,22 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use tokio::time::sleep;
-use weir_core::{DirId, DirView, Incarnation, Kind, Level, Name, State, Topic};
+use weir_core::{DirId, DirView, Entry, Incarnation, Kind, Level, Name, State, Topic};
 use weir_net::{Lane, write_frame};
+use weir_node::Node;
 
 use super::LOOK_EVERY;
 use crate::admin::{Ask, next_frame};
 use crate::server::Server;
 
 impl Server {
-    /// Shows `visit` each directory at or below which something may be saved.
+    /// Shows `visit` the directory `top`, and each below it in which something may be saved.
     pub(in crate::server) async fn visit_saving_dirs(
         &self,
+        top: (DirId, Name),
         mut visit: impl FnMut(&Name, &DirView),
     ) {
-        let (pipeline, mut pending) = (self.node.pipeline(), vec![(DirId::ROOT, Name::default())]);
+        let (pipeline, mut pending) = (self.node.pipeline(), vec![top]);
         while let Some((dir, path)) = pending.pop() {
             self.node.sync(Topic::Dir(dir)).await;
             let look = |view: &DirView| {
@@ -31,43 +33,59 @@ impl Server {
         }
     }
 
-    pub(super) async fn await_arriving(&self) {
+    /// Waits for those at or below `top`.
+    pub(in crate::server) async fn await_arriving(&self, top: &Name) {
         let (pipeline, mut homes) = (self.node.pipeline(), BTreeSet::new());
-        let note = |path: &Name, view: &DirView| {
-            for (name, entry) in view.entries() {
-                let growing = entry.generations().filter(|it| it.state == State::Growing);
-                let saved = growing.filter(|_| pipeline.save_to(&path.join(&name)).is_some());
-                homes.extend(saved.map(|it| it.id.home));
-            }
+        let mut note = |path: Name, entry: Entry| {
+            let growing = entry.generations().filter(|it| it.state == State::Growing);
+            homes
+                .extend(growing.filter(|_| pipeline.save_to(&path).is_some()).map(|it| it.id.home));
         };
-        self.visit_saving_dirs(note).await;
-        join_all(homes.into_iter().map(|home| self.settle_on(home))).await;
+        let dir = match top.is_empty() {
+            true => Some(DirId::ROOT),
+            false => match self.node.resolve(top, true).await {
+                Ok((_, Entry { kind: Kind::Dir(dir), .. })) => Some(dir),
+                Ok((_, entry)) => {
+                    note(top.clone(), entry);
+                    None
+                }
+                Err(_) => None,
+            },
+        };
+        if let Some(dir) = dir {
+            let visit = |path: &Name, view: &DirView| {
+                view.entries().for_each(|(name, entry)| note(path.join(&name), entry))
+            };
+            self.visit_saving_dirs((dir, top.clone()), visit).await;
+        }
+        let settle = async |home: Incarnation| match home.node() == self.node.spec().id {
+            true => self.mount.settle(Some(top)).await,
+            false => settle_elsewhere(self.node.clone(), home, top.clone()).await,
+        };
+        join_all(homes.into_iter().map(settle)).await;
     }
+}
 
-    /// A node that is retired commits nothing more.
-    async fn settle_on(&self, home: Incarnation) {
-        if home.node() == self.node.spec().id {
-            return self.mount.settle(true).await;
+/// A node that is retired commits nothing more.
+pub(in crate::server) async fn settle_elsewhere(node: Node, home: Incarnation, top: Name) {
+    let settle = Ask::Settle { results_at: Some(top) };
+    let ask = async || {
+        let mut conn = node.net().dial(home.node(), Lane::Admin).await.ok()?;
+        write_frame(&mut conn, &settle).await.ok()?;
+        next_frame::<()>(&mut conn).await.ok()
+    };
+    let answered = async {
+        while node.roster(|roster| roster.level) >= Level::SETTLED && ask().await.is_none() {
+            sleep(LOOK_EVERY).await;
         }
-        let ask = async || {
-            let mut conn = self.node.net().dial(home.node(), Lane::Admin).await.ok()?;
-            write_frame(&mut conn, &Ask::Settle { saved_only: true }).await.ok()?;
-            next_frame::<()>(&mut conn).await.ok()
-        };
-        let answered = async {
-            while self.node.roster(|roster| roster.level) >= Level::SETTLED && ask().await.is_none()
-            {
-                sleep(LOOK_EVERY).await;
-            }
-        };
-        let retired = async {
-            while !self.node.roster(|roster| roster.is_retired(home)) {
-                sleep(LOOK_EVERY).await;
-            }
-        };
-        tokio::select! {
-            () = answered => {}
-            () = retired => {}
+    };
+    let retired = async {
+        while !node.roster(|roster| roster.is_retired(home)) {
+            sleep(LOOK_EVERY).await;
         }
+    };
+    tokio::select! {
+        () = answered => {}
+        () = retired => {}
     }
 }
