@@ -654,6 +654,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [restore-drops-an-unsaved-stores-freed-chunks](restore-drops-an-unsaved-stores-freed-chunks.md) | A restore, or a clean retry, took freed chunks out of a store | `clean-retry-guts-a-saved-store` |
 | [restore-guts-a-store-whose-chunks-were-freed](restore-guts-a-store-whose-chunks-were-freed.md) | A restore took freed chunks out of a saved store |  |
 | [retries-line-drops-its-callers-pipe](retries-line-drops-its-callers-pipe.md) **(open)** | A retry's line runs without its caller's pipe |  |
+| [salvage-into-the-mount-drops-a-mark](salvage-into-the-mount-drops-a-mark.md) **(open)** | A salvage into the mount drops a mark |  |
 | [store-behind-a-ruled-link-gives-zeros](store-behind-a-ruled-link-gives-zeros.md) **(open)** | A store whose ruled name is a link gives zeros |  |
 | [store-under-three-copies-has-two](store-under-three-copies-has-two.md) | A store under `copies = 3` had two |  |
 | [stores-reader-gets-a-restored-chunk](stores-reader-gets-a-restored-chunk.md) | A store's reader got a chunk that was restored for a retry |  |
