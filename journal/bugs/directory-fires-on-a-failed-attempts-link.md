@@ -10,7 +10,10 @@ Each attempt linked its chunk into a scan and then checked it. One was given up,
 
 **Cost.** A task that runs all night and makes its flags as links must give their names `commit = "close"`.
 
-**What remains**. A directory can fire with a failed attempt's link that is no flag, or with a folder that such an attempt moved in. `open firing::a_directory_does_not_fire_with_a_failed_attempts_link` shows it.
-A hold for each link's task was considered and not built, since a task that links scans all night would then fire none.
+**Other members.** A directory also fired with a failed task's link that was no flag, or with a folder that such a task had moved in. A task that fails now holds each unfired `after` directory in which it leaves one,
+as a failed file that was taken away does. It costs such a task a request for each of those directories, and a note of level 12.
 
-**Test.** `firing flags::a_link_is_no_flag_until_its_task_has_succeeded`.
+**What remains.** It still fires if the task fails only afterwards, or is lost with its node, which `open firing` shows.
+A hold for each link while its task runs would cover both, but a task that links scans all night would then fire none.
+
+**Test.** `firing flags::a_link_is_no_flag_until_its_task_has_succeeded` and `members::a_failed_tasks_link_or_folder_holds_its_directory_until_its_retry_has_succeeded`.

@@ -112,6 +112,8 @@ pub enum Note {
     /// See [`Lineage`]. Both need [`Level::SETTLED`](crate::Level::SETTLED).
     Shared,
     Remade(Remake),
+    /// The task that has brought this member, which is no file, has failed. It needs the same level.
+    FailedMember(Name, Attempt),
 }
 
 impl DirInfo {

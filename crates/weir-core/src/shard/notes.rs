@@ -47,6 +47,10 @@ impl Shard {
                 let remake = dir.info.times.lineage.remake.take_if(|it| it.by.number == number);
                 remake.inspect(|it| dir.info.made_at = dir.info.made_at.min(it.made_at));
             }
+            Note::FailedMember(name, task) if !dir.info.fired && dir.entries.contains(&name) => {
+                dir.vacancies.failed.insert(digest(0, [&name[..]]), task);
+            }
+            Note::FailedMember(..) => {}
             Note::Shared => dir.info.times.lineage.is_shared = true,
             Note::Remade(remake) => dir.info.times.lineage.remake = Some(Box::new(remake)),
             Note::NewNight { began, written_at } => {

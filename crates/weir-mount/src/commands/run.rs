@@ -290,6 +290,11 @@ impl Task {
         if bars_leftovers {
             self.state.gate.shut().await;
         }
+        if let Some(attempt) = self.state.identity.attempt.filter(|_| !report.ok) {
+            drop(
+                self.while_member(Box::pin(self.state.brought.hold(&self.fs.node, attempt))).await,
+            );
+        }
         if let Some(work) = work.filter(|_| !report.ok) {
             drop(self.while_member(Box::pin(work.spared.settle(&self.fs.node, false))).await);
         }

@@ -3,6 +3,7 @@
 //! The root group decides which task one is and how it has ended. [`task::TaskState`] owns all that its
 //! node keeps about it meanwhile, and the other modules here are parts of that.
 
+pub mod brought;
 pub mod directories;
 pub mod gate;
 pub mod input_links;

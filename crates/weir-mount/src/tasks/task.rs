@@ -18,6 +18,7 @@ use crate::files::gaps::Gaps;
 use crate::files::named::NamedFile;
 use crate::files::sources::Sources;
 use crate::files::told_sizes::ToldSizes;
+use crate::tasks::brought::Brought;
 use crate::tasks::directories::Directories;
 use crate::tasks::gate::Gate;
 use crate::tasks::input_links::InputLinks;
@@ -96,6 +97,7 @@ pub(crate) struct TaskState {
     pub directories: Directories,
     pub links: Links,
     pub input_links: InputLinks,
+    pub brought: Brought,
     pub remade: Remade,
     pub sources: Sources,
     pub gaps: Gaps,
@@ -171,6 +173,7 @@ impl TaskState {
             directories,
             links,
             input_links: InputLinks::default(),
+            brought: Brought::default(),
             remade: Remade::default(),
             sources,
             gaps,

@@ -126,3 +126,25 @@ fn a_failed_input_of_a_program_outside_a_task_holds_its_directory_until_it_is_ba
     cluster.shell(0, "touch scan/b.vis").succeeds();
     assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a.vis\nb.vis\n");
 }
+
+#[test]
+fn a_failed_tasks_link_or_folder_holds_its_directory_until_its_retry_has_succeeded() {
+    let rules = "files = [{ path = 'scan/*.final', commit = 'close' }]
+        directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
+    for (bring, holds) in [
+        ("ln -s bad scan/a", true),
+        ("ln -s bad a; mv a scan", true),
+        ("mkdir a; mv a scan", true),
+        ("ln -s bad scan/a; rm scan/a", false),
+        ("ln -s good scan/a.final", false),
+    ] {
+        let cluster = Cluster::start(WEIR, rules);
+        named(&cluster, 0, "w", "a", &format!("mkdir scan; {bring}; exit 1")).fails();
+        cluster.task(0, "schedule", "touch ended").succeeds();
+        if holds {
+            cluster.task(1, "r", "ls scan").fails_with(EIO);
+            named(&cluster, 2, "w", "a", "true").succeeds();
+        }
+        cluster.task(1, "r", "ls scan").succeeds();
+    }
+}

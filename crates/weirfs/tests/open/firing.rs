@@ -3,11 +3,13 @@
 use crate::*;
 
 #[test]
-fn a_directory_does_not_fire_with_a_failed_attempts_link() {
+fn a_directory_does_not_fire_with_the_link_of_a_task_whose_node_was_lost() {
     let rules =
         "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
     let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "mkdir scan; ln -s ../bad scan/a; exit 1").fails();
+    let _lost = paused(cluster.task(2, "w", &format!("mkdir scan; ln -s ../bad scan/a; {PAUSE}")));
+    cluster.kill(2);
+    wait_until("its task to be lost", || step(&cluster, "w").0 == "troubled");
     cluster.task(0, "schedule", "touch ended").succeeds();
     let mut reader = cluster.task(1, "r", "echo scan/*");
     let status = poll(Duration::from_secs(60), || reader.try_wait()?.status.code());

@@ -130,6 +130,13 @@ pub(crate) async fn dir_placed(call: &Call, place: &Place, dir: DirId) -> Result
     note(call, place, dir, Note::Remade(Remake { by, made_at })).await
 }
 
+/// Follows the logging of a link's name, or of a folder's new one.
+pub(crate) fn brought(call: &Call, place: &Place, entry: &Entry) {
+    if call.identity().attempt.is_some() && matches!(entry.kind, Kind::Symlink(_) | Kind::Dir(_)) {
+        call.process().task.brought.note(&call.fs.node.pipeline(), place, entry);
+    }
+}
+
 /// Follows the logging of a new name.
 pub(crate) async fn added(call: &Call, place: &Place) -> Result<()> {
     let is_file = |view: &DirView| view.get(&place.name).is_some_and(|it| it.file().is_some());

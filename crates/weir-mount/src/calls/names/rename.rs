@@ -76,6 +76,7 @@ pub(crate) async fn rename(
         remove::removed(call, &to, &replaced).await;
     }
     if from != to {
+        notes::brought(call, &to, &entry);
         saving::moved(call, &from, &to, &entry, removal).await?;
     }
     if let Kind::Dir(dir) = entry.kind {
