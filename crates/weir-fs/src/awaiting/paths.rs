@@ -19,7 +19,7 @@ use weir_tasks::expand;
 use self::directory::await_dir;
 pub use self::inflows::{are_over, await_inflows};
 pub use self::prerequisites::{are_committed, await_all};
-pub use self::vacancies::end_holds;
+pub use self::vacancies::{end_holds, end_old_holds};
 use crate::awaiting::links::{MOST_LINKS, await_target};
 use crate::awaiting::new_rules::{changed, sources_changed};
 use crate::awaiting::parts;
@@ -312,6 +312,7 @@ pub async fn await_fired(
     rule: &DirRule,
 ) -> Result<()> {
     let in_force = || node.pipeline().dir_rule(path).cloned();
+    Box::pin(end_old_holds(node, dir)).await;
     Box::pin(vacancies::reopen_if_emptied(node, dir, rule)).await;
     let mut rule = Some(rule.clone());
     while let Some(current) = &rule {

@@ -171,3 +171,22 @@ fn a_lowered_count_that_was_never_met_lasts_only_for_its_night() {
         assert_eq!(reader.succeeds(), if is_tonights { "a\nb\n" } else { "a\nb\nc\n" });
     }
 }
+
+#[test]
+fn a_failure_holds_no_directory_that_has_been_cleared_for_the_next_night() {
+    let rules = "files = [{ path = 'raw/*.vis', readers = ['r'] }]
+        directories = [{ path = 'raw', writer = 'w', readers = ['r'], commit.after = 'done' }]";
+    for (is_task, is_reset) in [(true, true), (false, true), (true, false)] {
+        let cluster = Cluster::start(WEIR, rules);
+        let run = |id, line| match is_task {
+            true => named(&cluster, 0, "w", id, line),
+            false => cluster.shell(0, line),
+        };
+        run("mon", "mkdir raw; exec 3> raw/mon.vis; kill -9 $$").fails();
+        cluster.wait_state(0, "raw/mon.vis", "failed");
+        cluster.shell(0, "rm raw/mon.vis").succeeds();
+        is_reset.then(|| cluster.weir(&["reset"]).succeeds());
+        run("tue", "touch raw/tue.vis done").succeeds();
+        assert_eq!(cluster.task(1, "r", "ls raw").wait().status.success(), is_reset);
+    }
+}

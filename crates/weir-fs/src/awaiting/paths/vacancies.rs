@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use weir_core::{Attempt, DirId, DirView, Level, Note, Refusal, Request, ShardOp, Tally, Topic};
-use weir_rules::DirRule;
+use weir_rules::{DirCommit, DirRule};
+use weir_tasks::expand;
 
-use super::end_of;
+use super::{are_committed, end_of};
 use crate::awaiting::unmet::Why;
 use crate::{Fs, Host};
 
@@ -39,6 +40,29 @@ pub async fn end_holds(node: &Fs<impl Host>, dir: DirId) {
     while let Some(task) = node.look(dir, |view| view.info().awaited_task()).await
         && end_hold(node, dir, task).await.is_ok()
     {}
+}
+
+/// Ends an earlier night's holds on a directory that has been cleared of its members and its flag.
+pub async fn end_old_holds(node: &Fs<impl Host>, dir: DirId) {
+    let pipeline = node.pipeline();
+    let cleared = |view: &DirView| {
+        let info = view.info();
+        let (task, rule) = (info.work.held_for?, pipeline.dir_rule(&info.path)?);
+        let DirCommit::After(flags) = &rule.commit else { return None };
+        let held_at = if task == Attempt::NOBODY { info.worked_at() } else { task.number };
+        let is_empty =
+            info.tally == Tally::default() && !view.entries().any(|(name, _)| rule.counts(&name));
+        is_empty
+            .then(|| (task, held_at, rule.writer.clone(), expand(flags, &rule.path, &info.path)))
+    };
+    while let Some((task, held_at, writer, flags)) = node.look(dir, cleared).await {
+        node.sync(Topic::Roster).await;
+        let began = node.roster(|roster| roster.night_began(&writer.unwrap_or_default()));
+        if held_at >= began || Box::pin(are_committed(node, &flags)).await {
+            return;
+        }
+        note(node, dir, Note::Mended(task.number)).await;
+    }
 }
 
 /// Gives a remade directory its date, or rests while its task runs. False if that has failed.

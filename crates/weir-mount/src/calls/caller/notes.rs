@@ -6,7 +6,7 @@ use weir_core::{
     Refusal, Remake, Request, ShardOp, Topic,
 };
 use weir_node::Node;
-use weir_node::awaiting::{Place, are_committed};
+use weir_node::awaiting::{Place, are_committed, end_old_holds};
 use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use crate::calls::call::Call;
@@ -84,6 +84,9 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
     super::guests::refuse(call, &place.path).await?;
     let adds = effect != Effect::Removes;
     let (node, identity) = (&call.fs.node, call.identity());
+    if adds && node.try_look(place.dir, |view| view.info().work.held_for.is_some()) != Some(false) {
+        call.wait(&place.path, Awaited::Cluster, Box::pin(end_old_holds(node, place.dir))).await?;
+    }
     if identity.attempt.is_none() {
         return Ok(());
     }
