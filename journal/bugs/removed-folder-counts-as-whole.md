@@ -10,4 +10,4 @@
 **Test.** `weir-sim model::three_hundred_runs_of_file_calls_match_the_reference`.
 
 **After the fix.** If nothing was at the path then, the wait ended with an error, though the retry would make the folder again. It now goes on while the retry of the folder's maker runs, and asks the root group twenty times a second meanwhile.
-The test is `waits paths::a_wait_for_a_folder_outlasts_its_clean_retry`. A wait for a folder that has an `after` rule still gives that error.
+The test is `waits paths::a_wait_for_a_folder_outlasts_its_clean_retry`. It covers a folder with an `after` rule too.

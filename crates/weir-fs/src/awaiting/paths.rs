@@ -78,7 +78,19 @@ async fn committed(
             Walk::Missing(_) => await_entry_from(node, path, &[Source::of(node, path)]).await?,
         };
         let current = match entry.kind {
-            Kind::Dir(dir) => return await_ruled(node, dir, path).await.map(|()| None),
+            Kind::Dir(_) if node.pipeline().dir_rule(path).is_none() => return Ok(None),
+            Kind::Dir(dir) => {
+                let maker = node.look(dir, |view| view.info().last_maker()).await;
+                let fired = await_ruled(node, dir, path).await;
+                match (&fired, maker) {
+                    (Err(Unmet { why: Why::Gone, .. }), Some(maker))
+                        if directory::is_being_retried(node, maker, None).await =>
+                    {
+                        continue;
+                    }
+                    _ => return fired.map(|()| None),
+                }
+            }
             Kind::Symlink(link) => return Ok(Some((place, link))),
             Kind::Pipe => {
                 match Box::pin(prerequisites::await_pipe(node, path, entry.maker.map(|it| *it)))

@@ -210,14 +210,17 @@ fn a_reader_waits_for_a_retry_that_makes_its_folder_afresh() {
 
 #[test]
 fn a_wait_for_a_folder_outlasts_its_clean_retry() {
-    let cluster = Cluster::start(WEIR, "steps.w.retry = 'clean'");
-    let _first = paused(named(&cluster, 0, "w", "a", &format!("mkdir out; {PAUSE}")));
-    let mut early = cluster.task(1, "r", "$WEIR wait out");
-    wait_ended_or_waiting(&cluster, &mut early, "out");
-    let retry = paused(named(&cluster, 0, "w", "a", &format!("{PAUSE}; mkdir out")));
-    let mut late = cluster.task(2, "r", "$WEIR wait out");
-    late.assert_blocked();
-    early.assert_blocked();
-    resumed(retry).succeeds();
-    [early, late].into_iter().for_each(|waiter| drop(waiter.succeeds()));
+    for rule in ["", "directories = [{ path = 'out', writer = 'w', commit.after = 'done' }]"] {
+        let cluster = Cluster::start(WEIR, &format!("steps.w.retry = 'clean'\n{rule}"));
+        let _first = paused(named(&cluster, 0, "w", "a", &format!("mkdir out; {PAUSE}")));
+        let mut early = cluster.task(1, "r", "$WEIR wait out");
+        wait_ended_or_waiting(&cluster, &mut early, "out");
+        let retry =
+            paused(named(&cluster, 0, "w", "a", &format!("{PAUSE}; mkdir out; touch done")));
+        let mut late = cluster.task(2, "r", "$WEIR wait out");
+        late.assert_blocked();
+        early.assert_blocked();
+        resumed(retry).succeeds();
+        [early, late].into_iter().for_each(|waiter| drop(waiter.succeeds()));
+    }
 }

@@ -79,7 +79,11 @@ async fn look_until_whole(
 }
 
 /// Whether `maker` has failed, and a retry other than `caller` runs.
-async fn is_being_retried(node: &Fs<impl Host>, maker: Attempt, caller: Option<Attempt>) -> bool {
+pub(super) async fn is_being_retried(
+    node: &Fs<impl Host>,
+    maker: Attempt,
+    caller: Option<Attempt>,
+) -> bool {
     let runs =
         async |query| matches!(node.call(Request::Query(query)).await, Err(Refusal::Busy { .. }));
     caller.is_none_or(|it| it.key != maker.key)
