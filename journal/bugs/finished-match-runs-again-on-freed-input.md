@@ -40,9 +40,9 @@ Independent testing found these too broad at first. Another step's freed files o
 Inputs that had gone with last night's match barred a new one (`next-nights-reader-is-refused`, `last-nights-optional-input-bars-a-new-match`). Neither counts now.
 One cost stays: a rewritten file that no longer needs its last success's freed input is given up, unless that name has been removed.
 
-**A flag that is made anew** is started if any other input is there, or if the freed name has gone. So is an old one whose four remembered inputs are all there (`flag-remembers-four-of-its-inputs`). Which input it stands for shows only once its command runs.
-So an attempt's removal of a file that an earlier run of its match had committed now counts as a rewrite. The shard keeps that version without a name, as it does an unsaved one, until an attempt succeeds.
-After a failure it comes back behind a failed version, with any folders that it needs.
+**A flag that is made anew** is started if any other input is there, or if the freed name has gone. So is an old one whose four remembered inputs are all there (`flag-remembers-four-of-its-inputs`), or whose success was under 0.10.0 (`upgraded-workers-rerun-a-freed-scan`). Which input it stands for shows only once its command runs.
+So an attempt's removal of a file that an earlier run of its match had committed now counts as a rewrite. The shard keeps that version without a name, as it does an unsaved one, until the attempt ends.
+If that fails for want of an input under `keep`, or before it has had any, the version comes back behind a failed version, with any folders that it needs.
 
 | Option | Why not |
 |---|---|
@@ -51,7 +51,10 @@ After a failure it comes back behind a failed version, with any folders that it 
 | Move it to a hidden folder | Patterns with `**` would save it, and take it for a match |
 | Put it back as committed | After an ordinary failure, readers would take the last scan's image for this one's |
 
-**Its cost.** The earlier outputs take room until the attempt ends. A repeat or retry asks each shard once more at its end. Only pipelines with some `keep` pay either.
-If the last attempt's node is lost, the files stay without names until that match is run again in the same night. A flag under another name is another match, whose removals take effect at once.
+Independent testing found two faults in the first version. It brought names back after any failure, and so a removed flag started its readers (`removed-flag-comes-back-and-starts-its-readers`). Now an ordinary failure leaves the removal, and an empty file never comes back.
+And only a later attempt saw to a lost one's files, so they could take room for good (`spared-output-of-a-lost-attempt-stays-unseen`). Now the scout does, when the workers end.
+
+**Its cost.** The earlier outputs take room until the attempt ends, and the scout asks each shard once at the step's end. Only pipelines with some `keep` pay either.
+A flag under another name is another match, whose removals take effect at once. So do those of a command that opens one sound input, and then fails without asking for the freed one.
 
 **Its tests** are in `keeping spared`.

@@ -679,9 +679,9 @@ pub enum Query {
     /// Answered with [`Outcome::Settled`]: whether `shown` was the last generation of a removed file. What has been
     /// forgotten `since` a version counts as a change. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
     Unchanged { shard: ShardId, shown: GenId, since: Option<u64> },
-    /// Answered with [`Outcome::Spared`]: the next few files that `last` and the earlier runs of its task have
-    /// [spared](crate::LeftoverOp::Spare), in order. Only from that level on.
-    Spared { shard: ShardId, last: crate::Attempt, after: Option<GenId> },
+    /// Answered with [`Outcome::Spared`]: the next few files that have been [spared](crate::LeftoverOp::Spare),
+    /// `by` this attempt or by any, in order. Only from that level on.
+    Spared { shard: ShardId, by: Option<crate::Attempt>, after: Option<GenId> },
 }
 
 /// How a request ended.
@@ -759,8 +759,8 @@ pub enum Outcome {
     Orders(Box<crate::Orders>),
     Overflow(crate::OverflowAnswer),
     Names(Vec<Name>),
-    /// Each with the path that it had.
-    Spared(Vec<(GenId, Name)>),
+    /// Each with the path that it had, and the attempt that removed it.
+    Spared(Vec<(GenId, Name, crate::Attempt)>),
 }
 
 /// When a lock was granted, in versions of its shard.

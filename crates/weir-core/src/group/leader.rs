@@ -444,8 +444,8 @@ impl Leader {
             (Request::Query(Query::Unchanged { shown, since, .. }), State::Shard(shard), _) => {
                 Ok(Outcome::Settled(shard.rewrites.is_unchanged(*shown, *since)))
             }
-            (Request::Query(Query::Spared { last, after, .. }), State::Shard(shard), _) => {
-                Ok(Outcome::Spared(shard.spared(*last, *after)))
+            (Request::Query(Query::Spared { by, after, .. }), State::Shard(shard), _) => {
+                Ok(Outcome::Spared(shard.spared(*by, *after)))
             }
             (Request::Query(Query::Leftovers(_, query)), State::Shard(shard), _) => {
                 Ok(Outcome::Leftovers(shard.leftovers(query).into()))

@@ -13,9 +13,9 @@ use crate::{Attempt, DirId, Entry, GenId, Generation, Name, Refusal, State};
 const PAGE: usize = 1024;
 
 impl Generation {
-    /// Whether an earlier run of the task of `later` has committed it.
+    /// Whether an earlier run of the task of `later` has committed it. An empty file has nothing to lose, and may be a flag.
     pub fn is_result_before(&self, later: Attempt) -> bool {
-        matches!(self.state, State::Committed(_))
+        matches!(self.state, State::Committed(sum) if sum.bytes > 0)
             && self.signature.is_some_and(|it| it.may_precede(later))
     }
 }
@@ -46,15 +46,16 @@ impl Shard {
     }
 
     /// See [`Query::Spared`](crate::Query::Spared).
-    pub fn spared(&self, last: Attempt, after: Option<GenId>) -> Vec<(GenId, Name)> {
+    pub fn spared(&self, by: Option<Attempt>, after: Option<GenId>) -> Vec<(GenId, Name, Attempt)> {
         let nameless = self.dirs.get(&self.nameless()).map(|dir| dir.entries.whole());
         let found = nameless.into_iter().flat_map(|it| it.iter()).filter_map(|(name, entry)| {
             let id = entry.file()?.current.id;
-            entry.maker.filter(|by| (**by == last || by.precedes(last)) && Some(id) > after)?;
-            Some((id, former_path(&name, id)?))
+            let maker =
+                *entry.maker.filter(|it| by.is_none_or(|by| **it == by) && Some(id) > after)?;
+            Some((id, former_path(&name, id)?, maker))
         });
         let mut found = Vec::from_iter(found);
-        found.sort_unstable();
+        found.sort_unstable_by_key(|&(id, ..)| id);
         found.truncate(PAGE);
         found
     }

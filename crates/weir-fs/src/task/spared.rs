@@ -1,7 +1,9 @@
-//! An attempt's removal of what an earlier run of its match had committed counts as a rewrite: that version is
-//! kept until a success. A command that clears its outputs may go on to find that its inputs have been freed.
+//! What an attempt removes of its match's earlier outputs is kept until it has ended. A command that clears its
+//! outputs may go on to find that its inputs have been freed.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
@@ -16,15 +18,22 @@ use crate::{Fs, Host};
 
 pub struct Spared {
     attempt: Attempt,
-    /// Whether an earlier attempt may have lost its node before it saw to its own.
-    is_repeat: bool,
     /// Where it has spared any.
     shards: Mutex<BTreeSet<ShardId>>,
+    has_missed_input: AtomicBool,
+}
+
+#[derive(Clone, Copy)]
+enum Fate {
+    Goes,
+    /// As the version before one that has failed, so that no reader takes it for the attempt's.
+    ComesBack,
+    Stays,
 }
 
 impl Spared {
     pub fn of(started: &Started) -> Self {
-        Self { attempt: started.attempt, is_repeat: !started.is_new_id, shards: Mutex::default() }
+        Self { attempt: started.attempt, shards: Mutex::default(), has_missed_input: false.into() }
     }
 
     /// The change that removes `entry`, if that has anything to spare.
@@ -36,51 +45,110 @@ impl Spared {
         is_by_writer: bool,
     ) -> Option<ShardOp> {
         let (dir, by) = (place.dir, self.attempt);
-        (entry.generations().any(|it| it.is_result_before(by)) && may_spare(node)).then(|| {
+        (entry.generations().any(|it| it.is_result_before(by)) && node.may_spare()).then(|| {
             self.shards.lock().insert(dir.shard());
             ShardOp::Leftover(LeftoverOp::Spare { dir, name: place.name.clone(), by, is_by_writer })
         })
     }
 
-    /// For an attempt that changes nothing more. Unless it `has_succeeded`, each file comes back as the version
-    /// before one that has failed, so that no reader takes it for this attempt's.
-    pub async fn settle(&self, node: &Fs<impl Host>, has_succeeded: bool) -> Result<(), Refusal> {
-        let mut shards = self.shards.lock().clone();
-        if self.is_repeat && may_spare(node) {
-            node.roster(|roster| shards.extend(roster.shards()));
-        }
-        let in_shard = |shard| async move {
-            let mut after = None;
-            while let Outcome::Spared(page) = node
-                .call(Request::Query(Query::Spared { shard, last: self.attempt, after }))
-                .await?
-                && let Some(&(last, _)) = page.last()
-            {
-                after = Some(last);
-                if has_succeeded {
-                    let ids = page.into_iter().map(|(id, _)| id).collect();
-                    node.call(Request::Shard(shard, ShardOp::Leftover(LeftoverOp::LetGo(ids))))
-                        .await?;
-                    continue;
-                }
-                for (id, path) in page {
-                    match self.put_back(node, id, &path).await {
-                        Ok(()) => {}
-                        Err(Refusal::Retired) => return Err(Refusal::Retired),
-                        // It stays spared for the next attempt.
-                        Err(refusal) => tracing::warn!("{path} could not be put back: {refusal}"),
-                    }
-                }
-            }
-            Ok(())
-        };
-        try_join_all(shards.into_iter().map(in_shard)).await.map(drop)
+    /// The attempt has been given an error for `path`, and not for a file that is there and has failed.
+    pub fn note_missed(&self, node: &Fs<impl Host>, path: &Name) {
+        self.has_missed_input.fetch_or(node.may_free(path), Relaxed);
     }
 
-    async fn put_back(&self, node: &Fs<impl Host>, id: GenId, path: &Name) -> Result<(), Refusal> {
-        let ((parent, name), author) = (path.split(), Some(Author::Task(self.attempt)));
-        let dir = self.make_dirs(node, parent).await?;
-        let over = match node.resolve_below(dir, name, true).await {
+    /// For a failed attempt that changes nothing more. Its removals stand, as on a disk, if it has missed no
+    /// input under `keep`, and has had one: as its match at `path`, or as one that it `has_opened`.
+    pub async fn failed(
+        &self,
+        node: &Fs<impl Host>,
+        path: &Name,
+        has_opened: bool,
+    ) -> Result<(), Refusal> {
+        let has_had_input =
+            (has_opened || node.may_free(path)) && !self.has_missed_input.load(Relaxed);
+        self.settle(node, if has_had_input { Fate::Goes } else { Fate::ComesBack }).await
+    }
+
+    pub async fn succeeded(&self, node: &Fs<impl Host>) -> Result<(), Refusal> {
+        self.settle(node, Fate::Goes).await
+    }
+
+    async fn settle(&self, node: &Fs<impl Host>, fate: Fate) -> Result<(), Refusal> {
+        let shards = self.shards.lock().clone();
+        let each = shards
+            .into_iter()
+            .map(|it| node.settle_spared(it, Some(self.attempt), |_| async move { fate }));
+        try_join_all(each).await.map(drop)
+    }
+}
+
+impl<H: Host> Fs<H> {
+    /// For a step whose workers have nothing left to try: sees to what attempts have spared whose nodes were lost.
+    pub async fn sweep_spared(&self, step: &str) -> Result<(), Refusal> {
+        let (shards, night) = self.roster(|it| (Vec::from_iter(it.shards()), it.night_began(step)));
+        let fate = |by: Attempt| async move {
+            if !by.is_of(step) {
+                return Fate::Stays;
+            }
+            match self.call(Request::Query(Query::Attempt(by.number))).await {
+                Err(Refusal::Busy { .. } | Refusal::Retired) => Fate::Stays,
+                Err(_) if by.number > night => Fate::ComesBack,
+                _ => Fate::Goes,
+            }
+        };
+        let shards = shards.into_iter().filter(|_| self.may_spare());
+        try_join_all(shards.map(|it| self.settle_spared(it, None, fate))).await.map(drop)
+    }
+
+    async fn settle_spared<F: Future<Output = Fate>>(
+        &self,
+        shard: ShardId,
+        by: Option<Attempt>,
+        fate_of: impl Fn(Attempt) -> F,
+    ) -> Result<(), Refusal> {
+        let mut after = None;
+        while let Outcome::Spared(page) =
+            self.call(Request::Query(Query::Spared { shard, by, after })).await?
+            && let Some(&(last, ..)) = page.last()
+        {
+            let mut going = Vec::new();
+            for (id, path, by) in page {
+                match fate_of(by).await {
+                    Fate::Stays => {}
+                    Fate::Goes => going.push(id),
+                    Fate::ComesBack => match self.put_back(by, id, &path).await {
+                        Ok(()) => {}
+                        // Something else has been committed in its place.
+                        Err(Refusal::Exists) => going.push(id),
+                        Err(Refusal::Retired) => return Err(Refusal::Retired),
+                        Err(refusal) => {
+                            tracing::warn!("{path} could not be put back yet: {refusal}")
+                        }
+                    },
+                }
+            }
+            if !going.is_empty() {
+                self.call(Request::Shard(shard, ShardOp::Leftover(LeftoverOp::LetGo(going))))
+                    .await?;
+            }
+            after = Some(last);
+        }
+        Ok(())
+    }
+
+    fn may_spare(&self) -> bool {
+        self.roster(|roster| roster.level >= Level::SETTLED)
+            && self.pipeline().files.iter().any(|rule| rule.keep != Keep::UntilDeleted)
+    }
+
+    fn may_free(&self, path: &Name) -> bool {
+        self.pipeline().file_rule(path).is_some_and(|rule| rule.keep != Keep::UntilDeleted)
+    }
+
+    async fn put_back(&self, by: Attempt, id: GenId, path: &Name) -> Result<(), Refusal> {
+        let ((parent, name), author) = (path.split(), Some(Author::Task(by)));
+        let dir = self.make_dirs(by, parent).await?;
+        let over = match self.resolve_below(dir, name, true).await {
             Err(_) => Over::Nothing,
             Ok((_, entry)) => match entry.file() {
                 Some(file) if entry.generations().all(|it| it.state.sum().is_none()) => {
@@ -90,20 +158,20 @@ impl Spared {
             },
         };
         let (shape, meta) = (Shape::default(), Meta::default());
-        let created = node.create(dir, name.into(), shape, meta, over, Some(id), 0, author);
+        let created = self.create(dir, name.into(), shape, meta, over, Some(id), 0, author);
         let (writer, _) = Box::pin(created).await?;
         writer.fail("its task removed it, and then failed".into()).await
     }
 
-    async fn make_dirs(&self, node: &Fs<impl Host>, path: &[u8]) -> Result<DirId, Refusal> {
-        let (mut dir, ns) = (DirId::ROOT, node.wall_ns());
+    async fn make_dirs(&self, by: Attempt, path: &[u8]) -> Result<DirId, Refusal> {
+        let (mut dir, ns) = (DirId::ROOT, self.wall_ns());
         let meta = Meta { mode: 0o755, atime_ns: ns, mtime_ns: ns, ctime_ns: ns };
         for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
             dir = loop {
-                match node.resolve_below(dir, name, true).await {
+                match self.resolve_below(dir, name, true).await {
                     Ok((_, Entry { kind: Kind::Dir(child), .. })) => break child,
                     Ok(_) => return Err(Refusal::NotDir),
-                    Err(_) => match node.mkdir(dir, name.into(), meta, Some(self.attempt)).await {
+                    Err(_) => match self.mkdir(dir, name.into(), meta, Some(by)).await {
                         Ok(_) | Err(Refusal::Exists) => {}
                         Err(refusal) => return Err(refusal),
                     },
@@ -112,9 +180,4 @@ impl Spared {
         }
         Ok(dir)
     }
-}
-
-fn may_spare(node: &Fs<impl Host>) -> bool {
-    node.roster(|roster| roster.level >= Level::SETTLED)
-        && node.pipeline().files.iter().any(|rule| rule.keep != Keep::UntilDeleted)
 }

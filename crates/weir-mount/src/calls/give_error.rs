@@ -56,6 +56,9 @@ fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
         {
             work.failed_input.get_or_init(|| path.clone());
         }
+        if !matches!(error.why, Why::Failed(_) | Why::Lost | Why::MemberFailed) {
+            work.spared.note_missed(&fs.node, path);
+        }
     }
     let fails = match harm {
         Harm::None => false,

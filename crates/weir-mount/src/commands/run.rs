@@ -241,6 +241,7 @@ impl Task {
             (read, read_bytes) = self.state.reads.take_read_through(&self.fs.node).await;
         }
         let side_inputs = self.run.side_inputs.choose(&self.fs.node.pipeline(), &read, &written);
+        let has_opened_input = !side_inputs.is_empty();
         if let Some((id, &version)) = self.run.id.clone().zip(self.run.version_at_id.get())
             && exited_well
             && !side_inputs.is_empty()
@@ -296,11 +297,15 @@ impl Task {
             );
         }
         if let Some(work) = work.filter(|_| !report.ok) {
-            drop(self.while_member(Box::pin(work.spared.settle(&self.fs.node, false))).await);
+            drop(
+                self.while_member(Box::pin(work.spared.failed(
+                    &self.fs.node,
+                    &work.path,
+                    has_opened_input,
+                )))
+                .await,
+            );
         }
-        // A repeat that was not started has replaced nothing.
-        let may_stand =
-            report.ok && work.and_then(|it| it.look.get()).is_some_and(|it| it.freed.is_none());
         if *is_logged {
             report.cause = self.state.failure().map(|cause| format!("it {cause}"));
         } else if let Err(refusal) = self.send_end(&mut report, ending).await {
@@ -319,8 +324,8 @@ impl Task {
         {
             (report.ok, report.cause) = (false, Some(cause));
         }
-        if let Some(work) = work.filter(|_| may_stand) {
-            drop(self.while_member(Box::pin(work.spared.settle(&self.fs.node, report.ok))).await);
+        if let Some(work) = work.filter(|_| report.ok) {
+            drop(self.while_member(Box::pin(work.spared.succeeded(&self.fs.node))).await);
         }
         if report.ok {
             if !bars_leftovers {

@@ -24,6 +24,8 @@ use crate::task::worker::{Enlist, FromWorker, ToWorker};
 const START_LIMIT: Duration = Duration::from_secs(10);
 /// How long one whose claim did not start stays out of the queue.
 const REST: Duration = Duration::from_secs(1);
+/// The scout's worker waits this long at its end for what lost attempts had removed. That goes on without it.
+const SWEEP_LIMIT: Duration = Duration::from_secs(20);
 /// An attempt is stalled once a call of its has waited this long.
 const STALLED_AFTER: Duration = Duration::from_millis(500);
 
@@ -150,6 +152,11 @@ impl Session<'_> {
                 unseen
                     .retain(|it| had_failed.extract_if(.., |step| **step == *it.step).count() > 0);
                 if unseen.is_empty() {
+                    if orders.scouting.is_some() {
+                        let (node, step) = (node.clone(), self.step.clone());
+                        let swept = tokio::spawn(async move { node.sweep_spared(&step).await });
+                        drop(tokio::time::timeout(SWEEP_LIMIT, swept).await);
+                    }
                     return Ok(verdict);
                 }
                 for queue in unseen {

@@ -1,4 +1,4 @@
-//! What an attempt removes of its match's earlier outputs is kept until a success.
+//! What an attempt removes of its match's earlier outputs is kept until it is known to have had an input.
 
 use crate::*;
 
@@ -60,7 +60,7 @@ fn they_go_once_an_attempt_has_succeeded() {
     let fails_once = format!("{IMAGE}; [ -e $SCRATCH/failed ] || ! touch $SCRATCH/failed");
     ends(&cluster, worker(&cluster, 1, "flag*", &fails_once), 0);
     assert_eq!((read(&cluster, OUTPUTS), runs(&cluster)), ("b\nb\n".into(), 3));
-    // A later failure would put back whatever were still kept.
+    // The end of the next workers would put back whatever were still kept.
     cluster.task(0, "ingest", "rm -r cal/*; echo raw/c | tee raw/c > flag").succeeds();
     ends(&cluster, worker(&cluster, 1, "flag*", "exit 1"), 1);
     assert_eq!(cluster.task(0, "check", "ls cal").succeeds(), "");
@@ -82,4 +82,32 @@ fn a_flag_keeps_its_image_if_only_the_last_of_many_inputs_has_been_freed() {
     ends(&cluster, night(), 1);
     cluster.weir(&["salvage", "--restore", "image"]).succeeds();
     assert_eq!(read(&cluster, "image"), "sky\n".repeat(6));
+}
+
+#[test]
+fn they_outlast_the_node_of_the_last_attempt() {
+    let cluster = imaged("steps.cal.attempts = 1");
+    cluster.task(0, "ingest", "echo raw/a > flag").succeeds();
+    touch(&cluster, "hold");
+    let _lost = worker(&cluster, 2, "flag*", IMAGE);
+    wait_touched(&cluster, "cleared");
+    cluster.kill(2);
+    ends(&cluster, worker(&cluster, 1, "flag*", IMAGE), 1);
+    assert_eq!((restored(&cluster), runs(&cluster)), ("a\na\n".into(), 2));
+}
+
+#[test]
+fn an_ordinary_failure_brings_back_no_flag_that_the_attempt_has_removed() {
+    for (then, flag) in [("cat raw/b", "date >"), (":", "touch")] {
+        let cluster = imaged("steps.cal.attempts = 1");
+        let night = |input: &str, line: &str, status| {
+            cluster
+                .task(0, "ingest", &format!("echo sky > {input}; echo {input} > flag"))
+                .succeeds();
+            ends(&cluster, worker(&cluster, 1, "flag*", &format!("rm -f done; {line}")), status);
+        };
+        night("raw/c", &format!("cat raw/c; {flag} done"), 0);
+        night("raw/b", &format!("{then}; exit 1"), 1);
+        cluster.task(2, "check", "[ ! -e done ]; ! ls | grep done").succeeds();
+    }
 }
