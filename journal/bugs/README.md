@@ -607,6 +607,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [commit-undoes-another-nodes-touch](commit-undoes-another-nodes-touch.md) | A commit undid the time that another node had set |  |
 | [container-writes-below-the-mount](container-writes-below-the-mount.md) **(open)** | A container's task wrote to a bare folder, and got 0 |  |
 | [cut-drops-synced-bytes](cut-drops-synced-bytes.md) | A truncation dropped synced bytes below the cut | `truncate-drops-synced-bytes-below-the-cut` |
+| [cut-link-hangs-a-bare-wait-saved](cut-link-hangs-a-bare-wait-saved.md) | A cut link hung a wait | `cut-link-hangs-a-wait-for-a-folder` |
 | [damaged-remains-count-as-healthy](damaged-remains-count-as-healthy.md) | Damage to what survives of a failed file was neither mended nor counted | `streaming-reader-gets-eio-from-its-own-disk`, `salvage-ignores-the-overflows-copy` |
 | [dash-script-waits-for-its-own-output](dash-script-waits-for-its-own-output.md) **(open)** | A dash script waits for its own output |  |
 | [dead-lock-holder-undoes-its-successors-update](dead-lock-holder-undoes-its-successors-update.md) | A dead node's last rename replaced what its lock's next holder had committed |  |

@@ -122,6 +122,8 @@ pub enum Ask {
     Settle { results_at: Option<Name> },
     /// `()`, once this server's growing files go by this version of the rules. It needs level 12.
     FollowsRules(u64),
+    /// What that node answers, for a server whose own link to it may be cut. It needs level 12.
+    Relay(NodeId, Box<Ask>),
 }
 
 /// How one server is.

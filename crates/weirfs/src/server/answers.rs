@@ -123,6 +123,11 @@ impl Server {
             Ask::SaveRepairs => self.node.save_repairs().await?,
             Ask::EndRemovals { pids } => self.mount.end_removals_above(&pids).await,
             Ask::Settle { results_at } => self.mount.settle(results_at.as_ref()).await,
+            Ask::Relay(to, ask) => {
+                let mut conn = super::peers::open(&self.node, to, &ask).await?;
+                tokio::io::copy(&mut conn, &mut reply.0).await?;
+                return Ok(());
+            }
             Ask::HoldChanges => {
                 let _held = self.node.hold_changes().await;
                 reply.send(&()).await?;

@@ -8,12 +8,11 @@ use tokio::time::{sleep, timeout};
 use weir_core::{
     Attempt, DirId, Entry, Filler, Kind, Name, Note, Query, Refusal, Request, ShardOp, Topic,
 };
-use weir_net::{Lane, write_frame};
 
 use weir_node::awaiting::{await_commit, past_links};
 
-use super::Server;
-use crate::admin::{Ask, next_frame};
+use super::{Server, peers};
+use crate::admin::Ask;
 use crate::paths;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -170,12 +169,7 @@ impl Server {
         if dir.maker.node() == self.node.spec().id {
             return Some(self.mount.is_filling(path, is_empty, ancestors));
         }
-        let ask = Ask::IsFilling { path: path.clone(), is_empty, except: ancestors.to_vec() };
-        let answer = async {
-            let mut conn = self.node.net().dial(dir.maker.node(), Lane::Admin).await.ok()?;
-            write_frame(&mut conn, &ask).await.ok()?;
-            next_frame(&mut conn).await.ok()
-        };
-        timeout(ANSWER_LIMIT, answer).await.ok()?
+        let ask = || Ask::IsFilling { path: path.clone(), is_empty, except: ancestors.to_vec() };
+        timeout(ANSWER_LIMIT, peers::ask(&self.node, dir.maker.node(), ask)).await.ok()?
     }
 }

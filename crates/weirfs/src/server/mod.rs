@@ -11,6 +11,7 @@ mod metrics;
 mod metrics_port;
 mod options;
 mod own_folder;
+mod peers;
 pub mod record;
 pub mod saved;
 mod signals;

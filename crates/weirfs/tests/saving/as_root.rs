@@ -133,3 +133,15 @@ fn rules_are_applied_while_an_archive_hangs() {
         write a; $WEIR wait --saved a; ls other"#;
     assert_eq!(with_mounts(line).succeeds(), "a\n");
 }
+
+#[test]
+fn a_cut_link_holds_up_no_wait_and_no_removal() {
+    use weir_testkit::tasks::{PAUSE, paused};
+    let cluster = start(Cluster::builder(WEIR, PIPELINE).nodes(4).separate_networks());
+    cluster.shell(1, "mkdir other/plain; echo 1 >other/plain/a").succeeds();
+    let _writer = paused(cluster.task(1, "image", &format!("exec 3>out/a 4>out/b; {PAUSE}")));
+    cluster.network().partition(&[0], &[1]);
+    let line = "$WEIR wait --saved; $WEIR wait other/plain; $WEIR rm out/a; rm out/b";
+    cluster.task(0, "check", line).succeeds();
+    assert!(!cluster.logs().contains("has failed"), "the writer's node was retired");
+}

@@ -5,12 +5,11 @@ use std::collections::BTreeSet;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 use weir_core::{DirId, DirView, Entry, Incarnation, Kind, Level, Name, State, Topic};
-use weir_net::{Lane, write_frame};
 use weir_node::Node;
 
 use super::LOOK_EVERY;
-use crate::admin::{Ask, next_frame};
-use crate::server::Server;
+use crate::admin::Ask;
+use crate::server::{Server, peers};
 
 impl Server {
     /// Shows `visit` the directory `top`, and each below it in which something may be saved.
@@ -68,12 +67,8 @@ impl Server {
 
 /// A node that is retired commits nothing more.
 pub(in crate::server) async fn settle_elsewhere(node: Node, home: Incarnation, top: Name) {
-    let settle = Ask::Settle { results_at: Some(top) };
-    let ask = async || {
-        let mut conn = node.net().dial(home.node(), Lane::Admin).await.ok()?;
-        write_frame(&mut conn, &settle).await.ok()?;
-        next_frame::<()>(&mut conn).await.ok()
-    };
+    let ask =
+        || peers::ask::<()>(&node, home.node(), || Ask::Settle { results_at: Some(top.clone()) });
     let answered = async {
         while node.roster(|roster| roster.level) >= Level::SETTLED && ask().await.is_none() {
             sleep(LOOK_EVERY).await;
