@@ -813,7 +813,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [logged-tasks-directory-waits-for-its-own-reader](logged-tasks-directory-waits-for-its-own-reader.md) **(open)** | A logged task's directory waited for its own reader |  |
 | [wait-for-a-fifo-hangs-with-its-writer](wait-for-a-fifo-hangs-with-its-writer.md) | A wait for a FIFO hung with its writer |  |
 | [directory-lock-around-weir-run-loses-updates](directory-lock-around-weir-run-loses-updates.md) | A directory's lock around `weir run` kept no other node out |  |
-| [mkdir-locks-holder-gets-an-old-size](mkdir-locks-holder-gets-an-old-size.md) | The holder of a `mkdir` lock was told an old size |  |
+| [mkdir-locks-holder-gets-an-old-size](mkdir-locks-holder-gets-an-old-size.md) **(open)** | The holder of a `mkdir` lock was told an old size |  |
 
 ## Limits that are bugs
 

@@ -12,5 +12,6 @@ It passes under `commit = "close"`, and without the first `head`.
 The server fell back on the last file to have been opened through that inode, which had been closed.
 
 **Fix.** The kernel's second attempt is served on that inode, since its declared size is the committed one. It costs nothing.
+At first that was done even while the fallback worked. It took the place of the open file, so after `rm` a further `open` waited for the name. Independent testing of the fix showed that, as `dev-stdin-of-a-removed-sized-stream-hangs`.
 
-**Test.** `calls small::standard_input_can_be_opened_again_after_a_sized_stream_has_committed`.
+**Test.** `calls small::standard_input_can_be_opened_again_after_a_sized_stream_has_committed` and `…_has_been_removed`.

@@ -6,9 +6,14 @@
 
 **Cause.** The size of another node's growing file may trail by 200 ms, unless the caller holds a `flock` or `fcntl` lock. A name that serves as a lock left no trace.
 
-**Fix.** A task that has made such a name, in a folder that has lost one, asks the file's home for its size from then on. Outside `weir run`, so does all that is below the maker's parent, since `mkdir` leaves the lock to its shell.
-It does not end with the name's removal, or the size could seem to shrink.
+**Fix.** A task that has made such a name, in a folder that has lost one, asks the file's home for its size from then on.
+Outside `weir run`, so does all that is below the maker's parent, since `mkdir` leaves the lock to its shell, but only for 3 s. By then the view has caught up. For a second after an exact size, none is given that is smaller.
 
-**Cost.** A round trip for each such `stat`, which waits while that home is paused or cut off.
+**What failed.** At first a shell was marked for life, so after one `sed -i` its `ls -l` waited for any paused writer. Independent testing of the fix showed that, as `sed-i-makes-a-shells-ls-hang-on-a-paused-node`.
+To end the mark with its name would not do, since most folders that a shell makes stay.
 
-**Test.** `calls locks::the_maker_of_a_lock_directory_is_told_the_true_size`.
+**Cost.** A round trip for each such `stat`. A task's waits while that home is paused or cut off, and a shell's for up to 3 s.
+
+**Open.** Outside `weir run` the size still trails if the last holder's node stalls within 200 ms of its append. Use `flock` there. No test can be sure to pause a node in that time.
+
+**Tests.** `calls locks::the_maker_of_a_lock_directory_is_told_the_true_size` and `a_shell_that_has_made_a_name_does_not_wait_for_a_paused_writer`.

@@ -23,6 +23,8 @@ pub(crate) struct Sharers {
     pub appenders_id: AtomicU64,
     /// Locked while a FUSE inode's own share of them is read or counted, so that the two agree.
     pub changes: Mutex<u64>,
+    /// What the home of a growing generation last gave as its size, and when. It must not seem to shrink after that.
+    pub exact_size: Mutex<Option<(GenId, u64, Instant)>>,
     pub tenant: Mutex<Option<Tenant>>,
 }
 

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use weir_core::{DirId, Name};
@@ -21,8 +22,8 @@ pub(crate) struct TaskLocks {
     /// Oldest first.
     pub claims: Mutex<Vec<Weak<Claim>>>,
     pub locked_dirs: Mutex<HashSet<DirId>>,
-    /// It has made a name that may be a lock, or a command that it has run outside `weir run` has.
-    pub has_made_name: AtomicBool,
+    /// When it last made a name that may be a lock, or a command that it has run outside `weir run` did.
+    pub made_name_at: Mutex<Option<Instant>>,
     /// The file whose lock it has lost.
     pub lost: OnceLock<Name>,
 }

@@ -159,3 +159,18 @@ fn a_directorys_lock_holds_for_a_task_that_is_started_under_it() {
     second.succeeds();
     assert_eq!(look(&cluster, "cat db/count"), "2\n");
 }
+
+#[test]
+fn a_shell_that_has_made_a_name_does_not_wait_for_a_paused_writer() {
+    let cluster = Cluster::builder(WEIR, "").nodes(5).arg("--timeout=120s").start();
+    cluster.task(0, "make", "touch old; rm old").succeeds();
+    let _writer = paused(cluster.task(4, "w", &format!("exec 3> log; echo one >&3; {PAUSE}")));
+    let look = "stat -c %s log";
+    let wait = format!("until [[ $({look}) == 4 ]]; do sleep 0.1; done");
+    let line = format!("{wait}; mkdir mine; {look}; {PAUSE}; timeout 30 {look}; true");
+    let shell = paused(cluster.shell(0, &line));
+    cluster.pause(4);
+    let found = answer(resumed(shell));
+    cluster.resume(4);
+    assert_eq!(found, "4 4");
+}

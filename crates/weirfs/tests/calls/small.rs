@@ -152,3 +152,17 @@ fn a_read_write_open_waits_for_an_input_behind_a_link() {
     cluster.task(0, "w", "echo sky > raw/a.vis; mkdir raw/7; echo sky > raw/7/b").succeeds();
     assert_eq!(readers.map(|reader| reader.succeeds()), ["b'sky'\n"; 3]);
 }
+
+#[test]
+fn standard_input_can_be_opened_again_after_a_sized_stream_has_been_removed() {
+    let rules =
+        "files = [{ path = 'a', writer = 'w', readers = ['r'], stream = true, commit.bytes = 8 }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let writer = format!("exec 3> a; echo one >&3; {PAUSE}; echo two >&3");
+    let writer = paused(cluster.task(0, "w", &writer));
+    let read = format!("exec 3< a; {PAUSE}; xargs -a /dev/fd/3; rm a; xargs -a /dev/fd/3");
+    let reader = paused(cluster.task(1, "r", &read));
+    finish(writer);
+    cluster.task(1, "check", "cat a").succeeds();
+    assert_eq!(resumed(reader).succeeds(), "paused\none two\none two\n");
+}

@@ -5,7 +5,7 @@
 
 use std::cell::LazyCell;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use weir_process::places;
 
@@ -37,13 +37,12 @@ pub(crate) fn is_under_lock(call: &Call, process: &Process) -> bool {
         || call.fs.node.locks_held() > 0 && other_tasks_above(call, process).iter().any(holds)
 }
 
-/// As [`is_under_lock`], or one of them has made a name that may be a lock. Nothing shows for how long that counts.
-pub(crate) fn may_be_under_lock(call: &Call, process: &Process) -> bool {
-    let has_made_name = |task: &Arc<TaskState>| task.locks.has_made_name.load(Relaxed);
-    has_made_name(&process.task)
-        || is_under_lock(call, process)
-        || call.fs.callers.outsiders().iter().any(|it| has_made_name(&it.task))
-            && other_tasks_above(call, process).iter().any(has_made_name)
+/// When the task of `process`, or a process above it, last made a name that may be a lock, outside `weir run` and `within` so long.
+pub(crate) fn made_name_at(call: &Call, process: &Process, within: Duration) -> Option<Instant> {
+    let made_at =
+        |task: &Arc<TaskState>| task.locks.made_name_at.lock().filter(|at| at.elapsed() < within);
+    call.fs.callers.outsiders().iter().find_map(|it| made_at(&it.task))?;
+    other_tasks_above(call, process).iter().chain([&process.task]).filter_map(made_at).max()
 }
 
 /// The handles of the caller's task, and those that it has from tasks above it.

@@ -1,6 +1,7 @@
 //! A name that only one caller can make may be a lock: a directory, a link, or a file with `O_EXCL`.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use futures_util::future::join_all;
 use weir_core::Topic;
@@ -24,11 +25,11 @@ pub(crate) async fn taken(call: &Call, place: &Place) -> Result<()> {
     call.logged(&place.path, node.sync(Topic::Dir(place.dir))).await?;
     task.views.forget();
     task.views.needs_sync(place.dir).inspect(|&round| task.views.note_synced(place.dir, round));
-    task.locks.has_made_name.store(true, Relaxed);
+    *task.locks.made_name_at.lock() = Some(Instant::now());
     // `mkdir` leaves the lock to its shell.
     if task.step.is_none() {
         if let Ok((_, shell @ 2..)) = weir_process::family(call.process().pid) {
-            call.fs.callers.process(shell).task.locks.has_made_name.store(true, Relaxed);
+            *call.fs.callers.process(shell).task.locks.made_name_at.lock() = Some(Instant::now());
         }
         let outsiders = call.fs.callers.outsiders();
         let others = outsiders.iter().filter(|it| it.task.key != task.key);

@@ -60,7 +60,9 @@ impl Opening<'_> {
             (Role::Growing(id), Plan::Read(found, pace)) => {
                 let is_sized = found.shape.declared_bytes.is_some() && *pace != Pace::AfterCommit;
                 // The kernel looks nothing up for `/dev/stdin`, and the size that it has is right.
+                // What is still open through it is shared instead, and so outlasts its name.
                 let is_whole = self.is_second_walk
+                    && node.open_file().is_none()
                     && found.state.sum().is_some_and(|sum| Some(sum.bytes) == node.final_size);
                 (is_sized && want == Want::Follow || is_whole)
                     && found.id == id

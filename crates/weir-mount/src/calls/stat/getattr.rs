@@ -251,7 +251,7 @@ async fn stat_name(call: &Call, node: &FileNode, seeks: bool) -> Result<Attribut
         && found.state == State::Growing
         && found.shape.declared_bytes.is_none()
     {
-        match Box::pin(so_far::written_bytes(call, &place, found)).await? {
+        match Box::pin(so_far::written_bytes(call, named, &place, found)).await? {
             Some(written_bytes) => {
                 safe_bytes = safe_bytes.max(written_bytes);
                 short::note_told(call, id, safe_bytes).await;
