@@ -12,5 +12,6 @@ Asking a holder where the holes are was rejected: copies and the overflow turn w
 **Cost.** A stored field and an op of level 12, and one more entry in the log for each file that commits with a hole.
 
 **What is left.** A smaller hole that the task leaves commits as zeros, as in a staged run. A draft that was committed below level 12, or changed after its first commit, is not known to have holes.
+Counting shorter runs of zeros as unwritten was turned down without being built, since it would fail a draft whose header has zeros in it. An exact fix needs the holes' ranges in the log.
 
 **Test.** `copies kept::a_hole_that_is_renamed_does_not_meet_a_bytes_rule`.
