@@ -736,7 +736,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [refused-result-frees-its-inputs](refused-result-frees-its-inputs.md) | A reader whose result was refused gave 0, and freed its inputs | `refused-result-gives-0-and-frees-its-inputs` |
 | [killed-loops-rows-are-lost](killed-loops-rows-are-lost.md) **(open)** | A killed loop's rows were lost by four routes | `retries-omit-a-killed-loops-later-rows`, `held-input-is-freed-under-its-repeat`, `job-log-with-stderr-is-not-guarded`, `restore-wipes-rows-whose-inputs-were-freed` |
 | [refused-run-commits-an-empty-output](refused-run-commits-an-empty-output.md) | A `weir run` that refused to start committed its output empty |  |
-| [output-removed-under-its-task-frees-its-input](output-removed-under-its-task-frees-its-input.md) | An output that another removed under its task freed its input |  |
+| [output-removed-under-its-task-frees-its-input](output-removed-under-its-task-frees-its-input.md) **(open)** | An output that another removed under its task freed its input |  |
 | [old-output-linked-or-moved-in-frees-an-input](old-output-linked-or-moved-in-frees-an-input.md) | An older file that was linked or moved into place freed an input |  |
 | [busy-output-frees-its-input](busy-output-frees-its-input.md) **(open)** | A task whose result was refused as busy gave 0, and freed its input |  |
 | [refused-thread-aborts-a-server](refused-thread-aborts-a-server.md) | Servers aborted when tasks used up their user's limit on processes | `process-limit-aborts-servers` |

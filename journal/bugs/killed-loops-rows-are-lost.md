@@ -18,5 +18,14 @@ A script ran `for …; do weir run …; done > all` over `"until-read"` inputs.
 **Cost.** The root group remembers up to 256 more provisional successes for each node. A longer loop frees its inputs and guards its file, where it kept them up to an eighth of the room.
 Each task with no other output that prints into a job's log makes one more request, and that job gets `EINVAL` for `> log` after it was killed, until its log is accepted or removed.
 
-**Still open.** A task that also writes any other file frees its inputs with no guard, since its standard output is then taken for a log. To guard that too would stop the restart of every killed job whose log is in the mount.
+**What testing the fix found.** Each has a test in `keeping loops` that failed first.
+
+| Reproducer | How it showed | Fix and cost |
+|---|---|---|
+| `accepted-loops-rows-come-twice` | A regression: after `weir accept all`, the retries appended every row again | The line of a task that had succeeded refuses to append to an accepted file. The operator writes it off |
+| `piped-output-frees-its-input-at-once` | `weir run … \| gzip > all` freed its inputs while gzip had the rows in memory | The growing files that the pipeline's standard outputs lead to count as the task's. Such a task's end reads `/proc` once |
+| `jobs-logs-fill-the-ingest-node` | Eight nodes each held an eighth of their room, all on the one writer's node, which stalled for good | A node's share is at most its room divided by twice the number of nodes. Large clusters guard sooner |
+
+**Still open.** A pipeline's file is not seen if it is opened by name, as by `tee`, or with `>>` and not yet written. Past the limit, its guard keeps only what the last program has flushed.
+A task that also writes any other file frees its inputs with no guard, since its standard output is then taken for a log. To guard that too would stop the restart of every killed job whose log is in the mount.
 A rule that names the file's `writer` avoids it. `open steps::a_killed_loop_keeps_the_rows_of_tasks_that_also_wrote_another_file` marks this.

@@ -200,6 +200,18 @@ pub struct FailedTask {
     pub has_peers: bool,
 }
 
+impl FailedTask {
+    /// Starts the cause of a provisional success that a file's failure has taken back.
+    pub const TAKEN_BACK: &str = "it exited 0, and then";
+    /// Ends the cause of one that its node's loss has.
+    pub const LOST_TOO_SOON: &str = "before its files committed";
+
+    /// Whether it had done all its work.
+    pub fn had_succeeded(&self) -> bool {
+        self.cause.starts_with(Self::TAKEN_BACK) || self.cause.ends_with(Self::LOST_TOO_SOON)
+    }
+}
+
 /// Whether a failed task is to be run again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Prospect {

@@ -338,7 +338,7 @@ impl Steps {
             self.unsealed_pledges().filter(|task| task.node.node() == node && task.node < floor);
         for task in lost.copied().collect::<Vec<_>>() {
             let cause =
-                format!("its node {} was lost before its files committed", member.host.name);
+                format!("its node {} was lost {}", member.host.name, FailedTask::LOST_TOO_SOON);
             self.settle(task, false, Ending { cause, at_ns: member.since_ns, ..Ending::default() });
         }
     }

@@ -145,7 +145,7 @@ pub(super) async fn settle_success(
     let settle = |ending| fs.node.call(Request::Root(RootOp::Settle { task, succeeded, ending }));
     let settled = match failed {
         Some(failed) => {
-            let cause = shortened(format!("it exited 0, and then {failed}"));
+            let cause = shortened(format!("{} {failed}", weir_core::FailedTask::TAKEN_BACK));
             settle(Ending { cause, at_ns, ..Ending::default() }).await
         }
         None => loop {

@@ -15,10 +15,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use weir_core::{Entry, Kind, Launch, Level, Name, Note, Request, ShardOp};
 use weir_node::{Node, Writer};
-use weir_process::descriptors::{is_standard_error, is_standard_input, open_for_reading};
+use weir_process::descriptors::{
+    is_standard_error, is_standard_input, open_for_reading, piped_from,
+};
 use weir_rules::{DirCommit, DirRule, FileRule, Keep};
 
 use crate::calls::caller::handed_marks::in_mounts;
@@ -31,7 +34,7 @@ use crate::tasks::task::TaskState;
 /// How long a task's end waits for a log's second copy, and how often it is looked at.
 const SYNC_LIMIT: Duration = Duration::from_secs(20);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
-/// The inputs that await a node's commits may take its memory and spill divided by this, with each of their copies.
+/// The inputs that await a node's commits may take its memory and spill divided by this at most, with each of their copies.
 const SHARE_OF_ROOM: u64 = 8;
 /// What each counts for beside its bytes.
 const RECORD_BYTES: u64 = 4096;
@@ -43,6 +46,8 @@ static HELD_BYTES: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
 pub(super) struct Redirected {
+    /// Of the task's `weir run`.
+    pid: u32,
     /// Those whose rules give them to the task's step.
     pub own: Vec<Arc<GrowingFile>>,
     /// Those that are also its standard error.
@@ -61,7 +66,7 @@ pub(super) struct Share(u64);
 impl Redirected {
     /// `pid` is that of the task's `weir run`.
     pub fn of(fs: &Fs, task: &TaskState, pid: u32) -> Self {
-        let (pipeline, mut all) = (fs.node.pipeline(), Self::default());
+        let (pipeline, mut all) = (fs.node.pipeline(), Self { pid, ..Self::default() });
         let borrowed = task.borrowed_files().into_iter().filter_map(|id| fs.growing_files.get(id));
         for growing in borrowed.filter(|it| !it.is_deleted()) {
             let path = growing.named.path();
@@ -128,17 +133,25 @@ impl Redirected {
     }
 
     /// For a task that has no other output, and has read `count` inputs with `bytes` in all. Takes the files on which its
-    /// success is to depend, so that those inputs stay. The rest are guarded, since the inputs go.
+    /// success is to depend, so that those inputs stay. They include those that its pipeline writes. The rest are guarded, since the inputs go.
     pub async fn take_results(
         &mut self,
-        node: &Node,
+        fs: &Fs,
         count: usize,
         bytes: u64,
     ) -> Option<(Vec<Arc<GrowingFile>>, Share)> {
+        let node = &fs.node;
         // At level 11 a log cannot be guarded, and must still not fill the cluster.
         join_all(self.logs.iter().map(|it| guard(node, it))).await;
+        let pid = self.pid;
+        for (_, path) in spawn_blocking(move || piped_from(pid)).await.unwrap_or_default() {
+            let Some(path) = in_mounts(fs, &path) else { continue };
+            self.others.extend(fs.growing_files.within(&path));
+        }
         let room = node.net().settings().memory_bytes.saturating_add(node.room().spill_bytes);
-        let limit = room / SHARE_OF_ROOM;
+        // Every node's inputs may lie on one writer's.
+        let nodes = node.roster(|roster| roster.staying().count()) as u64;
+        let limit = room / SHARE_OF_ROOM.max(2 * nodes);
         let share = Share::take((bytes + count as u64 * RECORD_BYTES).max(limit / MOST_TASKS));
         if HELD_BYTES.load(Relaxed) > limit
             && !join_all(self.others.iter().map(|it| guard(node, it))).await.contains(&false)

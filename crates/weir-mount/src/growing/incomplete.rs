@@ -239,7 +239,7 @@ impl GrowingFile {
     }
 
     /// With those that write through a descriptor which they were handed.
-    pub(super) fn writing_tasks(&self) -> Vec<Arc<TaskState>> {
+    pub fn writing_tasks(&self) -> Vec<Arc<TaskState>> {
         let state = self.state.borrow();
         [&state.tasks[..], &state.borrowers].concat()
     }

@@ -1,6 +1,6 @@
 //! `weir retries` and `weir write-off`: the tasks that have failed, and what is to become of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -79,7 +79,10 @@ async fn judge_outputs(
 ) -> Result<()> {
     let mut taken = BTreeSet::new();
     let mut taken_elsewhere = BTreeSet::new();
-    for FailedTask { launch, step, .. } in tasks {
+    let mut found = BTreeMap::new();
+    for task in tasks {
+        let had_succeeded = task.had_succeeded();
+        let FailedTask { launch, step, .. } = task;
         let Some((path, appends)) = launch.setting.output.clone() else {
             // A whole script's pipe may only be its log. What a line prints can be made again, unless inputs go.
             let frees = |rule: &weir_rules::FileRule| {
@@ -105,15 +108,28 @@ async fn judge_outputs(
             continue;
         }
         let Ok(path) = paths::inside(&client.cluster, &path) else { continue };
-        if !(taken.insert(path.clone()) && (appends || launch.setting.shares_output)) {
+        let is_judged = taken.insert(path.clone()) && (appends || launch.setting.shares_output);
+        if !(is_judged || appends && had_succeeded) {
             continue;
         }
-        let file = match client.query(&Ask::Inspect(path)).await? {
-            Facts::Leaf(listed) => listed.entry.file().map(|file| file.current.clone()),
-            Facts::Missing | Facts::Dir(_) => None,
-        };
-        let has_joiners = file.as_ref().is_some_and(|file| !file.joiners.is_empty());
-        launch.setting.shares_output = match file.map(|file| file.state) {
+        let file = match found.entry(path.clone()) {
+            btree_map::Entry::Occupied(known) => known.into_mut(),
+            btree_map::Entry::Vacant(unknown) => {
+                unknown.insert(match client.query(&Ask::Inspect(path)).await? {
+                    Facts::Leaf(listed) => listed.entry.file().map(|file| file.current.clone()),
+                    Facts::Missing | Facts::Dir(_) => None,
+                })
+            }
+        }
+        .as_ref();
+        // What was accepted has the row of a task that had succeeded.
+        let has_its_row = had_succeeded && file.is_some_and(|file| file.is_cut_short());
+        if has_its_row || !is_judged {
+            launch.setting.shares_output |= has_its_row;
+            continue;
+        }
+        let has_joiners = file.is_some_and(|file| !file.joiners.is_empty());
+        launch.setting.shares_output = match file.map(|file| &file.state) {
             None => false,
             // It may hold the rows of tasks that have succeeded, and will not run again.
             Some(State::Failed(_)) => appends || launch.setting.shares_at_once || has_joiners,

@@ -214,7 +214,8 @@ pub fn check(need: &str) -> Result<()> {
         None if need == OUTPUT => bail!(
             "the failed task's standard output was a pipe, or a file that other tasks may have printed into; \
              send it there, with `>>` to add to a file or `>` to replace it, and leave out `--needs {OUTPUT}`. \
-             To add to a failed file, `weir salvage --restore` or `weir accept` it first"
+             To add to a failed file, `weir salvage --restore` or `weir accept` it first. \
+             If an accepted file has this task's output already, give the task up with `weir write-off`"
         ),
         None => bail!("--needs takes the words that `weir retries` prints, not {need:?}"),
     }

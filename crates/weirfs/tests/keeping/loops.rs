@@ -67,3 +67,40 @@ fn a_task_that_is_refused_at_once_fails_the_file_that_dash_has_opened_for_it() {
         cluster.task(2, "look", &format!("cat {name}")).fails_with("Input/output error");
     }
 }
+
+#[test]
+fn a_row_that_has_been_accepted_is_not_added_again() {
+    let cluster = with_inputs();
+    cluster.shell(1, &format!("exec > all; {}; kill -9 $$", each(&cluster, ""))).fails();
+    wait_until("all three are listed", || {
+        cluster.weir(&["retries"]).succeeds().matches("wc -l").count() == 3
+    });
+    cluster.weir(&["accept", "all"]).succeeds();
+    assert_eq!(cluster.weir(&["retries"]).succeeds().matches("--needs stdout").count(), 3);
+}
+
+#[test]
+fn an_input_stays_until_the_file_at_the_end_of_its_tasks_pipeline_commits() {
+    for is_killed in [true, false] {
+        let cluster = with_inputs();
+        let end = if is_killed { "kill -9 $BASHPID" } else { "true" };
+        let rows = each(&cluster, "");
+        cluster.shell(1, &format!("{rows} | {{ rows=$(cat); echo $rows; {end}; }} > all")).wait();
+        match is_killed {
+            true => assert!(stays(&cluster, "raw/1") && !is_freed(&cluster, "raw/3")),
+            false => wait_freed(&cluster, "raw/3"),
+        }
+    }
+}
+
+#[test]
+fn the_logs_of_many_nodes_do_not_fill_the_one_that_has_their_inputs() {
+    let rules = "files = [{ path = 'raw*', readers = ['r'], keep = 'until-read' }]";
+    let cluster = Cluster::builder(WEIR, rules).nodes(9).memory("32MiB").spill("0").start();
+    cluster.task(0, "w", "head -c 3M /dev/zero | tee raw1 > raw2").succeeds();
+    let task = format!("$WEIR run --step r --node {} -- wc -l raw$n", cluster.name(1));
+    let line = format!("exec 3> log; for n in 1 2; do {task} >&3; done; {PAUSE}");
+    let _job = paused(cluster.shell(1, &line));
+    // Eight times as much would be nearly all that its writer's node has.
+    assert!(is_freed(&cluster, "raw2"));
+}

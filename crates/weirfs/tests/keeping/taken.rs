@@ -24,6 +24,17 @@ fn a_task_that_removes_or_replaces_its_own_drafts_frees_its_input() {
 }
 
 #[test]
+fn so_does_one_whose_side_file_a_task_of_its_own_step_replaces() {
+    let cluster = start(UNTIL_READ, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    let note = "echo > cal/.note; mv cal/.note cal/progress";
+    let task = paused(cluster.task(1, "cal", &format!("cat raw/a > cal/a; {note}; {PAUSE}")));
+    cluster.task(1, "cal", note).succeeds();
+    resumed(task).succeeds();
+    wait_freed(&cluster, "raw/a");
+}
+
+#[test]
 fn only_a_tasks_own_file_frees_an_input_by_a_link_or_its_folders_move() {
     for put in ["mkdir cal/$n; ln cache/$n/out cal/$n/out", "mv cache/$n cal/$n"] {
         let rules = "files = [

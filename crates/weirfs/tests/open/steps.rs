@@ -104,3 +104,15 @@ fn a_crash_of_every_node_leaves_an_input_that_was_on_disk_or_its_output() {
         Answers { right: true, wrong: false },
     );
 }
+
+#[test]
+fn an_output_that_is_moved_away_and_removed_under_its_task_frees_nothing() {
+    let rules = "files = [{ path = 'raw', readers = ['r'], keep = 'until-read' }, { path = 'cal/*', writer = 'r' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "echo sky > raw").succeeds();
+    let task = paused(cluster.task(1, "r", &format!("mkdir cal; cat raw > cal/a; {PAUSE}")));
+    cluster.task(1, "tidy", "mv cal old; rm -r old").succeeds();
+    resumed(task).succeeds();
+    let answers = Answers { right: false, wrong: true };
+    known_bug("output-removed-under-its-task-frees-its-input", is_freed(&cluster, "raw"), answers);
+}

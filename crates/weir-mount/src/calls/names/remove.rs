@@ -77,9 +77,13 @@ async fn deleted(call: &Call, place: &Place, entry: Option<Entry>) -> Result<()>
 /// Follows the loss of a name, by a removal or a rename over it.
 pub(crate) async fn removed(call: &Call, place: &Place, entry: &Entry) {
     if call.logged(&place.path, is_gone(&call.fs, place, entry)).await.unwrap_or(false) {
+        let writers = call.fs.growing_here(entry).map(|it| it.writing_tasks()).unwrap_or_default();
         unlinked(&call.fs, place, entry);
-        // A task does not miss what it has removed itself.
-        call.process().task.missing.forget(|| place.path.clone());
+        // A task does not miss what its own step has removed, as its tasks do with a shared journal or lock file.
+        let remover = &call.process().task;
+        for task in writers.iter().filter(|task| task.step == remover.step).chain([remover]) {
+            task.missing.forget(|| place.path.clone());
+        }
         untwin(call, place, entry).await;
     }
 }
