@@ -318,7 +318,7 @@ fn a_holder_that_starts_last_leaves_no_spare_copy() {
     crate::make_data(&cluster, 2_000_000);
     cluster.task(0, "w", "cp $SCRATCH/data f").succeeds();
     crate::leave_out(&cluster, &[0]);
-    weir_testkit::wait_until("the repair", || crate::holders(&cluster, "f").len() == 2);
+    weir_testkit::wait_until("the repair", || crate::holders(&cluster, "f") == [1, 2]);
     cluster.restart();
     cluster.wait_healthy();
     let has_copy = |node: &usize| {
