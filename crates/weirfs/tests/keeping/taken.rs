@@ -35,6 +35,18 @@ fn so_does_one_whose_side_file_a_task_of_its_own_step_replaces() {
 }
 
 #[test]
+fn so_do_attempts_that_touch_one_file() {
+    let cluster = start(UNTIL_READ, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    let _rival = paused(cluster.task(1, "watch", &format!("exec 3> alive; echo >&3; {PAUSE}")));
+    let job = "cd $WEIR_MOUNT; touch alive; cp raw/a cal/a";
+    let flags = ["--step", "cal", "--node", cluster.name(1), "--each", "raw/*"];
+    cluster.weir(&["finish", "ingest"]).succeeds();
+    cluster.weir(&[&["work"], &flags[..], &["--", "sh", "-ec", job]].concat()).succeeds();
+    wait_freed(&cluster, "raw/a");
+}
+
+#[test]
 fn only_a_tasks_own_file_frees_an_input_by_a_link_or_its_folders_move() {
     for put in ["mkdir cal/$n; ln cache/$n/out cal/$n/out", "mv cache/$n cal/$n"] {
         let rules = "files = [

@@ -59,7 +59,11 @@ pub(crate) async fn setattr(
             Box::pin(dir_times::set(call, dir, mtime_ns)).await?;
         }
         match (&*inode, inode.named()) {
-            (_, Some(named)) => set_meta(call, named, meta).await?,
+            (_, Some(named)) => {
+                set_meta(call, named, meta).await?;
+                // That is a change of the file too, and all that `touch` wants after a refused `open`.
+                call.process().task.missing.forget(|| named.path());
+            }
             (Inode::Dir(_), None) => apply(&mut call.fs.root_meta.lock(), meta),
             _ => return Err(Error::plain(libc::ENOENT)),
         }
