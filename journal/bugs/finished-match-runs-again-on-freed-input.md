@@ -42,7 +42,7 @@ One cost stays: a rewritten file that no longer needs its last success's freed i
 
 **A flag that is made anew** is started if any other input is there, or if the freed name has gone. So is an old one whose four remembered inputs are all there (`flag-remembers-four-of-its-inputs`), or whose success was under 0.10.0 (`upgraded-workers-rerun-a-freed-scan`). Which input it stands for shows only once its command runs.
 So an attempt's removal of a file that an earlier run of its match had committed now counts as a rewrite. The shard keeps that version without a name, as it does an unsaved one, until the attempt ends.
-If that fails for want of an input under `keep`, or before it has had any, the version comes back behind a failed version, with any folders that it needs.
+If that fails for want of an input under `keep`, the version comes back behind a failed version, with any folders that it needs.
 
 | Option | Why not |
 |---|---|
@@ -52,9 +52,13 @@ If that fails for want of an input under `keep`, or before it has had any, the v
 | Put it back as committed | After an ordinary failure, readers would take the last scan's image for this one's |
 
 Independent testing found two faults in the first version. It brought names back after any failure, and so a removed flag started its readers (`removed-flag-comes-back-and-starts-its-readers`). Now an ordinary failure leaves the removal, and an empty file never comes back.
+A second version also brought them back if the attempt had opened no such input, which did the same to a flag with a date in it (`dated-flag-still-comes-back`).
 And only a later attempt saw to a lost one's files, so they could take room for good (`spared-output-of-a-lost-attempt-stays-unseen`). Now the scout does, when the workers end.
 
 **Its cost.** The earlier outputs take room until the attempt ends, and the scout asks each shard once at the step's end. Only pipelines with some `keep` pay either.
-A flag under another name is another match, whose removals take effect at once. So do those of a command that opens one sound input, and then fails without asking for the freed one.
+
+**Still open.** The removal stands if the flag has another name, or if the command fails without asking for the freed input, as one does that finds its folder cleared. Its calls are then those of an ordinary failure.
+The marked test is `open steps::a_new_flag_keeps_its_image_if_its_command_finds_no_input_to_open`.
+And nothing is known of a lost attempt's inputs, so if its match is given up, a flag with bytes in it that it had removed comes back as a failed file.
 
 **Its tests** are in `keeping spared`.

@@ -53,20 +53,16 @@ impl Spared {
 
     /// The attempt has been given an error for `path`, and not for a file that is there and has failed.
     pub fn note_missed(&self, node: &Fs<impl Host>, path: &Name) {
-        self.has_missed_input.fetch_or(node.may_free(path), Relaxed);
+        let may_be_freed =
+            node.pipeline().file_rule(path).is_some_and(|it| it.keep != Keep::UntilDeleted);
+        self.has_missed_input.fetch_or(may_be_freed, Relaxed);
     }
 
-    /// For a failed attempt that changes nothing more. Its removals stand, as on a disk, if it has missed no
-    /// input under `keep`, and has had one: as its match at `path`, or as one that it `has_opened`.
-    pub async fn failed(
-        &self,
-        node: &Fs<impl Host>,
-        path: &Name,
-        has_opened: bool,
-    ) -> Result<(), Refusal> {
-        let has_had_input =
-            (has_opened || node.may_free(path)) && !self.has_missed_input.load(Relaxed);
-        self.settle(node, if has_had_input { Fate::Goes } else { Fate::ComesBack }).await
+    /// For a failed attempt that changes nothing more. Its removals stand, as on a disk, unless it has missed an
+    /// input under `keep`.
+    pub async fn failed(&self, node: &Fs<impl Host>) -> Result<(), Refusal> {
+        let fate = if self.has_missed_input.load(Relaxed) { Fate::ComesBack } else { Fate::Goes };
+        self.settle(node, fate).await
     }
 
     pub async fn succeeded(&self, node: &Fs<impl Host>) -> Result<(), Refusal> {
@@ -139,10 +135,6 @@ impl<H: Host> Fs<H> {
     fn may_spare(&self) -> bool {
         self.roster(|roster| roster.level >= Level::SETTLED)
             && self.pipeline().files.iter().any(|rule| rule.keep != Keep::UntilDeleted)
-    }
-
-    fn may_free(&self, path: &Name) -> bool {
-        self.pipeline().file_rule(path).is_some_and(|rule| rule.keep != Keep::UntilDeleted)
     }
 
     async fn put_back(&self, by: Attempt, id: GenId, path: &Name) -> Result<(), Refusal> {

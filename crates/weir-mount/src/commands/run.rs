@@ -241,7 +241,6 @@ impl Task {
             (read, read_bytes) = self.state.reads.take_read_through(&self.fs.node).await;
         }
         let side_inputs = self.run.side_inputs.choose(&self.fs.node.pipeline(), &read, &written);
-        let has_opened_input = !side_inputs.is_empty();
         if let Some((id, &version)) = self.run.id.clone().zip(self.run.version_at_id.get())
             && exited_well
             && !side_inputs.is_empty()
@@ -297,14 +296,7 @@ impl Task {
             );
         }
         if let Some(work) = work.filter(|_| !report.ok) {
-            drop(
-                self.while_member(Box::pin(work.spared.failed(
-                    &self.fs.node,
-                    &work.path,
-                    has_opened_input,
-                )))
-                .await,
-            );
+            drop(self.while_member(Box::pin(work.spared.failed(&self.fs.node))).await);
         }
         if *is_logged {
             report.cause = self.state.failure().map(|cause| format!("it {cause}"));

@@ -1,4 +1,4 @@
-//! What an attempt removes of its match's earlier outputs is kept until it is known to have had an input.
+//! What an attempt removes of its match's earlier outputs comes back if it then misses a freed input.
 
 use crate::*;
 
@@ -98,7 +98,7 @@ fn they_outlast_the_node_of_the_last_attempt() {
 
 #[test]
 fn an_ordinary_failure_brings_back_no_flag_that_the_attempt_has_removed() {
-    for (then, flag) in [("cat raw/b", "date >"), (":", "touch")] {
+    for (then, flag) in [("cat raw/b", "date >"), (":", "date >"), ("cat raw/a", "touch")] {
         let cluster = imaged("steps.cal.attempts = 1");
         let night = |input: &str, line: &str, status| {
             cluster

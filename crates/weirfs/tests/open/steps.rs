@@ -116,3 +116,25 @@ fn an_output_that_is_moved_away_and_removed_under_its_task_frees_nothing() {
     let answers = Answers { right: false, wrong: true };
     known_bug("output-removed-under-its-task-frees-its-input", is_freed(&cluster, "raw"), answers);
 }
+
+#[test]
+fn a_new_flag_keeps_its_image_if_its_command_finds_no_input_to_open() {
+    let rules = "files = [
+        { path = 'raw/*', writer = 'w', readers = ['r'], keep = 'until-read' },
+        { path = 'flag*', writer = 'w' },
+    ]";
+    let cluster = Cluster::start(WEIR, rules);
+    let work = format!("$WEIR work --node {} --step r --each 'flag*'", cluster.name(0));
+    for line in ["mkdir raw; echo sky | tee raw/a flag", "rm raw/a; echo again >flag"] {
+        cluster.task(0, "w", line).succeeds();
+        end_step(&cluster, "w");
+        let image = "rm -f image; ls raw | grep a && cp raw/a image";
+        cluster.shell(0, &format!("{work} -- sh -c '{image}'")).wait();
+    }
+    let is_kept = cluster.weir(&["salvage", "image", "left"]).status.success();
+    known_bug(
+        "finished-match-runs-again-on-freed-input",
+        is_kept,
+        Answers { right: true, wrong: false },
+    );
+}
