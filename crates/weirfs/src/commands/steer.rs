@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 use weir_core::{Level, RootOp, StepReport};
 use weir_net::Cluster;
@@ -77,7 +78,7 @@ pub async fn put_in_force(client: &Client, rules: String) -> Result<bool> {
     // A server that misses this compiles them when they come, and holds up its catalog meanwhile.
     let compile = Ask::Compile(rules.as_str().into());
     let live = overview.members.iter().filter(|(_, member)| member.is_live());
-    let mut kept = futures_util::future::join_all(live.map(async |(&node, _)| {
+    let mut kept = join_all(live.map(async |(&node, _)| {
         let compiled = async {
             let mut conn = client.open(node, &compile).await?;
             crate::admin::next_frame::<()>(&mut conn).await.map(|()| conn)
@@ -110,12 +111,23 @@ pub async fn put_in_force(client: &Client, rules: String) -> Result<bool> {
 
 /// Whether each member has judged its growing files again. Those of one that is down have failed.
 async fn do_all_follow(client: &Client, overview: &Overview) -> bool {
-    let (ask, is_known) =
-        (Ask::FollowsRules(overview.rules.version), overview.level >= Level::SETTLED);
+    const RELAYS: usize = 3;
+    let ask = || Ask::FollowsRules(overview.rules.version);
+    let is_known = overview.level >= Level::SETTLED;
     let live = overview.members.iter().filter(|(_, member)| is_known && member.is_live());
-    let answers = live.map(|(&node, _)| client.ask_soon::<()>(node, &ask));
-    let answers = futures_util::future::join_all(answers).await;
-    answers.into_iter().filter_map(Result::err).all(|error| Client::is_down(&error))
+    let answers =
+        join_all(live.map(async |(&node, _)| (node, client.ask_soon::<()>(node, &ask()).await)))
+            .await;
+    // Only this host's link to a silent one may be cut.
+    let relays = fastrand::choose_multiple(answers.iter().filter(|(_, it)| it.is_ok()), RELAYS);
+    let follows = async |node, error| {
+        let relayed = Ask::Relay(node, Box::new(ask()));
+        let answers =
+            join_all(relays.iter().map(|(relay, _)| client.ask_soon::<()>(*relay, &relayed)));
+        answers.await.iter().any(Result::is_ok) || Client::is_down(error)
+    };
+    let silent = answers.iter().filter_map(|(node, it)| Some(follows(*node, it.as_ref().err()?)));
+    !join_all(silent).await.contains(&false)
 }
 
 pub async fn expect(dir: &Path, args: ExpectArgs) -> Result<()> {

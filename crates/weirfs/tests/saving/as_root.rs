@@ -145,3 +145,13 @@ fn a_cut_link_holds_up_no_wait_and_no_removal() {
     cluster.task(0, "check", line).succeeds();
     assert!(!cluster.logs().contains("has failed"), "the writer's node was retired");
 }
+
+#[test]
+fn a_cut_link_fails_no_apply() {
+    let cluster = Cluster::builder(WEIR, "").nodes(4).separate_networks().start();
+    std::fs::write(cluster.root().join("new.toml"), "files = [{ path = 'a' }]").unwrap();
+    cluster.network().partition(&[0], &[1]);
+    let mut apply = cluster.weir_command(Some(0));
+    apply.args(["apply", "new.toml"]);
+    cluster.spawn(apply).succeeds();
+}
