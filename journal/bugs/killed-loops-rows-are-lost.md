@@ -24,6 +24,7 @@ Each task with no other output that prints into a job's log makes one more reque
 |---|---|---|
 | `accepted-loops-rows-come-twice` | A regression: after `weir accept all`, the retries appended every row again | The line of a task that had succeeded refuses to append to an accepted file. The operator writes it off |
 | `piped-output-frees-its-input-at-once` | `weir run … \| gzip > all` freed its inputs while gzip had the rows in memory | The growing files that the pipeline's standard outputs lead to count as the task's. Such a task's end reads `/proc` once |
+| `workers-piped-log-holds-their-inputs` | A regression of that: every attempt of a worker with a log waited for that log, and kept its inputs | An attempt's sealed files count as its other outputs |
 | `jobs-logs-fill-the-ingest-node` | Eight nodes each held an eighth of their room, all on the one writer's node, which stalled for good | A node's share is at most its room divided by twice the number of nodes. Large clusters guard sooner |
 
 **Still open.** A pipeline's file is not seen if it is opened by name, as by `tee`, or with `>>` and not yet written. Past the limit, its guard keeps only what the last program has flushed.

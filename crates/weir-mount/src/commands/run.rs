@@ -225,6 +225,8 @@ impl Task {
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
         let (files, work) = (self.growing_files(), self.state.work());
         let written = Vec::from_iter(files.iter().map(|it| it.named.path()));
+        // An attempt's outputs commit only after its success.
+        let has_sealed = work.is_some() && files.iter().any(|it| !it.is_deleted());
         let sealed =
             work.map(|it| Outputs::seal(&self.fs, &self.state, it, files.clone(), end.mishap()));
         let outputs = OptionFuture::from(sealed.map(Box::pin)).await;
@@ -255,7 +257,7 @@ impl Task {
             let cause = misled.map(|cause| format!("it {cause}"));
             report.cause = Some(cause.unwrap_or_else(|| "a file that it wrote has failed".into()));
         }
-        let has_no_others = report.committed_count == 0 && !read.is_empty();
+        let has_no_others = report.committed_count == 0 && !has_sealed && !read.is_empty();
         if report.ok {
             redirected.log_sharing(&self.fs, &self.state).await;
         }
