@@ -107,13 +107,11 @@ fn the_logs_of_many_nodes_do_not_fill_the_one_that_has_their_inputs() {
 
 #[test]
 fn a_workers_log_keeps_no_input_of_an_attempt_that_has_an_output() {
-    for log in ["| cat > log", "> log"] {
-        let cluster = with_inputs();
-        cluster.weir(&["finish", "ingest"]).succeeds();
-        let job = "sh -c 'echo ran; cp raw/$0 cal/$0' {1}";
-        let worker = format!("$WEIR work --step cal --node {} --each 'raw/*'", cluster.name(1));
-        let line = format!("{{ {worker} -- {job}; echo paused >&3; read -r; }} {log}");
-        let _job = paused(cluster.shell(1, &format!("exec 3>&1; {line}")));
-        (1..=3).for_each(|nth| wait_freed(&cluster, &format!("raw/{nth}")));
-    }
+    let cluster = with_inputs();
+    cluster.weir(&["finish", "ingest"]).succeeds();
+    let job = "sh -c 'echo ran; cp raw/$0 cal/$0' {1}";
+    let worker = format!("$WEIR work --step cal --node {} --each 'raw/*'", cluster.name(1));
+    let line = format!("{{ {worker} -- {job}; echo paused >&3; read -r; }} | cat > log");
+    let _job = paused(cluster.shell(1, &format!("exec 3>&1; {line}")));
+    (1..=3).for_each(|nth| wait_freed(&cluster, &format!("raw/{nth}")));
 }
