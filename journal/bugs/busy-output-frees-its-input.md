@@ -6,8 +6,9 @@ A script without `set -e` appended its row to a file that another node was writi
 
 **Cause.** `EBUSY` from `open` fails no task, so that programs can race for a file or try again.
 
-**Fix.** A task remembers the files that it was refused in this way. It frees no input unless it has since written each of them, or set its time or mode.
+**Fix.** A task remembers the files that it was refused in this way. It frees no input unless it has since written each of them, or set its time.
 The last came from independent testing of the fix, in which attempts that ran `touch` on one file kept their inputs for good: `touch-of-a-shared-file-keeps-inputs-for-good`, and `keeping taken::so_do_attempts_that_touch_one_file`.
+A `chmod` briefly counted too, which brought the loss back: `chmod-after-a-busy-output-frees-its-input`. A script that runs `touch` on its refused result still frees its input.
 
 **Test.** `keeping successes::a_task_keeps_its_inputs_until_it_has_written_a_file_that_was_busy`, which failed without the fix.
 

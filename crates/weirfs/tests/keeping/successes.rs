@@ -92,7 +92,9 @@ fn a_task_keeps_its_inputs_until_it_has_written_a_file_that_was_busy() {
     cluster.task(0, "ingest", "echo sky | tee raw/{a,b}").succeeds();
     let rival =
         paused(cluster.task(0, "cal", &format!("exec 3>> cal/rows; echo first >&3; {PAUSE}")));
-    cluster.task(1, "cal", "sky=$(cat raw/a); echo $sky >> cal/rows || true").succeeds();
+    cluster
+        .task(1, "cal", "sky=$(cat raw/a); echo $sky >> cal/rows || true; chmod 640 cal/rows")
+        .succeeds();
     let again =
         format!("sky=$(cat raw/b); echo $sky >> cal/rows || {{ {PAUSE}; echo $sky >> cal/rows; }}");
     let patient = paused(cluster.task(1, "cal", &again));

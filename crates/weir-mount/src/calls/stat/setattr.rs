@@ -61,8 +61,10 @@ pub(crate) async fn setattr(
         match (&*inode, inode.named()) {
             (_, Some(named)) => {
                 set_meta(call, named, meta).await?;
-                // That is a change of the file too, and all that `touch` wants after a refused `open`.
-                call.process().task.missing.forget(|| named.path());
+                // A new time is all that `touch` wants after a refused `open`.
+                if meta.mtime_ns.is_some() {
+                    call.process().task.missing.forget(|| named.path());
+                }
             }
             (Inode::Dir(_), None) => apply(&mut call.fs.root_meta.lock(), meta),
             _ => return Err(Error::plain(libc::ENOENT)),
