@@ -12,6 +12,9 @@ Outside `weir run`, so does all that is below the maker's parent, since `mkdir` 
 **What failed.** At first a shell was marked for life, so after one `sed -i` its `ls -l` waited for any paused writer. Independent testing of the fix showed that, as `sed-i-makes-a-shells-ls-hang-on-a-paused-node`.
 To end the mark with its name would not do, since most folders that a shell makes stay.
 
+**A hard link** to the task's own growing file was not taken for a lock at all, so its maker's views stayed old too. Independent testing showed that, as `link-locks-holder-gets-an-old-size`. It now is, for one more round trip.
+The test is `calls locks::the_maker_of_a_link_to_its_own_growing_file_is_told_the_true_size`.
+
 **Cost.** A round trip for each such `stat`. A task's waits while that home is paused or cut off, and a shell's for up to 3 s.
 
 **Open.** Outside `weir run` the size still trails if the last holder's node stalls within 200 ms of its append. Use `flock` there. No test can be sure to pause a node in that time.

@@ -174,3 +174,15 @@ fn a_shell_that_has_made_a_name_does_not_wait_for_a_paused_writer() {
     cluster.resume(4);
     assert_eq!(found, "4 4");
 }
+
+#[test]
+fn the_maker_of_a_link_to_its_own_growing_file_is_told_the_true_size() {
+    let cluster = after("mkfifo $SCRATCH/{ask,done}; touch old; rm old");
+    let add = "exec 3> log; echo paused
+        while read -r < $SCRATCH/ask; do echo >&3; echo > $SCRATCH/done; done";
+    let _adder = paused(cluster.task(0, "add", add));
+    let turn = "echo > $SCRATCH/ask; cat $SCRATCH/done > /dev/null
+        : > mine; ln mine lock; stat -c %s log; rm lock mine";
+    let turns = format!("for _ in {{1..9}}; do {turn}; done | xargs");
+    assert_eq!(cluster.task(1, "add", &turns).succeeds(), "1 2 3 4 5 6 7 8 9\n");
+}

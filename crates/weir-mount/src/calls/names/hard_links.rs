@@ -12,7 +12,7 @@ use weir_fs::Host as _;
 use weir_fs::stat::committed_bytes;
 
 use crate::calls::call::Call;
-use crate::calls::caller::places;
+use crate::calls::caller::{name_locks, places};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::names::{make, remove, restored, twin_locks};
 use crate::calls::stat::other_names::twins;
@@ -92,7 +92,11 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
         twin_with(call, twin.id, twins.iter().chain(logged.iter().flatten().filter(is_new))).await
     };
     let filled = call.wait(&to.path, Awaited::Copy, filled).await;
-    let filled = filled.and_then(|filled| filled.map_err(|why| why.at(&to.path)));
+    let mut filled = filled.and_then(|filled| filled.map_err(|why| why.at(&to.path)));
+    // Its generation was started as any new file's is, which is no lock.
+    if filled.is_ok() && growing.is_some() {
+        filled = Box::pin(name_locks::taken(call, &to)).await;
+    }
     if let Err(Error { why: Why::Refused(Refusal::Changed), .. }) = &filled {
         // Another node has changed or removed the original, so there is to be no link.
         drop(remove::unlink(call, parent, to.name.clone()).await);
