@@ -4,15 +4,12 @@ use super::*;
 
 /// Rewrites `closed/a` outside `weir run`. That commits only
 /// when it is on a disk, since the last version is.
-fn rewrite(cluster: &Cluster, node: usize, mib: u32) {
+fn rewrite(cluster: &Cluster, node: usize) {
     cluster
         .shell(node, "echo old >closed/a; $WEIR wait --saved closed/a; sync closed/a")
         .succeeds();
     cluster
-        .shell(
-            node,
-            &format!("head -c {mib}M /dev/urandom >$SCRATCH/new; cp $SCRATCH/new closed/a"),
-        )
+        .shell(node, "head -c 100M /dev/urandom >$SCRATCH/new; cp $SCRATCH/new closed/a")
         .succeeds();
 }
 
@@ -25,7 +22,7 @@ fn assert_saved(cluster: &Cluster) {
 fn a_wait_with_no_path_covers_a_file_that_was_just_closed() {
     let cluster = cluster();
     for node in 0..3 {
-        rewrite(&cluster, node, 100);
+        rewrite(&cluster, node);
         cluster.weir(&["wait", "--saved"]).succeeds();
         assert_saved(&cluster);
     }
@@ -34,7 +31,7 @@ fn a_wait_with_no_path_covers_a_file_that_was_just_closed() {
 #[test]
 fn down_saves_a_file_that_was_just_closed() {
     let cluster = cluster();
-    rewrite(&cluster, 1, 100);
+    rewrite(&cluster, 1);
     cluster.weir(&["down"]).succeeds();
     assert_saved(&cluster);
 }
@@ -53,7 +50,7 @@ fn down_saves_the_files_whose_flag_has_just_come() {
 fn a_file_that_was_just_closed_is_saved_though_another_node_deletes_it() {
     let cluster = cluster();
     for removal in ["$WEIR rm closed/a", "$WEIR rm -r closed; mkdir closed", "rm closed/a"] {
-        rewrite(&cluster, 1, 100);
+        rewrite(&cluster, 1);
         cluster.shell(2, removal).succeeds();
         cluster.weir(&["wait", "--saved"]).succeeds();
         assert_saved(&cluster);
@@ -63,7 +60,7 @@ fn a_file_that_was_just_closed_is_saved_though_another_node_deletes_it() {
 #[test]
 fn so_it_is_if_its_server_is_told_to_stop() {
     let cluster = cluster();
-    rewrite(&cluster, 1, 20);
+    rewrite(&cluster, 1);
     cluster.stop(1);
     cluster.weir(&["wait", "--saved"]).succeeds();
     assert_saved(&cluster);
