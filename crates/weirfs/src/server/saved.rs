@@ -55,7 +55,8 @@ impl Server {
         if path.is_empty() {
             // `weir down` has done that, and now holds all commits up.
             if !self.node.is_holding_changes() {
-                Box::pin(self.await_arriving(path)).await;
+                let homes = Box::pin(self.homes_of_results(path)).await;
+                Box::pin(self.await_arriving(path, homes)).await;
             }
             // What is on its way may be in the copy by then.
             drop(self.node.await_saved(path).await);

@@ -1,16 +1,22 @@
 //! The commands that treat a folder as one thing: waiting for it, restoring it and removing it.
 
 use std::collections::HashSet;
+use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures_util::{StreamExt, stream};
 use tokio::time::timeout;
-use weir_core::{Attempt, Kind, Name, Request, ShardOp, State, Symlink};
+use weir_core::{Attempt, Entry, Kind, Name, Request, ShardOp, State, Symlink};
 use weir_node::{TakenBack, Walked};
 use weir_rules::Keep;
 
 use super::Server;
 use crate::admin::{COMMIT_LIMIT, Restored};
 use crate::{paths, text};
+
+const USUAL_COMMIT: Duration = Duration::from_secs(2);
+const UNLINKS_AT_ONCE: usize = 64;
 
 impl Server {
     pub(super) async fn wait(
@@ -103,12 +109,6 @@ impl Server {
     pub(super) async fn remove(&self, path: &Name, recursive: bool) -> Result<u64> {
         ensure!(!path.is_empty(), "it is the top of the mount; name what is in it");
         self.node.finish_moves().await?;
-        if self.node.pipeline().saves_within(path) {
-            ensure!(
-                timeout(COMMIT_LIMIT, Box::pin(self.await_arriving(path))).await.is_ok(),
-                "a result there has met its rule, and has yet to commit; if `weir status` says that it lacks room, remove other files first"
-            );
-        }
         let (dir, entry) = match self.node.resolve(path, true).await {
             Ok(found) => found,
             Err(missing) => match self.node.give_up_lost(path).await? {
@@ -118,7 +118,42 @@ impl Server {
         };
         ensure!(recursive || !matches!(entry.kind, Kind::Dir(_)), "it is a directory; add -r");
         let found = Walked { dir, path: path.clone(), entry };
-        self.node.remove_by_command(&found, self.remove_found(&found)).await?
+        let remove = async {
+            let early = Box::pin(self.let_results_commit(&found)).await?;
+            Ok(early + self.remove_found(&found).await?)
+        };
+        self.node.remove_by_command(&found, remove).await?
+    }
+
+    /// A result that has met its rule is saved though it is removed. Its commit may lack room, so if that is slow,
+    /// the finished files beside it go first. It counts those.
+    async fn let_results_commit(&self, Walked { path, entry, .. }: &Walked) -> Result<u64> {
+        if !self.node.pipeline().saves_within(path) {
+            return Ok(0);
+        }
+        let mut arrived = pin!(self.await_arriving(path, self.homes_of_results(path).await));
+        if timeout(USUAL_COMMIT, &mut arrived).await.is_ok() {
+            return Ok(0);
+        }
+        let mut finished = Vec::new();
+        if let Kind::Dir(dir) = entry.kind {
+            let is_finished = |it: &Entry| {
+                it.file().is_some() && it.generations().all(|it| it.state != State::Growing)
+            };
+            self.node.walk(dir, |it| finished.extend(is_finished(&it.entry).then_some(it))).await;
+        }
+        let unlink = |Walked { dir, path, .. }| {
+            let name = path.split().1.into();
+            self.node.call(Request::Shard(dir.shard(), ShardOp::Unlink { dir, name }))
+        };
+        let unlinked = stream::iter(finished).map(unlink).buffer_unordered(UNLINKS_AT_ONCE);
+        let count =
+            unlinked.fold(0, |count, it| std::future::ready(count + u64::from(it.is_ok()))).await;
+        ensure!(
+            timeout(COMMIT_LIMIT, arrived).await.is_ok(),
+            "a result there has met its rule, and has yet to commit; if `weir status` says that it lacks room, remove other files first"
+        );
+        Ok(count)
     }
 
     async fn remove_found(&self, Walked { dir, path, entry }: &Walked) -> Result<u64> {

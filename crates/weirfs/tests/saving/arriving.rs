@@ -60,8 +60,31 @@ fn a_file_that_was_just_closed_is_saved_though_another_node_deletes_it() {
 #[test]
 fn so_it_is_if_its_server_is_told_to_stop() {
     let cluster = cluster();
-    rewrite(&cluster, 1);
-    cluster.stop(1);
-    cluster.weir(&["wait", "--saved"]).succeeds();
-    assert_saved(&cluster);
+    for node in [0, 1, 2, 0, 1, 2] {
+        rewrite(&cluster, node);
+        cluster.stop(node);
+        cluster.weir(&["wait", "--saved"]).succeeds();
+        assert_saved(&cluster);
+        cluster.restart();
+        cluster.wait_healthy();
+    }
+}
+
+#[test]
+fn a_removal_makes_room_for_a_result_that_it_waits_for() {
+    let cluster = start(Cluster::builder(WEIR, PIPELINE).memory("32MiB").spill("32MiB"));
+    // Only the other two fill up.
+    cluster.stop(0);
+    let fill = |name: &str| {
+        format!("for n in {{1..60}}; do head -c 2M /dev/urandom >closed/{name}$n; echo $n; done")
+    };
+    let filler = cluster.task(1, "fill", &fill("old"));
+    weir_testkit::operator::wait_until_full(&cluster);
+    filler.signal_group(weir_testkit::Signal::KILL);
+    cluster.restart();
+    let mut writer = cluster.task(0, "image", &fill("new"));
+    writer.wait_for_output("1\n");
+    weir_testkit::operator::wait_until_full(&cluster);
+    let _removal = cluster.spawn_weir(&["rm", "-r", "closed"]);
+    weir_testkit::wait_until("room", || !cluster.weir(&["ls", "closed/old1"]).status.success());
 }

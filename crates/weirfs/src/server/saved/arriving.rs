@@ -32,8 +32,8 @@ impl Server {
         }
     }
 
-    /// Waits for those at or below `top`.
-    pub(in crate::server) async fn await_arriving(&self, top: &Name) {
+    /// The nodes on which results grow at or below `top`.
+    pub(in crate::server) async fn homes_of_results(&self, top: &Name) -> BTreeSet<Incarnation> {
         let (pipeline, mut homes) = (self.node.pipeline(), BTreeSet::new());
         let mut note = |path: Name, entry: Entry| {
             let growing = entry.generations().filter(|it| it.state == State::Growing);
@@ -57,6 +57,10 @@ impl Server {
             };
             self.visit_saving_dirs((dir, top.clone()), visit).await;
         }
+        homes
+    }
+
+    pub(in crate::server) async fn await_arriving(&self, top: &Name, homes: BTreeSet<Incarnation>) {
         let settle = async |home: Incarnation| match home.node() == self.node.spec().id {
             true => self.mount.settle(Some(top)).await,
             false => settle_elsewhere(self.node.clone(), home, top.clone()).await,
