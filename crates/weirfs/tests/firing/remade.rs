@@ -62,3 +62,18 @@ fn a_folder_that_a_repeat_makes_afresh_fires_once_that_has_succeeded() {
         }
     }
 }
+
+#[test]
+fn a_folder_that_two_tasks_filled_under_another_name_does_not_fire_on_one_repeat() {
+    let rules = "steps.w.tasks = 2
+        directories = [{ path = 'out', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    for mover in ["a", "b"] {
+        let cluster = Cluster::start(WEIR, rules);
+        named(&cluster, 0, "w", "a", "mkdir draft; touch draft/a").succeeds();
+        named(&cluster, 0, "w", "b", "touch draft/b").succeeds();
+        named(&cluster, 0, "w", mover, "mv draft out").succeeds();
+        cluster.weir(&["wait", "out"]).succeeds();
+        named(&cluster, 0, "w", "a", "rm -r out; mkdir out; touch out/a").succeeds();
+        cluster.task(1, "r", "ls out").fails_with(EIO);
+    }
+}

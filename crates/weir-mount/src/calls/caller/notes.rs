@@ -302,11 +302,35 @@ async fn stamp_arrivals(call: &Call, from: &Place, to: &Place, top: DirId) -> Re
             if let Some(at) = written_at.max().filter(|&at| at > view.info().worked_at()) {
                 note(call, to, dir, Note::WrittenAt(at)).await?;
             }
+            if call.fs.node.roster(|roster| roster.level) >= Level::SETTLED
+                && !Box::pin(is_callers_alone(call, &old, dir, view.info())).await?
+            {
+                note(call, to, dir, Note::Shared).await?;
+            }
             let info = view.info().clone();
             stamp(call, to, dir, &DirInfo { path, fired: false, ..info }, Effect::Adds).await?;
         }
     }
     Ok(())
+}
+
+/// Whether the caller's task has made a directory and all the files below it. With no rule, it noted no others.
+async fn is_callers_alone(call: &Call, path: &Name, id: DirId, dir: &DirInfo) -> Result<bool> {
+    let Some(own) = call.identity().attempt else { return Ok(false) };
+    let is_own = |task: Attempt| task == own || task.precedes(own);
+    let mut is_alone = dir.maker.is_some_and(is_own);
+    if is_alone {
+        let walked = call.fs.node.walk(id, |found| {
+            is_alone &= found.entry.file().is_none_or(|file| match file.current {
+                Generation { author: Some(Author::Task(task)), .. } => is_own(task),
+                Generation { signature, .. } => {
+                    signature.is_some_and(|it| it == own.signature() || it.may_precede(own))
+                }
+            });
+        });
+        call.wait(path, Awaited::Cluster, walked).await?;
+    }
+    Ok(is_alone)
 }
 
 /// Comes before `entry` is renamed, with all that is below it.
