@@ -17,7 +17,7 @@ Whatever breaks one of the four promises counts as open, even where a disk does 
 | 2.8 | One look frees an `"until-read"` file | Declared | The program was given every byte. `commits declared::until_read_counts_what_fills_a_programs_buffer` |
 | 2.9 | The overflow's one copy | Open | [lost-overflow-file-counts-as-healthy](bugs/lost-overflow-file-counts-as-healthy.md), [copied-cluster-shares-an-overflow](bugs/copied-cluster-shares-an-overflow.md) |
 | 2.10 | Damage is found late | Open | [unseen-damage-and-one-crash-lose-a-file](bugs/unseen-damage-and-one-crash-lose-a-file.md) |
-| 2.11 | A crash of every node | Declared | The promise is for one node, or two under `copies = 3`. What is lost gives `EIO`. `faults keeping` |
+| 2.11 | A crash of every node | Open | [power-cut-after-a-freeing-takes-both](bugs/power-cut-after-a-freeing-takes-both.md). Otherwise the promise is for one node, or two under `copies = 3`, and what is lost gives `EIO`: `faults keeping` |
 | 2.12 | Other cleaners of `/var/tmp` | Open | [tmp-cleaning-deletes-saved-files](bugs/tmp-cleaning-deletes-saved-files.md) |
 | 2.13 | Two losses between sealing and commit | Fixed | Sealed outputs commit even with no holder left, and free nothing until then: `keeping matches::outputs_that_are_sealed_when_every_server_stops_all_commit` |
 | 2.14 | Root writes into the bare folder | Open | [lazily-unmounted-folder-takes-writes](bugs/lazily-unmounted-folder-takes-writes.md) |
@@ -70,5 +70,5 @@ Whatever breaks one of the four promises counts as open, even where a disk does 
 | 2.61 | Listers that cannot wait | Open | [early-lister-gets-eio](bugs/early-lister-gets-eio.md) |
 | 2.62 | Errors that the program did not earn | Open | [read-ahead-fails-a-task](bugs/read-ahead-fails-a-task.md) |
 | 2.63 | Leaks | Open | [faults-leave-small-leaks](bugs/faults-leave-small-leaks.md), [a-holder-that-starts-last](a-holder-that-starts-last.md) |
-| 2.64 | Bytes with one copy have no hard bound | Declared | [memory.md](../docs/memory.md), [pacing-second-copies](pacing-second-copies.md) |
+| 2.64 | Bytes with one copy have no hard bound | Speed | Such bytes have not committed, so no promise covers them. [memory.md](../docs/memory.md), [pacing-second-copies](pacing-second-copies.md) |
 | 2.65 | Goals of speed | Speed | [Performance](../docs/performance.md) |

@@ -61,6 +61,18 @@ These were replaced with the fixes to the overflow, stores, marks and handles. E
 | `a_restart_makes_nothing_in_the_place_of_an_overflow_that_is_away`, which was marked | Its successor restarts the whole cluster, where it killed one server |
 | One row each of `a_lock_follows_a_file_that_another_node_has_renamed_and_changed` and its neighbour | For a file that was changed and then removed, they demanded the old bytes, which is [a bug](bugs/lock-leaves-a-handle-on-an-old-version.md). They demand `ESTALE` and status 125, and a new row keeps the bytes of one that was only removed |
 
+The simulator's check changed three times with the last fixes, and marked tests were turned round or replaced. A model that had written none of them read each beside its predecessor, and ran nothing. Those that are not named here cover as much or more.
+
+| Test or check | Change |
+|---|---|
+| The simulator's "has not fired" | It follows [the hold for a failed member](bugs/taking-a-failed-member-away-erases-its-failure.md), and needs both the shard's hold and the ledger's evidence. **It is less strict than that fix needs:** the evidence is any `.vis` file that was never seen committed and whose name there is vacant, whether or not it failed there. It is also accepted under count and `"exit"` rules |
+| The simulator's "is no longer fired" | It counts `BeginReplacing` as a drop, since [`rmdir` now sends that](bugs/dead-nodes-rmdir-takes-effect-later.md). The view must still say that the directory is gone. **It is slightly less strict:** a request that is later undone by a thaw excuses that too |
+| The simulator's check of holders | It is stricter: no disaster excuses a last copy that weir itself discarded |
+| `a_drain_lets_a_file_have_its_last_close` | Its rule now names a writer, and it demands that other steps are refused. **Less is covered:** a rule with no `writer`, which has its own branch in the fix |
+| `an_unlocked_part_of_a_range_is_free_for_other_nodes` | `only_what_is_left_of_a_range_keeps_other_nodes_out` demands more. It unlocks the middle of the range, where this unlocked its start |
+| `a_flag_that_is_written_again_for_a_freed_input_keeps_its_image` | Its successor demands that the outputs can be restored, where it demanded that the image stays committed. The command that opens no input has a new marked test |
+| `the_stores_are_the_parents_to_check` | It demanded the half-made mapping, and now marks that as [a bug](bugs/killed-mapping-writer-commits.md) |
+
 ## Marked tests
 
 `known_bug` took a closure and passed on any panic in it, a time-out included. `racing_bug` passed whatever happened.

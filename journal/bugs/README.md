@@ -40,7 +40,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [disk-from-before-discard-takes-over](disk-from-before-discard-takes-over.md) | A disk from before a discard replaced the next night |  |
 | [drain-cannot-end-lost-majority](drain-cannot-end-lost-majority.md) | A dead node could not be drained from a catalog that waited for it |  |
 | [quick-creates-pass-the-memory-limit](quick-creates-pass-the-memory-limit.md) **(open)** | 10,000 quick creates take a server past its memory limit |  |
-| [refusing-disk-passes-its-memory](refusing-disk-passes-its-memory.md) | A server whose disk refused writes passed its memory limit |  |
+| [refusing-disk-passes-its-memory](refusing-disk-passes-its-memory.md) **(open)** | A server whose disk refused writes passed its memory limit |  |
 | [server-short-of-descriptors-passes-its-memory](server-short-of-descriptors-passes-its-memory.md) | A server that was short of descriptors passed its memory limit |  |
 | [full-disk-erases-saved-catalog](full-disk-erases-saved-catalog.md) | A failed write erased the catalog's log | `short-of-descriptors-erases-catalog` |
 | [hosts-disagree-on-timeout](hosts-disagree-on-timeout.md) | Nodes with different timeouts formed one cluster |  |
@@ -273,7 +273,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [clean-retry-cannot-append-its-output](clean-retry-cannot-append-its-output.md) **(open)** | A clean retry cannot append its standard output to a file that its attempt failed |  |
 | [clean-retry-deletes-the-last-copy](clean-retry-deletes-the-last-copy.md) | A clean retry deleted all that was left of an older file |  |
 | [clean-retry-ends-a-listing-short](clean-retry-ends-a-listing-short.md) | A clean retry let a listing end without its failed member |  |
-| [clean-retry-meets-its-pipe](clean-retry-meets-its-pipe.md) **(open)** | A clean retry finds its earlier attempt's FIFO |  |
+| [clean-retry-meets-its-pipe](clean-retry-meets-its-pipe.md) | A clean retry found its earlier attempt's FIFO |  |
 | [cleaning-repeats-old-discard](cleaning-repeats-old-discard.md) | The cleaning of `/var/tmp` repeated an old discard |  |
 | [closed-handle-refuses-an-update](closed-handle-refuses-an-update.md) | A handle that had been closed got its task's write refused |  |
 | [cluster-does-not-start-on-a-shared-disk](cluster-does-not-start-on-a-shared-disk.md) | A cluster whose folder was on NFS did not start |  |
@@ -529,7 +529,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [wait-saved-passes-a-link-to-unsaved-results](wait-saved-passes-a-link-to-unsaved-results.md) | `weir wait --saved` passed a link to unsaved results |  |
 | [wait-saved-takes-old-copy-of-same-size](wait-saved-takes-old-copy-of-same-size.md) | `weir wait --saved` took last night's copy for a freed file's |  |
 | [wait-stays-with-a-paused-node](wait-stays-with-a-paused-node.md) | `weir wait` stayed with a paused node for 12 s |  |
-| [waiter-for-a-retry-fails-if-its-folder-is-remade](waiter-for-a-retry-fails-if-its-folder-is-remade.md) **(open)** | A reader that waits for a retry fails if that makes its folder afresh |  |
+| [waiter-for-a-retry-fails-if-its-folder-is-remade](waiter-for-a-retry-fails-if-its-folder-is-remade.md) | A reader that waited for a retry failed if that made its folder afresh |  |
 | [waiter-is-told-enoent-when-its-folder-is-replaced](waiter-is-told-enoent-when-its-folder-is-replaced.md) | A waiting reader was told that its input was missing |  |
 | [weir-rm-in-a-container-mixes-two-versions](weir-rm-in-a-container-mixes-two-versions.md) | In a container, `weir rm` mixed two versions of a saved folder |  |
 | [weir-rm-in-a-task-mixes-two-versions](weir-rm-in-a-task-mixes-two-versions.md) | `weir rm` in a task did not count as that task's removal |  |
@@ -540,7 +540,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [write-during-a-folders-rename-is-overwritten](write-during-a-folders-rename-is-overwritten.md) | A write that came while a rename copied its file was overwritten by that copy |  |
 | [write-through-another-mount-is-lost-with-status-0](write-through-another-mount-is-lost-with-status-0.md) | `weir run` gave 0 though a file that it wrote through another node's mount had failed |  |
 | [error-on-another-mount-fails-no-output](error-on-another-mount-fails-no-output.md) **(open)** | An error that a task gets on another node's mount fails none of its outputs |  |
-| [time-limit-counts-a-wait-for-a-directorys-lock](time-limit-counts-a-wait-for-a-directorys-lock.md) **(open)** | A task is ended for time that it spent behind another's call |  |
+| [time-limit-counts-a-wait-for-a-directorys-lock](time-limit-counts-a-wait-for-a-directorys-lock.md) | A time limit counted a wait for a directory's lock |  |
 | [cancel-fails-a-task-whose-outputs-commit](cancel-fails-a-task-whose-outputs-commit.md) | `weir cancel` fails a task whose outputs commit |  |
 | [late-helper-of-a-task-loses-its-output](late-helper-of-a-task-loses-its-output.md) | A helper that opened its output after the command had exited lost it, and the task succeeded |  |
 | [mark-misses-a-member-on-another-mount](mark-misses-a-member-on-another-mount.md) | A short directory's file marks nothing if it is opened through another node's mount |  |
@@ -611,7 +611,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [damaged-remains-count-as-healthy](damaged-remains-count-as-healthy.md) | Damage to what survives of a failed file was neither mended nor counted | `streaming-reader-gets-eio-from-its-own-disk`, `salvage-ignores-the-overflows-copy` |
 | [dash-script-waits-for-its-own-output](dash-script-waits-for-its-own-output.md) **(open)** | A dash script waits for its own output |  |
 | [dead-lock-holder-undoes-its-successors-update](dead-lock-holder-undoes-its-successors-update.md) | A dead node's last rename replaced what its lock's next holder had committed |  |
-| [dead-nodes-rmdir-takes-effect-later](dead-nodes-rmdir-takes-effect-later.md) **(open)** | A dead node's `rmdir` takes effect later |  |
+| [dead-nodes-rmdir-takes-effect-later](dead-nodes-rmdir-takes-effect-later.md) | A dead node's `rmdir` takes effect later |  |
 | [descriptor-in-a-socket-commits-half](descriptor-in-a-socket-commits-half.md) **(open)** | A descriptor that dies in a socket commits half a file |  |
 | [dev-stdin-of-a-sized-stream-gives-eio](dev-stdin-of-a-sized-stream-gives-eio.md) | `/dev/stdin` of a sized stream gives `EIO` |  |
 | [directory-fires-on-a-failed-attempts-link](directory-fires-on-a-failed-attempts-link.md) **(open)** | A directory fired on the link of a task that then failed |  |
@@ -663,9 +663,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [unnamed-repeat-leaves-a-provisional-success](unnamed-repeat-leaves-a-provisional-success.md) | A provisional success outlived its failed repeat |  |
 | [forgotten-match-gives-status-0](forgotten-match-gives-status-0.md) | Matches were forgotten, and the worker gave 0 | `freed-match-is-skipped-with-status-0`, `removed-match-hides-its-failed-attempt`, `clean-retry-fails-readers-two-steps-on` |
 | [forgotten-names-gut-a-saved-store](forgotten-names-gut-a-saved-store.md) | Forgotten names were taken out of a saved store |  |
-| [freed-incomplete-files-fill-the-catalog](freed-incomplete-files-fill-the-catalog.md) **(open)** | Freed files with marks fill the catalog |  |
+| [freed-incomplete-files-fill-the-catalog](freed-incomplete-files-fill-the-catalog.md) | Freed files with marks filled the catalog |  |
 | [fstat-misses-its-own-tasks-set-time](fstat-misses-its-own-tasks-set-time.md) | `fstat` misses a time that its own task has set |  |
-| [growing-file-keeps-its-old-rule](growing-file-keeps-its-old-rule.md) **(open)** | A growing file kept its old rule | `apply-leaves-growing-files-their-old-rule`, `apply-leaves-growing-files-under-the-old-rule`, `apply-cannot-mend-a-growing-files-rule`, `renamed-folder-commits-half-a-file`, `moved-folders-closed-file-is-never-wanted`, `rank-cannot-rename-its-jobs-folder` |
+| [growing-file-keeps-its-old-rule](growing-file-keeps-its-old-rule.md) | A growing file kept its old rule | `apply-leaves-growing-files-their-old-rule`, `apply-leaves-growing-files-under-the-old-rule`, `apply-cannot-mend-a-growing-files-rule`, `renamed-folder-commits-half-a-file`, `moved-folders-closed-file-is-never-wanted`, `rank-cannot-rename-its-jobs-folder` |
 | [half-removed-folder-is-renamed](half-removed-folder-is-renamed.md) | A folder that had been removed could still be renamed |  |
 | [handed-descriptor-loses-its-mark](handed-descriptor-loses-its-mark.md) | A handed descriptor loses its mark |  |
 | [handle-misses-its-tasks-change](handle-misses-its-tasks-change.md) **(open)** | A descriptor did not show its own task's append | `handle-misses-its-tasks-redirected-output`, `path-descriptor-gives-an-old-size`, `inherited-read-write-handle-misses-its-tasks-write` |
@@ -673,7 +673,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [hard-link-escapes-a-lock-or-a-twin](hard-link-escapes-a-lock-or-a-twin.md) | A hard link gave a lock two holders, or did not know of another link | `hard-link-gives-a-lock-two-holders`, `racing-links-do-not-know-each-other`, `remote-removal-lets-a-hard-link-escape-a-lock` |
 | [hidden-python-is-taken-for-harmless](hidden-python-is-taken-for-harmless.md) **(open)** | A Python that Yama hid was taken for a harmless one | `hidden-pythons-exception-commits-half`, `tarfile-packs-a-short-file-on-6.1` |
 | [homes-old-record-outranks-later-syncs](homes-old-record-outranks-later-syncs.md) | A home's old record on disk outranked bytes that were synced later | `stale-remains-outrank-later-synced-bytes` |
-| [hung-disk-hangs-a-nodes-first-task](hung-disk-hangs-a-nodes-first-task.md) **(open)** | A hung disk hangs a node's first task |  |
+| [hung-disk-hangs-a-nodes-first-task](hung-disk-hangs-a-nodes-first-task.md) | A hung disk hangs a node's first task |  |
 | [killed-servers-child-keeps-its-lock](killed-servers-child-keeps-its-lock.md) | **Open.** A server that is killed as it starts can turn its successor away |  |
 | [inherited-input-loses-its-mark-outside-a-task](inherited-input-loses-its-mark-outside-a-task.md) **(open)** | Outside `weir run`, an inherited input passes no mark on |  |
 | [inotify-misses-changes-on-its-own-node](inotify-misses-changes-on-its-own-node.md) **(open)** | inotify misses changes on its own node |  |
@@ -693,9 +693,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [lock-moves-a-handle-past-the-mark](lock-moves-a-handle-past-the-mark.md) | A lock moved a handle to a marked version without its mark | `open-database-passes-no-mark`, `wal-database-loses-a-short-scans-mark` |
 | [logged-task-fires-a-directory-too-soon](logged-task-fires-a-directory-too-soon.md) | A task that prints into the mount fires its directory too soon |  |
 | [long-names-share-a-cut-short-note](long-names-share-a-cut-short-note.md) | Two long names shared one `.weir-cut-short` note |  |
-| [long-task-stops-freeing-its-inputs](long-task-stops-freeing-its-inputs.md) **(open)** | A long task stops freeing its inputs |  |
-| [loop-frees-inputs-to-make-room](loop-frees-inputs-to-make-room.md) **(open)** | A loop freed inputs before its one output had committed | `loop-frees-inputs-of-an-output-that-fails` |
-| [lost-create-counts-as-a-deletion](lost-create-counts-as-a-deletion.md) **(open)** | A task whose create was undone by an accepted loss gave 0 | `lost-create-gives-0-and-frees-its-input` |
+| [long-task-stops-freeing-its-inputs](long-task-stops-freeing-its-inputs.md) | A long task stopped freeing its inputs |  |
+| [loop-frees-inputs-to-make-room](loop-frees-inputs-to-make-room.md) | A loop freed inputs before its one output had committed | `loop-frees-inputs-of-an-output-that-fails` |
+| [lost-create-counts-as-a-deletion](lost-create-counts-as-a-deletion.md) | A task whose create was undone by an accepted loss gave 0 | `lost-create-gives-0-and-frees-its-input` |
 | [lost-ingest-node-keeps-workers-waiting](lost-ingest-node-keeps-workers-waiting.md) **(open)** | A lost ingest node kept workers waiting, and status named no problem | `lost-ingest-node-keeps-workers-for-ever` |
 | [lost-overflow-file-counts-as-healthy](lost-overflow-file-counts-as-healthy.md) **(open)** | A file that was known to be missing from the overflow counted as healthy | `accepted-loss-hides-lost-overflow-files` |
 | [lost-overflow-stalls-writers-for-good](lost-overflow-stalls-writers-for-good.md) | A lost overflow stalls writers for good |  |
@@ -717,13 +717,13 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [outsiders-temporary-name-fires-a-directory](outsiders-temporary-name-fires-a-directory.md) **(open)** | Outside `weir run`, a temporary name fires a directory | `temporary-name-fires-a-directory` |
 | [overflow-flag-makes-folders-too-early](overflow-flag-makes-folders-too-early.md) | `--overflow` made its folder before anything was checked | `overflow-flag-opens-the-clusters-folder`, `overflow-may-lie-in-the-mount-by-a-link` |
 | [overflow-lets-a-server-outgrow-its-memory](overflow-lets-a-server-outgrow-its-memory.md) **(open)** | With an overflow, a server outgrows its memory |  |
-| [paused-gateway-stops-its-neighbours-tasks](paused-gateway-stops-its-neighbours-tasks.md) **(open)** | A paused gateway stops its neighbours' tasks |  |
+| [paused-gateway-stops-its-neighbours-tasks](paused-gateway-stops-its-neighbours-tasks.md) | A paused gateway stops its neighbours' tasks |  |
 | [paused-node-leaves-a-ghost-worker](paused-node-leaves-a-ghost-worker.md) | A paused node left workers that never ran their matches |  |
 | [paused-weir-run-makes-inputs-missing](paused-weir-run-makes-inputs-missing.md) | While `weir run` was paused, its task was told that an input was missing |  |
 | [pipe-drops-the-mark-of-a-short-scan](pipe-drops-the-mark-of-a-short-scan.md) **(open)** | A pipe drops the mark of a short scan | `pipelines-early-files-have-no-mark` |
 | [polling-threads-swamp-their-server](polling-threads-swamp-their-server.md) | Threads that listed one folder swamped their server |  |
 | [position-is-the-stand-in-size](position-is-the-stand-in-size.md) **(open)** | An appender's position is the stand-in size |  |
-| [queue-fills-catalog-and-gives-up-all](queue-fills-catalog-and-gives-up-all.md) **(open)** | A long queue fills the catalog |  |
+| [queue-fills-catalog-and-gives-up-all](queue-fills-catalog-and-gives-up-all.md) | A long queue filled the catalog |  |
 | [quotes-in-a-steps-name-stop-a-new-cluster](quotes-in-a-steps-name-stop-a-new-cluster.md) | Quotation marks in a step's name stopped a new cluster |  |
 | [read-only-query-waits-for-the-writer](read-only-query-waits-for-the-writer.md) **(open)** | A read-only query waits for the database's writer | `litefs-123-read-only-query-waits-for-the-writer` |
 | [read-past-the-end-gives-einval](read-past-the-end-gives-einval.md) | A read past the end gives `EINVAL` |  |
@@ -746,9 +746,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [rename-drops-the-third-copy](rename-drops-the-third-copy.md) | A rename to another commit rule dropped a file's third copy |  |
 | [rename-onto-a-hard-link-drops-a-name](rename-onto-a-hard-link-drops-a-name.md) | A rename onto a hard link drops a name |  |
 | [renamed-hole-meets-a-bytes-rule](renamed-hole-meets-a-bytes-rule.md) **(open)** | A renamed hole meets a `bytes` rule |  |
-| [repeats-new-folder-never-fires](repeats-new-folder-never-fires.md) **(open)** | A repeat's new folder never fires |  |
+| [repeats-new-folder-never-fires](repeats-new-folder-never-fires.md) | A repeat's new folder never fires |  |
 | [requeued-job-cannot-start-its-cluster](requeued-job-cannot-start-its-cluster.md) | A requeued job cannot start its cluster |  |
-| [restart-beside-a-dead-disk-stops-cluster](restart-beside-a-dead-disk-stops-cluster.md) **(open)** | A restart beside a dead disk stops the cluster |  |
+| [restart-beside-a-dead-disk-stops-cluster](restart-beside-a-dead-disk-stops-cluster.md) | A restart beside a dead disk stops the cluster |  |
 | [restart-writes-below-bare-mount-point](restart-writes-below-bare-mount-point.md) **(open)** | A restarted server writes below a bare mount point |  |
 | [restore-publishes-a-moved-draft](restore-publishes-a-moved-draft.md) | A restore made a moved draft the output, which freed its input |  |
 | [restored-backup-overwrites-a-newer-result](restored-backup-overwrites-a-newer-result.md) | A restored backup overwrote a newer result |  |
@@ -772,7 +772,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [set-aside-draft-gives-end-of-file](set-aside-draft-gives-end-of-file.md) | A stream that was set aside gave its reader end-of-file |  |
 | [short-scan-does-not-mark-its-reader](short-scan-does-not-mark-its-reader.md) | A short scan did not mark a program outside `weir run`, or anyone after new rules | `outside-program-makes-an-unmarked-image`, `apply-stops-a-short-scan-marking`, `apply-makes-a-short-scan-pass-for-whole`, `drivers-listing-marks-every-later-image` |
 | [snakemake-hangs-after-a-partial-run](snakemake-hangs-after-a-partial-run.md) | The Snakemake example hangs after a partial run |  |
-| [stale-part-counts-as-a-copy](stale-part-counts-as-a-copy.md) **(open)** | A stale part counted as a copy of a file that its own writer had failed | `stale-remains-count-as-a-copy` |
+| [stale-part-counts-as-a-copy](stale-part-counts-as-a-copy.md) | A stale part counted as a copy of a file that its own writer had failed | `stale-remains-count-as-a-copy` |
 | [status-sum-of-bytes-wraps-round](status-sum-of-bytes-wraps-round.md) | The sum of bytes in `weir status` wraps round |  |
 | [store-still-gives-zeros-by-two-routes](store-still-gives-zeros-by-two-routes.md) **(open)** | A store's chunks to come can pass for missing | `reader-of-a-store-gets-zeros` |
 | [stores-copy-is-confirmed-with-other-names](stores-copy-is-confirmed-with-other-names.md) | A store's copy was confirmed with names too many or too few | `weir-rm-leaves-a-folder-in-its-stores-copy`, `folder-moved-out-of-a-store-stays-in-its-copy`, `restored-backup-confirms-a-mixed-store`, `upgrade-confirms-a-store-with-removed-chunks`, `wait-saved-takes-an-old-link-for-a-failed-tasks`, `crash-leaves-a-link-out-of-its-stores-copy`, `removed-growing-file-leaves-its-forerunner-in-the-copy`, `weir-rm-beside-a-writer-leaves-names-in-the-copy`, `restore-leaves-a-name-in-its-stores-copy`, `clean-retry-leaves-names-in-its-stores-copy` |
@@ -804,9 +804,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [write-back-undoes-a-set-time](write-back-undoes-a-set-time.md) | A mapping's write-back undid a time that had been set |  |
 | [writer-takes-a-confirmed-copy-along](writer-takes-a-confirmed-copy-along.md) | A task's removal deleted a confirmed copy from the archive | `removing-a-store-deletes-its-saved-files`, `moving-a-file-away-and-back-deletes-its-saved-copy` |
 | [wrong-scan-gets-the-oldests-share](wrong-scan-gets-the-oldests-share.md) **(open)** | A full cluster never drained, because the wrong scans got the reserved room | `folder-for-each-scan-never-drains`, `overtaken-scan-never-gets-room`, `last-nights-half-scan-takes-the-oldests-room` |
-| [wsclean-aborts-under-the-manuals-rule](wsclean-aborts-under-the-manuals-rule.md) **(open)** | WSClean cannot add its model column to a fired MeasurementSet |  |
+| [wsclean-aborts-under-the-manuals-rule](wsclean-aborts-under-the-manuals-rule.md) | WSClean cannot add its model column to a fired MeasurementSet |  |
 | [remade-directory-fires-before-the-other-repeats](remade-directory-fires-before-the-other-repeats.md) | A remade directory fired before its step's other repeats |  |
-| [read-directory-above-ends-the-workers](read-directory-above-ends-the-workers.md) **(open)** | Workers ran nothing below a directory that they also read |  |
+| [read-directory-above-ends-the-workers](read-directory-above-ends-the-workers.md) | Workers ran nothing below a directory that they also read |  |
 | [task-waits-for-its-own-hold](task-waits-for-its-own-hold.md) | A task waited for its own hold on a directory |  |
 | [failed-repeats-hold-outlasts-a-reset](failed-repeats-hold-outlasts-a-reset.md) | A failed repeat's hold barred the next night's readers |  |
 | [forgotten-rewrites-end-a-loop-over-a-removed-list](forgotten-rewrites-end-a-loop-over-a-removed-list.md) **(open)** | Another file's rewrites ended a loop over a removed list |  |
@@ -814,6 +814,19 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [wait-for-a-fifo-hangs-with-its-writer](wait-for-a-fifo-hangs-with-its-writer.md) | A wait for a FIFO hung with its writer |  |
 | [directory-lock-around-weir-run-loses-updates](directory-lock-around-weir-run-loses-updates.md) | A directory's lock around `weir run` kept no other node out |  |
 | [mkdir-locks-holder-gets-an-old-size](mkdir-locks-holder-gets-an-old-size.md) **(open)** | The holder of a `mkdir` lock was told an old size |  |
+| [cut-link-fails-an-apply](cut-link-fails-an-apply.md) | A cut link failed `weir apply` |  |
+| [directory-rule-hangs-a-readers-own-looks](directory-rule-hangs-a-readers-own-looks.md) | A directory rule hung its reader's own looks |  |
+| [last-nights-expect-fires-tonights-scan-short](last-nights-expect-fires-tonights-scan-short.md) | Last night's `weir expect` fired tonight's scan short |  |
+| [last-nights-killed-file-holds-tonights-scan](last-nights-killed-file-holds-tonights-scan.md) | Last night's killed file held tonight's scan |  |
+| [moved-growing-file-has-no-size](moved-growing-file-has-no-size.md) | A growing file had no size for 5 s after its move to another shard |  |
+| [moved-link-is-run-twice](moved-link-is-run-twice.md) | A link that had succeeded was run again under its new name |  |
+| [power-cut-after-a-freeing-takes-both](power-cut-after-a-freeing-takes-both.md) **(open)** | A crash of every node just after a freeing takes both input and output |  |
+| [printing-workers-lost-rows-end-in-success](printing-workers-lost-rows-end-in-success.md) **(open)** | Workers give 0 though the rows that their attempts printed are lost |  |
+| [reader-gives-up-on-holders-that-have-yet-to-join](reader-gives-up-on-holders-that-have-yet-to-join.md) | After a slow start, a reader gave up on holders that had yet to join |  |
+| [remade-directory-fires-short-after-a-move](remade-directory-fires-short-after-a-move.md) | A remade directory fired short after a move |  |
+| [replaced-output-frees-its-input](replaced-output-frees-its-input.md) | An output that was replaced before its commit freed its input |  |
+| [siblings-create-commits-a-crashed-pythons-file](siblings-create-commits-a-crashed-pythons-file.md) | Another program's create committed a crashed Python's file |  |
+| [staged-link-hangs-its-reader](staged-link-hangs-its-reader.md) | A staged link hung its reader |  |
 
 ## Limits that are bugs
 
@@ -827,3 +840,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [rename-with-no-receipt-loses-its-name](rename-with-no-receipt-loses-its-name.md) **(open)** | Some renames can lose both names after an accepted loss |  |
 | [rejecting-firewall-shows-old-names](rejecting-firewall-shows-old-names.md) **(open)** | A node behind a rejecting firewall shows old names for 3 s |  |
 | [racing-names-give-needless-errors](racing-names-give-needless-errors.md) **(open)** | Races of names give errors that a disk does not |  |
+| [clean-retry-removes-a-shared-folder](clean-retry-removes-a-shared-folder.md) **(open)** | A clean retry removes a folder that others use |  |
+| [faults-leave-small-leaks](faults-leave-small-leaks.md) **(open)** | A few faults leave bytes that nothing frees |  |
+| [full-node-stalls-while-others-have-room](full-node-stalls-while-others-have-room.md) **(open)** | A full node stalls while others have room |  |
+| [large-shard-stops-for-a-retirement](large-shard-stops-for-a-retirement.md) **(open)** | A shard with millions of files stops for a retirement, and can outgrow its snapshot |  |
