@@ -70,7 +70,7 @@ The simulator's check changed three times with the last fixes, and marked tests 
 | The simulator's check of holders | It is stricter: no disaster excuses a last copy that weir itself discarded |
 | `a_drain_lets_a_file_have_its_last_close` | Its rule now names a writer, and it demands that other steps are refused. **Less is covered:** a rule with no `writer`, which has its own branch in the fix |
 | `an_unlocked_part_of_a_range_is_free_for_other_nodes` | `only_what_is_left_of_a_range_keeps_other_nodes_out` demands more. It unlocks the middle of the range, where this unlocked its start |
-| `a_flag_that_is_written_again_for_a_freed_input_keeps_its_image` | Its successor demands that the outputs can be restored, where it demanded that the image stays committed. The command that opens no input has a new marked test |
+| `a_flag_that_is_written_again_for_a_freed_input_keeps_its_image` | **It is less strict:** its successor expects `EIO` until `weir salvage --restore` brings the outputs back, where it demanded that the image stays committed. The command that opens no input has a new marked test |
 | `the_stores_are_the_parents_to_check` | It demanded the half-made mapping, and now marks that as [a bug](bugs/killed-mapping-writer-commits.md) |
 
 ## Marked tests
