@@ -355,17 +355,25 @@ fn a_holder_that_is_killed_or_stopped_costs_only_time() {
 mod old_kernels {
     use super::*;
 
-    /// On an emulated processor a session may lapse, and the next listing begins another.
+    /// On an emulated processor a session may lapse, and the next listing begins another. A file that the mount has
+    /// opened stays off the shelf for the rest of its session, so one that has none of `names` left is ended.
     const TAKE_IN_THE_END: &str = r#"
+import contextlib
 def take_in_the_end(opener, names):
+    names = set(map(str, names))
+    untried = set(names)
     while True:
         os.listdir("cal/s")
         for it in range(180, 200): get(f"cal/s/{it}")
-        for name in set(mark("cal/s")) & set(map(str, names)):
+        for name in set(mark("cal/s")) & names:
             fd = opener(name)
             assert os.read(fd, 99) == f"chunk {name}".encode()
             if is_taken(fd): return name, fd
-            os.close(fd)
+            os.close(fd), untried.discard(name)
+        if not untried:
+            for pid in holders("cal/s"):
+                with contextlib.suppress(ProcessLookupError): os.kill(pid, 9)
+            untried = set(names)
         time.sleep(0.2)
 path = lambda it: os.path.abspath(f"cal/s/{it}").encode()
 taken = dict([
