@@ -109,3 +109,20 @@ The two ran in turn, three times each with no warm-up, on a fresh virtual machin
 | Sorted | 2.79, 4.63, 3.38 | **4.52, 5.26, 5.13** |
 | Shuffled | 2.04, 1.94, 2.62 | **4.45, 2.41, 3.66** |
 | Pool | 2.76, 4.49, 4.14 | **5.02, 4.48, 6.08** |
+
+## From a5d9abc7 to 03084bd6
+
+`rmdir` takes a fifth longer, since it now [makes one more log entry](bugs/dead-nodes-rmdir-takes-effect-later.md), and those ranges do not overlap. Nothing else that was timed shows a clear loss.
+The method was as in the last section. The folders were removed by `seq 2000 | xargs rmdir` on one of three nodes.
+
+| | a5d9abc7 | 03084bd6 |
+|---|---|---|
+| Waiting for the host, s | 1.2, 2.4, 1.6 | 0.7, 0.9, 3.8 |
+| 2,000 `rmdir`s, s | 7.5, 8.3, 8.7 | **9.0, 9.9, 10.5** |
+| Small files a second | 1,389, 1,318, 1,158 | 1,374, 1,154, 1,180 |
+| Through the mount | 1,335, 1,342, 1,196 | 1,202, 1,244, 1,207 |
+| Four pairs at 4 KiB, GB/s: plain | 3.73, 3.22, 2.77 | 3.26, 3.42, 2.72 |
+| Encrypted | 2.67, 2.21, 2.36 | 2.69, 2.43, 2.27 |
+| Real scans, CPU-s/GB | 264, 230, 243 | 245, 243, 261 |
+| Close to end-of-file, p99, ms | 281, 291, 282 | 258, 178, 228 |
+| Last close to the image, listed, ms | 603, 575, 635 | 315, 405, 585 |

@@ -17,3 +17,15 @@ a test of signals waits until its read has begun, and two workloads have seeds. 
 ## In a build that is not optimised
 
 `rm_removes_a_tree_and_frees_its_bytes` fails there. The larger program passes its allowance, so the busiest server withholds memory, which counts as kept. `a_queue_of_mkdirs_ends_within_five_seconds` has failed there too, beside other tests.
+
+## A shelf's test that could not go on
+
+`handles shelf::old_kernels::an_ordinary_user_takes_files_and_they_are_freed` waited out its 60 s once, in a whole suite at a load of about 60. It passed 40 of 40 alone.
+
+By reading, the fault is the test's. It opens files until one comes from the shelf. A file that comes through the mount, as all do while the shelf's lease of 250 ms has lapsed, stays off the shelf for that session. The test's own listings keep the session alive, so one bad pass left nothing to take.
+With its first 80 opens forced through the mount, the test failed in the same way. It now ends the session once it has tried every name, and then passes that case too. Its assertions and its limit are unchanged.
+
+## The tests that were suspected by reading
+
+An audit ranked fifteen tests as likely to fail now and then. Eleven of them, and three others with a history, each passed ten runs in a row at loads of 30 to 110. The other four run alone, and were not repeated.
+Two faults were seen by reading and remain: the shelf's tests give a speed-up only 15 s, and `files_that_are_kept_for_a_minute…` gives the disks only 3 s.
