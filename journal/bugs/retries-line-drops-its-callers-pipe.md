@@ -21,3 +21,6 @@ The first write is logged at once, so it counts for a task whose node is lost to
 
 **Tests.** `retries lines::a_line_needs_a_pipe_that_was_empty_at_first_only_if_that_was_written_to` and `the_line_of_a_lost_task_needs_the_pipe_that_it_was_fed_through`.
 `open commands::a_line_refuses_to_run_without_what_its_caller_sent_through_a_socket_later` is marked as known to fail.
+
+**A regression of the fix.** A fed task's end waited for that log entry before it settled its files, so they did not fail while the root group was away. A whole run of the suite found it, when `a_task_that_exits_before_it_is_logged_as_overdue_commits_nothing` was slow enough to hear of its input.
+Only the entry of the task's end now waits. `tasks cancelling::a_task_that_was_fed_fails_its_file_while_the_root_group_is_away` failed without that.

@@ -56,6 +56,8 @@ pub struct Task {
     fence: Fence,
     /// Where its standard output goes, if that is in a mount.
     printed: Option<Name>,
+    /// Held while the log is told that its standard input has been written to.
+    feeding: Arc<tokio::sync::Mutex<()>>,
     pub started: Started,
 }
 
@@ -84,7 +86,8 @@ impl Task {
         let tag = fs.callers.remnants.tag(pid);
         let fence = Fence::watch(&fs, &state, id);
         let printed = printed_in_mount(&fs, &launch);
-        let task = Self { printed, fs, pid, tag, state, run, fence, started };
+        let task =
+            Self { printed, fs, pid, tag, state, run, fence, feeding: Arc::default(), started };
         let alone = task.fs.node.await_fenced(&task.started.earlier);
         task.while_member(alone.map(Ok)).await?;
         if let Some(freed) = task.while_member(Box::pin(task.keep_inputs())).await? {
@@ -143,14 +146,16 @@ impl Task {
     }
 
     /// Logs that its standard input has been written to.
-    pub fn log_fed(&self) -> tokio::task::JoinHandle<()> {
+    pub fn log_fed(&self) {
+        let Ok(held) = self.feeding.clone().try_lock_owned() else { return };
         let (node, op) = (self.fs.node.clone(), weir_core::RootOp::Fed(self.run.task));
         self.fs.runtime.spawn(async move {
             // Only a retired node is refused.
             if node.call(weir_core::Request::Root(op)).await.is_ok() {
                 tracing::debug!("a task has been fed through its standard input");
             }
-        })
+            drop(held);
+        });
     }
 
     /// Tells it from the mount's other tasks.
@@ -359,6 +364,8 @@ impl Task {
 
     /// See [`weir_core::Caveats::may_be_overtaken`]. The task has failed if it was given up meanwhile.
     async fn send_end(&self, report: &mut TaskReport, mut ending: Ending) -> weir_core::Answer {
+        // The log forgets a task's launch at its end.
+        drop(self.feeding.lock().await);
         let (node, task) = (&self.fs.node, self.run.task);
         let send = |succeeded, ending| {
             node.call(Request::Root(RootOp::EndTask { task, succeeded, ending }))

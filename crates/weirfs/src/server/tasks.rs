@@ -98,7 +98,7 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
     };
     // `weir run` has checked them.
     drop(will_read(server, socket.get_ref(), &patterns, bytes));
-    let (key, mut feeding) = (task.key(), None);
+    let key = task.key();
     server.record.begin_task(key, &step);
     let run = async {
         let is_late = task.started.step == StepState::Succeeded;
@@ -125,7 +125,8 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
             }
             match receive(&mut socket).await? {
                 LaterLine::Passed(passed) => server.mount.signal_sent(passed.pid, passed.signal),
-                LaterLine::Fed(Fed { is_fed }) => feeding = is_fed.then(|| task.log_fed()),
+                LaterLine::Fed(Fed { is_fed: true }) => task.log_fed(),
+                LaterLine::Fed(_) => {}
                 LaterLine::Ended(ended) => break ended,
             }
         };
@@ -137,12 +138,6 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
         Ok((Ending::Signalled(signal), input)) => (TaskEnd::Signalled(signal), input),
         Err(_) => (TaskEnd::Vanished, false),
     };
-    if let Some(logged) = feeding {
-        tokio::select! {
-            _ = logged => {}
-            _ = socket.fill_buf() => {}
-        }
-    }
     if server.check_mount().await.is_err() {
         server.fail_tasks();
     }

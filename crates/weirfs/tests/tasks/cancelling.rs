@@ -144,6 +144,19 @@ fn a_cancel_is_too_late_for_a_task_whose_files_are_committing() {
 }
 
 #[test]
+fn a_task_that_was_fed_fails_its_file_while_the_root_group_is_away() {
+    let rules = r#"files = [{ path = "out", writer = "w" }]"#;
+    let cluster = Cluster::builder(WEIR, rules).arg("--timeout=120s").start();
+    // The sleep lets `weir run` hear of the line before the exit.
+    let task = paused(cluster.task(0, "w", &format!("echo half > out; {PAUSE}; sleep 1; exit 3")));
+    (1..3).for_each(|node| cluster.pause(node));
+    let task = resumed(task);
+    wait_until("its file to fail", || cluster.logs().contains("has failed: its task exited"));
+    (1..3).for_each(|node| cluster.resume(node));
+    task.fails();
+}
+
+#[test]
 fn a_task_that_exits_before_it_is_logged_as_overdue_commits_nothing() {
     let rules = r#"files = [{ path = "out", writer = "w" }]"#;
     let cluster = Cluster::builder(WEIR, rules).arg("--timeout=120s").start();
