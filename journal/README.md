@@ -158,4 +158,5 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Reading the sources again](reading-the-sources-again.md) |  |
 | [The tests that had been eased](eased-tests.md) |  |
 | [Which admitted limits are bugs](admitted-limits.md) |  |
+| [Leads that have not been followed](leads.md) |  |
 | [What failed when the suite ran under load](failures-under-load.md) |  |

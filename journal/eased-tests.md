@@ -65,7 +65,7 @@ The simulator's check changed three times with the last fixes, and marked tests 
 
 | Test or check | Change |
 |---|---|
-| The simulator's "has not fired" | It follows [the hold for a failed member](bugs/taking-a-failed-member-away-erases-its-failure.md), and needs both the shard's hold and the ledger's evidence. **It is less strict than that fix needs:** the evidence is any `.vis` file that was never seen committed and whose name there is vacant, whether or not it failed there. It is also accepted under count and `"exit"` rules |
+| The simulator's "has not fired" | It follows [the hold for a failed member](bugs/taking-a-failed-member-away-erases-its-failure.md), and needs both the shard's hold and the ledger's evidence. **It is less strict than that fix needs:** the evidence is any `.vis` file that was never seen committed and whose name there is vacant, whether or not it failed there. At first it was also accepted under count and `"exit"` rules, and now only under `after` |
 | The simulator's "is no longer fired" | It counts `BeginReplacing` as a drop, since [`rmdir` now sends that](bugs/dead-nodes-rmdir-takes-effect-later.md). The view must still say that the directory is gone. **It is slightly less strict:** a request that is later undone by a thaw excuses that too |
 | The simulator's check of holders | It is stricter: no disaster excuses a last copy that weir itself discarded |
 | `a_drain_lets_a_file_have_its_last_close` | Its rule now names a writer, and it demands that other steps are refused. **Less is covered:** a rule with no `writer`, which has its own branch in the fix |

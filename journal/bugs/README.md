@@ -593,7 +593,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [cached-size-is-false-beside-the-library](cached-size-is-false-beside-the-library.md) **(open)** | With the library, a cached size was above 2^61 |  |
 | [capio-reader-takes-a-late-scan-for-empty](capio-reader-takes-a-late-scan-for-empty.md) **(open)** | Under a CAPIO-CL wildcard, a late scan passes for an empty one |  |
 | [capio-shorter-pattern-wins](capio-shorter-pattern-wins.md) | The shorter CAPIO-CL pattern wins |  |
-| [chmod-after-a-restore-destroys-a-newer-result](chmod-after-a-restore-destroys-a-newer-result.md) | After a restore from a backup, a `chmod` destroyed a newer saved result |  |
+| [chmod-after-a-restore-destroys-a-newer-result](chmod-after-a-restore-destroys-a-newer-result.md) **(open)** | After a restore from a backup, a `chmod` destroyed a newer saved result |  |
 | [chmod-makes-last-nights-copy-tonights](chmod-makes-last-nights-copy-tonights.md) | Chmod makes last night's copy tonight's |  |
 | [clean-retry-deletes-what-a-commit-left](clean-retry-deletes-what-a-commit-left.md) | A clean retry deleted the last copy of what a commit had destroyed | `clean-retry-deletes-all-that-is-left`, `clean-retry-loses-a-rotated-file`, `clean-retry-loses-a-file-rotated-by-rename` |
 | [clean-retry-drops-another-tasks-rows](clean-retry-drops-another-tasks-rows.md) | A clean retry dropped another task's SQLite rows | `clean-retry-drops-another-tasks-sqlite-rows` |
@@ -663,7 +663,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [unnamed-repeat-leaves-a-provisional-success](unnamed-repeat-leaves-a-provisional-success.md) | A provisional success outlived its failed repeat |  |
 | [forgotten-match-gives-status-0](forgotten-match-gives-status-0.md) | Matches were forgotten, and the worker gave 0 | `freed-match-is-skipped-with-status-0`, `removed-match-hides-its-failed-attempt`, `clean-retry-fails-readers-two-steps-on` |
 | [forgotten-names-gut-a-saved-store](forgotten-names-gut-a-saved-store.md) | Forgotten names were taken out of a saved store |  |
-| [freed-incomplete-files-fill-the-catalog](freed-incomplete-files-fill-the-catalog.md) | Freed files with marks filled the catalog |  |
+| [freed-incomplete-files-fill-the-catalog](freed-incomplete-files-fill-the-catalog.md) **(open)** | Freed files with marks filled the catalog |  |
 | [fstat-misses-its-own-tasks-set-time](fstat-misses-its-own-tasks-set-time.md) | `fstat` misses a time that its own task has set |  |
 | [growing-file-keeps-its-old-rule](growing-file-keeps-its-old-rule.md) | A growing file kept its old rule | `apply-leaves-growing-files-their-old-rule`, `apply-leaves-growing-files-under-the-old-rule`, `apply-cannot-mend-a-growing-files-rule`, `renamed-folder-commits-half-a-file`, `moved-folders-closed-file-is-never-wanted`, `rank-cannot-rename-its-jobs-folder` |
 | [half-removed-folder-is-renamed](half-removed-folder-is-renamed.md) | A folder that had been removed could still be renamed |  |
@@ -673,7 +673,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [hard-link-escapes-a-lock-or-a-twin](hard-link-escapes-a-lock-or-a-twin.md) | A hard link gave a lock two holders, or did not know of another link | `hard-link-gives-a-lock-two-holders`, `racing-links-do-not-know-each-other`, `remote-removal-lets-a-hard-link-escape-a-lock` |
 | [hidden-python-is-taken-for-harmless](hidden-python-is-taken-for-harmless.md) **(open)** | A Python that Yama hid was taken for a harmless one | `hidden-pythons-exception-commits-half`, `tarfile-packs-a-short-file-on-6.1` |
 | [homes-old-record-outranks-later-syncs](homes-old-record-outranks-later-syncs.md) | A home's old record on disk outranked bytes that were synced later | `stale-remains-outrank-later-synced-bytes` |
-| [hung-disk-hangs-a-nodes-first-task](hung-disk-hangs-a-nodes-first-task.md) | A hung disk hangs a node's first task |  |
+| [hung-disk-hangs-a-nodes-first-task](hung-disk-hangs-a-nodes-first-task.md) **(open)** | A hung disk hangs a node's first task |  |
 | [killed-servers-child-keeps-its-lock](killed-servers-child-keeps-its-lock.md) | **Open.** A server that is killed as it starts can turn its successor away |  |
 | [inherited-input-loses-its-mark-outside-a-task](inherited-input-loses-its-mark-outside-a-task.md) **(open)** | Outside `weir run`, an inherited input passes no mark on |  |
 | [inotify-misses-changes-on-its-own-node](inotify-misses-changes-on-its-own-node.md) **(open)** | inotify misses changes on its own node |  |
@@ -746,7 +746,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [rename-drops-the-third-copy](rename-drops-the-third-copy.md) | A rename to another commit rule dropped a file's third copy |  |
 | [rename-onto-a-hard-link-drops-a-name](rename-onto-a-hard-link-drops-a-name.md) | A rename onto a hard link drops a name |  |
 | [renamed-hole-meets-a-bytes-rule](renamed-hole-meets-a-bytes-rule.md) **(open)** | A renamed hole meets a `bytes` rule |  |
-| [repeats-new-folder-never-fires](repeats-new-folder-never-fires.md) | A repeat's new folder never fires |  |
+| [repeats-new-folder-never-fires](repeats-new-folder-never-fires.md) **(open)** | A repeat's new folder never fires |  |
 | [requeued-job-cannot-start-its-cluster](requeued-job-cannot-start-its-cluster.md) | A requeued job cannot start its cluster |  |
 | [restart-beside-a-dead-disk-stops-cluster](restart-beside-a-dead-disk-stops-cluster.md) | A restart beside a dead disk stops the cluster |  |
 | [restart-writes-below-bare-mount-point](restart-writes-below-bare-mount-point.md) **(open)** | A restarted server writes below a bare mount point |  |
@@ -833,6 +833,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | Bug | What happened | Also seen as |
 |---|---|---|
 | [folders-times-miss-some-changes](folders-times-miss-some-changes.md) **(open)** | A folder's times miss some changes |  |
+| [zcat-waits-for-the-whole-writer-step](zcat-waits-for-the-whole-writer-step.md) **(open)** | `zcat` of one committed input waits for its whole writer step |  |
+| [wait-for-a-ruled-folder-fails-as-its-retry-starts](wait-for-a-ruled-folder-fails-as-its-retry-starts.md) **(open)** | `weir wait` on a ruled folder fails as a retry starts |  |
 | [early-lister-gets-eio](early-lister-gets-eio.md) **(open)** | A program that opens a folder of inputs by itself gets `EIO` |  |
 | [unknown-archiver-packs-a-part-before-6.6](unknown-archiver-packs-a-part-before-6.6.md) **(open)** | Before Linux 6.6, an unknown archiver packs part of a growing file |  |
 | [hidden-calls-can-be-misplaced](hidden-calls-can-be-misplaced.md) **(open)** | Two kinds of call that the server cannot see can be misplaced |  |

@@ -13,3 +13,6 @@
 **Limit.** A file that had not been saved when the backup was taken is not known for old once it has been changed. The saver normally reaches it first.
 
 **Test.** `saving keeping::so_does_a_change_of_the_mode_or_time_of_a_backups_file`.
+
+**Still open.** Independent testing of the fix found `truncate-or-relink-after-a-restore-destroys-a-newer-result`: a `truncate` to the same size, or `ln`, `rm` and `ln` back, still saves the old bytes over the newer copy. Those probably drop the record of the last copy, by which the fix knows an old file.
+No fix was tried. `saving keeping::so_does_a_cut_of_a_backups_file_to_its_own_size` marks it.

@@ -17,3 +17,5 @@ as a failed file that was taken away does. It costs such a task a request for ea
 A hold for each link while its task runs would cover both, but a task that links scans all night would then fire none.
 
 **Test.** `firing flags::a_link_is_no_flag_until_its_task_has_succeeded` and `members::a_failed_tasks_link_or_folder_holds_its_directory_until_its_retry_has_succeeded`.
+
+Independent testing of the hold found `one-relink-fires-a-failed-tasks-other-links`: it names one link for each directory, so replacing that one fires the directory with the others. That is open, and `open firing::a_directory_does_not_fire_with_a_failed_tasks_second_link` marks it.

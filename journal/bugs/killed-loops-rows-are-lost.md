@@ -30,3 +30,5 @@ Each task with no other output that prints into a job's log makes one more reque
 **Still open.** A pipeline's file is not seen if it is opened by name, as by `tee`, or with `>>` and not yet written. Past the limit, its guard keeps only what the last program has flushed: `large-piped-input-is-still-freed-at-once`.
 A task that also writes any other file frees its inputs with no guard, since its standard output is then taken for a log. To guard that too would stop the restart of every killed job whose log is in the mount.
 A rule that names the file's `writer` avoids it. `open steps::a_killed_loop_keeps_the_rows_of_tasks_that_also_wrote_another_file` marks this.
+
+Two more were seen, and have no test. A pipe that ends on another node's mount frees its inputs at once. And in `weir run A | weir run B`, A's inputs stay for good if B prints into a scratch file and removes it, which is a cost of following the pipe.

@@ -17,3 +17,5 @@ It stays listed, and reads still try it, so its sound bytes can be read and so c
 
 **Still open.** Damage inside a file is unknown until a read meets it, and that read gets `EIO`. Having `weir wait` read the bytes back was rejected: it would take hours for a night's folder, in a command that scripts run before each step, and says nothing of the next minute.
 `copies overflow::a_wait_fails_for_a_file_that_is_damaged_there` is marked as known to fail.
+
+Independent testing of the look at the overflow found the regression `wait-takes-5s-a-path-while-the-overflow-is-away`, which is repaired.

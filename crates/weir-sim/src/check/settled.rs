@@ -183,9 +183,10 @@ impl World {
             _ => false,
         };
         require(info.tally.committed == committed, || format!("{path} is miscounted"))?;
-        // A failed input that was taken away holds it, until a file commits under that name.
+        // A failed input that was taken away holds one under `after`, until a file commits under that name.
         let is_vacant = |name: &Name| listing.entries.iter().all(|(other, _)| other != name);
-        let is_held = info.work.held_for.is_some()
+        let is_held = area(path).0 == b"mid"
+            && info.work.held_for.is_some()
             && self.ledger.generations.values().any(|record| {
                 let mut names = record.names.iter().map(|(_, slot)| slot);
                 !matches!(record.fate, Some((true, _)))

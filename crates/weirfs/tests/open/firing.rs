@@ -154,3 +154,16 @@ fn a_second_writer_or_a_look_behind_a_link_gives_a_stores_reader_no_half() {
         known_bug("look-commits-half-a-stores-file", &*answer(reader), answers);
     }
 }
+
+#[test]
+fn a_directory_does_not_fire_with_a_failed_tasks_second_link() {
+    let rules =
+        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir scan; ln -s bad scan/a; ln -s bad scan/b; exit 1").fails();
+    cluster.task(0, "schedule", "touch ended").succeeds();
+    cluster.task(1, "w", "ln -sf good scan/a").succeeds();
+    let has_fired = cluster.task(2, "r", "ls scan").wait().status.success();
+    let answers = Answers { right: false, wrong: true };
+    known_bug("directory-fires-on-a-failed-attempts-link", has_fired, answers);
+}

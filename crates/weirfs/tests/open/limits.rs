@@ -25,3 +25,15 @@ fn a_lister_that_opens_its_folder_by_itself_waits_for_its_inputs() {
     cluster.task(0, "w", "echo > scan/b").succeeds();
     known_error("early-lister-gets-eio", &reader.wait(), "Input/output error");
 }
+
+#[test]
+fn gzip_reads_a_committed_input_before_its_writer_step_has_ended() {
+    let rules = "steps.w.tasks = 2
+        files = [{ path = 'raw/**', writer = 'w', readers = ['r'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir raw; echo sky | gzip > raw/1.gz").succeeds();
+    let mut reader = cluster.task(1, "r", "zcat raw/1.gz");
+    known_hang("zcat-waits-for-the-whole-writer-step", || reader.try_wait().is_some());
+    cluster.task(0, "w", "echo > raw/2").succeeds();
+    assert_eq!(reader.succeeds(), "sky\n");
+}

@@ -95,6 +95,16 @@ fn so_does_a_change_of_the_mode_or_time_of_a_backups_file() {
 }
 
 #[test]
+fn so_does_a_cut_of_a_backups_file_to_its_own_size() {
+    let cluster = restored(true);
+    cluster.shell(0, "truncate -s 2 out/a").succeeds();
+    assert_eq!(saved(&cluster, "out"), ["a: 1"]);
+    let answers = weir_testkit::Answers { right: 1, wrong: 0 };
+    let kept = set_aside(&cluster, "out/a").len();
+    weir_testkit::known_bug("chmod-after-a-restore-destroys-a-newer-result", kept, answers);
+}
+
+#[test]
 fn a_stores_copy_keeps_the_names_that_a_backup_lacks() {
     let cluster = restored_after("mkdir out/z; echo 1 > out/z/a", "echo 2 > out/z/b", true);
     assert_says(&cluster.weir(&["wait", "--saved", "out/z"]).fails(), "out/z/b");

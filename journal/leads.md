@@ -1,0 +1,26 @@
+# Leads that have not been followed
+
+Independent testing of 0.11.0's fixes saw each of these once, or found it by reading, and had no time to repeat it. Whoever repeats one gives it a file in [bugs](bugs/README.md), and takes it out of here.
+
+## Possible losses and wrong answers
+
+- `weir salvage --restore` gave 0 and left a store's freed chunk missing, where `install` had replaced it, or it had been rewritten, moved aside and moved back.
+- A running task gave 0 though an accepted loss had undone its `rm` or `rmdir`.
+- An output that was closed early freed a stream that its task read to the end later.
+- At a `weir down` with the level held at 11, an input was freed and its output failed. It looks like [a bug](bugs/down-frees-inputs-of-sealed-outputs.md) whose fix needs level 12.
+- An outside program's hold from tonight ended too soon, in a directory from before the last reset.
+- A store behind a link, with only a directory rule, reported chunks to come as missing.
+- With a hung overflow, `weir down --discard` gave 0 without emptying it.
+- `weir up` made an empty overflow folder below a bare mount point that `/etc/fstab` lists.
+
+## Possible hangs and needless errors
+
+- In dash, `weir run … > f; weir wait f` hung under `"exit"`. So did a reader behind a wrapper such as `timeout`.
+- Outside `weir run`, casacore's deep copy of an open table hung on its own `table.lock`.
+- With a hung overflow, `weir drain` had not ended after 25 s. By reading, a drain also refuses a worker whose file needs another close.
+- `rm` of a growing result waited 10 s for its writer's paused node, where it had taken 0.2 s.
+- A reader that started between a failed linking task and its retry by hand got `EIO`. So did other readers' listings after a store's reader had failed to add a file.
+- A line of `weir retries` named the mount of a drained node.
+- After lost, unsaved files in the overflow were deleted, status stayed unhealthy until a second `weir rm`.
+- `weir expect` was refused on an emptied, fired directory after `weir reset`.
+- `fstat` of a lock file that was created read-only and then unlinked gave `EIO`.
