@@ -41,6 +41,8 @@ pub struct Usage {
     pub memory_bytes: u64,
     /// In use by bytes that are nowhere else on this node and cannot be dropped.
     pub kept_memory_bytes: u64,
+    /// The part of that which holds nothing, and is left empty to make up for the heap.
+    pub withheld_bytes: u64,
     /// The allowance.
     pub spill_cap_bytes: u64,
     /// The allowance, or less while the disk is full or failing.
@@ -209,6 +211,7 @@ impl Store {
             memory_cap_bytes: budget.memory_bytes as u64,
             memory_bytes: (budget.memory_bytes - free_bytes) as u64,
             kept_memory_bytes: budget.kept_memory_bytes.load(Relaxed),
+            withheld_bytes: self.0.shared.withheld_bytes.load(Relaxed) as u64,
             spill_cap_bytes: disk.allowance_bytes,
             spill_limit_bytes: budget.spill_limit_bytes.load(Relaxed),
             spill_bytes: budget.spilled_bytes.load(Relaxed),

@@ -30,7 +30,7 @@ impl Server {
         let (network, catalog) = (self.node.traffic(), self.node.footprint());
         let usage = Usage {
             memory_bytes: store.memory_bytes,
-            kept_memory_bytes: store.kept_memory_bytes,
+            kept_memory_bytes: store.kept_memory_bytes.saturating_sub(store.withheld_bytes),
             memory_limit_bytes: store.memory_cap_bytes,
             spill_bytes: store.spill_bytes,
             overflow_part_bytes: self.node.overflow_part_bytes(),
