@@ -12,20 +12,27 @@ While the fixes of 0.11.0 were made, the whole suite ran three times on 32 cores
 | Four in `faults crashes`, four in `faults network`, one in `faults remnants`, and `pjdfstest` | They failed only in the run whose load reached 540, most by a time limit, and passed before and after it. Overload is the likely cause, and none was traced further |
 
 The audit's suspects were read too. Two tests that released a port and used it later now reserve one, and a cluster keeps its ports while it is down. The shelf's test no longer goes by descriptors' numbers,
-a test of signals waits until its read has begun, and two workloads have seeds. The suspects have not yet been repeated by themselves.
+a test of signals waits until its read has begun, and two workloads have seeds.
 
 ## In a build that is not optimised
 
-`rm_removes_a_tree_and_frees_its_bytes` fails there. The larger program passes its allowance, so the busiest server withholds memory, which counts as kept. `a_queue_of_mkdirs_ends_within_five_seconds` has failed there too, beside other tests.
+`a_queue_of_mkdirs_ends_within_five_seconds` has failed there, beside other tests.
 
 ## A shelf's test that could not go on
 
 `handles shelf::old_kernels::an_ordinary_user_takes_files_and_they_are_freed` waited out its 60 s once, in a whole suite at a load of about 60. It passed 40 of 40 alone.
 
 By reading, the fault is the test's. It opens files until one comes from the shelf. A file that comes through the mount, as all do while the shelf's lease of 250 ms has lapsed, stays off the shelf for that session. The test's own listings keep the session alive, so one bad pass left nothing to take.
-With its first 80 opens forced through the mount, the test failed in the same way. It now ends the session once it has tried every name, and then passes that case too. Its assertions and its limit are unchanged.
+With its first 80 opens forced through the mount, the test failed in the same way. It now ends the session once it has tried every name, and then passes that case too. Its assertions and its limit are unchanged. An independent reading found it slightly less strict, since a later session may now give the file.
 
 ## The tests that were suspected by reading
 
 An audit ranked fifteen tests as likely to fail now and then. Eleven of them, and three others with a history, each passed ten runs in a row at loads of 30 to 110. The other four run alone, and were not repeated.
 Two faults were seen by reading and remain: the shelf's tests give a speed-up only 15 s, and `files_that_are_kept_for_a_minute…` gives the disks only 3 s.
+
+## Two more at a load of 140
+
+`rm_removes_a_tree_and_frees_its_bytes` found [a wrong figure in status](bugs/status-counts-empty-memory-as-kept.md).
+
+`slurm::the_example_runs_a_night` found an empty folder and a dead link on the host that had run `weir down --discard`. By reading, that command and the job's agent both clear up there. The command put the mount's link back just after the agent had removed it, so the folder could not go.
+The agent now clears up twice. That order was not forced, so the cause is not proven, and the change has no test of its own.

@@ -61,7 +61,8 @@ impl Stay {
                 local::clear_here(cluster, &nodes, false).await?;
             }
         }
-        self.nodes.iter().for_each(remove_folders);
+        // `weir down` on this host may put a mount's link back once, between its removal and its folder's.
+        self.nodes.iter().chain(&self.nodes).for_each(remove_folders);
         Ok(())
     }
 
