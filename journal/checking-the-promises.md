@@ -523,6 +523,11 @@ The server that stopped was being starved. It did so in good order, as it does f
 | A test's cluster could live for 600 s | No, so it has 400 s again. The slowest of 2,053 tests took 189 s on a crowded host |
 | `a_jobs_log_does_not_keep_the_inputs_of_its_tasks` gained `2>&3` | No, but the old form demands [a loss](bugs/loop-into-one-file-frees-inputs-before-its-output.md). A new test without it passes more inputs than the cluster holds, and names the two that stay |
 
+## A check of 0.11.0's fixes
+
+On 185b16f7, beside the whole suite, the outside check ran for ten minutes with seed 380914 and weir's defaults: 23 faults and 84,151 tasks. Only `dirlock` was broken, 51 times. It caught all 126 lies that found a place.
+That run was the first to demand that a synced file is on disk at its commit, with no 30 s of slack. Not every kind of fault fitted in it.
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.

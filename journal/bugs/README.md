@@ -836,6 +836,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [zcat-waits-for-the-whole-writer-step](zcat-waits-for-the-whole-writer-step.md) **(open)** | `zcat` of one committed input waits for its whole writer step |  |
 | [wait-for-a-ruled-folder-fails-as-its-retry-starts](wait-for-a-ruled-folder-fails-as-its-retry-starts.md) **(open)** | `weir wait` on a ruled folder fails as a retry starts |  |
 | [status-counts-empty-memory-as-kept](status-counts-empty-memory-as-kept.md) | Status counted empty memory as file bytes |  |
+| [retries-line-refuses-a-scripts-log](retries-line-refuses-a-scripts-log.md) **(open)** | A retry's line refuses for a script's log outside the mount | `retries-fail-after-drain` |
 | [early-lister-gets-eio](early-lister-gets-eio.md) **(open)** | A program that opens a folder of inputs by itself gets `EIO` |  |
 | [unknown-archiver-packs-a-part-before-6.6](unknown-archiver-packs-a-part-before-6.6.md) **(open)** | Before Linux 6.6, an unknown archiver packs part of a growing file |  |
 | [hidden-calls-can-be-misplaced](hidden-calls-can-be-misplaced.md) **(open)** | Two kinds of call that the server cannot see can be misplaced |  |
