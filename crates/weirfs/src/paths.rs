@@ -91,16 +91,6 @@ pub fn show(path: &Name) -> String {
     if path.is_empty() { ".".into() } else { path.to_string() }
 }
 
-/// Where an absolute path leads, or will once its missing folders are made.
-pub fn real(path: &Path) -> PathBuf {
-    let resolved =
-        |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
-    path.ancestors()
-        .find_map(resolved)
-        .and_then(|real| without_dots(&real))
-        .unwrap_or_else(|| path.into())
-}
-
 fn without_dots(path: &Path) -> Option<PathBuf> {
     let mut plain = PathBuf::new();
     for component in path.components() {

@@ -1,7 +1,10 @@
 //! Reading a pipeline file, for every command.
 
 use std::collections::HashMap;
-use std::path::Path;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result, bail};
 use miette::Report;
@@ -9,7 +12,7 @@ use weir_core::Racks;
 use weir_net::NodeSpec;
 use weir_rules::Pipeline;
 
-use crate::paths::{self, Mounts};
+use crate::paths::Mounts;
 use crate::shared_disk::with_limit;
 use crate::text;
 
@@ -24,14 +27,19 @@ pub fn for_servers(file: &Path, mounts: &Mounts) -> Result<String> {
         let absolute = std::path::absolute(&save_to).context("cannot tell where save_to is")?;
         // A folder that hangs is known by its name alone.
         let folder = folders.entry(absolute.clone()).or_insert_with(|| {
-            let path = absolute.clone();
-            let real = (!is_alone).then(|| with_limit(move |_| Ok(paths::real(&path))).ok());
+            let real = (!is_alone).then(|| real_folder(absolute.clone()));
             real.flatten().unwrap_or(absolute.clone())
         });
         let absolute = spellings.entry(folder.clone()).or_insert(absolute);
         *save_to = absolute.to_str().context("the path of save_to must be UTF-8")?.to_owned();
     }
     Ok(pipeline.to_toml())
+}
+
+/// Another process follows the links, since one with a thread in a disk that hangs may be unable to end.
+fn real_folder(path: PathBuf) -> Option<PathBuf> {
+    let found = with_limit(|_| Command::new("realpath").args(["-mz", "--"]).arg(path).output());
+    Some(OsStr::from_bytes(found.ok()?.stdout.strip_suffix(b"\0")?).into())
 }
 
 /// The first few lines to change in `rules`, which an earlier release has stored in a cluster's folder.

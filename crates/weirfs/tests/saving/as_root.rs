@@ -124,10 +124,12 @@ fn a_disk_that_the_host_lists_is_missed_though_it_has_never_been_seen() {
     assert_eq!(with_mounts(line).succeeds(), "a\n");
 }
 
+/// A thread that looks up a name behind another, which hangs there, cannot even be killed.
 #[test]
 fn rules_are_applied_while_an_archive_hangs() {
     let line = r#"mkdir disk; up
         exec 9<>/dev/fuse; mount -i -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 hung disk
+        stat disk/results >/dev/null 2>&1 9>&- & until grep -q '^State:.D' /proc/$!/status; do sleep 0.01; done
         echo 'files = [{ path = "a", save_to = "other" }, { path = "b", save_to = "disk/results" }]' > new.toml
         for rules in rules.toml new.toml; do timeout -s KILL 20 $WEIR apply $rules >&2 9>&-; done
         write a; $WEIR wait --saved a; ls other"#;
