@@ -65,12 +65,13 @@ The simulator's check changed three times with the last fixes, and marked tests 
 
 | Test or check | Change |
 |---|---|
-| The simulator's "has not fired" | It follows [the hold for a failed member](bugs/taking-a-failed-member-away-erases-its-failure.md), and needs both the shard's hold and the ledger's evidence. **It is less strict than that fix needs:** the evidence is any `.vis` file that was never seen committed and whose name there is vacant, whether or not it failed there. At first it was also accepted under count and `"exit"` rules, and now only under `after` |
-| The simulator's "is no longer fired" | It counts `BeginReplacing` as a drop, since [`rmdir` now sends that](bugs/dead-nodes-rmdir-takes-effect-later.md). The view must still say that the directory is gone. **It is slightly less strict:** a request that is later undone by a thaw excuses that too |
+| The simulator's "has not fired" | It follows [the hold for a failed member](bugs/taking-a-failed-member-away-erases-its-failure.md), and needs both the shard's hold and the ledger's evidence. The evidence is a `.vis` file that was given up or lost its node, and that some request may have taken from its vacant name there. For a while any uncommitted file would do, and at first also under count and `"exit"` rules |
+| The simulator's "is no longer fired" | It counts `BeginReplacing` as a drop, since [`rmdir` now sends that](bugs/dead-nodes-rmdir-takes-effect-later.md). The view must still say that the directory is gone. A request that its node has called off excuses nothing, though it did for a while |
 | The simulator's check of holders | It is stricter: no disaster excuses a last copy that weir itself discarded |
-| `a_drain_lets_a_file_have_its_last_close` | Its rule now names a writer, and it demands that other steps are refused. **Less is covered:** a rule with no `writer`, which has its own branch in the fix |
+| `a_drain_lets_a_file_have_its_last_close` | Its rule now names a writer, and it demands that other steps are refused. `a_drain_lets_any_step_close_a_file_whose_rule_names_no_writer` has the old rule |
 | `an_unlocked_part_of_a_range_is_free_for_other_nodes` | `only_what_is_left_of_a_range_keeps_other_nodes_out` demands more. It unlocks the middle of the range, where this unlocked its start |
 | `a_flag_that_is_written_again_for_a_freed_input_keeps_its_image` | **It is less strict:** its successor expects `EIO` until `weir salvage --restore` brings the outputs back, where it demanded that the image stays committed. The command that opens no input has a new marked test |
+| `an_ordinary_user_takes_files_and_they_are_freed` | It [could starve itself](failures-under-load.md#a-shelfs-test-that-could-not-go-on), and now ends its session once it has tried every name. **It is slightly less strict:** a later session may give the file |
 | `the_stores_are_the_parents_to_check` | It demanded the half-made mapping, and now marks that as [a bug](bugs/killed-mapping-writer-commits.md) |
 
 ## Marked tests

@@ -113,7 +113,8 @@ struct Dir {
     fired: Option<Ticket>,
     /// What had been answered by then came before its firing.
     unfired: Option<Ticket>,
-    drops: Vec<Ticket>,
+    /// The requests that may drop it, each with the incarnation that may yet call it off.
+    drops: Vec<(Ticket, Option<Incarnation>)>,
 }
 
 struct Record {
@@ -189,8 +190,16 @@ impl Ledger {
                 (record.path, record.has_maker) = (path.clone(), maker.is_some());
                 record.is_late = self.has_succeeded;
             }
-            ShardOp::DropDir { dir } => self.dirs.entry(*dir).or_default().drops.push(ticket),
-            ShardOp::BeginReplacing(it) => self.dirs.entry(it.dir).or_default().drops.push(ticket),
+            ShardOp::DropDir { dir } => {
+                self.dirs.entry(*dir).or_default().drops.push((ticket, None))
+            }
+            ShardOp::BeginReplacing(it) => {
+                self.dirs.entry(it.dir).or_default().drops.push((ticket, Some(it.by)))
+            }
+            &ShardOp::EndReplacing { dir, by, is_replaced: false } => {
+                let drops = &mut self.dirs.entry(dir).or_default().drops;
+                drops.iter().rposition(|it| it.1 == Some(by)).map(|at| drops.remove(at));
+            }
             ShardOp::Expect { dir, files } => {
                 let lowest = &mut self.dirs.entry(*dir).or_default().lowest_expected;
                 *lowest = Some(lowest.map_or(*files, |lowest| lowest.min(*files)));

@@ -187,11 +187,19 @@ impl World {
         let is_vacant = |name: &Name| listing.entries.iter().all(|(other, _)| other != name);
         let is_held = area(path).0 == b"mid"
             && info.work.held_for.is_some()
-            && self.ledger.generations.values().any(|record| {
-                let mut names = record.names.iter().map(|(_, slot)| slot);
-                !matches!(record.fate, Some((true, _)))
-                    && names
-                        .any(|(at, name)| *at == dir && name.ends_with(b".vis") && is_vacant(name))
+            && self.ledger.generations.iter().any(|(&id, record)| {
+                let may_have_failed = record.is_given_up
+                    || self.serving_as(id.home.node()) != Some(id.home)
+                    || self.ledger.removed.contains(&id.home.node());
+                let was_taken = |slot @ (at, name): &(DirId, Name)| {
+                    *at == dir
+                        && name.ends_with(b".vis")
+                        && is_vacant(name)
+                        && self.ledger.may_have_left(slot, id)
+                };
+                may_have_failed
+                    && !record.is_committed()
+                    && record.names.iter().any(|(_, slot)| was_taken(slot))
             });
         require(info.fired || is_held || !(is_met && is_quiet), || format!("{path} has not fired"))
     }

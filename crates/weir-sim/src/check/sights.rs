@@ -83,7 +83,7 @@ impl World {
         let has_fired = view.info().fired;
         let had_fired = std::mem::replace(&mut sight.has_fired, has_fired);
         let mut drops = ledger.dirs.get(&dir).into_iter().flat_map(|dir| &dir.drops);
-        let may_be_dropped = drops.any(|ticket| !ledger.asks[ticket.0].is_refused);
+        let may_be_dropped = drops.any(|(ticket, _)| !ledger.asks[ticket.0].is_refused);
         if had_fired && !has_fired && (view.info().exists || !may_be_dropped) {
             ledger.forgot("views", format!("{} is no longer fired", at(&Name::default())));
         }

@@ -121,6 +121,18 @@ fn a_drain_lets_a_file_have_its_last_close() {
 }
 
 #[test]
+fn a_drain_lets_any_step_close_a_file_whose_rule_names_no_writer() {
+    let rules = "files = [{ path = 'table', commit.closes = 2 }]";
+    let cluster = Cluster::builder(WEIR, rules).nodes(4).start();
+    named(&cluster, 3, "fill", "1", "echo 1 >>table").succeeds();
+    let drain = cluster.spawn_weir(&["drain", "n4"]);
+    weir_testkit::wait_until("the drain to wait", || drain.stderr().contains("1 growing file"));
+    named(&cluster, 3, "other", "2", "echo 2 >>table").succeeds();
+    drain.succeeds();
+    assert_eq!(cluster.task(0, "read", "cat table").succeeds(), "1\n2\n");
+}
+
+#[test]
 fn a_drain_takes_the_files_that_the_last_user_of_its_closed_mount_leaves() {
     use weir_testkit::tasks::{paused, python, resumed};
     let cluster = Cluster::builder(WEIR, "").nodes(4).start();
