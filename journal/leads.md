@@ -8,7 +8,6 @@ Independent testing of 0.11.0's fixes saw each of these once, or found it by rea
 - A running task gave 0 though an accepted loss had undone its `rm` or `rmdir`.
 - An output that was closed early freed a stream that its task read to the end later.
 - At a `weir down` with the level held at 11, an input was freed and its output failed. It looks like [a bug](bugs/down-frees-inputs-of-sealed-outputs.md) whose fix needs level 12.
-- An outside program's hold from tonight ended too soon, in a directory from before the last reset.
 - A store behind a link, with only a directory rule, reported chunks to come as missing.
 - With a hung overflow, `weir down --discard` gave 0 without emptying it.
 - `weir up` made an empty overflow folder below a bare mount point that `/etc/fstab` lists.

@@ -781,6 +781,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [success-speaks-for-later-tasks](success-speaks-for-later-tasks.md) **(open)** | A step's success spoke for tasks that came after it | `second-night-gets-half-a-listing`, `finished-step-hides-a-failed-repeat` |
 | [synced-cut-in-a-hole-is-undone](synced-cut-in-a-hole-is-undone.md) | A crash undid a synced truncation inside a hole | `synced-truncation-in-a-hole-is-undone` |
 | [taking-a-failed-member-away-erases-its-failure](taking-a-failed-member-away-erases-its-failure.md) **(open)** | Taking a failed member away erased its failure | `retrys-rm-fires-a-short-directory`, `clean-retry-empties-a-fired-directory`, `rename-above-forgets-a-missing-member`, `removed-draft-holds-a-whole-scan` |
+| [tonights-hold-passes-for-an-old-one](tonights-hold-passes-for-an-old-one.md) | An outside program's hold from tonight passed for an old one |  |
 | [task-by-hand-is-half-an-attempt](task-by-hand-is-half-an-attempt.md) | A task that was run by hand was only half known to the queue | `failed-repeat-of-a-match-keeps-its-success`, `retries-line-has-its-match-done-twice`, `write-off-leaves-a-workers-step-troubled`, `long-matchs-retry-line-is-refused`, `failed-task-by-hand-runs-a-removed-match` |
 | [task-commits-files-before-it-fails-for-another](task-commits-files-before-it-fails-for-another.md) | A task committed its files, and then failed for another one | `clean-retry-appends-twice-after-a-125`, `failed-tasks-redirected-output-commits` |
 | [two-files-get-one-inode](two-files-get-one-inode.md) **(open)** | Two files got one inode, and a write to one changed the other |  |

@@ -10,12 +10,15 @@ Each attempt linked its chunk into a scan and then checked it. One was given up,
 
 **Cost.** A task that runs all night and makes its flags as links must give their names `commit = "close"`.
 
-**Other members.** A directory also fired with a failed task's link that was no flag, or with a folder that such a task had moved in. A task that fails now holds each unfired `after` directory in which it leaves one,
-as a failed file that was taken away does. It costs such a task a request for each of those directories, and a note of level 12.
+**Other members.** A directory also fired with a failed task's link that was no flag, or with a folder that such a task had moved in. The first fix had the failing task name one such member of each unfired `after` directory.
+That missed a task that was lost with its node. Independent testing also found that replacing the named link fired the directory with the others (`one-relink-fires-a-failed-tasks-other-links`). By reading, a `chmod` or `touch` of it did too.
 
-**What remains.** It still fires if the task fails only afterwards, or is lost with its node, which `open firing` shows.
-A hold for each link while its task runs would cover both, but a task that links scans all night would then fire none.
+Now the shard is told of each such member as it comes, with its task and node. That task's failure, or that node's retirement, turns them all into holds, as for a failed file that was taken away.
 
-**Test.** `firing flags::a_link_is_no_flag_until_its_task_has_succeeded` and `members::a_failed_tasks_link_or_folder_holds_its_directory_until_its_retry_has_succeeded`.
+**Its cost.** One more entry in the log for each such member, one for each of those directories at the task's end, and two notes of level 12.
 
-Independent testing of the hold found `one-relink-fires-a-failed-tasks-other-links`: it names one link for each directory, so replacing that one fires the directory with the others. That is open, and `open firing::a_directory_does_not_fire_with_a_failed_tasks_second_link` marks it.
+**What remains.** It still fires if the task fails only afterwards, or before its node is known to be lost, which `open firing` shows.
+Only a hold while the task runs would cover that, and a task that links scans all night would then fire none. Where a file rule gives the link's name a `writer`, its reader is safe, since it follows the link only after that task's success.
+
+**Test.** `firing flags::a_link_is_no_flag_until_its_task_has_succeeded`, and in `firing members`: `a_failed_tasks_link_or_folder_holds_its_directory_until_its_retry_has_succeeded`,
+`each_link_and_folder_of_a_failed_task_holds_its_directory_until_it_is_replaced` and `a_link_holds_its_directory_if_its_task_is_lost_with_its_node`.

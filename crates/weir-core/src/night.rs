@@ -7,7 +7,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use weir_rules::DirRule;
 
-use crate::{Attempt, DirInfo, Filler, Generation, Name, Roster, StepState};
+use crate::{Attempt, DirInfo, Filler, Generation, Incarnation, Name, Roster, StepState};
 
 /// Stands for every step. No step has this name.
 pub(crate) const ALL_STEPS: &str = "";
@@ -112,8 +112,18 @@ pub enum Note {
     /// See [`Lineage`]. Both need [`Level::SETTLED`](crate::Level::SETTLED).
     Shared,
     Remade(Remake),
-    /// The task that has brought this member, which is no file, has failed. It needs the same level.
-    FailedMember(Name, Attempt),
+    /// A task on `node` has brought this member, which is no file. It holds the directory if that task fails, or
+    /// is lost with its node. This and the next need the same level.
+    Brought {
+        name: Name,
+        inode: u64,
+        by: Attempt,
+        node: Incarnation,
+    },
+    BringerEnded {
+        by: Attempt,
+        is_well: bool,
+    },
 }
 
 impl DirInfo {

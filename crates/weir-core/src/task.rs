@@ -311,8 +311,15 @@ impl Signature {
 }
 
 impl Attempt {
-    /// Stands for a program outside `weir run`, which never succeeds.
-    pub const NOBODY: Self = Self { key: 0, number: 0, step: 0 };
+    /// Stands for a program outside `weir run`, which never succeeds. It has no number, so the clock dates it.
+    pub(crate) fn nobody(at_ns: i64) -> Self {
+        Self { key: 0, number: at_ns as u64, step: 0 }
+    }
+
+    /// When the program wrote, if this stands for one outside `weir run`.
+    pub fn nobodys_time_ns(self) -> Option<i64> {
+        ((self.key, self.step) == (0, 0)).then_some(self.number as i64)
+    }
 
     pub fn is_of(self, step: &str) -> bool {
         self.step == digest(0, [step.as_bytes()])

@@ -39,6 +39,8 @@ impl Request {
                     _,
                     Note::NewNight { .. }
                     | Note::Mended(_)
+                    | Note::Brought { .. }
+                    | Note::BringerEnded { .. }
                     | Note::Filling(_)
                     | Note::Filled { .. },
                 ),

@@ -7,7 +7,7 @@ use weir_rules::{DirCommit, DirRule, Pipeline};
 
 use super::{Dir, Shard};
 use crate::output::Output;
-use crate::{Attempt, DirId, Entry, Name, Note, State, Tally, digest};
+use crate::{Attempt, DirId, Entry, Incarnation, Name, Note, State, Tally, digest};
 
 /// Members, by the digests of their names.
 #[derive(Default, Serialize, Deserialize)]
@@ -16,13 +16,31 @@ pub(super) struct Vacancies {
     removed: BTreeSet<u64>,
     /// Those that the writer step has removed, or is about to. Without them the set is short.
     vacated: BTreeSet<u64>,
-    /// Those that had failed when they were taken away before the firing, each with its task.
-    #[serde(
-        default,
-        deserialize_with = "crate::added",
-        skip_serializing_if = "BTreeMap::is_empty"
-    )]
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Holds::are_none")]
+    holds: Holds,
+}
+
+/// The members that keep an `after` directory from firing, or may yet, each with its task.
+#[derive(Default, Serialize, Deserialize)]
+struct Holds {
+    /// Those that had failed when they were taken away, and those that a failed task has brought.
     failed: BTreeMap<u64, Attempt>,
+    /// Those that a running task has [brought](Note::Brought), with its node.
+    brought: BTreeMap<u64, (Attempt, Incarnation)>,
+}
+
+impl Holds {
+    fn are_none(&self) -> bool {
+        self.failed.is_empty() && self.brought.is_empty()
+    }
+
+    /// False if none of the bringers `has_failed`.
+    fn fail(&mut self, has_failed: impl Fn(Attempt, Incarnation) -> bool) -> bool {
+        let before = self.brought.len();
+        let failed = self.brought.extract_if(.., |_, &mut (task, node)| has_failed(task, node));
+        self.failed.extend(failed.map(|(name, (task, _))| (name, task)));
+        self.brought.len() != before
+    }
 }
 
 impl Shard {
@@ -43,14 +61,20 @@ impl Shard {
             }
             Note::Vacating(_) => {}
             Note::Mended(number) => {
-                dir.vacancies.failed.retain(|_, task| task.number != number);
+                dir.vacancies.holds.failed.retain(|_, task| task.number != number);
                 let remake = dir.info.times.lineage.remake.take_if(|it| it.by.number == number);
                 remake.inspect(|it| dir.info.made_at = dir.info.made_at.min(it.made_at));
             }
-            Note::FailedMember(name, task) if !dir.info.fired && dir.entries.contains(&name) => {
-                dir.vacancies.failed.insert(digest(0, [&name[..]]), task);
+            Note::Brought { name, inode, by, node } => {
+                if !dir.info.fired && dir.entries.get(&name).is_some_and(|it| it.inode == inode) {
+                    dir.vacancies.holds.brought.insert(digest(0, [&name[..]]), (by, node));
+                }
             }
-            Note::FailedMember(..) => {}
+            Note::BringerEnded { by, is_well } => {
+                let holds = &mut dir.vacancies.holds;
+                holds.fail(|task, _| task == by && !is_well && !dir.info.fired);
+                holds.brought.retain(|_, (task, _)| *task != by);
+            }
             Note::Shared => dir.info.times.lineage.is_shared = true,
             Note::Remade(remake) => dir.info.times.lineage.remake = Some(Box::new(remake)),
             Note::NewNight { began, written_at } => {
@@ -75,6 +99,18 @@ impl Shard {
             }
         }
         self.touched.push(id);
+    }
+
+    /// Holds the directories into which the tasks of retired nodes have brought members.
+    pub(super) fn fail_lost_bringers(&mut self) {
+        let mut dirs = std::mem::take(&mut self.dirs);
+        for (&id, Dir { vacancies: Vacancies { holds, .. }, info, .. }) in &mut dirs {
+            if holds.fail(|_, node| !info.fired && self.is_retired(node)) {
+                self.touched.push(id);
+            }
+            holds.brought.retain(|_, &mut (_, node)| !self.is_retired(node));
+        }
+        self.dirs = dirs;
     }
 
     /// Comes with each name that is made, removed or renamed in a directory.
@@ -115,10 +151,19 @@ impl Dir {
         old: Option<&Entry>,
         new: Option<&Entry>,
     ) {
-        let (Vacancies { removed, vacated, failed }, info) = (&mut self.vacancies, &mut self.info);
+        let Vacancies { removed, vacated, holds: Holds { failed, brought } } = &mut self.vacancies;
+        let info = &mut self.info;
         let path = || info.path.join(name);
         let is_readers = |task: Attempt| pipeline.lets_reader_add(&path(), |step| task.is_of(step));
         let name = || digest(0, [&name[..]]);
+        // A link or a folder that only gets other attributes is still its bringer's.
+        if old.zip(new).is_some_and(|(old, new)| new.file().is_none() && old.inode == new.inode) {
+            return;
+        }
+        if !brought.is_empty() {
+            brought.remove(&name());
+        }
+        let written_ns = old.map_or(0, |it| it.meta.ctime_ns);
         let Some(new) = new else {
             match old.and_then(Entry::file).map(|file| &file.current) {
                 Some(old) if !matches!(old.state, State::Failed(_)) => {}
@@ -126,7 +171,8 @@ impl Dir {
                 Some(_) if info.fired => _ = vacated.insert(name()),
                 Some(old) => {
                     // No success ends a hold for a program outside `weir run`, so its name must be no draft's.
-                    let nobody = || pipeline.singles_out_input(&path()).then_some(Attempt::NOBODY);
+                    let nobody =
+                        || pipeline.singles_out_input(&path()).then(|| Attempt::nobody(written_ns));
                     failed.extend(old.failed_attempt().or_else(nobody).map(|task| (name(), task)));
                 }
                 None => {}
@@ -147,14 +193,14 @@ impl Dir {
 
     /// As for a member that can never come back, since none has the empty name.
     pub(super) fn hold_for(&mut self, maker: Attempt) {
-        self.vacancies.failed.insert(digest(0, [&b""[..]]), maker);
+        self.vacancies.holds.failed.insert(digest(0, [&b""[..]]), maker);
     }
 
     /// See [`Work::held_for`](crate::Work::held_for). The other rules are not met without such a member.
     pub(super) fn held_for(&self, rule: Option<&DirRule>) -> Option<Attempt> {
         let waits = !self.info.fired && self.info.expected_files.is_none();
         let is_after = rule.is_some_and(|rule| matches!(rule.commit, DirCommit::After(_)));
-        self.vacancies.failed.values().next().copied().filter(|_| waits && is_after)
+        self.vacancies.holds.failed.values().next().copied().filter(|_| waits && is_after)
     }
 
     /// Follows a member's name as it comes or goes.
@@ -175,7 +221,7 @@ impl Dir {
     /// The operator has settled for the members that are left.
     pub(super) fn excuse_missing(&mut self) {
         self.vacancies.vacated.clear();
-        self.vacancies.failed.clear();
+        self.vacancies.holds.failed.clear();
         self.info.work.missing = 0;
     }
 }

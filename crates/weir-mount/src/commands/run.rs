@@ -297,10 +297,12 @@ impl Task {
         if bars_leftovers {
             self.state.gate.shut().await;
         }
-        if let Some(attempt) = self.state.identity.attempt.filter(|_| !report.ok) {
-            drop(
-                self.while_member(Box::pin(self.state.brought.hold(&self.fs.node, attempt))).await,
-            );
+        let end_brought = |is_well| {
+            let ended = self.state.brought.end(&self.fs.node, self.state.identity.attempt, is_well);
+            self.while_member(Box::pin(ended.map(Ok)))
+        };
+        if !report.ok {
+            drop(end_brought(false).await);
         }
         if let Some(work) = work.filter(|_| !report.ok) {
             drop(self.while_member(Box::pin(work.spared.failed(&self.fs.node))).await);
@@ -323,6 +325,7 @@ impl Task {
         {
             (report.ok, report.cause) = (false, Some(cause));
         }
+        drop(end_brought(report.ok).await);
         if let Some(work) = work.filter(|_| report.ok) {
             drop(self.while_member(Box::pin(work.spared.succeeded(&self.fs.node))).await);
         }

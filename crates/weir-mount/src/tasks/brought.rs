@@ -1,55 +1,55 @@
 //! The links and folders that a task has brought into directories under `after`. They cannot fail as its files
 //! do, so its failure holds those directories instead.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 
+use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use weir_core::{
-    Attempt, DirId, DirView, Entry, Kind, Level, Name, Note, Refusal, Request, ShardOp, Topic,
-};
+use weir_core::{Attempt, DirId, Entry, Kind, Level, Name, Note, Request, ShardOp};
 use weir_node::Node;
 use weir_node::awaiting::Place;
 use weir_rules::{DirCommit, FileCommit, Pipeline};
 
-/// Each directory, with the inode of the last folder that was moved there. A link names its own maker.
-#[derive(Default)]
-pub(crate) struct Brought(Mutex<HashMap<DirId, Option<u64>>>);
+const TOLD_AT_ONCE: usize = 64;
+
+/// The directories that have been told of one. `None` once the task has ended, though its daemons may go on.
+pub(crate) struct Brought(Mutex<Option<HashSet<DirId>>>);
+
+impl Default for Brought {
+    fn default() -> Self {
+        Self(Mutex::new(Some(HashSet::new())))
+    }
+}
 
 impl Brought {
-    /// Follows the making or the rename of a link, or the rename of a folder.
-    pub fn note(&self, pipeline: &Pipeline, place: &Place, entry: &Entry) {
-        if can_hold(pipeline, &place.path) {
-            let mut dirs = self.0.lock();
-            let folder = dirs.entry(place.dir).or_default();
-            *folder = matches!(entry.kind, Kind::Dir(_)).then_some(entry.inode).or(*folder);
+    /// What to tell its directory of an `entry` that the task `by` has made or moved, if anything.
+    pub fn note(&self, node: &Node, by: Attempt, place: &Place, entry: &Entry) -> Option<Note> {
+        let is_own = match &entry.kind {
+            Kind::Symlink(link) => link.maker == Some(by),
+            kind => matches!(kind, Kind::Dir(_)),
+        };
+        let pipeline = node.pipeline();
+        if !is_own || !can_hold(&pipeline, &place.path) {
+            return None;
         }
+        let (level, is_worked) = node.roster(|roster| (roster.level, roster.is_worked(by)));
+        // As for a flag, whose file would have committed already.
+        let is_final = !is_worked
+            && pipeline.file_rule(&place.path).is_some_and(|it| it.commit == FileCommit::Close);
+        let node = node.incarnation().filter(|_| level >= Level::SETTLED && !is_final)?;
+        self.0.lock().as_mut()?.insert(place.dir);
+        Some(Note::Brought { name: place.name.clone(), inode: entry.inode, by, node })
     }
 
-    /// Comes before the failure of `task` is logged.
-    pub async fn hold(&self, node: &Node, task: Attempt) -> Result<(), Refusal> {
-        let (dirs, pipeline) = (std::mem::take(&mut *self.0.lock()), node.pipeline());
-        let (level, is_worked) = node.roster(|roster| (roster.level, roster.is_worked(task)));
-        // As for a flag, whose file would have committed already.
-        let is_final = |path: &Name| {
-            !is_worked && pipeline.file_rule(path).is_some_and(|it| it.commit == FileCommit::Close)
+    /// Comes before the task's failure is logged, or after its success.
+    pub async fn end(&self, node: &Node, by: Option<Attempt>, is_well: bool) {
+        let Some((dirs, by)) = self.0.lock().take().zip(by) else { return };
+        // Only a retired node is refused, whose tasks count as lost.
+        let tell = |dir: DirId| async move {
+            let note = ShardOp::Note(dir, Note::BringerEnded { by, is_well });
+            drop(node.call(Request::Shard(dir.shard(), note)).await)
         };
-        for (dir, folder) in dirs.into_iter().filter(|_| level >= Level::SETTLED) {
-            let own_member = |view: &DirView| {
-                let info = Some(view.info()).filter(|info| !info.fired)?;
-                view.entries().find_map(|(name, entry)| {
-                    let is_own = Some(entry.inode) == folder
-                        || matches!(&entry.kind, Kind::Symlink(link) if link.maker == Some(task));
-                    let path = is_own.then(|| info.path.join(&name))?;
-                    (can_hold(&pipeline, &path) && !is_final(&path)).then_some(name)
-                })
-            };
-            node.sync(Topic::Dir(dir)).await;
-            if let Some(name) = node.look(dir, own_member).await {
-                let note = ShardOp::Note(dir, Note::FailedMember(name, task));
-                node.call(Request::Shard(dir.shard(), note)).await?;
-            }
-        }
-        Ok(())
+        stream::iter(dirs).for_each_concurrent(TOLD_AT_ONCE, tell).await;
     }
 }
 

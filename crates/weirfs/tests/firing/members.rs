@@ -148,3 +148,54 @@ fn a_failed_tasks_link_or_folder_holds_its_directory_until_its_retry_has_succeed
         cluster.task(1, "r", "ls scan").succeeds();
     }
 }
+
+const AFTER: &str =
+    "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
+
+#[test]
+fn each_link_and_folder_of_a_failed_task_holds_its_directory_until_it_is_replaced() {
+    let repairs = ["ln -sf good scan/a", "ln -sf good scan/b", "mkdir c; mv -T c scan/c"];
+    for last in 0..repairs.len() {
+        let cluster = Cluster::start(WEIR, AFTER);
+        let line = "mkdir scan c; ln -s bad scan/a; ln -s bad scan/b; mv c scan; exit 1";
+        cluster.task(0, "w", line).fails();
+        cluster.task(0, "schedule", "touch ended").succeeds();
+        for other in [1, 2] {
+            cluster.task(1, "w", repairs[(last + other) % repairs.len()]).succeeds();
+        }
+        cluster.shell(1, "touch -h scan/{a,b,c}; chmod 700 scan/c").succeeds();
+        cluster.task(2, "r", "ls scan").fails_with(EIO);
+        cluster.task(1, "w", repairs[last]).succeeds();
+        assert_eq!(cluster.task(2, "r", "ls scan").succeeds(), "a\nb\nc\n");
+    }
+}
+
+#[test]
+fn a_link_holds_its_directory_if_its_task_is_lost_with_its_node() {
+    let cluster = Cluster::start(WEIR, &AFTER.replace("'scan'", "'scan*'"));
+    named(&cluster, 2, "w", "done", "mkdir scan1 scan2; ln -s good scan1/a").succeeds();
+    let _lost = paused(named(&cluster, 2, "w", "lost", &format!("ln -s bad scan2/a; {PAUSE}")));
+    cluster.kill(2);
+    wait_until("the hold", || cluster.weir(&["why", "scan2"]).stdout.contains("has left a link"));
+    assert!(!cluster.weir(&["why", "scan1"]).stdout.contains("has left a link"));
+    cluster.task(0, "schedule", "touch ended").succeeds();
+    cluster.task(1, "r", "ls scan1").succeeds();
+    cluster.task(1, "r", "ls scan2").fails_with(EIO);
+    named(&cluster, 0, "w", "lost", "true").succeeds();
+    cluster.task(1, "r", "ls scan2").succeeds();
+}
+
+#[test]
+fn an_outside_programs_hold_from_tonight_lasts_in_a_directory_from_an_earlier_night() {
+    let rules = "files = [{ path = 'scan/*.vis', readers = ['r'] }]
+        directories = [{ path = 'scan', readers = ['r'], commit.after = 'done' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir scan").succeeds();
+    cluster.weir(&["reset"]).succeeds();
+    cluster.shell(0, "exec 3> scan/a.vis; kill -9 $$").fails();
+    cluster.wait_state(0, "scan/a.vis", "failed");
+    cluster.shell(0, "rm scan/a.vis; touch scan/b.vis done").succeeds();
+    cluster.task(1, "r", "ls scan").fails_with(EIO);
+    cluster.shell(0, "touch scan/a.vis").succeeds();
+    assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a.vis\nb.vis\n");
+}

@@ -3,16 +3,16 @@
 use crate::*;
 
 #[test]
-fn a_directory_does_not_fire_with_the_link_of_a_task_whose_node_was_lost() {
+fn a_directory_does_not_fire_with_the_link_of_a_task_that_fails_later() {
     let rules =
         "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
     let cluster = Cluster::start(WEIR, rules);
-    let _lost = paused(cluster.task(2, "w", &format!("mkdir scan; ln -s ../bad scan/a; {PAUSE}")));
-    cluster.kill(2);
-    wait_until("its task to be lost", || step(&cluster, "w").0 == "troubled");
+    let line = format!("mkdir scan; ln -s ../bad scan/a; {PAUSE}; exit 1");
+    let writer = paused(cluster.task(2, "w", &line));
     cluster.task(0, "schedule", "touch ended").succeeds();
-    let mut reader = cluster.task(1, "r", "echo scan/*");
+    let mut reader = cluster.task(1, "r", "ls scan");
     let status = poll(Duration::from_secs(60), || reader.try_wait()?.status.code());
+    resumed(writer).fails();
     let answers = Answers { right: false, wrong: true };
     known_bug("directory-fires-on-a-failed-attempts-link", status == Some(0), answers);
 }
@@ -153,17 +153,4 @@ fn a_second_writer_or_a_look_behind_a_link_gives_a_stores_reader_no_half() {
         let answers = Answers { right: "half rest", wrong: "half" };
         known_bug("look-commits-half-a-stores-file", &*answer(reader), answers);
     }
-}
-
-#[test]
-fn a_directory_does_not_fire_with_a_failed_tasks_second_link() {
-    let rules =
-        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "mkdir scan; ln -s bad scan/a; ln -s bad scan/b; exit 1").fails();
-    cluster.task(0, "schedule", "touch ended").succeeds();
-    cluster.task(1, "w", "ln -sf good scan/a").succeeds();
-    let has_fired = cluster.task(2, "r", "ls scan").wait().status.success();
-    let answers = Answers { right: false, wrong: true };
-    known_bug("directory-fires-on-a-failed-attempts-link", has_fired, answers);
 }

@@ -49,7 +49,7 @@ pub async fn end_old_holds(node: &Fs<impl Host>, dir: DirId) {
         let info = view.info();
         let (task, rule) = (info.work.held_for?, pipeline.dir_rule(&info.path)?);
         let DirCommit::After(flags) = &rule.commit else { return None };
-        let held_at = if task == Attempt::NOBODY { info.worked_at() } else { task.number };
+        let held_at = if task.nobodys_time_ns().is_some() { info.worked_at() } else { task.number };
         let is_empty =
             info.tally == Tally::default() && !view.entries().any(|(name, _)| rule.counts(&name));
         is_empty
@@ -57,8 +57,11 @@ pub async fn end_old_holds(node: &Fs<impl Host>, dir: DirId) {
     };
     while let Some((task, held_at, writer, flags)) = node.look(dir, cleared).await {
         node.sync(Topic::Roster).await;
-        let began = node.roster(|roster| roster.night_began(&writer.unwrap_or_default()));
-        if held_at >= began || Box::pin(are_committed(node, &flags)).await {
+        let writer = writer.unwrap_or_default();
+        let (began, dusk) = node.roster(|all| (all.night_began(&writer), all.dusk(Some(&writer))));
+        let is_since_dusk =
+            task.nobodys_time_ns().zip(dusk).is_some_and(|(at_ns, dusk)| at_ns >= dusk.at_ns);
+        if held_at >= began || is_since_dusk || Box::pin(are_committed(node, &flags)).await {
             return;
         }
         note(node, dir, Note::Mended(task.number)).await;
@@ -76,7 +79,7 @@ pub(super) async fn follow_remake(node: &Fs<impl Host>, dir: DirId, task: Attemp
 }
 
 async fn end_hold(node: &Fs<impl Host>, dir: DirId, task: Attempt) -> Result<(), Refusal> {
-    if task == Attempt::NOBODY {
+    if task.nobodys_time_ns().is_some() {
         return Err(Refusal::Invalid("it was no task".into()));
     }
     end_of(node, task).await?;

@@ -134,9 +134,15 @@ pub(crate) async fn dir_placed(call: &Call, place: &Place, dir: DirId) -> Result
 }
 
 /// Follows the logging of a link's name, or of a folder's new one.
-pub(crate) fn brought(call: &Call, place: &Place, entry: &Entry) {
-    if call.identity().attempt.is_some() && matches!(entry.kind, Kind::Symlink(_) | Kind::Dir(_)) {
-        call.process().task.brought.note(&call.fs.node.pipeline(), place, entry);
+pub(crate) async fn brought(call: &Call, place: &Place, entry: &Entry) {
+    let (node, brought) = (call.fs.node.clone(), &call.process().task.brought);
+    if let Some(note) = call.identity().attempt.and_then(|by| brought.note(&node, by, place, entry))
+    {
+        let request = Request::Shard(place.dir.shard(), ShardOp::Note(place.dir, note));
+        // Even if the caller is killed meanwhile, this must be logged, and ahead of its task's end.
+        let pass = call.pass(&place.path);
+        let told = call.fs.runtime.spawn(async move { drop((node.call(request).await, pass)) });
+        drop(call.wait(&place.path, Awaited::Cluster, told).await);
     }
 }
 

@@ -82,7 +82,7 @@ pub(crate) async fn symlink(call: &Call, parent: u64, name: Name, target: Name) 
     let link = ShardOp::Symlink { dir: place.dir, name, meta: new_meta(0o777), link };
     match call.change(&place, link).await? {
         Outcome::Entry(entry) => {
-            notes::brought(call, &place, &entry);
+            Box::pin(notes::brought(call, &place, &entry)).await;
             saving::made(call, &place, &entry).await?;
             Box::pin(notes::added(call, &place)).await?;
             Ok(found::found(call, place, &entry, parent))

@@ -76,7 +76,7 @@ pub(crate) async fn rename(
         remove::removed(call, &to, &replaced).await;
     }
     if from != to {
-        notes::brought(call, &to, &entry);
+        Box::pin(notes::brought(call, &to, &entry)).await;
         saving::moved(call, &from, &to, &entry, removal).await?;
     }
     if let Kind::Dir(dir) = entry.kind {
