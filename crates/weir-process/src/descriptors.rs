@@ -4,6 +4,8 @@
 
 pub mod flocks;
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
@@ -75,6 +77,19 @@ pub fn piped_from(pid: u32) -> Vec<(u32, PathBuf)> {
         }
     }
     found
+}
+
+/// The files that the rest of `pid`'s pipeline writes: its standard outputs, and what else it has open for writing,
+/// but for its standard errors and what `pid` has inherited too.
+pub fn written_after(pid: u32) -> BTreeSet<PathBuf> {
+    let (inherited, mut all) = (LazyCell::new(|| open_for_writing(pid)), BTreeSet::new());
+    for (later, output) in piped_from(pid) {
+        let is_log = |it: &PathBuf| {
+            inherited.contains(it) || is_standard_error(later, it.as_os_str().as_bytes())
+        };
+        all.extend(open_for_writing(later).into_iter().filter(|it| !is_log(it)).chain([output]));
+    }
+    all
 }
 
 /// Each descriptor's link in `/proc`, and where that leads.

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use weir_core::{Entry, Kind, Launch, Level, Name, Note, Request, ShardOp};
 use weir_node::{Node, Writer};
 use weir_process::descriptors::{
-    is_standard_error, is_standard_input, open_for_reading, piped_from,
+    is_standard_error, is_standard_input, open_for_reading, written_after,
 };
 use weir_rules::{DirCommit, DirRule, FileRule, Keep};
 
@@ -144,7 +144,7 @@ impl Redirected {
         // At level 11 a log cannot be guarded, and must still not fill the cluster.
         join_all(self.logs.iter().map(|it| guard(node, it))).await;
         let pid = self.pid;
-        for (_, path) in spawn_blocking(move || piped_from(pid)).await.unwrap_or_default() {
+        for path in spawn_blocking(move || written_after(pid)).await.unwrap_or_default() {
             let Some(path) = in_mounts(fs, &path) else { continue };
             self.others.extend(fs.growing_files.within(&path));
         }

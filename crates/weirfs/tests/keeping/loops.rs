@@ -115,3 +115,45 @@ fn a_workers_log_keeps_no_input_of_an_attempt_that_has_an_output() {
     let _job = paused(cluster.shell(1, &format!("exec 3>&1; {line}")));
     (1..=3).for_each(|nth| wait_freed(&cluster, &format!("raw/{nth}")));
 }
+
+#[test]
+fn a_match_whose_printed_row_is_lost_with_its_node_is_run_again() {
+    let cluster = with_inputs();
+    let work = |node| {
+        format!("$WEIR work --node {} --step cal --each 'raw/*' -- cat {{}}", cluster.name(node))
+    };
+    // The file is open before any attempt ends.
+    let _lost = cluster.shell(2, &format!("exec 3> rows; {} | cat >&3", work(2)));
+    wait_until("their successes", || {
+        cluster.weir(&["status"]).stdout.contains("\ncal ") && step(&cluster, "cal").1 == 3
+    });
+    cluster.kill(2);
+    cluster.wait_state(0, "rows", "failed");
+    end_step(&cluster, "ingest");
+    assert_eq!(cluster.shell(1, &work(1)).succeeds(), "sky\n".repeat(3));
+}
+
+#[test]
+fn an_input_stays_until_a_file_that_its_tasks_pipeline_has_opened_by_name_commits() {
+    for is_killed in [true, false] {
+        let cluster = with_inputs();
+        let end = if is_killed { "kill -9 $BASHPID" } else { "true" };
+        let (opened, rows) = ("$SCRATCH/opened", each(&cluster, ""));
+        let first = format!("until [ -e {opened} ]; do sleep 0.02; done; {rows}");
+        let last = format!("exec 3> all; touch {opened}; rows=$(cat); echo $rows >&3; {end}");
+        cluster.shell(1, &format!("{{ {first}; }} | {{ {last}; }}")).wait();
+        match is_killed {
+            true => assert!(stays(&cluster, "raw/1") && !is_freed(&cluster, "raw/3")),
+            false => wait_freed(&cluster, "raw/3"),
+        }
+    }
+}
+
+#[test]
+fn a_log_that_its_pipeline_has_only_inherited_or_has_for_errors_keeps_no_input() {
+    let cluster = with_inputs();
+    let rows = each(&cluster, "");
+    let line = format!("exec 3> log; {{ {rows}; {PAUSE}; }} | cat 2> errors");
+    let _job = paused(cluster.shell(1, &line));
+    (1..=3).for_each(|nth| wait_freed(&cluster, &format!("raw/{nth}")));
+}

@@ -138,28 +138,3 @@ fn a_new_flag_keeps_its_image_if_its_command_finds_no_input_to_open() {
         Answers { right: true, wrong: false },
     );
 }
-
-#[test]
-fn a_match_whose_printed_row_is_lost_with_its_node_is_run_again() {
-    let rules = "files = [{ path = 'raw*', writer = 'w', readers = ['r'], keep = 'until-read' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "echo sky >raw").succeeds();
-    let work = |node| {
-        format!("$WEIR work --node {} --step r --each 'raw*' -- cat {{}}", cluster.name(node))
-    };
-    let _lost = cluster.shell(2, &format!("{} | cat >rows", work(2)));
-    wait_until("its success", || {
-        cluster.state(0, "rows").is_some()
-            && cluster.weir(&["status"]).stdout.contains("\nr ")
-            && step(&cluster, "r").1 == 1
-    });
-    cluster.kill(2);
-    cluster.wait_state(0, "rows", "failed");
-    end_step(&cluster, "w");
-    let printed = cluster.shell(1, &work(1)).succeeds();
-    known_bug(
-        "printing-workers-lost-rows-end-in-success",
-        &*printed,
-        Answers { right: "sky\n", wrong: "" },
-    );
-}

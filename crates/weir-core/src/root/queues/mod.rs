@@ -146,17 +146,7 @@ impl Root {
                 self.steps.check_not_replaced(*task).map(|()| Event::Other)?
             }
             RootOp::Settle { task, succeeded: false, ending } => {
-                let done = self.steps.pledged(*task).and_then(|(step, launch)| {
-                    let (queue, key) = (self.queues.0.get(step)?, launch.key);
-                    let (step, path) = (step.clone(), launch.id.clone()?);
-                    (queue.is_settled && queue.done.contains_key(&key)).then_some(ByHand {
-                        step,
-                        key,
-                        path,
-                        task: *task,
-                        is_repeat: true,
-                    })
-                });
+                let done = self.done_for_now(*task);
                 done.map_or(Event::Other, |done| Event::TakenBack(done, ending.cause.clone()))
             }
             RootOp::EndTask { task, succeeded, ending } => {
@@ -185,6 +175,22 @@ impl Root {
             RootOp::Reset { steps } => Event::Reset(steps.clone()),
             _ => Event::Other,
         })
+    }
+
+    /// The match that counts as done for the provisional success of `task`.
+    fn done_for_now(&self, task: TaskId) -> Option<ByHand> {
+        let (step, launch) = self.steps.pledged(task)?;
+        let (queue, key) = (self.queues.0.get(step)?, launch.key);
+        let (step, path) = (step.clone(), launch.id.clone()?);
+        let is_done = queue.is_settled && queue.done.contains_key(&key);
+        is_done.then_some(ByHand { step, key, path, task, is_repeat: true })
+    }
+
+    fn take_back(&mut self, done: ByHand, cause: String, version: u64) {
+        let (key, attempts) = (done.key, self.roster.rules.pipeline.attempts(&done.step));
+        if let Some(queue) = self.queues.claim_by_hand(done, version) {
+            queue.fail(key, cause, AttemptEnd::default(), attempts);
+        }
     }
 
     fn check_claim(&self, step: &str, launch: &Launch, task: TaskId) -> Result<(), Refusal> {
@@ -233,12 +239,7 @@ impl Root {
                 }
             }
             Event::StartsByHand(by_hand) => _ = self.queues.claim_by_hand(by_hand, output.version),
-            Event::TakenBack(by_hand, cause) => {
-                let (key, attempts) = (by_hand.key, pipeline.attempts(&by_hand.step));
-                if let Some(queue) = self.queues.claim_by_hand(by_hand, output.version) {
-                    queue.fail(key, cause, AttemptEnd::default(), attempts);
-                }
-            }
+            Event::TakenBack(done, cause) => self.take_back(done, cause, output.version),
             Event::Ends(task, result, end) => match (self.queues.of_task(task), result) {
                 (Some((queue, key)), Ok(())) => {
                     let others =
@@ -352,6 +353,7 @@ impl Root {
     pub(super) fn lose_workers(&mut self, member: &Member, output: &mut Output) {
         let (node, floor) = (member.incarnation.node(), member.floor());
         let is_lost = |task: TaskId| task.node.node() == node && task.node < floor;
+        let cause = format!("its node {} was lost", member.host.name);
         let mut orphans = Vec::new();
         for queue in self.queues.0.values_mut() {
             let workers = queue.workers.keys().copied().filter(|worker| is_lost(worker.0));
@@ -364,12 +366,15 @@ impl Root {
                         queue.tell(queue.scout);
                     }
                     None => {
-                        let cause = format!("its node {} was lost", member.host.name);
                         let attempts = self.roster.rules.pipeline.attempts(&queue.step);
-                        queue.fail(key, cause, AttemptEnd::default(), attempts);
+                        queue.fail(key, cause.clone(), AttemptEnd::default(), attempts);
                     }
                 }
             }
+        }
+        let pledged = self.steps.unsealed_pledges().filter(|&&task| is_lost(task));
+        for done in Vec::from_iter(pledged.filter_map(|&task| self.done_for_now(task))) {
+            self.take_back(done, cause.clone(), output.version);
         }
         orphans.into_iter().for_each(|change| self.change(change, output));
     }

@@ -38,7 +38,7 @@ impl Steps {
     }
 
     /// The provisional successes that the loss of their node takes back.
-    pub(super) fn unsealed_pledges(&self) -> impl Iterator<Item = &TaskId> {
+    pub fn unsealed_pledges(&self) -> impl Iterator<Item = &TaskId> {
         self.pledges.iter().filter(|(_, pledge)| pledge.sealed.is_none()).map(|(task, _)| task)
     }
 
