@@ -1,6 +1,6 @@
 //! The files under `keep = { until = … }` that a task has opened, which its outputs may free.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -23,6 +23,7 @@ type Opened = BTreeMap<(Name, Name), Source>;
 struct Source {
     version: GenId,
     /// [`Known::clock`] at each of its opens, and how far that has read if the file was still growing.
+    /// To read on after an output's close counts as another open.
     opens: Vec<(u64, Option<Arc<AtomicU64>>)>,
 }
 
@@ -30,14 +31,35 @@ fn reach(reached: &Option<Arc<AtomicU64>>) -> u64 {
     reached.as_ref().map_or(u64::MAX, |it| it.load(SeqCst))
 }
 
+fn is_open(reached: &Option<Arc<AtomicU64>>) -> bool {
+    reached.as_ref().is_some_and(|it| Arc::strong_count(it) > 1)
+}
+
 impl Source {
-    /// Forgets the handles that are closed, and that got no further than an earlier one.
+    /// Keeps what its handles go on to read apart from what they have read so far. False if none can read on.
+    fn split(&mut self, now: u64) -> bool {
+        let mut later = Vec::new();
+        for (_, reached) in &mut self.opens {
+            let bytes = reach(reached);
+            if is_open(reached) && bytes < u64::MAX {
+                later.push((now, reached.replace(Arc::new(bytes.into()))));
+            }
+        }
+        let reads_on = !later.is_empty();
+        self.opens.extend(later);
+        self.prune();
+        reads_on
+    }
+
+    /// Forgets the handles that are closed, and that got no further than an earlier one, or not as far as
+    /// the file is known to go.
     fn prune(&mut self) {
-        let mut furthest = None;
+        let parts = self.opens.iter().map(|(_, it)| reach(it)).filter(|&it| it < u64::MAX);
+        let (known_bytes, mut furthest) = (parts.max(), None);
         self.opens.retain(|(_, reached)| {
-            let is_open = reached.as_ref().is_some_and(|it| Arc::strong_count(it) > 1);
-            let is_further = Some(reach(reached)) > furthest;
-            furthest = furthest.max(Some(reach(reached)));
+            let (is_open, bytes) = (is_open(reached), Some(reach(reached)));
+            let is_further = bytes > furthest && bytes >= known_bytes;
+            furthest = furthest.max(bytes);
             is_open || is_further
         });
         self.opens.drain(..self.opens.len().saturating_sub(OPENS_REMEMBERED));
@@ -58,7 +80,9 @@ struct Known {
     /// The older half, which is forgotten when the newer is full, and the newer.
     halves: [Opened; 2],
     newly_taken: Vec<Arc<Shelved>>,
-    /// Counts the opens.
+    /// Those that were growing when they were opened, and may still be read.
+    followed: BTreeSet<(Name, Name)>,
+    /// Counts the opens and the closes.
     clock: u64,
     /// What that said when each of the task's outputs was last closed, by inode, in two halves likewise.
     closed_at: [BTreeMap<u64, u64>; 2],
@@ -81,9 +105,24 @@ impl Known {
             .find_map(|half| half.remove(&key))
             .filter(|it| it.version == version);
         let mut source = same.unwrap_or(Source { version, opens: Vec::with_capacity(1) });
+        if reached.is_some() {
+            self.followed.insert(key.clone());
+        }
         source.opens.push((self.clock, reached));
         source.prune();
         insert(&mut self.halves, key, source);
+        if self.followed.len() > 2 * REMEMBERED {
+            self.split();
+        }
+    }
+
+    /// What is opened or read from now on comes after all that has been.
+    fn split(&mut self) {
+        self.clock += 1;
+        self.followed.retain(|key| {
+            let source = self.halves.iter_mut().find_map(|half| half.get_mut(key));
+            source.is_some_and(|it| it.split(self.clock))
+        });
     }
 }
 
@@ -128,12 +167,13 @@ impl Sources {
         }
     }
 
-    /// One of the task's outputs has been closed, so what it opens from now on cannot go into that.
+    /// One of the task's outputs has been closed, so what it opens or reads from now on cannot go into that.
     /// A later handle that has not `changed` it does not count.
     pub fn closed(&self, inode: u64, changed: bool) {
         let known = &mut *self.known();
         if changed || known.closed_at.iter().all(|half| !half.contains_key(&inode)) {
             insert(&mut known.closed_at, inode, known.clock);
+            known.split();
         }
     }
 

@@ -80,3 +80,21 @@ fn an_output_that_is_replaced_or_emptied_before_its_commit_frees_nothing() {
         assert_eq!(read(&cluster, "raw/{a..c}"), "sky\n".repeat(3));
     }
 }
+
+#[test]
+fn a_closed_output_does_not_free_a_stream_that_its_task_reads_to_the_end_later() {
+    let cluster = start(STREAMED, "", "");
+    let line = format!("echo one | tee raw/{{a,b,c}}; {PAUSE}; echo two | tee -a raw/{{a,b}}");
+    let ingest = paused(cluster.task(0, "ingest", &line));
+    // To open it again waits for its close to take effect.
+    let first = "for n in a b c; do dd bs=4 count=1 <&${!n} > cal/$n; cat cal/$n; done";
+    let line = format!(
+        "exec {{a}}< raw/a {{b}}< raw/b {{c}}< raw/c; {first}; {PAUSE}; cat <&$a; cat <&$b >> cal/b; cat <&$c"
+    );
+    let task = paused(cluster.task(1, "cal", &line));
+    resumed(ingest).succeeds();
+    resumed(task).succeeds();
+    wait_freed(&cluster, "raw/b");
+    wait_freed(&cluster, "raw/c");
+    assert!(stays(&cluster, "raw/a"));
+}
