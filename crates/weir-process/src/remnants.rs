@@ -6,7 +6,7 @@
 //! So each task's processes carry a tag, in a resource limit that Linux no longer enforces. Unlike
 //! the environment, it is always inherited, and reading it never waits for the process.
 
-use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
 use std::ops::Range;
 use std::path::Path;
@@ -17,7 +17,9 @@ use crate::tag;
 
 /// The low bits of a tag tell a mount's tasks apart, and the others tell the mount.
 const SERIAL_BITS: u32 = 40;
-const UNFINISHED_REMEMBERED: usize = 1 << 16;
+/// Each takes a bit. What an older task has left is refused, however that ended.
+const TASKS_REMEMBERED: u64 = 1 << 24;
+const WORD_BITS: u64 = u64::BITS as u64;
 const ANCESTORS_SEARCHED: usize = 32;
 
 /// In a Slurm job, `weir run` gives its command this variable, with [`slurm_step`].
@@ -82,29 +84,42 @@ pub fn runs_on(pid: u32, mountpoint: &Path) -> bool {
 pub struct Remnants(Mutex<Tags>);
 
 struct Tags {
-    /// Those that this server has given out. Each server starts somewhere else.
+    /// The latest that this server has given out. Each server starts somewhere else.
     given: Range<u64>,
-    /// Those whose tasks have not succeeded.
-    unfinished: BTreeSet<u64>,
+    /// A bit for each of those, which is set if its task has succeeded.
+    succeeded: VecDeque<u64>,
+}
+
+impl Tags {
+    fn give(&mut self) -> u64 {
+        if self.given.end - self.given.start == TASKS_REMEMBERED {
+            self.succeeded.pop_front();
+            self.given.start += WORD_BITS;
+        }
+        if (self.given.end - self.given.start).is_multiple_of(WORD_BITS) {
+            self.succeeded.push_back(0);
+        }
+        self.given.end += 1;
+        self.given.end - 1
+    }
+
+    /// The word and the mask.
+    fn bit(&mut self, tag: u64) -> Option<(&mut u64, u64)> {
+        let nth = self.given.contains(&tag).then(|| tag - self.given.start)?;
+        Some((&mut self.succeeded[(nth / WORD_BITS) as usize], 1 << (nth % WORD_BITS)))
+    }
 }
 
 impl Remnants {
     pub fn new(mountpoint: &Path) -> Self {
         let first =
             lowest_tag(mountpoint) + RandomState::new().hash_one(()) % (1 << (SERIAL_BITS - 1));
-        Self(Mutex::new(Tags { given: first..first, unfinished: BTreeSet::new() }))
+        Self(Mutex::new(Tags { given: first..first, succeeded: VecDeque::new() }))
     }
 
     /// Tags a `weir run` that has yet to start its command.
     pub fn tag(&self, pid: u32) -> u64 {
-        let mut tags = self.0.lock();
-        let new = tags.given.end;
-        tags.given.end += 1;
-        tags.unfinished.insert(new);
-        if tags.unfinished.len() > UNFINISHED_REMEMBERED {
-            tags.unfinished.pop_first();
-        }
-        drop(tags);
+        let new = self.0.lock().give();
         if let Err(error) = tag::set(pid, new) {
             tracing::warn!("cannot tag the task of process {pid} with `ulimit -x`: {error}");
         }
@@ -113,7 +128,9 @@ impl Remnants {
 
     /// What this task leaves running is like any other process from now on.
     pub fn succeeded(&self, tag: u64) {
-        self.0.lock().unfinished.remove(&tag);
+        if let Some((word, mask)) = self.0.lock().bit(tag) {
+            *word |= mask;
+        }
     }
 
     /// The `weir run` above a process, if that runs its task on another of this host's mounts.
@@ -137,9 +154,35 @@ impl Remnants {
             return true;
         }
         tag::get(pid).is_ok_and(|tag| {
-            let Tags { given, unfinished } = &*self.0.lock();
-            tag >> SERIAL_BITS == given.start >> SERIAL_BITS
-                && (!given.contains(&tag) || unfinished.contains(&tag))
+            let mut tags = self.0.lock();
+            tag >> SERIAL_BITS == tags.given.start >> SERIAL_BITS
+                && tags.bit(tag).is_none_or(|(word, mask)| *word & mask == 0)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn what_a_barred_task_has_left_is_refused_however_many_come_after_it() {
+        let remnants = Remnants::new(Path::new("/mount"));
+        let start = || Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let mut daemons = [start(), start(), start()];
+        let [barred, free, later] = daemons.each_ref().map(|it| it.id());
+        remnants.tag(barred);
+        remnants.succeeded(remnants.tag(free));
+        (0..100_000).for_each(|_| _ = remnants.tag(later));
+        assert_eq!([barred, free, later].map(|it| remnants.contains(it)), [true, false, true]);
+        let mut tags = remnants.0.lock();
+        (0..TASKS_REMEMBERED).for_each(|_| _ = tags.give());
+        assert_eq!(tags.succeeded.len() as u64, TASKS_REMEMBERED / WORD_BITS);
+        drop(tags);
+        remnants.succeeded(remnants.tag(later));
+        assert_eq!([barred, free, later].map(|it| remnants.contains(it)), [true, true, false]);
+        daemons.iter_mut().for_each(|it| drop(it.wait()));
     }
 }
