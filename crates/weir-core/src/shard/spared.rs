@@ -1,4 +1,4 @@
-//! The outputs that an attempt of `weir work` has removed, and that an earlier run of its match had committed.
+//! The outputs that an attempt of `weir work` has removed, and that an earlier task had committed.
 //!
 //! Their inputs may have been freed, which shows only once the command looks for them. So each is *spared*: it stays
 //! among the files without a name, with that attempt as its entry's `maker`, until it is put back or let go.
@@ -13,10 +13,10 @@ use crate::{Attempt, DirId, Entry, GenId, Generation, Name, Refusal, State};
 const PAGE: usize = 1024;
 
 impl Generation {
-    /// Whether an earlier run of the task of `later` has committed it. An empty file has nothing to lose, and may be a flag.
+    /// Whether a task that began before `later` has committed it. An empty file has nothing to lose, and may be a flag.
     pub fn is_result_before(&self, later: Attempt) -> bool {
         matches!(self.state, State::Committed(sum) if sum.bytes > 0)
-            && self.signature.is_some_and(|it| it.may_precede(later))
+            && self.signature.is_some_and(|it| it.number < later.number)
     }
 }
 

@@ -75,12 +75,16 @@ impl Earlier {
         self.read.add(digest(0, [&path[..]]));
     }
 
+    pub fn may_have_read(&self, path: &Name) -> bool {
+        self.read.may_have(digest(0, [&path[..]]))
+    }
+
     pub fn overwrites(&self, place: &Place, is_copy: bool) {
         if is_copy {
             self.copied.add(Symlink::place(place.dir, &place.name));
         }
         self.overwritten.add(Symlink::place(place.dir, &place.name));
-        if self.read.may_have(digest(0, [&place.path[..]])) {
+        if self.may_have_read(&place.path) {
             self.read_and_overwritten.add(Symlink::place(place.dir, &place.name));
         }
     }
@@ -89,7 +93,7 @@ impl Earlier {
     pub fn has_read_older(&self, place: &Place) -> bool {
         let at = Symlink::place(place.dir, &place.name);
         self.read_and_overwritten.may_have(at)
-            || self.copied.may_have(at) && self.read.may_have(digest(0, [&place.path[..]]))
+            || self.copied.may_have(at) && self.may_have_read(&place.path)
     }
 
     /// Once its own version has committed there, that may be all that is left of the older one.

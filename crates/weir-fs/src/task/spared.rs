@@ -1,4 +1,4 @@
-//! What an attempt removes of its match's earlier outputs is kept until it has ended. A command that clears its
+//! What an attempt removes of its step's earlier outputs is kept until it has ended. A command that clears its
 //! outputs may go on to find that its inputs have been freed.
 
 use std::collections::BTreeSet;
@@ -8,10 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use weir_core::{
-    Attempt, Author, DirId, Entry, GenId, Kind, LeftoverOp, Level, Meta, Name, Outcome, Over,
-    Query, Refusal, Request, Shape, ShardId, ShardOp, Started,
+    Attempt, Author, DirId, Entry, GenId, Generation, Kind, LeftoverOp, Level, Meta, Name, Outcome,
+    Over, Query, Refusal, Request, Shape, ShardId, ShardOp, Started,
 };
-use weir_rules::Keep;
+use weir_rules::{FileRule, Keep};
 
 use crate::awaiting::Place;
 use crate::{Fs, Host};
@@ -36,25 +36,38 @@ impl Spared {
         Self { attempt: started.attempt, shards: Mutex::default(), has_missed_input: false.into() }
     }
 
-    /// The change that removes `entry`, if that has anything to spare.
+    /// The change that removes `entry`, if that has anything to spare. It `is_input` if the attempt has read it, or
+    /// has it in its match.
     pub fn removal(
         &self,
         node: &Fs<impl Host>,
         place: &Place,
         entry: &Entry,
+        is_input: bool,
         is_by_writer: bool,
     ) -> Option<ShardOp> {
         let (dir, by) = (place.dir, self.attempt);
-        (entry.generations().any(|it| it.is_result_before(by)) && node.may_spare()).then(|| {
+        // Another match may stand for the same inputs. A file does not say which step has written it.
+        let is_its_steps = |rule: &FileRule| match &rule.writer {
+            Some(writer) => by.is_of(writer),
+            None => !rule.readers.iter().any(|reader| by.is_of(reader)),
+        };
+        let may_be_output =
+            !is_input && node.pipeline().file_rule(&place.path).is_none_or(is_its_steps);
+        let is_spared = |it: &Generation| {
+            it.is_result_before(by)
+                && (may_be_output || it.signature.is_some_and(|it| it.may_precede(by)))
+        };
+        (entry.generations().any(is_spared) && node.may_spare()).then(|| {
             self.shards.lock().insert(dir.shard());
             ShardOp::Leftover(LeftoverOp::Spare { dir, name: place.name.clone(), by, is_by_writer })
         })
     }
 
     /// The attempt has been given an error for `path`, and not for a file that is there and has failed.
-    pub fn note_missed(&self, node: &Fs<impl Host>, path: &Name) {
-        let may_be_freed =
-            node.pipeline().file_rule(path).is_some_and(|it| it.keep != Keep::UntilDeleted);
+    pub fn note_missed(&self, node: &Fs<impl Host>, path: &Name, errno: i32) {
+        let may_be_freed = errno == libc::ENODATA
+            || node.pipeline().file_rule(path).is_some_and(|it| it.keep != Keep::UntilDeleted);
         self.has_missed_input.fetch_or(may_be_freed, Relaxed);
     }
 

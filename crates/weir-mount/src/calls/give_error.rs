@@ -57,7 +57,7 @@ fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
             work.failed_input.get_or_init(|| path.clone());
         }
         if !matches!(error.why, Why::Failed(_) | Why::Lost | Why::MemberFailed) {
-            work.spared.note_missed(&fs.node, path);
+            work.spared.note_missed(&fs.node, path, errno);
         }
     }
     let fails = match harm {

@@ -111,3 +111,28 @@ fn an_ordinary_failure_brings_back_no_flag_that_the_attempt_has_removed() {
         cluster.task(2, "check", "[ ! -e done ]; ! ls | grep done").succeeds();
     }
 }
+
+#[test]
+fn a_flag_with_another_name_keeps_the_outputs_of_a_freed_input_too() {
+    let cluster = imaged("");
+    cluster.task(0, "ingest", "rm flag; echo raw/a > flag2").succeeds();
+    ends(&cluster, worker(&cluster, 1, "flag*", IMAGE), 1);
+    assert_eq!(restored(&cluster), "a\na\n");
+}
+
+#[test]
+fn a_flag_keeps_its_outputs_if_its_freed_input_has_left_its_rule() {
+    let cluster = imaged("");
+    cluster.task(0, "ingest", "mv raw/a old; echo old > flag").succeeds();
+    ends(&cluster, worker(&cluster, 1, "flag*", IMAGE), 1);
+    assert_eq!(restored(&cluster), "a\na\n");
+}
+
+#[test]
+fn an_input_that_an_attempt_has_used_up_does_not_come_back() {
+    let cluster = imaged("steps.cal.attempts = 1");
+    cluster.task(0, "ingest", "echo sky | tee used flag2").succeeds();
+    let line = "cat used; rm used flag2; cat raw/a";
+    ends(&cluster, worker(&cluster, 1, "flag2*", line), 1);
+    cluster.task(2, "check", "[ ! -e used ]; [ ! -e flag2 ]").succeeds();
+}
