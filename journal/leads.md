@@ -6,7 +6,6 @@ Independent testing of 0.11.0's fixes saw each of these once, or found it by rea
 
 - `weir salvage --restore` gave 0 and left a store's freed chunk missing, where `install` had replaced it, or it had been rewritten, moved aside and moved back.
 - A running task gave 0 though an accepted loss had undone its `rm` or `rmdir`.
-- An output that was closed early freed a stream that its task read to the end later.
 - At a `weir down` with the level held at 11, an input was freed and its output failed. It looks like [a bug](bugs/down-frees-inputs-of-sealed-outputs.md) whose fix needs level 12.
 - A store behind a link, with only a directory rule, reported chunks to come as missing.
 - With a hung overflow, `weir down --discard` gave 0 without emptying it.

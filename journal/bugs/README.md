@@ -282,7 +282,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [copy-misses-a-mapped-change](copy-misses-a-mapped-change.md) | A copy missed what its task had just changed in a mapping |  |
 | [crashed-accept-leaves-a-failed-draft](crashed-accept-leaves-a-failed-draft.md) | A node's death in `weir accept` left a failed draft |  |
 | [cut-short-copy-loses-its-note](cut-short-copy-loses-its-note.md) | A cut-short file's note was set aside with last night's version |  |
-| [daemon-overwrites-a-repeat](daemon-overwrites-a-repeat.md) **(open)** | A daemon of a run that had succeeded overwrote its repeat's result |  |
+| [daemon-overwrites-a-repeat](daemon-overwrites-a-repeat.md) | A daemon of a run that had succeeded overwrote its repeat's result |  |
 | [dangling-link-fires-a-directory](dangling-link-fires-a-directory.md) | A link to nothing met an `after` rule |  |
 | [dead-first-host-blocks-the-next-night](dead-first-host-blocks-the-next-night.md) | A dead founder blocked the next night |  |
 | [deleted-folder-lands-on-deleted-file](deleted-folder-lands-on-deleted-file.md) | A deleted folder took the place of the deleted file that followed it |  |
@@ -822,7 +822,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [moved-growing-file-has-no-size](moved-growing-file-has-no-size.md) | A growing file had no size for 5 s after its move to another shard |  |
 | [moved-link-is-run-twice](moved-link-is-run-twice.md) | A link that had succeeded was run again under its new name |  |
 | [power-cut-after-a-freeing-takes-both](power-cut-after-a-freeing-takes-both.md) **(open)** | A crash of every node just after a freeing takes both input and output |  |
-| [printing-workers-lost-rows-end-in-success](printing-workers-lost-rows-end-in-success.md) **(open)** | Workers give 0 though the rows that their attempts printed are lost |  |
+| [printing-workers-lost-rows-end-in-success](printing-workers-lost-rows-end-in-success.md) | Workers gave 0 though the rows that their attempts printed were lost |  |
+| [closed-output-frees-a-stream-that-is-read-later](closed-output-frees-a-stream-that-is-read-later.md) | A closed output freed a stream that its task read to the end later |  |
 | [reader-gives-up-on-holders-that-have-yet-to-join](reader-gives-up-on-holders-that-have-yet-to-join.md) | After a slow start, a reader gave up on holders that had yet to join |  |
 | [remade-directory-fires-short-after-a-move](remade-directory-fires-short-after-a-move.md) | A remade directory fired short after a move |  |
 | [replaced-output-frees-its-input](replaced-output-frees-its-input.md) | An output that was replaced before its commit freed its input |  |

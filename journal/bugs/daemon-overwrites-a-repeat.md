@@ -9,6 +9,8 @@ To bar them only when a repeat starts would break less, but the catalog would ha
 
 **Test.** `retries fencing::a_daemon_of_an_attempt_that_succeeded_does_not_overwrite_its_repeat`, and the two after it.
 
-**Cost.** A daemon that needs the mount must start outside such a run. A node remembers the last 65,536 barred runs, which now include these successes. A process of an older one that has not used the mount yet is not barred.
+**Cost.** A daemon that needs the mount must start outside such a run.
 
-**No test of that bound.** It takes 65,536 runs on one node.
+**A second route.** A node remembered only the last 65,536 barred runs, and let in what an older one had left. It now keeps one bit for each run, and refuses what it does not know.
+That takes up to 2 MiB, and a new process of a daemon that is 16 million runs old is refused even if its run had no `--task` and succeeded.
+The test is weir-process's `what_a_barred_task_has_left_is_refused_however_many_come_after_it`. Its first part failed without the fix.

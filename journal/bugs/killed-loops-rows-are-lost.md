@@ -27,7 +27,10 @@ Each task with no other output that prints into a job's log makes one more reque
 | `workers-piped-log-holds-their-inputs` | A regression of that: every attempt of a worker with a log waited for that log, and kept its inputs | An attempt's sealed files count as its other outputs |
 | `jobs-logs-fill-the-ingest-node` | Eight nodes each held an eighth of their room, all on the one writer's node, which stalled for good | A node's share is at most its room divided by twice the number of nodes. Large clusters guard sooner |
 
-**Still open.** A pipeline's file is not seen if it is opened by name, as by `tee`, or with `>>` and not yet written. Past the limit, its guard keeps only what the last program has flushed: `large-piped-input-is-still-freed-at-once`.
+**A file that the pipeline opens by name,** as `tee` does, was not seen. Now all that its later programs have open for writing counts, but for their standard errors and what the task has inherited too.
+The test is `keeping loops::an_input_stays_until_a_file_that_its_tasks_pipeline_has_opened_by_name_commits`. It costs a look at those programs' descriptors.
+
+**Still open.** A pipeline's file is not seen if it has yet to be opened, or is opened with `>>` and not yet written, since no version of it grows then. Past the limit, its guard keeps only what the last program has flushed: `large-piped-input-is-still-freed-at-once`.
 A task that also writes any other file frees its inputs with no guard, since its standard output is then taken for a log. To guard that too would stop the restart of every killed job whose log is in the mount.
 A rule that names the file's `writer` avoids it. `open steps::a_killed_loop_keeps_the_rows_of_tasks_that_also_wrote_another_file` marks this.
 

@@ -13,5 +13,16 @@ At first only the task's own did. Independent testing of the fix found that task
 
 **Cost.** Such a task keeps its inputs, also if it removed the file itself with `weir rm`. It still succeeds, as on a disk. A file with no rule counts as scratch.
 
-**Still open.** The same testing found `taken-output-frees-its-input-by-other-routes`. The input still goes if the output is first moved out of its rule, is emptied, is removed by a task of its own step, or is a shell's `> FILE` that is removed before the task's first print.
-A disk gives the same if that comes just after the task's end. To count them all kept inputs for good in plain use, as above. `open steps::an_output_that_is_moved_away_and_removed_under_its_task_frees_nothing` marks the first.
+**More routes** came from the same testing: `taken-output-frees-its-input-by-other-routes`. Their tests are the two `keeping taken::nor_does_one_…`, which failed without the fixes.
+
+| Route | Fix |
+|---|---|
+| The output was moved out of its rule, and then removed | A file that another has moved stays its task's output |
+| A shell's `> FILE` was removed before the task's first print | That print notes the missing result |
+| Another task emptied it | That counts as a removal, and under `until` too |
+| A task of its own step removed or emptied it | That counts if the task has no other output. So does any emptying under a rule with no `writer` |
+
+They cost the inputs of a task whose only file is one that its step shares and rewrites. Those stayed already if the task had ended by then.
+
+**Still open.** A task with another output frees its inputs though its own step has taken one. That file gets the same calls as a shared journal, and to count it kept inputs for good in plain use, as above.
+A disk gives the same if the removal comes just after the task's end. `open steps::one_of_two_outputs_that_its_own_step_removes_keeps_the_input` marks it.

@@ -1,11 +1,13 @@
-# Workers give 0 though the rows that their attempts printed are lost
+# Workers gave 0 though the rows that their attempts printed were lost
 
 **Found by** independent testing of freeing: `printing-workers-lost-rows-end-in-success`.
 
-**How it shows.** Attempts only printed, into `weir work … | cat > FILE`. Their node was lost, and the file with it. Status counted them as failed, but no match ran again, and another worker gave 0. The inputs stayed.
+**How it showed.** Attempts only printed, into `weir work … | cat > FILE`. Their node was lost, and the file with it. Status counted them as failed, but no match ran again, and another worker gave 0. The inputs stayed.
 
-**Cause**, from reading the code. Such a success is provisional, and has no sealed outputs. A node's loss takes it back in the step's count, and the queue keeps its match as done.
+**Cause.** Such a success is provisional, and has no sealed outputs. A node's loss took it back in the step's count, and the queue kept its match as done.
 
-**Open.** No fix has been tried. `lose_workers` should take such a match back, as a failed `Settle` does.
+**Fix.** The entry that retires the node takes those matches back too, by the same code as when the file fails on a live node.
 
-**Test.** `open steps::a_match_whose_printed_row_is_lost_with_its_node_is_run_again`, which is marked.
+**Test.** `keeping loops::a_match_whose_printed_row_is_lost_with_its_node_is_run_again`, which failed without the fix.
+
+**Cost.** Each such match uses up one of its attempts. A worker that had ended before the loss has still given 0, since the success then stood.

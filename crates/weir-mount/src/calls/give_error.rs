@@ -26,7 +26,7 @@ pub(crate) fn report_open(fs: &Fs, tid: u32, error: &Error) -> i32 {
     if harm != Harm::Rival {
         return give(fs, tid, error, harm);
     }
-    fs.callers.process(tid).task.missing.note(&error.path);
+    fs.callers.process(tid).task.missing.note(&error.path, false);
     give(fs, tid, error, Harm::None)
 }
 

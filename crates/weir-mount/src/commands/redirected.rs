@@ -80,6 +80,11 @@ impl Redirected {
         all
     }
 
+    /// All but the logs.
+    pub fn results(&self) -> impl Iterator<Item = &Arc<GrowingFile>> {
+        self.own.iter().chain(&self.others)
+    }
+
     /// Tells the log which of them a loop has given to an earlier task too, whose retry must not empty them.
     pub async fn log_sharing(&self, fs: &Fs, task: &TaskState) {
         let shared = self.logs.iter().chain(&self.others).filter(|it| it.is_second_of_loop(task));

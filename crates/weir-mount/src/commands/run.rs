@@ -230,6 +230,7 @@ impl Task {
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
         let (files, work) = (self.growing_files(), self.state.work());
         let written = Vec::from_iter(files.iter().map(|it| it.named.path()));
+        let mut left = Vec::from_iter(files.iter().chain(redirected.results()).cloned());
         // An attempt's outputs commit only after its success.
         let has_sealed = work.is_some() && files.iter().any(|it| !it.is_deleted());
         let sealed =
@@ -244,7 +245,10 @@ impl Task {
         let mut report = report(&self.fs, &self.state).await;
         let (exited_well, mut read, mut read_bytes) = (end == TaskEnd::Exited(0), Vec::new(), 0);
         let has_lost_output = report.failed_count > 0 || !self.state.failed_borrowed().is_empty();
-        if exited_well && !has_lost_output && misled.is_none() && self.state.missing.is_empty() {
+        left.retain(|growing| !growing.is_deleted());
+        let left = Vec::from_iter(left.into_iter().map(|it| it.named.path()));
+        let has_results = self.state.missing.allow_freeing(report.committed.iter().chain(&left));
+        if exited_well && !has_lost_output && misled.is_none() && has_results {
             (read, read_bytes) = self.state.reads.take_read_through(&self.fs.node).await;
         }
         let side_inputs = self.run.side_inputs.choose(&self.fs.node.pipeline(), &read, &written);

@@ -135,7 +135,7 @@ impl GrowingFile {
         let mut all = Vec::new();
         for task in self.writing_tasks() {
             let (inputs, first) = task.sources.inputs_of(&place.path, closed);
-            if self.keeps_work_of(&task) {
+            if self.keeps_work_of(&task) && !task.missing.has(&place.path) {
                 all.extend(inputs);
             }
             // An attempt's files commit all or none, and an ended task's last file leaves none to fail.
@@ -181,6 +181,7 @@ impl GrowingFile {
             tasks.iter().chain(borrowers.iter().filter(is_other)).cloned().collect()
         };
         tasks.iter().for_each(|task| task.settled(self.id, self, ending.as_ref().err()));
+        tasks.iter().for_each(|task| task.missing.forget_moved(self.id));
         table.by_id.remove(&self.id);
         self.tell(Event::Logged(ending));
     }

@@ -350,20 +350,6 @@ impl GrowingFile {
         self.change_terms(Event::Deleted);
     }
 
-    /// Tells the tasks whose ruled output it is, once, that it has lost its name.
-    pub fn note_taken(&self) {
-        let Some(table) = self.table.upgrade().filter(|_| !self.is_taken.swap(true, Relaxed))
-        else {
-            return;
-        };
-        let (pipeline, path) = (table.node.pipeline(), self.named.path());
-        let Some(rule) = pipeline.file_rule(&path) else { return };
-        let is_its = |task: &&Arc<TaskState>| {
-            rule.writer.is_none() || rule.writer.as_deref() == task.step.as_deref()
-        };
-        self.writing_tasks().iter().filter(is_its).for_each(|task| task.missing.note(&path));
-    }
-
     fn change_terms(&self, event: Event) {
         self.update(|state| {
             state.tell(event);

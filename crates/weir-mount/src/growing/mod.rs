@@ -19,6 +19,7 @@ pub mod resting;
 pub mod room;
 pub mod rule_in_force;
 pub mod table;
+mod taken;
 pub mod unwinding;
 pub mod write_handle;
 pub mod writers;

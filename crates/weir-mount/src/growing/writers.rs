@@ -92,15 +92,20 @@ impl GrowingFile {
 
     pub fn add_author(self: &Arc<Self>, process: &Arc<Process>) {
         if !self.has_author(process) {
-            self.update(|state| {
+            let is_new = self.update(|state| {
                 state.add_author(process);
                 let mut tasks = state.tasks.iter().chain(&state.borrowers);
-                if state.growth.is_growing() && !tasks.any(|it| it.key == process.task.key) {
+                let is_new = !tasks.any(|it| it.key == process.task.key);
+                if state.growth.is_growing() && is_new {
                     state.borrowers.push(process.task.clone());
                     process.task.borrow(self.id, self.clone());
                 }
                 state.heed(&process.task);
+                is_new
             });
+            if is_new {
+                self.note_borrowed(&process.task);
+            }
         }
     }
 }

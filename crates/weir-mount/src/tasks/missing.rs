@@ -2,11 +2,14 @@
 //! outputs that somebody else has taken away before their commits.
 //!
 //! Neither fails the task. But until it has written each of them, it frees no input.
+//!
+//! Tasks of one step also take away what they share, such as a journal or a lock file. So such a file counts only
+//! for a task that has no other output.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use parking_lot::Mutex;
-use weir_core::Name;
+use weir_core::{GenId, Name};
 
 /// A task that misses more than this many at once keeps its inputs, whatever it then writes.
 const REMEMBERED: usize = 4096;
@@ -16,17 +19,31 @@ pub(crate) struct MissingResults(Mutex<Paths>);
 
 #[derive(Default)]
 struct Paths {
-    paths: HashSet<Name>,
+    /// With whether each may be a shared one.
+    paths: HashMap<Name, bool>,
+    /// Its outputs that have been moved out of their rules.
+    moved: HashSet<GenId>,
     has_more: bool,
 }
 
 impl MissingResults {
-    pub fn note(&self, path: &Name) {
+    pub fn note(&self, path: &Name, may_be_shared: bool) {
         let mut missing = self.0.lock();
         if missing.paths.len() < REMEMBERED {
-            missing.paths.insert(path.clone());
+            *missing.paths.entry(path.clone()).or_insert(true) &= may_be_shared;
         } else {
             missing.has_more = true;
+        }
+    }
+
+    /// Another task of its step has removed `path`.
+    pub fn excuse(&self, path: &Name) {
+        let mut missing = self.0.lock();
+        if missing.paths.len() < REMEMBERED / 2 {
+            missing.paths.entry(path.clone()).and_modify(|may_be_shared| *may_be_shared = true);
+        } else {
+            // A task that runs all night may share any number.
+            missing.paths.remove(path);
         }
     }
 
@@ -37,8 +54,28 @@ impl MissingResults {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        let missing = self.0.lock();
-        missing.paths.is_empty() && !missing.has_more
+    pub fn has(&self, path: &Name) -> bool {
+        self.0.lock().paths.contains_key(path)
+    }
+
+    pub fn note_moved(&self, output: GenId) {
+        self.0.lock().moved.insert(output);
+    }
+
+    pub fn was_moved(&self, output: GenId) -> bool {
+        self.0.lock().moved.contains(&output)
+    }
+
+    /// `file` grows no longer.
+    pub fn forget_moved(&self, file: GenId) {
+        self.0.lock().moved.remove(&file);
+    }
+
+    /// Whether a task that leaves these `outputs` may free its inputs.
+    pub fn allow_freeing<'a>(&self, mut outputs: impl Iterator<Item = &'a Name>) -> bool {
+        let Paths { paths, has_more, .. } = &*self.0.lock();
+        !has_more
+            && paths.values().all(|&may_be_shared| may_be_shared)
+            && (paths.is_empty() || outputs.any(|it| !paths.contains_key(it)))
     }
 }

@@ -15,6 +15,39 @@ fn an_output_that_another_takes_away_under_its_task_frees_nothing() {
 }
 
 #[test]
+fn nor_does_one_that_is_emptied_or_is_moved_away_first_or_that_its_own_step_takes() {
+    let lines = [
+        ("tidy", "mv cal old; rm -r old; mkdir cal"),
+        ("cal", "mv cal/a old; rm old"),
+        ("tidy", ": > cal/a"),
+        ("cal", "truncate -s 0 cal/a"),
+        ("cal", "rm cal/a"),
+    ];
+    for keep in [UNTIL_READ, UNTIL] {
+        let cluster = start(keep, "", "");
+        for (step, line) in lines {
+            cluster.task(0, "ingest", "rm -f cal/a; echo sky > raw/a").succeeds();
+            let task = paused(cluster.task(1, "cal", &format!("cat raw/a > cal/a; {PAUSE}")));
+            cluster.task(1, step, line).succeeds();
+            resumed(task).succeeds();
+            assert!(stays(&cluster, "raw/a"), "{line} under {keep}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_that_a_shell_has_opened_and_that_is_removed_before_the_first_print() {
+    let cluster = start(UNTIL_READ, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    let run = format!("$WEIR run --step cal --node {}", cluster.name(1));
+    let line = format!("exec 3> cal/a; {run} -- bash -c '{PAUSE}; cat raw/a >&3'");
+    let job = paused(cluster.shell(1, &line));
+    cluster.task(1, "tidy", "rm cal/a").succeeds();
+    resumed(job).succeeds();
+    assert!(stays(&cluster, "raw/a"));
+}
+
+#[test]
 fn a_task_that_removes_or_replaces_its_own_drafts_frees_its_input() {
     let cluster = start(UNTIL_READ, "", "");
     cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
@@ -26,12 +59,13 @@ fn a_task_that_removes_or_replaces_its_own_drafts_frees_its_input() {
 #[test]
 fn so_does_one_whose_side_file_a_task_of_its_own_step_replaces() {
     let cluster = start(UNTIL_READ, "", "");
-    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
-    let note = "echo > cal/.note; mv cal/.note cal/progress";
-    let task = paused(cluster.task(1, "cal", &format!("cat raw/a > cal/a; {note}; {PAUSE}")));
-    cluster.task(1, "cal", note).succeeds();
-    resumed(task).succeeds();
-    wait_freed(&cluster, "raw/a");
+    for note in ["echo > cal/.note; mv cal/.note cal/progress", "echo > cal/progress"] {
+        cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+        let task = paused(cluster.task(1, "cal", &format!("cat raw/a > cal/a; {note}; {PAUSE}")));
+        cluster.task(1, "cal", note).succeeds();
+        resumed(task).succeeds();
+        wait_freed(&cluster, "raw/a");
+    }
 }
 
 #[test]

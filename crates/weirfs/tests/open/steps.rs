@@ -106,18 +106,6 @@ fn a_crash_of_every_node_leaves_an_input_that_was_on_disk_or_its_output() {
 }
 
 #[test]
-fn an_output_that_is_moved_away_and_removed_under_its_task_frees_nothing() {
-    let rules = "files = [{ path = 'raw', readers = ['r'], keep = 'until-read' }, { path = 'cal/*', writer = 'r' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "echo sky > raw").succeeds();
-    let task = paused(cluster.task(1, "r", &format!("mkdir cal; cat raw > cal/a; {PAUSE}")));
-    cluster.task(1, "tidy", "mv cal old; rm -r old").succeeds();
-    resumed(task).succeeds();
-    let answers = Answers { right: false, wrong: true };
-    known_bug("output-removed-under-its-task-frees-its-input", is_freed(&cluster, "raw"), answers);
-}
-
-#[test]
 fn a_new_flag_keeps_its_image_if_its_command_finds_no_input_to_open() {
     let rules = "files = [
         { path = 'raw/*', writer = 'w', readers = ['r'], keep = 'until-read' },
@@ -137,4 +125,16 @@ fn a_new_flag_keeps_its_image_if_its_command_finds_no_input_to_open() {
         is_kept,
         Answers { right: true, wrong: false },
     );
+}
+
+#[test]
+fn one_of_two_outputs_that_its_own_step_removes_keeps_the_input() {
+    let rules = "files = [{ path = 'raw', readers = ['r'], keep = 'until-read' }, { path = 'cal*', writer = 'r' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "echo sky > raw").succeeds();
+    let task = paused(cluster.task(1, "r", &format!("cat raw > cal1; echo > cal2; {PAUSE}")));
+    cluster.task(1, "r", "rm cal1").succeeds();
+    resumed(task).succeeds();
+    let answers = Answers { right: false, wrong: true };
+    known_bug("output-removed-under-its-task-frees-its-input", is_freed(&cluster, "raw"), answers);
 }

@@ -61,6 +61,7 @@ pub(crate) fn follow_directory(call: &Call, from: &Name, to: &Name) {
         {
             growing.take_terms(terms);
         }
+        growing.note_move(&call.process().task, &place.path);
         growing.named.moved(Place { path, ..place });
     }
 }

@@ -82,11 +82,11 @@ pub(crate) async fn removed(call: &Call, place: &Place, entry: &Entry) {
     if call.logged(&place.path, is_gone(&call.fs, place, entry)).await.unwrap_or(false) {
         let writers = call.fs.growing_here(entry).map(|it| it.writing_tasks()).unwrap_or_default();
         unlinked(&call.fs, place, entry);
-        // A task does not miss what its own step has removed, as its tasks do with a shared journal or lock file.
         let remover = &call.process().task;
-        for task in writers.iter().filter(|task| task.step == remover.step).chain([remover]) {
-            task.missing.forget(|| place.path.clone());
+        for task in writers.iter().filter(|task| task.step == remover.step) {
+            task.missing.excuse(&place.path);
         }
+        remover.missing.forget(|| place.path.clone());
         untwin(call, place, entry).await;
     }
 }

@@ -127,7 +127,10 @@ async fn move_entry(
     below.may_have_moved = renamed.is_ok();
     renamed.iter().for_each(|entry| call.process().task.made.named(to.dir, entry));
     match (growing.zip(old_shape), &renamed) {
-        (Some((growing, _)), Ok(_)) => growing.set_terms(terms.clone()),
+        (Some((growing, _)), Ok(_)) => {
+            growing.note_move(&call.process().task, &from.path);
+            growing.set_terms(terms.clone());
+        }
         (Some((growing, shape)), Err(_)) => drop(growing.writer.reshape(shape)),
         (None, _) => {}
     }

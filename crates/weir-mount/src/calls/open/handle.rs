@@ -148,6 +148,7 @@ impl Opening<'_> {
         let hold = growing.hold();
         if hold.is_some() && self.access.truncates() && growing.len() > 0 {
             call.drain(growing).await?;
+            growing.note_cut(&call.process().task);
             match growing.writer.truncate(0).await.map_err(Why::from) {
                 Ok(()) => {}
                 Err(why) if is_own => return Err(growing.refuse(why)),

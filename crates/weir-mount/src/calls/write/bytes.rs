@@ -361,6 +361,7 @@ async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
     }
     if size == 0 {
         growing.note_emptying();
+        growing.note_cut(&call.process().task);
     }
     set_size(call, handle, write_handle, size, growing.writer.truncate(size)).await
 }
