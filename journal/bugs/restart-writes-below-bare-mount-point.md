@@ -7,6 +7,7 @@
 **Cause**, from reading the code. A starting server makes the overflow's root, with its parents, if the catalog lists nothing there.
 
 **Fix.** The first shard logs each path at which a node has found the cluster's folder, before that node uses it. No server makes the folder at such a path again. `weir up --overflow` makes only a path that is new to the cluster. Nor does a server make it below a mount point that `/etc/fstab` lists, until that is mounted.
+Independent testing of the overflow found that `weir up` still made the folder that it was given there, if that was below the mount point. It now leaves that to the servers.
 
 **Cost.** A stored field, an op and a query of level 12. An empty folder that was really deleted must be made by hand, as status says. A new catalog, or one below level 12, still cannot tell a bare mount point that the host does not list from an empty disk: both are plain folders.
 

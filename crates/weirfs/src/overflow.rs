@@ -42,8 +42,12 @@ pub fn check(dir: &Path) -> Result<()> {
 }
 
 /// Makes the folder if need be. The cluster's own must exist by now, in case it is one of those above.
+/// On a disk that is not mounted, the servers make it once that is.
 pub fn make(dir: &Path) -> Result<()> {
-    use_folder(dir, |path| std::fs::create_dir_all(path))
+    use_folder(dir, |path| match weir_node::check_is_mounted(path) {
+        Ok(()) => std::fs::create_dir_all(path),
+        Err(_) => Ok(()),
+    })
 }
 
 fn use_folder(dir: &Path, work: fn(&Path) -> io::Result<()>) -> Result<()> {
@@ -61,16 +65,18 @@ pub fn missing_root(cluster: &Cluster) -> Option<PathBuf> {
     })
 }
 
-/// Deletes all that a stopped cluster has there.
-pub fn discard(cluster: &Cluster) {
-    let Some(root) = cluster.overflow_root() else { return };
+/// Deletes all that a stopped cluster has there, or says why not. False if some of that may be left.
+pub fn discard(cluster: &Cluster) -> bool {
+    let Some(root) = cluster.overflow_root() else { return true };
     let path = root.clone();
-    if let Err(error) = with_limit(move |got_on| remove_root(&path, got_on)) {
-        eprintln!(
-            "weir: cannot empty the overflow, so see what is left in {}: {error}",
-            text::path(&root)
-        );
-    }
+    let Err(error) = with_limit(move |got_on| remove_root(&path, got_on)) else { return true };
+    eprintln!(
+        "weir: cannot empty the overflow, so see what is left in {}: {error}",
+        text::path(&root)
+    );
+    // A link, or a name that is not weir's.
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(ErrorKind::NotADirectory | ErrorKind::DirectoryNotEmpty))
 }
 
 /// The levels of the cluster's folder in the overflow, as `weir_store` lays it out.

@@ -31,7 +31,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::doubts::Doubt;
 use self::round::Saver;
-pub(crate) use self::site::check_is_mounted;
+pub use self::site::check_is_mounted;
 use crate::Node;
 
 /// The shards call each tick while they owe anything. A node that is not called for this long has

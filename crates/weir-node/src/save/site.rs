@@ -46,7 +46,7 @@ pub(super) fn first_site(save_to: &Path) -> io::Result<Option<Site>> {
 }
 
 /// A mount point whose disk weir has never seen looks like any folder, unless the host lists it.
-pub(crate) fn check_is_mounted(folder: &Path) -> io::Result<()> {
+pub fn check_is_mounted(folder: &Path) -> io::Result<()> {
     let Ok(table) = std::fs::read("/etc/fstab") else { return Ok(()) };
     let table = String::from_utf8_lossy(&table);
     let lines = table.lines().filter(|line| !line.trim_start().starts_with('#'));

@@ -122,9 +122,10 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         .is_some_and(|it| it.is_complete())
         .then(|| survey.overflow_totals() != [0; 3]);
     let away = discard.then(|| crate::overflow::missing_root(&client.cluster)).flatten();
+    let mut is_left_in_overflow = false;
     if discard {
         weir_node::discard_bookmarks(&client.cluster.dir)?;
-        crate::overflow::discard(&client.cluster);
+        is_left_in_overflow = !crate::overflow::discard(&client.cluster);
         let is_wiped = |node: &&SurveyedNode| node.vitals.is_ok() && !has_failed(&node.spec);
         for node in elsewhere().filter(|node| !is_wiped(node)) {
             sentence::condemn(&client.cluster.dir, &node.spec)?;
@@ -164,6 +165,10 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         ensure!(has_overflowed.is_none(), advice);
         eprintln!("weir: {advice}");
     }
+    ensure!(
+        !is_left_in_overflow,
+        "the overflow was not emptied; mend its disk, and run this again"
+    );
     ensure!(is_whole, "files were lost, or may have been");
     Ok(())
 }

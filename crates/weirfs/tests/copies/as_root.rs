@@ -26,7 +26,7 @@ fn a_lasting_error_for_one_file_in_the_overflow_reaches_its_reader() {
 #[test]
 fn a_new_cluster_makes_nothing_below_a_mount_point_that_the_host_lists() {
     let line = r#"mkdir disk real; echo "none $(pwd -P)/disk nfs nofail" > fstab; mount --bind fstab /etc/fstab
-        $WEIR up --memory 32MiB --spill 0 --overflow disk >&2
+        $WEIR up --memory 32MiB --spill 0 --overflow disk/below >&2
         until [ "$(ls disk)" ] || ($WEIR status || true) | grep 'cannot use the overflow' >&2; do sleep 0.1; done
         ls disk; mount --bind real disk
         until [ "$(ls real)" ]; do sleep 0.1; done; $WEIR down --discard >&2"#;

@@ -184,6 +184,19 @@ fn a_discard_fails_while_it_is_away() {
 }
 
 #[test]
+fn so_it_does_if_its_files_there_cannot_be_deleted() {
+    let cluster = with_raw();
+    let file = stow(&cluster);
+    cluster.down();
+    // No `unlink` takes a folder.
+    fs::remove_file(&file).unwrap();
+    fs::create_dir(&file).unwrap();
+    cluster.spawn_weir(&["down", "--discard"]).fails_with("the overflow was not emptied");
+    fs::remove_dir(&file).unwrap();
+    cluster.weir(&["down", "--discard"]).succeeds();
+}
+
+#[test]
 fn a_holder_that_comes_back_restores_what_the_overflow_has_lost() {
     let cluster = with_raw();
     save_all(&cluster);

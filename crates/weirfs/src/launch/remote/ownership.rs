@@ -80,7 +80,7 @@ pub async fn succeed_last_job(dir: &Path, has_rules: bool) -> Result<()> {
         launcher.by = Means::Slurm(heir.ok_or(advice)?);
         launcher.save(dir)?;
     } else {
-        Cluster::load(dir).iter().for_each(crate::overflow::discard);
+        Cluster::load(dir).iter().for_each(|it| _ = crate::overflow::discard(it));
         super::forget(dir)?;
         record_files::delete_all(dir);
     }
