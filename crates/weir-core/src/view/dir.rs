@@ -95,6 +95,11 @@ impl DirView {
         self.ahead.contains_key(name)
     }
 
+    /// For a name that this node has just removed: the version of that, or of a later removal.
+    pub fn removed_at(&self, name: &[u8]) -> u64 {
+        self.ahead.get(name).map_or(self.info.removed_at, |&(version, _)| version)
+    }
+
     /// When this node last saw a name come or go.
     pub fn changed_ns(&self) -> i64 {
         self.changed_ns

@@ -63,7 +63,7 @@ pub(super) async fn check_commits(fs: &Fs, state: &TaskState) {
     if state.made.rolls_before.get().is_some_and(|&rolls| rolls != fs.node.rolls_answered()) {
         for ((shard, _), version) in versions {
             if fs.node.has_undone(shard, version).await {
-                state.fail("made a name that was lost with most of its shard's disks");
+                state.fail("changed a name that was lost with most of its shard's disks");
             }
         }
     }

@@ -34,7 +34,7 @@ pub(crate) struct Names {
     pub has_unnoted: bool,
     /// In each shard, the first of the files that it has written beyond those that are remembered.
     pub unremembered: HashMap<ShardId, GenId>,
-    /// The version of the last name that it has made, in each shard and span of versions.
+    /// The version of the last name that it has made or removed, in each shard and span of versions.
     pub versions: HashMap<(ShardId, u64), u64>,
 }
 
@@ -66,9 +66,14 @@ impl Made {
 
     /// The task has given `entry` its name in `dir`.
     pub fn named(&self, dir: DirId, entry: &Entry) {
+        self.changed(dir, entry.version);
+    }
+
+    /// The task has made or removed a name in `dir` at this version.
+    pub fn changed(&self, dir: DirId, version: u64) {
         let versions = &mut self.names.lock().versions;
-        let last = versions.entry((dir.shard(), entry.version / VERSIONS_IN_SPAN)).or_default();
-        *last = entry.version.max(*last);
+        let last = versions.entry((dir.shard(), version / VERSIONS_IN_SPAN)).or_default();
+        *last = version.max(*last);
     }
 
     pub fn wrote_alone(&self, generation: GenId) -> bool {

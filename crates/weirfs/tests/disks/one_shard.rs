@@ -227,3 +227,30 @@ fn a_task_fails_if_the_rename_of_its_output_is_undone() {
     later.send_line("");
     later.succeeds();
 }
+
+#[test]
+fn a_task_fails_if_its_removal_is_undone() {
+    let cluster =
+        Cluster::builder(WEIR, "files = [{ path = '**', commit = 'close' }]").nodes(10).start();
+    let root = voters(&cluster).remove(0);
+    let (dir, lost) = folder(&cluster, "d", |it| it.is_disjoint(&root));
+    cluster.shell(0, &format!("mkdir -p {dir}/sub; cd {dir}; echo | tee old > late")).succeeds();
+    back_up_all(&cluster, &lost);
+    let start = |line: &str| {
+        let line = format!("cd {dir}; {line}");
+        let mut task = cluster.task(*root.first().unwrap(), "w", &line);
+        task.wait_for_output("waiting");
+        task
+    };
+    let undone = ["rm old", "rmdir sub"];
+    let undone = undone.map(|line| start(&format!("{line}; echo waiting; read -r")));
+    let mut later = start("echo waiting; read -r; rm late");
+    cluster.kill_together(&Vec::from_iter(lost.iter().copied()));
+    go_back(&cluster, &lost);
+    for mut task in undone {
+        task.send_line("");
+        task.fails_with("that was lost");
+    }
+    later.send_line("");
+    later.succeeds();
+}

@@ -72,6 +72,9 @@ async fn await_result_elsewhere(call: &Call, place: &Place) -> Result<()> {
 }
 
 async fn deleted(call: &Call, place: &Place, entry: Option<Entry>) -> Result<()> {
+    if let Some(version) = call.fs.node.try_look(place.dir, |view| view.removed_at(&place.name)) {
+        call.process().task.made.changed(place.dir, version);
+    }
     let Some(entry) = entry else { return Ok(()) };
     removed(call, place, &entry).await;
     saving::unmade(call, place, &entry).await
