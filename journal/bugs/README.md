@@ -11,6 +11,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [accept-commits-unwritten-zeros](accept-commits-unwritten-zeros.md) | `weir accept` committed zeros that nobody wrote |  |
 | [accept-drops-synced-bytes](accept-drops-synced-bytes.md) | `weir accept` took silence for absence | `accept-empties-a-file-that-survives` |
 | [damaged-copy-counts-as-healthy](damaged-copy-counts-as-healthy.md) | Damage that nobody read was never found |  |
+| [discard-gives-0-with-a-hung-overflow](discard-gives-0-with-a-hung-overflow.md) | A discard gave 0 though it had not emptied the overflow |  |
 | [down-and-drain-drop-synced-bytes](down-and-drain-drop-synced-bytes.md) | `weir down` and `weir drain` dropped a failed file's synced bytes | `remains-lost-by-down-or-drain` |
 | [down-gives-0-after-losing-files](down-gives-0-after-losing-files.md) | `weir down` promised files that it had lost |  |
 | [down-kills-servers-that-are-saving](down-kills-servers-that-are-saving.md) | `weir down` killed servers that held every file | `down-kills-servers-it-cannot-reach` |
@@ -655,7 +656,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [restore-drops-an-unsaved-stores-freed-chunks](restore-drops-an-unsaved-stores-freed-chunks.md) | A restore, or a clean retry, took freed chunks out of a store | `clean-retry-guts-a-saved-store` |
 | [restore-guts-a-store-whose-chunks-were-freed](restore-guts-a-store-whose-chunks-were-freed.md) | A restore took freed chunks out of a saved store |  |
 | [retries-line-drops-its-callers-pipe](retries-line-drops-its-callers-pipe.md) **(open)** | A retry's line runs without its caller's pipe |  |
-| [salvage-into-the-mount-drops-a-mark](salvage-into-the-mount-drops-a-mark.md) **(open)** | A salvage into the mount drops a mark |  |
+| [salvage-into-the-mount-drops-a-mark](salvage-into-the-mount-drops-a-mark.md) | A salvage into the mount drops a mark |  |
 | [store-behind-a-ruled-link-gives-zeros](store-behind-a-ruled-link-gives-zeros.md) **(open)** | A store whose ruled name is a link gives zeros |  |
 | [store-under-three-copies-has-two](store-under-three-copies-has-two.md) | A store under `copies = 3` had two |  |
 | [stores-reader-gets-a-restored-chunk](stores-reader-gets-a-restored-chunk.md) | A store's reader got a chunk that was restored for a retry |  |

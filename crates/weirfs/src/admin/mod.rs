@@ -124,6 +124,8 @@ pub enum Ask {
     FollowsRules(u64),
     /// What that node answers, for a server whose own link to it may be cut. It needs level 12.
     Relay(NodeId, Box<Ask>),
+    /// As [`Ask::Salvage`], once the growing file at `copy` has the original's mark. It needs level 12.
+    SalvageInto { path: Name, version: Version, copy: Name },
 }
 
 /// How one server is.

@@ -1,15 +1,14 @@
 //! `weir salvage`.
 
 use std::ffi::OsStr;
-use std::fs::Permissions;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_bytes::ByteBuf;
-use weir_core::{Kind, Name, NodeId};
+use weir_core::{Kind, Level, Name, NodeId};
 use weir_net::Conn;
 
 use crate::admin::{
@@ -109,8 +108,18 @@ impl Salvage<'_> {
         Ok(())
     }
 
-    async fn open(&self, node: NodeId, path: &Name) -> Result<(Conn, Salvaged)> {
-        let ask = Ask::Salvage { path: path.clone(), version: self.version };
+    /// `copy` is the path in the mount that is to get the file's mark.
+    async fn open(
+        &self,
+        node: NodeId,
+        path: &Name,
+        copy: Option<Name>,
+    ) -> Result<(Conn, Salvaged)> {
+        let (path, version) = (path.clone(), self.version);
+        let ask = match copy {
+            Some(copy) => Ask::SalvageInto { path, version, copy },
+            None => Ask::Salvage { path, version },
+        };
         let mut conn = self.client.open(node, &ask).await?;
         let salvaged = next_frame(&mut conn).await?;
         Ok((conn, salvaged))
@@ -118,7 +127,7 @@ impl Salvage<'_> {
 
     /// What has been printed cannot be taken back, so the copy stays with the node that begins it.
     async fn print(&self, path: &Name) -> Result<(Salvaged, u64)> {
-        let open = async |node| Ok((node, self.open(node, path).await?));
+        let open = async |node| Ok((node, self.open(node, path, None).await?));
         let (node, (mut conn, salvaged)) = self.client.through_any(open).await?;
         let out = &mut std::io::stdout();
         Ok((salvaged, self.client.while_alive(node, receive(&mut conn, out)).await?))
@@ -126,12 +135,22 @@ impl Salvage<'_> {
 
     async fn file(&self, path: &Name, dest: &Path) -> Result<(Salvaged, u64)> {
         let copy = async |node| {
-            let (mut conn, salvaged) = self.open(node, path).await?;
+            let (mut conn, mut salvaged) = self.open(node, path, None).await?;
             let mode = match self.client.ask_catalog(node, &Ask::Inspect(path.clone())).await? {
                 crate::admin::Facts::Leaf(listed) => listed.entry.meta.mode,
                 _ => 0,
             };
-            Ok((salvaged, receive_file(&mut conn, dest, mode, self.force).await?))
+            let mut draft = draft_for(dest, mode, self.force)?;
+            if let Salvaged::Part { .. } = salvaged
+                && let Some((_, copy)) = self.client.cluster.mount_of(draft.path())
+                && self.client.overview(node).await?.level >= Level::SETTLED
+            {
+                (conn, salvaged) = self.open(node, path, Some(paths::normalize(&copy)?)).await?;
+            }
+            let bytes = receive(&mut conn, &mut draft).await?;
+            draft.as_file().sync_all()?;
+            draft.persist(dest).with_context(|| format!("cannot write {}", text::path(dest)))?;
+            Ok((salvaged, bytes))
         };
         self.client.through_any(copy).await
     }
@@ -187,8 +206,8 @@ impl Salvage<'_> {
     }
 }
 
-/// `dest` appears only once all that survives is in it. It is no more open to others than `mode`.
-async fn receive_file(conn: &mut Conn, dest: &Path, mode: u16, force: bool) -> Result<u64> {
+/// A file that is to become `dest` once all that survives is in it. It is no more open to others than `mode`.
+fn draft_for(dest: &Path, mode: u16, force: bool) -> Result<tempfile::NamedTempFile> {
     let shown = text::path(dest);
     if let Ok(found) = dest.metadata() {
         ensure!(
@@ -198,15 +217,13 @@ async fn receive_file(conn: &mut Conn, dest: &Path, mode: u16, force: bool) -> R
         ensure!(force || found.len() == 0, "{shown} exists; name another place, or add --force");
     }
     let folder = std::path::absolute(dest)?.with_file_name("");
-    let made = tempfile::Builder::new()
-        .prefix(".salvage")
-        .permissions(Permissions::from_mode(0o600 | u32::from(mode) & 0o066))
-        .tempfile_in(folder);
-    let mut file = made.with_context(|| format!("cannot write {shown}"))?;
-    let bytes = receive(conn, &mut file).await?;
-    file.as_file().sync_all()?;
-    file.persist(dest).with_context(|| format!("cannot write {shown}"))?;
-    Ok(bytes)
+    // The catalog knows it only by a path without links.
+    let folder = folder.canonicalize().unwrap_or(folder);
+    // If it could be read, its mark would pass to this process, and so to every later copy.
+    let mut options = std::fs::File::options();
+    options.write(true).create_new(true).mode(0o600 | u32::from(mode) & 0o066);
+    let made = tempfile::Builder::new().prefix(".salvage").make_in(folder, |it| options.open(it));
+    made.with_context(|| format!("cannot write {shown}"))
 }
 
 async fn receive(conn: &mut Conn, out: &mut impl Write) -> Result<u64> {

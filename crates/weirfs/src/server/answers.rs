@@ -88,7 +88,12 @@ impl Server {
             Ask::Notes(path) => return reply.send(&self.notes(&path)).await,
             Ask::Inspect(path) => return reply.send(&self.inspect(&path).await).await,
             Ask::List(path) => return self.list(&path, reply).await,
-            Ask::Salvage { path, version } => return self.salvage(&path, version, reply).await,
+            Ask::Salvage { path, version } => {
+                return self.salvage(&path, version, None, reply).await;
+            }
+            Ask::SalvageInto { path, version, copy } => {
+                return self.salvage(&path, version, Some(copy), reply).await;
+            }
             Ask::Compile(rules) => return compile(&self.mount, rules, reply).await,
             Ask::Ballast { mib } => return send_ballast(mib, reply).await,
             Ask::Record => return self.send_record(reply).await,
@@ -310,7 +315,13 @@ impl Server {
         Ok(tokio::time::timeout(CLAIM_WAIT, claimed).await.unwrap_or(file))
     }
 
-    async fn salvage(&self, path: &Name, version: Version, reply: &mut Reply) -> Result<()> {
+    async fn salvage(
+        &self,
+        path: &Name,
+        version: Version,
+        copy: Option<Name>,
+        reply: &mut Reply,
+    ) -> Result<()> {
         let File { current, previous } = self.wreck(path).await?;
         let renamed = current.brought.first().cloned();
         let wants_renamed = match (version, renamed.as_ref().and_then(|it| it.state.sum())) {
@@ -338,6 +349,10 @@ impl Server {
         let marked = || Some(format!("it lacks inputs ({})", generation.incomplete.as_ref()?));
         let flaw = accepted.or_else(marked).filter(|_| generation.state.sum().is_some());
         let salvaged = flaw.map_or(salvaged, |cause| Salvaged::Part { cause });
+        if let Some((copy, mark)) = copy.zip(generation.mark(path)) {
+            let id = self.file(&copy).await?.1.current.id;
+            self.node.call(Request::Shard(id.shard(), ShardOp::Incomplete(id, mark))).await?;
+        }
         self.send_survivor(path, generation, salvaged, reply).await
     }
 

@@ -40,6 +40,18 @@ fn a_salvage_counts_a_marked_file_as_incomplete() {
 }
 
 #[test]
+fn a_salvage_into_the_mount_passes_a_mark_on() {
+    let cluster = with_short_scan();
+    cluster.task(0, "r", "mkdir images; cat scan/* > images/a").succeeds();
+    let line = "cp gains images/b; ln -s images link; $WEIR wait images/b; $WEIR salvage images all
+        $WEIR salvage images/a one; $WEIR salvage images/a link/two";
+    cluster.shell(1, line).succeeds();
+    ["all/a", "one", "images/two"].into_iter().for_each(|name| assert_marked(&cluster, name));
+    cluster.wait_state(2, "all/b", "committed");
+    cluster.attribute(2, "all/b", "user.weir.incomplete").expect_err("no mark");
+}
+
+#[test]
 fn a_lock_that_moves_a_handle_to_a_marked_version_passes_the_mark_on() {
     let cluster = with_short_scan();
     let line = format!("exec 3< gains; {PAUSE}; flock -s 3; cat <&3 > image");

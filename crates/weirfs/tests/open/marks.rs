@@ -45,9 +45,3 @@ fn a_mark_follows_a_pipe_into_another_nodes_mount() {
 fn a_mark_follows_a_pipe_outside_any_task() {
     known_bug(PIPED, is_copy_marked("cat image | gzip >copy"), UNMARKED);
 }
-
-#[test]
-fn a_salvage_into_the_mount_passes_a_mark_on() {
-    let is_marked = is_copy_marked("weir salvage image copy");
-    known_bug("salvage-into-the-mount-drops-a-mark", is_marked, UNMARKED);
-}
