@@ -12,4 +12,5 @@ The same happened if the rules were applied and discarded on a host and the clus
 
 **Cost.** Protocol 8. The dates are the hosts' own, and only grow on each. So a clock that is ahead by more than the time between two changes can still favour the older. A founder that restarts in the moment of founding goes by its own copy.
 
-**No test of the clocks.** The tests' hosts share one kernel, which has one wall clock.
+**Open.** A counter cannot take the clock's place: two copies of the folder that were each given rules while the cluster was stopped have nothing else to be ordered by.
+`hosts ssh::nor_does_it_if_its_clock_is_ahead` is marked as known to fail.

@@ -12,4 +12,5 @@ a later term in the place of a committed entry is given up and replaced.
 
 **Cost.** Terms can be large. Such a start may take one more election. It relies on the clock not being behind that of an earlier such start, and does not help [if the bookmarks' block device is rolled back too](backup-with-its-bookmarks-undoes-commits.md).
 
-**No test of the clocks.** The tests' hosts share one kernel, which has one wall clock.
+**Open.** After a restore of every disk and bookmark, the clock is all that has not gone back, so nothing else can rank the new history above the undone one.
+`disks old::a_disk_from_an_undone_time_counts_as_old_though_the_clocks_have_gone_back` is marked as known to fail.

@@ -12,4 +12,4 @@ A cut-short or left-out file still keeps its entry. The first takes a `weir acce
 
 **Cost.** One more stored field.
 
-**Test.** Core's `a_freed_file_is_condensed_with_its_mark_once_every_replica_would_keep_that`.
+**Tests.** Core's `a_freed_file_is_condensed_with_its_mark_once_every_replica_would_keep_that`. `so_is_one_that_was_accepted` is expected to fail.

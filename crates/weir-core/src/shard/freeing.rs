@@ -149,36 +149,57 @@ mod tests {
         Create, Following, Incarnation, Mark, NodeId, Over, ShardId, ShardOp, Sum, Upkeep,
     };
 
-    #[test]
-    fn a_freed_file_is_condensed_with_its_mark_once_every_replica_would_keep_that() {
-        let [home, second] = [0, 1].map(|node| Incarnation::new(NodeId(node), 2));
-        let (generation, mark) = (GenId { home, serial: 1 << 16 }, Mark::of("short"));
-        let follow = |edition: u8| {
-            let rules = "files = [{ path = 'f', readers = ['r'], keep = 'until-read' }]".into();
-            let (version, edition) = (edition.into(), edition.into());
-            let following =
-                Following { version, edition, rules_version: 1, rules, ..Default::default() };
-            ShardOp::Upkeep(Upkeep::Follow(following.into()))
-        };
-        let mut shard = Shard::new(ShardId(0));
-        let mut due_after = |op| {
-            shard.apply(Some(home), op, &mut Output::default()).unwrap();
-            shard.index.lately_freed.len()
-        };
+    const HOME: Incarnation = Incarnation::new(NodeId(0), 2);
+    const FILE: GenId = GenId { home: HOME, serial: 1 << 16 };
+
+    fn follow(edition: u8) -> ShardOp {
+        let rules = "files = [{ path = 'f', readers = ['r'], keep = 'until-read' }]".into();
+        let (version, edition) = (edition.into(), edition.into());
+        let following =
+            Following { version, edition, rules_version: 1, rules, ..Default::default() };
+        ShardOp::Upkeep(Upkeep::Follow(following.into()))
+    }
+
+    /// How many names are then to be condensed.
+    fn due_after(shard: &mut Shard, op: ShardOp) -> usize {
+        shard.apply(Some(HOME), op, &mut Output::default()).unwrap();
+        shard.index.lately_freed.len()
+    }
+
+    /// A shard of edition 6, in which `f` was marked and has been freed.
+    fn with_freed_file() -> Shard {
+        let (mut shard, generation) = (Shard::new(ShardId(0)), FILE);
         let (sum, (third, mtime_ns, made_from)) = (Sum { bytes: 0, crc: 0 }, Default::default());
+        let second = Incarnation::new(NodeId(1), 2);
         for op in [
             follow(6),
             ShardOp::Create(Create::new(DirId::ROOT, "f".into(), generation, Over::Nothing)),
-            ShardOp::Incomplete(generation, mark.clone()),
+            ShardOp::Incomplete(generation, Mark::of("short")),
             ShardOp::Commit { generation, sum, second, third, mtime_ns, made_from },
             ShardOp::MarkRead { generations: vec![generation], step: "r".into() },
         ] {
-            assert_eq!(due_after(op), 0);
+            assert_eq!(due_after(&mut shard, op), 0);
         }
-        assert_eq!(due_after(follow(7)), 1);
-        assert_eq!(due_after(ShardOp::Upkeep(Upkeep::Condense(vec![generation]))), 0);
+        shard
+    }
+
+    #[test]
+    fn a_freed_file_is_condensed_with_its_mark_once_every_replica_would_keep_that() {
+        let shard = &mut with_freed_file();
+        assert_eq!(due_after(shard, follow(7)), 1);
+        assert_eq!(due_after(shard, ShardOp::Upkeep(Upkeep::Condense(vec![FILE]))), 0);
         let entry = shard.entry(DirId::ROOT, b"f").unwrap();
         assert!(entry.is_condensed());
-        assert_eq!(entry.file().unwrap().current.incomplete, Some(mark));
+        assert_eq!(entry.file().unwrap().current.incomplete, Some(Mark::of("short")));
+    }
+
+    /// journal/bugs/freed-incomplete-files-fill-the-catalog.md
+    #[test]
+    #[should_panic = "it is never forgotten"]
+    fn so_is_one_that_was_accepted() {
+        let shard = &mut with_freed_file();
+        let accept = |it: &mut Generation| it.author = Some(crate::Author::CopiedRemains);
+        shard.edit(FILE, &mut Output::default(), accept);
+        assert_eq!(due_after(shard, follow(7)), 1, "it is never forgotten");
     }
 }

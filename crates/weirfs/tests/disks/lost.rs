@@ -143,3 +143,18 @@ fn every_old_file_keeps_one_name_though_some_shards_lose_its_move() {
         cluster.task(0, "r", "find . -type f -exec cat {} + | sort -n").wait().stdout == wanted
     });
 }
+
+#[test]
+fn saved_files_outlast_a_cleaner_that_ignores_the_sticky_bit() {
+    let cluster = nodes(3).start();
+    cluster.task(0, "w", "echo sky > a").succeeds();
+    down(&cluster);
+    for node in 0..3 {
+        let mut cleaner = cluster.command("find");
+        cleaner.arg(cluster.data_dir(node)).args(["-name", "*.segment", "-delete"]);
+        cluster.spawn(cleaner).succeeds();
+    }
+    cluster.restart();
+    let read = cluster.task(0, "r", "cat a").wait();
+    weir_testkit::known_error("tmp-cleaning-deletes-saved-files", &read, "Input/output error");
+}

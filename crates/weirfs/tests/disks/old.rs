@@ -128,12 +128,14 @@ fn a_disk_from_before_a_discard_counts_as_empty() {
     }
 }
 
-#[test]
-fn a_disk_from_the_time_that_a_restore_has_undone_counts_as_old() {
+/// All disks go back to a backup and get a change, which gives the files that are returned. Then node 2 starts
+/// with its disk from the time that was undone, in which `first_start` had started the cluster.
+fn bring_an_undone_disk(first_start: impl FnOnce(&Cluster)) -> (Cluster, String) {
     let cluster = nodes(3).start();
     cluster.task(0, "w", MAKE).succeeds();
     down(&cluster);
     (0..3).for_each(|node| back_up(&cluster, node));
+    first_start(&cluster);
     // Each start raises the terms above those that follow the restore.
     for _ in 0..3 {
         up(&cluster);
@@ -150,7 +152,28 @@ fn a_disk_from_the_time_that_a_restore_has_undone_counts_as_old() {
     down(&cluster);
     erase(&cluster, 2);
     fs::rename(undone, cluster.data_dir(2)).unwrap();
-    up(&cluster);
+    cluster.restart();
+    (cluster, wanted)
+}
+
+#[test]
+fn a_disk_from_an_undone_time_counts_as_old_though_the_clocks_have_gone_back() {
+    let (cluster, wanted) = bring_an_undone_disk(|cluster| {
+        fs::remove_dir_all(cluster.folder().join("bookmarks")).unwrap();
+        let ahead = "FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1 faketime -m -f +1d";
+        weir_testkit::scripts::script(cluster, &format!("{ahead} \"$WEIR\" up")).succeeds();
+        up(cluster);
+        down(cluster);
+    });
+    let found = cluster.task(2, "r", LOOK).wait().stdout == wanted;
+    let answers = weir_testkit::Answers { right: true, wrong: false };
+    weir_testkit::known_bug("disk-from-an-undone-history-takes-over", found, answers);
+}
+
+#[test]
+fn a_disk_from_the_time_that_a_restore_has_undone_counts_as_old() {
+    let (cluster, wanted) = bring_an_undone_disk(|_| ());
+    cluster.wait_healthy();
     assert_eq!(cluster.task(2, "r", LOOK).succeeds(), wanted);
     // Its own replicas must have the same.
     cluster.wait_status("repair", |status| status.files.under_replicated == 0);

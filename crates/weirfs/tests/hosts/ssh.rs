@@ -290,12 +290,29 @@ fn rules_that_a_host_applied_outlive_a_discard_of_the_stopped_cluster_over_ssh()
 /// The first host is the one that founds the next catalog.
 #[test]
 fn a_host_that_was_away_from_new_rules_until_a_discard_does_not_bring_the_old_ones_back() {
+    assert!(do_new_rules_outlast_an_absence(by_hand(3)));
+}
+
+#[test]
+fn nor_does_it_if_its_clock_is_ahead() {
     let site = by_hand(3);
+    let ahead = "FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1 faketime -m -f +1d";
+    let apply =
+        format!("printf '[steps.old]\\ntasks = 1\\n' > old.toml; {ahead} weir apply old.toml");
+    on(&site, "h1", &apply).succeeds();
+    let (found, answers) = (
+        do_new_rules_outlast_an_absence(site),
+        weir_testkit::Answers { right: true, wrong: false },
+    );
+    weir_testkit::known_bug("away-host-brings-back-old-rules", found, answers);
+}
+
+fn do_new_rules_outlast_an_absence(site: Site) -> bool {
     on(&site, "h1", "kill -KILL $(grep -sxl weir /proc/[0-9]*/comm | cut -d/ -f3)").succeeds();
     on(&site, "h3", &format!("{OTHER_RULES}; weir down --discard")).succeeds();
     on(&site, "h1", "weir down --discard").succeeds();
     up_by_hand(&site);
-    assert_says(&on(&site, "h1", "weir apply new.toml").succeeds(), &["already"]);
+    on(&site, "h1", "weir apply new.toml").succeeds().contains("already")
 }
 
 #[test]
