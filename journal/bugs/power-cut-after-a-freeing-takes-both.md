@@ -6,10 +6,17 @@
 
 **Cause.** A freeing drops the input's copies on disk at once, and an output goes to disk only after a minute.
 
-**Open.** One fix was tried, and undone. Before a commit, the node asked the holders whether any input under `keep` that the file's tasks had opened was on a disk. If one might be, that file and those tasks' later ones committed as if synced.
-The case then passed, but five tests in `memory retention` failed. In two, nights that must leave the disks alone wrote 55 and 223 MB there, probably because a holder that is slow to answer, or has just freed its copy, counts as having it on disk.
-In three, over 1 MiB stayed in use after the inputs had gone, probably the room that the small outputs took on disk.
+**Fix.** The task's node asks the inputs' holders whether any is on a disk, and one in the overflow is. If so, the outputs are put on disk as by `fsync`. Under `until` that is the awaited file, before its commit or its rename into place.
+Under `"until-read"` it is each of the task's files, before the success that frees the inputs is logged.
 
-A second try should count only a holder's yes, or have the catalog record which files were synced. To keep such an input for another minute was turned down, since a cluster that spills is the one that needs the room.
+A first try took a holder that was slow, or had just freed its copy, for one with a disk. Nights that must leave the disks alone then wrote 55 and 223 MB there. Now only a holder's yes counts, or 10 s of silence from all of them.
+To keep such an input for another minute was turned down, since a cluster that spills is the one that needs the room.
 
-**Test.** `open steps::a_crash_of_every_node_leaves_an_input_that_was_on_disk_or_its_output`, which is marked.
+**Cost.** For each input that a task frees, a lookup and a question to each holder, until one says yes. A step that lags by a minute, or whose inputs have spilled, waits for a disk to take each output, where that used to follow a minute later.
+Its outputs then count as on disk for the next step.
+
+**Tests.** Those in `keeping power`.
+
+**Open.** An output that `--spill` has no room for stays in memory. To hold its input back would stall a full cluster, which only freeing can empty.
+An input that goes to disk after one reader has ended, and is freed by another, can also take the first one's output with it. Its freeing would have to know that task's files, which no log has.
+`keeping power::and_if_the_input_was_synced_after_the_first_of_two_readers` is marked as known to fail.

@@ -187,6 +187,11 @@ impl Data {
         durable::may_be_on_disk(&self.0, id, holders).await
     }
 
+    /// Whether its holders say that it is on a disk, or are all silent.
+    pub async fn seems_on_disk(&self, id: GenId, holders: &[Incarnation]) -> bool {
+        durable::seems_on_disk(&self.0, id, holders).await
+    }
+
     /// Makes sure that this node's copy can go though its file stays, and says whether it has.
     pub async fn is_outlasted(&self, generation: &Generation, spare_bytes: u64) -> bool {
         durable::is_outlasted(&self.0, generation, spare_bytes).await

@@ -20,6 +20,8 @@ use crate::wire::{Message, Remains, Reply};
 
 /// A holder that is slower than this to answer is taken to have its copy on disk.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// How long the first of a file's holders is given to answer.
+const SILENCE: Duration = Duration::from_secs(10);
 /// How long one holder's disk is given before the next holder is asked too.
 const STAGGER: Duration = Duration::from_secs(2);
 /// How long a successor's disk is given.
@@ -36,6 +38,22 @@ pub async fn may_be_on_disk(files: &Arc<Files>, id: GenId, holders: &[Incarnatio
         reply.ok().and_then(Reply::remains).is_none_or(|it| it.is_on_disk || it.is_repair)
     });
     join_all(answers).await.contains(&true)
+}
+
+/// Whether a holder says that it is on a disk, or none answers. Unlike [`may_be_on_disk`], it takes a slow
+/// holder to agree with the others, and a copy that has gone for no sign of a disk.
+pub async fn seems_on_disk(files: &Arc<Files>, id: GenId, holders: &[Incarnation]) -> bool {
+    let ask = async |holder: &Incarnation| ask(files, holder.node(), id, 0, 0).await.remains();
+    let (mut answers, mut has_heard) =
+        (FuturesUnordered::from_iter(holders.iter().map(ask)), false);
+    loop {
+        match timeout(if has_heard { PATIENCE } else { SILENCE }, answers.next()).await {
+            Ok(Some(Some(copy))) if copy.is_on_disk || copy.was_on_disk => return true,
+            Ok(Some(copy)) => has_heard |= copy.is_some(),
+            Ok(None) => return false,
+            Err(_) => return !has_heard,
+        }
+    }
 }
 
 /// Has one of `holders` put it on disk. False if none has room for it. The others follow unawaited, within

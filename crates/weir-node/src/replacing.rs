@@ -1,15 +1,17 @@
 //! A spare copy, and those of a node that is being drained, go only when the holders that stay are as safe.
+//! Likewise an input that is on a disk is freed only when what was made from it is on one.
 
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use weir_core::{GenId, Name};
+use weir_core::{GenId, Name, Sealed, Seconds};
 use weir_fs::BEYOND_ALLOWANCE;
 use weir_store::Class;
 
 use crate::Node;
 
 const HANDED_OVER_AT_ONCE: usize = 64;
+const ASKED_AT_ONCE: usize = 64;
 /// How long the catalog is given to say who holds a generation.
 const LOCATE_LIMIT: Duration = Duration::from_secs(10);
 
@@ -40,6 +42,32 @@ impl Node {
             Err(path) => (count + 1, named.or(path)),
         };
         each.buffer_unordered(HANDED_OVER_AT_ONCE).fold((0, None), count).await
+    }
+
+    /// Whether any of these `inputs` would outlast a power cut, which their outputs must then do too.
+    pub async fn is_any_on_disk(&self, inputs: Vec<GenId>) -> bool {
+        let is_on_disk = |id| async move {
+            match tokio::time::timeout(LOCATE_LIMIT, self.0.shell.locate(id)).await {
+                Ok(Some(found)) => {
+                    found.generation.stowed.is_some()
+                        || self.0.data.seems_on_disk(id, &found.generation.holders).await
+                }
+                Ok(None) => false,
+                Err(_) => true,
+            }
+        };
+        let each = stream::iter(inputs).map(is_on_disk);
+        each.buffer_unordered(ASKED_AT_ONCE).any(std::future::ready).await
+    }
+
+    /// Puts a task's outputs on disks that have room for them. The `sealed` ones commit after its success.
+    pub async fn sync_outputs(&self, committed: Vec<GenId>, sealed: Vec<Sealed>) {
+        let sync = |Sealed { generation: id, second, third, .. }| async move {
+            self.0.data.put_on_disk(id, &Seconds { second, third }.with_home(id.home), 0).await;
+        };
+        stream::iter(sealed).for_each_concurrent(ASKED_AT_ONCE, sync).await;
+        let sync = |id| self.sync_committed(id);
+        stream::iter(committed).for_each_concurrent(ASKED_AT_ONCE, sync).await;
     }
 
     /// Puts on disk the copies that repair has brought here, whose forerunners may have been on one.

@@ -15,7 +15,9 @@ use crate::calls::caller::handed_marks;
 use crate::calls::names::saving;
 use crate::commands::attempt::Outputs;
 use crate::commands::fence::{self, Fence};
-use crate::commands::outcome::{check_commits, has_failed_file, report, settle_success, shortened};
+use crate::commands::outcome::{
+    check_commits, has_failed_file, outlast_inputs, report, settle_success, shortened,
+};
 use crate::commands::redirected::{Redirected, count_input, date_dirs, printed_in_mount};
 use crate::commands::retry;
 use crate::fs::Fs;
@@ -251,6 +253,9 @@ impl Task {
         if exited_well && !has_lost_output && misled.is_none() && has_results {
             (read, read_bytes) = self.state.reads.take_read_through(&self.fs.node).await;
         }
+        let outlasted = outlast_inputs(&self.fs, &self.state, &read).map(Ok);
+        // A retired node's task fails as its end is logged.
+        drop(self.while_member(Box::pin(outlasted)).await);
         let side_inputs = self.run.side_inputs.choose(&self.fs.node.pipeline(), &read, &written);
         if let Some((id, &version)) = self.run.id.clone().zip(self.run.version_at_id.get())
             && exited_well

@@ -97,6 +97,13 @@ fn insert<K: Ord, V>([older, newer]: &mut [BTreeMap<K, V>; 2], key: K, value: V)
 }
 
 impl Known {
+    fn kept_until(&self, path: &Name) -> impl Iterator<Item = (&(Name, Name), &Source)> {
+        self.halves.iter().flat_map(move |half| {
+            let rest = half.range((path.clone(), Name::default())..);
+            rest.take_while(move |((until, _), _)| until == path)
+        })
+    }
+
     fn add(&mut self, key: (Name, Name), version: GenId, reached: Option<Arc<AtomicU64>>) {
         self.clock += 1;
         let same = self
@@ -185,16 +192,18 @@ impl Sources {
         insert(closed_at, copy, at.unwrap_or(0));
     }
 
+    /// The versions that have been opened of the files that are kept until a commit at `path`.
+    pub fn kept_until(&self, path: &Name) -> Vec<GenId> {
+        self.known().kept_until(path).map(|(_, source)| source.version).collect()
+    }
+
     /// Those that are kept until a commit at `path`, and the path of the first. If the output has been
     /// closed, its inode is given, and these are only those that were opened before that.
     pub fn inputs_of(&self, path: &Name, closed: Option<u64>) -> (Vec<MadeFrom>, Option<Name>) {
-        let Known { halves, clock, closed_at, .. } = &*self.known();
+        let known @ Known { clock, closed_at, .. } = &*self.known();
         let closed_at = |id| closed_at.iter().find_map(|half| half.get(&id).copied()).unwrap_or(0);
         let latest = closed.map_or(*clock, closed_at);
-        let inputs = halves.iter().flat_map(|half| {
-            let rest = half.range((path.clone(), Name::default())..);
-            rest.take_while(|((until, _), _)| until == path)
-        });
+        let inputs = known.kept_until(path);
         let mut first = None;
         let made_from = |((until, path), source): (&(Name, Name), &Source)| {
             let in_time = source.opens.iter().filter(|(opened_at, _)| *opened_at <= latest);

@@ -137,6 +137,9 @@ impl GrowingFile {
             let (inputs, first) = task.sources.inputs_of(&place.path, closed);
             if self.keeps_work_of(&task) && !task.missing.has(&place.path) {
                 all.extend(inputs);
+                if node.is_any_on_disk(task.sources.kept_until(&place.path)).await {
+                    self.writer.hurry_to_disk();
+                }
             }
             // An attempt's files commit all or none, and an ended task's last file leaves none to fail.
             let is_last = task.is_over()

@@ -3,6 +3,7 @@
 mod any_version;
 mod loops;
 mod matches;
+mod power;
 mod restores;
 mod spared;
 mod standings;

@@ -89,23 +89,6 @@ fn a_clean_retry_leaves_a_folder_that_another_task_is_about_to_fill() {
 }
 
 #[test]
-fn a_crash_of_every_node_leaves_an_input_that_was_on_disk_or_its_output() {
-    let rules = "files = [{ path = 'raw', readers = ['r'], keep = 'until-read' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "seq 100000 | dd of=raw conv=fsync").succeeds();
-    cluster.task(1, "r", "cat raw >out").succeeds();
-    wait_until("its freeing", || is_freed(&cluster, "raw"));
-    cluster.kill_together(&[0, 1, 2]);
-    cluster.weir(&["up"]).succeeds();
-    let is_left = cluster.task(2, "check", "cat out").wait().status.success();
-    known_bug(
-        "power-cut-after-a-freeing-takes-both",
-        is_left,
-        Answers { right: true, wrong: false },
-    );
-}
-
-#[test]
 fn a_new_flag_keeps_its_image_if_its_command_finds_no_input_to_open() {
     let rules = "files = [
         { path = 'raw/*', writer = 'w', readers = ['r'], keep = 'until-read' },

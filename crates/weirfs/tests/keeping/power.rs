@@ -1,0 +1,73 @@
+//! An input that would outlast a power cut is freed only when its output would too.
+
+use crate::*;
+
+/// `make` makes `cal/a` from an input that was synced.
+fn outlasts_a_crash(keep: &str, make: impl Fn(&Cluster)) {
+    let cluster = start(keep, ", commit = 'close'", "");
+    cluster.task(0, "ingest", "echo sky | dd of=raw/a conv=fsync").succeeds();
+    make(&cluster);
+    wait_freed(&cluster, "raw/a");
+    cluster.kill_together(&[0, 1, 2]);
+    cluster.weir(&["up"]).succeeds();
+    assert_eq!(read(&cluster, "cal/a"), "sky\n");
+}
+
+fn by_task(line: &str) -> impl Fn(&Cluster) {
+    move |cluster| drop(cluster.task(1, "cal", line).succeeds())
+}
+
+fn by_worker(cluster: &Cluster) {
+    ends(cluster, worker(cluster, 1, "raw/*", CLEAR_AND_COPY), 0);
+}
+
+#[test]
+fn a_crash_of_every_node_leaves_an_input_that_was_on_disk_or_its_output() {
+    outlasts_a_crash(UNTIL_READ, by_task("cat raw/a > cal/a"));
+}
+
+#[test]
+fn so_it_does_under_until() {
+    outlasts_a_crash(UNTIL, by_task("cat raw/a > cal/a"));
+}
+
+#[test]
+fn and_if_the_output_is_renamed_into_place() {
+    outlasts_a_crash(UNTIL, by_task("cat raw/a > cal/draft; cat cal/draft; mv cal/draft cal/a"));
+}
+
+#[test]
+fn and_if_a_worker_makes_it() {
+    outlasts_a_crash(UNTIL_READ, by_worker);
+    outlasts_a_crash(UNTIL, by_worker);
+}
+
+#[test]
+fn and_if_it_commits_after_its_task() {
+    let rules = "files = [
+        { path = 'raw', readers = ['r'], keep = 'until-read' },
+        { path = 'out', commit.after = ['flag'] },
+    ]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "echo sky | dd of=raw conv=fsync").succeeds();
+    cluster.task(1, "r", "cat raw > out").succeeds();
+    cluster.task(1, "flag", "echo > flag").succeeds();
+    wait_freed(&cluster, "raw");
+    cluster.kill_together(&[0, 1, 2]);
+    cluster.weir(&["up"]).succeeds();
+    assert_eq!(read(&cluster, "out"), "sky\n");
+}
+
+#[test]
+fn and_if_the_input_was_synced_after_the_first_of_two_readers() {
+    let rules = "files = [{ path = 'raw', readers = ['first', 'second'], keep = 'until-read' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "echo sky > raw").succeeds();
+    cluster.task(1, "first", "cat raw > out").succeeds();
+    cluster.task(1, "second", "sync raw; cat raw").succeeds();
+    wait_freed(&cluster, "raw");
+    cluster.kill_together(&[0, 1, 2]);
+    cluster.weir(&["up"]).succeeds();
+    let read = cluster.task(2, "check", "cat out").wait();
+    weir_testkit::known_error("power-cut-after-a-freeing-takes-both", &read, "Input/output error");
+}
