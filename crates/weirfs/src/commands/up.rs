@@ -214,6 +214,10 @@ async fn revise(
         is_stopped || (old.encryption, old.timeout_ms) == (new.encryption, new.timeout_ms),
         "all nodes must agree on encryption and the timeout; run `weir down` before changing them"
     );
+    ensure!(
+        is_stopped || before.overflow.is_none() || before.overflow == cluster.overflow,
+        "all nodes must agree on the overflow; run `weir down`, and move its weir-… folder, before changing it"
+    );
     if !is_stopped && has_changed {
         eprintln!(
             "weir: nodes that are running keep their memory, spill and overflow until they are restarted"

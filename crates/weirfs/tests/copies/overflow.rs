@@ -173,6 +173,19 @@ fn a_copy_of_the_cluster_leaves_the_originals_files_there() {
 }
 
 #[test]
+fn it_changes_only_while_the_cluster_is_down() {
+    let cluster = with_raw();
+    stow(&cluster);
+    cluster.spawn_weir(&["up", "--overflow=away"]).fails_with("run `weir down`");
+    cluster.weir(&["up", "--overflow=shared"]).succeeds();
+    cluster.down();
+    take_away(&cluster);
+    cluster.weir(&["up", "--overflow=away"]).succeeds();
+    cluster.restart();
+    cluster.task(1, "r", "cmp raw $SCRATCH/data").succeeds();
+}
+
+#[test]
 fn a_discard_fails_while_it_is_away() {
     let cluster = with_raw();
     let file = stow(&cluster);
