@@ -296,10 +296,9 @@ fn a_host_that_was_away_from_new_rules_until_a_discard_does_not_bring_the_old_on
 #[test]
 fn nor_does_it_if_its_clock_is_ahead() {
     let site = by_hand(3);
-    let ahead = "FAKETIME_DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1 faketime -m -f +1d";
-    let apply =
-        format!("printf '[steps.old]\\ntasks = 1\\n' > old.toml; {ahead} weir apply old.toml");
-    on(&site, "h1", &apply).succeeds();
+    // What such a clock has left from the last change of the rules.
+    let date = r#"umask 077; date -d tomorrow +%s%N > "$WEIR_CLUSTER/pipeline.date""#;
+    on(&site, "h1", date).succeeds();
     let (found, answers) = (
         do_new_rules_outlast_an_absence(site),
         weir_testkit::Answers { right: true, wrong: false },
