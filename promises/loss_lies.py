@@ -10,7 +10,10 @@ from promises.record import Json
 
 def output_of_a_freed_input(entries: list[Json]) -> Json:
     def outputs(story: Story) -> list[Json]:
-        return [task["ops"][1] for task in story.all("after") if task["ops"][0].get("err") == ENODATA]
+        """Only those that an attempt made, since the others break the rule already."""
+        makers = [each["id"] for each in story.facts["attempts"]]
+        freed = [task["ops"][1] for task in story.all("after") if task["ops"][0].get("err") == ENODATA]
+        return [output for output in freed if output.get("runs") and output["runs"][0][0] in makers]
 
     return outputs(find(entries, "Harvest", outputs))[0]
 
