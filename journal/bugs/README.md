@@ -740,6 +740,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [refused-run-commits-an-empty-output](refused-run-commits-an-empty-output.md) | A `weir run` that refused to start committed its output empty |  |
 | [output-removed-under-its-task-frees-its-input](output-removed-under-its-task-frees-its-input.md) **(open)** | An output that another removed under its task freed its input |  |
 | [old-output-linked-or-moved-in-frees-an-input](old-output-linked-or-moved-in-frees-an-input.md) | An older file that was linked or moved into place freed an input |  |
+| [fstat-of-a-removed-lock-file-gives-eio](fstat-of-a-removed-lock-file-gives-eio.md) | `fstat` of a removed lock file gave `EIO` |  |
 | [busy-output-frees-its-input](busy-output-frees-its-input.md) **(open)** | A task whose result was refused as busy gave 0, and freed its input |  |
 | [refused-thread-aborts-a-server](refused-thread-aborts-a-server.md) | Servers aborted when tasks used up their user's limit on processes | `process-limit-aborts-servers` |
 | [relative-path-in-a-bind-mount-starts-at-the-top](relative-path-in-a-bind-mount-starts-at-the-top.md) | `weir accept .` in a bind mount accepted every failed file | `accept-in-a-bind-mount-accepts-everything` |

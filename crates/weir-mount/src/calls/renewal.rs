@@ -203,6 +203,10 @@ async fn may_miss_last_change(call: &Call, handle: &Handle, is_locked: bool) -> 
         return Ok(false);
     }
     if named.unlinked.load(Relaxed) {
+        // It has gone before its commit, and so has no size to give.
+        if is_locked && file.reader().is_some_and(|it| !matches!(it.try_size(), Some(Ok(_)))) {
+            return Ok(true);
+        }
         let entry = named.last_entry();
         let Some(shown) = shown.generation() else { return Ok(file.is_left_behind()) };
         return Ok(Some(shown) != entry.file().map(|last| last.current.id)

@@ -186,3 +186,15 @@ fn the_maker_of_a_link_to_its_own_growing_file_is_told_the_true_size() {
     let turns = format!("for _ in {{1..9}}; do {turn}; done | xargs");
     assert_eq!(cluster.task(1, "add", &turns).succeeds(), "1 2 3 4 5 6 7 8 9\n");
 }
+
+#[test]
+fn the_next_holder_of_a_lock_file_learns_that_it_was_removed_before_its_commit() {
+    let cluster = after("true");
+    let open = "import fcntl
+fd = os.open('lock', os.O_RDWR | os.O_CREAT); input('paused'); fcntl.flock(fd, fcntl.LOCK_EX)";
+    let first = paused(python_task(&cluster, 0, "one", &format!("{open}; os.unlink('lock')")));
+    let look = format!("{open}; print('', os.fstat(fd).st_nlink, os.fstat(fd).st_nlink)");
+    let next = paused(python_task(&cluster, 0, "two", &look));
+    resumed(first).succeeds();
+    assert_eq!(answer(resumed(next)), "0 0");
+}
