@@ -18,5 +18,10 @@
 A first fix took a twin that had only been removed for a changed one, and independent testing showed that this ended a shell's loop (`lock-ends-a-loop-over-a-removed-hard-link`). Now [the shards are asked](lock-leaves-a-handle-on-an-old-version.md).
 The test is `calls hard_links::a_handle_on_a_removed_name_misses_no_change_under_the_new_one`.
 
-**What is left.** If another node has made the link and removed the old name, nothing here knows that the two were twins. A handle on the old name then misses a change to the new one, even after a lock. Independent testing also saw it miss its task's write after two such moves in a row.
-`open handles::a_handle_shows_its_tasks_change_under_a_name_that_another_node_has_linked` shows that, and is marked as known to fail.
+**Links that another node has made.** The log forgets a twin that has lost its name, so a handle on it missed its own task's write to the other, also after two such moves in a row. But twins have the same size, checksum and time.
+So when a task begins to change a file, each of its handles on another file that was alike in all three gets `ESTALE`, if that one has lost its name and is not known to have had no twin.
+The cost is a round trip for each such handle, and a needless `ESTALE` after another node's `cp -p a b; rm a`. The test is `calls hard_links::a_handle_misses_no_change_of_its_tasks_under_a_name_that_another_node_has_linked`.
+
+**What is left.** A lock does not show such a handle another task's change, nor does its own write if the new name was touched or rewritten first. The holder would have to find the twin in any shard, and nothing that the log keeps leads there.
+To leave behind every handle on a removed file at each lock ended shells' loops, as above. An exact fix needs a stored origin for each link, and there was no time for that.
+`open handles::a_lock_shows_a_handle_a_change_under_a_name_that_another_node_has_linked` shows it, and is marked as known to fail.

@@ -5,13 +5,18 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use weir_core::Entry;
 use weir_process::mappings;
 
 use crate::calls::call::Call;
+use crate::calls::caller::whereabouts;
 use crate::calls::pages;
+use crate::calls::stat::other_names::twins;
 use crate::error::Why;
+use crate::files::named::NamedFile;
 use crate::growing::file::GrowingFile;
 use crate::handles::handle::{Content, Handle, OpenFile};
 
@@ -21,11 +26,43 @@ const WRITE_BACK_PATIENCE: Duration = Duration::from_secs(10);
 /// After an `open`.
 pub(crate) async fn opened(call: &Call, handle: &Arc<Handle>) {
     if let Some(write_handle) = handle.write_handle.get() {
-        bring_along(call, handle, &write_handle.growing).await;
+        began_to_write(call, handle, &write_handle.growing).await;
     } else if !handle.may_write && !handle.file.openers.mapped_by(handle.opener.task.key).is_empty()
     {
         may_follow(call, handle).await;
     }
+}
+
+/// As [`bring_along`], once for each handle that writes.
+pub(crate) async fn began_to_write(call: &Call, writer: &Handle, growing: &Arc<GrowingFile>) {
+    bring_along(call, writer, growing).await;
+    let entry = growing.named.last_entry();
+    let Some(before) = entry.file().and_then(|file| file.previous.as_ref()) else { return };
+    let Some((sum, former)) = before.state.sum().zip(before.former.as_ref()) else { return };
+    // The log forgets a twin that has lost its name. All that shows one is its bytes and its time.
+    let is_alike = |other: Entry| {
+        other.inode != entry.inode
+            && other.meta.mtime_ns == former.meta.mtime_ns
+            && other.file().is_some_and(|it| it.current.state.sum() == Some(sum))
+    };
+    for reader in writer.task_handles() {
+        let size = reader.file.reader().and_then(|it| it.try_size()?.ok());
+        if size == Some(sum.bytes)
+            && is_alike(reader.file.named.last_entry())
+            && Box::pin(may_live_on_as_twin(call, &reader.file.named)).await.unwrap_or(true)
+        {
+            leave_behind(call, &reader).await;
+        }
+    }
+}
+
+/// Whether a file has lost its name, and this node does not know that it had no other then.
+async fn may_live_on_as_twin(call: &Call, named: &NamedFile) -> crate::error::Result<bool> {
+    if named.unlinked.load(Relaxed) {
+        return Ok(!twins(&named.last_entry()).is_empty());
+    }
+    call.sync_now(vec![named.dir()], &named.path()).await?;
+    Ok(call.entry_of(named).await?.is_none() && whereabouts::renamed(call, named).await?.is_none())
 }
 
 /// Once the task of `writer` has begun to write `growing`, and before the kernel hears of the change.

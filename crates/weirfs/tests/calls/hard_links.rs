@@ -70,3 +70,21 @@ fn a_hard_link_that_another_node_has_removed_cannot_be_locked() {
     resumed(holder).fails_with("Operation not permitted");
     assert_eq!(look(&cluster, "flock job.1 echo held"), "held\n");
 }
+
+#[test]
+fn a_handle_misses_no_change_of_its_tasks_under_a_name_that_another_node_has_linked() {
+    for (moves, change, found) in [
+        ("ln a b; rm a", "echo new >b", "(exit status: 1)"),
+        ("ln a c; rm a; ln c b; rm c", "echo new >>b", "(exit status: 1)"),
+        ("cp -p a b", "echo new >b", "old"),
+        ("cp -p a b; mv a c", "echo new >b", "old"),
+        ("cp a b; rm a", "echo new >b", "old"),
+    ] {
+        let cluster = after("echo old >a");
+        let edit = format!("exec 3<a; {PAUSE}; {change}; cat <&3");
+        let editor = paused(cluster.task(0, "edit", &edit));
+        cluster.task(1, "move", moves).succeeds();
+        cluster.task(0, "check", "cat b").succeeds();
+        assert_eq!(answer(resumed(editor)), found, "{moves}");
+    }
+}

@@ -20,13 +20,13 @@ print(struct.unpack_from('Q', status, 40)[0] <= 50000)",
 }
 
 #[test]
-fn a_handle_shows_its_tasks_change_under_a_name_that_another_node_has_linked() {
+fn a_lock_shows_a_handle_a_change_under_a_name_that_another_node_has_linked() {
     let cluster = Cluster::start(WEIR, "");
-    cluster.task(0, "make", "echo old >a").succeeds();
-    let edit = "exec 3<a; echo paused; read -r; echo new >b; cat <&3";
+    cluster.task(0, "make", "echo old >a; : >lock").succeeds();
+    let edit = "exec 3<a; echo paused; read -r; flock lock cat <&3";
     let editor = paused(cluster.task(0, "edit", edit));
     cluster.task(1, "move", "ln a b; rm a").succeeds();
-    cluster.task(0, "check", "cat b").succeeds();
+    cluster.task(1, "change", "flock lock sh -c 'echo new >b'").succeeds();
     let answers = Answers { right: "(exit status: 1)", wrong: "old" };
     known_bug("write-after-link-and-unlink-is-lost", &*answer(resumed(editor)), answers);
 }

@@ -112,7 +112,7 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
     };
     file.move_to(Content::Growing(hold.growing().clone()));
     handle.joined(hold.growing());
-    older_handles::bring_along(call, handle, hold.growing()).await;
+    older_handles::began_to_write(call, handle, hold.growing()).await;
     Ok(handle.write_handle.get_or_init(|| hold.write_handle(&handle.opener)))
 }
 
