@@ -1,11 +1,15 @@
 # A folder's times miss some changes
 
-A folder's rename leaves its `ctime`. A restore, or the forgetting of freed names, removes a name and leaves its `mtime`. A tool that goes by those times can miss the change.
+A folder's rename left its `ctime`. The forgetting of freed names leaves its `mtime`. A tool that goes by those times can miss the change.
 
-**Found by** an audit of the limits that the manual and the journal admitted.
+**Found by** an audit of the limits that the manual and the journal admitted. It also named restores, but those do set the time: a test that was written to show otherwise passed.
 
-**Cause.** The times are logged with the requests that programs make in that folder, and these three are not among them. See [how the times are kept](folders-time-is-when-a-node-first-looked.md).
+**Cause.** A rename dated only files, and a leader forgets names with no request that has a time. See [how the times are kept](folders-time-is-when-a-node-first-looked.md).
 
-**Open.** Not tried. A rename would need one more entry in the folder's own shard.
+**Fix.** From level 12, a rename sets the `ctime` of a folder's entry, as `chmod` does.
 
-**Test.** `open limits::a_folders_rename_changes_its_ctime`.
+**Cost.** A folder that has not changed since before log format 8 then shows the `mtime` of its `mkdir`, as it does after a `chmod`.
+
+**Open.** Forgetting still leaves the `mtime`, and to move it would not be safe: `make` would take the folder for a newer input, and write over good results from files that have been freed.
+
+**Tests.** `tasks folder_times::a_folders_rename_changes_its_ctime_and_not_its_mtime`. What is left is marked in `memory catalog::a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one`, which has the full catalog that it needs.

@@ -289,11 +289,11 @@ impl Shard {
         Ok((entry.inode, entry.meta, kept))
     }
 
-    /// A rename sets `ctime`, by which `tar -g` finds a new file under an old name. A folder has
-    /// [times of its own](crate::DirTimes), and a condensed entry has none.
+    /// A rename sets `ctime`, by which `tar -g` finds a new file under an old name. A condensed entry has none.
     fn date_renamed(&self, entry: &mut Entry, output: &Output) {
         if self.following.is(Since::RenamesAreTraced)
-            && !matches!(entry.kind, Kind::Dir(_))
+            && (!matches!(entry.kind, Kind::Dir(_))
+                || self.following.is(Since::FolderRenamesAreDated))
             && !entry.is_condensed()
         {
             entry.meta.ctime_ns = output.at_ns.max(entry.meta.ctime_ns.saturating_add(1));

@@ -3,18 +3,6 @@
 use crate::*;
 
 #[test]
-fn a_folders_rename_changes_its_ctime() {
-    let cluster = Cluster::start(WEIR, "");
-    let line = "mkdir a; was=$(stat -c %.9Z a); sleep 0.1; mv a b; test $was = $(stat -c %.9Z b) && echo same || echo later";
-    let found = answer(cluster.task(0, "w", line));
-    known_bug(
-        "folders-times-miss-some-changes",
-        &*found,
-        Answers { right: "later", wrong: "same" },
-    );
-}
-
-#[test]
 fn a_lister_that_opens_its_folder_by_itself_waits_for_its_inputs() {
     let rules = "steps.w.tasks = 2
         files = [{ path = 'scan/*', writer = 'w', readers = ['r'] }]";

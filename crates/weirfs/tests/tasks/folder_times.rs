@@ -71,3 +71,14 @@ fn a_retry_sees_a_folders_touch_that_spoke_for_a_committed_file() {
     let time = named(&cluster, 1, "w", "a", "stat -c %Y cal").succeeds();
     assert_eq!(time, "2000\n");
 }
+
+#[test]
+fn a_folders_rename_changes_its_ctime_and_not_its_mtime() {
+    let cluster = Cluster::start(WEIR, "");
+    let line = r#"mkdir empty full {1..4}; echo > full/a
+        for it in empty full; do for to in moved {1..4}/$it; do
+            read -r m c < <(stat -c '%.9Y %.9Z' $it); mv $it $to; it=$to
+            [[ $(stat -c %.9Y $it) == "$m" && $(stat -c %.9Z $it) > $c ]] || echo $it
+        done; done"#;
+    assert_eq!(cluster.task(0, "w", line).succeeds(), "");
+}

@@ -64,6 +64,8 @@ pub(in crate::shard) enum Since {
     SealedOutputsCommit,
     /// A generation behind another keeps its own attributes, and no accepted file takes its place.
     VersionsBehindAreKept,
+    /// A rename sets a folder's `ctime` too.
+    FolderRenamesAreDated,
     /// A version that is put back forgets what it was made from.
     RestoredVersionsFreeNothing,
     /// A freed file keeps its mark when it is condensed.
@@ -90,7 +92,7 @@ impl Following {
             MendingDoubtsMembers | StoresHaveCopies => 7,
             MarksAreCondensed => 7,
             RewritesRecallFreeing => 7,
-            FailuresOutlastFiles | ReadersEditStores => 7,
+            FailuresOutlastFiles | ReadersEditStores | FolderRenamesAreDated => 7,
             SealedOutputsCommit | VersionsBehindAreKept | RestoredVersionsFreeNothing => 7,
         };
         self.edition >= first
