@@ -286,14 +286,25 @@ pub struct Shape {
 /// What was amiss with a generation at its commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Flaws {
-    /// It had an unwritten range.
-    pub has_hole: bool,
+    pub holes: Holes,
     /// It is in a store, and committed for somebody who wanted it while the task of its signature still ran.
     pub is_early: bool,
 }
 
+/// The ranges that were unwritten. Copies and the overflow do not keep those apart from written zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holes {
+    /// Where the shortest begins and ends. Long ones can be found by their zeros.
+    pub shortest: (u64, u64),
+    pub has_more: bool,
+}
+
+impl Holes {
+    pub const NONE: Self = Self { shortest: (0, 0), has_more: false };
+}
+
 impl Flaws {
-    pub const NONE: Self = Self { has_hole: false, is_early: false };
+    pub const NONE: Self = Self { holes: Holes::NONE, is_early: false };
 
     pub fn are_none(&self) -> bool {
         *self == Self::NONE

@@ -1,5 +1,6 @@
 //! A writer's handle on a generation whose home is this node.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -305,11 +306,17 @@ impl Writer {
         self.0.blob.prefix() < self.0.blob.len()
     }
 
-    /// As [`has_hole`](Self::has_hole), from `offset` on.
-    pub fn has_hole_from(&self, offset: u64) -> bool {
-        let _turn = self.0.turn.lock();
-        let rest = offset..self.0.blob.len();
-        !rest.is_empty() && self.0.blob.present(rest.clone()).first() != Some(&rest)
+    /// The unwritten parts of `range` that are below its length.
+    pub fn holes(&self, range: Range<u64>) -> Vec<Range<u64>> {
+        let Handle { blob, turn, .. } = &*self.0;
+        let _turn = turn.lock();
+        let (mut next, end) = (range.start.max(blob.prefix()), range.end.min(blob.len()));
+        if next >= end {
+            return Vec::new();
+        }
+        let runs = blob.present(next..end).into_iter().chain(std::iter::once(end..end));
+        let gaps = runs.map(|run| std::mem::replace(&mut next, run.end)..run.start);
+        gaps.filter(|gap| !gap.is_empty()).collect()
     }
 
     pub fn shape(&self) -> Shape {

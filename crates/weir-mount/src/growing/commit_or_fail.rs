@@ -89,7 +89,7 @@ impl GrowingFile {
         if !self.is_deleted() {
             inputs = Box::pin(self.will_displace(node, &place)).await?;
             Box::pin(node.date_bytes(self.id)).await?;
-            let flaws = Flaws { has_hole: self.has_hole(), is_early: self.is_early(node, &place) };
+            let flaws = Flaws { holes: self.holes(), is_early: self.is_early(node, &place) };
             if !flaws.are_none() && node.roster(|it| it.level >= weir_core::Level::SETTLED) {
                 let note = Request::Shard(self.id.shard(), ShardOp::HasFlaws(self.id, flaws));
                 Box::pin(node.call(note)).await?;

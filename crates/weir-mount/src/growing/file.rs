@@ -86,6 +86,8 @@ pub(crate) struct GrowingFile {
     /// The end of the last zeros that were left as a hole when it was copied, or 0. They count as
     /// written, but a stream could not pass them.
     pub zeros_end: AtomicU64,
+    /// The holes of the file that it was copied from. Those zeros do not count as written.
+    pub inherited_holes: std::sync::OnceLock<weir_core::Holes>,
     /// The size of the freed file that it was begun over, until it is cut. It must cover that.
     pub freed_bytes: AtomicU64,
     pub(super) table: Weak<GrowingFiles>,
@@ -172,6 +174,7 @@ impl GrowingFile {
             extensions: Default::default(),
             ring_slot: Default::default(),
             zeros_end: 0.into(),
+            inherited_holes: Default::default(),
             freed_bytes: 0.into(),
             table: Arc::downgrade(table),
             this: this.clone(),
@@ -227,13 +230,6 @@ impl GrowingFile {
 
     pub(super) async fn until(&self, holds: impl FnMut(&State) -> bool) {
         drop(self.state.subscribe().wait_for(holds).await);
-    }
-
-    pub(super) fn has_hole(&self) -> bool {
-        match self.zeros_end.load(Relaxed) {
-            0 => self.writer.has_hole(),
-            zeros_end => self.writer.has_hole_from(zeros_end),
-        }
     }
 
     pub fn len(&self) -> u64 {

@@ -10,6 +10,7 @@ pub mod commit_or_fail;
 pub mod death;
 pub mod extensions;
 pub mod file;
+mod holes;
 pub mod incomplete;
 pub mod kernel_size;
 pub mod news_for_writers;

@@ -109,3 +109,29 @@ fn a_hole_that_is_renamed_does_not_meet_a_bytes_rule() {
     cluster.task(1, "w", "mv c c.vis").fails_with("unwritten range");
     cluster.task(2, "r", "cat c.vis").fails();
 }
+
+#[test]
+fn a_drafts_short_or_old_hole_is_told_from_its_written_zeros() {
+    let cluster = cluster(3, "files = [{ path = '*.vis', commit.bytes = 200000 }]").start();
+    let put = "put() { printf $3 | dd of=$1 bs=1 seek=$2 conv=notrunc status=none; }";
+    let make = "for f in a b c d e f g; do head -c 199990 /dev/zero > $f; put $f 199996 last; done
+        truncate -s 199000 h; put h 199000 x; put h 199999 x";
+    cluster.task(0, "size", &format!("{put}; {make}")).succeeds();
+    let task = |line: &str| cluster.task(1, "w", &format!("set -e; {put}; {line}"));
+    task("put b 199990 abc; put c 199990 abc; put g 199990 abcsky").succeeds();
+    for unfilled in [
+        "mv a a.vis; put a.vis 199990 abc",
+        "mv b b.vis",
+        "put d 199990 abc; mv d d.vis",
+        "ln e e.vis",
+        "mv h h.vis; head -c 199000 /dev/zero 1<> h.vis",
+    ] {
+        task(unfilled).fails_with("unwritten range");
+    }
+    task("truncate -s 200000 i; ln i i.vis").fails_with("not permitted");
+    task("mv c c.vis; put c.vis 199993 sky; mv g g.vis").succeeds();
+    task("mv f f.vis; put f.vis 199990 abcsky").succeeds();
+    let found = cluster.task(2, "r", r"cat [cfg].vis | tr -d '\0'").succeeds();
+    assert_eq!(found, "abcskylast".repeat(3));
+    task("truncate -s 100 g.vis; truncate -s 200000 g.vis").fails_with("unwritten range");
+}

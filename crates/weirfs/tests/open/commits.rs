@@ -3,9 +3,11 @@
 use crate::*;
 
 #[test]
-fn a_small_hole_that_is_renamed_does_not_meet_a_bytes_rule() {
-    let cluster = Cluster::start(WEIR, "files = [{ path = 'a.vis', commit.bytes = 4 }]");
-    cluster.task(0, "size", "truncate -s 4 a.tmp").succeeds();
+fn a_hole_between_scattered_writes_does_not_meet_a_bytes_rule() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'a.vis', commit.bytes = 3999 }]");
+    let code = "fd = os.open('a.tmp', os.O_WRONLY | os.O_CREAT)
+for at in range(0, 4000, 2): os.pwrite(fd, b'x', at)";
+    python_task(&cluster, 0, "size", code).succeeds();
     let is_committed = cluster.task(0, "w", "mv a.tmp a.vis").wait().status.success();
     let answers = Answers { right: false, wrong: true };
     known_bug("renamed-hole-meets-a-bytes-rule", is_committed, answers);
@@ -53,4 +55,13 @@ os._exit(1)";
         &cluster.task(1, "r", "cat a").wait(),
         EIO,
     );
+}
+
+#[test]
+fn a_dash_script_waits_for_its_redirected_output_with_weir_wait() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'a', writer = 'w', commit = 'exit' }]");
+    let line =
+        "dash -c 'weir run --node n1 --step w -- echo made >$N1/a; echo paused; weir wait a; true'";
+    let mut job = paused(script(&cluster, line));
+    known_hang("dash-script-waits-for-its-own-output", || !job.is_running());
 }

@@ -55,6 +55,12 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
             let what = "hard link to a file that is open for writing, or that another task writes";
             return Err(Why::Unsupported(what).at(&from.path));
         }
+        Some(growing)
+            if growing.has_hole() && call.terms(&to.path).shape.declared_bytes.is_some() =>
+        {
+            let what = "hard link under a `bytes` rule to a file with an unwritten range";
+            return Err(Why::Unsupported(what).at(&from.path));
+        }
         Some(_) => Origin::New { mode },
         None => {
             let bytes = committed_bytes(original).map_err(|why| why.at(&from.path))?;

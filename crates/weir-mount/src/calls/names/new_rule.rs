@@ -40,7 +40,9 @@ pub(crate) async fn must_grow_again(
         // Its task may still run, and have yet to give it its last name.
         _ if terms.outlasts_tasks && !old.outlasts_tasks && old.commit != FileCommit::Exit => true,
         FileCommit::Close | FileCommit::Closes(1) => false,
-        FileCommit::Bytes(wanted) => bytes != wanted || file.shape.flaws.has_hole,
+        FileCommit::Bytes(wanted) => {
+            bytes != wanted || file.shape.flaws.holes != weir_core::Holes::NONE
+        }
         FileCommit::Closes(_) | FileCommit::Exit => old.is_unruled || old.commit != terms.commit,
         FileCommit::After(_) => !are_committed(&call.fs.node, &terms.prerequisites).await,
     }

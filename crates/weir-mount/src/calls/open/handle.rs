@@ -149,7 +149,7 @@ impl Opening<'_> {
         if hold.is_some() && self.access.truncates() && growing.len() > 0 {
             call.drain(growing).await?;
             growing.note_cut(&call.process().task);
-            match growing.writer.truncate(0).await.map_err(Why::from) {
+            match growing.truncate(0).await.map_err(Why::from) {
                 Ok(()) => {}
                 Err(why) if is_own => return Err(growing.refuse(why)),
                 Err(why) => return Err(why.at(&path)),
@@ -327,6 +327,9 @@ pub(crate) fn new_handle(
         ..Handle::new(&call.fs.sharing, file, opener, access.may_write())
     });
     sharing::note_handle(call, &handle);
+    if handle.may_write {
+        handle.opener.task.missing.opened(|| handle.file.named.path());
+    }
     if let Some(hold) = writes.filter(|_| access.truncates()) {
         handle.file.kernel_end.resized(0, true);
         handle.note_change(hold.growing());

@@ -363,7 +363,7 @@ async fn resize(call: &Call, handle: &Handle, size: u64) -> Result<()> {
         growing.note_emptying();
         growing.note_cut(&call.process().task);
     }
-    set_size(call, handle, write_handle, size, growing.writer.truncate(size)).await
+    set_size(call, handle, write_handle, size, growing.truncate(size)).await
 }
 
 async fn will_resize(call: &Call, Handle { file, opener, .. }: &Handle) {

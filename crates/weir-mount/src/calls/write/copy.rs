@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use weir_core::Holes;
 use weir_node::{Node, Reading, Writer};
 
 use crate::error::Why;
@@ -39,9 +40,11 @@ pub(crate) async fn while_locked(
 }
 
 /// Unless the copy is streamed, a sparse file stays so. With `shares`, the copy takes no memory of
-/// its own where it can do without. `zeros_end` is told where the last hole ends.
+/// its own where it can do without. `zeros_end` is told where the last hole ends. The shortest of the
+/// original's holes stays one, however short it is.
 pub(crate) async fn copy(
     from: &Reading,
+    Holes { shortest: hole, .. }: Holes,
     to: &Writer,
     zeros_end: &AtomicU64,
     bytes: u64,
@@ -61,22 +64,30 @@ pub(crate) async fn copy(
         let len = (bytes - offset).min(COPY_PIECE_BYTES as u64) as usize;
         let mut rest = Vec::new();
         for slice in from.read_slices(offset, len).await? {
-            let is_hole = !is_streamed
-                && slice.chunks(ZEROS.len()).all(|block| *block == ZEROS[..block.len()]);
+            let end = offset + slice.len() as u64;
+            let is_hole = hole.0 < end && offset < hole.1
+                || !is_streamed && slice.chunks(ZEROS.len()).all(|block| ZEROS.starts_with(block));
             if rest.is_empty() && shares && !is_hole && to.share(offset, &slice).is_ok() {
-                offset += slice.len() as u64;
+                offset = end;
             } else {
                 // A write that waits for room must not hold memory that could be spilled.
                 rest.extend_from_slice(&slice);
             }
         }
         for block in rest.chunks(if is_streamed { len } else { ZEROS.len() }) {
-            let end = offset + block.len() as u64;
-            match !is_streamed && *block == ZEROS {
-                true => zeros_end.store(end, Relaxed),
-                false => to.write(offset, block).await?,
+            let is_empty = !is_streamed && *block == ZEROS;
+            let edge = |at: u64| at.saturating_sub(offset).min(block.len() as u64) as usize;
+            let (from, until) = (edge(hole.0), edge(hole.1));
+            let parts =
+                [(&block[..from], false), (&block[from..until], true), (&block[until..], false)];
+            for (part, is_hole) in parts.into_iter().filter(|part| !part.0.is_empty()) {
+                let end = offset + part.len() as u64;
+                match is_empty || is_hole && ZEROS.starts_with(part) {
+                    true => zeros_end.store(end, Relaxed),
+                    false => to.write(offset, part).await?,
+                }
+                offset = end;
             }
-            offset = end;
         }
         is_sparse = !is_streamed
             && to.progress().written_bytes <= start

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Author, Basis, Create, Entry, Generation, Meta, Name, Over, Refusal, Topic};
+use weir_core::{
+    Author, Basis, Create, Entry, Generation, Holes, Meta, Name, Over, Refusal, Topic,
+};
 use weir_fs::stat::committed_bytes;
 use weir_node::Writer;
 use weir_node::awaiting::Place;
@@ -90,10 +92,10 @@ pub(crate) async fn start(
         Origin::Same { of, .. } | Origin::Moved { of, .. } | Origin::Linked { of, .. } => Some(of),
         Origin::New { .. } | Origin::Emptied { .. } | Origin::Copy { .. } => None,
     };
-    // Nothing says where its holes are. So its zeros neither count as written nor are final.
-    let is_unfilled =
-        terms.shape.declared_bytes.is_some() && original.is_some_and(|of| of.shape.flaws.has_hole);
-    if is_unfilled {
+    // Its task may fill them, so its zeros are not final.
+    if terms.shape.declared_bytes.is_some()
+        && original.is_some_and(|of| of.shape.flaws.holes != Holes::NONE)
+    {
         (terms.shape.streamed, terms.outlasts_tasks) = (false, true);
     }
     let mark = match origin {
@@ -136,6 +138,10 @@ pub(crate) async fn start(
         }
     };
     let bytes = source.map_or(0, |(_, bytes)| bytes);
+    // Those that a stream passes, or that were committed under this `bytes` rule, count as written.
+    let keeps_holes =
+        !terms.shape.streamed && (is_for_name || terms.shape.declared_bytes.is_none());
+    let holes = source.filter(|_| keeps_holes).map_or(Holes::NONE, |(of, _)| of.shape.flaws.holes);
     let mut source = match source {
         Some((_, bytes)) if terms.shape.declared_bytes.is_some_and(|most| bytes > most) => {
             return Err(Why::TooBig.at(path));
@@ -160,8 +166,11 @@ pub(crate) async fn start(
     if let Some((reading, bytes)) = source.take_if(|_| is_for_name) {
         let writer = node.begin(place.dir, terms.shape, rank);
         let writer = &*draft.0.insert(call.wait(path, Awaited::Cluster, writer).await?);
-        let copied =
-            while_locked(node, writer, Box::pin(copy(&reading, writer, &zeros_end, bytes, shares)));
+        let copied = while_locked(
+            node,
+            writer,
+            Box::pin(copy(&reading, holes, writer, &zeros_end, bytes, shares)),
+        );
         call.wait(path, Awaited::Copy, copied).await?.map_err(|why| why.at(path))?;
         if shares {
             Box::pin(attempts::will_replace(call, path, reading.id(), writer.id())).await?;
@@ -196,7 +205,8 @@ pub(crate) async fn start(
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
     taking::writes_over(call, place, &entry);
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
-    hold.growing().zeros_end.store(if is_unfilled { 0 } else { zeros_end.into_inner() }, Relaxed);
+    hold.growing().zeros_end.store(zeros_end.into_inner(), Relaxed);
+    hold.growing().inherited_holes.get_or_init(|| holes);
     if !Arc::ptr_eq(&first_rules, &node.pipeline()) {
         hold.growing().follow_rules(&first_rules, &node.pipeline());
     }
@@ -231,7 +241,7 @@ pub(crate) async fn start(
     }
     if let Some((reading, bytes)) = source {
         let copied =
-            copy(&reading, &hold.growing().writer, &hold.growing().zeros_end, bytes, shares);
+            copy(&reading, holes, &hold.growing().writer, &hold.growing().zeros_end, bytes, shares);
         let copied = call.wait(path, Awaited::Copy, copied);
         if let Err(why) = copied.await.unwrap_or_else(|error| Err(error.why)) {
             hold.growing().fail(&format!("its old bytes could not be copied: {why}"));
@@ -320,7 +330,7 @@ pub(crate) async fn start_unlinked(call: &Call, file: &OpenFile, empties: bool) 
             _ if empties => Ok(()),
             Content::Reader(old) => {
                 let GrowingFile { writer, zeros_end, .. } = &**hold.growing();
-                copy(&old.reading, writer, zeros_end, old.size().await?, true).await
+                copy(&old.reading, Holes::NONE, writer, zeros_end, old.size().await?, true).await
             }
             Content::Growing(old) => copy_growing(&old, hold.growing()).await,
             Content::Unreadable(why) => Err(why),
