@@ -14,5 +14,16 @@ A `chmod` briefly counted too, which brought the loss back: `chmod-after-a-busy-
 
 **Cost.** A task that leaves a file to its rival on purpose keeps its `"until-read"` inputs until they are deleted, or another task reads them.
 
-**Still open.** The task has status 0. The program was told of the error, as it is of `EACCES` on a disk, but promise 12 asks for more. To fail it would also fail every program that follows the manual and takes `EBUSY` for a lost race, as the tests in `mount races` do.
-`open steps::a_task_that_ignores_a_busy_output_fails` marks this.
+**Second fix.** A task fails at its end if it was refused an `open` to append to a file with a rule, and has not opened that file since. No order of events on a disk loses that row, and the rule says that the file is a result.
+The test is `keeping successes::a_task_fails_if_it_gives_up_an_append_to_a_busy_output`. The earlier test now has its careless task overwrite the file, so that it still succeeds and shows that its input stays.
+The cost is that a program which writes its row elsewhere after `EBUSY` needs `handles_errors`.
+
+**Still open.** The other cases have status 0, though the program was told of the error and promise 12 asks for more. Each sends the same requests as a correct program that the manual allows:
+
+| The refused `open` | What would fail with it |
+|---|---|
+| Is not to append | A task that takes `EBUSY` for a lost race, as in `mount races`. On a disk its rival could have overwritten the result too |
+| Is of a file with no rule | Every output of an ingest task that could not add a line to a shared log |
+| Is followed by one that succeeds | A task that tries again |
+
+`open steps::a_task_that_ignores_a_busy_output_fails` marks the second.

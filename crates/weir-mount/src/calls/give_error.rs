@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use weir_core::Refusal;
+use weir_fs::open::Access;
 use weir_tasks::Pending;
 
 use crate::calls::signals;
@@ -21,12 +22,19 @@ pub(crate) fn report_read(fs: &Fs, tid: u32, error: &Error) -> i32 {
     give(fs, tid, error, if is_output { Harm::None } else { Harm::LostInput })
 }
 
-pub(crate) fn report_open(fs: &Fs, tid: u32, error: &Error) -> i32 {
+pub(crate) fn report_open(fs: &Fs, tid: u32, access: Access, error: &Error) -> i32 {
     let harm = error.why.harm();
     if harm != Harm::Rival {
         return give(fs, tid, error, harm);
     }
-    fs.callers.process(tid).task.missing.note(&error.path, false);
+    let task = &fs.callers.process(tid).task;
+    task.missing.note(&error.path, false);
+    if access.appends()
+        && !fs.policy(task).handles_errors
+        && fs.node.pipeline().file_rule(&error.path).is_some()
+    {
+        task.missing.note_append(&error.path);
+    }
     give(fs, tid, error, Harm::None)
 }
 

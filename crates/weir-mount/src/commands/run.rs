@@ -190,6 +190,10 @@ impl Task {
         if end == TaskEnd::Exited(0) {
             self.await_closes().await;
             self.state.stale.take_any().inspect(|stale| self.state.fail(&stale.mishap()));
+            if let Some(path) = self.state.missing.any_append() {
+                self.state
+                    .fail(&format!("could not append to {path}, which another task was writing"));
+            }
         }
         if end == TaskEnd::Exited(0) && self.state.failure().is_none() {
             drop(self.while_member(Box::pin(check_commits(&self.fs, &self.state).map(Ok))).await);

@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use fuser::{Errno, FileAttr, FileType, FopenFlags, Generation, INodeNo, ReplyEmpty, ReplyEntry};
 use weir_fs::listing::FileKind;
+use weir_fs::open::Access;
 
 use crate::calls::call::Call;
 use crate::calls::give_error;
@@ -53,13 +54,14 @@ pub(crate) fn answer<T, R: Refusable>(
 /// As [`answer`], for an `open`.
 pub(crate) fn opened<T, R: Refusable>(
     call: &Call,
+    access: Access,
     reply: R,
     result: Result<T>,
     succeed: impl FnOnce(R, T),
 ) {
     match result {
         Ok(value) => succeed(reply, value),
-        Err(error) => reply.refuse(give_error::report_open(&call.fs, call.tid, &error)),
+        Err(error) => reply.refuse(give_error::report_open(&call.fs, call.tid, access, &error)),
     }
 }
 

@@ -231,7 +231,7 @@ impl Filesystem for Edge {
                 // The file is empty, and its first write tries again.
                 drop(setattr::drop_set_ids(&call, &handle.file.named).await);
             }
-            replies::opened(&call, reply, opened, |reply, opened| {
+            replies::opened(&call, Access(flags.0), reply, opened, |reply, opened| {
                 reply.opened(FileHandle(opened.handle), open_flags(&opened));
             });
         });
@@ -244,7 +244,7 @@ impl Filesystem for Edge {
         let name = named(name);
         serve!(self, request, in turn |call| {
             let created = create::create(&call, parent.0, name, mode.bits(), Access(flags.0)).await;
-            replies::opened(&call, reply, created, |reply, (found, opened)| {
+            replies::opened(&call, Access(flags.0), reply, created, |reply, (found, opened)| {
                 let attr = replies::file_attr(&call, found.attributes, Some(found.fuse_ino));
                 let (handle, flags) = (FileHandle(opened.handle), open_flags(&opened));
                 reply.created(NO_CACHING, &attr, Generation(0), handle, flags);

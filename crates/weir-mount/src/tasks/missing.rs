@@ -1,7 +1,8 @@
 //! The results that a task has not left: files that it could not open since another was writing them, and
 //! outputs that somebody else has taken away before their commits.
 //!
-//! Neither fails the task. But until it has written each of them, it frees no input.
+//! Until it has written each of them, it frees no input. It fails only if it has given up an append to a file with a
+//! rule: a rival may overwrite any other result on a disk too.
 //!
 //! Tasks of one step also take away what they share, such as a journal or a lock file. So such a file counts only
 //! for a task that has no other output.
@@ -24,6 +25,8 @@ struct Paths {
     /// Its outputs that have been moved out of their rules.
     moved: HashSet<GenId>,
     has_more: bool,
+    /// Those of the appends, until it has opened the file after all.
+    appends: HashSet<Name>,
 }
 
 impl MissingResults {
@@ -50,8 +53,28 @@ impl MissingResults {
     pub fn forget(&self, path: impl FnOnce() -> Name) {
         if !self.0.lock().paths.is_empty() {
             let path = path();
-            self.0.lock().paths.remove(&path);
+            let mut missing = self.0.lock();
+            missing.paths.remove(&path);
+            missing.appends.remove(&path);
         }
+    }
+
+    pub fn note_append(&self, path: &Name) {
+        let mut missing = self.0.lock();
+        if missing.appends.len() < REMEMBERED {
+            missing.appends.insert(path.clone());
+        }
+    }
+
+    pub fn opened(&self, path: impl FnOnce() -> Name) {
+        if !self.0.lock().appends.is_empty() {
+            let path = path();
+            self.0.lock().appends.remove(&path);
+        }
+    }
+
+    pub fn any_append(&self) -> Option<Name> {
+        self.0.lock().appends.iter().next().cloned()
     }
 
     pub fn has(&self, path: &Name) -> bool {

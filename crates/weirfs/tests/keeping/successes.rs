@@ -93,7 +93,7 @@ fn a_task_keeps_its_inputs_until_it_has_written_a_file_that_was_busy() {
     let rival =
         paused(cluster.task(0, "cal", &format!("exec 3>> cal/rows; echo first >&3; {PAUSE}")));
     cluster
-        .task(1, "cal", "sky=$(cat raw/a); echo $sky >> cal/rows || true; chmod 640 cal/rows")
+        .task(1, "cal", "sky=$(cat raw/a); echo $sky > cal/rows || true; chmod 640 cal/rows")
         .succeeds();
     let again =
         format!("sky=$(cat raw/b); echo $sky >> cal/rows || {{ {PAUSE}; echo $sky >> cal/rows; }}");
@@ -102,6 +102,20 @@ fn a_task_keeps_its_inputs_until_it_has_written_a_file_that_was_busy() {
     resumed(patient).succeeds();
     wait_freed(&cluster, "raw/b");
     assert!(stays(&cluster, "raw/a"));
+}
+
+#[test]
+fn a_task_fails_if_it_gives_up_an_append_to_a_busy_output() {
+    let cluster = start(UNTIL_READ, "", "steps.careful.handles_errors = true");
+    let rival =
+        paused(cluster.task(0, "cal", &format!("exec 3>> cal/rows; echo first >&3; {PAUSE}")));
+    let careless = "echo second >> cal/rows || true";
+    cluster.task(1, "cal", careless).fails_with("could not append to cal/rows");
+    cluster.task(1, "careful", careless).succeeds();
+    let again = format!(": >> cal/rows || {{ {PAUSE}; : >> cal/rows; }}");
+    let patient = paused(cluster.task(1, "cal", &again));
+    resumed(rival).succeeds();
+    resumed(patient).succeeds();
 }
 
 /// Each leaves a file that fails, and exits 0.
