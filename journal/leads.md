@@ -10,7 +10,6 @@ Independent testing of 0.11.0's fixes saw each of these once, or found it by rea
 
 ## Possible hangs and needless errors
 
-- In dash, `weir run … > f; weir wait f` hung under `"exit"`. So did a reader behind a wrapper such as `timeout`.
 - Outside `weir run`, casacore's deep copy of an open table hung on its own `table.lock`.
 - With a hung overflow, `weir drain` had not ended after 25 s. By reading, a drain also refuses a worker whose file needs another close.
 - `rm` of a growing result waited 10 s for its writer's paused node, where it had taken 0.2 s.
@@ -18,4 +17,3 @@ Independent testing of 0.11.0's fixes saw each of these once, or found it by rea
 - A line of `weir retries` named the mount of a drained node.
 - After lost, unsaved files in the overflow were deleted, status stayed unhealthy until a second `weir rm`.
 - `weir expect` was refused on an emptied, fired directory after `weir reset`.
-- `fstat` of a lock file that was created read-only and then unlinked gave `EIO`.

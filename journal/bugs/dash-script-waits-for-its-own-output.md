@@ -14,3 +14,6 @@
 
 **Open.** Nothing ties a reader that `ssh` or `srun` has started to the script. To take any waiting task of that step for it would commit the file before the script's next append, which is a [wrong answer](sh-script-hangs-on-its-tasks-redirected-exit-file.md).
 On one host, the hang also stays if the reader's `weir run` is behind a wrapper, such as `timeout`.
+
+So it does if the script runs `weir wait FILE`, as in 0.10.0. Outside a task, that command asks any node and names no process, so the file's home sees no waiter. It would have to wait on each of its host's nodes too, and there was no time to try that.
+`open commits::a_dash_script_waits_for_its_redirected_output_with_weir_wait` shows it.

@@ -14,3 +14,6 @@
 **A fix that was undone.** A first write moved the inherited readers too. But one handle serves all who share the descriptor, and independent testing showed two worse bugs.
 A listed reader got half of the rewrite and a false end-of-file (`inherited-handle-gives-a-listed-reader-half-a-rewrite`). And a failed task's append ended its shell's loop with status 0 (`clean-retry-leaves-its-drivers-list-failed`).
 `ESTALE` would end that loop too. `calls older::a_drivers_loop_outlasts_a_task_that_appends_to_its_list_and_fails` guards against the move.
+
+**Answering by the caller** was reasoned about too, and not built: `ESTALE` for the task that wrote, and the old bytes for all others. The kernel serves such a handle from pages that every reader of that generation shares, and sends no request for those that it has.
+So any other reader would bring the old bytes back unseen. To refuse the task's write would fail each task of a loop that appends to its list and never reads its standard input.

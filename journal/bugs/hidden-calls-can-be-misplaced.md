@@ -8,4 +8,4 @@ With `ptrace_scope` above 1, a write with `RWF_NOAPPEND` is appended if it aims 
 
 **Open.** Both inferences were narrowed as far as the kernel's requests allow.
 
-**Test.** None. The first needs a host's `ptrace_scope` raised for good, and the second was reasoned.
+**Test.** `open as_root::a_hidden_write_that_declines_to_append_is_not_appended_after_anothers` shows the first. The second was reasoned.

@@ -19,4 +19,7 @@ The test is `calls locks::the_maker_of_a_link_to_its_own_growing_file_is_told_th
 
 **Open.** Outside `weir run` the size still trails if the last holder's node stalls within 200 ms of its append. Use `flock` there. No test can be sure to pause a node in that time.
 
+Only the stalled node knows the size, so the holder would have to wait for it or get an error. But `mkdir lock; stat table` sends the same requests as an operator's `mkdir notes; ls -l`, which must not hang, and did under the first fix.
+The other way is to publish sizes before a name's removal is logged. Reports of progress are not acknowledged, so that needs a new message, and each `rm` on a writing node would wait for the leaders of all its growing files. It was not built.
+
 **Tests.** `calls locks::the_maker_of_a_lock_directory_is_told_the_true_size` and `a_shell_that_has_made_a_name_does_not_wait_for_a_paused_writer`.

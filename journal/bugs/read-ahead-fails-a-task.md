@@ -10,4 +10,4 @@
 
 **Cost.** Read-ahead of just one page looks like the program's own request, so its error still fails the task.
 
-**Open.** That needless failure is among the known issues. It has no test, since the kernel chooses how much it reads ahead.
+**Open.** That needless failure is among the known issues. `open calls::an_error_in_one_page_of_read_ahead_fails_no_task` shows it.

@@ -10,4 +10,4 @@
 
 **Cost.** A waiting process that is killed meanwhile dies only once the server has a descriptor.
 
-That has no test, since any descriptor that the server frees meanwhile ends it.
+`open calls::a_waiting_program_can_be_killed_while_its_server_has_no_descriptor` shows that.

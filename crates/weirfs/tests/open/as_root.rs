@@ -39,13 +39,39 @@ fn a_container_cannot_write_below_the_mount_after_a_restart() {
     known_bug("container-writes-below-the-mount", found, answers);
 }
 
-#[test]
-fn a_hidden_pythons_exception_fails_its_file_though_it_opens_another() {
-    const BLIND: &str = "setpriv --bounding-set=-sys_ptrace";
-    let cluster = Cluster::start(WEIR, "files = [{ path = 'a', commit = 'close' }]");
+const BLIND: &str = "setpriv --bounding-set=-sys_ptrace";
+
+/// Node 0 may not inspect a program that is not dumpable.
+fn with_a_blind_node(rules: &str) -> Cluster {
+    let cluster = Cluster::start(WEIR, rules);
     cluster.kill(0);
     cluster.shell(1, &format!("cd /; {BLIND} \"$WEIR\" up")).succeeds();
     cluster.restart();
+    cluster
+}
+
+#[test]
+fn a_hidden_write_that_declines_to_append_is_not_appended_after_anothers() {
+    let cluster = with_a_blind_node("");
+    cluster.task(0, "make", "printf aaaa >a").succeeds();
+    let code = python(
+        r#"import ctypes; ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE
+fd, NOAPPEND = os.open("a", os.O_RDWR | os.O_APPEND), 0x20
+input("paused"); os.write(fd, b"c")
+try: os.pwritev(fd, [b"XX"], 6, NOAPPEND)
+except OSError: pass
+print("", os.fstat(fd).st_size); os.close(fd)"#,
+    );
+    let patcher = paused(cluster.shell(0, &format!("{BLIND} {code}")));
+    let _other =
+        paused(cluster.task(0, "add", &format!("exec 3>>a; printf bbbbbbbb >&3; {PAUSE}")));
+    let answers = Answers { right: "13", wrong: "15" };
+    known_bug("hidden-calls-can-be-misplaced", &*answer(resumed(patcher)), answers);
+}
+
+#[test]
+fn a_hidden_pythons_exception_fails_its_file_though_it_opens_another() {
+    let cluster = with_a_blind_node("files = [{ path = 'a', commit = 'close' }]");
     let code = python(
         r#"import ctypes; ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE
 try:

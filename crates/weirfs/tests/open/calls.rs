@@ -65,3 +65,33 @@ print(os.waitstatus_to_exitcode(os.wait()[1]), flush=True); os.remove('a')",
     let answers = Answers { right: Some("0"), wrong: Some("-11") };
     known_bug("exit-beside-writing-thread-leaves-zeros", found.split(' ').next(), answers);
 }
+
+#[test]
+fn an_error_in_one_page_of_read_ahead_fails_no_task() {
+    let cluster = Cluster::builder(WEIR, "").nodes(5).start();
+    cluster.task(0, "w", "head -c 20M /dev/zero > a").succeeds();
+    let listing = cluster.weir(&["ls", "a"]).succeeds();
+    let holds = |&node: &usize| listing.split([' ', ',', '\n']).any(|it| it == cluster.name(node));
+    let (holders, others): (Vec<_>, Vec<_>) = (0..5).partition(holds);
+    let code = "fd = os.open('a', os.O_RDONLY); os.read(fd, 1); input('paused')
+os.posix_fadvise(fd, 15 << 20, 1, os.POSIX_FADV_WILLNEED); input()";
+    let mut reader = paused(python_task(&cluster, others[0], "r", code));
+    cluster.kill_together(&holders);
+    cluster.wait_status("a lost file", |status| status.files.more["lost"] != 0);
+    reader.send_line("");
+    wait_until("the error", || cluster.weir(&["why", "a"]).stdout.contains("got EIO"));
+    known_error("read-ahead-fails-a-task", &resumed(reader).wait(), "was given an error for a");
+}
+
+#[test]
+fn a_waiting_program_can_be_killed_while_its_server_has_no_descriptor() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'a', writer = 'w', readers = ['r'] }]");
+    let mut reader = cluster.task(0, "r", "echo $$; exec cat a");
+    let pid = reader.wait_for_output("\n").trim().to_owned();
+    wait_ended_or_waiting(&cluster, &mut reader, "a");
+    let limit = |most| format!("prlimit --pid={} --nofile={most}:", cluster.pid(0));
+    script(&cluster, &format!("{}; kill -9 {pid}", limit(3))).succeeds();
+    let has_died = || !std::path::Path::new(&format!("/proc/{pid}")).exists();
+    known_hang("timer-ends-wait-when-short-of-descriptors", has_died);
+    script(&cluster, &limit(1024)).succeeds();
+}
