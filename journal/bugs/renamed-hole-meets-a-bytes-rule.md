@@ -13,7 +13,7 @@ A range that is cut off a copy and added again is a hole. A link to an uncommitt
 **What was rejected.** Asking a holder where the holes are: copies and the overflow turn written zeros into holes. Counting short runs of zeros as unwritten: that fails a draft whose header has zeros in it.
 A list of 32 ranges in each generation was built and undone. Fields are stored by position and level 11 must not get new ones, so only the last can be left out, and `dates` is that. In `Shape`, which each growing file has several copies of, a list takes too much room.
 
-**Cost.** A stored field and an op of level 12, 16 to 24 bytes more in each `Shape`, and one more entry in the log for each file that commits with a hole. A draft with several holes and a written block of zeros needs that block written again.
+**Cost.** A stored field and an op of level 12, 8 bytes more in each `Shape`, and one more entry in the log for each file that commits with a hole. A draft with several holes and a written block of zeros needs that block written again.
 
 **What is left.** If a draft has several holes, and the task fills the shortest and all long ones, the others commit as zeros, as in a staged run. Holes between thousands of scattered writes are filled with zeros as the file grows, and then cannot be told from written bytes.
 To refuse every such file would refuse those that were written whole in a random order. A draft that was committed below level 12 is not known to have holes.

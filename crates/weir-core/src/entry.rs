@@ -1,5 +1,6 @@
 //! What the catalog records about a name and about a directory.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -293,14 +294,29 @@ pub struct Flaws {
 
 /// The ranges that were unwritten. Copies and the overflow do not keep those apart from written zeros.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(Rust, packed)] // Each growing file has several copies.
 pub struct Holes {
-    /// Where the shortest begins and ends. Long ones can be found by their zeros.
-    pub shortest: (u64, u64),
+    /// Of the shortest. Long ones can be found by their zeros.
+    start: u64,
+    bytes: u32,
     pub has_more: bool,
 }
 
 impl Holes {
-    pub const NONE: Self = Self { shortest: (0, 0), has_more: false };
+    pub const NONE: Self = Self { start: 0, bytes: 0, has_more: false };
+
+    pub fn of(all: &[Range<u64>]) -> Self {
+        let Some(shortest) = all.iter().min_by_key(|it| it.end - it.start) else {
+            return Self::NONE;
+        };
+        let bytes = u32::try_from(shortest.end - shortest.start).ok();
+        let has_more = all.len() > 1 || bytes.is_none();
+        Self { start: shortest.start, bytes: bytes.unwrap_or(u32::MAX), has_more }
+    }
+
+    pub fn shortest(self) -> Range<u64> {
+        self.start..self.start + u64::from(self.bytes)
+    }
 }
 
 impl Flaws {

@@ -13,7 +13,7 @@ impl GrowingFile {
         let inherited = self.inherited_holes.get().copied().unwrap_or_default();
         // Nothing says where the others were, so no zeros that the copy has left out count as written.
         let zeros_end = if inherited.has_more { 0 } else { self.zeros_end.load(Relaxed) };
-        let (start, end) = inherited.shortest;
+        let Range { start, end } = inherited.shortest();
         [self.writer.holes(start..end.min(zeros_end)), self.writer.holes(zeros_end..u64::MAX)]
             .concat()
     }
@@ -24,12 +24,7 @@ impl GrowingFile {
     }
 
     pub(super) fn holes(&self) -> Holes {
-        let holes = self.unwritten();
-        let shortest = holes.iter().min_by_key(|hole| hole.end - hole.start);
-        Holes {
-            shortest: shortest.map_or((0, 0), |it| (it.start, it.end)),
-            has_more: holes.len() > 1,
-        }
+        Holes::of(&self.unwritten())
     }
 
     /// Cuts the file, or extends it with a hole.

@@ -44,13 +44,13 @@ pub(crate) async fn while_locked(
 /// original's holes stays one, however short it is.
 pub(crate) async fn copy(
     from: &Reading,
-    Holes { shortest: hole, .. }: Holes,
+    holes: Holes,
     to: &Writer,
     zeros_end: &AtomicU64,
     bytes: u64,
     shares: bool,
 ) -> std::result::Result<(), Why> {
-    let is_streamed = to.shape().streamed;
+    let (is_streamed, hole) = (to.shape().streamed, holes.shortest());
     let (mut offset, mut is_sparse) = (0, false);
     while offset < bytes {
         // Bytes that are at hand never make it wait, and its caller must stay killable.
@@ -65,7 +65,7 @@ pub(crate) async fn copy(
         let mut rest = Vec::new();
         for slice in from.read_slices(offset, len).await? {
             let end = offset + slice.len() as u64;
-            let is_hole = hole.0 < end && offset < hole.1
+            let is_hole = hole.start < end && offset < hole.end
                 || !is_streamed && slice.chunks(ZEROS.len()).all(|block| ZEROS.starts_with(block));
             if rest.is_empty() && shares && !is_hole && to.share(offset, &slice).is_ok() {
                 offset = end;
@@ -77,7 +77,7 @@ pub(crate) async fn copy(
         for block in rest.chunks(if is_streamed { len } else { ZEROS.len() }) {
             let is_empty = !is_streamed && *block == ZEROS;
             let edge = |at: u64| at.saturating_sub(offset).min(block.len() as u64) as usize;
-            let (from, until) = (edge(hole.0), edge(hole.1));
+            let (from, until) = (edge(hole.start), edge(hole.end));
             let parts =
                 [(&block[..from], false), (&block[from..until], true), (&block[until..], false)];
             for (part, is_hole) in parts.into_iter().filter(|part| !part.0.is_empty()) {
