@@ -14,7 +14,6 @@ use weir_process::mappings;
 use crate::calls::call::Call;
 use crate::calls::caller::whereabouts;
 use crate::calls::pages;
-use crate::calls::stat::other_names::twins;
 use crate::error::Why;
 use crate::files::named::NamedFile;
 use crate::growing::file::GrowingFile;
@@ -59,7 +58,7 @@ pub(crate) async fn began_to_write(call: &Call, writer: &Handle, growing: &Arc<G
 /// Whether a file has lost its name, and this node does not know that it had no other then.
 async fn may_live_on_as_twin(call: &Call, named: &NamedFile) -> crate::error::Result<bool> {
     if named.unlinked.load(Relaxed) {
-        return Ok(!twins(&named.last_entry()).is_empty());
+        return Ok(named.last_entry().file().is_some_and(|it| !it.current.twins.is_empty()));
     }
     call.sync_now(vec![named.dir()], &named.path()).await?;
     Ok(call.entry_of(named).await?.is_none() && whereabouts::renamed(call, named).await?.is_none())
