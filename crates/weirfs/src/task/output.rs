@@ -47,7 +47,7 @@ fn is_inherited(descriptor: u8) -> bool {
     stream(parent(command()), descriptor) == own_stream(descriptor)
 }
 
-fn is_pipe(stream: BorrowedFd<'_>) -> bool {
+pub fn is_pipe(stream: BorrowedFd<'_>) -> bool {
     let kind = rustix::fs::fstat(stream).map(|found| FileType::from_raw_mode(found.st_mode));
     matches!(kind, Ok(FileType::Fifo | FileType::Socket))
 }
@@ -55,6 +55,11 @@ fn is_pipe(stream: BorrowedFd<'_>) -> bool {
 /// Whether its standard output and error are one file of its caller's, as a job's log is.
 pub fn is_callers_log() -> bool {
     own_stream(1) == own_stream(2) && is_inherited(1)
+}
+
+/// Whether its standard output is that file, wherever its own errors go.
+pub fn prints_into_callers_log() -> bool {
+    is_inherited(1) && stream(parent(command()), 2) == own_stream(1)
 }
 
 /// Who shares the pipe that a script has given its standard output, if one has.

@@ -156,11 +156,11 @@ fn in_mount(cluster: &Cluster, descriptor: u8) -> Option<PathBuf> {
 }
 
 /// Its standard output, if that is a file on another disk and no job's log, and whether a repeat is to add
-/// to it. That is so for its own log, and where it has added to the file itself.
+/// to it. That is so for a log, and where it has added to the file itself.
 fn output_elsewhere() -> Option<(PathBuf, bool)> {
     let kind = FileType::from_raw_mode(rustix::fs::fstat(rustix::stdio::stdout()).ok()?.st_mode);
     let path = path_of(1).filter(|_| kind == FileType::RegularFile && !output::is_callers_log())?;
-    let is_log = path_of(2).as_ref() == Some(&path);
+    let is_log = path_of(2).as_ref() == Some(&path) || output::prints_into_callers_log();
     Some((path, is_log || output::appends()))
 }
 

@@ -16,7 +16,7 @@ use rustix::process::{
     WaitOptions, getpid, getppid, set_child_subreaper, set_parent_process_death_signal, wait,
 };
 
-use super::feeding::{Watch, is_from_watch};
+use super::feeding::{Watch, is_from_watch, may_be_fed};
 use super::helpers::Helpers;
 use super::{Ending, Passed};
 
@@ -113,8 +113,9 @@ pub fn supervise(
         }
         Ok(inherited.thread_set_mask()?)
     };
-    let mut watch = server.asks_if_fed().then(Watch::begin).flatten();
-    if watch.take_if(|it| it.has_bytes()).is_some() {
+    let may_be_fed = server.asks_if_fed() && may_be_fed();
+    let watch = may_be_fed.then(Watch::begin).flatten();
+    if may_be_fed && watch.is_none() {
         server.fed();
     }
     // SAFETY: `prepare` makes three system calls, and neither allocates nor locks.

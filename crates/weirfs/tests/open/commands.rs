@@ -3,22 +3,6 @@
 use crate::*;
 
 #[test]
-fn a_line_refuses_to_run_without_what_its_caller_sent_through_a_socket_later() {
-    let cluster = Cluster::start(WEIR, "files = [{ path = 'raw', readers = ['w'] }]");
-    let caller = r#"import socket, subprocess
-ours, its = socket.socketpair()
-task = subprocess.Popen([os.environ["WEIR"], "run", "--step", "w", "sh", "-c", "echo; read x; false"], stdin=its, stdout=-1)
-task.stdout.readline(); ours.send(b"row\n"); task.wait()"#;
-    cluster.shell(0, &python(caller)).succeeds();
-    let refuses = cluster.weir(&["retries"]).succeeds().contains("--needs stdin");
-    known_bug(
-        "retries-line-drops-its-callers-pipe",
-        refuses,
-        Answers { right: true, wrong: false },
-    );
-}
-
-#[test]
 fn a_writers_line_refuses_to_drop_what_it_printed_into_two_pipes() {
     let rules = "files = [{ path = 'raw', readers = ['w'], keep = 'until-read' }, { path = 'cal', writer = 'w' }]";
     let cluster = Cluster::start(WEIR, rules);

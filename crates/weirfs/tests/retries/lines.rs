@@ -261,3 +261,31 @@ fn the_line_of_a_lost_task_needs_the_pipe_that_it_was_fed_through() {
     wait_until("their loss", || awaited(&cluster) == 2);
     assert_eq!(cluster.weir(&["retries"]).succeeds().matches("--needs stdin").count(), 1);
 }
+
+#[test]
+fn a_line_needs_a_socket_unless_that_had_been_shut_before_its_task_began() {
+    for (before, after, is_needed) in [("", r#"ours.send(b"row\n")"#, true), ("ours.shutdown(socket.SHUT_WR)", "", false)] {
+        let cluster = Cluster::start(WEIR, REPEATABLE);
+        let caller = format!(
+            r#"import socket, subprocess
+ours, its = socket.socketpair()
+{before}
+task = subprocess.Popen([os.environ["WEIR"], "run", "--step", "w", "sh", "-c", "echo; read x; false"], stdin=its, stdout=-1)
+task.stdout.readline()
+{after}
+task.wait()"#
+        );
+        cluster.shell(0, &weir_testkit::tasks::python(&caller)).succeeds();
+        assert_eq!(cluster.weir(&["retries"]).succeeds().contains("--needs stdin"), is_needed);
+    }
+}
+
+#[test]
+fn a_line_adds_to_a_scripts_log_that_was_empty_at_its_tasks_start() {
+    let cluster = Cluster::start(WEIR, REPEATABLE);
+    let task = format!("$WEIR run --step w -- sh -ec '{BROKEN}; echo sky' 2>/dev/null");
+    cluster.shell(0, &format!("exec >$SCRATCH/log 2>&1; {task} || echo failed")).succeeds();
+    touch(&cluster, "mended");
+    retry_all(&cluster, "").succeeds();
+    assert_eq!(std::fs::read_to_string(cluster.scratch().join("log")).unwrap(), "failed\nsky\n");
+}
