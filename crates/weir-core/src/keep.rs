@@ -1,5 +1,6 @@
 //! The two decisions of `keep`: whether a file's readers are done with it, and whether an output frees it.
 
+use std::num::NonZeroI64;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,10 @@ pub struct Dates {
     /// It is unfinished, and came after a file of its name that was freed. So removing the name does not undo it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub replaces_freed: bool,
+    /// Until it is saved: the modification time of the version that it has replaced, or of the first of
+    /// several that were not saved either. A later copy in its place is of no version that it came from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follows_ns: Option<NonZeroI64>,
 }
 
 impl Dates {

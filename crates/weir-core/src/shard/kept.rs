@@ -85,7 +85,7 @@ impl Shard {
             previous,
             brought,
             unfinished: target.unfinished,
-            replaces_freed: target.replaces_freed,
+            replaces_freed: source.replaces_freed || target.replaces_freed,
         }
     }
 

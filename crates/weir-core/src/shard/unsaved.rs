@@ -4,6 +4,8 @@
 //! is saved too. If it loses its name it moves to a directory that no name leads to. There it is
 //! repaired and claimed like any other, and it goes once saved.
 
+use std::num::NonZeroI64;
+
 use weir_rules::Pipeline;
 
 use super::Shard;
@@ -176,10 +178,21 @@ impl Shard {
         self.edit(id, output, |generation| {
             generation.saved |= generation.owed_at.take().is_none();
             generation.fingerprint = copy.or(generation.fingerprint);
+            generation.dates.follows_ns.take_if(|_| copy.is_some());
         });
         if dir == self.nameless() && entry.maker.is_none() {
             self.replace(dir, &name, None, output);
         }
+    }
+
+    /// The [`Dates::follows_ns`](crate::Dates::follows_ns) of a generation of `entry` that commits.
+    pub(super) fn followed_ns(&self, entry: &Entry) -> Option<NonZeroI64> {
+        let previous = entry.file()?.previous.as_ref()?;
+        let is_needed = self.following.is(Since::RewritesRecallCopies)
+            && !self.rules.pipeline.targets().is_empty();
+        let own_ns = previous.former.as_ref().filter(|_| is_needed)?.meta.mtime_ns;
+        let own_ns = previous.fingerprint.map_or(own_ns, |copy| copy.mtime_ns);
+        previous.dates.follows_ns.or(NonZeroI64::new(own_ns))
     }
 
     /// A file whose mode or time has changed is owed again.

@@ -4,6 +4,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::fs::{File, Permissions};
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
@@ -323,6 +324,16 @@ impl Target {
     pub fn holds(&self, path: &Name, file: Likeness) -> io::Result<bool> {
         let Some((dir, FileType::RegularFile)) = self.find(path)? else { return Ok(false) };
         Ok(compare(&dir, path.split().1, file)? == Match::Proved)
+    }
+
+    /// Whether there is a file at `path` with one of these modification times.
+    pub fn is_dated_within(&self, path: &Name, times_ns: RangeInclusive<i64>) -> io::Result<bool> {
+        if times_ns.is_empty() {
+            return Ok(false);
+        }
+        let Some((dir, FileType::RegularFile)) = self.find(path)? else { return Ok(false) };
+        let found = fs::statat(dir, path.split().1, AtFlags::SYMLINK_NOFOLLOW)?;
+        Ok(times_ns.contains(&time_of(&found)))
     }
 
     /// The folder that has `path`, and what that is.

@@ -95,13 +95,28 @@ fn so_does_a_change_of_the_mode_or_time_of_a_backups_file() {
 }
 
 #[test]
-fn so_does_a_cut_of_a_backups_file_to_its_own_size() {
-    let cluster = restored(true);
-    cluster.shell(0, "truncate -s 2 out/a").succeeds();
-    assert_eq!(saved(&cluster, "out"), ["a: 1"]);
-    let answers = weir_testkit::Answers { right: 1, wrong: 0 };
-    let kept = set_aside(&cluster, "out/a").len();
-    weir_testkit::known_bug("chmod-after-a-restore-destroys-a-newer-result", kept, answers);
+fn so_does_an_edit_of_a_backups_file_or_a_link_to_it() {
+    for (change, left) in [
+        ("truncate -s 2 out/a", "a: 1"),
+        ("ln out/a other/a; rm out/a; ln other/a out/a", "a: 1"),
+        ("mv out/a other; echo 3 >>other/a; echo 4 >>other/a; mv other/a out", "a: 1\n3\n4"),
+    ] {
+        let cluster = restored(true);
+        cluster.task(0, "edit", change).succeeds();
+        assert_eq!(saved(&cluster, "out"), [left]);
+        assert_eq!(set_aside(&cluster, "out/a"), [": 2"], "{change}");
+    }
+}
+
+#[test]
+fn an_edit_after_a_plain_restart_sets_nothing_aside() {
+    let cluster = cluster();
+    cluster.task(0, "image", "echo 1 | tee out/{a,b}").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    cluster.restart();
+    cluster.task(0, "image", "echo 2 >>out/a; echo 2 >out/b").succeeds();
+    assert_eq!(saved(&cluster, "out"), ["a: 1\n2", "b: 2"]);
+    assert!(set_aside(&cluster, "out").is_empty());
 }
 
 #[test]

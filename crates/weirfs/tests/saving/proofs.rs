@@ -254,3 +254,12 @@ fn nor_does_a_restore_of_a_store_that_is_not_saved() {
     assert_says(&cluster.weir(&["salvage", "--restore", "out/z"]).fails(), "2 failed files");
     assert_eq!(cluster.shell(1, "ls out/z").succeeds(), "chunk1\nchunk2\nindex\n");
 }
+
+#[test]
+fn nor_does_it_if_the_rewrite_has_been_moved_aside_and_back() {
+    let cluster = with_failed_rewrite("");
+    let line = "cd out/z; echo newer | tee index chunk1; mv chunk1 aside; mv aside chunk1; false";
+    named_task(&cluster, 0, "3", line).fails();
+    cluster.weir(&["salvage", "--restore", "out/z"]).fails();
+    assert_says(&cluster.shell(1, "ls out/z").succeeds(), "chunk1");
+}

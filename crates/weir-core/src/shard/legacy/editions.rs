@@ -72,6 +72,8 @@ pub(in crate::shard) enum Since {
     MarksAreCondensed,
     /// An unfinished generation knows whether it has taken a freed one's place.
     RewritesRecallFreeing,
+    /// A generation that is not saved knows the time of the one that it has replaced.
+    RewritesRecallCopies,
 }
 
 impl Following {
@@ -91,8 +93,8 @@ impl Following {
             TransfersHaveReceipts => 6,
             MendingDoubtsMembers | StoresHaveCopies => 7,
             MarksAreCondensed => 7,
-            RewritesRecallFreeing => 7,
             FailuresOutlastFiles | ReadersEditStores | FolderRenamesAreDated => 7,
+            RewritesRecallFreeing | RewritesRecallCopies => 7,
             SealedOutputsCommit | VersionsBehindAreKept | RestoredVersionsFreeNothing => 7,
         };
         self.edition >= first

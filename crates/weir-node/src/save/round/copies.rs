@@ -54,11 +54,7 @@ impl Round<'_> {
             let now = owed.get(&(debt.shard, file.generation.id)).filter(|now| is_alike(now, file));
             match (now, draft) {
                 (Some(now), Ok(draft)) => {
-                    // A `chmod`, a `touch` or a rename renews the entry's time, but not that of its last copy.
-                    let copied = now.generation.fingerprint.map_or(i64::MAX, |it| it.mtime_ns);
-                    let may_be_outdated =
-                        now.meta.ctime_ns.min(copied) <= unbroken_since_ns[&debt.shard];
-                    installs.push((debt, install(now, draft, may_be_outdated)))
+                    installs.push((debt, install(now, draft, unbroken_since_ns[&debt.shard])))
                 }
                 (_, Err(cause)) if drafter != self.saver.node.spec().id => {
                     tracing::warn!(
@@ -182,12 +178,12 @@ fn is_alike(one: &OwedFile, other: &OwedFile) -> bool {
 }
 
 /// It gives the entry's version and the copy's fingerprint, and the notes that tell of a flaw which
-/// the file does not have. A file `may_be_outdated` if the catalog could have lost a later version, whose
+/// the file does not have. Before `unbroken_since_ns` the catalog could have lost a later version, whose
 /// copy is then in its place. See [`Doubt::WentBack`](crate::Doubt::WentBack).
 fn install(
     file: &OwedFile,
     (draft, digest): (String, u64),
-    may_be_outdated: bool,
+    unbroken_since_ns: i64,
 ) -> Change<((u64, Fingerprint), Vec<Name>)> {
     let (path, version, is_aside) = (file.path.clone(), file.version, file.is_overtaken);
     let flaws = Flaws {
@@ -196,9 +192,15 @@ fn install(
     };
     let sum = file.generation.state.sum().unwrap_or(Sum { bytes: 0, crc: 0 });
     let copy = (version, Fingerprint { digest, mtime_ns: file.meta.mtime_ns });
+    // A `chmod`, a `touch` or a rename renews the entry's time, but not that of its last copy.
+    let copied_ns = file.generation.fingerprint.map_or(i64::MAX, |it| it.mtime_ns);
+    let is_old = file.meta.ctime_ns.min(copied_ns) <= unbroken_since_ns;
+    // A link has the time of an old file, and an edit knows it.
+    let origin_ns = file.generation.dates.follows_ns.map_or(i64::MAX, i64::from);
+    let unknown = origin_ns.min(file.meta.mtime_ns).saturating_add(1)..=unbroken_since_ns;
     Box::new(move |target| {
         let file = Likeness { digest: Some(digest), ..sum.into() };
-        if may_be_outdated && !is_aside {
+        if !is_aside && (is_old || target.is_dated_within(&path, unknown)?) {
             target.retire_unless(&path, file)?;
         }
         target.install_file(&draft, &path, file, &flaws, is_aside)?;
