@@ -22,6 +22,9 @@ pub struct Dates {
     /// It is unfinished, and came after a file of its name that was freed. So removing the name does not undo it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub replaces_freed: bool,
+    /// The same if its task had taken another's file away from that name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replaces_removed: bool,
     /// Until it is saved: the modification time of the version that it has replaced, or of the first of
     /// several that were not saved either. A later copy in its place is of no version that it came from.
     #[serde(default, skip_serializing_if = "Option::is_none")]

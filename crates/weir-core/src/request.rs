@@ -348,6 +348,9 @@ pub struct Basis {
     pub bytes: u64,
     /// That file's [`Generation::twins`]. If it has gained one, the create is refused with [`Refusal::Changed`].
     pub twins: Option<Vec<GenId>>,
+    /// See [`Dates::replaces_removed`](crate::Dates::replaces_removed).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub replaces_removed: bool,
 }
 
 impl Create {

@@ -33,7 +33,7 @@ pub use files::{RestingWriter, Writer};
 pub use fs::Fs;
 pub use host::{Host, Writing};
 pub use locks::NodeLock;
-pub use removals::{Removal, Remover};
+pub use removals::{LastNames, Removal, Remover};
 pub use replacing::BEYOND_ALLOWANCE;
 pub use restore::{Leftovers, TakenBack};
 pub use task::{Earlier, Identity, Spared};

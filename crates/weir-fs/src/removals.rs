@@ -3,6 +3,8 @@
 //! That waits for the end of the task or process that removes them. It may write them again, or go on to
 //! remove the whole store, whose copy then stays as it is.
 
+mod last_names;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,6 +17,7 @@ use weir_core::{
     Action, DirId, ERRANDS_SHARD, Entry, Errand, Incarnation, Kind, Name, Refusal, SavingOp,
 };
 
+pub use self::last_names::LastNames;
 use crate::{Fs, Host, Walked};
 
 /// With more names than this, a store's whole copy is compared with the mount instead.
@@ -46,6 +49,8 @@ struct Thinning {
     /// The incarnation of this node that has told the log.
     logged_by: Option<Incarnation>,
     names: BTreeMap<Name, Gone>,
+    /// The directories that have gone, and that had forgotten the names of freed files.
+    forgetful: Vec<Name>,
     /// Other names may have gone too.
     is_unsure: bool,
 }
@@ -138,6 +143,11 @@ impl<H: Host> Fs<H> {
             self.tell_saver(ERRANDS_SHARD, begin).await?;
             open.stores.lock().entry(store.clone()).or_default().logged_by = now;
         }
+        if let Kind::Dir(dir) = entry.kind
+            && self.has_forgotten(dir).await
+        {
+            open.stores.lock().entry(store.clone()).or_default().forgetful.push(path.clone());
+        }
         let node = self.clone();
         Ok(Some(Removal { node, open, store, is_known: false, _under_way: under_way }))
     }
@@ -159,6 +169,7 @@ impl<H: Host> Fs<H> {
             has_left.await.unwrap_or_default();
             node.end_removals(|it| it.key == key).await;
         });
+        Box::pin(self.log_last_names(&top.path, &top.entry, key, true)).await?;
         let Some(removal) = self.begin_removal(&top.path, &top.entry, remover).await? else {
             return Ok(remove.await);
         };
@@ -246,6 +257,11 @@ impl<H: Host> Fs<H> {
             Kind::Dir(_) | Kind::Symlink(_) => true,
             Kind::Pipe => false,
         })
+    }
+
+    /// Whether a directory has forgotten the names of freed files.
+    pub async fn has_forgotten(&self, dir: DirId) -> bool {
+        self.look(dir, |view| view.info().forgotten.is_some()).await
     }
 
     pub async fn dir_at(&self, path: &Name, sync: bool) -> Option<DirId> {

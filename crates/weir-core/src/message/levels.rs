@@ -33,6 +33,11 @@ impl Request {
                 | ShardOp::HasFlaws(..)
                 | ShardOp::Unread { .. }
                 | ShardOp::Date(..)
+                | ShardOp::Saving(crate::SavingOp::LastNames { .. })
+                | ShardOp::Create(crate::Create {
+                    basis: crate::Basis { replaces_removed: true, .. },
+                    ..
+                })
                 | ShardOp::Leftover(LeftoverOp::LetGo(_) | LeftoverOp::Spare { .. })
                 | ShardOp::Overflow(OverflowOp::SeenAt(_) | OverflowOp::Checked { .. })
                 | ShardOp::Note(
@@ -53,6 +58,10 @@ impl Request {
             | Self::Query(
                 Query::Spared { .. }
                 | Query::Unchanged { .. }
+                | Query::Saving(
+                    _,
+                    crate::SavingQuery::Unsure { .. } | crate::SavingQuery::LastNames(_),
+                )
                 | Query::Overflow(_, OverflowQuery::WasSeenAt(_) | OverflowQuery::Listed { .. })
                 | Query::Queue(
                     QueueQuery::Repeated(_)

@@ -67,6 +67,7 @@ impl Shard {
         }
         committed.state = State::Committed(sum);
         (committed.start_bytes, committed.dates.replaces_freed) = (0, false);
+        committed.dates.replaces_removed = false;
         committed.dates.follows_ns = self.followed_ns(&entry);
         if !made_from.is_empty() {
             committed.made_from.extend(made_from);

@@ -106,6 +106,12 @@ pub enum SavingOp {
     EndRemovals {
         remover: u64,
     },
+    /// This store is about to leave its path with names that have these digests, among others.
+    /// They are kept while it is [unsure](SavingQuery::Unsure).
+    LastNames {
+        store: DirId,
+        keys: Vec<u64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -133,6 +139,11 @@ pub enum SavingQuery {
     /// Answered with [`Outcome::Debts`]. Its errands are not logged: each has, in [`Errand::unless_failed`], an
     /// attempt that has made a link or an empty folder under a saved name.
     LeafMakers,
+    /// Answered with [`Outcome::Debts`]. Its errands are an [`Action::Mirror`] for each store at or below `top` that
+    /// is owed one, or would be if a remover other than `own` were lost.
+    Unsure { top: Name, own: Option<(Incarnation, u64)> },
+    /// Answered with [`Outcome::Numbers`]: all from [`SavingOp::LastNames`].
+    LastNames(DirId),
 }
 
 /// The first of a shard's debts to one folder.
@@ -327,7 +338,12 @@ impl Shard {
                 self.saving.thinned.begin((sender.ok_or(Refusal::Retired)?, remover), path, store)
             }
             SavingOp::EndRemovals { remover } => {
-                self.saving.thinned.end((sender.ok_or(Refusal::Retired)?, remover))
+                self.saving.thinned.end((sender.ok_or(Refusal::Retired)?, remover));
+                self.drop_needless_last_names();
+            }
+            SavingOp::LastNames { store, keys } => {
+                self.saving.thinned.last_names.entry(store).or_default().extend(keys);
+                self.drop_needless_last_names();
             }
             SavingOp::Overtake(id) => self.overtake(id, output),
             SavingOp::Excuse(top) => {
@@ -378,6 +394,7 @@ impl Shard {
                 self.saving.earlier.remove(&id);
             }
         }
+        self.drop_needless_last_names();
         for (nth, (id, version)) in saved.into_iter().enumerate() {
             let debt = self.debt_of(id).filter(|_| self.elsewhere(id).is_none());
             if debt.is_some_and(|(_, entry, it)| entry.version == version && it.save_to == save_to)
@@ -403,6 +420,17 @@ impl Shard {
                 let errands = self.leaf_makers().into_iter().map(|it| ((0, 0), it)).collect();
                 Outcome::Debts(Box::new(Debts { errands, ..Debts::default() }))
             }
+            SavingQuery::Unsure { top, own } => {
+                let stores = self.unsure_stores(*own).filter(|(path, _)| path.is_within(top));
+                let mirror = |(path, store): (&Name, _)| {
+                    ((0, 0), Errand::new(path.clone(), 0, Action::Mirror { store }))
+                };
+                let errands = BTreeSet::from_iter(stores).into_iter().map(mirror).collect();
+                Outcome::Debts(Box::new(Debts { errands, ..Debts::default() }))
+            }
+            SavingQuery::LastNames(store) => Outcome::Numbers(
+                self.saving.thinned.last_names.get(store).into_iter().flatten().copied().collect(),
+            ),
             SavingQuery::LeftBy(last) => {
                 let errands = self.left_by(*last).into_iter().map(|it| ((0, 0), it)).collect();
                 Outcome::Debts(Box::new(Debts { errands, ..Debts::default() }))

@@ -19,12 +19,14 @@ pub(super) struct Kept {
     /// See [`Generation::behind`].
     pub unfinished: Vec<Generation>,
     replaces_freed: bool,
+    replaces_removed: bool,
 }
 
 impl Kept {
     pub fn behind(self, current: Generation) -> File {
-        let Self { previous, brought, unfinished, replaces_freed } = self;
-        let dates = Dates { replaces_freed, ..current.dates };
+        let Self { previous, brought, unfinished, replaces_freed, replaces_removed } = self;
+        let replaces_removed = replaces_removed || current.dates.replaces_removed;
+        let dates = Dates { replaces_freed, replaces_removed, ..current.dates };
         File { current: Generation { brought, behind: unfinished, dates, ..current }, previous }
     }
 }
@@ -53,7 +55,8 @@ impl Shard {
                     && self.following.is(Since::RewritesRecallFreeing);
             let mut unfinished = current.behind;
             unfinished.retain(|it| it.state == State::Growing || it.is_nobodys());
-            return Kept { previous, brought, unfinished, replaces_freed };
+            let replaces_removed = current.dates.replaces_removed;
+            return Kept { previous, brought, unfinished, replaces_freed, replaces_removed };
         }
         let place = self.dir(dir).is_ok_and(|dir| dir.info.exists).then(|| (dir, name.clone()));
         current.former = self.keeps_all().then(|| Box::new(Former::at(place, entry.meta)));
@@ -86,6 +89,7 @@ impl Shard {
             brought,
             unfinished: target.unfinished,
             replaces_freed: source.replaces_freed || target.replaces_freed,
+            replaces_removed: source.replaces_removed || target.replaces_removed,
         }
     }
 

@@ -253,6 +253,7 @@ impl Shard {
         let file = kept.behind(Generation {
             has_moved: moved_from.is_some(),
             start_bytes: basis.bytes,
+            dates: crate::Dates { replaces_removed: basis.replaces_removed, ..Default::default() },
             ..Generation::growing(id, shape, author)
         });
         let entry = Entry {
@@ -636,7 +637,7 @@ mod tests {
     fn of_a_link_and_a_change_that_have_not_seen_each_other_the_later_is_refused() {
         let id = |nth: u64| GenId { home: Incarnation::new(NodeId(0), 2), serial: nth << 16 };
         let create = |nth, twins| {
-            let basis = crate::Basis { bytes: 0, twins: Some(twins) };
+            let basis = crate::Basis { bytes: 0, twins: Some(twins), replaces_removed: false };
             ShardOp::Create(Create {
                 basis,
                 ..Create::new(DirId::ROOT, "f".into(), id(nth), Over::Anything)

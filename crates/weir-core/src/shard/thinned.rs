@@ -2,9 +2,10 @@
 //!
 //! A remover's node knows the names, and has their copies set aside when the remover ends. The
 //! [`ERRANDS_SHARD`](super::ERRANDS_SHARD) hears of each store before its first name goes. If that node is
-//! lost, the store's whole copy is compared with the mount.
+//! lost, the store's whole copy is compared with the mount. In case the store has gone by then, whoever takes
+//! it away first tells the shard which names it had.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use weir_rules::Pipeline;
@@ -39,6 +40,13 @@ pub(crate) struct Thinned {
     /// The stores of each remover that has not ended, by its node and its number there.
     #[serde(default, deserialize_with = "crate::added")]
     open: BTreeMap<(Incarnation, u64), Vec<(Name, DirId)>>,
+    /// See [`SavingOp::LastNames`](super::SavingOp::LastNames).
+    #[serde(
+        default,
+        deserialize_with = "crate::added",
+        skip_serializing_if = "BTreeMap::is_empty"
+    )]
+    pub(super) last_names: BTreeMap<DirId, BTreeSet<u64>>,
 }
 
 impl Gone {
@@ -53,6 +61,7 @@ impl Thinned {
     pub fn heap_bytes(&self) -> usize {
         let open: usize = self.open.values().map(Vec::len).sum();
         (self.pending.len() + self.edited.len() + open) * NAME_BYTES
+            + self.last_names.values().map(|keys| 24 * keys.len()).sum::<usize>()
     }
 
     pub fn begin(&mut self, remover: (Incarnation, u64), path: Name, store: DirId) {
@@ -93,6 +102,29 @@ impl Thinned {
 }
 
 impl Shard {
+    /// The stores whose copies are to be compared with the mount, or will be if a remover but `own` is lost.
+    pub(super) fn unsure_stores(
+        &self,
+        own: Option<(Incarnation, u64)>,
+    ) -> impl Iterator<Item = (&Name, DirId)> {
+        let Thinned { open, last_names, .. } = &self.saving.thinned;
+        let open = open.iter().flat_map(|(by, stores)| stores.iter().map(move |it| (*by, it)));
+        // Names from before a store came back would not do.
+        let open = open.filter(move |(by, it)| Some(*by) != own || last_names.contains_key(&it.1));
+        let owed = self.errands.0.values().filter_map(|errand| match errand.action {
+            Action::Mirror { store } => Some((&errand.path, store)),
+            _ => None,
+        });
+        open.map(|(_, (path, store))| (path, *store)).chain(owed)
+    }
+
+    pub(super) fn drop_needless_last_names(&mut self) {
+        if !self.saving.thinned.last_names.is_empty() {
+            let unsure = BTreeSet::from_iter(self.unsure_stores(None).map(|(_, store)| store));
+            self.saving.thinned.last_names.retain(|store, _| unsure.contains(store));
+        }
+    }
+
     /// Owes what the removers that have lost their nodes can no longer bring. That includes an earlier release's.
     pub(super) fn end_lost_removals(&mut self, version: u64) {
         let open = std::mem::take(&mut self.saving.thinned.open);

@@ -1,4 +1,5 @@
-//! Which of a task's symbolic links are new. A link keeps no earlier version, so only those can be taken back.
+//! Which of a task's links and files are new. One that it has made in the place of something that it had removed
+//! keeps no earlier version, so it cannot be taken back.
 
 use std::collections::HashSet;
 
@@ -10,10 +11,10 @@ use crate::tasks::made::REMEMBERED;
 
 /// The places from which it has taken what was there before it.
 #[derive(Default)]
-pub(crate) struct Links(Mutex<HashSet<u64>>);
+pub(crate) struct Vacated(Mutex<HashSet<u64>>);
 
-impl Links {
-    /// For [`Symlink::new_at`].
+impl Vacated {
+    /// For [`Symlink::new_at`]. `None` if `place` may be one of them.
     pub fn new_at(&self, place: &Place) -> Option<u64> {
         let (vacated, at) = (self.0.lock(), Symlink::place(place.dir, &place.name));
         (vacated.len() < REMEMBERED && !vacated.contains(&at)).then_some(at)

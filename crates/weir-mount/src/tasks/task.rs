@@ -22,7 +22,7 @@ use crate::tasks::brought::Brought;
 use crate::tasks::directories::Directories;
 use crate::tasks::gate::Gate;
 use crate::tasks::input_links::InputLinks;
-use crate::tasks::links::Links;
+use crate::tasks::links::Vacated;
 use crate::tasks::locks::TaskLocks;
 use crate::tasks::made::Made;
 use crate::tasks::missing::MissingResults;
@@ -95,7 +95,9 @@ pub(crate) struct TaskState {
     pub made: Made,
     /// Empty under `weir run`.
     pub directories: Directories,
-    pub links: Links,
+    pub links: Vacated,
+    /// Only those where that was a file of another task.
+    pub removed_files: Vacated,
     pub input_links: InputLinks,
     pub brought: Brought,
     pub remade: Remade,
@@ -172,6 +174,7 @@ impl TaskState {
             made,
             directories,
             links,
+            removed_files: Vacated::default(),
             input_links: InputLinks::default(),
             brought: Brought::default(),
             remade: Remade::default(),

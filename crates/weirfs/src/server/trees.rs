@@ -65,7 +65,8 @@ impl Server {
         let (mut added, mut left) = (Vec::new(), 0);
         for found in new {
             if is_culprit(attempt(&found))
-                && found.entry.generations().all(|it| !it.dates.replaces_freed)
+                && (found.entry.generations())
+                    .all(|it| !it.dates.replaces_freed && !it.dates.replaces_removed)
                 && !self.may_have_been_freed(&top.join(&found.path)).await
             {
                 added.push(found);

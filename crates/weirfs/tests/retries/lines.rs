@@ -264,7 +264,9 @@ fn the_line_of_a_lost_task_needs_the_pipe_that_it_was_fed_through() {
 
 #[test]
 fn a_line_needs_a_socket_unless_that_had_been_shut_before_its_task_began() {
-    for (before, after, is_needed) in [("", r#"ours.send(b"row\n")"#, true), ("ours.shutdown(socket.SHUT_WR)", "", false)] {
+    for (before, after, is_needed) in
+        [("", r#"ours.send(b"row\n")"#, true), ("ours.shutdown(socket.SHUT_WR)", "", false)]
+    {
         let cluster = Cluster::start(WEIR, REPEATABLE);
         let caller = format!(
             r#"import socket, subprocess

@@ -115,6 +115,35 @@ fn a_removal_stands_though_the_next_command_removes_the_store() {
 }
 
 #[test]
+fn so_does_that_of_a_lost_task_though_the_store_goes_before_its_loss_is_made_up_for() {
+    for is_lost_first in [true, false] {
+        let cluster = start(Cluster::builder(WEIR, PIPELINE).nodes(4));
+        let make = "mkdir -p closed/{1..4}/sub; echo old | tee closed/{1..4}/{index,chunk,sub/d}";
+        cluster.task(0, "make", make).succeeds();
+        cluster.weir(&["wait", "--saved"]).succeeds();
+        begin_outage(&cluster);
+        let line = "cd closed; rm -r 4 {1..3}/chunk; for s in {1..3}/index; do echo new >$s; $WEIR wait $s; done
+            echo >../other/open; echo trimmed; read -r";
+        let mut trim = cluster.task(3, "trim", line);
+        trim.wait_for_output("trimmed");
+        let lose = || {
+            cluster.kill(3);
+            cluster.wait_state(1, "other/open", "failed");
+        };
+        is_lost_first.then(lose);
+        cluster.weir(&["rm", "-r", "closed/1"]).succeeds();
+        cluster.shell(1, "rm -r closed/2; mv closed/3 other").succeeds();
+        (!is_lost_first).then(lose);
+        end_outage(&cluster);
+        for store in ["closed/1", "closed/2", "closed/3"] {
+            assert_eq!(saved(&cluster, store), ["index: new", "sub/d: old"], "{store}");
+            assert_eq!(set_aside(&cluster, store), ["chunk: old"]);
+        }
+        assert_eq!(saved(&cluster, "closed/4"), ["chunk: old", "index: old", "sub/d: old"]);
+    }
+}
+
+#[test]
 fn a_wait_lasts_until_the_remover_has_ended() {
     let cluster = with_store();
     let mut task = cluster.task(1, "flag", "rm out/z/a; echo deleted; read -r");

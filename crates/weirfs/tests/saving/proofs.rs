@@ -263,3 +263,13 @@ fn nor_does_it_if_the_rewrite_has_been_moved_aside_and_back() {
     cluster.weir(&["salvage", "--restore", "out/z"]).fails();
     assert_says(&cluster.shell(1, "ls out/z").succeeds(), "chunk1");
 }
+
+#[test]
+fn a_restore_does_not_take_a_chunk_that_was_removed_and_made_again_for_a_new_file() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir out/z; echo old | tee out/z/{index,chunk}").succeeds();
+    let line = "cd out/z; echo new | tee index draft; rm draft; install index draft; install index chunk; false";
+    cluster.task(0, "image", line).fails();
+    assert_says(&cluster.weir(&["salvage", "--restore", "out/z"]).fails(), "1 failed file");
+    assert_eq!(cluster.shell(1, "ls out/z").succeeds(), "chunk\nindex\n");
+}

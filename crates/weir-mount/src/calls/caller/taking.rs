@@ -15,6 +15,12 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
     will_take(call, place, &entry, None).await
 }
 
+/// Whether the caller's task may have taken another's file away from `place`.
+pub(crate) fn has_removed(call: &Call, place: &Place) -> bool {
+    call.process().task.removed_files.new_at(place).is_none()
+        && call.fs.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED
+}
+
 /// For a new version of `entry`.
 pub(crate) fn writes_over(call: &Call, place: &Place, entry: &Entry) {
     let is_older = |it: &Generation| it.state.sum().is_some() && !is_written(call, it);
@@ -120,6 +126,10 @@ async fn will_vacate(call: &Call, place: &Place) -> Result<Option<Entry>> {
     };
     if entry.as_ref().is_some_and(was_there) {
         call.process().task.links.will_vacate(place);
+    }
+    let is_others = |it: &Generation| it.state.sum().is_some() && !is_written(call, it);
+    if entry.as_ref().is_some_and(|entry| entry.generations().any(is_others)) {
+        call.process().task.removed_files.will_vacate(place);
     }
     Ok(entry)
 }

@@ -20,6 +20,7 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
     notes::will_remove(call, &place).await?;
     Box::pin(taking::will_remove(call, &place)).await?;
     let removal = Box::pin(thinning::begin(call, &place, entry.as_ref(), false)).await?;
+    Box::pin(thinning::log_last_names(call, &place, entry.as_ref(), false)).await?;
     let removed = call.fs.node.rmdir(place.dir, place.name.clone());
     let removed = call.logged(&place.path, removed).await?;
     // Even if it was refused, since a name that is still there at the end keeps its copy.

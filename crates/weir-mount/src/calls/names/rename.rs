@@ -51,6 +51,7 @@ pub(crate) async fn rename(
         _ => HeldBelow::default(),
     };
     let removal = Box::pin(thinning::begin(call, &from, Some(&entry), hold.is_some())).await?;
+    Box::pin(thinning::log_last_names(call, &from, Some(&entry), true)).await?;
     let mut terms = call.terms(&to.path);
     let current = entry.file().map(|file| &file.current);
     if let Some(of) = current.filter(|_| hold.is_none())

@@ -9,6 +9,20 @@ use weir_node::{Removal, Remover, Walked};
 use crate::calls::call::Call;
 use crate::error::{Result, Why};
 
+/// Comes before `entry` leaves `place`, in case it is a store. If it `is_tree`, stores may be below it.
+pub(super) async fn log_last_names(
+    call: &Call,
+    place: &Place,
+    entry: Option<&Entry>,
+    is_tree: bool,
+) -> Result<()> {
+    let Some(entry) = entry.filter(|it| matches!(it.kind, weir_core::Kind::Dir(_))) else {
+        return Ok(());
+    };
+    let logged = call.fs.node.log_last_names(&place.path, entry, call.process().task.key, is_tree);
+    call.logged(&place.path, logged).await?.map_err(|refusal| Why::from(refusal).at(&place.path))
+}
+
 /// Comes before `entry` leaves `place`. It `is_held` if it is growing here, and cannot commit meanwhile.
 pub(super) async fn begin(
     call: &Call,

@@ -187,7 +187,7 @@ pub(crate) async fn start(
         None => None,
     };
     let name = place.name.clone();
-    let basis = Basis { bytes, twins };
+    let basis = Basis { replaces_removed: taking::has_removed(call, place), bytes, twins };
     let created = async {
         let (dir, shape, inode) = (place.dir, terms.shape, None);
         let mut writer = match draft.0.take() {

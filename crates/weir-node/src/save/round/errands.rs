@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use weir_core::{
-    Action, GenId, Kind, Likeness, Name, Outcome, Query, Refusal, Request, SavingOp, State, Sum,
+    Action, DirId, GenId, Kind, Likeness, Name, Outcome, Query, Refusal, Request, SavingOp, State,
+    Sum,
 };
 
+use super::mirror::Mirror;
 use super::{Change, Round, Settled};
 use crate::save::order::{Debt, Order, contested_names};
 use crate::save::target::{Flaws, incomplete_note_of, note_of};
@@ -138,8 +140,10 @@ impl Round<'_> {
             }
             Action::Protect => Box::new(move |it| it.protect(&path)),
             Action::Mirror { store } => {
-                if self.saver.node.dir_at(&path, true).await != Some(store) {
-                    return Step::Drop;
+                match self.saver.node.dir_at(&path, true).await {
+                    None => return self.mirror_last(path, store).await,
+                    Some(other) if other != store => return Step::Drop,
+                    Some(_) => {}
                 }
                 let mirror = self.mirror(&path, store, false).await;
                 Box::new(move |it| mirror.apply(it))
@@ -155,6 +159,16 @@ impl Round<'_> {
             Action::WithdrawFolder => Box::new(move |it| it.withdraw_folder(&path)),
             Action::SetAside => return self.set_aside(path).await,
         })
+    }
+
+    async fn mirror_last(&self, top: Name, store: DirId) -> Step {
+        match self.saver.node.last_names(store).await {
+            Ok(Some(last)) => {
+                Step::Make(Box::new(move |it| Mirror::of_last(top, &last, it)?.apply(it)))
+            }
+            Ok(None) => Step::Drop,
+            Err(_) => Step::Wait,
+        }
     }
 
     async fn set_aside(&self, path: Name) -> Step {

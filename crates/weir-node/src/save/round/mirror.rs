@@ -5,6 +5,7 @@ use std::io;
 
 use rustix::fs::FileType;
 use weir_core::{DirId, Entry, Generation, Kind, Name, State};
+use weir_fs::LastNames;
 
 use super::Round;
 use crate::save::likeness::as_stored;
@@ -12,6 +13,7 @@ use crate::save::target::{Target, file_key, link_key, name_key, note_of, place_a
 use crate::{Walked, wall_ns};
 
 /// What the mount has of a store.
+#[derive(Default)]
 pub(super) struct Mirror {
     top: Name,
     folders: HashSet<Name>,
@@ -26,8 +28,7 @@ pub(super) struct Mirror {
 impl Round<'_> {
     /// With `is_resent`, the folder may have another version under any name.
     pub(super) async fn mirror(&self, top: &Name, store: DirId, is_resent: bool) -> Mirror {
-        let (folders, files, forgetful, copies) = Default::default();
-        let mut mirror = Mirror { top: top.clone(), folders, files, forgetful, copies };
+        let mut mirror = Mirror { top: top.clone(), ..Mirror::default() };
         let (node, mut dirs) = (&self.saver.node, vec![(store, Name::default())]);
         let visit = |found: Walked| {
             if let Kind::Dir(dir) = found.entry.kind {
@@ -37,14 +38,28 @@ impl Round<'_> {
         };
         node.walk(store, visit).await;
         for (dir, path) in dirs {
-            let has_forgotten = node.look(dir, |view| view.info().forgotten.is_some()).await;
-            mirror.forgetful.extend(has_forgotten.then_some(path));
+            mirror.forgetful.extend(node.has_forgotten(dir).await.then_some(path));
         }
         mirror
     }
 }
 
 impl Mirror {
+    /// What the mount had of a store that has gone, as far as its copy has that too.
+    pub fn of_last(top: Name, last: &LastNames, target: &Target) -> io::Result<Self> {
+        let mut mirror = Self { top, ..Self::default() };
+        mirror.forgetful.extend(last.is_forgetful(&mirror.top).then(Name::default));
+        for (below, _) in target.names_below(&mirror.top)? {
+            let path = mirror.top.join(&below);
+            mirror.forgetful.extend(last.is_forgetful(&path).then(|| below.clone()));
+            if last.has(&path) {
+                mirror.files.extend([note_of(&below), below.clone()]);
+                mirror.folders.insert(below);
+            }
+        }
+        Ok(mirror)
+    }
+
     fn add(&mut self, Walked { path, entry, .. }: Walked, is_resent: bool) {
         match &entry.kind {
             Kind::Dir(_) => drop(self.folders.insert(path)),
