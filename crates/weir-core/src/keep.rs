@@ -20,14 +20,14 @@ pub struct Dates {
     /// When its bytes first met a commit rule. Renames, links and their copies leave this as it is.
     pub written_at: u64,
     /// It is unfinished, and came after a file of its name that was freed. So removing the name does not undo it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub replaces_freed: bool,
     /// The same if its task had taken another's file away from that name.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub replaces_removed: bool,
     /// Until it is saved: the modification time of the version that it has replaced, or of the first of
     /// several that were not saved either. A later copy in its place is of no version that it came from.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub follows_ns: Option<NonZeroI64>,
 }
 
