@@ -96,12 +96,15 @@ fn start_of(member: Option<Member>, own: Option<Incarnation>) -> (u64, i64) {
 }
 
 fn doubt_about(entry: &Entry, since_ns: i64) -> Option<(Doubt, Likeness)> {
+    let file = entry.likeness()?;
+    // A `chmod` or a `touch` renews the entry's time, also where that does not have the file saved again.
+    let is_old = entry.meta.ctime_ns.min(file.mtime_ns.unwrap_or(i64::MAX)) <= since_ns;
     let doubt = match entry.uncopied() {
         Some(_) => Doubt::Freed,
-        None if entry.file()?.current.saved && entry.meta.ctime_ns <= since_ns => Doubt::WentBack,
+        None if entry.file()?.current.saved && is_old => Doubt::WentBack,
         None => return None,
     };
-    Some((doubt, entry.likeness()?))
+    Some((doubt, file))
 }
 
 fn is_cleared(

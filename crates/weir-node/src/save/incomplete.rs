@@ -8,7 +8,7 @@ use rustix::fs::FileType;
 use weir_core::{Likeness, Mark, Meta, Name};
 
 use super::fence::{deliver, open_file};
-use super::target::{Target, finish_draft, incomplete_note_of};
+use super::target::{Target, finish_draft, incomplete_note_of, place_aside};
 use crate::wall_ns;
 
 /// By this a saver knows its own notes from a user's files.
@@ -28,6 +28,10 @@ impl Target {
     ) -> io::Result<()> {
         let note = incomplete_note_of(path);
         if !is_aside {
+            // It would take the new note along.
+            if self.find(path)?.is_some_and(|(_, kind)| kind != FileType::RegularFile) {
+                self.set_aside(path, &place_aside(path, wall_ns()))?;
+            }
             self.spare(path)?;
             if self.incomplete_note(path)?.is_none() {
                 self.retire(&note)?;

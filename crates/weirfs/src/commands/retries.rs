@@ -31,12 +31,16 @@ pub async fn list(dir: &Path, args: Args) -> Result<()> {
     args.steps.iter().try_for_each(|step| steer::report_of(&overview, step).map(drop))?;
     let is_asked = |step: &str| args.steps.is_empty() || args.steps.iter().any(|it| it == step);
     let mut tasks = failed_tasks(&client).await?;
-    for (step, report) in overview.all_steps().into_iter().filter(|(step, _)| is_asked(step)) {
-        let listed = tasks.iter().filter(|task| *task.step == *step).count() as u64;
-        if report.failed > listed && !has_enough(&overview, step) {
-            let more = text::count(report.failed - listed, "more failed task");
-            eprintln!("weir: step {} has {more}, of which no record is kept", text::safe(step));
-        }
+    let mut unlisted = count_unlisted(&overview, &tasks);
+    unlisted.retain(|step, _| is_asked(step));
+    if !unlisted.is_empty() {
+        // A retry may have begun between the two looks.
+        let now = count_unlisted(&client.any_overview().await?, &tasks);
+        unlisted.retain(|step, _| now.contains_key(step));
+    }
+    for (step, &count) in &unlisted {
+        let more = text::count(count, "more failed task");
+        eprintln!("weir: step {} has {more}, of which no record is kept", text::safe(step));
     }
     tasks.retain(|task| is_asked(&task.step) && is_awaited(task, &overview));
     let stage = |task: &FailedTask| weir_node::rank(&overview.rules.pipeline, &task.step);
@@ -63,10 +67,23 @@ pub async fn list(dir: &Path, args: Args) -> Result<()> {
         // Otherwise `weir retries | bash -e` would pass for having mended everything.
         println!("false # The comments above hold {left} that this script has not run.");
     }
-    if tasks.is_empty() {
+    if !unlisted.is_empty() {
+        let more = text::count(unlisted.values().sum::<u64>(), "more failed task");
+        println!("false # No record is kept of {more}, which this script has not run.");
+    } else if tasks.is_empty() {
         println!("# No task has to be run again.");
     }
     Ok(())
+}
+
+/// How many failed tasks each step has beside the `listed`, if it may need them.
+fn count_unlisted(overview: &Overview, listed: &[FailedTask]) -> BTreeMap<String, u64> {
+    let steps = overview.all_steps().into_iter().filter(|(step, _)| !has_enough(overview, step));
+    let counts = steps.map(|(step, report)| {
+        let listed = listed.iter().filter(|task| *task.step == *step).count() as u64;
+        (step.to_owned(), report.failed.saturating_sub(listed))
+    });
+    counts.filter(|(_, count)| *count > 0).collect()
 }
 
 /// Settles which lines refuse for their standard output. A task may replace a file that it seemed to share,

@@ -191,7 +191,8 @@ impl Server {
             ),
             Doubt::WentBack => bail!(
                 "{folder:?} has another version of {path}, which was put there by hand or by a catalog \
-                 that has been lost; copy that into the mount, or `touch` the mount's to save it over that"
+                 that has been lost; copy that into the mount, or `touch` the mount's to save it over that. \
+                 If the mount's has been freed, remove it"
             ),
         }
     }

@@ -291,3 +291,14 @@ fn a_line_adds_to_a_scripts_log_that_was_empty_at_its_tasks_start() {
     retry_all(&cluster, "").succeeds();
     assert_eq!(std::fs::read_to_string(cluster.scratch().join("log")).unwrap(), "failed\nsky\n");
 }
+
+#[test]
+fn a_script_fails_if_there_was_no_room_to_list_every_failed_task() {
+    let cluster = Cluster::start(WEIR, REPEATABLE);
+    // Each word of a command takes room in its record.
+    let fail = "seq 170 | xargs -P8 -I{} $WEIR run --step w --task {} -- false $(yes x | head -1900) || true";
+    cluster.shell(0, &format!("set +o pipefail; {fail}")).succeeds();
+    assert!(awaited(&cluster) < 170);
+    cluster.weir(&["write-off", "--step", "w"]).succeeds();
+    retry_all(&cluster, "").fails_with("of which no record is kept");
+}

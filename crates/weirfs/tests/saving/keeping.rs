@@ -99,12 +99,22 @@ fn so_does_an_edit_of_a_backups_file_or_a_link_to_it() {
     for (change, left) in [
         ("truncate -s 2 out/a", "a: 1"),
         ("ln out/a other/a; rm out/a; ln other/a out/a", "a: 1"),
+        ("mv out/a other; mv other/a out", "a: 1"),
         ("mv out/a other; echo 3 >>other/a; echo 4 >>other/a; mv other/a out", "a: 1\n3\n4"),
     ] {
         let cluster = restored(true);
         cluster.task(0, "edit", change).succeeds();
         assert_eq!(saved(&cluster, "out"), [left]);
         assert_eq!(set_aside(&cluster, "out/a"), [": 2"], "{change}");
+    }
+}
+
+#[test]
+fn a_change_that_saves_nothing_does_not_confirm_another_version() {
+    let cluster = restored(true);
+    for change in ["chmod u+w out/a", "touch -a out/a"] {
+        cluster.shell(0, change).succeeds();
+        assert_says(&cluster.weir(&["wait", "--saved", "out/a"]).fails(), "another version");
     }
 }
 

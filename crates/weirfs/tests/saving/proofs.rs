@@ -273,3 +273,33 @@ fn a_restore_does_not_take_a_chunk_that_was_removed_and_made_again_for_a_new_fil
     assert_says(&cluster.weir(&["salvage", "--restore", "out/z"]).fails(), "1 failed file");
     assert_eq!(cluster.shell(1, "ls out/z").succeeds(), "chunk\nindex\n");
 }
+
+#[test]
+fn an_earlier_nights_copy_is_not_taken_for_tonights_after_an_upgrade() {
+    let rules = "steps.image.tasks = 1
+        files = [{ path = 'out/*', writer = 'image', save_to = 'results' }]";
+    let cluster = start(Cluster::builder(WEIR, rules).arg("--max-level=11"));
+    cluster.task(0, "image", "echo monday >out/a").succeeds();
+    cluster.shell(0, "$WEIR wait --saved; $WEIR rm out/a; $WEIR reset").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    cluster.weir(&["up", "--max-level=12"]).succeeds();
+    cluster.restart();
+    cluster.wait_status("the rise", |status| status.more["level"]["cluster"] == 12);
+    cluster.task(0, "image", "echo tuesday >out/b").succeeds();
+    cluster.weir(&["rm", "out/b"]).succeeds();
+    cluster.weir(&["wait", "--saved", "out/a"]).fails();
+    cluster.weir(&["wait", "--saved", "out/b"]).succeeds();
+}
+
+#[test]
+fn an_incomplete_file_keeps_its_note_in_the_place_of_a_folder() {
+    let rules = "files = [{ path = 'out/*', save_to = 'results' }]
+        directories = [{ path = 'scan', writer = 'w', readers = ['image'], commit.files = 2, at_least = 1, deadline = '1s' }]";
+    let cluster = start(Cluster::builder(WEIR, rules));
+    cluster.task(0, "old", "mkdir out/sky; echo old >out/sky/0").succeeds();
+    cluster.shell(0, "$WEIR wait --saved out/sky; $WEIR rm -r out/sky").succeeds();
+    cluster.task(0, "w", "mkdir scan; echo half >scan/1").succeeds();
+    cluster.task(1, "image", "cat scan/* >out/sky").succeeds();
+    assert_says(&saved(&cluster, "out").concat(), "sky.weir-incomplete");
+    assert_eq!(set_aside(&cluster, "out/sky"), ["0: old"]);
+}
