@@ -61,8 +61,7 @@ impl Stay {
                 local::clear_here(cluster, &nodes, false).await?;
             }
         }
-        // `weir down` on this host may put a mount's link back once, between its removal and its folder's.
-        self.nodes.iter().chain(&self.nodes).for_each(remove_folders);
+        clear_up(&self.nodes, remove_link);
         Ok(())
     }
 
@@ -152,17 +151,51 @@ async fn job_ends(job: &Job, terminate: &mut Signal) {
     }
 }
 
-/// Takes away the stopped mount's link, and the folders that weir made for the job.
-fn remove_folders(node: &NodeSpec) {
+/// `weir down` on this host may put a mount's link back once, between its removal and its folder's.
+fn clear_up(nodes: &[NodeSpec], mut remove_link: impl FnMut(&NodeSpec)) {
+    for node in nodes.iter().chain(nodes) {
+        remove_link(node);
+        remove_folders(node);
+    }
+}
+
+/// That of a stopped mount.
+fn remove_link(node: &NodeSpec) {
     if mountpoint::is_served(&node.mount).is_ok_and(|is_served| !is_served) {
         let _ = mountpoint::clear(&node.mount);
         let _ = mountpoint::short_name(&node.mount).map(|(link, _)| fs::remove_file(link));
     }
+}
+
+/// Those that weir made for the job.
+fn remove_folders(node: &NodeSpec) {
     for path in [&node.data_dir, &node.mount] {
         let made = path
             .ancestors()
             .skip(1)
             .take_while(|folder| folder.ancestors().any(private::is_scratch));
         made.for_each(|folder| _ = fs::remove_dir(folder));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_jobs_folder_goes_though_weir_down_puts_the_mounts_link_back() {
+        let disk = tempfile::tempdir().unwrap();
+        let folder = disk.path().join("weir-0000abcd");
+        fs::create_dir(&folder).unwrap();
+        let (name, address, rack) = Default::default();
+        let (mount, data_dir) = (folder.join("mount"), folder.join("data"));
+        let node = NodeSpec { id: weir_core::NodeId(0), name, address, mount, data_dir, rack };
+        mountpoint::remove(&node.mount).unwrap();
+        let mut down = Some(mountpoint::remove);
+        clear_up(&[node], |node| {
+            remove_link(node);
+            down.take().into_iter().for_each(|down| down(&node.mount).unwrap());
+        });
+        assert!(!folder.exists());
     }
 }
