@@ -35,4 +35,4 @@ Two faults were seen by reading and remain: the shelf's tests give a speed-up on
 `rm_removes_a_tree_and_frees_its_bytes` found [a wrong figure in status](bugs/status-counts-empty-memory-as-kept.md).
 
 `slurm::the_example_runs_a_night` found an empty folder and a dead link on the host that had run `weir down --discard`. By reading, that command and the job's agent both clear up there. The command put the mount's link back just after the agent had removed it, so the folder could not go.
-The agent now clears up twice. That order was not forced, so the cause is not proven, and the change has no test of its own.
+The agent now clears up twice. The unit test `a_jobs_folder_goes_though_weir_down_puts_the_mounts_link_back` forces that order, and leaves the same folder with one pass. Nothing proves that the failed run took it.

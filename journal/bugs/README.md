@@ -516,7 +516,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [truncate-brings-back-a-removed-name](truncate-brings-back-a-removed-name.md) | Cutting a file to nothing brought its removed name back |  |
 | [truncate-that-loses-a-race-fails-its-task](truncate-that-loses-a-race-fails-its-task.md) | A truncation that lost to a removal failed its task |  |
 | [two-dead-seconds-in-a-row](two-dead-seconds-in-a-row.md) | A lost rack delayed a scan by over three seconds |  |
-| [unlisted-failure-counts-twice](unlisted-failure-counts-twice.md) **(open)** | A step failed though all its failed tasks had been retried |  |
+| [unlisted-failure-counts-twice](unlisted-failure-counts-twice.md) | A step failed though all its failed tasks had been retried |  |
 | [until-keeps-inputs-whose-output-has-committed](until-keeps-inputs-whose-output-has-committed.md) | `until` keeps some inputs whose output has committed |  |
 | [up-after-killed-down-fails](up-after-killed-down-fails.md) | `weir up` failed once after a killed `weir down` |  |
 | [up-one-node-drops-its-pipeline](up-one-node-drops-its-pipeline.md) | `weir up --node` dropped its new rules |  |
@@ -595,7 +595,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [cached-size-is-false-beside-the-library](cached-size-is-false-beside-the-library.md) **(open)** | With the library, a cached size was above 2^61 |  |
 | [capio-reader-takes-a-late-scan-for-empty](capio-reader-takes-a-late-scan-for-empty.md) **(open)** | Under a CAPIO-CL wildcard, a late scan passes for an empty one |  |
 | [capio-shorter-pattern-wins](capio-shorter-pattern-wins.md) | The shorter CAPIO-CL pattern wins |  |
-| [chmod-after-a-restore-destroys-a-newer-result](chmod-after-a-restore-destroys-a-newer-result.md) **(open)** | After a restore from a backup, a `chmod` destroyed a newer saved result |  |
+| [chmod-after-a-restore-destroys-a-newer-result](chmod-after-a-restore-destroys-a-newer-result.md) | After a restore from a backup, a `chmod` destroyed a newer saved result |  |
 | [chmod-makes-last-nights-copy-tonights](chmod-makes-last-nights-copy-tonights.md) | Chmod makes last night's copy tonight's |  |
 | [clean-retry-deletes-what-a-commit-left](clean-retry-deletes-what-a-commit-left.md) | A clean retry deleted the last copy of what a commit had destroyed | `clean-retry-deletes-all-that-is-left`, `clean-retry-loses-a-rotated-file`, `clean-retry-loses-a-file-rotated-by-rename` |
 | [clean-retry-drops-another-tasks-rows](clean-retry-drops-another-tasks-rows.md) | A clean retry dropped another task's SQLite rows | `clean-retry-drops-another-tasks-sqlite-rows` |
@@ -655,6 +655,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [renamed-store-is-confirmed-without-its-forgotten-chunks](renamed-store-is-confirmed-without-its-forgotten-chunks.md) | A renamed store was confirmed without its forgotten chunks |  |
 | [reset-of-a-directorys-writer-dates-no-night](reset-of-a-directorys-writer-dates-no-night.md) | Reset of a directory's writer dates no night |  |
 | [restore-drops-an-unsaved-stores-freed-chunks](restore-drops-an-unsaved-stores-freed-chunks.md) | A restore, or a clean retry, took freed chunks out of a store | `clean-retry-guts-a-saved-store` |
+| [restore-removes-a-chunk-that-was-made-again](restore-removes-a-chunk-that-was-made-again.md) | A restore removed a chunk that a failed task had removed and made again |  |
+| [incomplete-file-in-a-folders-place-has-no-note](incomplete-file-in-a-folders-place-has-no-note.md) | An incomplete file that took a folder's place was saved with no note |  |
 | [restore-guts-a-store-whose-chunks-were-freed](restore-guts-a-store-whose-chunks-were-freed.md) | A restore took freed chunks out of a saved store |  |
 | [retries-line-drops-its-callers-pipe](retries-line-drops-its-callers-pipe.md) **(open)** | A retry's line runs without its caller's pipe |  |
 | [salvage-into-the-mount-drops-a-mark](salvage-into-the-mount-drops-a-mark.md) | A salvage into the mount drops a mark |  |
@@ -745,7 +747,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [refused-thread-aborts-a-server](refused-thread-aborts-a-server.md) | Servers aborted when tasks used up their user's limit on processes | `process-limit-aborts-servers` |
 | [relative-path-in-a-bind-mount-starts-at-the-top](relative-path-in-a-bind-mount-starts-at-the-top.md) | `weir accept .` in a bind mount accepted every failed file | `accept-in-a-bind-mount-accepts-everything` |
 | [removed-output-frees-its-input](removed-output-frees-its-input.md) | The removal of an uncommitted output freed its input |  |
-| [removed-store-leaves-a-mixed-copy](removed-store-leaves-a-mixed-copy.md) **(open)** | A removed store leaves a mixed copy |  |
+| [removed-store-leaves-a-mixed-copy](removed-store-leaves-a-mixed-copy.md) | A removed store leaves a mixed copy |  |
 | [rename-drops-the-third-copy](rename-drops-the-third-copy.md) | A rename to another commit rule dropped a file's third copy |  |
 | [rename-onto-a-hard-link-drops-a-name](rename-onto-a-hard-link-drops-a-name.md) | A rename onto a hard link drops a name |  |
 | [renamed-hole-meets-a-bytes-rule](renamed-hole-meets-a-bytes-rule.md) **(open)** | A renamed hole meets a `bytes` rule |  |
@@ -798,7 +800,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [wait-passes-a-late-half-filled-folder](wait-passes-a-late-half-filled-folder.md) | `weir wait` passed a folder that was still being filled |  |
 | [wait-saved-passes-a-file-that-was-just-closed](wait-saved-passes-a-file-that-was-just-closed.md) | `weir wait --saved` passed over a file that had just been closed |  |
 | [wait-saved-passes-half-of-a-ruled-store](wait-saved-passes-half-of-a-ruled-store.md) | `weir wait --saved` passed half of a store that had fired |  |
-| [wait-saved-takes-a-copy-of-what-never-came](wait-saved-takes-a-copy-of-what-never-came.md) **(open)** | `weir wait --saved` takes last night's copy of a result that never came | `wait-saved-ignores-a-directorys-writer` |
+| [wait-saved-takes-a-copy-of-what-never-came](wait-saved-takes-a-copy-of-what-never-came.md) | `weir wait --saved` takes last night's copy of a result that never came | `wait-saved-ignores-a-directorys-writer` |
 | [wait-saved-takes-last-nights-copy](wait-saved-takes-last-nights-copy.md) | `weir wait --saved` took last night's copy | `wait-saved-passes-a-failed-remake`, `wait-saved-takes-last-nights-copy-beside-idle-workers`, `wait-saved-takes-last-nights-image-under-workers` |
 | [warning-signal-kills-a-worker](warning-signal-kills-a-worker.md) | A scheduler's warning killed workers | `parsl-3674-warning-signal-kills-workers`, `warning-signal-kills-a-workers-attempts` |
 | [weir-rm-takes-dots](weir-rm-takes-dots.md) | `weir rm -r .*` removed the folder above | `weir-rm-of-dot-names-removes-the-night` |
@@ -841,7 +843,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [zcat-waits-for-the-whole-writer-step](zcat-waits-for-the-whole-writer-step.md) **(open)** | `zcat` of one committed input waits for its whole writer step |  |
 | [wait-for-a-ruled-folder-fails-as-its-retry-starts](wait-for-a-ruled-folder-fails-as-its-retry-starts.md) **(open)** | `weir wait` on a ruled folder fails as a retry starts |  |
 | [status-counts-empty-memory-as-kept](status-counts-empty-memory-as-kept.md) | Status counted empty memory as file bytes |  |
-| [retries-line-refuses-a-scripts-log](retries-line-refuses-a-scripts-log.md) **(open)** | A retry's line refuses for a script's log outside the mount | `retries-fail-after-drain` |
+| [retries-line-refuses-a-scripts-log](retries-line-refuses-a-scripts-log.md) | A retry's line refuses for a script's log outside the mount | `retries-fail-after-drain` |
 | [early-lister-gets-eio](early-lister-gets-eio.md) **(open)** | A program that opens a folder of inputs by itself gets `EIO` |  |
 | [unknown-archiver-packs-a-part-before-6.6](unknown-archiver-packs-a-part-before-6.6.md) **(open)** | Before Linux 6.6, an unknown archiver packs part of a growing file |  |
 | [hidden-calls-can-be-misplaced](hidden-calls-can-be-misplaced.md) **(open)** | Two kinds of call that the server cannot see can be misplaced |  |

@@ -14,5 +14,15 @@
 
 **Test.** `saving keeping::so_does_a_change_of_the_mode_or_time_of_a_backups_file`.
 
-**Still open.** Independent testing of the fix found `truncate-or-relink-after-a-restore-destroys-a-newer-result`: a `truncate` to the same size, or `ln`, `rm` and `ln` back, still saves the old bytes over the newer copy. Those probably drop the record of the last copy, by which the fix knows an old file.
-No fix was tried. `saving keeping::so_does_a_cut_of_a_backups_file_to_its_own_size` marks it.
+**More routes.** Independent testing of the fix found `truncate-or-relink-after-a-restore-destroys-a-newer-result` and `rename-after-a-restore-destroys-a-newer-result`. An edit, a link or a task's rename makes a new generation, which has no record of a last copy.
+
+From level 12, a generation that is not yet saved keeps the time of the version that it has replaced. A link or a rename has that time as its own. A copy that is dated after it, and before the start, is of no version that the file came from, and is set aside.
+To set aside every copy from before a start would have doubled the archive at each plain restart. To hand the old copy's digest on would have let a freed file pass for it.
+
+That costs 8 bytes for each generation, and one `stat` in the archive for such a file. `cp -p` of an older file over a result from before the start now sets that result aside.
+An edit still overwrites a lost version whose program had dated it no later than the backup's, as any rewrite does.
+
+`so_does_an_edit_of_a_backups_file_or_a_link_to_it` and `an_edit_after_a_plain_restart_sets_nothing_aside` cover it.
+
+**A false confirmation.** Independent testing also found `idle-chmod-after-a-restore-confirms-a-mixed-store`. A `chmod` that changed nothing, `touch -a`, or a `touch` of a freed file ended the doubt about its copy without saving it, and the wait gave 0.
+The wait now goes by the time of the file's last copy too. It costs one `stat` for a file with an old time in a folder from before the start. `a_change_that_saves_nothing_does_not_confirm_another_version` covers it.

@@ -13,4 +13,7 @@
 **Test.** `saving as_root::rules_are_applied_while_an_archive_hangs`.
 
 **A second cause.** That test then failed once in a whole run of the suite: the command put the rules in force, and never exited. Its thread that had been given up on was waiting behind another process's lookup in that disk, and the kernel does not end such a wait even for `SIGKILL`.
-The folder is now resolved by `realpath`, in a process that nobody waits for. The test puts a lookup in front, and so failed at once without this. Where `realpath` is missing, each folder is known by its name.
+The folder is now resolved by `realpath`, in a process that nobody waits for. The test puts a lookup in front, and so failed at once without this.
+
+**The cost of that.** `weir up` and `weir apply` start one process for each distinct `save_to`, if the rules have several, which takes a few milliseconds. One that hangs stays behind until its disk answers.
+Where `realpath` is missing, or lacks `-m` and `-z` as BusyBox's does, each folder is known by its name, so two spellings of one folder are not merged.

@@ -14,6 +14,6 @@
 **Cost.** One more round trip for each `unlink` of a saved path. Deleting a result waits for its commit, as it did on its own node, and for a silent writer's node until that is retired. `weir rm` gives 1 after 30 s of that.
 
 **Open.** If most servers are signalled at once, no log is left to take the commit. The file fails, as in a power cut, and `weir salvage` has its bytes.
-That has no test, since nothing outside a server can hold a commit up and leave the servers able to stop.
+`open commands::a_closed_file_commits_though_its_server_is_the_last_to_be_told_to_stop` is marked as known to fail.
 
 **Tests.** `saving arriving::a_file_that_was_just_closed_is_saved_though_another_node_deletes_it` and `so_it_is_if_its_server_is_told_to_stop`.

@@ -20,7 +20,7 @@ And a pool's workers counted as failed for the `SIGTERM` that ends them (`pools-
 
 **With no path.** `weir wait --saved` at first gave 0 for such a store, and now looks at each folder of every store. `weir down` and a job's end do not: they lose nothing of it, and a job's time limit would otherwise keep its cluster on the hosts.
 Its cost is an error for a whole store whose program is still running, idle, when its node restarts (`confirmed-store-is-refused-after-a-restart`). Nothing tells that from half a store, so it needs a `weir accept`.
-`saving nights::a_wait_with_no_path_fails_for_the_half_store_of_a_killed_program` covers both.
+`saving nights::a_wait_with_no_path_fails_for_the_half_store_of_a_killed_program` covers both. `open saving::a_whole_store_is_confirmed_after_a_restart_under_its_idle_maker` marks that cost.
 
 **What is left.** Where the kernel shows no status, as Linux 6.1 does not to an ordinary user, the maker counts as having ended well. Otherwise every wait after a `cp -r` would give 1 there.
 A folder that is still empty is not told, nor are those after a process's first 65,536. A wait that names a ruled directory or a task's folder does not look for such failures below it.

@@ -6,6 +6,14 @@
 
 **Cause**, from reading the code. A lost remover's removals are made up for by comparing the copy with the store, which has gone by then.
 
-**Open.** No fix has been tried. To set the whole copy aside would also take that of a store whose `rm -r` had merely lost its node. An exact fix must log each name before it goes, or the store's names before it is removed.
+**Fix.** From level 12, whoever takes a store away first asks whether it has another open remover, or is owed such a comparison. If so it logs a digest of each name that the store has, or that it has itself removed, as `rm -r` does. The copy is then compared with those. These ways were rejected:
 
-**Test.** `open saving::the_copy_of_a_removed_store_is_of_one_version`, which is marked as known to fail.
+| Way | Why not |
+|---|---|
+| Set the whole copy aside | It would also take that of a store whose `rm -r` had finished before its node was lost |
+| Log each name before it goes | Each removal in any store would wait for one shard |
+| Have the removal wait for the comparison | `rm -r` would hang while the archive is away |
+
+**Cost.** One more query for each `rmdir`, rename or `weir rm` of a folder that is or holds a store. If another remover is open there, also a walk of the store, and 24 bytes for each name until that one ends. A remover keeps a digest of each name past its first 65,536.
+
+**Test.** `saving edits::so_does_that_of_a_lost_task_though_the_store_goes_before_its_loss_is_made_up_for`.

@@ -6,6 +6,8 @@ A script's standard output was a file on an ordinary disk, still empty when a ta
 
 **Cause**, from reading. The file looks like the task's own `> FILE`. Since [lines restore their streams](retries-line-drops-streams-and-variables.md), one refuses where that would replace bytes that may be another's.
 
-**Open.** No fix was tried. The refusal loses nothing, and says how to go on.
+**Fix.** A file that has both of the caller's outputs is a log, wherever the task's own errors go. Its line adds to it, as that of any later task of the script does. That replaces nothing, and drops nothing.
 
-**Test.** None yet.
+**Cost.** None. A line still refuses if the script had sent only its standard output there, since that looks just like dash's `weir run … > FILE`.
+
+**Test.** `retries lines::a_line_adds_to_a_scripts_log_that_was_empty_at_its_tasks_start`.

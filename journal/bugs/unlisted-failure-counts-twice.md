@@ -10,4 +10,5 @@ After about 7,700 failures in any steps, a step of six tasks was declared failed
 
 **Cost.** Up to 1 MiB for 65,536 keys. As before, `weir retries` does not list these tasks, and without `--task` their retries are not known as such.
 
-**No test of the omission.** It is a declared bound, which `weir retries` reports, and takes thousands of failed tasks.
+**The script passed for complete.** `weir retries | bash -e` gave 0 without those tasks. Their records have a bound, so that failures cannot fill the catalog, and the script now ends with `false` while a step may need any of them.
+If they have no `--task`, that lasts until the step has reached its count or is reset. `retries lines::a_script_fails_if_there_was_no_room_to_list_every_failed_task` covers it.

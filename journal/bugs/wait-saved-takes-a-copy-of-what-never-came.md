@@ -13,8 +13,10 @@ If the two times disagree, the wait gives 1. A folder is as new as its newest fi
 
 **Cost.** After a reset, a wait gives 1 for a file that has been deleted and had been given an old time, as by `cp -p`. So it does if the archive's clock is behind by more than the night's length so far.
 
-**Limit.** Without a reset, the cluster's last version of a name is tonight's. A cluster that 0.10.0 founded has no such time until its first reset at level 12.
+**Limit.** Without a reset, the cluster's last version of a name is tonight's.
+
+**After an upgrade.** A cluster that 0.10.0 founded has no such time, so its rise to level 12 counts as one. Until the next reset, a wait therefore gives 1 for a file that was saved before the rise and has been deleted.
 
 **Tests.** `saving proofs::last_nights_copy_does_not_stand_for_a_result_that_never_came`, `last_nights_result_is_not_tonights_for_being_saved_late` and `a_directorys_writer_may_still_bring_its_store`.
 
-`open levels::an_earlier_nights_copy_is_not_taken_for_tonights_after_an_upgrade` shows the limit, and is marked as known to fail.
+`an_earlier_nights_copy_is_not_taken_for_tonights_after_an_upgrade` covers the rise.

@@ -5,7 +5,7 @@
 
 mod last_names;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -18,6 +18,7 @@ use weir_core::{
 };
 
 pub use self::last_names::LastNames;
+use self::last_names::{forgetful_key, name_key};
 use crate::{Fs, Host, Walked};
 
 /// With more names than this, a store's whole copy is compared with the mount instead.
@@ -49,8 +50,8 @@ struct Thinning {
     /// The incarnation of this node that has told the log.
     logged_by: Option<Incarnation>,
     names: BTreeMap<Name, Gone>,
-    /// The directories that have gone, and that had forgotten the names of freed files.
-    forgetful: Vec<Name>,
+    /// For [`LastNames`]: the names for which there was no room, and the directories that had forgotten some.
+    more_keys: HashSet<u64>,
     /// Other names may have gone too.
     is_unsure: bool,
 }
@@ -92,6 +93,8 @@ impl<H: Host> Removal<H> {
                 thinning.is_unsure |= earlier.is_some_and(|it| it.is_dir != is_dir);
             }
             self.is_known = true;
+        } else {
+            thinning.more_keys.extend(gone.iter().map(|(path, _)| name_key(path)));
         }
     }
 }
@@ -146,7 +149,12 @@ impl<H: Host> Fs<H> {
         if let Kind::Dir(dir) = entry.kind
             && self.has_forgotten(dir).await
         {
-            open.stores.lock().entry(store.clone()).or_default().forgetful.push(path.clone());
+            open.stores
+                .lock()
+                .entry(store.clone())
+                .or_default()
+                .more_keys
+                .insert(forgetful_key(path));
         }
         let node = self.clone();
         Ok(Some(Removal { node, open, store, is_known: false, _under_way: under_way }))

@@ -28,11 +28,11 @@ impl LastNames {
     }
 }
 
-fn name_key(path: &[u8]) -> u64 {
+pub(super) fn name_key(path: &[u8]) -> u64 {
     digest(0, [path])
 }
 
-fn forgetful_key(path: &[u8]) -> u64 {
+pub(super) fn forgetful_key(path: &[u8]) -> u64 {
     digest(1, [path])
 }
 
@@ -75,7 +75,7 @@ impl<H: Host> Fs<H> {
     }
 
     /// For all that the store at `top` has, and all that its last remover has taken from it, as `rm -r` does.
-    /// `None` if that is nothing, or is not known.
+    /// `None` if that is nothing.
     async fn keys_at(&self, top: Name, remover: u64) -> Option<Vec<u64>> {
         let store = self.dir_at(&top, true).await?;
         let (mut keys, mut dirs) = (Vec::new(), vec![(store, top.clone())]);
@@ -83,11 +83,8 @@ impl<H: Host> Fs<H> {
         if let Some(open) = open
             && let Some(taken) = open.stores.lock().get(&(top.clone(), store))
         {
-            if taken.is_unsure {
-                return None;
-            }
             keys.extend(taken.names.keys().map(|path| name_key(path)));
-            keys.extend(taken.forgetful.iter().map(|path| forgetful_key(path)));
+            keys.extend(&taken.more_keys);
         }
         let visit = |Walked { path, entry, .. }| {
             let path = top.join(&path);

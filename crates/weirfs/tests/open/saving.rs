@@ -24,3 +24,18 @@ fn no_result_is_saved_below_a_mount_point_that_the_host_does_not_list() {
     let answers = Answers { right: false, wrong: true };
     known_bug("results-are-saved-below-a-bare-mount-point", is_confirmed, answers);
 }
+
+#[test]
+fn a_whole_store_is_confirmed_after_a_restart_under_its_idle_maker() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = '*.z', save_to = 'results' }]");
+    let make =
+        r#"os.mkdir("a.z"); open("a.z/0", "w").close(); os.chdir("/"); print("made"); input()"#;
+    let mut maker = cluster.shell(0, &python(make));
+    maker.wait_for_output("made");
+    cluster.weir(&["wait", "--saved", "a.z/0"]).succeeds();
+    cluster.weir(&["down"]).succeeds();
+    cluster.restart();
+    resumed(maker).succeeds();
+    let wait = cluster.weir(&["wait", "--saved"]);
+    known_error("killed-programs-half-store-is-confirmed", &wait, "a.z: the process that");
+}
