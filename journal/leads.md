@@ -13,6 +13,5 @@ Independent testing of 0.11.0's fixes saw each of these once, or found it by rea
 - With a hung overflow, `weir drain` had not ended after 25 s. By reading, a drain also refuses a worker whose file needs another close.
 - `rm` of a growing result waited 10 s for its writer's paused node, where it had taken 0.2 s.
 - A reader that started between a failed linking task and its retry by hand got `EIO`. So did other readers' listings after a store's reader had failed to add a file.
-- A line of `weir retries` named the mount of a drained node.
 - After lost, unsaved files in the overflow were deleted, status stayed unhealthy until a second `weir rm`.
 - `weir expect` was refused on an emptied, fired directory after `weir reset`.

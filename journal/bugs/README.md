@@ -658,6 +658,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [restore-removes-a-chunk-that-was-made-again](restore-removes-a-chunk-that-was-made-again.md) | A restore removed a chunk that a failed task had removed and made again |  |
 | [incomplete-file-in-a-folders-place-has-no-note](incomplete-file-in-a-folders-place-has-no-note.md) | An incomplete file that took a folder's place was saved with no note |  |
 | [restore-guts-a-store-whose-chunks-were-freed](restore-guts-a-store-whose-chunks-were-freed.md) | A restore took freed chunks out of a saved store |  |
+| [retries-line-drops-an-unread-standard-input](retries-line-drops-an-unread-standard-input.md) **(open)** | A retry's line dropped an input that its task had yet to read | `retries-line-drops-a-device-or-descriptor` |
+| [retries-line-names-a-drained-nodes-mount](retries-line-names-a-drained-nodes-mount.md) | A retry's line named a drained node's mount |  |
 | [retries-line-drops-its-callers-pipe](retries-line-drops-its-callers-pipe.md) **(open)** | A retry's line runs without its caller's pipe |  |
 | [salvage-into-the-mount-drops-a-mark](salvage-into-the-mount-drops-a-mark.md) | A salvage into the mount drops a mark |  |
 | [store-behind-a-ruled-link-gives-zeros](store-behind-a-ruled-link-gives-zeros.md) **(open)** | A store whose ruled name is a link gives zeros |  |

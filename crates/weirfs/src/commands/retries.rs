@@ -13,7 +13,7 @@ use crate::admin::{Ask, Client, Facts, Overview};
 use crate::commands::choice::Choice;
 use crate::commands::steer;
 use crate::task::{launch, setting};
-use crate::{folder, paths, text};
+use crate::{folder, mountpoint, paths, text};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -158,6 +158,7 @@ async fn judge_outputs(
 }
 
 const TOO_LONG: &str = "false # Its command line was too long to keep.";
+const NAMES_DRAINED_MOUNT: &str = "false # Its command names a drained node's mount. Run it with another, and write this task off.";
 
 pub async fn write_off(dir: &Path, args: Choice) -> Result<()> {
     let client = Client::load(dir)?;
@@ -256,7 +257,18 @@ pub fn command_line(task: &FailedTask, cluster: &Cluster, overview: &Overview) -
     words.extend(option("cluster", cluster.dir.as_os_str().as_bytes()));
     words.extend(option("step", task.step.as_bytes()));
     words.extend(id.iter().flat_map(|id| option("task", id)));
-    let node = node_for(task, cluster, overview);
+    let (mut node, mut command) = (node_for(task, cluster, overview), command.clone());
+    if let Some(gone) = drained_mount(task, cluster, overview) {
+        let live =
+            cluster.nodes.iter().find(|node| is_up(node, overview)).unwrap_or(&cluster.nodes[0]);
+        let moved = Vec::from_iter(command.iter().map(|word| with_mount(word, &gone, &live.mount)));
+        // Without an id, another command line would be another task.
+        match (moved == command, id) {
+            (true, _) => {}
+            (false, Some(_)) => (node, command) = (Some(live), moved),
+            (false, None) => return Some(NAMES_DRAINED_MOUNT.into()),
+        }
+    }
     words.extend(node.iter().flat_map(|node| option("node", node.name.as_bytes())));
     words.extend(task.launch.waits_for_retries.then(|| "--wait-for-retries".into()));
     words.extend(setting::lacking(setting).iter().flat_map(|it| option("needs", it.as_bytes())));
@@ -299,14 +311,48 @@ fn node_for<'c>(
     (is_named && is_its_own || folder::is_local(cluster) && is_up(own, overview)).then_some(own)
 }
 
+/// Where the task's node was mounted, if it has been drained. The cluster's folder has forgotten that, but a
+/// node's mount is beside the others, under its name.
+fn drained_mount(task: &FailedTask, cluster: &Cluster, overview: &Overview) -> Option<PathBuf> {
+    let other = cluster.nodes.last()?;
+    let beside = match mountpoint::short_name(&other.mount) {
+        Some((link, _)) => {
+            mountpoint::with_own_parent(&link.with_file_name(overview.name_of(task.node)))
+        }
+        None => other.mount.with_file_name(overview.name_of(task.node)),
+    };
+    let mount = own_mount(&task.launch).map_or(beside, Into::into);
+    cluster.nodes.iter().all(|node| node.id != task.node && node.mount != mount).then_some(mount)
+}
+
+/// The mount that a task stood in.
+fn own_mount(launch: &Launch) -> Option<&Path> {
+    let depth = paths::as_path(launch.setting.in_mount.as_ref()?).iter().count();
+    paths::as_path(&launch.dir).ancestors().nth(depth)
+}
+
+/// `word`, with `new` wherever it has the whole path `old`.
+fn with_mount(mut word: &[u8], old: &Path, new: &Path) -> Name {
+    let (old, mut changed) = (old.as_os_str().as_bytes(), Vec::new());
+    let goes_on = |byte: &u8| byte.is_ascii_alphanumeric() || b"-_.".contains(byte);
+    while let Some((&first, others)) = word.split_first() {
+        let rest = word.strip_prefix(old).filter(|rest| !rest.first().is_some_and(goes_on));
+        match rest {
+            Some(_) => changed.extend(new.as_os_str().as_bytes()),
+            None => changed.push(first),
+        }
+        word = rest.unwrap_or(others);
+    }
+    changed[..].into()
+}
+
 /// A path in a lost node's mount is taken from a live one's.
 fn usable(path: &Name, launch: &Launch, cluster: &Cluster, overview: &Overview) -> PathBuf {
-    let (path, dir) = (paths::as_path(path), paths::as_path(&launch.dir));
+    let path = paths::as_path(path);
     let mut up = cluster.nodes.iter().filter(|node| is_up(node, overview));
     let other = up.clone().next().filter(|_| !up.any(|node| path.starts_with(&node.mount)));
     // The cluster's folder forgets a drained node's mount.
-    let depth = launch.setting.in_mount.as_ref().map(|it| paths::as_path(it).iter().count());
-    let own = depth.and_then(|depth| dir.ancestors().nth(depth));
+    let own = own_mount(launch);
     let mut mounts = own.into_iter().chain(cluster.nodes.iter().map(|node| &*node.mount));
     let inside = mounts.find_map(|mount| path.strip_prefix(mount).ok());
     other.zip(inside).map_or(path.into(), |(node, inside)| node.mount.join(inside))

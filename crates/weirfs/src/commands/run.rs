@@ -185,7 +185,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     setting::refuse_other_mounts(&cluster, node)?;
     let mut server = Server::new(node, socket);
     let mut launch = launch::describe(&cluster, &args.step, args.task.as_deref(), &args.command);
-    let input_position = setting::input_position();
+    let input_position = setting::position_in_callers_list();
     launch.setting.launcher.extend(args.as_variables());
     launch.waits_for_retries = args.wait_for_retries;
     let claim = args.claim.zip(args.each.as_deref());

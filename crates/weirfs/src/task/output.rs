@@ -43,7 +43,7 @@ fn own_stream(descriptor: u8) -> Option<PathBuf> {
 }
 
 /// Whether its caller has the same. One that cannot be looked into is a daemon, which has not.
-fn is_inherited(descriptor: u8) -> bool {
+pub fn is_inherited(descriptor: u8) -> bool {
     stream(parent(command()), descriptor) == own_stream(descriptor)
 }
 

@@ -2,6 +2,7 @@
 //! the same, or refuse.
 
 use std::ffi::OsStr;
+use std::io::IsTerminal;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -97,9 +98,15 @@ pub fn input_position() -> Option<u64> {
     offset.ok().or_else(|| rustix::io::ioctl_fionread(stdin()).ok().filter(|&bytes| bytes > 0))
 }
 
+/// The same, if it may be the list of a loop that has started this task. A repeat needs any other input, even if
+/// the task failed before it read that.
+pub fn position_in_callers_list() -> Option<u64> {
+    input_position().filter(|&position| position > 0 && output::is_inherited(0))
+}
+
 fn input() -> Stdin {
     match (path_of(0), rustix::fs::seek(stdin(), SeekFrom::Current(0))) {
-        (Some(path), _) if path.starts_with("/dev") && !path.starts_with("/dev/shm") => {
+        (Some(path), _) if path == Path::new("/dev/null") || std::io::stdin().is_terminal() => {
             Stdin::Empty
         }
         (Some(path), Ok(0)) => Stdin::File(name(&path)),

@@ -49,6 +49,22 @@ fn down_fails_no_closed_file_whose_commit_is_slow() {
 }
 
 #[test]
+fn a_line_has_or_needs_every_input_of_its_task() {
+    for line in [
+        "echo row | { until read -t0; do sleep 0.01; done; $WEIR run --step w -- false; true; }",
+        "echo row >$SCRATCH/list; $WEIR run --step w -- false 3<$SCRATCH/list",
+    ] {
+        let cluster = Cluster::start(WEIR, "files = [{ path = 'raw', readers = ['w'] }]");
+        cluster.shell(0, line).wait();
+        assert_eq!(awaited(&cluster), 1);
+        let script = cluster.weir(&["retries"]).succeeds();
+        let is_kept = script.contains("--needs stdin") || script.contains("3<");
+        let answers = Answers { right: true, wrong: false };
+        known_bug("retries-line-drops-an-unread-standard-input", is_kept, answers);
+    }
+}
+
+#[test]
 fn a_writers_line_refuses_to_drop_what_it_printed_into_two_pipes() {
     let rules = "files = [{ path = 'raw', readers = ['w'], keep = 'until-read' }, { path = 'cal', writer = 'w' }]";
     let cluster = Cluster::start(WEIR, rules);

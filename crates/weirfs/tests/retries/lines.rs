@@ -115,10 +115,13 @@ fn a_line_has_the_tasks_redirections_and_refuses_to_run_without_its_variables() 
 
 #[test]
 fn a_line_refuses_to_run_without_what_the_task_read_from_a_pipe() {
-    for (job, is_refused) in [("cat", true), ("true", false)] {
+    let (own, in_loop) = (("", "<<< list"), ("while read -r; do", "; done <<< $'1\\n2'"));
+    for (job, (start, end), is_refused) in
+        [("cat", own, true), ("true", own, true), ("cat", in_loop, true), ("true", in_loop, false)]
+    {
         let cluster = Cluster::start(WEIR, REPEATABLE);
         cluster
-            .shell(0, &format!("$WEIR run --step w -- sh -c '{job}; {BROKEN}' <<< list"))
+            .shell(0, &format!("{start} $WEIR run --step w -- sh -c '{job}; {BROKEN}' {end}"))
             .fails();
         touch(&cluster, "mended");
         assert_eq!(retry_all(&cluster, "").wait().stderr.contains("standard input"), is_refused);
@@ -301,4 +304,31 @@ fn a_script_fails_if_there_was_no_room_to_list_every_failed_task() {
     assert!(awaited(&cluster) < 170);
     cluster.weir(&["write-off", "--step", "w"]).succeeds();
     retry_all(&cluster, "").fails_with("of which no record is kept");
+}
+
+#[test]
+fn a_line_has_the_file_or_device_that_its_task_had_yet_to_read() {
+    for (input, read) in [("$SCRATCH/list", "abc"), ("/dev/zero", "\0\0\0")] {
+        let cluster = Cluster::start(WEIR, REPEATABLE);
+        let task = format!("$WEIR run --step w -- sh -ec '{BROKEN}; head -c3 >out' <{input}");
+        cluster.shell(0, &format!("echo abc >$SCRATCH/list; {task}")).fails();
+        touch(&cluster, "mended");
+        retry_all(&cluster, "").succeeds();
+        assert_eq!(cluster.task(1, "r", "cat out").succeeds(), read);
+    }
+}
+
+#[test]
+fn a_line_does_not_name_the_mount_of_a_node_that_has_been_drained() {
+    let cluster = Cluster::builder(WEIR, REPEATABLE).nodes(4).start();
+    let line = format!("{BROKEN}; echo sky | tee {}/$0 | cat", cluster.mount(3).display());
+    let mut plain = cluster.task_command(3, "w");
+    plain.args(["sh", "-c", &line, "b"]);
+    cluster.spawn(run(&cluster, 3, "w", &["--task", "a"], &line.replace("$0", "a"))).fails();
+    cluster.spawn(plain).fails();
+    touch(&cluster, "mended");
+    cluster.weir(&["drain", cluster.name(3)]).succeeds();
+    retry_all(&cluster, "").fails();
+    assert_eq!(cluster.task(1, "r", "cat a").succeeds(), "sky\n");
+    assert_eq!(awaited(&cluster), 1);
 }

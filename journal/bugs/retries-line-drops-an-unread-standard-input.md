@@ -1,0 +1,17 @@
+# A retry's line dropped an input that its task had yet to read
+
+**Found by** independent testing of the operator's tools: `retries-line-drops-an-unread-standard-input`, `retries-line-drops-a-device-or-descriptor`.
+
+**How it showed.** `weir run … < FILE` failed before it read `FILE`. Its line from `weir retries` read `/dev/null`, committed an empty result, and freed its input. So it did for a here-document, and for `< /dev/urandom`.
+
+**Cause.** An input that a failed task had not moved was taken for one that it does not need. That was meant for the list of a `while read` loop. Every device passed for no input.
+
+**Fix.** An unread input is left out only if the task's caller has it too, and it is a pipe or a file that has been read from. Only `/dev/null` and a terminal pass for no input.
+
+**Cost.** A line refuses for a here-document or a pipe of the task's own, even if its program never reads one.
+
+**Open.** A pipe that a script shares with its task, as in `cmd | ./wrapper` or with a here-document in dash, looks just like the list of `ls | while read`. To refuse there would refuse every line of such a loop.
+A descriptor above 2 is not recorded. Launchers, `flock` and `make` pass on such descriptors that no repeat needs, so refusing for them is no better. The repeat's read of one gives `EBADF`, so only a command that ignores this succeeds. There was no time to record and restore those that are files.
+
+**Tests.** `retries lines::a_line_has_the_file_or_device_that_its_task_had_yet_to_read`. `a_line_refuses_to_run_without_what_the_task_read_from_a_pipe` demanded the wrong answer for a here-string, and now has a loop for that case.
+`open commands::a_line_has_or_needs_every_input_of_its_task` is marked as known to fail.
