@@ -101,6 +101,19 @@ impl Inodes {
         id
     }
 
+    /// As [`Inodes::look_up`], for a key that names a generation of the file `inode`. A restore can bring a
+    /// generation back in another file, and the id that it had stays the first's.
+    pub fn look_up_file(&self, key: Option<Key>, inode: u64, make: impl FnOnce() -> Inode) -> u64 {
+        let is_anothers = |&id: &u64| {
+            self.get(id).is_ok_and(|it| it.named().is_some_and(|named| named.inode != inode))
+        };
+        key.as_ref()
+            .and_then(|key| self.id_of(key))
+            .filter(is_anothers)
+            .inspect(|&id| self.unkey(id));
+        self.look_up(key, make)
+    }
+
     pub async fn sweep_is_due(&self) {
         self.sweep_is_due.notified().await;
     }

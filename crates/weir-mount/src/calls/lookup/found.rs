@@ -74,7 +74,7 @@ fn file_id(
     want: Option<Want>,
     size: &mut u64,
 ) -> u64 {
-    let id = current.id;
+    let (id, inode) = (current.id, named.inode);
     let growing = call.fs.growing_files.get(id);
     let joins = |growing: &GrowingFile| match want {
         Some(Want::Write | Want::Append | Want::Rewrite) => true,
@@ -120,7 +120,7 @@ fn file_id(
         {
             let node =
                 || FileNode { is_for_readers: true, ..FileNode::new(named, Role::Private, None) };
-            return call.fs.inodes.look_up(Some(key), || Inode::File(node()));
+            return call.fs.inodes.look_up_file(Some(key), inode, || Inode::File(node()));
         }
         (_, State::Committed(sum), None | Some(Want::Read)) => {
             (Role::Committed(id), Some(sharing::committed_key(call, &named, id, sum.bytes)))
@@ -140,7 +140,7 @@ fn file_id(
     };
     let final_size = current.state.sum().map(|sum| sum.bytes).or(current.shape.declared_bytes);
     let final_size = final_size.filter(|_| role != Role::Private);
-    let fuse_ino = call.fs.inodes.look_up(key, || Inode::file(named, role, final_size));
+    let fuse_ino = call.fs.inodes.look_up_file(key, inode, || Inode::file(named, role, final_size));
     if want == Some(Want::Read)
         && let Ok(Inode::File(node)) = call.fs.inodes.get(fuse_ino).as_deref()
     {

@@ -63,7 +63,7 @@ impl<'a> Offer<'a> {
         let (current, attributes) = (&entry.file()?.current, Attributes::of(&entry));
         let (named, role) = (inodes.named(place, &entry), Role::Committed(current.id));
         let make = || Inode::file(named, role, Some(attributes.size));
-        let fuse_ino = inodes.look_up(Some(Key::Committed(current.id)), make);
+        let fuse_ino = inodes.look_up_file(Some(Key::Committed(current.id)), entry.inode, make);
         // The listing has one field for the FUSE inode and the inode number.
         let is_full = (fuse_ino == item.inode).then(|| add(attributes));
         match is_full {
