@@ -224,7 +224,7 @@ impl Filesystem for Edge {
         reply: ReplyOpen,
     ) {
         serve!(self, request, in turn |call| {
-            let opened = steps::open(&call, ino.0, Access(flags.0)).await;
+            let opened = stale::noted_open(&call, ino.0, steps::open(&call, ino.0, Access(flags.0)).await).await;
             if let Some(opened) = opened.as_ref().ok().filter(|_| drops_set_ids)
                 && let Ok(handle) = call.fs.handles.get(opened.handle)
             {
@@ -244,6 +244,7 @@ impl Filesystem for Edge {
         let name = named(name);
         serve!(self, request, in turn |call| {
             let created = create::create(&call, parent.0, name, mode.bits(), Access(flags.0)).await;
+            let created = stale::noted_open(&call, parent.0, created).await;
             replies::opened(&call, Access(flags.0), reply, created, |reply, (found, opened)| {
                 let attr = replies::file_attr(&call, found.attributes, Some(found.fuse_ino));
                 let (handle, flags) = (FileHandle(opened.handle), open_flags(&opened));

@@ -22,7 +22,28 @@ pub(crate) struct Stale {
 
 /// A task's threads whose last answer was `ESTALE`.
 #[derive(Default)]
-pub(crate) struct StaleAnswers(Mutex<Vec<Stale>>);
+pub(crate) struct StaleAnswers {
+    last: Mutex<Vec<Stale>>,
+    pub retried: Retried,
+}
+
+/// The latest of a task's threads for which the kernel has tried again.
+#[derive(Default)]
+pub(crate) struct Retried(Mutex<Vec<u32>>);
+
+impl Retried {
+    pub fn note(&self, tid: u32) {
+        const REMEMBERED: usize = 256;
+        let mut threads = self.0.lock();
+        threads.retain(|&other| other != tid);
+        threads.truncate(REMEMBERED - 1);
+        threads.insert(0, tid);
+    }
+
+    pub fn take(&self, tid: u32) -> bool {
+        self.0.lock().extract_if(.., |other| *other == tid).next().is_some()
+    }
+}
 
 impl StaleAnswers {
     pub fn are_there_any() -> bool {
@@ -32,16 +53,16 @@ impl StaleAnswers {
     pub fn note(&self, tid: u32, call: Option<Raw>, path: Name) {
         drop(self.take(tid));
         NOTED.fetch_add(1, Relaxed);
-        self.0.lock().push(Stale { tid, call, path });
+        self.last.lock().push(Stale { tid, call, path });
     }
 
     pub fn take(&self, tid: u32) -> Option<Stale> {
-        self.0.lock().extract_if(.., |stale| stale.tid == tid).next()
+        self.last.lock().extract_if(.., |stale| stale.tid == tid).next()
     }
 
     /// At the task's end, nothing will be tried again.
     pub fn take_any(&self) -> Option<Stale> {
-        self.0.lock().pop()
+        self.last.lock().pop()
     }
 }
 

@@ -16,6 +16,14 @@ pub(crate) async fn noted<T>(call: &Call, fuse_ino: u64, answer: Result<T>) -> R
     answer
 }
 
+/// The same for an `open`. That often asks for the kernel's retry, so only one that may have had it is noted.
+pub(crate) async fn noted_open<T>(call: &Call, fuse_ino: u64, answer: Result<T>) -> Result<T> {
+    match answer.is_err() && call.process().task.stale.retried.take(call.tid) {
+        true => noted(call, fuse_ino, answer).await,
+        false => answer,
+    }
+}
+
 async fn note(call: &Call, fuse_ino: u64) {
     let task = &call.process().task;
     if task.step.is_some() && !call.fs.policy(task).handles_errors {
@@ -32,8 +40,10 @@ pub(crate) async fn check(call: &Call) {
     if StaleAnswers::are_there_any()
         && let task = &call.process().task
         && let Some(stale) = task.stale.take(call.tid)
-        && stale.call.zip(Box::pin(Raw::of(call.tid)).await).is_some_and(|(then, now)| then != now)
     {
+        if stale.call.zip(Box::pin(Raw::of(call.tid)).await).is_none_or(|(then, now)| then == now) {
+            return task.stale.retried.note(call.tid);
+        }
         give_error::report(&call.fs, call.tid, &Why::Stale("it changed or moved").at(&stale.path));
         task.fail(&stale.mishap());
     }

@@ -4,7 +4,7 @@ use weir_core::{Attempt, Kind, Name, Symlink, Topic};
 use weir_fs::inputs::parts::InputLink;
 use weir_fs::inputs::{missing, unfinished};
 use weir_node::awaiting::{Source, await_inflows, past_links};
-use weir_process::syscall;
+use weir_process::syscall::{self, Syscall};
 use weir_rules::{FileCommit, Pipeline};
 
 use crate::calls::call::Call;
@@ -12,6 +12,7 @@ use crate::calls::caller::programs;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
 use crate::ids::inode::Inode;
+use crate::processes::second_walk::Want;
 use crate::waits::waiters::Awaited;
 
 pub(crate) async fn readlink(call: &Call, fuse_ino: u64) -> Result<Name> {
@@ -19,7 +20,7 @@ pub(crate) async fn readlink(call: &Call, fuse_ino: u64) -> Result<Name> {
         Inode::Placeholder(placeholder) => {
             match missing::await_name(call, &placeholder.path).await? {
                 true => look_again(call, &placeholder.path).await,
-                false => Err(Error::plain(libc::ESTALE)),
+                false => Err(walk_again(call).await),
             }
         }
         Inode::Special(named) => match named.last_entry().kind {
@@ -97,6 +98,17 @@ async fn follow(call: &Call, named: &NamedFile, link: Symlink) -> Result<Name> {
             Err(Why::Failed(format!("the task that made it failed: {cause}").into())
                 .at(&place.path))
         }
+    }
+}
+
+/// Uses up the kernel's one retry, so a reader's OPEN could not ask for a FUSE inode of its own.
+async fn walk_again(call: &Call) -> Error {
+    let other = libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC | libc::O_PATH | libc::O_DIRECTORY;
+    match syscall::current(call.tid).await {
+        Syscall::Open { flags, .. } if flags & other == 0 => {
+            call.second_walk_anywhere(Want::Follow)
+        }
+        _ => Error::plain(libc::ESTALE),
     }
 }
 
