@@ -808,6 +808,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [weir-rm-takes-dots](weir-rm-takes-dots.md) | `weir rm -r .*` removed the folder above | `weir-rm-of-dot-names-removes-the-night` |
 | [workers-cannot-share-a-wal-database](workers-cannot-share-a-wal-database.md) **(open)** | Workers cannot share a database in WAL mode | `nix-177-workers-cannot-read-a-wal-database` |
 | [workers-folder-is-read-as-a-pattern](workers-folder-is-read-as-a-pattern.md) | A worker's current folder was read as a pattern |  |
+| [remade-store-gives-a-waiting-reader-estale-and-0](remade-store-gives-a-waiting-reader-estale-and-0.md) | A reader that waited in a remade store got `ESTALE`, and status 0 |  |
+| [removed-working-folder-gives-a-reader-enoent-and-0](removed-working-folder-gives-a-reader-enoent-and-0.md) **(open)** | A reader in a removed folder got `ENOENT`, and status 0 |  |
+| [restored-file-stays-deleted-on-a-readers-node](restored-file-stays-deleted-on-a-readers-node.md) | A restored file stayed deleted on a reader's node |  |
 | [write-after-link-and-unlink-is-lost](write-after-link-and-unlink-is-lost.md) **(open)** | A synced write after `link` and `unlink` was in no file |  |
 | [write-back-undoes-a-set-time](write-back-undoes-a-set-time.md) | A mapping's write-back undid a time that had been set |  |
 | [writer-takes-a-confirmed-copy-along](writer-takes-a-confirmed-copy-along.md) | A task's removal deleted a confirmed copy from the archive | `removing-a-store-deletes-its-saved-files`, `moving-a-file-away-and-back-deletes-its-saved-copy` |

@@ -12,6 +12,17 @@ pub fn inodes_held(pid: u32) -> Vec<u64> {
     paths.filter_map(|path| Some(remembered(&path)?.stx_ino)).collect()
 }
 
+/// Whether its current directory is called `name`, and the kernel knows that by one of `inodes`.
+pub fn stands_in(pid: u32, name: &[u8], inodes: [u64; 2]) -> bool {
+    let link = format!("/proc/{pid}/cwd");
+    let is_called = |path: std::path::PathBuf| {
+        let last = path.file_name().unwrap_or_default().as_encoded_bytes();
+        last.strip_prefix(name).is_some_and(|rest| rest.is_empty() || rest == b" (deleted)")
+    };
+    std::fs::read_link(&link).is_ok_and(is_called)
+        && remembered(&link).is_some_and(|it| inodes.contains(&it.stx_ino))
+}
+
 /// Whether `pid` may have a descriptor from `opener`, on the file that the kernel knows by one of `inodes`.
 /// It is one that `writes`, or one that does not.
 pub fn has_inherited(pid: u32, opener: u32, inodes: [u64; 2], writes: bool) -> bool {

@@ -6,6 +6,7 @@ mod hosts;
 mod library;
 mod locks;
 mod older;
+mod remade;
 mod small;
 mod writes;
 

@@ -95,3 +95,16 @@ fn a_waiting_program_can_be_killed_while_its_server_has_no_descriptor() {
     known_hang("timer-ends-wait-when-short-of-descriptors", has_died);
     script(&cluster, &limit(1024)).succeeds();
 }
+
+#[test]
+fn a_reader_fails_if_an_operator_removes_the_folder_that_it_stands_in() {
+    let rules = "files = [{ path = 'raw/*.vis', writer = 'w', readers = ['r'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir raw").succeeds();
+    let reader = paused(cluster.task(0, "r", &format!("cd raw; {PAUSE}; cat a.vis || true")));
+    cluster.shell(0, "rmdir raw").succeeds();
+    cluster.task(0, "w", "mkdir raw; echo sky >raw/a.vis").succeeds();
+    let answers = Answers { right: false, wrong: true };
+    let has_succeeded = resumed(reader).wait().status.success();
+    known_bug("removed-working-folder-gives-a-reader-enoent-and-0", has_succeeded, answers);
+}

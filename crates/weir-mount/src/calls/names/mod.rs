@@ -10,6 +10,7 @@ pub mod remove;
 pub mod rename;
 pub mod restored;
 pub mod saving;
+mod stranded;
 pub mod thinning;
 mod twin_locks;
 pub mod unruled;

@@ -8,7 +8,7 @@ use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::{notes, places, taking};
-use crate::calls::names::{saving, thinning, twin_locks};
+use crate::calls::names::{saving, stranded, thinning, twin_locks};
 use crate::calls::write::current_entry;
 use crate::error::{Result, Why};
 use crate::fs::Fs;
@@ -26,6 +26,7 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
     // Even if it was refused, since a name that is still there at the end keeps its copy.
     call.logged(&place.path, thinning::took(removal, &place, entry.as_ref())).await?;
     removed.map_err(|refusal| Why::from(refusal).at(&place.path))?;
+    entry.iter().for_each(|folder| stranded::fail_readers(call, parent, &place, folder));
     deleted(call, &place, entry).await
 }
 

@@ -9,7 +9,9 @@ use weir_tasks::Terms;
 use crate::calls::call::Call;
 use crate::calls::caller::{attempts, notes, places, taking};
 use crate::calls::names::new_rule::{self, HeldBelow, may_change_rule, must_grow_again};
-use crate::calls::names::{hard_links, make, remove, restored, saving, thinning, twin_locks};
+use crate::calls::names::{
+    hard_links, make, remove, restored, saving, stranded, thinning, twin_locks,
+};
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
@@ -74,6 +76,7 @@ pub(crate) async fn rename(
         .named_by(entry.inode)
         .inspect(|moved| _ = moved.renames_here.fetch_add(1, Relaxed));
     if let Some(replaced) = replaced.filter(|replaced| replaced.inode != entry.inode) {
+        stranded::fail_readers(call, parents.1, &to, &replaced);
         remove::removed(call, &to, &replaced).await;
     }
     if from != to {
