@@ -19,6 +19,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [drain-wipes-last-disk-copy](drain-wipes-last-disk-copy.md) | Copies on disk went while their successors were in memory | `restarts-leave-saved-files-in-memory`, `drain-leaves-saved-files-in-memory` |
 | [edit-then-rename-drops-commit](edit-then-rename-drops-commit.md) | A rename dropped a committed file | `rename-then-death-loses-committed` |
 | [new-overflow-splits-a-running-cluster](new-overflow-splits-a-running-cluster.md) | A new overflow split a running cluster's files between two folders |  |
+| [re-formed-shard-commits-half-an-attempt](re-formed-shard-commits-half-an-attempt.md) **(open)** | A re-formed shard failed one of an attempt's outputs, and the retry doubled a row |  |
 | [fsync-after-commit-does-nothing](fsync-after-commit-does-nothing.md) | `fsync` did not put a file on disk | `synced-file-is-lost-when-all-servers-die` |
 | [fsync-misses-the-third-copy](fsync-misses-the-third-copy.md) | `fsync` gave 0 with two copies under `copies = 3` |  |
 | [hollow-copy-counts-after-a-refusing-disk](hollow-copy-counts-after-a-refusing-disk.md) | A copy that was only holes counted as one of two |  |

@@ -127,6 +127,26 @@ pub enum QueueOp {
     Remember(Name, Version, Vec<Name>),
     /// A rename is about to replace this original with this copy. Only from that level on.
     Copied { original: Version, copy: Version },
+    /// As `Committed` with this cause, where another output has committed. A retry would build on that, so the
+    /// match is given up. Only from that level on.
+    CommittedInPart(TaskId, String),
+}
+
+impl QueueOp {
+    /// What follows a success, if one output has this `failure`, and any is whole.
+    pub fn committed(
+        task: TaskId,
+        failure: Option<String>,
+        is_any_whole: bool,
+        level: crate::Level,
+    ) -> Self {
+        match failure {
+            Some(cause) if is_any_whole && level >= crate::Level::SETTLED => {
+                Self::CommittedInPart(task, format!("{cause}; another output has committed"))
+            }
+            failure => Self::Committed(task, failure),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -53,7 +53,10 @@ impl Request {
             | Self::Root(
                 RootOp::Fed(_)
                 | RootOp::Tick
-                | RootOp::Queue(_, QueueOp::Copied { .. } | QueueOp::Remember(..)),
+                | RootOp::Queue(
+                    _,
+                    QueueOp::Copied { .. } | QueueOp::Remember(..) | QueueOp::CommittedInPart(..),
+                ),
             )
             | Self::Query(
                 Query::Spared { .. }

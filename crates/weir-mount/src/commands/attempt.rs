@@ -157,9 +157,11 @@ impl<'t> Outputs<'t> {
             return Err(lost.into());
         }
         let mut named = self.files.iter().filter(|growing| !growing.is_deleted());
+        let is_any_whole = named.clone().any(|it| it.failure().is_none());
         let failed = named.find_map(|it| Some(format!("{}: {}", it.named.path(), it.failure()?)));
         if !self.work.sealed.borrow().is_empty() {
-            let committed = QueueOp::Committed(self.work.task, failed.clone());
+            let level = self.fs.node.roster(|it| it.level);
+            let committed = QueueOp::committed(self.work.task, failed.clone(), is_any_whole, level);
             self.fs.node.tell_queue(&self.work.step, committed).await.map_err(|_| lost)?;
         }
         failed.map_or(Ok(()), Err)

@@ -166,6 +166,7 @@ fn may_come_back(node: &Node) -> bool {
 async fn see_off(node: &Node, step: &Arc<str>, task: TaskId, outputs: Vec<GenId>) {
     tracing::info!(%step, outputs = outputs.len(), "a lost node had a success to commit");
     let (mut failure, deadline) = (None, Instant::now() + RETURN_LIMIT);
+    let mut is_any_whole = false;
     for id in outputs {
         loop {
             match node.call(Request::Query(Query::Locate(id))).await {
@@ -179,7 +180,7 @@ async fn see_off(node: &Node, step: &Arc<str>, task: TaskId, outputs: Vec<GenId>
                             break failure = Some(format!("{}: its holders were lost", found.path));
                         }
                     }
-                    State::Committed(_) | State::Freed(_) => break,
+                    State::Committed(_) | State::Freed(_) => break is_any_whole = true,
                 },
                 Ok(_) => break,
                 Err(_) => {}
@@ -187,5 +188,6 @@ async fn see_off(node: &Node, step: &Arc<str>, task: TaskId, outputs: Vec<GenId>
             tokio::time::sleep(LOOK_EVERY).await;
         }
     }
-    drop(node.tell_queue(step, QueueOp::Committed(task, failure)).await);
+    let level = node.roster(|roster| roster.level);
+    drop(node.tell_queue(step, QueueOp::committed(task, failure, is_any_whole, level)).await);
 }

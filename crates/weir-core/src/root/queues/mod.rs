@@ -425,24 +425,40 @@ impl Root {
             QueueOp::Copied { original, copy } => queue.note_copy(original, copy),
             QueueOp::Own(versions) => queue.own.extend(versions),
             QueueOp::Committed(task, failure) => {
-                let key = queue.key_of(task).filter(|key| queue.claims[key].sealed.is_some());
                 let attempts = self.roster.rules.pipeline.attempts(&step);
-                match (key.ok_or(Refusal::NotFound)?, failure.clone()) {
-                    (key, None) => queue.committed(key),
-                    (key, Some(cause)) => queue.fail(key, cause, AttemptEnd::default(), attempts),
-                }
-                if self.roster.sealed.contains_key(&task) {
-                    queue.tell(queue.scout);
-                    self.change(Change::Sealed(task, Vec::new()), output);
-                }
-                let read = self.steps.take_sealed(task);
-                if read.is_some() || failure.is_some() && self.roster.level >= Level::SETTLED {
-                    let (succeeded, read) = (failure.is_none(), read.unwrap_or_default());
-                    let ending =
-                        Ending { cause: failure.unwrap_or_default(), read, ..Ending::default() };
-                    self.settle(task, succeeded, ending, output);
-                }
+                self.end_commits(&step, task, failure, attempts, output)?;
             }
+            QueueOp::CommittedInPart(task, cause) => {
+                self.end_commits(&step, task, Some(cause), 1, output)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// After a `failure`, the match is run again unless it has had so many `attempts`.
+    fn end_commits(
+        &mut self,
+        step: &str,
+        task: TaskId,
+        failure: Option<String>,
+        attempts: u32,
+        output: &mut Output,
+    ) -> Result<(), Refusal> {
+        let queue = self.queues.0.get_mut(step).ok_or(Refusal::NotFound)?;
+        let key = queue.key_of(task).filter(|key| queue.claims[key].sealed.is_some());
+        match (key.ok_or(Refusal::NotFound)?, failure.clone()) {
+            (key, None) => queue.committed(key),
+            (key, Some(cause)) => queue.fail(key, cause, AttemptEnd::default(), attempts),
+        }
+        if self.roster.sealed.contains_key(&task) {
+            queue.tell(queue.scout);
+            self.change(Change::Sealed(task, Vec::new()), output);
+        }
+        let read = self.steps.take_sealed(task);
+        if read.is_some() || failure.is_some() && self.roster.level >= Level::SETTLED {
+            let (succeeded, read) = (failure.is_none(), read.unwrap_or_default());
+            let ending = Ending { cause: failure.unwrap_or_default(), read, ..Ending::default() };
+            self.settle(task, succeeded, ending, output);
         }
         Ok(())
     }

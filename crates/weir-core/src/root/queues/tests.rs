@@ -349,6 +349,25 @@ fn a_lost_attempts_success_frees_its_inputs_only_if_all_its_outputs_commit() {
 }
 
 #[test]
+fn a_match_is_not_run_again_if_only_some_of_its_outputs_have_committed() {
+    for is_any_whole in [false, true] {
+        let mut bench = Bench::new();
+        let [worker, other] = [0, 1].map(|node| bench.worker(node, 1));
+        bench.tell(QueueOp::Leave(other)).unwrap();
+        bench.see(Condition::Ready, &["1/a"]);
+        let (task, _) = bench.run(worker, "1/a");
+        let generation = crate::GenId { home: task.node, serial: 1 << 16 };
+        let (sum, second) = (crate::Sum { bytes: 1, crc: 1 }, other.0.node);
+        let sealed = vec![crate::Sealed { generation, sum, second, mtime_ns: None, third: None }];
+        bench.end(task, true, AttemptEnd { sealed, ..AttemptEnd::default() }).unwrap();
+        let failure = Some("an output has failed".into());
+        bench.tell(QueueOp::committed(task, failure, is_any_whole, Level::SETTLED)).unwrap();
+        assert_eq!(bench.offered(worker).is_empty(), is_any_whole);
+        assert!(!bench.root.failed_tasks(0).is_empty());
+    }
+}
+
+#[test]
 fn a_match_that_another_attempt_frees_before_it_is_reported_is_given_up() {
     let mut bench = Bench::new();
     let worker = bench.worker(0, 1);
