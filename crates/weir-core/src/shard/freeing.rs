@@ -198,8 +198,9 @@ mod tests {
     #[should_panic = "it is never forgotten"]
     fn so_is_one_that_was_accepted() {
         let shard = &mut with_freed_file();
+        assert_eq!(due_after(shard, follow(7)), 1);
         let accept = |it: &mut Generation| it.author = Some(crate::Author::CopiedRemains);
         shard.edit(FILE, &mut Output::default(), accept);
-        assert_eq!(due_after(shard, follow(7)), 1, "it is never forgotten");
+        assert_eq!(shard.index.lately_freed.len(), 1, "it is never forgotten");
     }
 }
