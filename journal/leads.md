@@ -5,7 +5,6 @@ Independent testing of 0.11.0's fixes saw each of these once, or found it by rea
 ## Possible losses and wrong answers
 
 - At a `weir down` with the level held at 11, an input was freed and its output failed. It looks like [a bug](bugs/down-frees-inputs-of-sealed-outputs.md) whose fix needs level 12.
-- A store behind a link, with only a directory rule, reported chunks to come as missing.
 
 ## Possible hangs and needless errors
 

@@ -21,6 +21,12 @@ Under a rule that takes every name, a file that is kept under a lock counts as s
 
 **Its cost.** One more entry in the log for each early commit in a store, a flag of level 12, and a request to the root group for each of the reader's opens of that file. The reader's `ln` or `mv` of it gets `EIO` while the task runs.
 
-**Open.** Independent testing found two more routes (`store-still-gives-half-or-zeros-by-other-routes`), which `open firing` shows. A second task's append starts a version that does not know of the first task. And a file's home does not know that a link makes its folder a store.
+**Third fix.** Independent testing found two more routes (`store-still-gives-half-or-zeros-by-other-routes`). A second task's append started a version that did not know of the first task. And a file's home did not know that a link makes its folder a store.
+An edit of an early version now keeps the number of the first task that has yet to succeed, and the reader waits for that one too. A writer's task [remembers the links](store-behind-a-ruled-link-gives-zeros.md) that it follows to a store.
 
-**Test.** `firing stores::a_stores_file_commits_early_only_for_its_writers_own_step` and `a_stores_file_that_has_committed_early_reaches_its_reader_only_with_its_tasks_success`.
+**Its cost.** A field of level 12, and up to two requests to the root group for each edit of such a file.
+
+**Open.** A task that writes by the link's target and never follows the link does not know of the store, as `open firing` shows. To note every early commit would take the fast paths from all files with no rule.
+And a version knows only its first and its last unfinished task, so one between them is not awaited. A list of all would cost a request for each at every edit of a file that thousands of tasks share.
+
+**Test.** `firing stores::a_stores_file_commits_early_only_for_its_writers_own_step`, `a_second_writer_or_a_look_behind_a_link_gives_a_stores_reader_no_half` and `a_stores_file_that_has_committed_early_reaches_its_reader_only_with_its_tasks_success`.

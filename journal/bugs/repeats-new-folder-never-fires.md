@@ -14,4 +14,4 @@ The date is logged at once, so it outlasts a failure, and takes effect only when
 
 **Cost.** A field and two notes of level 12. One more entry in the log for each `"exit"` directory that several tasks fill, and two for a remade one. What tasks shared before level 12 is not known.
 
-**Test.** `firing remade::a_folder_that_a_repeat_makes_afresh_fires_once_that_has_succeeded`.
+**Test.** `firing remade::a_folder_that_a_repeat_makes_afresh_fires_once_that_has_succeeded`. `open firing::an_exit_directory_of_several_tasks_fires_once_all_have_filled_it_afresh` shows what is open.

@@ -286,10 +286,14 @@ pub struct Shape {
 
 /// What was amiss with a generation at its commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(Rust, packed)] // As are its holes.
 pub struct Flaws {
     pub holes: Holes,
-    /// It is in a store, and committed for somebody who wanted it while the task of its signature still ran.
+    /// It is in a store or a ruled directory, and committed for somebody who wanted it while the task of its signature still ran.
     pub is_early: bool,
+    /// It is an edit of such a version, whose task had this number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub begun_by: Option<std::num::NonZeroU64>,
 }
 
 /// The ranges that were unwritten. Copies and the overflow do not keep those apart from written zeros.
@@ -320,7 +324,7 @@ impl Holes {
 }
 
 impl Flaws {
-    pub const NONE: Self = Self { holes: Holes::NONE, is_early: false };
+    pub const NONE: Self = Self { holes: Holes::NONE, is_early: false, begun_by: None };
 
     pub fn are_none(&self) -> bool {
         *self == Self::NONE
@@ -680,7 +684,9 @@ impl Generation {
 
     /// Whether its readers may have to wait for a task's success, though it has committed.
     pub fn is_tentative(&self) -> bool {
-        self.restored_for.is_some() || self.shape.flaws.is_early
+        self.restored_for.is_some()
+            || self.shape.flaws.is_early
+            || { self.shape.flaws.begun_by }.is_some()
     }
 
     /// Whether it is only what survived of a failed generation.

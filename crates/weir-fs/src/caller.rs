@@ -30,9 +30,9 @@ pub trait Caller {
     /// Whether its task made `entry`, or is writing it.
     fn is_own(&self, entry: &Entry) -> bool;
     fn holds_record_lock_in(&self, dir: DirId) -> bool;
-    /// A link that its task has followed to `path`, or to a folder above it.
-    fn link_over(&self, _path: &Name) -> Option<InputLink> {
-        None
+    /// The links that its task has followed to `path`, or to a folder above it.
+    fn links_over(&self, _path: &Name) -> Vec<InputLink> {
+        Vec::new()
     }
     /// Has all that its task writes marked as incomplete.
     fn mark_incomplete(&self, mark: &Mark) -> impl Future<Output = ()>;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::missing::ANY_NAME;
 use crate::path::{join, split};
-use crate::{DirCommit, FileRule, Pattern, Pipeline};
+use crate::{DirCommit, DirRule, FileRule, Pattern, Pipeline};
 
 /// What one step may still bring to a folder. Any one of its three ends will do.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,12 +103,33 @@ impl Pipeline {
         self.store_around(path).filter(|(top, _)| !self.takes_any_name(top)).map(|(_, rule)| rule)
     }
 
+    /// The rule of the directory that the commit of a file at `path` helps to fire, while its writer step runs.
+    pub fn fired_by(&self, path: &[u8]) -> Option<&DirRule> {
+        let (dir, name) = split(path);
+        self.dir_rule(dir).filter(|rule| rule.commit != DirCommit::Exit && rule.counts(name))
+    }
+
     /// The rule under which a link at `path` stands for a folder that `step` reads, or a part of one, and that only its writer
     /// step's end would make whole.
     pub fn linked_input(&self, step: &str, path: &[u8]) -> Option<&FileRule> {
         let ends_sooner = self.dir_rule(path).is_some_and(|rule| rule.commit != DirCommit::Exit);
         let rule = self.whole_input(step, path).or_else(|| Some(self.input_around(step, path)?.1));
         rule.filter(|rule| rule.writer.is_some() && !ends_sooner)
+    }
+
+    /// The steps that wait for what `step` writes.
+    pub fn readers_of<'a>(&'a self, step: &'a str) -> impl Iterator<Item = &'a str> {
+        let written = self.files.iter().filter(move |rule| rule.writer.as_deref() == Some(step));
+        written.flat_map(|rule| rule.readers.iter().map(|reader| &**reader))
+    }
+
+    /// Whether a link at `path` is [such a one](Self::linked_input) for `step`, or could be above one.
+    pub fn may_link_to_input(&self, step: &str, path: &[u8]) -> bool {
+        let is_below = |rule: &FileRule| {
+            rule.writer.is_some() && rule.is_awaited_by(step) && rule.path.can_match_below(path)
+        };
+        self.linked_input(step, path).is_some()
+            || self.dir_rule(path).is_none() && self.files.iter().any(is_below)
     }
 
     /// What may still come in the folder that [such a link](Self::linked_input) leads to.

@@ -7,7 +7,7 @@ use crate::awaiting::{Walk, past_links, walk};
 use crate::inputs::unfinished::{is_input_folder, is_writer};
 use crate::{Caller, Host};
 
-/// A link that has the name of an input, and the folder with no rule that it leads to.
+/// A link that has the name of an input or of a folder above one, and the folder with no rule that it leads to.
 #[derive(Clone)]
 pub struct InputLink {
     pub path: Name,
@@ -23,28 +23,51 @@ pub enum Whole {
 }
 
 impl InputLink {
-    /// The link at `path`, if the caller is to take what it leads to as though that had been moved there.
-    pub async fn at(call: &impl Caller, path: &Name) -> Option<Self> {
-        let (step, pipeline) = (call.step()?, call.node().pipeline());
-        let rule = pipeline.linked_input(step, path)?;
-        let inside = past_links(call.node(), &path.join(b"_")).await?;
-        let target = Name::from(inside.split().0);
-        if path.is_within(&target) || pipeline.speaks_of(step, &target) {
+    /// The link at `path`, if it may lead to an input of `reader`, or to a folder of those.
+    pub async fn at(call: &impl Caller, reader: &str, path: &Name) -> Option<Self> {
+        let pipeline = call.node().pipeline();
+        if !pipeline.may_link_to_input(reader, path) {
             return None;
         }
-        // A link to what others have made only stages that.
-        let is_input = is_writer(call, rule, info_at(call, &target).await?.maker?);
-        is_input.then(|| Self { path: path.clone(), target })
+        let inside = past_links(call.node(), &path.join(b"_")).await?;
+        let target = Name::from(inside.split().0);
+        if path.is_within(&target) || pipeline.speaks_of(reader, &target) {
+            return None;
+        }
+        info_at(call, &target).await.map(|_| Self { path: path.clone(), target })
     }
 
-    /// The link that leads to the caller's input at or around `path`.
+    /// Whether the caller is to take what it leads to as though that had been moved here. A link to what the
+    /// writer step has neither made nor worked in only stages that.
+    pub async fn is_input(&self, call: &impl Caller) -> bool {
+        let pipeline = call.node().pipeline();
+        let rule = call.step().and_then(|step| pipeline.linked_input(step, &self.path));
+        let Some(rule) = rule else { return false };
+        info_at(call, &self.target).await.is_some_and(|dir| {
+            dir.maker.is_some_and(|maker| is_writer(call, rule, maker))
+                || dir.work.written_at != 0
+                    && pipeline.file_rule(&self.target).is_none()
+                    && pipeline.dir_rule(&self.target).is_none()
+        })
+    }
+
+    /// The link that may lead to the caller's input at or around `path`.
     pub fn over(call: &impl Caller, path: &Name) -> Option<Self> {
-        let (link, step, pipeline) = (call.link_over(path)?, call.step()?, call.node().pipeline());
-        let ruled = link.ruled(path);
-        let is_awaited = *path == link.target
-            || pipeline.is_input(step, &ruled)
-            || pipeline.input_around(step, &ruled).is_some();
-        (is_awaited && !pipeline.speaks_of(step, path)).then_some(link)
+        let to_input = |link: &Self| link.to_input(&call.node().pipeline(), call.step()?, path);
+        call.links_over(path).iter().find_map(to_input)
+    }
+
+    /// This link, if it stands for an input of `reader` at or around `path`. If it is above that input, then one
+    /// that would.
+    pub fn to_input(&self, pipeline: &Pipeline, reader: &str, path: &Name) -> Option<Self> {
+        let ruled = self.ruled(path);
+        let mut below = ruled.ancestors().filter(|top| top.len() >= self.path.len());
+        let top = below.find(|top| pipeline.linked_input(reader, top).is_some())?;
+        let is_awaited = *top == *ruled
+            || pipeline.is_input(reader, &ruled)
+            || pipeline.input_around(reader, &ruled).is_some();
+        (is_awaited && !pipeline.speaks_of(reader, path))
+            .then(|| Self { path: top.into(), target: self.real(top)[..].into() })
     }
 
     /// `path` by way of the link.
@@ -72,7 +95,7 @@ impl Whole {
         let whole = Self::by_rules(call, path)?;
         let is_input = match &whole {
             Self::Store(top) => is_input_folder(call, top, &info_at(call, top).await?),
-            Self::Linked(_) => true,
+            Self::Linked(link) => link.is_input(call).await,
         };
         is_input.then_some(whole)
     }

@@ -1,12 +1,14 @@
 //! An input that a clean retry has had restored is an older version, and not what its readers are waiting for.
-//! Nor need a part of a store be that has committed before its task ended.
+//! Nor need a part of a store or a ruled directory be that has committed before its task ended.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
-use weir_core::{Attempt, DirView, Generation, Name, Refusal, Topic, digest};
+use weir_core::{Attempt, DirView, Generation, Name, Query, Refusal, Request, Topic, digest};
 
 use crate::awaiting::{Place, Source, TROUBLE_LIMIT};
 use crate::error::{Result, Why};
+use crate::inputs::parts::InputLink;
 use crate::inputs::unfinished::await_end;
 use crate::{Awaited, Caller, Fs, Host};
 
@@ -24,13 +26,42 @@ pub fn others_retry(
     (is_tonights && !caller.is_some_and(|it| it.is_of(writer))).then_some(retry)
 }
 
-/// Tonight's task that had yet to end when this part of the caller's input committed. Its key is not known.
-fn early_writer(call: &impl Caller, path: &Name, current: &Generation) -> Option<Attempt> {
-    let number = current.signature.filter(|_| current.shape.flaws.is_early)?.number;
+/// The numbers of the tasks that had yet to end when `version`, or the one that it is an edit of, committed.
+fn unfinished_tasks(version: &Generation) -> impl Iterator<Item = u64> {
+    let flaws = version.shape.flaws;
+    let last = version.signature.filter(|_| flaws.is_early).map(|it| it.number);
+    flaws.begun_by.map(NonZeroU64::get).into_iter().chain(last)
+}
+
+/// What the caller's edit of `version` has as [`begun_by`](weir_core::Flaws::begun_by): the first other task of tonight
+/// that may not be done with it.
+pub async fn begun_by(call: &impl Caller, version: &Generation) -> Option<NonZeroU64> {
+    let (node, own) = (call.node(), call.identity().attempt.map(|it| it.number));
+    let began = node.roster(|roster| roster.night_began(call.step().unwrap_or_default()));
+    for task in unfinished_tasks(version).filter(|&task| task > began && Some(task) != own) {
+        if node.call(Request::Query(Query::Attempt(task))).await.is_err() {
+            return NonZeroU64::new(task);
+        }
+    }
+    None
+}
+
+/// Those of tonight, if this is a part of the caller's input. Their keys are not known.
+fn early_writers(call: &impl Caller, path: &Name, current: &Generation) -> Option<Vec<Attempt>> {
+    let step = call.step().filter(|_| current.is_tentative())?;
     let pipeline = call.node().pipeline();
-    let writer = pipeline.input_around(call.step()?, path)?.1.writer.as_deref()?;
-    let is_tonights = number > call.node().roster(|roster| roster.night_began(writer));
-    is_tonights.then(|| Attempt { key: 0, number, step: digest(0, [writer.as_bytes()]) })
+    let linked = || pipeline.linked_input(step, &InputLink::over(call, path)?.path);
+    let writer = match pipeline.input_around(step, path).map(|(_, rule)| rule).or_else(linked) {
+        Some(rule) => rule.writer.as_deref()?,
+        None => {
+            let rule = pipeline.fired_by(path).filter(|rule| rule.is_reader(step))?;
+            Some(rule.writer.as_deref().unwrap_or_default()).filter(|&writer| writer != step)?
+        }
+    };
+    let (began, step) =
+        (call.node().roster(|roster| roster.night_began(writer)), digest(0, [writer.as_bytes()]));
+    let tonights = unfinished_tasks(current).filter(|&number| number > began);
+    Some(tonights.map(|number| Attempt { key: 0, number, step }).collect())
 }
 
 /// Why `version` is not to be had before some task's success.
@@ -41,11 +72,15 @@ pub fn doubt(version: &Generation) -> &'static str {
     }
 }
 
-/// The retry for which this was restored, or the task that may not be done with it, if the caller is to wait for that.
-pub fn awaited_retry(call: &impl Caller, path: &Name, current: &Generation) -> Option<Attempt> {
-    if current.restored_for.is_none() {
-        return early_writer(call, path, current);
+/// The retry for which this was restored, or the tasks that may not be done with it, if the caller is to wait for those.
+pub fn awaited_tasks(call: &impl Caller, path: &Name, current: &Generation) -> Vec<Attempt> {
+    match current.restored_for {
+        Some(_) => Vec::from_iter(awaited_retry(call, path, current)),
+        None => early_writers(call, path, current).unwrap_or_default(),
     }
+}
+
+fn awaited_retry(call: &impl Caller, path: &Name, current: &Generation) -> Option<Attempt> {
     let retry = others_retry(call.node(), current, call.identity().attempt)?;
     let pipeline = call.node().pipeline();
     let of_dir = pipeline.dir_rule(path.split().0);

@@ -119,8 +119,10 @@ pub async fn await_entry(call: &impl Caller, path: &Name) -> Result<(Place, Entr
 pub async fn await_retried(call: &impl Caller, place: &Place, entry: &Entry) -> Result<bool> {
     let node = call.node();
     let Some(current) = entry.file().map(|file| &file.current) else { return Ok(false) };
-    if let Some(retry) = restored::awaited_retry(call, &place.path, current) {
-        return restored::await_outcome(call, place, current, retry).await;
+    for task in restored::awaited_tasks(call, &place.path, current) {
+        if restored::await_outcome(call, place, current, task).await? {
+            return Ok(true);
+        }
     }
     let is_colleagues =
         current.failed_attempt().is_some_and(|it| call.is_step(|step| it.is_of(step)));

@@ -63,9 +63,11 @@ pub async fn check_filled(
 
 /// Whether the directory is itself an input of the caller, or a part of one that is not its own step's.
 pub async fn is_input(call: &impl Caller, dir: DirId, path: &Name) -> Result<bool> {
-    if InputLink::over(call, path).is_some()
-        || matches!(Box::pin(Whole::of(call, path)).await, Some(Whole::Store(_)))
-    {
+    let is_linked = match InputLink::over(call, path) {
+        Some(link) => Box::pin(link.is_input(call)).await,
+        None => false,
+    };
+    if is_linked || matches!(Box::pin(Whole::of(call, path)).await, Some(Whole::Store(_))) {
         let maker = call.look(dir, path, |view| view.info().maker).await?;
         return Ok(!maker.is_some_and(|maker| call.is_step(|step| maker.is_of(step))));
     }

@@ -89,7 +89,11 @@ impl GrowingFile {
         if !self.is_deleted() {
             inputs = Box::pin(self.will_displace(node, &place)).await?;
             Box::pin(node.date_bytes(self.id)).await?;
-            let flaws = Flaws { holes: self.holes(), is_early: self.is_early(node, &place) };
+            let flaws = Flaws {
+                holes: self.holes(),
+                is_early: self.is_early(node, &place),
+                begun_by: self.begun_by.get().copied(),
+            };
             if !flaws.are_none() && node.roster(|it| it.level >= weir_core::Level::SETTLED) {
                 let note = Request::Shard(self.id.shard(), ShardOp::HasFlaws(self.id, flaws));
                 Box::pin(node.call(note)).await?;
@@ -108,22 +112,29 @@ impl GrowingFile {
         }
     }
 
-    /// See [`Flaws::is_early`]. Under a rule that takes every name, what is kept under a lock is shared, and is no input.
+    /// See [`Flaws::is_early`]. Under a rule that takes every name, or only a directory rule, what is kept under a lock is shared, and is no input.
     fn is_early(&self, node: &Node, place: &Place) -> bool {
         let (pipeline, sharers) = (node.pipeline(), &self.named.sharers);
         let is_wanted = {
             let growth = &self.state.borrow().growth;
             growth.terms().is_unruled && growth.has_running_task()
         };
-        let Some((top, rule)) = is_wanted.then(|| pipeline.store_around(&place.path)).flatten()
-        else {
-            return false;
-        };
+        let Some(task) = self.first_task().filter(|_| is_wanted) else { return false };
+        let Some(step) = task.step.as_deref() else { return false };
+        let linked = || task.output_links.output_around(&pipeline, step, &place.path);
+        let store = pipeline.store_around(&place.path).map(|(top, rule)| (top.into(), rule));
+        let store = store.or_else(|| linked().map(|(link, rule)| (link.path, rule)));
         let is_shared = sharers.is_kept_under_lock() || !sharers.guards.lock().1.is_empty();
-        let step = self.first_task().and_then(|task| task.step.clone());
-        rule.commit != FileCommit::Close
-            && step.is_some_and(|step| rule.writer.as_deref() == Some(&*step))
-            && !(is_shared && pipeline.takes_any_name(top))
+        match store {
+            Some((top, rule)) => {
+                rule.commit != FileCommit::Close
+                    && rule.writer.as_deref() == Some(step)
+                    && !(is_shared && pipeline.takes_any_name(&top))
+            }
+            None => pipeline.fired_by(&place.path).is_some_and(|rule| {
+                !is_shared && !rule.readers.is_empty() && !rule.is_reader(step)
+            }),
+        }
     }
 
     /// Gives what its tasks have put into it of the files that are kept until a commit at `place`.

@@ -88,6 +88,8 @@ pub(crate) struct GrowingFile {
     pub zeros_end: AtomicU64,
     /// The holes of the file that it was copied from. Those zeros do not count as written.
     pub inherited_holes: std::sync::OnceLock<weir_core::Holes>,
+    /// See [`Flaws::begun_by`](weir_core::Flaws::begun_by).
+    pub begun_by: std::sync::OnceLock<std::num::NonZeroU64>,
     /// The size of the freed file that it was begun over, until it is cut. It must cover that.
     pub freed_bytes: AtomicU64,
     pub(super) table: Weak<GrowingFiles>,
@@ -175,6 +177,7 @@ impl GrowingFile {
             ring_slot: Default::default(),
             zeros_end: 0.into(),
             inherited_holes: Default::default(),
+            begun_by: Default::default(),
             freed_bytes: 0.into(),
             table: Arc::downgrade(table),
             this: this.clone(),

@@ -99,6 +99,7 @@ pub(crate) struct TaskState {
     /// Only those where that was a file of another task.
     pub removed_files: Vacated,
     pub input_links: InputLinks,
+    pub output_links: InputLinks,
     pub brought: Brought,
     pub remade: Remade,
     pub sources: Sources,
@@ -176,6 +177,7 @@ impl TaskState {
             links,
             removed_files: Vacated::default(),
             input_links: InputLinks::default(),
+            output_links: InputLinks::default(),
             brought: Brought::default(),
             remade: Remade::default(),
             sources,

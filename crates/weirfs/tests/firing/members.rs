@@ -199,3 +199,23 @@ fn an_outside_programs_hold_from_tonight_lasts_in_a_directory_from_an_earlier_ni
     cluster.shell(0, "touch scan/a.vis").succeeds();
     assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a.vis\nb.vis\n");
 }
+
+#[test]
+fn a_member_that_a_look_has_committed_reaches_its_reader_only_with_its_tasks_success() {
+    for commit in ["{ after = 'ended' }", "{ files = 1, matching = '*.vis' }"] {
+        for (rest, read) in [("echo rest >> scan/a.vis", Some("half\nrest\n")), ("exit 1", None)] {
+            let cluster =
+                Cluster::start(WEIR, &AFTER.replace(".after = 'ended'", &format!("= {commit}")));
+            let line = format!("mkdir scan; echo half > scan/a.vis; {PAUSE}; {rest}");
+            let writer = paused(cluster.task(0, "w", &line));
+            cluster.shell(2, "touch ended; cat scan/a.vis").succeeds();
+            cluster.weir(&["wait", "scan"]).succeeds();
+            let reader = waiting_reader(&cluster, "scan/a.vis", "cat scan/*");
+            resumed(writer).wait();
+            match read {
+                Some(read) => assert_eq!(reader.succeeds(), read),
+                None => drop(reader.fails_with(EIO)),
+            }
+        }
+    }
+}

@@ -189,3 +189,43 @@ fn with_only_a_directory_rule_a_reader_can_query_and_copy_before_the_firing() {
     cluster.task(0, "w", "mkdir night; touch night/db").succeeds();
     cluster.task(1, "r", "cd night; test ! -e db-journal; cp db copy").succeeds();
 }
+
+#[test]
+fn a_reader_waits_behind_a_link_above_a_store_or_to_a_folder_that_its_writer_has_worked_in() {
+    for pattern in ["cubes/*/*.zarr", "cubes/*/*.zarr/**"] {
+        let rules = RULES.replace("tasks = 1", "tasks = 2").replace("*.zarr", pattern);
+        let cluster = Cluster::start(WEIR, &rules);
+        cluster.task(0, "prepare", "mkdir -p cubes/1 empty 2/old.zarr 2/notes").succeeds();
+        let link = "ln -s ../../empty cubes/1/a.zarr; touch cubes/1/a.zarr/head
+            mkdir 2/b.zarr; ln -s ../2 cubes/2";
+        cluster.task(0, "w", link).succeeds();
+        let others = "cd cubes/2; mkdir own.zarr; for d in own.zarr old.zarr notes; do ls $d; test ! -e $d/0; done";
+        cluster.task(1, "r", others).succeeds();
+        let readers = [
+            waiting_reader(&cluster, "empty/0", "cat cubes/1/a.zarr/0"),
+            waiting_reader(&cluster, "2/b.zarr/0", "cat cubes/2/b.zarr/0"),
+            waiting_reader(&cluster, "2/b.zarr", "ls cubes/2/b.zarr"),
+        ];
+        cluster.task(0, "w", "echo a > cubes/1/a.zarr/0; echo b > cubes/2/b.zarr/0").succeeds();
+        assert_eq!(readers.map(|reader| reader.succeeds()), ["a\n", "b\n", "0\n"]);
+    }
+}
+
+#[test]
+fn a_second_writer_or_a_look_behind_a_link_gives_a_stores_reader_no_half() {
+    for (make, real, other, read) in [
+        ("mkdir -p t/a.ms", "t/a.ms/f", "echo b >> t/a.ms/f", "half\nb\nrest\n"),
+        ("mkdir t d; ln -s ../d t/a.ms", "d/f", "cat t/a.ms/f", "half\nrest\n"),
+        ("mkdir -p d/a.ms; ln -s d t", "d/a.ms/f", "echo b >> d/a.ms/f", "half\nb\nrest\n"),
+    ] {
+        let rules = "files = [{ path = 't/*.ms', writer = 'w', readers = ['r'] }]";
+        let cluster = Cluster::start(WEIR, rules);
+        cluster.task(0, "w", make).succeeds();
+        let line = format!("echo half > t/a.ms/f; {PAUSE}; echo rest >> t/a.ms/f");
+        let writer = paused(cluster.task(0, "w", &line));
+        cluster.task(2, "w", other).succeeds();
+        let reader = waiting_reader(&cluster, real, "cat t/a.ms/f");
+        resumed(writer).succeeds();
+        assert_eq!(reader.succeeds(), read);
+    }
+}

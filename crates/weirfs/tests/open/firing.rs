@@ -127,30 +127,48 @@ fn a_reader_waits_for_the_chunks_of_a_store_that_has_only_a_directory_rule() {
 }
 
 #[test]
-fn a_reader_waits_behind_a_link_above_a_store_or_to_another_steps_folder() {
-    let rules = "files = [{ path = 'cubes/*/*.zarr', writer = 'w', readers = ['r'] }]";
+fn a_reader_waits_behind_a_link_to_another_steps_folder_before_the_writer_has_worked_there() {
+    let rules = "files = [{ path = '*.zarr', writer = 'w', readers = ['r'] }]";
     let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "prepare", "mkdir -p cubes/1 empty").succeeds();
-    let link = "ln -s ../../empty cubes/1/a.zarr; mkdir -p 2/a.zarr; ln -s ../2 cubes/2";
-    cluster.task(0, "w", link).succeeds();
-    for chunk in ["cubes/1/a.zarr/0", "cubes/2/a.zarr/0"] {
-        known_bug("store-behind-a-ruled-link-gives-zeros", &*look_for(&cluster, chunk), FOUND);
-    }
+    cluster.task(0, "prepare", "mkdir empty").succeeds();
+    cluster.task(0, "w", "ln -s empty a.zarr").succeeds();
+    known_bug("store-behind-a-ruled-link-gives-zeros", &*look_for(&cluster, "a.zarr/0"), FOUND);
 }
 
 #[test]
-fn a_second_writer_or_a_look_behind_a_link_gives_a_stores_reader_no_half() {
-    let rules = "files = [{ path = '*.ms', writer = 'w', readers = ['r'] }]";
-    for (make, other) in [("mkdir a.ms", "echo >> a.ms/f"), ("mkdir d; ln -s d a.ms", "cat a.ms/f")]
-    {
-        let cluster = Cluster::start(WEIR, rules);
-        cluster.task(0, "w", make).succeeds();
-        let line = format!("echo half > a.ms/f; {PAUSE}; echo rest >> a.ms/f");
-        let writer = paused(cluster.task(0, "w", &line));
-        cluster.task(2, "w", other).succeeds();
-        let reader = settled(&cluster, cluster.task(1, "r", "cat a.ms/f"));
-        resumed(writer).succeeds();
-        let answers = Answers { right: "half rest", wrong: "half" };
-        known_bug("look-commits-half-a-stores-file", &*answer(reader), answers);
+fn a_look_gives_a_stores_reader_no_half_of_a_file_that_is_written_by_a_links_target() {
+    let cluster =
+        Cluster::start(WEIR, "files = [{ path = '*.ms', writer = 'w', readers = ['r'] }]");
+    cluster.task(0, "w", "mkdir d; ln -s d a.ms").succeeds();
+    let writer =
+        paused(cluster.task(0, "w", &format!("echo half > d/f; {PAUSE}; echo rest >> d/f")));
+    cluster.task(2, "w", "cat d/f").succeeds();
+    let reader = settled(&cluster, cluster.task(1, "r", "cat a.ms/f"));
+    resumed(writer).succeeds();
+    let answers = Answers { right: "half rest", wrong: "half" };
+    known_bug("look-commits-half-a-stores-file", &*answer(reader), answers);
+}
+
+#[test]
+fn an_exit_directory_of_several_tasks_fires_once_all_have_filled_it_afresh() {
+    let rules = "steps.w.tasks = 2
+        directories = [{ path = 'cal', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    for _ in ["the runs", "their repeats"] {
+        named(&cluster, 0, "w", "a", "rm -rf cal; mkdir cal; touch cal/a").succeeds();
+        named(&cluster, 0, "w", "b", "touch cal/b").succeeds();
     }
+    known_error("repeats-new-folder-never-fires", &cluster.task(1, "r", "ls cal").wait(), EIO);
+}
+
+const FILL: &str = r#"os.makedirs("a.zarr", exist_ok=True); open("a.zarr/0", "w").close()"#;
+
+#[test]
+fn a_wait_passes_a_folder_that_a_program_has_filled_again_with_other_arguments() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.shell(0, &python(&format!("{FILL}; sys.exit(1)"))).fails();
+    cluster.spawn_weir(&["wait", "a.zarr"]).fails_with("has failed");
+    cluster.shell(0, &python(FILL)).succeeds();
+    let finished = cluster.weir(&["wait", "a.zarr"]);
+    known_error("killed-programs-half-store-is-confirmed", &finished, "has failed");
 }

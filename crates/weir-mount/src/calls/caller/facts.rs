@@ -40,7 +40,7 @@ impl Caller for Call {
         self.process().task.locks.holds(|claim| claim.is_record_in(dir))
     }
 
-    fn link_over(&self, path: &Name) -> Option<InputLink> {
+    fn links_over(&self, path: &Name) -> Vec<InputLink> {
         self.process().task.input_links.over(path)
     }
 

@@ -55,7 +55,9 @@ pub(crate) fn found(call: &Call, place: Place, entry: &Entry, parent: u64) -> Fo
         // The kernel remembers where a link leads, and would not ask again for one who must wait.
         Kind::Symlink(link) if links::must_ask(call, &named.path(), link) => {
             // It may be told the link's own name, and cuts that to this size.
-            attributes.size = attributes.size.max(named.place().name.len() as u64);
+            if links::awaited_maker(call, &named.path(), link).is_some() {
+                attributes.size = attributes.size.max(named.place().name.len() as u64);
+            }
             call.fs.inodes.look_up(None, || Inode::Special(named))
         }
         Kind::Symlink(_) | Kind::Pipe => {

@@ -26,6 +26,7 @@ pub(crate) async fn readlink(call: &Call, fuse_ino: u64) -> Result<Name> {
         Inode::Special(named) => match named.last_entry().kind {
             Kind::Symlink(link) => {
                 let target = follow(call, named, link).await?;
+                Box::pin(note_output(call, &named.path())).await?;
                 Box::pin(note_input(call, &named.path())).await.map(|()| target)
             }
             _ => Err(Error::plain(libc::EINVAL)),
@@ -36,25 +37,46 @@ pub(crate) async fn readlink(call: &Call, fuse_ino: u64) -> Result<Name> {
 
 /// Whether the kernel must ask each time that the caller follows the link at `path`.
 pub(crate) fn must_ask(call: &Call, path: &Name, link: &Symlink) -> bool {
-    awaited_maker(call, path, link).is_some()
-        || call.is_step(|step| call.fs.node.pipeline().linked_input(step, path).is_some())
+    let pipeline = call.fs.node.pipeline();
+    let may_matter = |step: &str| {
+        let mut readers = pipeline.readers_of(step).chain([step]);
+        readers.any(|reader| pipeline.may_link_to_input(reader, path))
+    };
+    awaited_maker(call, path, link).is_some() || call.is_step(may_matter)
+}
+
+/// Remembers a link to a folder that the caller's step fills for another.
+async fn note_output(call: &Call, path: &Name) -> Result<()> {
+    let (pipeline, task) = (call.fs.node.pipeline(), &call.process().task);
+    for reader in task.step.iter().flat_map(|step| pipeline.readers_of(step)) {
+        let link = call.wait(path, Awaited::Cluster, InputLink::at(call, reader, path)).await?;
+        if link.is_some_and(|link| task.output_links.note(&link)) {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Remembers a link to an input folder. With no room for that, it waits until the folder is whole.
 async fn note_input(call: &Call, path: &Name) -> Result<()> {
     let (node, task) = (&call.fs.node, &call.process().task);
-    let link = call.wait(path, Awaited::Cluster, InputLink::at(call, path)).await?;
-    if link.is_none_or(|link| task.input_links.note(&link)) {
+    let Some(step) = task.step.as_deref() else { return Ok(()) };
+    let is_unnoted = async {
+        let Some(link) = InputLink::at(call, step, path).await else { return false };
+        let is_input = link.is_input(call).await;
+        let is_staged = !is_input && node.pipeline().linked_input(step, path).is_some();
+        !is_staged && !task.input_links.note(&link) && is_input
+    };
+    if !call.wait(path, Awaited::Cluster, is_unnoted).await? {
         return Ok(());
     }
-    let step = task.step.as_deref().unwrap_or_default();
     let inflows = |pipeline: &Pipeline| pipeline.inflows_by_link(step, path);
     Ok(call.wait(path, Awaited::Directory, await_inflows(node, path, inflows)).await??)
 }
 
 /// The task whose end the caller must wait for before it follows a link at `path`. Until then the task
 /// may replace the link, or add to a target that has no rule and would commit for being wanted.
-fn awaited_maker(call: &Call, path: &Name, link: &Symlink) -> Option<Attempt> {
+pub(crate) fn awaited_maker(call: &Call, path: &Name, link: &Symlink) -> Option<Attempt> {
     let (step, pipeline) = (call.process().task.step.as_deref()?, call.fs.node.pipeline());
     if let Some(rule) = pipeline.dir_rule(path).filter(|rule| rule.is_reader(step)) {
         let is_writer =

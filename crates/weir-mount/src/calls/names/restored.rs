@@ -14,8 +14,9 @@ pub(crate) async fn refuse(call: &Call, path: &Name, entry: &Entry) -> Result<()
     let mut retries = std::collections::BTreeMap::new();
     let mut note = |path: Name, entry: &Entry| {
         let Some(file) = entry.file() else { return };
-        let retry = restored::awaited_retry(call, &path, &file.current);
-        retries.extend(retry.map(|retry| (retry.number, (path, restored::doubt(&file.current)))));
+        for task in restored::awaited_tasks(call, &path, &file.current) {
+            retries.insert(task.number, (path.clone(), restored::doubt(&file.current)));
+        }
     };
     note(path.clone(), entry);
     let follows_clean_step =

@@ -262,7 +262,7 @@ async fn stat_name(call: &Call, node: &FileNode, seeks: bool) -> Result<Attribut
     let is_restored = !seeks
         && entry
             .generation(id)
-            .is_some_and(|it| restored::awaited_retry(call, &place.path, it).is_some())
+            .is_some_and(|it| !restored::awaited_tasks(call, &place.path, it).is_empty())
         && !programs::changes_names(call).await;
     if (need == Need::Final || is_restored)
         && Box::pin(retry::await_retried(call, &place, &entry)).await?

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use weir_core::{
     Author, Basis, Create, Entry, Generation, Holes, Meta, Name, Over, Refusal, Topic,
 };
+use weir_fs::inputs::restored;
 use weir_fs::stat::committed_bytes;
 use weir_node::Writer;
 use weir_node::awaiting::Place;
@@ -104,6 +105,12 @@ pub(crate) async fn start(
             of.incomplete.clone()
         }
         Origin::New { .. } | Origin::Emptied { .. } => None,
+    };
+    let begun_by = match origin {
+        Origin::Copy { of, .. } if of.is_tentative() => {
+            call.wait(path, Awaited::Cluster, Box::pin(restored::begun_by(call, of))).await?
+        }
+        _ => None,
     };
     let twins = match origin {
         Origin::Copy { of, .. } | Origin::Same { of, .. } | Origin::Moved { of, .. } => {
@@ -207,6 +214,7 @@ pub(crate) async fn start(
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
     hold.growing().zeros_end.store(zeros_end.into_inner(), Relaxed);
     hold.growing().inherited_holes.get_or_init(|| holes);
+    begun_by.inspect(|&task| _ = hold.growing().begun_by.set(task));
     if !Arc::ptr_eq(&first_rules, &node.pipeline()) {
         hold.growing().follow_rules(&first_rules, &node.pipeline());
     }
