@@ -38,6 +38,8 @@ struct Known {
     held_ways: usize,
     by_inode: HashMap<u64, DirId>,
     parents: HashMap<DirId, DirId>,
+    /// Those of the ways that it has listed whole, or has moved itself.
+    taken: HashSet<DirId>,
 }
 
 /// Counts the times that all was forgotten. What began before that counts for nothing.
@@ -82,6 +84,7 @@ impl Views {
             known.ways.retain(|dir, _| kept.contains(dir));
             known.by_inode.retain(|_, dir| kept.contains(dir));
             known.parents.retain(|dir, _| kept.contains(dir));
+            known.taken.retain(|dir| kept.contains(dir));
             known.held_ways = known.ways.len();
         }
         let way = known.ways.entry(place.dir).or_insert_with(|| place.path.split().0.into());
@@ -106,6 +109,23 @@ impl Views {
 
     pub fn way_to(&self, dir: DirId) -> Option<Name> {
         self.known.lock().ways.get(&dir).cloned()
+    }
+
+    /// The task has what it came to `dir` for, whatever takes that path later.
+    pub fn note_taken(&self, dir: DirId) {
+        let mut known = self.known.lock();
+        if known.ways.contains_key(&dir) {
+            known.taken.insert(dir);
+        }
+    }
+
+    /// Its way to `dir`, if that is no longer the directory's `path`, and it has taken neither that nor one above.
+    pub fn lost_way(&self, dir: DirId, path: &[u8]) -> Option<Name> {
+        let known = self.known.lock();
+        let way = known.ways.get(&dir).filter(|way| way[..] != *path)?;
+        let upwards = successors(Some(&dir), |it| known.parents.get(*it));
+        let is_taken = upwards.take(way.ancestors().count()).any(|it| known.taken.contains(it));
+        (!is_taken).then(|| way.clone())
     }
 
     /// Its next look at any directory is a first one again.

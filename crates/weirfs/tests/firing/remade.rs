@@ -77,3 +77,37 @@ fn a_folder_that_two_tasks_filled_under_another_name_does_not_fire_on_one_repeat
         cluster.task(1, "r", "ls out").fails_with(EIO);
     }
 }
+
+#[test]
+fn a_reader_that_stays_in_a_folder_which_a_retry_moves_aside_fails() {
+    let files = "files = [{ path = 'raw/*/*.vis', writer = 'w', readers = ['r'] }]\n";
+    let dirs =
+        "directories = [{ path = 'raw/*', writer = 'w', readers = ['r'], commit.files = 1 }]";
+    for rules in [files.to_string(), format!("{files}{dirs}")] {
+        let cluster = Cluster::start(WEIR, &rules);
+        cluster.task(0, "w", "mkdir -p raw/1").succeeds();
+        let waiting = [
+            waiting_reader(&cluster, "raw/1", "cd raw/1; ls || true"),
+            waiting_reader(&cluster, "raw/1/a.vis", "cd raw/1; cat a.vis || true"),
+        ];
+        let idle = paused(cluster.task(0, "r", &format!("cd raw/1; {PAUSE}; ls || true")));
+        cluster.task(0, "w", "mv raw/1 bad; mkdir raw/1; echo > raw/1/a.vis").succeeds();
+        for reader in waiting.into_iter().chain([resumed(idle)]) {
+            reader.fails_with(EIO);
+        }
+    }
+}
+
+#[test]
+fn a_reader_goes_on_in_a_fired_folder_that_it_has_listed_or_moved_though_another_takes_its_path() {
+    let rules = "files = [{ path = 'in/*.vis', writer = 'w', readers = ['r'] }]
+        directories = [{ path = 'in', writer = 'w', readers = ['r'], commit.files = 1 }]";
+    for (own, others) in [("ls", "mv in done"), ("mv ../in ../done", "true")] {
+        let cluster = Cluster::start(WEIR, rules);
+        cluster.task(0, "w", "mkdir in; echo > in/a.vis").succeeds();
+        let line = format!("cd in; {own}; {PAUSE}; ls; test ! -e b.vis");
+        let reader = paused(cluster.task(1, "r", &line));
+        cluster.task(0, "w", &format!("{others}; mkdir in")).succeeds();
+        resumed(reader).succeeds();
+    }
+}

@@ -172,3 +172,16 @@ fn a_wait_passes_a_folder_that_a_program_has_filled_again_with_other_arguments()
     let finished = cluster.weir(&["wait", "a.zarr"]);
     known_error("killed-programs-half-store-is-confirmed", &finished, "has failed");
 }
+
+#[test]
+fn a_reader_does_not_list_a_folder_that_has_been_moved_aside_before_its_successor_has_come() {
+    let cluster =
+        Cluster::start(WEIR, "files = [{ path = 'raw/*', writer = 'w', readers = ['r'] }]");
+    cluster.task(0, "w", "mkdir raw").succeeds();
+    let reader = paused(cluster.task(1, "r", &format!("cd raw; {PAUSE}; ls")));
+    cluster.task(0, "w", "mv raw bad").succeeds();
+    cluster.shell(1, "ls bad").succeeds();
+    let is_listed = resumed(reader).wait().status.success();
+    let answers = Answers { right: false, wrong: true };
+    known_bug("folder-moved-aside-ends-its-readers-wait-with-0", is_listed, answers);
+}

@@ -1,10 +1,12 @@
 //! Noticing that an input has been moved from where its reader came by it.
 
-use weir_core::{DirView, Entry, GenId, Generation, Outcome, Query, Request};
+use weir_core::{DirId, DirView, Entry, GenId, Generation, Kind, Name, Outcome, Query, Request};
 use weir_fs::Caller;
 use weir_node::awaiting::{Place, Walk, walk};
+use weir_rules::Pipeline;
 
 use crate::calls::call::Call;
+use crate::calls::caller::programs;
 use crate::error::{Result, Why};
 use crate::handles::handle::Reader;
 use crate::ids::inode::Inode;
@@ -50,6 +52,24 @@ pub(crate) fn mistaken_place(call: &Call, place: &Place, file: &Generation) -> O
         && !file.was_committed_at(&reached.path)
         && call.is_step(is_listed);
     is_mistaken.then_some(reached)
+}
+
+/// Refuses a listing of `dir`, or a missing name in it, if the caller has stayed in it while it was moved to `path`,
+/// and `would_wait` in the one that has taken its place.
+pub(crate) async fn check_not_left_behind(
+    call: &Call,
+    (dir, path): (DirId, &[u8]),
+    would_wait: impl Fn(&Pipeline, &str, &Name) -> bool,
+) -> Result<()> {
+    let (node, views) = (&call.fs.node, &call.process().task.views);
+    let is_awaited = |way: &Name| call.is_step(|step| would_wait(&node.pipeline(), step, way));
+    let Some(way) = views.lost_way(dir, path).filter(is_awaited) else { return Ok(()) };
+    let walked = call.wait(&way, Awaited::Cluster, Box::pin(walk(node, &way, true))).await?;
+    let Ok(Walk::Found(_, Entry { kind: Kind::Dir(next), .. })) = walked else { return Ok(()) };
+    match next == dir || Box::pin(programs::is_remover(call)).await {
+        true => Ok(()),
+        false => Err(Why::Displaced(path.into()).at(&way)),
+    }
 }
 
 /// As [`check_in_place`], for a handle that was opened before the commit.

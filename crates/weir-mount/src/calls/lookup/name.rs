@@ -66,6 +66,15 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
             }
             (place, None) => {
                 short::check_found(call, &place, None).await?;
+                let would_wait = |pipeline: &weir_rules::Pipeline, step: &str, way: &Name| {
+                    let path = way.join(&place.name);
+                    pipeline.awaits_name(step, &path)
+                        || pipeline.input_around(step, &path).is_some()
+                };
+                if call.is_step(|_| true) {
+                    let dir = (dir, place.path.split().0);
+                    Box::pin(inputs::check_not_left_behind(call, dir, would_wait)).await?;
+                }
                 place.path
             }
         },

@@ -7,10 +7,10 @@ use weir_core::{DirId, DirView, Name};
 use weir_fs::inputs::{missing, retry, short};
 use weir_fs::listing::{FileKind, Item, Snapshot, Stream, await_members};
 use weir_node::awaiting::walk;
-use weir_rules::DirRule;
+use weir_rules::{DirRule, Pipeline};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, places};
+use crate::calls::caller::{guests, inputs, places};
 use crate::calls::names::unruled;
 use crate::error::{Error, Result, Why};
 use crate::files::named::NamedFile;
@@ -43,6 +43,7 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
         Box::pin(missing::await_file_or_dir(call, &path)).await?;
         return Err(again());
     };
+    Box::pin(inputs::check_not_left_behind(call, (dir.id, &path), is_awaited)).await?;
     if rule.is_some() {
         retry::await_retry(call, &path).await?;
     }
@@ -76,6 +77,9 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
             Err(error) => return Err(error),
         },
     };
+    if matches!(names, Names::Awaited(_, Ok(()))) {
+        call.process().task.views.note_taken(dir.id);
+    }
     Box::pin(short::note(call, dir.id, &path)).await?;
     let dot = |name: &str, inode| Item { name: name.into(), inode, kind: FileKind::Dir };
     let dots = [dot(".", dir.inode()), dot("..", dir.parent_inode)];
@@ -87,6 +91,13 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
         names,
         claim: None.into(),
     })))
+}
+
+/// Whether the rules may have a listing by `step` wait.
+fn is_awaited(pipeline: &Pipeline, step: &str, path: &Name) -> bool {
+    pipeline.dir_rule(path).is_some_and(|rule| rule.is_reader(step))
+        || !pipeline.inflows_to_listing(step, path).is_empty()
+        || !pipeline.inflows_to_input(step, path).is_empty()
 }
 
 /// The kernel walks a path again only once, so the directory that is to take it must be there by then.

@@ -84,6 +84,7 @@ pub(crate) async fn rename(
         saving::moved(call, &from, &to, &entry, removal).await?;
     }
     if let Kind::Dir(dir) = entry.kind {
+        call.process().task.views.note_taken(dir);
         // The kernel moves its FUSE inode too.
         let moved = call.fs.inodes.id_of(&Key::of_dir(parents.0, &entry));
         moved.inspect(|&id| call.fs.inodes.rekey(id, Key::of_dir(parents.1, &entry)));
