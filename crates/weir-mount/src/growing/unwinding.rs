@@ -89,12 +89,15 @@ impl Pool {
         };
         match self {
             Self::Worker if has_been_dismissed => Verdict::Well,
-            Self::UnseenWorkerOf(owner) if has_been_dismissed => {
+            Self::UnseenWorkerOf(owner)
+                if has_been_dismissed || matches!(own, Verdict::Unknown) =>
+            {
                 let begun = owner.outputs_begun.load(Relaxed);
                 match Box::pin(end_of(owner, owner.pid, Sign::Leaving, begun)).await {
                     Verdict::Mishap(mishap) => {
                         Verdict::Mishap(format!("its pool's owner {mishap}"))
                     }
+                    _ if !has_been_dismissed => own,
                     verdict => verdict,
                 }
             }

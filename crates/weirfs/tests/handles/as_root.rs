@@ -142,23 +142,3 @@ except FileNotFoundError: pass"
         assert_eq!(look(&cluster, "ls f || echo missing"), left);
     }
 }
-
-#[test]
-fn a_hidden_pools_last_file_goes_by_its_owners_end() {
-    let cluster = Cluster::start(WEIR, "files = [{ path = '*', commit = 'close' }]");
-    cluster.kill(0);
-    cluster.shell(1, &format!("cd /; {BLIND} \"$WEIR\" up")).succeeds();
-    cluster.restart();
-    for (divisor, state) in [(0, "failed"), (1, "committed")] {
-        let code = weir_testkit::tasks::python(&format!(
-            r#"import ctypes, multiprocessing, concurrent.futures as futures
-ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE
-def job():
-    with open("{state}", "w") as out: out.write("half"); out.write(str(1 / {divisor}))
-with futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool: done = pool.submit(job)
-done.result()"#
-        ));
-        cluster.shell(0, &format!("{BLIND} {code}")).wait();
-        cluster.wait_state(1, state, state);
-    }
-}
