@@ -23,7 +23,7 @@ Its cost is an error for a whole store whose program is still running, idle, whe
 `saving nights::a_wait_with_no_path_fails_for_the_half_store_of_a_killed_program` covers both. `open saving::a_whole_store_is_confirmed_after_a_restart_under_its_idle_maker` marks that cost.
 
 **What is left.** Where the kernel shows no status, as Linux 6.1 does not to an ordinary user, the maker counts as having ended well. Otherwise every wait after a `cp -r` would give 1 there.
-A folder that is still empty is not told, nor are those after a process's first 65,536. A wait that names a ruled directory or a task's folder does not look for such failures below it.
+A folder that is still empty is not told, since a script that prepares folders and fails later would then spoil what others put there. Nor are those after a process's first 65,536. A wait that names a ruled directory or a task's folder does not look for such failures below it.
 And a rerun in place with other arguments does not take the folder over, so the wait gives 1 until `weir accept`.
 To let any later writer take it over would confirm half a store once somebody adds a note to it.
 The marked tests are `open saving::a_wait_fails_for_a_folder_whose_maker_was_killed_before_its_first_file`, and `open firing::a_wait_passes_a_folder_that_a_program_has_filled_again_with_other_arguments`.

@@ -10,4 +10,5 @@ It gave 0 while a retry filled the folder, and after its killed maker was writte
 
 **Test.** `waits paths::a_folders_wait_lasts_while_a_retry_or_a_repeat_fills_it`, `a_failed_tasks_folder_stays_unfinished_until_it_is_written_again`.
 
-**Limit.** An older failure is forgotten, and its folder then passes for whole. That has no test, since it takes 32,768 failed tasks.
+**Limit.** An older failure is forgotten, and its folder then passes for whole. To doubt every task as old as a forgotten failure would refuse all the whole folders from that time, and to forget none would let a crashing step fill the root group. Neither was built.
+That has no test, since it takes 32,768 failed tasks.
