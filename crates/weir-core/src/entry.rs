@@ -684,9 +684,8 @@ impl Generation {
 
     /// Whether its readers may have to wait for a task's success, though it has committed.
     pub fn is_tentative(&self) -> bool {
-        self.restored_for.is_some()
-            || self.shape.flaws.is_early
-            || { self.shape.flaws.begun_by }.is_some()
+        self.restored_for.is_some() || self.shape.flaws.is_early || { self.shape.flaws.begun_by }
+            .is_some()
     }
 
     /// Whether it is only what survived of a failed generation.
