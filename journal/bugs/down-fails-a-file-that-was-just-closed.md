@@ -11,6 +11,6 @@
 **Cost.** One more survey of the nodes, and up to 30 s in a cluster that is too full to commit.
 
 **Limit.** A commit that takes longer fails, and the command says so. Without a limit, or with a refusal in its place, nobody could stop a cluster that is too full to commit, so that was left. `weir salvage` has the bytes.
-`open commands::down_fails_no_closed_file_whose_commit_is_slow` is marked as known to fail.
+It has no test. A full cluster was tried, but there the `close` itself waits for the second copy. Only a disk can hold a commit up after that, and one that does so for 30 s counts as hung.
 
 **Tests.** `saving arriving::down_saves_a_file_that_was_just_closed` and `down_saves_the_files_whose_flag_has_just_come`.

@@ -19,8 +19,9 @@ fn the_line_of_a_task_that_was_fed_just_before_its_loss_refuses() {
 
 #[test]
 fn a_closed_file_commits_though_its_server_is_the_last_to_be_told_to_stop() {
-    let cluster = Cluster::builder(WEIR, "").arg("--timeout=120s").start();
-    let mut writer = cluster.shell(0, "exec 3>a; echo sky >&3; echo written; read -r");
+    let rules = "files = [{ path = 'a', commit = 'exit' }]";
+    let cluster = Cluster::builder(WEIR, rules).arg("--timeout=120s").start();
+    let mut writer = cluster.shell(0, "echo sky >a; cd /; echo written; read -r");
     writer.wait_for_output("written");
     (1..3).for_each(|node| cluster.stop(node));
     writer.send_line("");
@@ -30,22 +31,6 @@ fn a_closed_file_commits_though_its_server_is_the_last_to_be_told_to_stop() {
     let answers = Answers { right: Some(0), wrong: Some(1) };
     let status = cluster.weir(&["wait", "a"]).status.code();
     known_bug("just-closed-file-is-lost-by-three-more-routes", status, answers);
-}
-
-#[test]
-fn down_fails_no_closed_file_whose_commit_is_slow() {
-    let rules = "files = [{ path = '*', commit = 'close' }]";
-    let cluster = Cluster::builder(WEIR, rules).memory("32MiB").spill("32MiB").start();
-    // Only the other two fill up, so its second copy waits for room.
-    cluster.stop(0);
-    let filler = cluster.task(1, "fill", "for n in {1..60}; do head -c 2M /dev/urandom >$n; done");
-    wait_until_full(&cluster);
-    cluster.restart();
-    cluster.shell(0, "head -c 16M /dev/urandom >sky").succeeds();
-    let down = cluster.spawn_weir(&["down"]).wait_within(Duration::from_secs(180));
-    drop(filler);
-    let answers = Answers { right: false, wrong: true };
-    known_bug("down-fails-a-file-that-was-just-closed", down.stderr.contains("will fail"), answers);
 }
 
 #[test]
