@@ -660,6 +660,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [restore-drops-an-unsaved-stores-freed-chunks](restore-drops-an-unsaved-stores-freed-chunks.md) | A restore, or a clean retry, took freed chunks out of a store | `clean-retry-guts-a-saved-store` |
 | [restore-removes-a-chunk-that-was-made-again](restore-removes-a-chunk-that-was-made-again.md) | A restore removed a chunk that a failed task had removed and made again |  |
 | [incomplete-file-in-a-folders-place-has-no-note](incomplete-file-in-a-folders-place-has-no-note.md) | An incomplete file that took a folder's place was saved with no note |  |
+| [swapped-stores-stop-the-saver-for-good](swapped-stores-stop-the-saver-for-good.md) | Swapped stores with a freed chunk and a link stopped the saver for good |  |
 | [restore-guts-a-store-whose-chunks-were-freed](restore-guts-a-store-whose-chunks-were-freed.md) | A restore took freed chunks out of a saved store |  |
 | [retries-line-drops-an-unread-standard-input](retries-line-drops-an-unread-standard-input.md) **(open)** | A retry's line dropped an input that its task had yet to read | `retries-line-drops-a-device-or-descriptor` |
 | [retries-line-names-a-drained-nodes-mount](retries-line-names-a-drained-nodes-mount.md) | A retry's line named a drained node's mount |  |

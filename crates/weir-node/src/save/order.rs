@@ -83,20 +83,20 @@ pub(super) fn order(debts: &[Debt]) -> Order {
 }
 
 /// The links and freed files for which it matters whether the mount still has them. Of the freed files
-/// that came to one path, it can have only the last.
+/// that came to one path, or of the links with one target, it can have only the last.
 pub(super) fn contested_names(debts: &[Debt]) -> BTreeSet<usize> {
     let at = by_path(debts);
     let above = |(index, debt): (usize, &Debt)| {
         let above = debt.path().ancestors().filter_map(|path| at.get(path)).flatten().copied();
         Vec::from_iter(above.filter(|&other| other != index))
     };
-    let may_be_present = |&index: &usize| match debts[index].action() {
-        Some(Action::MakeLink { .. }) => true,
-        Some(Action::Carry { .. }) => {
-            let mut here = at[&debts[index].path()[..]].iter();
-            here.rfind(|&&it| debts[it].is_carry()) == Some(&index)
-        }
-        _ => false,
+    let may_be_present = |&index: &usize| {
+        let debt = &debts[index];
+        let is_alike = |other: &Debt| match debt.action() {
+            Some(Action::MakeLink { .. }) => other.action() == debt.action(),
+            _ => debt.is_carry() && other.is_carry(),
+        };
+        at[&debt.path()[..]].iter().rfind(|&&it| is_alike(&debts[it])) == Some(&index)
     };
     debts.iter().enumerate().flat_map(above).filter(may_be_present).collect()
 }

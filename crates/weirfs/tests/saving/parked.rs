@@ -193,3 +193,20 @@ fn what_is_cut_short_overwrites_no_whole_copy_and_its_note_follows_it() {
         assert!(is_separate || set_aside(&cluster, "raw/in/b") == [": b"]);
     }
 }
+
+#[test]
+fn stores_are_saved_though_a_link_has_come_to_a_path_before_and_after_a_freed_file() {
+    let cluster = start(Cluster::builder(WEIR, RULES));
+    let make = "mkdir -p raw/{a,b}; cd raw; echo a | tee a/{0,1}; echo bb | tee b/{0,1}";
+    cluster.task(0, "ingest", make).succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    cluster.task(0, "calibrate", "cat raw/a/0").succeeds();
+    wait_until("the freeing", || weir_testkit::operator::is_freed(&cluster, "raw/a/0"));
+    begin_outage(&cluster);
+    let swap = "mv raw/a x; mv raw/b raw/a; mv x raw/b";
+    for line in [swap, "ln -sfT 1 raw/a/0", swap, "mv raw/b x; mv raw/a raw/b; mv x raw/a"] {
+        cluster.task(0, "tidy", line).succeeds();
+    }
+    end_outage(&cluster);
+    assert_eq!(saved(&cluster, "raw"), ["a/0 -> 1", "a/1: bb", "b/0: a", "b/1: a"]);
+}
