@@ -124,8 +124,28 @@ impl Awaited {
         // A condensed entry has lost its generation's id.
         let was_there = kept.outdated.contains(&self.output.id)
             || self.is_condensed && !kept.outdated.is_empty();
-        // A file that was named below `Level::SETTLED` has no date, so nothing is older.
-        let is_older = self.output.dates.written_at < kept.dates.named_at;
+        // One that was made while its folder moved here has only the date of its bytes. One from below
+        // `Level::SETTLED` has none, so nothing is older.
+        let Dates { named_at, written_at, .. } = kept.dates;
+        let is_older =
+            self.output.dates.written_at < if named_at > 0 { named_at } else { written_at };
         !(kept.predates_keep || was_there || is_older)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Incarnation, NodeId};
+
+    #[test]
+    fn a_file_that_its_folders_rename_has_missed_waits_for_an_output_after_its_bytes() {
+        let written = |written_at| {
+            let id = crate::GenId { home: Incarnation::new(NodeId(0), 2), serial: written_at };
+            let dates = Dates { written_at, ..Dates::default() };
+            Generation { dates, ..Generation::growing(id, Default::default(), None) }
+        };
+        let output = Awaited { path: "image".into(), output: written(2), is_condensed: false };
+        assert!(output.came_after(&written(1)) && !output.came_after(&written(3)));
     }
 }

@@ -303,6 +303,13 @@ fn variables(words: &str) -> impl Iterator<Item = (&str, &str)> + Clone {
     words.split(' ').filter_map(|word| word.split_once('='))
 }
 
+impl Started {
+    /// Whether it may repeat a task, whatever became of that.
+    pub fn has_run_before(&self) -> bool {
+        self.is_repeat || self.had_success || self.is_retry && !self.is_new_id
+    }
+}
+
 impl Signature {
     /// Whether it may be that of an earlier run of the task that `later` is a run of.
     pub fn may_precede(self, later: Attempt) -> bool {

@@ -191,6 +191,11 @@ impl Pipeline {
         self.file_rule(path).filter(|rule| rule.any_version).and_then(|_| self.kept_until(path))
     }
 
+    /// The rules whose files may be kept until a commit at `path`.
+    pub fn awaiting<'p>(&'p self, path: &'p [u8]) -> impl Iterator<Item = &'p FileRule> {
+        self.files.iter().filter(|rule| matches!(&rule.keep, Keep::Until(it) if it.may_name(path)))
+    }
+
     /// Whether any file is kept until another commits.
     pub fn keeps_until(&self) -> bool {
         self.files.iter().any(|rule| matches!(rule.keep, Keep::Until(_)))

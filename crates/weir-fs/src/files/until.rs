@@ -28,11 +28,15 @@ impl<H: Host> Fs<H> {
     }
 
     /// Comes before a commit. Any file may be renamed later to a path that others are kept until.
-    pub async fn date_bytes(&self, file: GenId) -> Result<(), Refusal> {
-        if !self.dates_files() {
-            return Ok(());
-        }
-        self.log_dates(file, Dates { written_at: self.tick().await?, ..Dates::default() }).await
+    /// It gives `None` if files need no dates.
+    pub async fn date_now(&self) -> Result<Option<u64>, Refusal> {
+        if self.dates_files() { self.tick().await.map(Some) } else { Ok(None) }
+    }
+
+    /// Logs that date. Until then, `file` frees nothing under `any_version`.
+    pub async fn log_written_at(&self, file: GenId, at: Option<u64>) -> Result<(), Refusal> {
+        let Some(written_at) = at else { return Ok(()) };
+        self.log_dates(file, Dates { written_at, ..Dates::default() }).await
     }
 
     /// A `copy` that a rename or a link makes of `original` is no newer than that.

@@ -1,4 +1,4 @@
-//! What an attempt removes of its step's earlier outputs is kept until it has ended. A command that clears its
+//! What an attempt or a repeat removes of earlier outputs is kept until it has ended. A command that clears its
 //! outputs may go on to find that its inputs have been freed.
 
 use std::collections::BTreeSet;
@@ -36,14 +36,14 @@ impl Spared {
         Self { attempt: started.attempt, shards: Mutex::default(), has_missed_input: false.into() }
     }
 
-    /// The change that removes `entry`, if that has anything to spare. It `is_input` if the attempt has read it, or
-    /// has it in its match.
+    /// The change that removes `entry`, if that has anything to spare. Only its own task's files count,
+    /// unless it `may_be_a_peers` output.
     pub fn removal(
         &self,
         node: &Fs<impl Host>,
         place: &Place,
         entry: &Entry,
-        is_input: bool,
+        may_be_a_peers: bool,
         is_by_writer: bool,
     ) -> Option<ShardOp> {
         let (dir, by) = (place.dir, self.attempt);
@@ -53,7 +53,7 @@ impl Spared {
             None => !rule.readers.iter().any(|reader| by.is_of(reader)),
         };
         let may_be_output =
-            !is_input && node.pipeline().file_rule(&place.path).is_none_or(is_its_steps);
+            may_be_a_peers && node.pipeline().file_rule(&place.path).is_none_or(is_its_steps);
         let is_spared = |it: &Generation| {
             it.is_result_before(by)
                 && (may_be_output || it.signature.is_some_and(|it| it.may_precede(by)))
@@ -64,10 +64,15 @@ impl Spared {
         })
     }
 
-    /// The attempt has been given an error for `path`, and not for a file that is there and has failed.
-    pub fn note_missed(&self, node: &Fs<impl Host>, path: &Name, errno: i32) {
-        let may_be_freed = errno == libc::ENODATA
-            || node.pipeline().file_rule(path).is_some_and(|it| it.keep != Keep::UntilDeleted);
+    /// It has been told that something has been freed.
+    pub fn note_freed(&self) {
+        self.has_missed_input.store(true, Relaxed);
+    }
+
+    /// An attempt of `weir work` has been given an error for `path`, and not for a file that is there and has failed.
+    pub fn note_missed(&self, node: &Fs<impl Host>, path: &Name) {
+        let may_be_freed =
+            node.pipeline().file_rule(path).is_some_and(|it| it.keep != Keep::UntilDeleted);
         self.has_missed_input.fetch_or(may_be_freed, Relaxed);
     }
 
@@ -93,10 +98,11 @@ impl Spared {
 
 impl<H: Host> Fs<H> {
     /// For a step whose workers have nothing left to try: sees to what attempts have spared whose nodes were lost.
-    pub async fn sweep_spared(&self, step: &str) -> Result<(), Refusal> {
+    /// With a `key`, it does that for one task.
+    pub async fn sweep_spared(&self, step: &str, key: Option<u64>) -> Result<(), Refusal> {
         let (shards, night) = self.roster(|it| (Vec::from_iter(it.shards()), it.night_began(step)));
         let fate = |by: Attempt| async move {
-            if !by.is_of(step) {
+            if !by.is_of(step) || key.is_some_and(|key| key != by.key) {
                 return Fate::Stays;
             }
             match self.call(Request::Query(Query::Attempt(by.number))).await {

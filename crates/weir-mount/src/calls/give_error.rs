@@ -55,7 +55,10 @@ fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
         step: process.task.step.clone(),
         pid: process.pid,
     });
-    if let Some(work) = process.task.work() {
+    if let Some(spared) = process.task.spared().filter(|_| errno == libc::ENODATA) {
+        spared.note_freed();
+    }
+    if let Some((work, spared)) = process.task.work().zip(process.task.spared()) {
         use weir_node::awaiting::Why::{NeverFired, StepFailed, StepTroubled};
         if let Why::Failed(_)
         | Why::Lost
@@ -65,7 +68,7 @@ fn give(fs: &Fs, tid: u32, error: &Error, harm: Harm) -> i32 {
             work.failed_input.get_or_init(|| path.clone());
         }
         if !matches!(error.why, Why::Failed(_) | Why::Lost | Why::MemberFailed) {
-            work.spared.note_missed(&fs.node, path, errno);
+            spared.note_missed(&fs.node, path);
         }
     }
     let fails = match harm {

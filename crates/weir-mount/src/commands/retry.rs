@@ -61,6 +61,10 @@ pub(super) async fn succeeded(fs: &Fs, state: &TaskState) {
     {
         fs.node.restore_reads(&run.reader, shards).await;
     }
+    if let Some(run) = &state.run {
+        // Only a retired node is refused, and then those inputs stay.
+        drop(run.withheld.release(&fs.node).await);
+    }
     if let Some(earlier) = state.earlier() {
         earlier.succeeded(&fs.node).await;
     }

@@ -121,8 +121,7 @@ impl Task {
     /// for which that is too late.
     async fn keep_inputs(&self) -> Result<Option<Name>, Refusal> {
         let (node, step) = (&self.fs.node, &*self.run.step);
-        let Started { is_repeat, had_success, is_retry, is_new_id, .. } = self.started;
-        if is_repeat || had_success || is_retry && !is_new_id {
+        if self.started.has_run_before() {
             drop(self.run.unread_in.set(node.take_back_reads(step, &self.run.reader).await?));
         }
         let Some(work) = self.state.work() else {
@@ -317,8 +316,8 @@ impl Task {
         if !report.ok {
             drop(end_brought(false).await);
         }
-        if let Some(work) = work.filter(|_| !report.ok) {
-            drop(self.while_member(Box::pin(work.spared.failed(&self.fs.node))).await);
+        if let Some(spared) = self.state.spared().filter(|_| !report.ok) {
+            drop(self.while_member(Box::pin(spared.failed(&self.fs.node))).await);
         }
         if *is_logged {
             report.cause = self.state.failure().map(|cause| format!("it {cause}"));
@@ -339,8 +338,14 @@ impl Task {
             (report.ok, report.cause) = (false, Some(cause));
         }
         drop(end_brought(report.ok).await);
-        if let Some(work) = work.filter(|_| report.ok) {
-            drop(self.while_member(Box::pin(work.spared.succeeded(&self.fs.node))).await);
+        if let Some(spared) = self.state.spared().filter(|_| report.ok) {
+            drop(self.while_member(Box::pin(spared.succeeded(&self.fs.node))).await);
+        }
+        // No scout sees to what a lost run of this task has spared.
+        if work.is_none() && self.run.spared.is_some() && !self.started.is_repeat {
+            let (node, step, key) =
+                (self.fs.node.clone(), self.run.step.clone(), self.started.attempt.key);
+            self.fs.runtime.spawn(async move { node.sweep_spared(&step, Some(key)).await });
         }
         if report.ok {
             if !bars_leftovers {

@@ -15,6 +15,7 @@ use crate::error::describe_rule;
 use crate::growing::file::{GrowingFile, GrowingFiles, State};
 use crate::growing::night_record::FileEvent;
 use crate::tasks::task::{ENDED_AT_ONCE, TaskState};
+use crate::tasks::withheld::EarlyOutput;
 
 impl GrowingFile {
     pub async fn log(self: Arc<Self>, table: Arc<GrowingFiles>, decided: Ending) {
@@ -88,7 +89,6 @@ impl GrowingFile {
         let mut inputs = Vec::new();
         if !self.is_deleted() {
             inputs = Box::pin(self.will_displace(node, &place)).await?;
-            Box::pin(node.date_bytes(self.id)).await?;
             let flaws = Flaws {
                 holes: self.holes(),
                 is_early: self.is_early(node, &place),
@@ -137,20 +137,30 @@ impl GrowingFile {
         }
     }
 
-    /// Gives what its tasks have put into it of the files that are kept until a commit at `place`.
+    /// Dates it, and gives what its tasks have put into it of the files that are kept until a commit at `place`.
     ///
     /// The commit destroys those, and the version that it replaces. What a task has made from them may be
     /// in a file that then fails, so the log is told first that no clean retry may drop that.
     async fn will_displace(&self, node: &Node, place: &Place) -> Result<Vec<MadeFrom>, Refusal> {
         let closed = (self.state.borrow().growth.handles() == 0).then_some(self.named.inode);
-        let mut all = Vec::new();
+        let (mut all, mut is_withheld) = (Vec::new(), false);
+        let (may_free_early, written_at) =
+            (self.may_free_early(node, place), node.date_now().await?);
         for task in self.writing_tasks() {
-            let (inputs, first) = task.sources.inputs_of(&place.path, closed);
-            if self.keeps_work_of(&task) && !task.missing.has(&place.path) {
-                all.extend(inputs);
-                if node.is_any_on_disk(task.sources.kept_until(&place.path)).await {
-                    self.writer.hurry_to_disk();
+            let (mut inputs, first) = task.sources.inputs_of(&place.path, closed);
+            if !self.keeps_work_of(&task) || task.missing.has(&place.path) {
+                inputs.clear();
+            } else if node.is_any_on_disk(task.sources.kept_until(&place.path)).await {
+                self.writer.hurry_to_disk();
+            }
+            let is_unsure =
+                may_free_early && self.has_task(|it| it.key == task.key) && !task.has_ended_well();
+            match task.run.as_ref().filter(|_| is_unsure) {
+                Some(run) => {
+                    run.withheld.add(EarlyOutput { id: self.id, inputs, written_at });
+                    is_withheld = true;
                 }
+                None => all.extend(inputs),
             }
             // An attempt's files commit all or none, and an ended task's last file leaves none to fail.
             let is_last = task.is_over()
@@ -165,7 +175,17 @@ impl GrowingFile {
                 earlier.will_take(node, Taken { path, inode: None }).await?;
             }
         }
+        node.log_written_at(self.id, written_at.filter(|_| !is_withheld)).await?;
         Ok(all)
+    }
+
+    /// Whether files may be kept until this one, and no rule says that a close ends it.
+    fn may_free_early(&self, node: &Node, place: &Place) -> bool {
+        let pipeline = node.pipeline();
+        let store = || pipeline.store_around(&place.path);
+        self.state.borrow().growth.terms().is_unruled
+            && pipeline.awaiting(&place.path).next().is_some()
+            && store().is_none_or(|(_, rule)| rule.commit != FileCommit::Close)
     }
 
     /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no

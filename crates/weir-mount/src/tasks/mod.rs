@@ -19,4 +19,5 @@ pub mod stale;
 pub mod task;
 pub mod totals;
 pub mod views;
+pub(crate) mod withheld;
 pub(crate) mod work;

@@ -10,9 +10,10 @@ use weir_core::{GenId, Launch, Name, Started, TaskId, Version};
 use weir_fs::{Earlier, Spared};
 use weir_node::awaiting::Place;
 use weir_node::{Gatherer, Node};
-use weir_rules::Keep;
+use weir_rules::{FileRule, Keep};
 
 use crate::tasks::side_inputs::SideInputs;
+use crate::tasks::withheld::Withheld;
 use crate::tasks::work::Work;
 
 /// Which of two ends a task has met first. The other then has no effect.
@@ -42,6 +43,9 @@ pub(crate) struct Run {
     pub version_at_id: OnceLock<Version>,
     /// Noted only in those two cases.
     pub side_inputs: SideInputs,
+    pub withheld: Withheld,
+    /// Set for an attempt, and for a task that has run before and whose inputs may have been freed.
+    pub spared: Option<Spared>,
     pub gatherer: Gatherer,
     pub since: Instant,
     /// Whether its programs run. Before and after that, it waits for weir.
@@ -83,15 +87,13 @@ impl Run {
         let each = launch.claim.clone().map(|claim| claim.each).or(started.each.clone());
         let work = each.zip(launch.id.clone()).map(|(each, path)| {
             gatherer.is_for(path.clone());
-            Box::new(Work::new(
-                task,
-                step.clone(),
-                path,
-                each,
-                launch.claim.is_none(),
-                Spared::of(started),
-            ))
+            Box::new(Work::new(task, step.clone(), path, each, launch.claim.is_none()))
         });
+        let may_free = |rule: &FileRule| {
+            rule.keep != Keep::UntilDeleted && (rule.readers.is_empty() || rule.is_reader(&step))
+        };
+        let spares = work.is_some()
+            || started.has_run_before() && node.pipeline().files.iter().any(may_free);
         let (has_programs, counted, first, stopped) = Default::default();
         Self {
             task,
@@ -104,6 +106,8 @@ impl Run {
             work,
             version_at_id: OnceLock::new(),
             side_inputs: SideInputs::default(),
+            withheld: Withheld::default(),
+            spared: spares.then(|| Spared::of(started)),
             gatherer,
             since: Instant::now(),
             has_programs,

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use weir_core::{GenId, Name};
-use weir_fs::{Earlier, Identity};
+use weir_fs::{Earlier, Identity, Spared};
 use weir_node::Gatherer;
 use weir_node::awaiting::Place;
 use weir_node::coverage::Reads;
@@ -214,6 +214,10 @@ impl TaskState {
         self.run.as_ref()?.work.as_deref()
     }
 
+    pub fn spared(&self) -> Option<&Spared> {
+        self.run.as_ref()?.spared.as_ref()
+    }
+
     /// Under `weir run`.
     pub fn gatherer(&self) -> Option<&Gatherer> {
         self.run.as_ref().map(|run| &run.gatherer)
@@ -296,6 +300,11 @@ impl TaskState {
 
     pub fn is_over(&self) -> bool {
         self.ledger.lock().end.is_some()
+    }
+
+    /// For a task that had growing files at its end.
+    pub fn has_ended_well(&self) -> bool {
+        self.ledger.lock().end == Some(None)
     }
 
     /// Why it has failed, if [`TaskState::fail`] has been called.

@@ -11,7 +11,6 @@ use tokio::sync::watch;
 use weir_core::{
     GenId, Name, Query, QueueOp, QueueQuery, Refusal, Request, Sealed, TaskId, Version,
 };
-use weir_fs::Spared;
 use weir_node::Node;
 use weir_node::awaiting::Place;
 use weir_node::scout::Look;
@@ -41,7 +40,6 @@ pub(crate) struct Work {
     pub other_matches: Mutex<BTreeSet<Name>>,
     /// The first path for which it was given the error of a failed file or step.
     pub failed_input: OnceLock<Name>,
-    pub spared: Spared,
     /// Whether it is known to hold a slot.
     has_slot: AtomicBool,
     pub sealed: watch::Sender<BTreeMap<GenId, Sealed>>,
@@ -49,14 +47,7 @@ pub(crate) struct Work {
 }
 
 impl Work {
-    pub fn new(
-        task: TaskId,
-        step: Arc<str>,
-        path: Name,
-        each: Arc<str>,
-        is_by_hand: bool,
-        spared: Spared,
-    ) -> Self {
+    pub fn new(task: TaskId, step: Arc<str>, path: Name, each: Arc<str>, is_by_hand: bool) -> Self {
         let (pattern, opened, failed_input, has_slot, sealed, decision) = Default::default();
         let (look, opened_below, other_matches) = Default::default();
         Self {
@@ -71,7 +62,6 @@ impl Work {
             opened_below,
             other_matches,
             failed_input,
-            spared,
             has_slot,
             sealed,
             decision,

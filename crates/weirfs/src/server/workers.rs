@@ -154,7 +154,8 @@ impl Session<'_> {
                 if unseen.is_empty() {
                     if orders.scouting.is_some() {
                         let (node, step) = (node.clone(), self.step.clone());
-                        let swept = tokio::spawn(async move { node.sweep_spared(&step).await });
+                        let swept =
+                            tokio::spawn(async move { node.sweep_spared(&step, None).await });
                         drop(tokio::time::timeout(SWEEP_LIMIT, swept).await);
                     }
                     return Ok(verdict);

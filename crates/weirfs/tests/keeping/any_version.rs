@@ -73,3 +73,55 @@ fn nor_is_one_that_is_older_than_its_rule() {
     cluster.weir(&["accept", "raw/a"]).succeeds();
     assert!(stays(&cluster, "raw/a"));
 }
+
+#[test]
+fn a_ticket_that_a_task_moves_into_place_frees_nothing_before_its_success() {
+    for is_attempt in [true, false] {
+        let keep = "{ until = 'done/{1}', any_version = true }";
+        let cluster = start(keep, "", "steps.cal.attempts = 1");
+        cluster.task(0, "ingest", "mkdir todo done; echo sky | tee raw/{a,b}").succeeds();
+        for (name, status) in [("a", 1), ("b", 0)] {
+            cluster.task(0, "ingest", &format!("echo go > todo/{name}")).succeeds();
+            let line = format!("cp raw/{name} cal; mv todo/{name} done; exit {status}");
+            match is_attempt {
+                true => drop(ends(&cluster, worker(&cluster, 1, "todo/*", &line), 1)),
+                false => drop(cluster.task(1, "cal", &line).wait()),
+            }
+        }
+        wait_freed(&cluster, "raw/b");
+        assert!(!is_freed(&cluster, "raw/a"));
+    }
+}
+
+#[test]
+fn a_ticket_that_a_marked_task_moves_into_place_frees_nothing_that_was_left_out() {
+    let rules = "files = [
+        { path = 'raw/*/*', keep = { until = 'done/{1}', any_version = true } },
+        { path = 'cal/*/*', writer = 'cal', readers = ['image'] },
+    ]
+    directories = [
+        { path = 'cal/*', readers = ['image'], commit.files = 2, at_least = 1, deadline = '1s' },
+    ]";
+    let cluster = Cluster::start(WEIR, rules);
+    let line = "mkdir -p raw/{7,8} cal/7 todo done; echo sky | tee raw/{7,8}/{a,b}";
+    cluster.task(0, "ingest", line).succeeds();
+    cluster.task(0, "cal", "cp raw/7/a cal/7; echo go | tee todo/{7,8}").succeeds();
+    cluster.task(1, "image", "cat cal/7/* > image; mv todo/7 done").succeeds();
+    cluster.task(1, "image", "mv todo/8 done").succeeds();
+    wait_freed(&cluster, "raw/8/b");
+    assert!(!is_freed(&cluster, "raw/7/b"));
+}
+
+#[test]
+fn an_older_output_frees_no_version_that_is_restored_after_its_folders_move() {
+    let rules = "files = [{ path = 'raw/*/*', keep = { until = 'img/{1}', any_version = true } }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir -p raw/8 img 7; echo sky | tee 7/a raw/8/a").succeeds();
+    cluster.task(0, "image", "echo old > img/7").succeeds();
+    cluster.task(0, "w", "echo more >> 7/a; exit 1").fails();
+    cluster.shell(0, "mv 7 raw").succeeds();
+    cluster.weir(&["salvage", "--restore", "raw/7/a"]).succeeds();
+    cluster.task(0, "image", "echo new > img/8").succeeds();
+    wait_freed(&cluster, "raw/8/a");
+    assert_eq!(read(&cluster, "raw/7/a"), "sky\n");
+}

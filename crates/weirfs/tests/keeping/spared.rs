@@ -136,3 +136,31 @@ fn an_input_that_an_attempt_has_used_up_does_not_come_back() {
     ends(&cluster, worker(&cluster, 1, "flag2*", line), 1);
     cluster.task(2, "check", "[ ! -e used ]; [ ! -e flag2 ]").succeeds();
 }
+
+#[test]
+fn a_repeat_that_clears_its_output_and_finds_its_input_freed_leaves_it_to_be_restored() {
+    for flags in [&[][..], &["--task", "a"]] {
+        let cluster = start(UNTIL_READ, "", "");
+        cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+        let job = || task_with(&cluster, 1, "cal", flags, "rm -f cal/a; cp raw/a cal");
+        job().succeeds();
+        wait_freed(&cluster, "raw/a");
+        job().fails_with("No data available");
+        cluster.weir(&["salvage", "--restore", "cal/a"]).succeeds();
+        assert_eq!(read(&cluster, "cal/a"), "sky\n");
+    }
+}
+
+#[test]
+fn so_does_a_retry_even_if_the_one_that_removed_it_was_lost() {
+    let cluster = start(UNTIL, ", commit = 'close'", "");
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    named(&cluster, 1, "cal", "a", "cp raw/a cal; exit 1").fails();
+    wait_freed(&cluster, "raw/a");
+    let _lost = paused(named(&cluster, 2, "cal", "a", &format!("rm cal/a; {PAUSE}")));
+    cluster.kill(2);
+    named(&cluster, 1, "cal", "a", "rm -f cal/a; cp raw/a cal").fails();
+    wait_until("its return", || cluster.state(1, "cal/a").as_deref() == Some("failed"));
+    cluster.weir(&["salvage", "--restore", "cal/a"]).succeeds();
+    assert_eq!(read(&cluster, "cal/a"), "sky\n");
+}

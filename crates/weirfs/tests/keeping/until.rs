@@ -98,3 +98,45 @@ fn a_closed_output_does_not_free_a_stream_that_its_task_reads_to_the_end_later()
     wait_freed(&cluster, "raw/c");
     assert!(stays(&cluster, "raw/a"));
 }
+
+#[test]
+fn an_output_with_no_rule_that_commits_early_frees_nothing_before_its_tasks_success() {
+    for keep in ["{ until = 'sum/{1}' }", "{ until = 'sum/{1}', any_version = true }"] {
+        let cluster = start(keep, "", "");
+        cluster.task(0, "ingest", "mkdir sum; echo sky | tee raw/{a,b,c,d}").succeeds();
+        let each = format!("for n in a b; do head -c 1 raw/$n > sum/$n; done; {PAUSE}");
+        let task = paused(cluster.task(1, "cal", &format!("{each}; cat raw/{{a,b}} >> sum/a")));
+        let failing = format!("cp raw/c sum; {PAUSE}; exit 1");
+        let failing = paused(cluster.task(1, "cal", &failing));
+        assert_eq!(read(&cluster, "sum/{a,b,c}"), "sssky\n");
+        resumed(failing).fails();
+        cluster.task(1, "cal", "cp raw/d sum").succeeds();
+        wait_freed(&cluster, "raw/d");
+        resumed(task).succeeds();
+        wait_freed(&cluster, "raw/a");
+        wait_freed(&cluster, "raw/b");
+        assert!(!is_freed(&cluster, "raw/c"));
+    }
+}
+
+#[test]
+fn nor_does_one_that_the_end_of_another_of_its_tasks_commits() {
+    let cluster = start("{ until = 'sum' }", "", "");
+    cluster.task(0, "ingest", "echo sky | tee raw/{a,b}").succeeds();
+    let first = paused(cluster.task(1, "cal", &format!("cat raw/a >> sum; {PAUSE}")));
+    let line = format!("head -c 1 raw/b >> sum; {PAUSE}; cat raw/b >> sum");
+    let second = paused(cluster.task(1, "cal", &line));
+    resumed(first).succeeds();
+    wait_freed(&cluster, "raw/a");
+    resumed(second).succeeds();
+    wait_freed(&cluster, "raw/b");
+}
+
+#[test]
+fn a_tasks_own_input_stays_if_it_grows_after_it_was_read() {
+    let cluster = start(UNTIL, "", "");
+    let line = "echo one | tee raw/{a,b}; cp raw/{a,b} cal; echo two >> raw/a";
+    cluster.task(1, "cal", line).succeeds();
+    wait_freed(&cluster, "raw/b");
+    assert!(stays(&cluster, "raw/a"));
+}

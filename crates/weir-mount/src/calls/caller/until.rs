@@ -22,10 +22,7 @@ pub(crate) fn note_source(fs: &Fs, task: &TaskState, Handle { file, .. }: &Handl
             });
             (reader.reading.id(), (!reader.reach(0)).then(|| reader.guards.followed_to.clone()))
         }
-        Content::Growing(growing) => {
-            let is_own = !growing.is_shared() && growing.has_task(|it| it.key == task.key);
-            (growing.id, (!is_own).then(|| Arc::new(AtomicU64::new(growing.len()))))
-        }
+        Content::Growing(growing) => (growing.id, Some(Arc::new(AtomicU64::new(growing.len())))),
         Content::Unreadable(_) => return,
     };
     task.earlier().inspect(|earlier| earlier.reads(&file.named.path()));
@@ -71,27 +68,34 @@ pub(super) async fn will_rename(
     if !node.pipeline().keeps_until() {
         return Ok(());
     }
-    let kept = |entry: &Entry| {
-        let current = entry.file().map(|file| &file.current);
-        current
-            .filter(|it| !matches!(it.state, State::Freed(_)))
-            .map(|it| (it.id, it.signature, entry.inode))
+    // A restore may bring any of its versions back.
+    let kept = |entry: &Entry, from: Name, to: Name| {
+        let current = entry.file().map(|file| file.current.id);
+        let all = entry.generations().filter(|it| !matches!(it.state, State::Freed(_)));
+        Vec::from_iter(all.map(|it| {
+            let output = (Some(it.id) == current).then_some((it.signature, entry.inode));
+            (it.id, output, from.clone(), to.clone())
+        }))
     };
-    let mut files = Vec::from_iter(kept(entry).map(|id| (id, from.path.clone(), to.path.clone())));
+    let mut files = kept(entry, from.path.clone(), to.path.clone());
     if let Kind::Dir(dir) = entry.kind {
         let walked = node.walk(dir, |found| {
-            let paths = |id| (id, from.path.join(&found.path), to.path.join(&found.path));
-            files.extend(kept(&found.entry).map(paths));
+            files.extend(kept(
+                &found.entry,
+                from.path.join(&found.path),
+                to.path.join(&found.path),
+            ));
         });
         call.wait(&from.path, Awaited::Cluster, walked).await?;
     }
-    for ((id, signature, inode), from, path) in files {
+    for (id, output, from, path) in files {
         outdate(call, to, id, outdated(call, &path, Some(&from)).await?).await?;
         let awaited = |path: &Name| node.pipeline().any_version_kept_until(path);
         if awaited(&path) != awaited(&from) {
             let dated = call.logged(&to.path, node.date_name(id, &path)).await?;
             dated.map_err(|refusal| Why::from(refusal).at(&to.path))?;
         }
+        let Some((signature, inode)) = output else { continue };
         // The caller's own output may have been closed, and so have committed, under another name.
         let is_signed = task.identity.attempt.is_some_and(|it| signature == Some(it.signature()));
         if is_signed || task.made.wrote_already(id) {

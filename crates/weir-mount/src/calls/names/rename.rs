@@ -57,7 +57,7 @@ pub(crate) async fn rename(
     let mut terms = call.terms(&to.path);
     let current = entry.file().map(|file| &file.current);
     if let Some(of) = current.filter(|_| hold.is_none())
-        && must_grow_again(call, of, &from, &terms).await
+        && must_grow_again(call, of, &from, &to.path, &terms).await
     {
         let over = if no_replace { Over::Nothing } else { Over::Anything };
         let origin = Origin::Moved { of, entry: &entry, over };
