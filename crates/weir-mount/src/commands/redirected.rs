@@ -272,6 +272,10 @@ pub(super) async fn count_input(fs: &Arc<Fs>, task: &Arc<TaskState>, pid: u32) {
     let path = handle.file.named.path();
     if pipeline.kept_until(&path).is_some() {
         note_source(fs, task, handle);
+        // A shell that opens it before it forks has made nothing of it.
+        if handle.opener.task.step.is_none() {
+            handle.opener.task.sources.forget(&pipeline, path);
+        }
     } else if let Some(reader) = handle.file.reader().filter(|it| it.coverage.get().is_none())
         && let Some(Ok(size)) = reader.try_size()
         && let Some(coverage) = task.reads.open(reader.reading.id(), Some(size))

@@ -167,8 +167,8 @@ impl Sources {
         std::mem::take(&mut self.known().newly_taken)
     }
 
-    /// A growing file stays one version when it is emptied, and what comes then has not been read.
-    pub fn emptied(&self, pipeline: &Pipeline, path: Name) {
+    /// Undoes the opens of `path`. A growing file stays one version when it is emptied, and what comes then has not been read.
+    pub fn forget(&self, pipeline: &Pipeline, path: Name) {
         if let Some(key) = key(pipeline, path) {
             self.known().halves.iter_mut().for_each(|half| _ = half.remove(&key));
         }

@@ -15,7 +15,6 @@ use crate::error::describe_rule;
 use crate::growing::file::{GrowingFile, GrowingFiles, State};
 use crate::growing::night_record::FileEvent;
 use crate::tasks::task::{ENDED_AT_ONCE, TaskState};
-use crate::tasks::withheld::EarlyOutput;
 
 impl GrowingFile {
     pub async fn log(self: Arc<Self>, table: Arc<GrowingFiles>, decided: Ending) {
@@ -144,8 +143,8 @@ impl GrowingFile {
     async fn will_displace(&self, node: &Node, place: &Place) -> Result<Vec<MadeFrom>, Refusal> {
         let closed = (self.state.borrow().growth.handles() == 0).then_some(self.named.inode);
         let (mut all, mut is_withheld) = (Vec::new(), false);
-        let (may_free_early, written_at) =
-            (self.may_free_early(node, place), node.date_now().await?);
+        let is_awaited = node.pipeline().awaiting(&place.path).next().is_some();
+        let written_at = node.date_now().await?;
         for task in self.writing_tasks() {
             let (mut inputs, first) = task.sources.inputs_of(&place.path, closed);
             if !self.keeps_work_of(&task) || task.missing.has(&place.path) {
@@ -153,15 +152,14 @@ impl GrowingFile {
             } else if node.is_any_on_disk(task.sources.kept_until(&place.path)).await {
                 self.writer.hurry_to_disk();
             }
-            let is_unsure =
-                may_free_early && self.has_task(|it| it.key == task.key) && !task.has_ended_well();
-            match task.run.as_ref().filter(|_| is_unsure) {
-                Some(run) => {
-                    run.withheld.add(EarlyOutput { id: self.id, inputs, written_at });
-                    is_withheld = true;
-                }
-                None => all.extend(inputs),
+            let is_unsure = match self.has_task(|it| it.key == task.key) {
+                true => self.may_commit_unfinished(node, place) && !task.has_ended_well(),
+                false => true,
+            };
+            if let Some(run) = task.run.as_ref().filter(|_| is_awaited && is_unsure) {
+                is_withheld |= run.withheld.add(self.id, &mut inputs, written_at);
             }
+            all.extend(inputs);
             // An attempt's files commit all or none, and an ended task's last file leaves none to fail.
             let is_last = task.is_over()
                 && task.growing_files(2) == [self.id]
@@ -179,12 +177,11 @@ impl GrowingFile {
         Ok(all)
     }
 
-    /// Whether files may be kept until this one, and no rule says that a close ends it.
-    fn may_free_early(&self, node: &Node, place: &Place) -> bool {
+    /// Whether it may commit under a running task, though no rule says that a close ends it.
+    fn may_commit_unfinished(&self, node: &Node, place: &Place) -> bool {
         let pipeline = node.pipeline();
         let store = || pipeline.store_around(&place.path);
         self.state.borrow().growth.terms().is_unruled
-            && pipeline.awaiting(&place.path).next().is_some()
             && store().is_none_or(|(_, rule)| rule.commit != FileCommit::Close)
     }
 

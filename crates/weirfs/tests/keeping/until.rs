@@ -140,3 +140,30 @@ fn a_tasks_own_input_stays_if_it_grows_after_it_was_read() {
     wait_freed(&cluster, "raw/b");
     assert!(stays(&cluster, "raw/a"));
 }
+
+#[test]
+fn a_loops_file_frees_only_the_inputs_of_its_tasks_that_have_succeeded() {
+    for (shell, job, input) in
+        [("bash", "cat raw/$0; [ $0 != b ]", ""), ("dash", "[ $0 != b ] && cat", "< raw/$n")]
+    {
+        let cluster = start("{ until = 'sum' }", "", "");
+        cluster.task(0, "ingest", "echo sky | tee raw/{a,b,c}").succeeds();
+        let run = format!("$WEIR run --step cal --node {}", cluster.name(1));
+        let script = format!("for n in a b c; do {run} -- sh -c '{job}' $n {input}; done > sum");
+        std::fs::write(cluster.scratch().join("loop"), script).unwrap();
+        cluster.shell(1, &format!("{shell} $SCRATCH/loop")).succeeds();
+        wait_freed(&cluster, "raw/a");
+        wait_freed(&cluster, "raw/c");
+        assert!(!is_freed(&cluster, "raw/b"), "{shell}");
+    }
+}
+
+#[test]
+fn a_freed_name_is_not_renamed_over_a_file_that_has_bytes() {
+    let cluster = start(UNTIL, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    cluster.task(1, "cal", "cp raw/a cal").succeeds();
+    wait_freed(&cluster, "raw/a");
+    cluster.task(2, "tidy", "mv raw/a cal").fails_with("No data available");
+    assert_eq!(read(&cluster, "cal/a"), "sky\n");
+}

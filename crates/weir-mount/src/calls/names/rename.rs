@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Entry, Kind, Name, Over, Rename, Shape};
+use weir_core::{Entry, Generation, Kind, Name, Over, Rename, Shape, State};
 use weir_node::awaiting::Place;
 use weir_tasks::Terms;
 
@@ -37,6 +37,13 @@ pub(crate) async fn rename(
         return Ok(());
     }
     let other = replaced.as_ref().filter(|it| it.inode != entry.inode);
+    // On a disk it would bring its bytes along, and those that it replaces may be their only copy.
+    let has_bytes = |it: &Generation| matches!(it.state, State::Committed(sum) if sum.bytes > 0);
+    if entry.file().is_some_and(|it| matches!(it.current.state, State::Freed(_)))
+        && other.is_some_and(|it| it.generations().any(has_bytes))
+    {
+        return Err(Why::Freed.at(&from.path));
+    }
     let _unlocked = Box::pin(twin_locks::will_remove(call, &to, other)).await?;
     // As on another node. A wait would hold the kernel's lock on the directory, which the writer needs.
     if hold.as_ref().is_some_and(|hold| !may_change_rule(call, hold.growing(), &from.path)) {

@@ -131,7 +131,7 @@ pub(crate) async fn open_node(
     if let Ok(handle) = call.fs.handles.get(opened.handle) {
         match handle.file.content() {
             Content::Growing(growing) if access.truncates() => {
-                call.process().task.sources.emptied(&call.fs.node.pipeline(), growing.named.path());
+                call.process().task.sources.forget(&call.fs.node.pipeline(), growing.named.path());
             }
             _ if access.reads() => until::note_source(&call.fs, &call.process().task, &handle),
             _ => {}
