@@ -78,7 +78,8 @@ fn nor_is_one_that_is_older_than_its_rule() {
 fn a_ticket_that_a_task_moves_into_place_frees_nothing_before_its_success() {
     for is_attempt in [true, false] {
         let keep = "{ until = 'done/{1}', any_version = true }";
-        let cluster = start(keep, "", "steps.cal.attempts = 1");
+        let cluster =
+            start(keep, " }, { path = 'todo/*', writer = 'ingest'", "steps.cal.attempts = 1");
         cluster.task(0, "ingest", "mkdir todo done; echo sky | tee raw/{a,b}").succeeds();
         for (name, status) in [("a", 1), ("b", 0)] {
             cluster.task(0, "ingest", &format!("echo go > todo/{name}")).succeeds();

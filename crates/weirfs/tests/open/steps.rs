@@ -121,3 +121,36 @@ fn one_of_two_outputs_that_its_own_step_removes_keeps_the_input() {
     let answers = Answers { right: false, wrong: true };
     known_bug("output-removed-under-its-task-frees-its-input", is_freed(&cluster, "raw"), answers);
 }
+
+#[test]
+fn a_ticket_in_a_folder_that_a_failed_task_has_moved_frees_nothing() {
+    let rules =
+        "files = [{ path = 'raw/*', keep = { until = 'done/{1}/flag', any_version = true } }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir -p raw done todo/{a,b}; echo sky | tee raw/{a,b}").succeeds();
+    cluster.task(0, "w", "echo go | tee todo/{a,b}/flag").succeeds();
+    cluster.task(1, "r", "cp raw/a out; mv todo/a done; exit 1").fails();
+    cluster.task(1, "r", "mv todo/b done").succeeds();
+    wait_until("the later freeing", || is_freed(&cluster, "raw/b"));
+    let answers = Answers { right: false, wrong: true };
+    known_bug("moved-ticket-frees-a-failed-attempts-input", is_freed(&cluster, "raw/a"), answers);
+}
+
+#[test]
+fn a_flag_that_is_mended_under_its_attempt_has_one_success() {
+    let rules = "steps.r.attempts = 1
+        files = [{ path = 'flag*', writer = 'w', readers = ['r'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let ingest = paused(cluster.task(0, "w", &format!("echo 1 >flag; {PAUSE}; exit 1")));
+    let job = "echo ran; until [ -e $SCRATCH/mended ]; do sleep 0.02; done";
+    let work = format!("$WEIR work --node {} --step r --each 'flag*'", cluster.name(1));
+    let mut worker = cluster.shell(1, &format!("{work} -- sh -c '{job}'"));
+    worker.wait_for_output("ran");
+    resumed(ingest).fails();
+    cluster.task(0, "w", "echo 1 >flag").succeeds();
+    touch(&cluster, "mended");
+    end_step(&cluster, "w");
+    let runs = worker.wait().stdout.matches("ran").count();
+    let answers = Answers { right: 1, wrong: 2 };
+    known_bug("accepted-flag-reruns-its-match-and-wipes-the-output", runs, answers);
+}

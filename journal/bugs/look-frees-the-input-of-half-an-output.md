@@ -1,0 +1,20 @@
+# A commit that its task had not asked for freed that task's inputs
+
+**Found by** independent testing of the core. All are under `keep = { until = … }`.
+
+| Reproducer | How it showed |
+|---|---|
+| `look-frees-the-input-of-half-an-output` | A `head` committed the closed header of an output with no rule. Its task's next read got `ENODATA` |
+| `peers-end-frees-a-running-tasks-input` | So did the end of another task that appended to that output |
+| `failed-task-of-a-loop-frees-its-input` | A shell closed the file of a loop, one of whose tasks had been killed |
+| `dash-frees-the-input-of-a-failed-task` | The same with `< INPUT`, which dash opens itself |
+
+**Cause.** A commit took the inputs of every task that had written the file, whatever had become of them.
+
+**Fix.** Where the file has no rule, or the task has only inherited it, that task's inputs are logged once its success stands. So is the date that `any_version` goes by. A store under `"close"` is as before.
+A shell's open no longer counts once it has become a task's standard input.
+
+**Tests.** In `keeping until`: `an_output_with_no_rule_that_commits_early_…`, `nor_does_one_that_the_end_of_another_…` and `a_loops_file_frees_only_…`. Each failed without the fix.
+
+**Cost.** A task that runs all night must give its outputs `commit = "close"` to free inputs as it goes. A reader's look no longer does it.
+The inputs stay, and status lists them, if the node is lost just after the success, or if another task has changed the file again by then.
