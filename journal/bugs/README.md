@@ -648,6 +648,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [forced-salvage-keeps-an-old-link](forced-salvage-keeps-an-old-link.md) | `weir salvage --force` kept an old link |  |
 | [directory-writer-is-no-source-of-its-files](directory-writer-is-no-source-of-its-files.md) | Workers ended while their matches' directory was still being filled |  |
 | [folder-moved-aside-ends-its-readers-wait-with-0](folder-moved-aside-ends-its-readers-wait-with-0.md) **(open)** | A folder that was moved aside ended its readers' waits with nothing |  |
+| [fortran-reader-creates-a-stores-missing-file](fortran-reader-creates-a-stores-missing-file.md) **(open)** | A Fortran reader creates a store's missing file |  |
 | [folder-matches-are-freed-before-their-step](folder-matches-are-freed-before-their-step.md) | A step beside the workers freed their folders' files |  |
 | [hung-archive-hangs-apply-and-up](hung-archive-hangs-apply-and-up.md) | A hung archive hung `weir apply` and `weir up --pipeline` |  |
 | [just-closed-file-is-lost-by-three-more-routes](just-closed-file-is-lost-by-three-more-routes.md) **(open)** | A file that had just been closed was lost by three more routes |  |

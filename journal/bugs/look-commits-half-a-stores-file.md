@@ -26,6 +26,10 @@ An edit of an early version now keeps the number of the first task that has yet 
 
 **Its cost.** A field of level 12, and up to two requests to the root group for each edit of such a file.
 
+**Fourth fix.** A reader's shared lock through a read-write handle still committed the half (`read-write-lock-shows-half-a-stores-file`, from independent testing of the clients). A lock takes an unfinished file with no rule for a lock file,
+and has the log forget its task. The reader now waits for that task before it locks, as its read-only `open` would, even if the call asks not to wait. `firing stores::a_readers_lock_through_a_read_write_handle_waits_for_the_task_that_writes_a_stores_file` shows it.
+Such a lock by another step, or under a rule that takes every name, still does so, since steps share lock files there.
+
 **Open.** A task that writes by the link's target and never follows the link does not know of the store, as `open firing` shows. To note every early commit would take the fast paths from all files with no rule.
 And a version knows only its first and its last unfinished task, so one between them is not awaited. A list of all would cost a request for each at every edit of a file that thousands of tasks share.
 

@@ -20,6 +20,7 @@ use crate::calls::lock_files::keep_in_place;
 use crate::calls::renewal::{Renewal, renew_all};
 use crate::calls::stat::other_names::twins;
 use crate::calls::write::current_entry::{self, BUSY_GRACE};
+use crate::calls::write::first_write::await_input;
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Claim, Lock, Locks};
 use crate::files::named::NamedFile;
@@ -45,6 +46,10 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
         return Ok(());
     };
     let path = named.path();
+    // A store's file has no rule, so the lock would commit it. A read-only `open` would have waited too.
+    if call.is_step(|step| call.fs.node.pipeline().input_around(step, &path).is_some()) {
+        Box::pin(await_input(call, named)).await?;
+    }
     Box::pin(keep_in_place(call, named)).await?;
     // A lock lasts until the last copy of its descriptor is closed, and a shelf's holder may have one.
     let tasks = [call.process().task.key, handle.opener.task.key];

@@ -229,3 +229,21 @@ fn a_second_writer_or_a_look_behind_a_link_gives_a_stores_reader_no_half() {
         assert_eq!(reader.succeeds(), read);
     }
 }
+
+#[test]
+fn a_readers_lock_through_a_read_write_handle_waits_for_the_task_that_writes_a_stores_file() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let line = format!("mkdir a.zarr; echo half > a.zarr/f; {PAUSE}; echo rest >> a.zarr/f");
+    let writer = paused(cluster.task(0, "w", &line));
+    let read = python(
+        r#"import fcntl; f = open("a.zarr/f", "r+b", 0); fcntl.lockf(f, fcntl.LOCK_SH); os.write(1, f.read(99))"#,
+    );
+    let readers = [0, 1].map(|node| {
+        let mut reader = cluster.task(node, "r", &read);
+        wait_ended_or_waiting(&cluster, &mut reader, "a.zarr/f");
+        reader
+    });
+    cluster.weir(&["wait", "--timeout", "2s", "a.zarr/f"]).fails();
+    resumed(writer).succeeds();
+    assert_eq!(readers.map(|reader| reader.succeeds()), ["half\nrest\n"; 2]);
+}

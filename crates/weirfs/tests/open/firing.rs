@@ -185,3 +185,14 @@ fn a_reader_does_not_list_a_folder_that_has_been_moved_aside_before_its_successo
     let answers = Answers { right: false, wrong: true };
     known_bug("folder-moved-aside-ends-its-readers-wait-with-0", is_listed, answers);
 }
+
+#[test]
+fn a_reader_that_may_create_a_stores_missing_file_waits_for_it() {
+    let cluster =
+        Cluster::start(WEIR, "files = [{ path = '*.ms', writer = 'w', readers = ['r'] }]");
+    cluster.task(0, "w", "mkdir a.ms").succeeds();
+    let reader = settled(&cluster, cluster.task(1, "r", "cat <> a.ms/rows"));
+    cluster.task(0, "w", "echo sky > a.ms/rows").wait();
+    let answers = Answers { right: "sky", wrong: "" };
+    known_bug("fortran-reader-creates-a-stores-missing-file", &*answer(reader), answers);
+}

@@ -14,6 +14,7 @@ use crate::calls::older_handles;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
 use crate::error::{Error, Result, Why};
+use crate::files::named::NamedFile;
 use crate::growing::file::Hold;
 use crate::growing::write_handle::WriteHandle;
 use crate::handles::handle::{Content, Handle, OpenFile};
@@ -60,18 +61,26 @@ pub(crate) async fn write_handle<'a>(
     }
 }
 
+/// Waits while another step is still writing a file of which the caller is a listed reader.
+pub(crate) async fn await_input(call: &Call, named: &NamedFile) -> Result<()> {
+    let (node, path) = (&call.fs.node, named.path());
+    while let Some(entry) = call.entry_of(named).await?
+        && let Some(growing) =
+            entry.file().filter(|_| unfinished::is_unfinished_input(call, &path, &entry))
+    {
+        let place = named.place();
+        let settled = async { Ok(await_settled(node, &place, growing.current.id).await) };
+        call.wait_within(&path, Awaited::Commit, Source::of(node, &path).limit, settled).await?;
+    }
+    Ok(())
+}
+
 async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<&'a WriteHandle> {
     let (file, path) = (&handle.file, handle.file.named.path());
     guests::refuse(call, &path).await?;
     // Not under the lock below, which the file's writer needs to open it again.
-    while sharing::is_listed_for(call, &file.named)
-        && let Some(entry) = call.entry_of(&file.named).await?
-        && let Some(growing) =
-            entry.file().filter(|_| unfinished::is_unfinished_input(call, &path, &entry))
-    {
-        let (node, place) = (&call.fs.node, file.named.place());
-        let settled = async { Ok(await_settled(node, &place, growing.current.id).await) };
-        call.wait_within(&path, Awaited::Commit, Source::of(node, &path).limit, settled).await?;
+    if sharing::is_listed_for(call, &file.named) {
+        Box::pin(await_input(call, &file.named)).await?;
     }
     current_entry::hand_over(call, &handle.opener, &file.named.place()).await?;
     let _starting = call.wait(&path, Awaited::Room, file.named.starting.lock()).await?;
