@@ -845,6 +845,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [retry-of-a-lost-task-destroys-outputs-of-freed-inputs](retry-of-a-lost-task-destroys-outputs-of-freed-inputs.md) | A retry removed the outputs whose inputs had been freed | `requeued-task-destroys-the-output-of-its-freed-input` |
 | [moved-freed-name-destroys-a-committed-file](moved-freed-name-destroys-a-committed-file.md) | A freed name that was renamed over a file destroyed it |  |
 | [accepted-flag-reruns-its-match-and-wipes-the-output](accepted-flag-reruns-its-match-and-wipes-the-output.md) **(open)** | A flag that is mended under its attempt is run again |  |
+| [touch-of-a-growing-output-frees-the-touchers-inputs](touch-of-a-growing-output-frees-the-touchers-inputs.md) **(open)** | A task that only touched a growing output freed what it had looked at |  |
 | [closed-output-frees-a-stream-that-is-read-later](closed-output-frees-a-stream-that-is-read-later.md) | A closed output freed a stream that its task read to the end later |  |
 | [reader-gives-up-on-holders-that-have-yet-to-join](reader-gives-up-on-holders-that-have-yet-to-join.md) | After a slow start, a reader gave up on holders that had yet to join |  |
 | [remade-directory-fires-short-after-a-move](remade-directory-fires-short-after-a-move.md) | A remade directory fired short after a move |  |

@@ -18,6 +18,13 @@ impl GrowingFile {
         }
     }
 
+    /// Whether `task` has only joined the output of another step.
+    pub(super) fn is_guest(&self, task: &TaskState, path: &Name) -> bool {
+        self.has_task(|it| it.key == task.key)
+            && self.names_writer(task, path).is_none()
+            && self.first_task().is_some_and(|it| self.names_writer(&it, path) == Some(true))
+    }
+
     fn is_output_of(&self, task: &TaskState, path: &Name) -> bool {
         self.names_writer(task, path).is_some() || task.missing.was_moved(self.id)
     }

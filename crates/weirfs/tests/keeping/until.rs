@@ -167,3 +167,14 @@ fn a_freed_name_is_not_renamed_over_a_file_that_has_bytes() {
     cluster.task(2, "tidy", "mv raw/a cal").fails_with("No data available");
     assert_eq!(read(&cluster, "cal/a"), "sky\n");
 }
+
+#[test]
+fn a_task_of_another_step_frees_nothing_by_touching_a_growing_output() {
+    let cluster = start("{ until = 'cal/sum' }", "", "");
+    cluster.task(0, "ingest", "echo sky | tee raw/{a,b}").succeeds();
+    let task = paused(cluster.task(1, "cal", &format!("cat raw/a > cal/sum; {PAUSE}")));
+    cluster.task(1, "check", "head -c 1 raw/b; touch cal/sum").succeeds();
+    resumed(task).succeeds();
+    wait_freed(&cluster, "raw/a");
+    assert!(!is_freed(&cluster, "raw/b"));
+}

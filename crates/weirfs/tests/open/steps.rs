@@ -154,3 +154,22 @@ fn a_flag_that_is_mended_under_its_attempt_has_one_success() {
     let answers = Answers { right: 1, wrong: 2 };
     known_bug("accepted-flag-reruns-its-match-and-wipes-the-output", runs, answers);
 }
+
+#[test]
+fn a_task_frees_nothing_by_touching_its_own_steps_output() {
+    let rules = "files = [
+        { path = 'raw*', readers = ['r'], keep.until = 'sum' }, { path = 'sum', writer = 'r' },
+    ]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "echo sky | tee raw1 raw2").succeeds();
+    let task = paused(cluster.task(1, "r", &format!("cat raw1 > sum; {PAUSE}")));
+    cluster.task(1, "r", "head -c 1 raw2; touch sum").succeeds();
+    resumed(task).succeeds();
+    wait_until("its freeing", || is_freed(&cluster, "raw1"));
+    let answers = Answers { right: false, wrong: true };
+    known_bug(
+        "touch-of-a-growing-output-frees-the-touchers-inputs",
+        is_freed(&cluster, "raw2"),
+        answers,
+    );
+}
