@@ -7,7 +7,7 @@
 **Cause.** A freeing drops the input's copies on disk at once, and an output goes to disk only after a minute.
 
 **Fix.** The task's node asks the inputs' holders whether any is on a disk, and one in the overflow is. If so, the outputs are put on disk as by `fsync`. Under `until` that is the awaited file, before its commit or its rename into place.
-Under `"until-read"` it is each of the task's files, before the success that frees the inputs is logged.
+Under `"until-read"` it is each of the task's files, before the success that frees the inputs is logged. Independent testing of the fix found that this missed the files that its shell had opened, which now count if the success waits for them.
 
 A first try took a holder that was slow, or had just freed its copy, for one with a disk. Nights that must leave the disks alone then wrote 55 and 223 MB there. Now only a holder's yes counts, or 10 s of silence from all of them.
 To keep such an input for another minute was turned down, since a cluster that spills is the one that needs the room.
@@ -19,4 +19,6 @@ Its outputs then count as on disk for the next step.
 
 **Open.** An output that `--spill` has no room for stays in memory. To hold its input back would stall a full cluster, which only freeing can empty.
 An input that goes to disk after one reader has ended, and is freed by another, can also take the first one's output with it. Its freeing would have to know that task's files, which no log has.
-`keeping power::and_if_the_input_was_synced_after_the_first_of_two_readers` is marked as known to fail.
+Independent testing of the fix found two more ways under `until`, for which there was no time. A flag goes to disk, and not the output that its task wrote beside it. Under `any_version`, a task that never opened the input does not know of it.
+Nor does a shell's file count if the success does not wait for it, as with a log beside another output.
+The last three tests in `keeping power` are marked as known to fail.

@@ -70,13 +70,20 @@ pub(super) async fn check_commits(fs: &Fs, state: &TaskState) {
 }
 
 /// Comes before a success that frees what the task has `read`. If some of that is on a disk, its outputs go
-/// there too, or a power cut in the next minute would leave neither.
-pub(super) async fn outlast_inputs(fs: &Fs, state: &TaskState, read: &[GenId]) {
-    let committed = Vec::from_iter(state.made.names.lock().files.iter().copied());
+/// there too, or a power cut in the next minute would leave neither. The `ended` ones include those that its
+/// shell has opened.
+pub(super) async fn outlast_inputs(
+    fs: &Fs,
+    state: &TaskState,
+    read: &[GenId],
+    ended: &[Arc<GrowingFile>],
+) {
+    let mut committed = state.made.names.lock().files.clone();
+    committed.extend(ended.iter().map(|it| it.id));
     let sealed = state.work().map(|it| Vec::from_iter(it.sealed.borrow().values().cloned()));
     let sealed = sealed.unwrap_or_default();
     if !(committed.is_empty() && sealed.is_empty()) && fs.node.is_any_on_disk(read.into()).await {
-        fs.node.sync_outputs(committed, sealed).await;
+        fs.node.sync_outputs(Vec::from_iter(committed), sealed).await;
     }
 }
 
@@ -153,7 +160,7 @@ pub(super) async fn settle_success(
         }
     }
     if failed.is_none() {
-        outlast_inputs(&fs, &state, &read).await;
+        outlast_inputs(&fs, &state, &read, &unfinished).await;
     }
     let (succeeded, at_ns) = (failed.is_none(), weir_node::wall_ns());
     let settle = |ending| fs.node.call(Request::Root(RootOp::Settle { task, succeeded, ending }));

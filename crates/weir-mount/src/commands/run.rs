@@ -256,7 +256,7 @@ impl Task {
         if exited_well && !has_lost_output && misled.is_none() && has_results {
             (read, read_bytes) = self.state.reads.take_read_through(&self.fs.node).await;
         }
-        let outlasted = outlast_inputs(&self.fs, &self.state, &read).map(Ok);
+        let outlasted = outlast_inputs(&self.fs, &self.state, &read, &[]).map(Ok);
         // A retired node's task fails as its end is logged.
         drop(self.while_member(Box::pin(outlasted)).await);
         let side_inputs = self.run.side_inputs.choose(&self.fs.node.pipeline(), &read, &written);

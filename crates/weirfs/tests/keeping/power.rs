@@ -37,6 +37,12 @@ fn and_if_the_output_is_renamed_into_place() {
 }
 
 #[test]
+fn and_if_a_shell_has_opened_it() {
+    let line = "$WEIR run --node n2 --step cal -- cat raw/a > cal/a";
+    outlasts_a_crash(UNTIL_READ, |cluster| drop(cluster.shell(1, line).succeeds()));
+}
+
+#[test]
 fn and_if_a_worker_makes_it() {
     outlasts_a_crash(UNTIL_READ, by_worker);
     outlasts_a_crash(UNTIL, by_worker);
@@ -58,16 +64,32 @@ fn and_if_it_commits_after_its_task() {
     assert_eq!(read(&cluster, "out"), "sky\n");
 }
 
-#[test]
-fn and_if_the_input_was_synced_after_the_first_of_two_readers() {
-    let rules = "files = [{ path = 'raw', readers = ['first', 'second'], keep = 'until-read' }]";
-    let cluster = Cluster::start(WEIR, rules);
+/// The tasks, each with its step and line, make `out` and free `raw`.
+fn is_known_to_lose_both(rule: &str, tasks: &[(&str, &str)]) {
+    let cluster = Cluster::start(WEIR, &format!("files = [{{ path = 'raw', {rule} }}]"));
     cluster.task(0, "w", "echo sky > raw").succeeds();
-    cluster.task(1, "first", "cat raw > out").succeeds();
-    cluster.task(1, "second", "sync raw; cat raw").succeeds();
+    tasks.iter().for_each(|(step, line)| drop(cluster.task(1, step, line).succeeds()));
     wait_freed(&cluster, "raw");
     cluster.kill_together(&[0, 1, 2]);
     cluster.weir(&["up"]).succeeds();
     let read = cluster.task(2, "check", "cat out").wait();
     weir_testkit::known_error("power-cut-after-a-freeing-takes-both", &read, "Input/output error");
+}
+
+#[test]
+fn and_if_the_input_was_synced_after_the_first_of_two_readers() {
+    let tasks = [("first", "cat raw > out"), ("second", "sync raw; cat raw")];
+    is_known_to_lose_both("readers = ['first', 'second'], keep = 'until-read'", &tasks);
+}
+
+#[test]
+fn and_if_a_flag_beside_the_output_frees_it() {
+    let tasks = [("r", "sync raw; cat raw > out; touch done")];
+    is_known_to_lose_both("keep = { until = 'done' }", &tasks);
+}
+
+#[test]
+fn and_if_a_later_steps_output_frees_it() {
+    let tasks = [("r", "sync raw; cat raw > half"), ("image", "cat half > out")];
+    is_known_to_lose_both("keep = { until = 'out', any_version = true }", &tasks);
 }
