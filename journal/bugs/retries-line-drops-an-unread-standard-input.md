@@ -6,7 +6,9 @@
 
 **Cause.** An input that a failed task had not moved was taken for one that it does not need. That was meant for the list of a `while read` loop. Every device passed for no input.
 
-**Fix.** An unread input is left out only if the task's caller has it too, and it is a pipe or a file that has been read from. Only `/dev/null` and a terminal pass for no input.
+**Fix.** An unread input is left out only if it is a file that had been read from before, or a pipe that the task's caller has too. Only `/dev/null` and a terminal pass for no input.
+
+**What failed.** The first version asked that the caller still have the file too, so every line refused after `while read …; do weir run … & done < list` (`background-loops-retries-refuse-for-its-list`). `a_line_does_not_need_the_list_of_a_loop_that_had_ended_before_its_task_began` covers that.
 
 **Cost.** A line refuses for a here-document or a pipe of the task's own, even if its program never reads one.
 

@@ -101,7 +101,9 @@ pub fn input_position() -> Option<u64> {
 /// The same, if it may be the list of a loop that has started this task. A repeat needs any other input, even if
 /// the task failed before it read that.
 pub fn position_in_callers_list() -> Option<u64> {
-    input_position().filter(|&position| position > 0 && output::is_inherited(0))
+    // A loop that starts its tasks with `&` may have closed its file by now.
+    let is_shared = !output::is_pipe(stdin()) || output::is_inherited(0);
+    input_position().filter(|&position| position > 0 && is_shared)
 }
 
 fn input() -> Stdin {

@@ -332,3 +332,16 @@ fn a_line_does_not_name_the_mount_of_a_node_that_has_been_drained() {
     assert_eq!(cluster.task(1, "r", "cat a").succeeds(), "sky\n");
     assert_eq!(awaited(&cluster), 1);
 }
+
+#[test]
+fn a_line_does_not_need_the_list_of_a_loop_that_had_ended_before_its_task_began() {
+    let cluster = Cluster::start(WEIR, REPEATABLE);
+    let task = format!("read -r <$SCRATCH/go; exec $WEIR run --step w -- sh -c '{BROKEN}'");
+    let each = format!("while read -r; do ({task}) & done <$SCRATCH/list");
+    let line =
+        format!("echo >$SCRATCH/list; mkfifo $SCRATCH/go; {each}; echo >$SCRATCH/go; wait $!");
+    cluster.shell(0, &line).fails();
+    assert_eq!(awaited(&cluster), 1);
+    touch(&cluster, "mended");
+    retry_all(&cluster, "").succeeds();
+}
