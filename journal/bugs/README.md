@@ -842,7 +842,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [moved-ticket-frees-a-failed-attempts-input](moved-ticket-frees-a-failed-attempts-input.md) **(open)** | A flag that a task moved into place freed inputs whatever became of that task | `moved-ticket-frees-what-a-short-image-left-out` |
 | [own-growing-input-is-freed-with-its-unread-tail](own-growing-input-is-freed-with-its-unread-tail.md) | A task's own input was freed with the rows that it added later |  |
 | [files-made-during-a-folders-rename-are-freed-by-an-old-output](files-made-during-a-folders-rename-are-freed-by-an-old-output.md) | An older output freed what a folder's rename had not dated | `restored-input-in-a-moved-folder-is-freed-by-an-old-output` |
-| [retry-of-a-lost-task-destroys-outputs-of-freed-inputs](retry-of-a-lost-task-destroys-outputs-of-freed-inputs.md) | A retry removed the outputs whose inputs had been freed | `requeued-task-destroys-the-output-of-its-freed-input` |
+| [retry-of-a-lost-task-destroys-outputs-of-freed-inputs](retry-of-a-lost-task-destroys-outputs-of-freed-inputs.md) **(open)** | A retry removed the outputs whose inputs had been freed | `requeued-task-destroys-the-output-of-its-freed-input` |
 | [moved-freed-name-destroys-a-committed-file](moved-freed-name-destroys-a-committed-file.md) | A freed name that was renamed over a file destroyed it |  |
 | [accepted-flag-reruns-its-match-and-wipes-the-output](accepted-flag-reruns-its-match-and-wipes-the-output.md) **(open)** | A flag that is mended under its attempt is run again |  |
 | [touch-of-a-growing-output-frees-the-touchers-inputs](touch-of-a-growing-output-frees-the-touchers-inputs.md) **(open)** | A task that only touched a growing output freed what it had looked at |  |

@@ -58,7 +58,8 @@ And only a later attempt saw to a lost one's files, so they could take room for 
 **Its cost.** The earlier outputs take room until the attempt ends, and the scout asks each shard once at the step's end. Only pipelines with some `keep` pay either.
 
 **A flag with another name** is another match, so its removal of the output stood. A file does not say which step wrote it. So now any earlier task's file is spared, unless a rule gives it to another step, the attempt has read it, or it is part of the match.
-That costs the room of such files until the attempt ends. Any `ENODATA` now counts as a missed input too, as for a freed file that has left its rule, or a folder whose freed names have been forgotten.
+Independent testing found that an attempt then stalled which had removed a large file to make room (`spared-file-leaves-no-room-for-its-successor`). So such files are spared only up to a 32nd of a node's memory for each attempt, and a larger one is still lost.
+`keeping spared::a_large_file_that_…` tests the room. Any `ENODATA` now counts as a missed input too, as for a freed file that has left its rule, or a folder whose freed names have been forgotten.
 
 **Still open.** The removal stands if the command fails without asking for the freed input, as one does that finds its folder cleared. Somebody must have removed the freed name for that, so the same commands lose the same output on a disk.
 No safe fix is known. The attempt's calls are those of an ordinary failure, after which bringing files back started a flag's readers, and keeping them without names took room for good. Both were tried, as above.

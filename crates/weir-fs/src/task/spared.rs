@@ -2,22 +2,30 @@
 //! outputs may go on to find that its inputs have been freed.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use weir_core::{
-    Attempt, Author, DirId, Entry, GenId, Generation, Kind, LeftoverOp, Level, Meta, Name, Outcome,
-    Over, Query, Refusal, Request, Shape, ShardId, ShardOp, Started,
+    Attempt, Author, DirId, Entry, GenId, Generation, Kind, Launch, LeftoverOp, Level, Meta, Name,
+    Outcome, Over, Query, Refusal, Request, Shape, ShardId, ShardOp, Started,
 };
 use weir_rules::{FileRule, Keep};
 
 use crate::awaiting::Place;
 use crate::{Fs, Host};
 
+/// A task's share is a node's memory divided by this.
+const SHARE_OF_MEMORY: u64 = 32;
+
 pub struct Spared {
     attempt: Attempt,
+    /// Its earlier runs after this number have probably freed their inputs, whatever their files say.
+    frees_since: u64,
+    night_began: u64,
+    /// What it may still keep of other files. It may have removed those to make room.
+    share_bytes: AtomicU64,
     /// Where it has spared any.
     shards: Mutex<BTreeSet<ShardId>>,
     has_missed_input: AtomicBool,
@@ -32,8 +40,20 @@ enum Fate {
 }
 
 impl Spared {
-    pub fn of(started: &Started) -> Self {
-        Self { attempt: started.attempt, shards: Mutex::default(), has_missed_input: false.into() }
+    pub fn of(started: &Started, launch: &Launch, memory_bytes: u64) -> Self {
+        let frees_since = match launch.id {
+            _ if launch.claim.is_some() || started.each.is_some() => 0,
+            Some(_) if started.is_repeat => started.night_began,
+            _ => u64::MAX,
+        };
+        Self {
+            attempt: started.attempt,
+            frees_since,
+            night_began: started.night_began,
+            share_bytes: (memory_bytes / SHARE_OF_MEMORY).into(),
+            shards: Mutex::default(),
+            has_missed_input: false.into(),
+        }
     }
 
     /// The change that removes `entry`, if that has anything to spare. Only its own task's files count,
@@ -55,10 +75,17 @@ impl Spared {
         let may_be_output =
             may_be_a_peers && node.pipeline().file_rule(&place.path).is_none_or(is_its_steps);
         let is_spared = |it: &Generation| {
+            let own = it.signature.filter(|it| it.may_precede(by));
+            let since = if it.made_from.is_empty() { u64::MAX } else { self.night_began };
+            let bytes = it.state.sum().map_or(0, |sum| sum.bytes);
+            let fits = || {
+                self.share_bytes.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(bytes)).is_ok()
+            };
             it.is_result_before(by)
-                && (may_be_output || it.signature.is_some_and(|it| it.may_precede(by)))
+                && (own.is_some_and(|it| it.number > since.min(self.frees_since))
+                    || (own.is_some() || may_be_output) && fits())
         };
-        (entry.generations().any(is_spared) && node.may_spare()).then(|| {
+        (node.may_spare() && entry.generations().any(is_spared)).then(|| {
             self.shards.lock().insert(dir.shard());
             ShardOp::Leftover(LeftoverOp::Spare { dir, name: place.name.clone(), by, is_by_writer })
         })

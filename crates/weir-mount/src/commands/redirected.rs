@@ -142,14 +142,16 @@ impl Redirected {
     pub async fn take_results(
         &mut self,
         fs: &Fs,
+        task: &TaskState,
         count: usize,
         bytes: u64,
     ) -> Option<(Vec<Arc<GrowingFile>>, Share)> {
         let node = &fs.node;
         // At level 11 a log cannot be guarded, and must still not fill the cluster.
         join_all(self.logs.iter().map(|it| guard(node, it))).await;
-        let pid = self.pid;
-        for path in spawn_blocking(move || written_after(pid)).await.unwrap_or_default() {
+        // An attempt may have printed nothing, and the loss of its worker's log must not have it run again.
+        let (pid, by_name) = (self.pid, task.work().is_none());
+        for path in spawn_blocking(move || written_after(pid, by_name)).await.unwrap_or_default() {
             let Some(path) = in_mounts(fs, &path) else { continue };
             self.others.extend(fs.growing_files.within(&path));
         }

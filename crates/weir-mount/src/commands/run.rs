@@ -284,7 +284,7 @@ impl Task {
             redirected.sync(&self.fs).await;
         }
         let results = (has_no_others && report.ok)
-            .then(|| redirected.take_results(&self.fs, read.len(), read_bytes));
+            .then(|| redirected.take_results(&self.fs, &self.state, read.len(), read_bytes));
         let (results, share) = OptionFuture::from(results).await.flatten().unzip();
         unfinished.extend(results.into_iter().flatten());
         let held = redirected.hold();

@@ -107,7 +107,7 @@ impl Run {
             version_at_id: OnceLock::new(),
             side_inputs: SideInputs::default(),
             withheld: Withheld::default(),
-            spared: spares.then(|| Spared::of(started)),
+            spared: spares.then(|| Spared::of(started, launch, node.net().settings().memory_bytes)),
             gatherer,
             since: Instant::now(),
             has_programs,

@@ -157,3 +157,20 @@ fn a_log_that_its_pipeline_has_only_inherited_or_has_for_errors_keeps_no_input()
     let _job = paused(cluster.shell(1, &line));
     (1..=3).for_each(|nth| wait_freed(&cluster, &format!("raw/{nth}")));
 }
+
+#[test]
+fn nor_does_a_teed_log_of_a_worker_or_of_a_scripts_errors() {
+    for is_worker in [true, false] {
+        let cluster = with_inputs();
+        end_step(&cluster, "ingest");
+        let worker = format!("$WEIR work --step cal --node {} --each 'raw/*'", cluster.name(1));
+        let job = match is_worker {
+            true => format!("{worker} -- wc {{}}"),
+            false => each(&cluster, "2>&1"),
+        };
+        let line =
+            format!("{{ until [ -e log ]; do sleep 0.02; done; {job}; {PAUSE}; }} | tee log");
+        let _job = paused(cluster.shell(1, &line));
+        (1..=3).for_each(|nth| wait_freed(&cluster, &format!("raw/{nth}")));
+    }
+}

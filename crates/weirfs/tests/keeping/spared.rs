@@ -164,3 +164,16 @@ fn so_does_a_retry_even_if_the_one_that_removed_it_was_lost() {
     cluster.weir(&["salvage", "--restore", "cal/a"]).succeeds();
     assert_eq!(read(&cluster, "cal/a"), "sky\n");
 }
+
+#[test]
+fn a_large_file_that_another_match_or_an_unnamed_run_has_written_gives_its_room_back() {
+    let rules =
+        "files = [{ path = 'raw*', writer = 'ingest', readers = ['cal'], keep = 'until-read' }]";
+    let cluster = Cluster::builder(WEIR, rules).memory("128MiB").spill("0").start();
+    cluster.task(0, "ingest", "echo sky | tee raw1 raw2").succeeds();
+    let line = "rm -f latest; head -c 60M /dev/zero > latest";
+    ends(&cluster, worker(&cluster, 1, "raw*", line), 0);
+    for _ in 0..2 {
+        cluster.task(1, "cal", line).succeeds();
+    }
+}

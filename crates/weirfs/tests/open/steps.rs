@@ -173,3 +173,17 @@ fn a_task_frees_nothing_by_touching_its_own_steps_output() {
         answers,
     );
 }
+
+#[test]
+fn a_requeued_task_with_no_id_keeps_a_large_output() {
+    let rules = "files = [{ path = 'raw', readers = ['r'], keep = 'until-read' }]";
+    let cluster = Cluster::builder(WEIR, rules).memory("64MiB").start();
+    cluster.task(0, "w", "head -c 4M /dev/zero > raw").succeeds();
+    let job = || cluster.task(1, "r", "rm -f out; cp raw out");
+    job().succeeds();
+    wait_until("its freeing", || is_freed(&cluster, "raw"));
+    job().fails();
+    let is_kept = cluster.weir(&["salvage", "--restore", "out"]).status.success();
+    let answers = Answers { right: true, wrong: false };
+    known_bug("retry-of-a-lost-task-destroys-outputs-of-freed-inputs", is_kept, answers);
+}
