@@ -31,6 +31,8 @@ Each task with no other output that prints into a job's log makes one more reque
 The test is `keeping loops::an_input_stays_until_a_file_that_its_tasks_pipeline_has_opened_by_name_commits`. It costs a look at those programs' descriptors.
 Independent testing found that the loss of a worker's log under `tee` then ran finished matches again, which had printed nothing (`teed-log-repeats-a-workers-finished-matches`). So it does not go for attempts, nor after `2>&1`, whose rows can still be lost. `nor_does_a_teed_log_…` tests that.
 
+Nor was any pipeline's file seen after an `ls -l` of it, since `/proc` then [calls it deleted](open-file-is-said-to-be-deleted.md). That ending is now dropped, and the first of those tests has such a look.
+
 **Still open.** A pipeline's file is not seen if it has yet to be opened, or is opened with `>>` and not yet written, since no version of it grows then. Past the limit, its guard keeps only what the last program has flushed: `large-piped-input-is-still-freed-at-once`.
 A task that also writes any other file frees its inputs with no guard, since its standard output is then taken for a log. To guard that too would stop the restart of every killed job whose log is in the mount.
 A rule that names the file's `writer` avoids it. `open steps::a_killed_loop_keeps_the_rows_of_tasks_that_also_wrote_another_file` marks this.

@@ -93,7 +93,12 @@ pub fn written_after(pid: u32, by_name: bool) -> BTreeSet<PathBuf> {
         let named = if by_name { open_for_writing(later) } else { Vec::new() };
         all.extend(named.into_iter().filter(|it| !is_log(it)).chain([output]));
     }
-    all
+    // A look by name at a growing file has the kernel say this of it too.
+    let named = |path: PathBuf| match path.as_os_str().as_bytes().strip_suffix(b" (deleted)") {
+        Some(name) => OsStr::from_bytes(name).into(),
+        None => path,
+    };
+    all.into_iter().map(named).collect()
 }
 
 /// Each descriptor's link in `/proc`, and where that leads.

@@ -153,7 +153,7 @@ impl Redirected {
         let (pid, by_name) = (self.pid, task.work().is_none());
         for path in spawn_blocking(move || written_after(pid, by_name)).await.unwrap_or_default() {
             let Some(path) = in_mounts(fs, &path) else { continue };
-            self.others.extend(fs.growing_files.within(&path));
+            self.others.extend(fs.growing_files.within(&path).filter(|it| !it.is_deleted()));
         }
         let room = node.net().settings().memory_bytes.saturating_add(node.room().spill_bytes);
         // Every node's inputs may lie on one writer's.

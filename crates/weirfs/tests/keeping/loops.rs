@@ -139,7 +139,7 @@ fn an_input_stays_until_a_file_that_its_tasks_pipeline_has_opened_by_name_commit
         let cluster = with_inputs();
         let end = if is_killed { "kill -9 $BASHPID" } else { "true" };
         let (opened, rows) = ("$SCRATCH/opened", each(&cluster, ""));
-        let first = format!("until [ -e {opened} ]; do sleep 0.02; done; {rows}");
+        let first = format!("until [ -e {opened} ]; do sleep 0.02; done; ls -l all >&2; {rows}");
         let last = format!("exec 3> all; touch {opened}; rows=$(cat); echo $rows >&3; {end}");
         cluster.shell(1, &format!("{{ {first}; }} | {{ {last}; }}")).wait();
         match is_killed {
