@@ -16,5 +16,8 @@ A shell's open no longer counts once it has become a task's standard input.
 
 **Tests.** In `keeping until`: `an_output_with_no_rule_that_commits_early_…`, `nor_does_one_that_the_end_of_another_…` and `a_loops_file_frees_only_…`. Each failed without the fix.
 
-**Cost.** A task that runs all night must give its outputs `commit = "close"` to free inputs as it goes. A reader's look no longer does it.
+**Cost.** A task that runs all night, and whose outputs have no rule, frees its inputs one output later.
 The inputs stay, and status lists them, if the node is lost just after the success, or if another task has changed the file again by then.
+
+**Still open.** At first all of a task's outputs waited. Independent testing found that a night then stalled whose outputs are committed by their readers (`all-night-task-frees-nothing-until-its-end`).
+So only a running task's latest waits, and a look at several unfinished outputs frees the inputs of the others. The two cases make the same calls until it is too late. `open steps::a_look_at_two_unfinished_outputs_frees_neither_input` marks it.

@@ -7,10 +7,11 @@ A task with the mark of a short scan likewise freed the chunks that had been lef
 
 **Cause.** A committed file's rename takes effect at once, unless the new name's rule asks for more. It neither failed with its mover nor took its mark.
 
-**Fix.** A file that is moved to such a path is copied, and commits as the mover's own file would. That goes for an attempt of `weir work`, for a marked task, and under `"exit"` for another's file if the mover has uncommitted files.
+**Fix.** A file that is moved to such a path is copied, and commits as the mover's own file would. That goes for an attempt of `weir work`, and for a marked task.
 
 **Tests.** `keeping any_version::a_ticket_that_…`, both of which failed without the fix.
 
 **Cost.** The copy, and a failed file at that path if its mover fails.
 
-**Still open.** A flag inside a folder that is moved is not copied, unless some rule there asks for more than a close. There was no time to try that. `open steps::a_ticket_in_a_folder_that_a_failed_task_has_moved_frees_nothing` marks it.
+**Still open.** Any other task's move takes effect at once. It was copied too at first, if the mover had uncommitted files. Independent testing found that this stalled a task that runs all night with a log open (`all-night-task-frees-nothing-until-its-end`), so it was undone.
+A flag inside a folder that is moved is not copied, unless some rule there asks for more than a close. There was no time to try that. `open steps::a_ticket_in_a_folder_that_a_failed_task_has_moved_frees_nothing` marks it.

@@ -160,7 +160,11 @@ impl GrowingFile {
                 false => true,
             };
             if let Some(run) = task.run.as_ref().filter(|_| is_awaited && is_unsure) {
-                is_withheld |= run.withheld.add(self.id, &mut inputs, written_at);
+                is_withheld |=
+                    run.withheld.add((self.id, self.named.inode), &mut inputs, written_at);
+                if !task.is_over() && task.failure().is_none() {
+                    run.withheld.release_all_but(node, self.named.inode).await?;
+                }
             }
             all.extend(inputs);
             // An attempt's files commit all or none, and an ended task's last file leaves none to fail.

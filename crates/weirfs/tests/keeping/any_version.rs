@@ -75,23 +75,26 @@ fn nor_is_one_that_is_older_than_its_rule() {
 }
 
 #[test]
-fn a_ticket_that_a_task_moves_into_place_frees_nothing_before_its_success() {
-    for is_attempt in [true, false] {
-        let keep = "{ until = 'done/{1}', any_version = true }";
-        let cluster =
-            start(keep, " }, { path = 'todo/*', writer = 'ingest'", "steps.cal.attempts = 1");
-        cluster.task(0, "ingest", "mkdir todo done; echo sky | tee raw/{a,b}").succeeds();
-        for (name, status) in [("a", 1), ("b", 0)] {
-            cluster.task(0, "ingest", &format!("echo go > todo/{name}")).succeeds();
-            let line = format!("cp raw/{name} cal; mv todo/{name} done; exit {status}");
-            match is_attempt {
-                true => drop(ends(&cluster, worker(&cluster, 1, "todo/*", &line), 1)),
-                false => drop(cluster.task(1, "cal", &line).wait()),
-            }
-        }
-        wait_freed(&cluster, "raw/b");
-        assert!(!is_freed(&cluster, "raw/a"));
+fn a_ticket_that_an_attempt_moves_into_place_frees_nothing_before_its_success() {
+    let keep = "{ until = 'done/{1}', any_version = true }";
+    let cluster = start(keep, " }, { path = 'todo/*', writer = 'ingest'", "steps.cal.attempts = 1");
+    cluster.task(0, "ingest", "mkdir todo done; echo sky | tee raw/{a,b}").succeeds();
+    for (name, status) in [("a", 1), ("b", 0)] {
+        cluster.task(0, "ingest", &format!("echo go > todo/{name}")).succeeds();
+        let line = format!("cp raw/{name} cal; mv todo/{name} done; exit {status}");
+        ends(&cluster, worker(&cluster, 1, "todo/*", &line), 1);
     }
+    wait_freed(&cluster, "raw/b");
+    assert!(!is_freed(&cluster, "raw/a"));
+}
+
+#[test]
+fn one_that_a_task_with_an_open_log_moves_frees_its_input_at_once() {
+    let cluster = start("{ until = 'done/{1}', any_version = true }", "", "");
+    cluster.task(0, "ingest", "mkdir done; echo sky > raw/a").succeeds();
+    cluster.task(0, "ingest", "echo go > a").succeeds();
+    let _task = paused(cluster.task(1, "cal", &format!("exec 3> log; mv a done; {PAUSE}")));
+    wait_freed(&cluster, "raw/a");
 }
 
 #[test]

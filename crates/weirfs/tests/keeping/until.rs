@@ -105,16 +105,17 @@ fn an_output_with_no_rule_that_commits_early_frees_nothing_before_its_tasks_succ
         let cluster = start(keep, "", "");
         cluster.task(0, "ingest", "mkdir sum; echo sky | tee raw/{a,b,c,d}").succeeds();
         let each = format!("for n in a b; do head -c 1 raw/$n > sum/$n; done; {PAUSE}");
-        let task = paused(cluster.task(1, "cal", &format!("{each}; cat raw/{{a,b}} >> sum/a")));
+        let task = paused(cluster.task(1, "cal", &format!("{each}; cat raw/a >> sum/a")));
         let failing = format!("cp raw/c sum; {PAUSE}; exit 1");
         let failing = paused(cluster.task(1, "cal", &failing));
-        assert_eq!(read(&cluster, "sum/{a,b,c}"), "sssky\n");
+        assert_eq!(read(&cluster, "sum/{b,a,c}"), "sssky\n");
         resumed(failing).fails();
         cluster.task(1, "cal", "cp raw/d sum").succeeds();
         wait_freed(&cluster, "raw/d");
+        // Only its latest waits, so that a task that runs all night does not fill the cluster.
+        wait_freed(&cluster, "raw/b");
         resumed(task).succeeds();
         wait_freed(&cluster, "raw/a");
-        wait_freed(&cluster, "raw/b");
         assert!(!is_freed(&cluster, "raw/c"));
     }
 }

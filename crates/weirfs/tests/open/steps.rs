@@ -187,3 +187,16 @@ fn a_requeued_task_with_no_id_keeps_a_large_output() {
     let answers = Answers { right: true, wrong: false };
     known_bug("retry-of-a-lost-task-destroys-outputs-of-freed-inputs", is_kept, answers);
 }
+
+#[test]
+fn a_look_at_two_unfinished_outputs_frees_neither_input() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'raw/*', keep.until = 'sum/{1}' }]");
+    cluster.task(0, "w", "mkdir raw sum; echo sky | tee raw/{a,b,c}").succeeds();
+    let line = format!("for n in a b; do head -c 1 raw/$n > sum/$n; done; {PAUSE}");
+    let _task = paused(cluster.task(1, "r", &line));
+    cluster.task(2, "look", "cat sum/{a,b}").succeeds();
+    cluster.task(1, "r", "cp raw/c sum").succeeds();
+    wait_until("the later freeing", || is_freed(&cluster, "raw/c"));
+    let answers = Answers { right: false, wrong: true };
+    known_bug("look-frees-the-input-of-half-an-output", is_freed(&cluster, "raw/a"), answers);
+}

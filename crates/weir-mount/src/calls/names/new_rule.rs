@@ -25,18 +25,12 @@ pub(crate) fn may_change_rule(call: &Call, growing: &GrowingFile, path: &Name) -
         || growing.has_author(call.process())
 }
 
-/// Whether `file` would free inputs at `to` for the work of the task that moves it, and that work is incomplete
-/// or may yet fail. A copy takes that task's mark, and fails with it.
-fn frees_for_its_mover(call: &Call, file: &Generation, to: &Name, terms: &Terms) -> bool {
+/// Whether a file at `to` would free inputs for the work of the task that moves it, and that work is incomplete
+/// or is an attempt's. A copy takes that task's mark, and fails with it.
+fn frees_for_its_mover(call: &Call, to: &Name) -> bool {
     let task = &call.process().task;
-    let may_fail = |attempt: weir_core::Attempt| {
-        task.work().is_some()
-            || terms.commit == FileCommit::Exit
-                && file.signature != Some(attempt.signature())
-                && !task.growing_files(1).is_empty()
-    };
     call.fs.node.pipeline().awaiting(to).any(|rule| rule.any_version)
-        && task.identity.attempt.is_some_and(|it| may_fail(it) || task.gaps.mark.lock().is_some())
+        && (task.work().is_some() || task.run.is_some() && task.gaps.mark.lock().is_some())
 }
 
 /// Whether a committed file has yet to meet the rule of the name that it is being given.
@@ -50,7 +44,7 @@ pub(crate) async fn must_grow_again(
     let Ok(bytes) = committed_bytes(file) else { return false };
     let old = call.terms(&from.path);
     match terms.commit {
-        _ if frees_for_its_mover(call, file, to, terms) => true,
+        _ if frees_for_its_mover(call, to) => true,
         _ if terms.is_unruled => false,
         _ if call.process().task.work().is_some() => true,
         // Its task may still run, and have yet to give it its last name.
