@@ -135,3 +135,13 @@ fn a_drafts_short_or_old_hole_is_told_from_its_written_zeros() {
     assert_eq!(found, "abcskylast".repeat(3));
     task("truncate -s 100 g.vis; truncate -s 200000 g.vis").fails_with("unwritten range");
 }
+
+#[test]
+fn a_draft_whose_holes_a_later_task_has_filled_meets_a_bytes_rule_with_its_zeros() {
+    let cluster = cluster(3, "files = [{ path = 'a.vis', commit.bytes = 200004 }]").start();
+    let put = "put() { printf x | dd of=a bs=1 seek=$1 conv=notrunc status=none; }";
+    let make = "head -c 200000 /dev/zero > a; put 200001; put 200003";
+    cluster.task(0, "size", &format!("{put}; {make}")).succeeds();
+    cluster.task(1, "fill", &format!("{put}; put 200000; put 200002")).succeeds();
+    cluster.task(2, "w", "mv a a.vis").succeeds();
+}

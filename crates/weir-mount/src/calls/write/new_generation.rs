@@ -148,7 +148,10 @@ pub(crate) async fn start(
     // Those that a stream passes, or that were committed under this `bytes` rule, count as written.
     let keeps_holes =
         !terms.shape.streamed && (is_for_name || terms.shape.declared_bytes.is_none());
-    let holes = source.filter(|_| keeps_holes).map_or(Holes::NONE, |(of, _)| of.shape.flaws.holes);
+    let mut holes =
+        source.filter(|_| keeps_holes).map_or(Holes::NONE, |(of, _)| of.shape.flaws.holes);
+    // Elsewhere, its written zeros would pass for holes in every later generation.
+    holes.has_more &= terms.shape.declared_bytes.is_some();
     let mut source = match source {
         Some((_, bytes)) if terms.shape.declared_bytes.is_some_and(|most| bytes > most) => {
             return Err(Why::TooBig.at(path));
