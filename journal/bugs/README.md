@@ -596,7 +596,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [cached-size-is-false-beside-the-library](cached-size-is-false-beside-the-library.md) **(open)** | With the library, a cached size was above 2^61 |  |
 | [capio-reader-takes-a-late-scan-for-empty](capio-reader-takes-a-late-scan-for-empty.md) **(open)** | Under a CAPIO-CL wildcard, a late scan passes for an empty one |  |
 | [capio-shorter-pattern-wins](capio-shorter-pattern-wins.md) | The shorter CAPIO-CL pattern wins |  |
-| [chmod-after-a-restore-destroys-a-newer-result](chmod-after-a-restore-destroys-a-newer-result.md) | After a restore from a backup, a `chmod` destroyed a newer saved result |  |
+| [chmod-after-a-restore-destroys-a-newer-result](chmod-after-a-restore-destroys-a-newer-result.md) **(open)** | After a restore from a backup, a `chmod` destroyed a newer saved result |  |
 | [chmod-makes-last-nights-copy-tonights](chmod-makes-last-nights-copy-tonights.md) | Chmod makes last night's copy tonight's |  |
 | [clean-retry-deletes-what-a-commit-left](clean-retry-deletes-what-a-commit-left.md) | A clean retry deleted the last copy of what a commit had destroyed | `clean-retry-deletes-all-that-is-left`, `clean-retry-loses-a-rotated-file`, `clean-retry-loses-a-file-rotated-by-rename` |
 | [clean-retry-drops-another-tasks-rows](clean-retry-drops-another-tasks-rows.md) | A clean retry dropped another task's SQLite rows | `clean-retry-drops-another-tasks-sqlite-rows` |
@@ -754,7 +754,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [refused-thread-aborts-a-server](refused-thread-aborts-a-server.md) | Servers aborted when tasks used up their user's limit on processes | `process-limit-aborts-servers` |
 | [relative-path-in-a-bind-mount-starts-at-the-top](relative-path-in-a-bind-mount-starts-at-the-top.md) | `weir accept .` in a bind mount accepted every failed file | `accept-in-a-bind-mount-accepts-everything` |
 | [removed-output-frees-its-input](removed-output-frees-its-input.md) | The removal of an uncommitted output freed its input |  |
-| [removed-store-leaves-a-mixed-copy](removed-store-leaves-a-mixed-copy.md) | A removed store leaves a mixed copy |  |
+| [removed-store-leaves-a-mixed-copy](removed-store-leaves-a-mixed-copy.md) **(open)** | A removed store leaves a mixed copy |  |
 | [rename-drops-the-third-copy](rename-drops-the-third-copy.md) | A rename to another commit rule dropped a file's third copy |  |
 | [rename-onto-a-hard-link-drops-a-name](rename-onto-a-hard-link-drops-a-name.md) | A rename onto a hard link drops a name |  |
 | [renamed-hole-meets-a-bytes-rule](renamed-hole-meets-a-bytes-rule.md) **(open)** | A renamed hole meets a `bytes` rule |  |

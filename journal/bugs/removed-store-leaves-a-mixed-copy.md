@@ -17,3 +17,6 @@
 **Cost.** One more query for each `rmdir`, rename or `weir rm` of a folder that is or holds a store. If another remover is open there, also a walk of the store, and 24 bytes for each name until that one ends. A remover keeps a digest of each name past its first 65,536.
 
 **Test.** `saving edits::so_does_that_of_a_lost_task_though_the_store_goes_before_its_loss_is_made_up_for`.
+
+**Still open.** Independent testing of the fix found `store-removed-beside-a-live-remover-keeps-its-chunk`. If the chunk's remover outlives the store and ends well, it takes its removal for a part of the store's, and the copy keeps the chunk.
+It could be compared with the last names too. But a store that several tasks or processes remove together would then lose from its copy whatever all but the last had removed, so that was left. `so_does_that_of_a_task_that_outlives_the_store` is marked as known to fail.

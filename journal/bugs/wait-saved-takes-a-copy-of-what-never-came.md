@@ -16,6 +16,7 @@ If the two times disagree, the wait gives 1. A folder is as new as its newest fi
 **Limit.** Without a reset, the cluster's last version of a name is tonight's.
 
 **After an upgrade.** A cluster that 0.10.0 founded has no such time, so its rise to level 12 counts as one. Until the next reset, a wait therefore gives 1 for a file that was saved before the rise and has been deleted.
+At first it waited for that file for ever (`upgrade-hangs-a-wait-for-a-deleted-result`), which `a_wait_for_a_result_that_was_deleted_before_an_upgrade_ends` covers.
 
 **Tests.** `saving proofs::last_nights_copy_does_not_stand_for_a_result_that_never_came`, `last_nights_result_is_not_tonights_for_being_saved_late` and `a_directorys_writer_may_still_bring_its_store`.
 

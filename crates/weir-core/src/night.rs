@@ -29,6 +29,9 @@ pub struct Dusk {
     pub at_ns: i64,
     /// It began with the cluster, so nothing was left to save of an earlier one.
     pub is_first: bool,
+    /// It may have begun earlier, under a level that noted no times.
+    #[serde(default)]
+    pub is_latest: bool,
 }
 
 /// What has been done in and below a directory.

@@ -15,9 +15,12 @@ impl Root {
             && !self.roster.founders.is_empty()
         {
             self.change(Change::Level(level), output);
-            // When tonight began under an earlier level is not known, only that it was no later.
             if self.roster.dusk(None).is_none() {
-                self.date_night(ALL_STEPS, Dusk { at_ns: output.at_ns, is_first: false }, output);
+                self.date_night(
+                    ALL_STEPS,
+                    Dusk { at_ns: output.at_ns, is_first: false, is_latest: true },
+                    output,
+                );
             }
         }
     }

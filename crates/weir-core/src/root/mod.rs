@@ -285,7 +285,11 @@ impl Root {
         let ruled = pipeline.step_names();
         let dated = steps.iter().map(|it| &**it).filter(|it| ruled.contains(it));
         for step in dated.chain(steps.is_empty().then_some(ALL_STEPS)) {
-            self.date_night(step, Dusk { at_ns: output.at_ns, is_first: false }, output);
+            self.date_night(
+                step,
+                Dusk { at_ns: output.at_ns, is_first: false, is_latest: false },
+                output,
+            );
         }
         let remembers =
             |step: &str| self.roster.level >= Level::SETTLED && pipeline.may_outlast_read(step);
@@ -499,7 +503,11 @@ impl Root {
             self.change(Change::Founders(Arc::new(shards)), output);
             self.raise_level(output);
             if let Some(at_ns) = self.roster.members.values().map(|it| it.since_ns).min() {
-                self.date_night(ALL_STEPS, Dusk { at_ns, is_first: true }, output);
+                self.date_night(
+                    ALL_STEPS,
+                    Dusk { at_ns, is_first: true, is_latest: false },
+                    output,
+                );
             }
         }
         Ok(())

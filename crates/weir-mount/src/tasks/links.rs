@@ -14,16 +14,24 @@ use crate::tasks::made::REMEMBERED;
 pub(crate) struct Vacated(Mutex<HashSet<u64>>);
 
 impl Vacated {
-    /// For [`Symlink::new_at`]. `None` if `place` may be one of them.
+    /// For [`Symlink::new_at`].
     pub fn new_at(&self, place: &Place) -> Option<u64> {
-        let (vacated, at) = (self.0.lock(), Symlink::place(place.dir, &place.name));
-        (vacated.len() < REMEMBERED && !vacated.contains(&at)).then_some(at)
+        Some(Symlink::place(place.dir, &place.name)).filter(|&at| !self.may_have(at))
     }
 
     pub fn will_vacate(&self, place: &Place) {
+        self.add(Symlink::place(place.dir, &place.name));
+    }
+
+    pub fn may_have(&self, key: u64) -> bool {
+        let vacated = self.0.lock();
+        vacated.len() >= REMEMBERED || vacated.contains(&key)
+    }
+
+    pub fn add(&self, key: u64) {
         let mut vacated = self.0.lock();
         if vacated.len() < REMEMBERED {
-            vacated.insert(Symlink::place(place.dir, &place.name));
+            vacated.insert(key);
         }
     }
 }

@@ -144,6 +144,19 @@ fn so_does_that_of_a_lost_task_though_the_store_goes_before_its_loss_is_made_up_
 }
 
 #[test]
+fn so_does_that_of_a_task_that_outlives_the_store() {
+    let cluster = with_store();
+    let mut trim = cluster.task(1, "trim", "rm out/z/a; echo trimmed; read -r");
+    trim.wait_for_output("trimmed");
+    cluster.shell(2, "rm -r out/z").succeeds();
+    trim.send_line("");
+    trim.succeeds();
+    let is_kept = saved(&cluster, "out/z").contains(&WHOLE[0].into());
+    let answers = weir_testkit::Answers { right: false, wrong: true };
+    weir_testkit::known_bug("removed-store-leaves-a-mixed-copy", is_kept, answers);
+}
+
+#[test]
 fn a_wait_lasts_until_the_remover_has_ended() {
     let cluster = with_store();
     let mut task = cluster.task(1, "flag", "rm out/z/a; echo deleted; read -r");

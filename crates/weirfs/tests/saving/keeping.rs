@@ -110,6 +110,16 @@ fn so_does_an_edit_of_a_backups_file_or_a_link_to_it() {
 }
 
 #[test]
+fn so_does_a_new_file_that_is_made_from_a_backups() {
+    let cluster = restored(true);
+    cluster.task(0, "edit", "mv out/a other; cat other/a >out/a").succeeds();
+    assert_eq!(saved(&cluster, "out"), ["a: 1"]);
+    let answers = weir_testkit::Answers { right: 1, wrong: 0 };
+    let kept = set_aside(&cluster, "out/a").len();
+    weir_testkit::known_bug("chmod-after-a-restore-destroys-a-newer-result", kept, answers);
+}
+
+#[test]
 fn a_change_that_saves_nothing_does_not_confirm_another_version() {
     let cluster = restored(true);
     for change in ["chmod u+w out/a", "touch -a out/a"] {

@@ -292,6 +292,27 @@ fn an_earlier_nights_copy_is_not_taken_for_tonights_after_an_upgrade() {
 }
 
 #[test]
+fn a_wait_for_a_result_that_was_deleted_before_an_upgrade_ends() {
+    let cluster = start(Cluster::builder(WEIR, PIPELINE).arg("--max-level=11"));
+    cluster.shell(0, "echo sky >out/a; $WEIR wait --saved out/a; $WEIR rm out/a").succeeds();
+    cluster.weir(&["down"]).succeeds();
+    cluster.weir(&["up", "--max-level=12"]).succeeds();
+    cluster.restart();
+    cluster.wait_status("the rise", |status| status.more["level"]["cluster"] == 12);
+    assert_says(&cluster.weir(&["wait", "--saved", "out/a"]).fails(), "which night");
+}
+
+#[test]
+fn a_restore_does_not_take_the_chunks_of_a_folder_that_was_made_again_for_new_files() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir -p out/z/c; echo old | tee out/z/{index,c/0}").succeeds();
+    let line = "cd out/z; rm -r c; mkdir c; echo new | tee index c/0; false";
+    cluster.task(0, "image", line).fails();
+    assert_says(&cluster.weir(&["salvage", "--restore", "out/z"]).fails(), "1 failed file");
+    assert_eq!(cluster.shell(1, "ls out/z/c").succeeds(), "0\n");
+}
+
+#[test]
 fn an_incomplete_file_keeps_its_note_in_the_place_of_a_folder() {
     let rules = "files = [{ path = 'out/*', save_to = 'results' }]
         directories = [{ path = 'scan', writer = 'w', readers = ['image'], commit.files = 2, at_least = 1, deadline = '1s' }]";

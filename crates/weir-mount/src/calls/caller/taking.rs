@@ -17,8 +17,13 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
 
 /// Whether the caller's task may have taken another's file away from `place`.
 pub(crate) fn has_removed(call: &Call, place: &Place) -> bool {
-    call.process().task.removed_files.new_at(place).is_none()
+    call.process().task.removed_files.may_have(path_key(place))
         && call.fs.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED
+}
+
+/// It stays the same if the directory is removed and made again.
+fn path_key(place: &Place) -> u64 {
+    weir_core::digest(0, [&place.path[..]])
 }
 
 /// For a new version of `entry`.
@@ -129,7 +134,7 @@ async fn will_vacate(call: &Call, place: &Place) -> Result<Option<Entry>> {
     }
     let is_others = |it: &Generation| it.state.sum().is_some() && !is_written(call, it);
     if entry.as_ref().is_some_and(|entry| entry.generations().any(is_others)) {
-        call.process().task.removed_files.will_vacate(place);
+        call.process().task.removed_files.add(path_key(place));
     }
     Ok(entry)
 }

@@ -83,7 +83,7 @@ impl Server {
             newest = newest.max(age.context("cannot read its copy")?);
         }
         ensure!(
-            newest != Age::Unknown,
+            newest == Age::Tonight || newest == Age::Earlier && !dusk.is_latest,
             "the mount does not have it, and its copy's times do not show which night that is of; \
              wait for such a file before you delete it"
         );
