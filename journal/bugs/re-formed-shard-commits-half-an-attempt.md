@@ -13,3 +13,4 @@
 **Test.** Core's `a_match_is_not_run_again_if_only_some_of_its_outputs_have_committed`.
 
 **Open.** The other outputs stay committed, though the worker says that the match has failed. To commit a sealed file in a re-formed shard was not tried: its readers and holders have been told of the failure before the shard can hear of the seal, and a generation leaves `Growing` only once.
+`disks one_shard::an_attempts_outputs_commit_all_or_none_though_a_shard_is_lost` demands the one row, and is marked as known to fail for the rest.

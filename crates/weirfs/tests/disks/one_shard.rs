@@ -254,3 +254,45 @@ fn a_task_fails_if_its_removal_is_undone() {
     later.send_line("");
     later.succeeds();
 }
+
+#[test]
+fn an_attempts_outputs_commit_all_or_none_though_a_shard_is_lost() {
+    let rules = "steps.cal.retry = 'clean'
+        files = [{ path = 'raw', writer = 'w', readers = ['cal'] }]";
+    let cluster = Cluster::builder(WEIR, rules).nodes(9).arg("--shards=6").start();
+    let groups = voters(&cluster);
+    // Most of these voters, with this one, whose loss leaves the root group and the top folder's their majorities.
+    let victims = |voters: &Nodes, one: usize| {
+        let subset = |bits: u32| voters.iter().copied().filter(|it| bits >> it & 1 == 1).collect();
+        let is_most = |it: &Nodes, group: &Nodes| 2 * it.intersection(group).count() > group.len();
+        let spares = |it: &Nodes| !groups[..2].iter().any(|group| is_most(it, group));
+        (0..1 << 9)
+            .map(subset)
+            .find(|it: &Nodes| it.contains(&one) && is_most(it, voters) && spares(it))
+    };
+    let (dir, own) = folder(&cluster, "d", |it| it.iter().all(|&one| victims(it, one).is_some()));
+    let node = (0..9).find(|it| !own.contains(it)).unwrap();
+    cluster.task(node, "w", &format!("mkdir {dir}; : > raw")).succeeds();
+    weir_testkit::operator::end_step(&cluster, "w");
+    let line = format!(
+        r#"cd "$WEIR_MOUNT"; echo > {dir}/out; echo row >> rows
+        touch "$SCRATCH/written"; until [ -e "$SCRATCH/go" ]; do sleep 0.02; done"#
+    );
+    let work = ["work", "--node", cluster.name(node), "--step", "cal", "--each", "raw", "--"];
+    let worker = cluster.spawn_weir(&[&work[..], &["sh", "-ec", &line]].concat());
+    wait_until("its outputs", || cluster.scratch().join("written").exists());
+    let inode = cluster.shell(node, &format!(": > {dir}/.x; stat -c %i {dir}/.x")).succeeds();
+    // A leader that was left would put the commit in its log.
+    let leader = leaders(&cluster)[1 + (inode.trim().parse::<usize>().unwrap() & 0xffff)];
+    let lost = Vec::from_iter(victims(&own, leader).unwrap());
+    cluster.kill_together(&lost);
+    weir_testkit::operator::touch(&cluster, "go");
+    cluster.wait_state(node, "rows", "committed");
+    lost.iter().for_each(|&node| erase(&cluster, node));
+    cluster.weir(&["up", "--accept-loss"]).succeeds();
+    worker.fails_with("another output has committed");
+    assert_eq!(cluster.task(node, "r", "cat rows").succeeds(), "row\n");
+    let found = cluster.state(node, &format!("{dir}/out")).is_some_and(|it| it == "committed");
+    let answers = weir_testkit::Answers { right: true, wrong: false };
+    weir_testkit::known_bug("re-formed-shard-commits-half-an-attempt", found, answers);
+}
