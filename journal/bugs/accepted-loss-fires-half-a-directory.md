@@ -18,5 +18,6 @@ The mending, or any look before that has ended, now makes such a directory again
 **Tests.** `disks one_shard::a_directory_that_may_have_lost_members_gives_an_error_until_its_count_is_given`, `so_does_one_that_was_renamed_into_place_in_the_lost_time`, `a_folder_with_no_rule_may_have_lost_members_too_and_still_has_under_a_later_name` and `a_directory_that_was_first_made_in_the_lost_time_does_not_fire_with_its_later_members`.
 
 **Still open.** If the parent's shard has lost the name too, nothing that survives has the path: holders know their copies only by number. Doubting every new directory of that shard would stop each later scan until `weir expect`, and under `after` with no `weir reset` would never end. Give such a rule a count.
+To doubt only the directories of a step that had a success before the loss comes to the same, since that is every later scan of the night. Nothing narrower was found, and no fix was tried.
 A lost folder with no rule is not made again either, since `weir wait` and most listings would then take it for empty, where they now miss it.
 `nor_does_one_whose_name_was_lost_with_it` is marked as known to fail.

@@ -13,3 +13,4 @@
 **Test.** `commands as_root::a_nodes_first_task_writes_nothing_to_its_data_dir`.
 
 **What is left.** A `weir run` of another release than its server still writes its own library. Like any program on that disk, the library must be read from it if the kernel has dropped its pages.
+It has no test. One could be forced with a frozen disk below a folder that no other user can write, which is outside what a test's sandbox cleans up. There was no time to make that safe.
