@@ -37,4 +37,4 @@ Nor was any pipeline's file seen after an `ls -l` of it, since `/proc` then [cal
 A task that also writes any other file frees its inputs with no guard, since its standard output is then taken for a log. To guard that too would stop the restart of every killed job whose log is in the mount.
 A rule that names the file's `writer` avoids it. `open steps::a_killed_loop_keeps_the_rows_of_tasks_that_also_wrote_another_file` marks this.
 
-Two more were seen, and have no test. A pipe that ends on another node's mount frees its inputs at once. And in `weir run A | weir run B`, A's inputs stay for good if B prints into a scratch file and removes it, which is a cost of following the pipe.
+Two more were seen, and there was no time to fix them. A pipe that ends on another node's mount frees its inputs at once. And in `weir run A | weir run B`, A's inputs stay for good if B prints into a scratch file and removes it, which is a cost of following the pipe. `open steps::a_pipelines_scratch_file_keeps_no_input` marks that.

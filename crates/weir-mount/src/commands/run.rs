@@ -348,6 +348,7 @@ impl Task {
             self.fs.runtime.spawn(async move { node.sweep_spared(&step, Some(key)).await });
         }
         if report.ok {
+            self.run.has_succeeded.store(true, Relaxed);
             if !bars_leftovers {
                 self.fs.callers.remnants.succeeded(self.tag);
             }

@@ -157,7 +157,11 @@ impl GrowingFile {
             }
             let is_unsure = match self.has_task(|it| it.key == task.key) {
                 true => self.may_commit_unfinished(node, place) && !task.has_ended_well(),
-                false => true,
+                // Its `weir run` has the shell's file open until it has ended.
+                false => {
+                    closed.is_some()
+                        && task.run.as_ref().is_some_and(|it| !it.has_succeeded.load(Relaxed))
+                }
             };
             if let Some(run) = task.run.as_ref().filter(|_| is_awaited && is_unsure) {
                 is_withheld |=

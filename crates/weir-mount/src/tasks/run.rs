@@ -44,6 +44,8 @@ pub(crate) struct Run {
     /// Noted only in those two cases.
     pub side_inputs: SideInputs,
     pub withheld: Withheld,
+    /// Whether its success has been logged, even if that is provisional.
+    pub has_succeeded: AtomicBool,
     /// Set for an attempt, and for a task that has run before and whose inputs may have been freed.
     pub spared: Option<Spared>,
     pub gatherer: Gatherer,
@@ -107,6 +109,7 @@ impl Run {
             version_at_id: OnceLock::new(),
             side_inputs: SideInputs::default(),
             withheld: Withheld::default(),
+            has_succeeded: false.into(),
             spared: spares.then(|| Spared::of(started, launch, node.net().settings().memory_bytes)),
             gatherer,
             since: Instant::now(),

@@ -200,3 +200,31 @@ fn a_look_at_two_unfinished_outputs_frees_neither_input() {
     let answers = Answers { right: false, wrong: true };
     known_bug("look-frees-the-input-of-half-an-output", is_freed(&cluster, "raw/a"), answers);
 }
+
+#[test]
+fn an_output_that_is_consumed_under_its_task_frees_its_input() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = 'raw/*', keep.until = 'sum/{1}' }]");
+    cluster.task(0, "w", "mkdir raw sum; echo sky | tee raw/{a,b}").succeeds();
+    let task = paused(cluster.task(1, "r", &format!("cp raw/a sum; {PAUSE}")));
+    cluster.task(2, "next", "cat sum/a; rm sum/a").succeeds();
+    resumed(task).succeeds();
+    cluster.task(1, "r", "cp raw/b sum").succeeds();
+    wait_until("the later freeing", || is_freed(&cluster, "raw/b"));
+    let answers = Answers { right: true, wrong: false };
+    known_bug("look-frees-the-input-of-half-an-output", is_freed(&cluster, "raw/a"), answers);
+}
+
+#[test]
+fn a_pipelines_scratch_file_keeps_no_input() {
+    let rules = "files = [{ path = 'raw*', readers = ['r'], keep = 'until-read' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "echo sky | tee raw1 raw2").succeeds();
+    let task = format!("$WEIR run --step r --node {} -- cat raw1", cluster.name(1));
+    let first = format!("until [ -e $SCRATCH/opened ]; do sleep 0.02; done; {task}");
+    let last = "exec > draft; touch $SCRATCH/opened; cat; rm draft";
+    cluster.shell(1, &format!("{{ {first}; }} | {{ {last}; }}")).succeeds();
+    cluster.task(1, "r", "cp raw2 later").succeeds();
+    wait_until("the later freeing", || is_freed(&cluster, "raw2"));
+    let answers = Answers { right: true, wrong: false };
+    known_bug("killed-loops-rows-are-lost", is_freed(&cluster, "raw1"), answers);
+}
