@@ -13,4 +13,4 @@ To bar them only when a repeat starts would break less, but the catalog would ha
 
 **A second route.** A node remembered only the last 65,536 barred runs, and let in what an older one had left. It now keeps one bit for each run, and refuses what it does not know.
 That takes up to 2 MiB, and a new process of a daemon that is 16 million runs old is refused even if its run had no `--task` and succeeded.
-The test is weir-process's `what_a_barred_task_has_left_is_refused_however_many_come_after_it`. Its first part failed without the fix.
+The test is weir-process's `what_a_barred_task_has_left_is_refused_however_many_come_after_it`. It was not run without the fix.

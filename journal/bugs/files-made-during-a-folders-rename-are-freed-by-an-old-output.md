@@ -8,6 +8,6 @@
 
 **Fix.** The rename dates every version. A file whose name has no date goes by the date of its commit.
 
-**Tests.** `keeping any_version::an_older_output_frees_no_version_that_is_restored_…`, and core's `a_file_that_its_folders_rename_has_missed_…`, since the race cannot be forced through a mount. Both failed without the fix.
+**Tests.** `keeping any_version::an_older_output_frees_no_version_that_is_restored_…`, and core's `a_file_that_its_folders_rename_has_missed_…`, since the race cannot be forced through a mount. The first failed without the fix, as did the race's reproducer.
 
 **Cost.** A file that such a rename has missed, or that began before level 12, is not freed by an output that committed while it grew.

@@ -179,3 +179,14 @@ fn a_task_of_another_step_frees_nothing_by_touching_a_growing_output() {
     wait_freed(&cluster, "raw/a");
     assert!(!is_freed(&cluster, "raw/b"));
 }
+
+#[test]
+fn a_file_that_a_shell_has_opened_frees_its_input_as_it_commits() {
+    let cluster = start(UNTIL, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    let run = format!("$WEIR run --step cal --node {}", cluster.name(1));
+    // The other file keeps the success provisional.
+    let line = format!("exec 3> cal/b; {run} -- sh -c 'cat raw/a; echo >&3' > cal/a; {PAUSE}");
+    let _job = paused(cluster.shell(1, &line));
+    wait_freed(&cluster, "raw/a");
+}
