@@ -816,6 +816,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [remade-store-gives-a-waiting-reader-estale-and-0](remade-store-gives-a-waiting-reader-estale-and-0.md) | A reader that waited in a remade store got `ESTALE`, and status 0 |  |
 | [removed-working-folder-gives-a-reader-enoent-and-0](removed-working-folder-gives-a-reader-enoent-and-0.md) **(open)** | A reader in a removed folder got `ENOENT`, and status 0 |  |
 | [restored-file-stays-deleted-on-a-readers-node](restored-file-stays-deleted-on-a-readers-node.md) | A restored file stayed deleted on a reader's node |  |
+| [waiting-stat-gives-the-size-of-a-folder-set-aside](waiting-stat-gives-the-size-of-a-folder-set-aside.md) **(open)** | A waiting `stat` gives the size of a draft whose folder was moved aside |  |
 | [write-after-link-and-unlink-is-lost](write-after-link-and-unlink-is-lost.md) **(open)** | A synced write after `link` and `unlink` was in no file |  |
 | [write-back-undoes-a-set-time](write-back-undoes-a-set-time.md) | A mapping's write-back undid a time that had been set |  |
 | [writer-takes-a-confirmed-copy-along](writer-takes-a-confirmed-copy-along.md) | A task's removal deleted a confirmed copy from the archive | `removing-a-store-deletes-its-saved-files`, `moving-a-file-away-and-back-deletes-its-saved-copy` |

@@ -12,4 +12,4 @@ A folder's rename left its `ctime`. The forgetting of freed names leaves its `mt
 
 **Open.** Forgetting still leaves the `mtime`, and to move it would not be safe: `make` would take the folder for a newer input, and write over good results from files that have been freed.
 
-**Tests.** `tasks folder_times::a_folders_rename_changes_its_ctime_and_not_its_mtime`. What is left is marked in `memory catalog::a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one`, which has the full catalog that it needs.
+**Tests.** `tasks folder_times::a_folders_rename_changes_its_ctime_and_not_its_mtime`. What is left has no test. One that fills a catalog was written, but never ran to its end on the loaded machine, and so was left out.

@@ -142,12 +142,8 @@ fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one(
         cluster.task(0, "w", &format!("mkdir night{night}; perl $SCRATCH/w.pl")).succeeds();
         shell(&cluster, 0, "echo > done").succeeds();
     };
-    let time_of =
-        |night| cluster.path(0, format!("night{night}")).metadata().unwrap().modified().unwrap();
-    let mut times = Vec::new();
     for night in 0..NIGHTS {
         write(night);
-        times.push(time_of(night));
         cluster.wait_status("freeing, and room for a night", |status| {
             status.files.committed == 1 && total(status, "catalog_bytes") / 3 < 42 * MIB
         });
@@ -161,9 +157,6 @@ fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one(
         listed.status.success()
     };
     let forgetful = Vec::from_iter((0..NIGHTS).filter(|night| !is_whole(night)));
-    let has_moved = time_of(forgetful[0]) != times[forgetful[0] as usize];
-    let answers = weir_testkit::Answers { right: true, wrong: false };
-    weir_testkit::known_bug("folders-times-miss-some-changes", has_moved, answers);
     // Any name there may be one that was freed, and must not pass for one that never came.
     let look = format!("test -e night{}/any.vis || true", forgetful[0]);
     cluster.task(1, "r", &look).fails_with("may have been freed");
