@@ -838,7 +838,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [moved-growing-file-has-no-size](moved-growing-file-has-no-size.md) | A growing file had no size for 5 s after its move to another shard |  |
 | [moved-link-is-run-twice](moved-link-is-run-twice.md) | A link that had succeeded was run again under its new name |  |
 | [power-cut-after-a-freeing-takes-both](power-cut-after-a-freeing-takes-both.md) **(open)** | A crash of every node just after a freeing takes both input and output |  |
-| [printing-workers-lost-rows-end-in-success](printing-workers-lost-rows-end-in-success.md) | Workers gave 0 though the rows that their attempts printed were lost |  |
+| [printing-workers-lost-rows-end-in-success](printing-workers-lost-rows-end-in-success.md) **(open)** | Workers gave 0 though the rows that their attempts printed were lost |  |
 | [look-frees-the-input-of-half-an-output](look-frees-the-input-of-half-an-output.md) **(open)** | A commit that its task had not asked for freed that task's inputs | `peers-end-frees-a-running-tasks-input`, `failed-task-of-a-loop-frees-its-input`, `dash-frees-the-input-of-a-failed-task` |
 | [moved-ticket-frees-a-failed-attempts-input](moved-ticket-frees-a-failed-attempts-input.md) **(open)** | A flag that a task moved into place freed inputs whatever became of that task | `moved-ticket-frees-what-a-short-image-left-out` |
 | [own-growing-input-is-freed-with-its-unread-tail](own-growing-input-is-freed-with-its-unread-tail.md) | A task's own input was freed with the rows that it added later |  |

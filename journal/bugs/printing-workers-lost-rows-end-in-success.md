@@ -10,4 +10,6 @@
 
 **Test.** `keeping loops::a_match_whose_printed_row_is_lost_with_its_node_is_run_again`, which failed without the fix.
 
-**Cost.** Each such match uses up one of its attempts. A worker that had ended before the loss has still given 0, since the success then stood.
+**Cost.** Each such match uses up one of its attempts. weir cannot see what goes into a pipe, so one that printed nothing and wrote only outside the mount is run again too, as under `weir work … 2>&1 | sed … > LOG`. Keep such a worker's log outside the mount. A worker that had ended before the loss has still given 0, since the success then stood.
+
+**That cost is listed as open.** It has no marked test, since such an attempt makes the same calls as one in the test above, which must be run again.

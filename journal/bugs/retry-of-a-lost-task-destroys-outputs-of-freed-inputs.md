@@ -13,5 +13,5 @@ If it is lost with its node, the end of its next retry sees to those files.
 
 **Cost.** The removed outputs take room until the retry ends. Those of a lost retry do until another has ended, and have no names meanwhile. The end of each retry asks every shard once.
 
-**Still open.** A task may remove a file to make room, and [stalled](finished-match-runs-again-on-freed-input.md) if that was kept. So all are kept only where the inputs have probably gone: for tonight's outputs that name an input under `until`, and in a repeat with `--task`.
+**Still open.** A task may remove a file to make room, and [stalled](finished-match-runs-again-on-freed-input.md) if that was kept. So all are kept only where the inputs have probably gone: for tonight's outputs that name an input under `until`, and in a repeat with `--task` that finds none of its earlier inputs still kept (`repeats-rm-makes-no-room`).
 Others are kept up to a 32nd of a node's memory. `open steps::a_requeued_task_with_no_id_keeps_a_large_output` marks the rest.

@@ -22,7 +22,7 @@ const SHARE_OF_MEMORY: u64 = 32;
 pub struct Spared {
     attempt: Attempt,
     /// Its earlier runs after this number have probably freed their inputs, whatever their files say.
-    frees_since: u64,
+    frees_since: AtomicU64,
     night_began: u64,
     /// What it may still keep of other files. It may have removed those to make room.
     share_bytes: AtomicU64,
@@ -48,7 +48,7 @@ impl Spared {
         };
         Self {
             attempt: started.attempt,
-            frees_since,
+            frees_since: frees_since.into(),
             night_began: started.night_began,
             share_bytes: (memory_bytes / SHARE_OF_MEMORY).into(),
             shards: Mutex::default(),
@@ -82,13 +82,18 @@ impl Spared {
                 self.share_bytes.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(bytes)).is_ok()
             };
             it.is_result_before(by)
-                && (own.is_some_and(|it| it.number > since.min(self.frees_since))
+                && (own.is_some_and(|it| it.number > since.min(self.frees_since.load(Relaxed)))
                     || (own.is_some() || may_be_output) && fits())
         };
         (node.may_spare() && entry.generations().any(is_spared)).then(|| {
             self.shards.lock().insert(dir.shard());
             ShardOp::Leftover(LeftoverOp::Spare { dir, name: place.name.clone(), by, is_by_writer })
         })
+    }
+
+    /// For a repeat that has found inputs of its earlier run still there.
+    pub fn note_inputs_kept(&self) {
+        self.frees_since.store(u64::MAX, Relaxed);
     }
 
     /// It has been told that something has been freed.

@@ -125,6 +125,9 @@ impl Task {
             drop(self.run.unread_in.set(node.take_back_reads(step, &self.run.reader).await?));
         }
         let Some(work) = self.state.work() else {
+            if self.run.unread_in.get().is_some_and(|shards| !shards.is_empty()) {
+                self.state.spared().inspect(|spared| spared.note_inputs_kept());
+            }
             let look =
                 OptionFuture::from(self.run.id.as_ref().map(|id| look_at_id(node, step, id)))
                     .await

@@ -177,3 +177,14 @@ fn a_large_file_that_another_match_or_an_unnamed_run_has_written_gives_its_room_
         cluster.task(1, "cal", line).succeeds();
     }
 }
+
+#[test]
+fn so_does_one_of_a_repeat_whose_input_is_still_there() {
+    let rules = "files = [{ path = 'raw', readers = ['cal', 'archive'], keep = 'until-read' }]";
+    let cluster = Cluster::builder(WEIR, rules).memory("128MiB").spill("0").start();
+    cluster.task(0, "ingest", "echo sky > raw").succeeds();
+    for _ in 0..2 {
+        named(&cluster, 1, "cal", "a", "rm -f cube; cat raw; head -c 60M /dev/zero > cube")
+            .succeeds();
+    }
+}
