@@ -20,5 +20,8 @@ Now the shard is told of each such member as it comes, with its task and node. T
 **What remains.** It still fires if the task fails only afterwards, or before its node is known to be lost, which `open firing` shows.
 Only a hold while the task runs would cover that, and a task that links scans all night would then fire none. Where a file rule gives the link's name a `writer`, its reader is safe, since it follows the link only after that task's success.
 
+Independent testing of that fix found that links hold nothing if they were made in a draft that became the directory, or in a subfolder (`failed-tasks-links-in-a-draft-folder-fire-it`). `open firing` shows the first.
+There was no time to try a fix. The rename would have to tell each directory that it brings under `after` of the links in it.
+
 **Test.** `firing flags::a_link_is_no_flag_until_its_task_has_succeeded`, and in `firing members`: `a_failed_tasks_link_or_folder_holds_its_directory_until_its_retry_has_succeeded`,
 `each_link_and_folder_of_a_failed_task_holds_its_directory_until_it_is_replaced` and `a_link_holds_its_directory_if_its_task_is_lost_with_its_node`.

@@ -196,3 +196,15 @@ fn a_reader_that_may_create_a_stores_missing_file_waits_for_it() {
     let answers = Answers { right: "sky", wrong: "" };
     known_bug("fortran-reader-creates-a-stores-missing-file", &*answer(reader), answers);
 }
+
+#[test]
+fn a_directory_does_not_fire_with_the_links_that_a_failed_task_has_made_in_its_draft() {
+    let rules =
+        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir draft; ln -s bad draft/a; mv draft scan; exit 1").fails();
+    cluster.task(0, "schedule", "touch ended").succeeds();
+    let has_fired = cluster.task(1, "r", "ls scan").wait().status.success();
+    let answers = Answers { right: false, wrong: true };
+    known_bug("directory-fires-on-a-failed-attempts-link", has_fired, answers);
+}
