@@ -123,15 +123,6 @@ impl Pipeline {
         written.flat_map(|rule| rule.readers.iter().map(|reader| &**reader))
     }
 
-    /// Whether a link at `path` is [such a one](Self::linked_input) for `step`, or could be above one.
-    pub fn may_link_to_input(&self, step: &str, path: &[u8]) -> bool {
-        let is_below = |rule: &FileRule| {
-            rule.writer.is_some() && rule.is_awaited_by(step) && rule.path.can_match_below(path)
-        };
-        self.linked_input(step, path).is_some()
-            || self.dir_rule(path).is_none() && self.files.iter().any(is_below)
-    }
-
     /// What may still come in the folder that [such a link](Self::linked_input) leads to.
     pub fn inflows_by_link(&self, step: &str, link: &[u8]) -> Vec<Inflow> {
         let rules = Vec::from_iter(self.linked_input(step, link).map(Rule::from));

@@ -7,7 +7,7 @@ use crate::awaiting::{Walk, past_links, walk};
 use crate::inputs::unfinished::{is_input_folder, is_writer};
 use crate::{Caller, Host};
 
-/// A link that has the name of an input or of a folder above one, and the folder with no rule that it leads to.
+/// A link that has the name of an input, and the folder with no rule that it leads to.
 #[derive(Clone)]
 pub struct InputLink {
     pub path: Name,
@@ -23,12 +23,10 @@ pub enum Whole {
 }
 
 impl InputLink {
-    /// The link at `path`, if it may lead to an input of `reader`, or to a folder of those.
+    /// The link at `path`, if it may lead to an input of `reader`.
     pub async fn at(call: &impl Caller, reader: &str, path: &Name) -> Option<Self> {
         let pipeline = call.node().pipeline();
-        if !pipeline.may_link_to_input(reader, path) {
-            return None;
-        }
+        pipeline.linked_input(reader, path)?;
         let inside = past_links(call.node(), &path.join(b"_")).await?;
         let target = Name::from(inside.split().0);
         if path.is_within(&target) || pipeline.speaks_of(reader, &target) {
@@ -38,17 +36,13 @@ impl InputLink {
     }
 
     /// Whether the caller is to take what it leads to as though that had been moved here. A link to what the
-    /// writer step has neither made nor worked in only stages that.
+    /// writer step has not made only stages that.
     pub async fn is_input(&self, call: &impl Caller) -> bool {
         let pipeline = call.node().pipeline();
         let rule = call.step().and_then(|step| pipeline.linked_input(step, &self.path));
         let Some(rule) = rule else { return false };
-        info_at(call, &self.target).await.is_some_and(|dir| {
-            dir.maker.is_some_and(|maker| is_writer(call, rule, maker))
-                || dir.work.written_at != 0
-                    && pipeline.file_rule(&self.target).is_none()
-                    && pipeline.dir_rule(&self.target).is_none()
-        })
+        let maker = info_at(call, &self.target).await.and_then(|dir| dir.maker);
+        maker.is_some_and(|maker| is_writer(call, rule, maker))
     }
 
     /// The link that may lead to the caller's input at or around `path`.
@@ -57,17 +51,13 @@ impl InputLink {
         call.links_over(path).iter().find_map(to_input)
     }
 
-    /// This link, if it stands for an input of `reader` at or around `path`. If it is above that input, then one
-    /// that would.
+    /// This link, if it stands for an input of `reader` at or around `path`.
     pub fn to_input(&self, pipeline: &Pipeline, reader: &str, path: &Name) -> Option<Self> {
         let ruled = self.ruled(path);
-        let mut below = ruled.ancestors().filter(|top| top.len() >= self.path.len());
-        let top = below.find(|top| pipeline.linked_input(reader, top).is_some())?;
-        let is_awaited = *top == *ruled
+        let is_awaited = *path == self.target
             || pipeline.is_input(reader, &ruled)
             || pipeline.input_around(reader, &ruled).is_some();
-        (is_awaited && !pipeline.speaks_of(reader, path))
-            .then(|| Self { path: top.into(), target: self.real(top)[..].into() })
+        (is_awaited && !pipeline.speaks_of(reader, path)).then(|| self.clone())
     }
 
     /// `path` by way of the link.

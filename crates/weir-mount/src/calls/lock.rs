@@ -47,7 +47,7 @@ pub(crate) async fn lock(call: &Call, lock: Lock, sleep: bool) -> Result<()> {
     };
     let path = named.path();
     // A store's file has no rule, so the lock would commit it. A read-only `open` would have waited too.
-    if call.is_step(|step| call.fs.node.pipeline().input_around(step, &path).is_some()) {
+    if sleep && call.is_step(|step| call.fs.node.pipeline().input_around(step, &path).is_some()) {
         Box::pin(await_input(call, named)).await?;
     }
     Box::pin(keep_in_place(call, named)).await?;

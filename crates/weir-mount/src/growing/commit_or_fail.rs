@@ -131,7 +131,7 @@ impl GrowingFile {
                     && !(is_shared && pipeline.takes_any_name(&top))
             }
             None => pipeline.fired_by(&place.path).is_some_and(|rule| {
-                !is_shared && !rule.readers.is_empty() && !rule.is_reader(step)
+                !is_shared && !rule.readers.is_empty() && rule.writer.as_deref() == Some(step)
             }),
         }
     }

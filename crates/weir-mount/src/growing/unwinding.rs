@@ -70,42 +70,6 @@ impl Verdict {
     }
 }
 
-/// What a process is to a pool of `multiprocessing`.
-enum Pool {
-    None,
-    Worker,
-    /// Its close may have been for an exception, which it hands to this owner.
-    UnseenWorkerOf(Arc<Process>),
-}
-
-impl Pool {
-    /// What the `own` verdict on `process` comes to. A worker ends well, or by `SIGTERM`, however its work went.
-    async fn judge(&self, process: &Process, own: Verdict) -> Verdict {
-        let is_dismissed =
-            |it: std::process::ExitStatus| it.success() || it.signal() == Some(libc::SIGTERM);
-        let has_been_dismissed = match process.life.now() {
-            Exit::With(status) => is_dismissed(status),
-            _ => process.life.status().is_some_and(is_dismissed),
-        };
-        match self {
-            Self::Worker if has_been_dismissed => Verdict::Well,
-            Self::UnseenWorkerOf(owner)
-                if has_been_dismissed || matches!(own, Verdict::Unknown) =>
-            {
-                let begun = owner.outputs_begun.load(Relaxed);
-                match Box::pin(end_of(owner, owner.pid, Sign::Leaving, begun)).await {
-                    Verdict::Mishap(mishap) => {
-                        Verdict::Mishap(format!("its pool's owner {mishap}"))
-                    }
-                    _ if !has_been_dismissed => own,
-                    verdict => verdict,
-                }
-            }
-            _ => own,
-        }
-    }
-}
-
 impl GrowingFile {
     /// Looks at a thread whose `close` is about to be answered.
     pub async fn look_at_closer(
@@ -125,7 +89,7 @@ impl GrowingFile {
         if !matters || process.life.of_thread(tid) != Exit::Running {
             return;
         }
-        let (mut sign, mut may_be_passed_on, mut is_unseen) = (None, false, false);
+        let (mut sign, mut may_be_passed_on) = (None, false);
         let python = interpreter::of(process.pid).await;
         if python == Some(Python::Unreadable) {
             tracing::info!(
@@ -135,9 +99,7 @@ impl GrowingFile {
             );
             (sign, may_be_passed_on) = (Some(Sign::Unreadable), true);
         } else if python.is_some() {
-            let closing = unwinding::closing(process.pid, tid).await;
-            is_unseen = closing.is_none();
-            (sign, may_be_passed_on) = match closing {
+            (sign, may_be_passed_on) = match unwinding::closing(process.pid, tid).await {
                 Some(Closing::ForException(it)) => (Some(Sign::Exception(it)), !it.is_flow),
                 Some(Closing::WithFailedJob) => (Some(Sign::Python), true),
                 Some(Closing::Unasked) => (Some(Sign::Python), false),
@@ -147,31 +109,27 @@ impl GrowingFile {
         }
         let Some(sign) = sign.or(is_wanted.then_some(Sign::Wanted)) else { return };
         let owner = python.and_then(|_| unwinding::pool_owner(process.pid));
-        let place =
-            |owner| if unwinding::pool_owner(owner).is_some() { Pool::Worker } else { Pool::None };
-        let pool = match owner {
-            Some(owner) if is_unseen && unwinding::pool_owner(owner).is_none() => {
-                let owner = callers.process(owner);
-                owner.life.will_need_status();
-                Pool::UnseenWorkerOf(owner)
-            }
-            Some(_) => Pool::Worker,
-            None => Pool::None,
-        };
         if !may_be_passed_on && sign != Sign::Leaving {
-            return self.hold_for(process.clone(), tid, sign, pool, pending());
+            return self.hold_for(process.clone(), tid, sign, owner.is_some(), pending());
         }
         let taken_up = |pid| self.clone().until_taken_up(pid, callers.clone(), waiters.clone());
         if let Some(owner) = owner.filter(|_| may_be_passed_on) {
+            let is_worker = unwinding::pool_owner(owner).is_some();
             self.hold_for(
                 callers.process(owner),
                 owner,
                 Sign::PoolOwner,
-                place(owner),
+                is_worker,
                 taken_up(owner),
             );
         }
-        self.hold_for(process.clone(), tid, sign, pool, taken_up(owner.unwrap_or(process.pid)));
+        self.hold_for(
+            process.clone(),
+            tid,
+            sign,
+            owner.is_some(),
+            taken_up(owner.unwrap_or(process.pid)),
+        );
     }
 
     /// Returns once process `pid` has shown that it goes on with the file: that is written afresh, or a
@@ -227,7 +185,7 @@ impl GrowingFile {
         let closer = state.authors.last().filter(|_| is_fresh).cloned();
         drop(state);
         if let Some(closer) = closer {
-            self.hold_for(closer.clone(), closer.pid, Sign::Wanted, Pool::None, pending());
+            self.hold_for(closer.clone(), closer.pid, Sign::Wanted, false, pending());
         }
     }
 
@@ -236,7 +194,7 @@ impl GrowingFile {
         process: Arc<Process>,
         tid: u32,
         sign: Sign,
-        pool: Pool,
+        is_worker: bool,
         taken_up: impl Future<Output = ()> + Send + 'static,
     ) {
         let Some((hold, table)) = self.hold().zip(self.table.upgrade()) else { return };
@@ -245,10 +203,12 @@ impl GrowingFile {
         let begun = process.outputs_begun.load(Relaxed);
         table.runtime.spawn(async move {
             let growing = hold.growing().clone();
+            let is_terminated =
+                || process.life.status().is_some_and(|it| it.signal() == Some(libc::SIGTERM));
             let verdict = tokio::select! {
                 biased;
                 () = taken_up => Verdict::Well,
-                verdict = async { pool.judge(&process, verdict(&process, tid, sign, begun).await).await } => verdict,
+                verdict = verdict(&process, tid, sign, begun) => verdict,
             };
             let fail = |mishap: &str| {
                 let pid = process.pid;
@@ -256,6 +216,8 @@ impl GrowingFile {
             };
             let mut is_left_to_task = false;
             match verdict {
+                // A pool ends its workers so, however their work went.
+                Verdict::Mishap(_) if is_worker && is_terminated() => {}
                 Verdict::Mishap(_) | Verdict::Unknown if sign == Sign::Wanted => {
                     let is_over = growing.until(|state| !state.growth.has_running_task());
                     drop(timeout(TASK_LAG, is_over).await);

@@ -219,3 +219,12 @@ fn a_member_that_a_look_has_committed_reaches_its_reader_only_with_its_tasks_suc
         }
     }
 }
+
+#[test]
+fn a_third_steps_log_that_a_look_has_committed_holds_no_reader_of_its_directory() {
+    let cluster = Cluster::start(WEIR, AFTER);
+    cluster.task(0, "w", "mkdir scan").succeeds();
+    let _monitor = paused(cluster.task(0, "monitor", &format!("echo > scan/log; {PAUSE}")));
+    cluster.shell(2, "touch ended; cat scan/log").succeeds();
+    cluster.task(1, "r", "cat scan/*").succeeds();
+}

@@ -191,32 +191,10 @@ fn with_only_a_directory_rule_a_reader_can_query_and_copy_before_the_firing() {
 }
 
 #[test]
-fn a_reader_waits_behind_a_link_above_a_store_or_to_a_folder_that_its_writer_has_worked_in() {
-    for pattern in ["cubes/*/*.zarr", "cubes/*/*.zarr/**"] {
-        let rules = RULES.replace("tasks = 1", "tasks = 2").replace("*.zarr", pattern);
-        let cluster = Cluster::start(WEIR, &rules);
-        cluster.task(0, "prepare", "mkdir -p cubes/1 empty 2/old.zarr 2/notes").succeeds();
-        let link = "ln -s ../../empty cubes/1/a.zarr; touch cubes/1/a.zarr/head
-            mkdir 2/b.zarr; ln -s ../2 cubes/2";
-        cluster.task(0, "w", link).succeeds();
-        let others = "cd cubes/2; mkdir own.zarr; for d in own.zarr old.zarr notes; do ls $d; test ! -e $d/0; done";
-        cluster.task(1, "r", others).succeeds();
-        let readers = [
-            waiting_reader(&cluster, "empty/0", "cat cubes/1/a.zarr/0"),
-            waiting_reader(&cluster, "2/b.zarr/0", "cat cubes/2/b.zarr/0"),
-            waiting_reader(&cluster, "2/b.zarr", "ls cubes/2/b.zarr"),
-        ];
-        cluster.task(0, "w", "echo a > cubes/1/a.zarr/0; echo b > cubes/2/b.zarr/0").succeeds();
-        assert_eq!(readers.map(|reader| reader.succeeds()), ["a\n", "b\n", "0\n"]);
-    }
-}
-
-#[test]
 fn a_second_writer_or_a_look_behind_a_link_gives_a_stores_reader_no_half() {
     for (make, real, other, read) in [
         ("mkdir -p t/a.ms", "t/a.ms/f", "echo b >> t/a.ms/f", "half\nb\nrest\n"),
         ("mkdir t d; ln -s ../d t/a.ms", "d/f", "cat t/a.ms/f", "half\nrest\n"),
-        ("mkdir -p d/a.ms; ln -s d t", "d/a.ms/f", "echo b >> d/a.ms/f", "half\nb\nrest\n"),
     ] {
         let rules = "files = [{ path = 't/*.ms', writer = 'w', readers = ['r'] }]";
         let cluster = Cluster::start(WEIR, rules);
@@ -246,4 +224,22 @@ fn a_readers_lock_through_a_read_write_handle_waits_for_the_task_that_writes_a_s
     cluster.weir(&["wait", "--timeout", "2s", "a.zarr/f"]).fails();
     resumed(writer).succeeds();
     assert_eq!(readers.map(|reader| reader.succeeds()), ["half\nrest\n"; 2]);
+}
+
+#[test]
+fn a_link_above_a_scan_or_a_side_file_in_a_staged_folder_holds_no_reader() {
+    let rules = "files = [{ path = '{raw/**,*.ms}', writer = 'w', readers = ['r'] }]
+        directories = [{ path = 'raw/*', writer = 'w', readers = ['r'], commit.files = 1 }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir night old").succeeds();
+    let write = "ln -s night raw; mkdir raw/1; touch raw/1/a; ln -s old a.ms; touch a.ms/cache";
+    cluster.task(0, "w", write).succeeds();
+    cluster.task(1, "r", "ls raw/1 a.ms/; test ! -e a.ms/none").succeeds();
+}
+
+#[test]
+fn a_reader_can_try_a_lock_file_that_a_running_task_has_made_in_its_store() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let _writer = paused(cluster.task(0, "w", &format!("mkdir a.zarr; : > a.zarr/lock; {PAUSE}")));
+    cluster.task(1, "r", "exec 3<> a.zarr/lock; flock -n 3 || true").succeeds();
 }

@@ -127,15 +127,6 @@ fn a_reader_waits_for_the_chunks_of_a_store_that_has_only_a_directory_rule() {
 }
 
 #[test]
-fn a_reader_waits_behind_a_link_to_another_steps_folder_before_the_writer_has_worked_there() {
-    let rules = "files = [{ path = '*.zarr', writer = 'w', readers = ['r'] }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "prepare", "mkdir empty").succeeds();
-    cluster.task(0, "w", "ln -s empty a.zarr").succeeds();
-    known_bug("store-behind-a-ruled-link-gives-zeros", &*look_for(&cluster, "a.zarr/0"), FOUND);
-}
-
-#[test]
 fn a_look_gives_a_stores_reader_no_half_of_a_file_that_is_written_by_a_links_target() {
     let cluster =
         Cluster::start(WEIR, "files = [{ path = '*.ms', writer = 'w', readers = ['r'] }]");
@@ -207,4 +198,45 @@ fn a_directory_does_not_fire_with_the_links_that_a_failed_task_has_made_in_its_d
     let has_fired = cluster.task(1, "r", "ls scan").wait().status.success();
     let answers = Answers { right: false, wrong: true };
     known_bug("directory-fires-on-a-failed-attempts-link", has_fired, answers);
+}
+
+#[test]
+fn a_reader_waits_behind_a_link_above_a_store_or_to_another_steps_folder() {
+    let rules = "files = [{ path = 'cubes/*/*.zarr', writer = 'w', readers = ['r'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "prepare", "mkdir -p cubes/1 empty").succeeds();
+    let link = "ln -s ../../empty cubes/1/a.zarr; mkdir -p 2/a.zarr; ln -s ../2 cubes/2";
+    cluster.task(0, "w", link).succeeds();
+    for chunk in ["cubes/1/a.zarr/0", "cubes/2/a.zarr/0"] {
+        known_bug("store-behind-a-ruled-link-gives-zeros", &*look_for(&cluster, chunk), FOUND);
+    }
+}
+
+#[test]
+fn a_readers_lock_shows_no_half_of_a_directorys_member() {
+    let rules =
+        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let line = format!("mkdir scan; echo half > scan/a; {PAUSE}; echo rest >> scan/a");
+    let _writer = paused(cluster.task(0, "w", &line));
+    let mut reader = cluster.task(1, "r", "exec 3<> scan/a; flock -s 3; cat <&3");
+    let read = poll(Duration::from_secs(60), || Some(reader.try_wait()?.stdout.clone()));
+    let answers = Answers { right: None, wrong: Some("half\n") };
+    known_bug("look-fires-a-directory-on-half-its-members", read.as_deref(), answers);
+}
+
+#[test]
+fn a_waiting_stat_gives_no_size_of_a_draft_whose_folder_is_moved_aside() {
+    let cluster =
+        Cluster::start(WEIR, "files = [{ path = 'raw/*/*.vis', writer = 'w', readers = ['r'] }]");
+    let line = format!(
+        "mkdir -p raw/1; echo a > raw/1/a.vis; {PAUSE}; mv raw/1 old; mkdir raw/1; echo whole > raw/1/a.vis"
+    );
+    let writer = paused(cluster.task(0, "w", &line));
+    let size = python(r#"print(os.stat("raw/1/a.vis").st_size)"#);
+    let mut reader = cluster.task(1, "r", &size);
+    wait_ended_or_waiting(&cluster, &mut reader, "raw/1/a.vis");
+    resumed(writer).succeeds();
+    let answers = Answers { right: "6", wrong: "2" };
+    known_bug("folder-moved-aside-ends-its-readers-wait-with-0", &*answer(reader), answers);
 }

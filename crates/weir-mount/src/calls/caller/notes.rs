@@ -258,23 +258,16 @@ async fn begin_night(call: &Call, place: &Place, id: DirId, dir: &DirInfo) -> Re
     }
 }
 
-/// Tells a folder that a file rule matches, by its name or a link's, that its writer works in it, if another has made it. See
+/// Tells a folder that a file rule matches that its writer works in it, if another has made it. See
 /// [`is_input_folder`](weir_fs::inputs::unfinished::is_input_folder).
 async fn claim_input(call: &Call, place: &Place, id: DirId, dir: &DirInfo) -> Result<()> {
     let pipeline = call.fs.node.pipeline();
-    let is_linked = |step: &str| {
-        let output = call.process().task.output_links.output_around(&pipeline, step, &place.path);
-        output.is_some_and(|(link, _)| link.target == dir.path)
-    };
     let is_news = |own: &Attempt| {
         dir.work.written_at == 0
             && dir.maker.is_none_or(|maker| maker.step != own.step)
-            && match pipeline.file_rule(&dir.path) {
-                Some(rule) => {
-                    !rule.readers.is_empty() && rule.writer.as_ref().is_some_and(|it| own.is_of(it))
-                }
-                None => pipeline.dir_rule(&dir.path).is_none() && call.is_step(is_linked),
-            }
+            && pipeline.file_rule(&dir.path).is_some_and(|rule| {
+                !rule.readers.is_empty() && rule.writer.as_ref().is_some_and(|it| own.is_of(it))
+            })
     };
     // Where a directory rule goes by the date, this must not move it to another night.
     let at = dir.worked_at().max(1);

@@ -40,7 +40,7 @@ pub(crate) fn must_ask(call: &Call, path: &Name, link: &Symlink) -> bool {
     let pipeline = call.fs.node.pipeline();
     let may_matter = |step: &str| {
         let mut readers = pipeline.readers_of(step).chain([step]);
-        readers.any(|reader| pipeline.may_link_to_input(reader, path))
+        readers.any(|reader| pipeline.linked_input(reader, path).is_some())
     };
     awaited_maker(call, path, link).is_some() || call.is_step(may_matter)
 }
@@ -63,9 +63,7 @@ async fn note_input(call: &Call, path: &Name) -> Result<()> {
     let Some(step) = task.step.as_deref() else { return Ok(()) };
     let is_unnoted = async {
         let Some(link) = InputLink::at(call, step, path).await else { return false };
-        let is_input = link.is_input(call).await;
-        let is_staged = !is_input && node.pipeline().linked_input(step, path).is_some();
-        !is_staged && !task.input_links.note(&link) && is_input
+        link.is_input(call).await && !task.input_links.note(&link)
     };
     if !call.wait(path, Awaited::Cluster, is_unnoted).await? {
         return Ok(());

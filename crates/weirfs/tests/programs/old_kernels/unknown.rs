@@ -51,23 +51,6 @@ fn an_exception_fails_its_file_though_python_is_hidden() {
 }
 
 #[test]
-fn a_hidden_pools_last_file_goes_by_its_owners_end() {
-    let cluster = crate::cluster(PIPELINE).start();
-    let pool = python(
-        r#"import multiprocessing, concurrent.futures as futures
-def job(n):
-    with open(f"{n}.close", "w") as out: out.write("half"); out.write(str(1 // n))
-with futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool: done = pool.submit(job, int(sys.argv[1]))
-done.result()"#,
-    );
-    let mut parent = cluster.shell(0, &format!("{pool} 0 2>&1 & exec cat"));
-    parent.wait_for_output("ZeroDivisionError");
-    cluster.task(1, "look", "cat 0.close").fails_with(EIO);
-    cluster.shell(0, &format!("{pool} 1")).succeeds();
-    assert_eq!(cluster.task(1, "look", "cat 1.close").succeeds(), "half1");
-}
-
-#[test]
 fn a_closed_file_commits_after_its_flag_though_a_shell_reaps_its_writer() {
     let cluster = crate::cluster(PIPELINE).start();
     cluster.task(0, "w", "echo sky > staged").succeeds();
