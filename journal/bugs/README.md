@@ -653,7 +653,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [hung-archive-hangs-apply-and-up](hung-archive-hangs-apply-and-up.md) | A hung archive hung `weir apply` and `weir up --pipeline` |  |
 | [just-closed-file-is-lost-by-three-more-routes](just-closed-file-is-lost-by-three-more-routes.md) **(open)** | A file that had just been closed was lost by three more routes |  |
 | [look-commits-half-a-stores-file](look-commits-half-a-stores-file.md) **(open)** | Anybody's look committed half of a store's file | `readers-lock-commits-half-a-stores-file` |
-| [look-fires-a-directory-on-half-its-members](look-fires-a-directory-on-half-its-members.md) | Anybody's look fired a directory on half of its members |  |
+| [look-fires-a-directory-on-half-its-members](look-fires-a-directory-on-half-its-members.md) **(open)** | Anybody's look fired a directory on half of its members |  |
 | [prepared-folder-is-never-a-match](prepared-folder-is-never-a-match.md) | A folder that the step's setup task had made was no match |  |
 | [failed-tasks-link-uses-up-attempts](failed-tasks-link-uses-up-attempts.md) | A failed task's link used up its readers' attempts |  |
 | [renamed-store-is-confirmed-without-its-forgotten-chunks](renamed-store-is-confirmed-without-its-forgotten-chunks.md) | A renamed store was confirmed without its forgotten chunks |  |

@@ -18,8 +18,9 @@ Both tests now work and sleep on their way out.
 
 **Its cost.** A hidden Python's last file commits 10 s later, or when it has done computing.
 
-**Third fix.** Independent testing of the clients found that a pool's worker exits 0 after its job's exception, which committed the half (`hidden-pools-exception-commits-half`). If a hidden worker ends during the hold, that now passes to its pool's owner.
-So each worker's last file commits up to 10 s later, and fails if the owner does meanwhile. `programs old_kernels::unknown::a_hidden_pools_last_file_goes_by_its_owners_end` shows it.
+**Pools.** Independent testing of the clients found that a pool's worker exits 0 after its job's exception, which commits the half (`hidden-pools-exception-commits-half`). The hold was made to pass to the pool's owner when the worker ended.
+That was undone, since a good file then did not commit for as long as the owner computed, and failed if that was stopped (`hidden-pools-file-waits-while-its-owner-computes`).
+So it is open. It has no marked test, since it shows only under Yama, and those run on the host.
 
 **What is left.** A hidden Python that opens another file in the mount on its way out, or is asleep 10 s after its exception, still commits half a file.
 To hold each file until its process ends would be exact. But under Yama a notebook, or a writer that runs all night, would then commit nothing, and its readers would hang.

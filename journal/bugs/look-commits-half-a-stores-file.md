@@ -22,13 +22,14 @@ Under a rule that takes every name, a file that is kept under a lock counts as s
 **Its cost.** One more entry in the log for each early commit in a store, a flag of level 12, and a request to the root group for each of the reader's opens of that file. The reader's `ln` or `mv` of it gets `EIO` while the task runs.
 
 **Third fix.** Independent testing found two more routes (`store-still-gives-half-or-zeros-by-other-routes`). A second task's append started a version that did not know of the first task. And a file's home did not know that a link makes its folder a store.
-An edit of an early version now keeps the number of the first task that has yet to succeed, and the reader waits for that one too. A writer's task [remembers the links](store-behind-a-ruled-link-gives-zeros.md) that it follows to a store.
+An edit of an early version now keeps the number of the first task that has yet to succeed, and the reader waits for that one too. A writer's task remembers the first 4,096 links that it follows to a store.
 
-**Its cost.** A field of level 12, and up to two requests to the root group for each edit of such a file.
+**Its cost.** A field of level 12, and up to two requests to the root group for each edit of such a file. The kernel asks for such a link at each of the writer's walks.
 
 **Fourth fix.** A reader's shared lock through a read-write handle still committed the half (`read-write-lock-shows-half-a-stores-file`, from independent testing of the clients). A lock takes an unfinished file with no rule for a lock file,
-and has the log forget its task. The reader now waits for that task before it locks, as its read-only `open` would, even if the call asks not to wait. `firing stores::a_readers_lock_through_a_read_write_handle_waits_for_the_task_that_writes_a_stores_file` shows it.
-Such a lock by another step, or under a rule that takes every name, still does so, since steps share lock files there.
+and has the log forget its task. The reader now waits for that task before it locks, as its read-only `open` would. `firing stores::a_readers_lock_through_a_read_write_handle_waits_for_the_task_that_writes_a_stores_file` shows it.
+At first a call that asks not to wait did so too, which blocked a try at an empty lock file. A call that may wait still waits for the task that made such a file.
+So the half still shows after a lock that does not wait, is another step's, is behind a link or is under a rule that takes every name (`lock-shows-half-by-two-more-routes`). Steps share lock files in those ways.
 
 **Open.** A task that writes by the link's target and never follows the link does not know of the store, as `open firing` shows. To note every early commit would take the fast paths from all files with no rule.
 And a version knows only its first and its last unfinished task, so one between them is not awaited. A list of all would cost a request for each at every edit of a file that thousands of tasks share.

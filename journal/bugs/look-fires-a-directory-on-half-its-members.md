@@ -13,4 +13,9 @@ To withhold the commit was turned down, since a look would then wait for a task 
 **Cost.** One more entry in the log for each such commit, and a request to the root group for each of the reader's opens of that file.
 A reader that a writing task starts and waits for cannot read that task's members, unless they have `commit = "close"` or are kept under a lock.
 
-**Test.** `firing members::a_member_that_a_look_has_committed_reaches_its_reader_only_with_its_tasks_success`.
+**After the fix.** Independent testing found that a third step's log in the directory then held its reader. So only the files of the rule's `writer` are noted.
+
+**Open.** Any other step's member can still be read as half, as can any under a rule with no `writer`. So can one that the reader locks through a read-write handle (`lock-shows-half-by-two-more-routes`), which `open firing` shows.
+To wait there would hold a reader that shares a database with a running writer, so it was not built.
+
+**Test.** `firing members::a_third_steps_log_that_a_look_has_committed_holds_no_reader_of_its_directory` and `firing members::a_member_that_a_look_has_committed_reaches_its_reader_only_with_its_tasks_success`.

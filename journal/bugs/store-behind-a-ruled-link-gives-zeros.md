@@ -11,12 +11,11 @@ Waiting in `readlink` for the whole writer step was turned down, since a reader 
 
 **Cost.** The kernel asks for such a link at each walk. A listing behind it, or a look for a name that never comes, lasts until the writer step ends, as it does in a folder that was moved there.
 
-**Second fix.** A link above a store, and one to a folder that another step had made for the writer, still gave zeros. A reader's task now also remembers links above its inputs, and judges each store below as if it had a link of its own.
-The writer's tasks remember the same links, and tell such a folder when they first write in it, as under a rule that takes every name.
+**What failed.** A reader's task was made to remember links above its inputs too, and the writer's to tell another step's folder when it first wrote there through a link. Independent testing found that both hung plain readers, so they were undone.
+No directory rule fires behind a link, so a whole scan's listing waited for the whole step (`link-above-a-fired-scan-hangs-its-listing`). And a `__pycache__` made a staged folder an input (`side-file-makes-a-staged-folder-an-input`).
 
-**Its cost.** The kernel asks at each walk for any link above a ruled file, for that rule's readers and its writer. Past 4,096 links in one task, those above a store and those of a writer are not remembered.
-
-**Open.** Until the writer step has written through the link, another step's folder gives zeros, as `open firing` shows. Nothing tells it from a staged one, where the wait was tried and hung plain jobs.
+**Open.** A link above the store, and one to a folder that another step made for the writer to fill, still give zeros. `open firing` shows both.
+Behind a link above them, a store or a ruled file that has yet to come is missing too (`store-to-come-behind-a-link-is-missing`).
 A store with only a directory rule [has no such waits](store-still-gives-zeros-by-two-routes.md), behind a link or not.
 
-**Test.** In `firing stores`: `a_reader_waits_for_the_chunks_of_a_store_behind_a_link` and `a_reader_waits_behind_a_link_above_a_store_or_to_a_folder_that_its_writer_has_worked_in`.
+**Test.** In `firing stores`: `a_reader_waits_for_the_chunks_of_a_store_behind_a_link` and `a_link_above_a_scan_or_a_side_file_in_a_staged_folder_holds_no_reader`.
