@@ -33,7 +33,7 @@ Independent testing found that the loss of a worker's log under `tee` then ran f
 
 Nor was any pipeline's file seen after an `ls -l` of it, since `/proc` then [calls it deleted](open-file-is-said-to-be-deleted.md). That ending is now dropped, and the first of those tests has such a look.
 
-**Still open.** A pipeline's file is not seen if it has yet to be opened, or is opened with `>>` and not yet written, since no version of it grows then. Past the limit, its guard keeps only what the last program has flushed: `large-piped-input-is-still-freed-at-once`.
+**Still open.** A pipeline's file is not seen if it has yet to be opened, or is opened with `>>` and not yet written, since no version of it grows then. A hold would have to follow the catalog for that, and there was no time to build one. Past the limit, its guard keeps only what the last program has flushed: `large-piped-input-is-still-freed-at-once`.
 A task that also writes any other file frees its inputs with no guard, since its standard output is then taken for a log. To guard that too would stop the restart of every killed job whose log is in the mount.
 A rule that names the file's `writer` avoids it. `open steps::a_killed_loop_keeps_the_rows_of_tasks_that_also_wrote_another_file` marks this.
 
