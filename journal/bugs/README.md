@@ -840,13 +840,14 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [power-cut-after-a-freeing-takes-both](power-cut-after-a-freeing-takes-both.md) **(open)** | A crash of every node just after a freeing takes both input and output |  |
 | [printing-workers-lost-rows-end-in-success](printing-workers-lost-rows-end-in-success.md) **(open)** | Workers gave 0 though the rows that their attempts printed were lost |  |
 | [look-frees-the-input-of-half-an-output](look-frees-the-input-of-half-an-output.md) **(open)** | A commit that its task had not asked for freed that task's inputs | `peers-end-frees-a-running-tasks-input`, `failed-task-of-a-loop-frees-its-input`, `dash-frees-the-input-of-a-failed-task` |
-| [moved-ticket-frees-a-failed-attempts-input](moved-ticket-frees-a-failed-attempts-input.md) **(open)** | A flag that a task moved into place freed inputs whatever became of that task | `moved-ticket-frees-what-a-short-image-left-out` |
+| [moved-ticket-frees-a-failed-attempts-input](moved-ticket-frees-a-failed-attempts-input.md) **(open)** | A flag that a task moved into place freed inputs whatever became of that task | `moved-ticket-frees-what-a-short-image-left-out`, `moved-ticket-still-frees-a-failed-tasks-input` |
 | [own-growing-input-is-freed-with-its-unread-tail](own-growing-input-is-freed-with-its-unread-tail.md) | A task's own input was freed with the rows that it added later |  |
 | [files-made-during-a-folders-rename-are-freed-by-an-old-output](files-made-during-a-folders-rename-are-freed-by-an-old-output.md) | An older output freed what a folder's rename had not dated | `restored-input-in-a-moved-folder-is-freed-by-an-old-output` |
 | [retry-of-a-lost-task-destroys-outputs-of-freed-inputs](retry-of-a-lost-task-destroys-outputs-of-freed-inputs.md) **(open)** | A retry removed the outputs whose inputs had been freed | `requeued-task-destroys-the-output-of-its-freed-input` |
 | [moved-freed-name-destroys-a-committed-file](moved-freed-name-destroys-a-committed-file.md) | A freed name that was renamed over a file destroyed it |  |
 | [accepted-flag-reruns-its-match-and-wipes-the-output](accepted-flag-reruns-its-match-and-wipes-the-output.md) **(open)** | A flag that is mended under its attempt is run again |  |
 | [touch-of-a-growing-output-frees-the-touchers-inputs](touch-of-a-growing-output-frees-the-touchers-inputs.md) **(open)** | A task that only touched a growing output freed what it had looked at |  |
+| [quick-consumer-leaves-an-until-input-for-ever](quick-consumer-leaves-an-until-input-for-ever.md) **(open)** | An output that is removed at once leaves its input for good |  |
 | [closed-output-frees-a-stream-that-is-read-later](closed-output-frees-a-stream-that-is-read-later.md) | A closed output freed a stream that its task read to the end later |  |
 | [reader-gives-up-on-holders-that-have-yet-to-join](reader-gives-up-on-holders-that-have-yet-to-join.md) | After a slow start, a reader gave up on holders that had yet to join |  |
 | [remade-directory-fires-short-after-a-move](remade-directory-fires-short-after-a-move.md) | A remade directory fired short after a move |  |
