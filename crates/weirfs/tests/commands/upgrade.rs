@@ -98,6 +98,11 @@ fn a_cluster_stored_in_format_11_comes_back_whole() {
 }
 
 #[test]
+fn a_cluster_stored_in_format_12_comes_back_whole() {
+    comes_back_whole(12);
+}
+
+#[test]
 fn a_folder_from_an_earlier_format_is_no_older_than_its_last_name() {
     let cluster = stored("format-7");
     cluster.restart();
