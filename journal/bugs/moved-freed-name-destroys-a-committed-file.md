@@ -6,7 +6,7 @@
 
 **Cause.** A rename took a freed file for as safe as the one that it replaced.
 
-**Fix.** That rename gives `ENODATA`, unless the target has no committed bytes.
+**Fix.** That rename gives `ENODATA`, unless the target has no committed bytes, or has been saved. At first a saved target was refused too, which broke three tests in `saving parked`: a freed name must be able to return to its saved path.
 
 **Test.** `keeping until::a_freed_name_is_not_renamed_over_a_file_that_has_bytes`, which failed without the fix.
 

@@ -38,9 +38,10 @@ pub(crate) async fn rename(
     }
     let other = replaced.as_ref().filter(|it| it.inode != entry.inode);
     // On a disk it would bring its bytes along, and those that it replaces may be their only copy.
-    let has_bytes = |it: &Generation| matches!(it.state, State::Committed(sum) if sum.bytes > 0);
+    let has_unsaved_bytes =
+        |it: &Generation| !it.saved && matches!(it.state, State::Committed(sum) if sum.bytes > 0);
     if entry.file().is_some_and(|it| matches!(it.current.state, State::Freed(_)))
-        && other.is_some_and(|it| it.generations().any(has_bytes))
+        && other.is_some_and(|it| it.generations().any(has_unsaved_bytes))
     {
         return Err(Why::Freed.at(&from.path));
     }
