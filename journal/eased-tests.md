@@ -74,6 +74,22 @@ The simulator's check changed three times with the last fixes, and marked tests 
 | `an_ordinary_user_takes_files_and_they_are_freed` | It [could starve itself](failures-under-load.md#a-shelfs-test-that-could-not-go-on), and now ends its session once it has tried every name. **It is slightly less strict:** a later session may give the file |
 | `the_stores_are_the_parents_to_check` | It demanded the half-made mapping, and now marks that as [a bug](bugs/killed-mapping-writer-commits.md) |
 
+These changed with the fixes that followed. A model that had written none of them found the first five less strict.
+
+| Test or check | Change |
+|---|---|
+| The planted bug "a short firing's image frees what it lacks" | **It is less strict:** it now removes two guards, so it does not show that the loss of one alone is caught |
+| `promises/loss_lies.py` | **It is less strict:** it plants its lie about a freed input among fewer outputs, those that are not already wrong |
+| `a_match_whose_printed_row_is_lost_with_its_node_is_run_again`, which was marked | **It is less strict:** it opens its file before the worker starts, where the pipeline used to open it |
+| `a_task_keeps_its_inputs_until_it_has_written_a_file_that_was_busy` | **It is less strict:** its careless task overwrites the file where it appended, since [that append now fails the task](bugs/busy-output-frees-its-input.md). A new test demands that failure |
+| `a_line_refuses_to_run_without_what_the_task_read_from_a_pipe` | **It is less strict** about an unread here-string: it demanded that the line runs, and now that [it refuses](bugs/retries-line-drops-an-unread-standard-input.md). A loop's unread list is the case that must still run |
+| The planted bugs "a short firing is undone by a rename", "a success from before a reset counts" and `wait-passes-folder-being-written` | They follow code that has changed or moved |
+| `a_new_cluster_makes_nothing_below_a_mount_point_that_the_host_lists` | Its overflow is a folder below the mount point, where it was the mount point itself |
+| `so_does_one_whose_side_file_a_task_of_its_own_step_replaces` | It has a second case, which overwrites the file |
+| `so_does_a_cut_of_a_backups_file_to_its_own_size`, which was marked | `so_does_an_edit_of_a_backups_file_or_a_link_to_it` has its case and three more |
+| The marked tests of a small hole, a lost task's link, a second writer in a store, a linked handle and a socket's late input | Those cases were fixed, and each bug's marked test now shows what is left of it |
+| The other marked tests whose cases were fixed | They moved to their subjects' programs, and demand the right answer |
+
 ## Marked tests
 
 `known_bug` took a closure and passed on any panic in it, a time-out included. `racing_bug` passed whatever happened.

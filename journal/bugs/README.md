@@ -596,7 +596,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [cached-size-is-false-beside-the-library](cached-size-is-false-beside-the-library.md) **(open)** | With the library, a cached size was above 2^61 |  |
 | [capio-reader-takes-a-late-scan-for-empty](capio-reader-takes-a-late-scan-for-empty.md) **(open)** | Under a CAPIO-CL wildcard, a late scan passes for an empty one |  |
 | [capio-shorter-pattern-wins](capio-shorter-pattern-wins.md) | The shorter CAPIO-CL pattern wins |  |
-| [chmod-after-a-restore-destroys-a-newer-result](chmod-after-a-restore-destroys-a-newer-result.md) **(open)** | After a restore from a backup, a `chmod` destroyed a newer saved result |  |
+| [chmod-after-a-restore-destroys-a-newer-result](chmod-after-a-restore-destroys-a-newer-result.md) **(open)** | After a restore from a backup, a `chmod` destroyed a newer saved result | `idle-chmod-after-a-restore-confirms-a-mixed-store`, `rename-after-a-restore-destroys-a-newer-result`, `sed-after-a-restore-destroys-a-newer-result` |
 | [chmod-makes-last-nights-copy-tonights](chmod-makes-last-nights-copy-tonights.md) | Chmod makes last night's copy tonight's |  |
 | [clean-retry-deletes-what-a-commit-left](clean-retry-deletes-what-a-commit-left.md) | A clean retry deleted the last copy of what a commit had destroyed | `clean-retry-deletes-all-that-is-left`, `clean-retry-loses-a-rotated-file`, `clean-retry-loses-a-file-rotated-by-rename` |
 | [clean-retry-drops-another-tasks-rows](clean-retry-drops-another-tasks-rows.md) | A clean retry dropped another task's SQLite rows | `clean-retry-drops-another-tasks-sqlite-rows` |
@@ -617,7 +617,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [dead-nodes-rmdir-takes-effect-later](dead-nodes-rmdir-takes-effect-later.md) | A dead node's `rmdir` takes effect later |  |
 | [descriptor-in-a-socket-commits-half](descriptor-in-a-socket-commits-half.md) **(open)** | A descriptor that dies in a socket commits half a file |  |
 | [dev-stdin-of-a-sized-stream-gives-eio](dev-stdin-of-a-sized-stream-gives-eio.md) | `/dev/stdin` of a sized stream gives `EIO` |  |
-| [directory-fires-on-a-failed-attempts-link](directory-fires-on-a-failed-attempts-link.md) **(open)** | A directory fired on the link of a task that then failed |  |
+| [directory-fires-on-a-failed-attempts-link](directory-fires-on-a-failed-attempts-link.md) **(open)** | A directory fired on the link of a task that then failed | `failed-tasks-links-in-a-draft-folder-fire-it` |
 | [directory-fires-on-a-provisional-success](directory-fires-on-a-provisional-success.md) **(open)** | A directory fired on a success that was still provisional | `directory-fires-on-a-success-that-is-taken-back`, `last-redirected-chunk-is-left-out`, `job-log-holds-an-exit-directory`, `exit-directory-waits-for-its-own-reader` |
 | [discard-after-accept-blocks-itself](discard-after-accept-blocks-itself.md) | A discard after `weir accept` waited for itself |  |
 | [discard-after-down-skips-its-checks](discard-after-down-skips-its-checks.md) | A discard after a plain stop skipped its checks |  |
@@ -638,7 +638,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [failed-tasks-pipe-counts-as-a-flag](failed-tasks-pipe-counts-as-a-flag.md) | A failed task's FIFO counts as a flag |  |
 | [file-bound-into-a-container-gives-eio](file-bound-into-a-container-gives-eio.md) **(open)** | A file that is bound into a container gives `EIO` |  |
 | [file-mapped-while-empty-commits-after-a-kill](file-mapped-while-empty-commits-after-a-kill.md) | A file that was mapped while empty committed after its writer was killed |  |
-| [finished-match-runs-again-on-freed-input](finished-match-runs-again-on-freed-input.md) **(open)** | A finished match was run again on its freed input, and wiped its output | `reset-under-a-worker-destroys-input-and-output`, `reset-reruns-a-freed-match-and-loses-its-output`, `worker-reruns-a-freed-match-and-destroys-its-output`, `remade-folder-is-run-twice-and-loses-its-image`, `renamed-scan-is-run-again-and-loses-its-image`, `renamed-match-that-was-skipped-is-never-run`, `folder-with-last-nights-freed-name-is-given-up`, `clearing-freed-names-reruns-a-folder`, `folder-is-given-up-for-a-file-that-it-never-reads`, `reset-reruns-a-folder-of-links-and-loses-its-image`, `rewritten-flag-is-given-up`, `dropped-keep-rule-reruns-a-freed-scan`, `flag-remembers-only-its-last-input`, `match-done-by-hand-first-is-run-again`, `narrower-pattern-forgets-freed-inputs`, `refused-repeat-counts-for-a-new-scan`, `renamed-match-is-run-twice` |
+| [finished-match-runs-again-on-freed-input](finished-match-runs-again-on-freed-input.md) **(open)** | A finished match was run again on its freed input, and wiped its output | `reset-under-a-worker-destroys-input-and-output`, `reset-reruns-a-freed-match-and-loses-its-output`, `worker-reruns-a-freed-match-and-destroys-its-output`, `remade-folder-is-run-twice-and-loses-its-image`, `renamed-scan-is-run-again-and-loses-its-image`, `renamed-match-that-was-skipped-is-never-run`, `folder-with-last-nights-freed-name-is-given-up`, `clearing-freed-names-reruns-a-folder`, `folder-is-given-up-for-a-file-that-it-never-reads`, `reset-reruns-a-folder-of-links-and-loses-its-image`, `rewritten-flag-is-given-up`, `dropped-keep-rule-reruns-a-freed-scan`, `flag-remembers-only-its-last-input`, `match-done-by-hand-first-is-run-again`, `narrower-pattern-forgets-freed-inputs`, `refused-repeat-counts-for-a-new-scan`, `renamed-match-is-run-twice`, `spared-file-leaves-no-room-for-its-successor` |
 | [fired-directory-denies-what-can-still-come](fired-directory-denies-what-can-still-come.md) | A fired directory denied names that could still come | `removed-member-is-called-missing`, `fired-directory-denies-a-later-steps-folder`, `look-in-a-fired-scan-waits-for-the-step` |
 | [fired-scan-denies-a-wildcard-folder](fired-scan-denies-a-wildcard-folder.md) | A fired scan denies a folder that a wildcard allows |  |
 | [firing-lands-on-a-renamed-directory](firing-lands-on-a-renamed-directory.md) | A firing landed on a directory that had been renamed |  |
@@ -652,22 +652,23 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [folder-matches-are-freed-before-their-step](folder-matches-are-freed-before-their-step.md) | A step beside the workers freed their folders' files |  |
 | [hung-archive-hangs-apply-and-up](hung-archive-hangs-apply-and-up.md) | A hung archive hung `weir apply` and `weir up --pipeline` |  |
 | [just-closed-file-is-lost-by-three-more-routes](just-closed-file-is-lost-by-three-more-routes.md) **(open)** | A file that had just been closed was lost by three more routes |  |
-| [look-commits-half-a-stores-file](look-commits-half-a-stores-file.md) **(open)** | Anybody's look committed half of a store's file | `readers-lock-commits-half-a-stores-file` |
+| [look-commits-half-a-stores-file](look-commits-half-a-stores-file.md) **(open)** | Anybody's look committed half of a store's file | `readers-lock-commits-half-a-stores-file`, `read-write-lock-shows-half-a-stores-file`, `lock-shows-half-by-two-more-routes` |
 | [look-fires-a-directory-on-half-its-members](look-fires-a-directory-on-half-its-members.md) **(open)** | Anybody's look fired a directory on half of its members |  |
 | [prepared-folder-is-never-a-match](prepared-folder-is-never-a-match.md) | A folder that the step's setup task had made was no match |  |
 | [failed-tasks-link-uses-up-attempts](failed-tasks-link-uses-up-attempts.md) | A failed task's link used up its readers' attempts |  |
 | [renamed-store-is-confirmed-without-its-forgotten-chunks](renamed-store-is-confirmed-without-its-forgotten-chunks.md) | A renamed store was confirmed without its forgotten chunks |  |
 | [reset-of-a-directorys-writer-dates-no-night](reset-of-a-directorys-writer-dates-no-night.md) | Reset of a directory's writer dates no night |  |
 | [restore-drops-an-unsaved-stores-freed-chunks](restore-drops-an-unsaved-stores-freed-chunks.md) | A restore, or a clean retry, took freed chunks out of a store | `clean-retry-guts-a-saved-store` |
-| [restore-removes-a-chunk-that-was-made-again](restore-removes-a-chunk-that-was-made-again.md) | A restore removed a chunk that a failed task had removed and made again |  |
+| [restore-removes-a-chunk-that-was-made-again](restore-removes-a-chunk-that-was-made-again.md) | A restore removed a chunk that a failed task had removed and made again | `restore-removes-a-folder-that-was-made-again` |
+| [restore-misses-a-folder-that-was-moved-aside](restore-misses-a-folder-that-was-moved-aside.md) **(open)** | A restore misses the chunks of a folder that a failed task had moved aside |  |
 | [incomplete-file-in-a-folders-place-has-no-note](incomplete-file-in-a-folders-place-has-no-note.md) | An incomplete file that took a folder's place was saved with no note |  |
 | [swapped-stores-stop-the-saver-for-good](swapped-stores-stop-the-saver-for-good.md) | Swapped stores with a freed chunk and a link stopped the saver for good |  |
 | [restore-guts-a-store-whose-chunks-were-freed](restore-guts-a-store-whose-chunks-were-freed.md) | A restore took freed chunks out of a saved store |  |
-| [retries-line-drops-an-unread-standard-input](retries-line-drops-an-unread-standard-input.md) **(open)** | A retry's line dropped an input that its task had yet to read | `retries-line-drops-a-device-or-descriptor` |
+| [retries-line-drops-an-unread-standard-input](retries-line-drops-an-unread-standard-input.md) **(open)** | A retry's line dropped an input that its task had yet to read | `retries-line-drops-a-device-or-descriptor`, `background-loops-retries-refuse-for-its-list` |
 | [retries-line-names-a-drained-nodes-mount](retries-line-names-a-drained-nodes-mount.md) | A retry's line named a drained node's mount |  |
 | [retries-line-drops-its-callers-pipe](retries-line-drops-its-callers-pipe.md) **(open)** | A retry's line runs without its caller's pipe |  |
 | [salvage-into-the-mount-drops-a-mark](salvage-into-the-mount-drops-a-mark.md) | A salvage into the mount drops a mark |  |
-| [store-behind-a-ruled-link-gives-zeros](store-behind-a-ruled-link-gives-zeros.md) **(open)** | A store whose ruled name is a link gives zeros |  |
+| [store-behind-a-ruled-link-gives-zeros](store-behind-a-ruled-link-gives-zeros.md) **(open)** | A store whose ruled name is a link gives zeros | `link-above-a-fired-scan-hangs-its-listing`, `side-file-makes-a-staged-folder-an-input`, `store-to-come-behind-a-link-is-missing` |
 | [store-under-three-copies-has-two](store-under-three-copies-has-two.md) | A store under `copies = 3` had two |  |
 | [stores-reader-gets-a-restored-chunk](stores-reader-gets-a-restored-chunk.md) | A store's reader got a chunk that was restored for a retry |  |
 | [stores-subfolder-is-listed-short](stores-subfolder-is-listed-short.md) | A store's subfolder was listed short |  |
@@ -682,7 +683,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [handle-misses-its-tasks-change](handle-misses-its-tasks-change.md) **(open)** | A descriptor did not show its own task's append | `handle-misses-its-tasks-redirected-output`, `path-descriptor-gives-an-old-size`, `inherited-read-write-handle-misses-its-tasks-write` |
 | [handle-misses-its-tasks-write-after-a-close](handle-misses-its-tasks-write-after-a-close.md) | A handle on a removed file can miss its task's write |  |
 | [hard-link-escapes-a-lock-or-a-twin](hard-link-escapes-a-lock-or-a-twin.md) | A hard link gave a lock two holders, or did not know of another link | `hard-link-gives-a-lock-two-holders`, `racing-links-do-not-know-each-other`, `remote-removal-lets-a-hard-link-escape-a-lock` |
-| [hidden-python-is-taken-for-harmless](hidden-python-is-taken-for-harmless.md) **(open)** | A Python that Yama hid was taken for a harmless one | `hidden-pythons-exception-commits-half`, `tarfile-packs-a-short-file-on-6.1` |
+| [hidden-python-is-taken-for-harmless](hidden-python-is-taken-for-harmless.md) **(open)** | A Python that Yama hid was taken for a harmless one | `hidden-pythons-exception-commits-half`, `tarfile-packs-a-short-file-on-6.1`, `hidden-pools-exception-commits-half`, `hidden-pools-file-waits-while-its-owner-computes` |
 | [homes-old-record-outranks-later-syncs](homes-old-record-outranks-later-syncs.md) | A home's old record on disk outranked bytes that were synced later | `stale-remains-outrank-later-synced-bytes` |
 | [hung-disk-hangs-a-nodes-first-task](hung-disk-hangs-a-nodes-first-task.md) **(open)** | A hung disk hangs a node's first task |  |
 | [killed-servers-child-keeps-its-lock](killed-servers-child-keeps-its-lock.md) | **Open.** A server that is killed as it starts can turn its successor away |  |
@@ -754,10 +755,10 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [refused-thread-aborts-a-server](refused-thread-aborts-a-server.md) | Servers aborted when tasks used up their user's limit on processes | `process-limit-aborts-servers` |
 | [relative-path-in-a-bind-mount-starts-at-the-top](relative-path-in-a-bind-mount-starts-at-the-top.md) | `weir accept .` in a bind mount accepted every failed file | `accept-in-a-bind-mount-accepts-everything` |
 | [removed-output-frees-its-input](removed-output-frees-its-input.md) | The removal of an uncommitted output freed its input |  |
-| [removed-store-leaves-a-mixed-copy](removed-store-leaves-a-mixed-copy.md) **(open)** | A removed store leaves a mixed copy |  |
+| [removed-store-leaves-a-mixed-copy](removed-store-leaves-a-mixed-copy.md) **(open)** | A removed store leaves a mixed copy | `store-removed-beside-a-live-remover-keeps-its-chunk` |
 | [rename-drops-the-third-copy](rename-drops-the-third-copy.md) | A rename to another commit rule dropped a file's third copy |  |
 | [rename-onto-a-hard-link-drops-a-name](rename-onto-a-hard-link-drops-a-name.md) | A rename onto a hard link drops a name |  |
-| [renamed-hole-meets-a-bytes-rule](renamed-hole-meets-a-bytes-rule.md) **(open)** | A renamed hole meets a `bytes` rule |  |
+| [renamed-hole-meets-a-bytes-rule](renamed-hole-meets-a-bytes-rule.md) **(open)** | A renamed hole meets a `bytes` rule | `short-hole-stops-a-stream` |
 | [repeats-new-folder-never-fires](repeats-new-folder-never-fires.md) **(open)** | A repeat's new folder never fires |  |
 | [requeued-job-cannot-start-its-cluster](requeued-job-cannot-start-its-cluster.md) | A requeued job cannot start its cluster |  |
 | [restart-beside-a-dead-disk-stops-cluster](restart-beside-a-dead-disk-stops-cluster.md) | A restart beside a dead disk stops the cluster |  |
@@ -807,7 +808,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [wait-passes-a-late-half-filled-folder](wait-passes-a-late-half-filled-folder.md) | `weir wait` passed a folder that was still being filled |  |
 | [wait-saved-passes-a-file-that-was-just-closed](wait-saved-passes-a-file-that-was-just-closed.md) | `weir wait --saved` passed over a file that had just been closed |  |
 | [wait-saved-passes-half-of-a-ruled-store](wait-saved-passes-half-of-a-ruled-store.md) | `weir wait --saved` passed half of a store that had fired |  |
-| [wait-saved-takes-a-copy-of-what-never-came](wait-saved-takes-a-copy-of-what-never-came.md) | `weir wait --saved` takes last night's copy of a result that never came | `wait-saved-ignores-a-directorys-writer` |
+| [wait-saved-takes-a-copy-of-what-never-came](wait-saved-takes-a-copy-of-what-never-came.md) | `weir wait --saved` takes last night's copy of a result that never came | `wait-saved-ignores-a-directorys-writer`, `upgrade-hangs-a-wait-for-a-deleted-result` |
 | [wait-saved-takes-last-nights-copy](wait-saved-takes-last-nights-copy.md) | `weir wait --saved` took last night's copy | `wait-saved-passes-a-failed-remake`, `wait-saved-takes-last-nights-copy-beside-idle-workers`, `wait-saved-takes-last-nights-image-under-workers` |
 | [warning-signal-kills-a-worker](warning-signal-kills-a-worker.md) | A scheduler's warning killed workers | `parsl-3674-warning-signal-kills-workers`, `warning-signal-kills-a-workers-attempts` |
 | [weir-rm-takes-dots](weir-rm-takes-dots.md) | `weir rm -r .*` removed the folder above | `weir-rm-of-dot-names-removes-the-night` |
@@ -817,6 +818,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [removed-working-folder-gives-a-reader-enoent-and-0](removed-working-folder-gives-a-reader-enoent-and-0.md) **(open)** | A reader in a removed folder got `ENOENT`, and status 0 |  |
 | [restored-file-stays-deleted-on-a-readers-node](restored-file-stays-deleted-on-a-readers-node.md) | A restored file stayed deleted on a reader's node |  |
 | [waiting-stat-gives-the-size-of-a-folder-set-aside](waiting-stat-gives-the-size-of-a-folder-set-aside.md) **(open)** | A waiting `stat` gives the size of a draft whose folder was moved aside |  |
+| [read-write-reader-keeps-a-draft-set-aside](read-write-reader-keeps-a-draft-set-aside.md) **(open)** | A reader with a read-write handle keeps a draft that was set aside |  |
 | [write-after-link-and-unlink-is-lost](write-after-link-and-unlink-is-lost.md) **(open)** | A synced write after `link` and `unlink` was in no file |  |
 | [write-back-undoes-a-set-time](write-back-undoes-a-set-time.md) | A mapping's write-back undid a time that had been set |  |
 | [writer-takes-a-confirmed-copy-along](writer-takes-a-confirmed-copy-along.md) | A task's removal deleted a confirmed copy from the archive | `removing-a-store-deletes-its-saved-files`, `moving-a-file-away-and-back-deletes-its-saved-copy` |
@@ -837,13 +839,13 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [last-nights-killed-file-holds-tonights-scan](last-nights-killed-file-holds-tonights-scan.md) | Last night's killed file held tonight's scan |  |
 | [moved-growing-file-has-no-size](moved-growing-file-has-no-size.md) | A growing file had no size for 5 s after its move to another shard |  |
 | [moved-link-is-run-twice](moved-link-is-run-twice.md) | A link that had succeeded was run again under its new name |  |
-| [power-cut-after-a-freeing-takes-both](power-cut-after-a-freeing-takes-both.md) **(open)** | A crash of every node just after a freeing takes both input and output |  |
-| [printing-workers-lost-rows-end-in-success](printing-workers-lost-rows-end-in-success.md) **(open)** | Workers gave 0 though the rows that their attempts printed were lost |  |
-| [look-frees-the-input-of-half-an-output](look-frees-the-input-of-half-an-output.md) **(open)** | A commit that its task had not asked for freed that task's inputs | `peers-end-frees-a-running-tasks-input`, `failed-task-of-a-loop-frees-its-input`, `dash-frees-the-input-of-a-failed-task` |
+| [power-cut-after-a-freeing-takes-both](power-cut-after-a-freeing-takes-both.md) **(open)** | A crash of every node just after a freeing takes both input and output | `crash-takes-a-printed-output-and-its-freed-input`, `power-cut-takes-a-redirected-output-and-its-input` |
+| [printing-workers-lost-rows-end-in-success](printing-workers-lost-rows-end-in-success.md) **(open)** | Workers gave 0 though the rows that their attempts printed were lost | `teed-log-repeats-a-workers-finished-matches` |
+| [look-frees-the-input-of-half-an-output](look-frees-the-input-of-half-an-output.md) **(open)** | A commit that its task had not asked for freed that task's inputs | `peers-end-frees-a-running-tasks-input`, `failed-task-of-a-loop-frees-its-input`, `dash-frees-the-input-of-a-failed-task`, `all-night-task-frees-nothing-until-its-end`, `consumed-output-never-frees-its-input` |
 | [moved-ticket-frees-a-failed-attempts-input](moved-ticket-frees-a-failed-attempts-input.md) **(open)** | A flag that a task moved into place freed inputs whatever became of that task | `moved-ticket-frees-what-a-short-image-left-out`, `moved-ticket-still-frees-a-failed-tasks-input` |
 | [own-growing-input-is-freed-with-its-unread-tail](own-growing-input-is-freed-with-its-unread-tail.md) | A task's own input was freed with the rows that it added later |  |
 | [files-made-during-a-folders-rename-are-freed-by-an-old-output](files-made-during-a-folders-rename-are-freed-by-an-old-output.md) | An older output freed what a folder's rename had not dated | `restored-input-in-a-moved-folder-is-freed-by-an-old-output` |
-| [retry-of-a-lost-task-destroys-outputs-of-freed-inputs](retry-of-a-lost-task-destroys-outputs-of-freed-inputs.md) **(open)** | A retry removed the outputs whose inputs had been freed | `requeued-task-destroys-the-output-of-its-freed-input` |
+| [retry-of-a-lost-task-destroys-outputs-of-freed-inputs](retry-of-a-lost-task-destroys-outputs-of-freed-inputs.md) **(open)** | A retry removed the outputs whose inputs had been freed | `requeued-task-destroys-the-output-of-its-freed-input`, `repeats-rm-makes-no-room` |
 | [moved-freed-name-destroys-a-committed-file](moved-freed-name-destroys-a-committed-file.md) | A freed name that was renamed over a file destroyed it |  |
 | [accepted-flag-reruns-its-match-and-wipes-the-output](accepted-flag-reruns-its-match-and-wipes-the-output.md) **(open)** | A flag that is mended under its attempt is run again |  |
 | [touch-of-a-growing-output-frees-the-touchers-inputs](touch-of-a-growing-output-frees-the-touchers-inputs.md) **(open)** | A task that only touched a growing output freed what it had looked at |  |

@@ -10,4 +10,4 @@
 
 **Test.** `keeping until::a_freed_name_is_not_renamed_over_a_file_that_has_bytes`, which failed without the fix.
 
-**Cost.** A script that rotates such names must remove the target first.
+**Cost.** A script that rotates such names must remove an unsaved target first.

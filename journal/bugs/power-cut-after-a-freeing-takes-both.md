@@ -7,7 +7,7 @@
 **Cause.** A freeing drops the input's copies on disk at once, and an output goes to disk only after a minute.
 
 **Fix.** The task's node asks the inputs' holders whether any is on a disk, and one in the overflow is. If so, the outputs are put on disk as by `fsync`. Under `until` that is the awaited file, before its commit or its rename into place.
-Under `"until-read"` it is each of the task's files, before the success that frees the inputs is logged. Independent testing of the fix found that this missed the files that its shell had opened, which now count if the success waits for them.
+Under `"until-read"` it is each of the task's files, before the success that frees the inputs is logged. Independent testing of the fix found that this missed the files that its shell had opened, which now count if the success waits for them (`crash-takes-a-printed-output-and-its-freed-input`, `power-cut-takes-a-redirected-output-and-its-input`).
 
 A first try was undone because nights that must leave the disks alone wrote 55 and 223 MB there. It took a holder that was slow, or had just freed its copy, for one with a disk. Now only a holder's yes counts, or 10 s of silence from all of them.
 That may have been a wrong guess: on a busy machine, one of those tests also fails in a less optimized build without any fix. Both pass with the fix in the build that the whole suite uses.
