@@ -25,14 +25,24 @@ fn a_lasting_error_for_one_file_in_the_overflow_reaches_its_reader() {
 
 #[test]
 fn a_new_cluster_makes_nothing_below_a_mount_point_that_the_host_lists() {
+    assert_waits_for_the_disk("disk/below");
+}
+
+#[test]
+fn nor_does_it_if_its_overflow_is_that_mount_point() {
+    assert_waits_for_the_disk("disk");
+}
+
+/// Nothing is made in `disk` until the disk that `/etc/fstab` lists is mounted there.
+fn assert_waits_for_the_disk(overflow: &str) {
     let line = r#"mkdir disk real; echo "none $(pwd -P)/disk nfs nofail" > fstab; mount --bind fstab /etc/fstab
-        $WEIR up --memory 32MiB --spill 0 --overflow disk/below >&2
+        $WEIR up --memory 32MiB --spill 0 --overflow $OVERFLOW >&2
         until [ "$(ls disk)" ] || ($WEIR status || true) | grep 'cannot use the overflow' >&2; do sleep 0.1; done
         ls disk; mount --bind real disk
         until [ "$(ls real)" ]; do sleep 0.1; done; $WEIR down --discard >&2"#;
     let sandbox = weir_testkit::Sandbox::new(weir_testkit::Sandbox::TEST_LIFETIME);
     let mut command = sandbox.command("unshare");
-    command.env_remove("WEIR_CLUSTER");
+    command.env_remove("WEIR_CLUSTER").env("OVERFLOW", overflow);
     command.env("WEIR", std::env::var_os("WEIR_TEST_PROGRAM").unwrap_or(crate::WEIR.into()));
     // Other tests' mounts must not be kept alive in this namespace.
     let start = r#"umount --all --lazy --no-canonicalize --types "$(findmnt -no FSTYPE | grep ^fuse | paste -sd,),fuse" || true"#;

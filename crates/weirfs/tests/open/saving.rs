@@ -39,3 +39,22 @@ fn a_whole_store_is_confirmed_after_a_restart_under_its_idle_maker() {
     let wait = cluster.weir(&["wait", "--saved"]);
     known_error("killed-programs-half-store-is-confirmed", &wait, "a.z: the process that");
 }
+
+#[test]
+fn a_restore_gives_no_0_without_the_chunks_of_a_folder_that_was_moved_aside() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = '*.zarr', save_to = 'results' }]");
+    cluster.task(0, "w", "mkdir -p a.zarr/arr; echo old | tee a.zarr/{index,arr/0}").succeeds();
+    cluster.weir(&["wait", "--saved", "a.zarr"]).succeeds();
+    let edit = "mv a.zarr/arr old; mkdir a.zarr/arr; echo new | tee a.zarr/{index,arr/0}; exit 1";
+    cluster.task(1, "edit", edit).fails();
+    let is_restored = cluster.weir(&["salvage", "--restore", "a.zarr"]).status.success();
+    // A refusal would be right too.
+    let is_right = !is_restored || {
+        let look = "cat a.zarr/index; find a.zarr -name 0 -exec cat {} +";
+        let found = answer(cluster.task(2, "look", look));
+        assert!(["old", "old old"].contains(&&found[..]), "the store has {found}");
+        found == "old old"
+    };
+    let answers = Answers { right: true, wrong: false };
+    known_bug("restore-misses-a-folder-that-was-moved-aside", is_right, answers);
+}

@@ -228,3 +228,28 @@ fn a_pipelines_scratch_file_keeps_no_input() {
     let answers = Answers { right: true, wrong: false };
     known_bug("killed-loops-rows-are-lost", is_freed(&cluster, "raw1"), answers);
 }
+
+#[test]
+fn a_lost_log_repeats_no_finished_match_that_printed_nothing() {
+    let rules = "files = [{ path = 'raw/*', writer = 'w', readers = ['r'], keep = 'until-read' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "mkdir raw; for n in 1 2 3; do echo $n > raw/$n; done").succeeds();
+    let work = |node| {
+        let export = "sh -c 'cat $0 >> $SCRATCH/archive' {}";
+        format!("$WEIR work --node {} --step r --each 'raw/*' -- {export}", cluster.name(node))
+    };
+    // The log is open before any attempt starts.
+    let first = format!("until [ -e $SCRATCH/opened ]; do sleep 0.02; done; {} 2>&1", work(2));
+    let last = "exec > log; touch $SCRATCH/opened; exec sed 's/^/worker: /'";
+    let _lost = cluster.shell(2, &format!("{{ {first}; }} | {{ {last}; }}"));
+    wait_until("their successes", || {
+        cluster.weir(&["status"]).stdout.contains("\nr ") && step(&cluster, "r").1 == 3
+    });
+    cluster.kill(2);
+    cluster.wait_state(0, "log", "failed");
+    end_step(&cluster, "w");
+    cluster.shell(1, &work(1)).succeeds();
+    let exported = answer(script(&cluster, "sort $SCRATCH/archive"));
+    let answers = Answers { right: "1 2 3", wrong: "1 1 2 2 3 3" };
+    known_bug("printing-workers-lost-rows-end-in-success", &exported[..], answers);
+}
