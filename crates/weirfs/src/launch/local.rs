@@ -117,7 +117,7 @@ impl Process {
         Ok(())
     }
 
-    async fn ended(&self) {
+    pub async fn ended(&self) {
         while poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&Timespec::default())) != Ok(1)
         {
             sleep(Duration::from_millis(5)).await;

@@ -27,6 +27,8 @@ const PERSIST_AFTER: Duration = Duration::from_secs(5);
 const TURN: Duration = Duration::from_secs(1);
 /// How long the servers have to take the news.
 const TELL_WITHIN: Duration = Duration::from_secs(5);
+/// How long a server that has wiped its folder may take to exit.
+const EXIT_WITHIN: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// How seldom Slurm is asked about a job that has outlived a SIGTERM. Every host asks.
 const SLOWEST_ASKING: Duration = Duration::from_secs(10);
@@ -42,6 +44,7 @@ pub(super) struct Stay {
 
 impl Stay {
     pub async fn until_job_ends(mut self) -> Result<()> {
+        let servers = Vec::from_iter(self.nodes.iter().filter_map(local::Process::of));
         let discarded = async {
             while self.nodes.iter().any(|node| node.data_dir.exists()) {
                 sleep(Duration::from_secs(1)).await;
@@ -61,6 +64,8 @@ impl Stay {
                 local::clear_here(cluster, &nodes, false).await?;
             }
         }
+        // A server wipes its folder before it exits, and Slurm does not wait for a process that the agent has left.
+        drop(timeout(EXIT_WITHIN, join_all(servers.iter().map(local::Process::ended))).await);
         clear_up(&self.nodes, remove_link);
         Ok(())
     }
