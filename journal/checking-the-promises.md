@@ -528,6 +528,22 @@ The server that stopped was being starved. It did so in good order, as it does f
 On 185b16f7, beside the whole suite, the outside check ran for ten minutes with seed 380914 and weir's defaults: 23 faults and 84,151 tasks. Only `dirlock` was broken, 51 times. It caught all 126 lies that found a place.
 That run was the first to demand that a synced file is on disk at its commit, with no 30 s of slack. Not every kind of fault fitted in it.
 
+## The check of release 0.11.0
+
+All of these shared 32 cores with builds and other clusters, at loads of 100 to 250.
+
+| Run | Build | Violations |
+|---|---|---|
+| The unattended night, seed 230601, for its hour | c3a21394 | None in 60 faults and 900 images. 871 images were short and marked so, since ingest nodes were lost for good |
+| The outside check with `--held`, seed 230617, for eight minutes | c3a21394 | `dirlock` 46, `consumed` 9 and `stall` 5. Status showed stalled writers on half-full nodes, and [the cause was not traced](leads.md) |
+| The outside check, seed 4100551, for ten minutes | 4ac2bdbf | `dirlock` 34, `crowd` 242 and `stall` 3. The stalls, of 5.2 to 6.6 s, were not traced. All 126 lies were caught |
+| The soak, seed 4100552, with six nodes in racks | 4ac2bdbf | In its first 16 rounds, P8 three times, by [a bug that 0.10.0 has too](bugs/killed-task-fails-a-closed-after-file.md), and P32 three times in one round, by `mkdir`s beside a slowed node |
+
+Neither run of the outside check had time for every kind of fault. The held run missed two lies, which it had planted in an answer that was wrong already. They are now planted only in right ones, and are caught in that record.
+
+Of the six bugs that `scripts/plant-bugs` plants, one patch had been landing in the wrong function, and did not compile. It is mended, and a patch must now fit exactly.
+Four of the simulator's 115 planted bugs had lost their places too, and its script overlooked a failed scenario in a module. Three of the four are caught again. The fourth, `wait-passes-folder-being-written`, and the other 111 were not run.
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.

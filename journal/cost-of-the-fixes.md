@@ -1,7 +1,7 @@
 # What the fixes of 0.11.0 cost beside 0.10.0
 
 0.11.0 gives up [granted creates and rm's early answers](no-early-answers.md), [`--map-memory`](mapping-memory.md), and [the library's rings for `read` and `write` in programs with threads](bugs/dup2-beside-a-write-misplaces-it.md).
-Each attempt of `weir work` also [makes more requests](bugs/finished-match-runs-again-on-freed-input.md). These are the medians of three runs:
+Each attempt of `weir work` also [makes more requests](bugs/finished-match-runs-again-on-freed-input.md). These are the medians of three runs after the first fixes, and [the release](#the-release) was timed again:
 
 | | 0.10.0 | 0.11.0 | Change | Do the ranges overlap? |
 |---|---|---|---|---|
@@ -126,3 +126,35 @@ The method was as in the last section. The folders were removed by `seq 2000 | x
 | Real scans, CPU-s/GB | 264, 230, 243 | 245, 243, 261 |
 | Close to end-of-file, p99, ms | 281, 291, 282 | 258, 178, 228 |
 | Last close to the image, listed, ms | 603, 575, 635 | 315, 405, 585 |
+
+## The release
+
+Beside 0.10.0, small files are made at 53% of the rate, and real scans take 23% more CPU time. Neither pair of ranges overlaps. The medians of a scan's firing and image are 0.04 to 0.45 s later, by the order of reading. Encrypted pairs show no clear change, and the ranges of plain ones overlap.
+
+189ffbe9 and 4ac2bdbf ran in turn, by [the same method](#method). The second run of 4ac2bdbf waited a minute for its host, and is the worst in nearly every row. The figures for pairs at 4 KiB were cut from the output, and workers were not timed.
+
+| | 189ffbe9 (0.10.0) | 4ac2bdbf |
+|---|---|---|
+| Waiting for the host, s | 0.9, 0.5, 11 | 0.7, 63, 4.4 |
+| Small files a second | 2,543, 2,140, 2,368 | **1,400, 975, 1,246** |
+| Through the mount | 2,734, 2,433, 2,649 | **1,414, 1,098, 1,155** |
+| Real scans, CPU-s/GB | 230, 203, 237 | **252, 327, 282** |
+| The staged run's | 24.6, 23.2, 22.9 | 23.7, 23.8, 23.4 |
+| Close to end-of-file, ms: p50 | 119, 110, 110 | **128, 197, 107** |
+| p99 | 231, 235, 310 | 203, 912, 168 |
+| Longest create, ms | 685, 805, 648 | 615, 1,046, 621 |
+| Last close to the firing, ms: listed | 287, 221, 182 | **386, 493, 387** |
+| Sorted | 296, 217, 289 | **383, 659, 512** |
+| Shuffled | 305, 187, 649 | **622, 1,150, 751** |
+| Pool | 382, 435, 570 | 446, 1,050, 509 |
+| Last close to the image, ms: listed | 451, 371, 514 | **690, 774, 594** |
+| Sorted | 564, 497, 591 | **630, 875, 704** |
+| Shuffled | 532, 532, 822 | **779, 1,400, 903** |
+| Pool | 466, 518, 731 | 493, 1,210, 556 |
+| Firing to image, times tmpfs: one thread | 1.72 to 4.18 | 1.99 to 3.48 |
+| Pool | 6.17, 5.06, 10.8 | 3.58, 8.96, 3.08 |
+| Four pairs, encrypted, GB/s: 64 KiB | 3.03, 2.71, 2.42 | 2.92, 2.18, 2.58 |
+| 1 MiB | 2.46, 2.11, 2.17 | 2.99, 2.09, 2.13 |
+| Encrypted, CPU-s/GB, at both sizes | 2.28 to 3.02 | 2.28 to 3.38 |
+| Four pairs, plain, GB/s: 64 KiB | 4.76, 4.66, 4.02 | **4.85, 3.13, 3.39** |
+| 1 MiB | 4.23, 3.93, 3.58 | **3.91, 3.08, 3.33** |

@@ -36,3 +36,11 @@ Two faults were seen by reading and remain: the shelf's tests give a speed-up on
 
 `slurm::the_example_runs_a_night` found an empty folder and a dead link on the host that had run `weir down --discard`. By reading, that command and the job's agent both clear up there. The command put the mount's link back just after the agent had removed it, so the folder could not go.
 The agent now clears up twice. The unit test `a_jobs_folder_goes_though_weir_down_puts_the_mounts_link_back` forces that order, and leaves the same folder with one pass. Nothing proves that the failed run took it.
+
+## Before the release
+
+| Test | Cause |
+|---|---|
+| Three in `saving parked` | A new fix [refused too many renames](bugs/moved-freed-name-destroys-a-committed-file.md), and was narrowed |
+| `slurm::a_job_that_ends_without_its_results_says_so_and_keeps_them`, once | [A server outlived its job](bugs/server-outlives-its-job.md) |
+| `a_queue_of_mkdirs…`, and some tests of `memory`, in builds that are not optimised and at loads over 100 | They passed in the suite's own build. They were not traced further |

@@ -9,4 +9,4 @@ That also happens in a store that is not streamed. A read-only reader got such a
 
 **Open.** No fix has been tried.
 
-**Test.** None has been written.
+**Test.** `open commits::a_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside` is marked as known to fail.

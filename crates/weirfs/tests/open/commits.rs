@@ -65,3 +65,39 @@ fn a_dash_script_waits_for_its_redirected_output_with_weir_wait() {
     let mut job = paused(script(&cluster, line));
     known_hang("dash-script-waits-for-its-own-output", || !job.is_running());
 }
+
+#[test]
+fn a_closed_file_commits_after_a_closed_flag_though_its_task_is_killed_at_once() {
+    let rules =
+        "files = [{ path = 'flag', commit = 'close' }, { path = 'data', commit.after = ['flag'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let write =
+        format!("exec 3>flag 4>data; echo x >&3; echo x >&4; {PAUSE}; exec 3>&- 4>&-; kill -9 $$");
+    let writer = paused(cluster.task(0, "w", &write));
+    // The flag cannot commit before the task's end.
+    [1, 2].into_iter().for_each(|node| cluster.pause(node));
+    let writer = resumed(writer);
+    let has_failed =
+        || cluster.logs().lines().any(|it| it.contains("data (") && it.contains("has failed"));
+    weir_testkit::wait_until("the file to fail", has_failed);
+    [1, 2].into_iter().for_each(|node| cluster.resume(node));
+    writer.fails();
+    let wait = cluster.weir(&["wait", "data"]);
+    known_error("killed-task-fails-a-closed-after-file", &wait, "its task was ended by signal 9");
+}
+
+#[test]
+fn a_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside() {
+    let rules = "files = [{ path = '*.vis', stream = true, writer = 'w', readers = ['r'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let write = format!("echo draft >a.vis; {PAUSE}; mv a.vis bad; echo whole >a.vis");
+    let writer = paused(cluster.task(0, "w", &write));
+    let read = r#"file = os.open("a.vis", os.O_RDWR)
+print(os.read(file, 6).decode())
+print(os.read(file, 6).decode())"#;
+    let mut reader = cluster.task(1, "r", &python(read));
+    reader.wait_for_output("draft");
+    resumed(writer).succeeds();
+    let answers = Answers { right: "draft (exit status: 125)", wrong: "draft" };
+    known_bug("read-write-reader-keeps-a-draft-set-aside", &answer(reader)[..], answers);
+}
