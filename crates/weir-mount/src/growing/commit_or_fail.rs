@@ -157,9 +157,9 @@ impl GrowingFile {
             }
             let is_unsure = match self.has_task(|it| it.key == task.key) {
                 true => self.may_commit_unfinished(node, place) && !task.has_ended_well(),
-                // Its `weir run` has the shell's file open until it has ended.
+                // Its `weir run` has the shell's file open until it has ended. A `bytes` rule needs no close.
                 false => {
-                    closed.is_some()
+                    (closed.is_some() || task.is_over() || task.failure().is_some())
                         && task.run.as_ref().is_some_and(|it| !it.has_succeeded.load(Relaxed))
                 }
             };

@@ -174,3 +174,18 @@ fn nor_does_a_teed_log_of_a_worker_or_of_a_scripts_errors() {
         (1..=3).for_each(|nth| wait_freed(&cluster, &format!("raw/{nth}")));
     }
 }
+
+#[test]
+fn a_file_that_commits_at_its_size_frees_no_input_of_a_task_that_has_failed() {
+    for end in ["exit 1", "kill -9 $$"] {
+        let cluster = start("{ until = 'sum' }", " }, { path = 'sum', commit.bytes = 9", "");
+        cluster.task(0, "ingest", "echo sky | tee raw/{a,b,c}").succeeds();
+        let run = format!("$WEIR run --step cal --node {} -- sh -c", cluster.name(1));
+        let failing = format!("{run} 'head -c 1 raw/b; {end}' || true");
+        let line = format!("{{ {run} 'cat raw/a'; {failing}; {run} 'cat raw/c'; }} > sum");
+        cluster.shell(1, &line).succeeds();
+        wait_freed(&cluster, "raw/a");
+        wait_freed(&cluster, "raw/c");
+        assert_eq!(read(&cluster, "sum raw/b"), "sky\nssky\nsky\n", "{end}");
+    }
+}
