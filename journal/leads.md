@@ -5,7 +5,6 @@ Independent testing of 0.11.0's fixes saw each of these once, or found it by rea
 ## Possible losses and wrong answers
 
 - At a `weir down` with the level held at 11, an input was freed and its output failed. It looks like [a bug](bugs/down-frees-inputs-of-sealed-outputs.md) whose fix needs level 12.
-- One surviving shared input may end [the protection of a repeat's large outputs](bugs/retry-of-a-lost-task-destroys-outputs-of-freed-inputs.md).
 - A failure that 0.10.0 had recorded with `> FILE` on another disk was run again after the upgrade. It printed to the terminal, and freed its input.
 - Files that commit during a folder's rename may escape a `bytes` or `after` rule.
 - The early commit of a file that a task has only joined may fire a directory.

@@ -13,5 +13,10 @@ If it is lost with its node, the end of its next retry sees to those files.
 
 **Cost.** The removed outputs take room until the retry ends. Those of a lost retry do until another has ended, and have no names meanwhile. The end of each retry asks every shard once.
 
+**One surviving input ended the protection.** Independent testing gave that lead, and a test repeated it. A task read its own raw file and a table that another step had yet to read. Its repeat found the table still kept, took all its inputs to be there, and lost a large output.
+Surviving inputs now count only if every `"until-read"` rule of the step lets a file outlast that step's read. A file that has no other reader and no `save_to` goes at once, so the survivors say nothing of it.
+`keeping spared::a_shared_input_that_is_still_there_…` failed without that. In such a step, a repeat's `rm` makes no room until it ends, even if that task has read only shared inputs.
+
 **Still open.** A task may remove a file to make room, and [stalled](finished-match-runs-again-on-freed-input.md) if that was kept. So all are kept only where the inputs have probably gone: for tonight's outputs that name an input under `until`, and in a repeat with `--task` that finds none of its earlier inputs still kept (`repeats-rm-makes-no-room`).
 Others are kept up to a 32nd of a node's memory. `open steps::a_requeued_task_with_no_id_keeps_a_large_output` marks the rest.
+So does `…::a_repeat_keeps_a_large_output_if_another_reader_has_freed_one_of_its_inputs`. A shard knows only which of a task's inputs are still kept, and to know how many there were needs a new record in the log.

@@ -6,9 +6,18 @@ impl Pipeline {
     /// Whether an `"until-read"` file may stay after `step` is done with it, for another reader or for its
     /// `save_to`.
     pub fn may_outlast_read(&self, step: &str) -> bool {
-        let mut inputs =
-            self.files.iter().filter(|it| it.keep == Keep::UntilRead && it.is_reader(step));
-        inputs.any(|rule| rule.readers.len() > 1 || rule.save_to.is_some())
+        self.outlast_read(step).any(|may_stay| may_stay)
+    }
+
+    /// Whether some `"until-read"` file goes as soon as `step` is done with it.
+    pub fn frees_on_read(&self, step: &str) -> bool {
+        self.outlast_read(step).any(|may_stay| !may_stay)
+    }
+
+    fn outlast_read(&self, step: &str) -> impl Iterator<Item = bool> {
+        let inputs =
+            self.files.iter().filter(move |it| it.keep == Keep::UntilRead && it.is_reader(step));
+        inputs.map(|rule| rule.readers.len() > 1 || rule.save_to.is_some())
     }
 
     /// Whether a task for which `is_own` holds may add `path` to a directory that has fired: that is one whole input

@@ -125,7 +125,10 @@ impl Task {
             drop(self.run.unread_in.set(node.take_back_reads(step, &self.run.reader).await?));
         }
         let Some(work) = self.state.work() else {
-            if self.run.unread_in.get().is_some_and(|shards| !shards.is_empty()) {
+            // Inputs that wait for another reader say nothing of those that had only this one.
+            if self.run.unread_in.get().is_some_and(|shards| !shards.is_empty())
+                && !node.pipeline().frees_on_read(step)
+            {
                 self.state.spared().inspect(|spared| spared.note_inputs_kept());
             }
             let look =

@@ -188,3 +188,19 @@ fn so_does_one_of_a_repeat_whose_input_is_still_there() {
             .succeeds();
     }
 }
+
+#[test]
+fn a_shared_input_that_is_still_there_does_not_cost_a_repeat_its_large_output() {
+    let rules = "files = [
+        { path = 'raw', readers = ['cal'], keep = 'until-read' },
+        { path = 'gains', readers = ['cal', 'image'], keep = 'until-read' },
+    ]";
+    let cluster = Cluster::builder(WEIR, rules).memory("64MiB").start();
+    cluster.task(0, "ingest", "echo 1 > gains; head -c 4M /dev/zero > raw").succeeds();
+    let job = || named(&cluster, 1, "cal", "a", "rm -f cube; cat gains raw > cube");
+    job().succeeds();
+    wait_freed(&cluster, "raw");
+    job().fails_with("No data available");
+    cluster.weir(&["salvage", "--restore", "cube"]).succeeds();
+    assert_eq!(read(&cluster, "cube | wc -c"), format!("{}\n", (4 << 20) + 2));
+}

@@ -189,6 +189,21 @@ fn a_requeued_task_with_no_id_keeps_a_large_output() {
 }
 
 #[test]
+fn a_repeat_keeps_a_large_output_if_another_reader_has_freed_one_of_its_inputs() {
+    let rules = "files = [{ path = 'raw*', readers = ['r', 'check'], keep = 'until-read' }]";
+    let cluster = Cluster::builder(WEIR, rules).memory("64MiB").start();
+    cluster.task(0, "w", "echo 1 > raw1; head -c 4M /dev/zero > raw2").succeeds();
+    let job = || named(&cluster, 1, "r", "a", "rm -f out; cat raw1 raw2 > out");
+    job().succeeds();
+    cluster.task(2, "check", "cksum raw2").succeeds();
+    wait_until("its freeing", || is_freed(&cluster, "raw2"));
+    job().fails_with("No data available");
+    let is_kept = cluster.weir(&["salvage", "--restore", "out"]).status.success();
+    let answers = Answers { right: true, wrong: false };
+    known_bug("retry-of-a-lost-task-destroys-outputs-of-freed-inputs", is_kept, answers);
+}
+
+#[test]
 fn a_look_at_two_unfinished_outputs_frees_neither_input() {
     let cluster = Cluster::start(WEIR, "files = [{ path = 'raw/*', keep.until = 'sum/{1}' }]");
     cluster.task(0, "w", "mkdir raw sum; echo sky | tee raw/{a,b,c}").succeeds();
