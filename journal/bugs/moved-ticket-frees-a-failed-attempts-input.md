@@ -15,3 +15,10 @@ A task with the mark of a short scan likewise freed the chunks that had been lef
 
 **Still open.** Any other task's move takes effect at once. It was copied too at first, if the mover had uncommitted files. Independent testing found that this stalled a task that runs all night with a log open (`all-night-task-frees-nothing-until-its-end`), so it was undone.
 A flag inside a folder that is moved is not copied, unless some rule there asks for more than a close. There was no time to try that. `open steps::a_ticket_in_a_folder_that_a_failed_task_has_moved_frees_nothing` marks it.
+
+Two more fixes were weighed by reading, and were not built.
+
+| Option | Why not |
+|---|---|
+| Copy the flag only if its mover has a closed output that has not committed | A task that appends to its log with `>>` has one all night, and would stall as before |
+| Copy the flags in a folder that an attempt moves | `Template::may_name` lets a wildcard stand for any text, so under `done/{1}` every file in the folder passes for a flag. A whole scan would be copied, and would fail with the attempt. It first needs a match that knows what each wildcard can be |
