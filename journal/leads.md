@@ -14,7 +14,7 @@ Independent testing of 0.11.0's fixes saw each of these once, or found it by rea
 - Salvaging a folder whose freed names have been forgotten gives 0.
 - The lines of `weir retries` ignore a device on standard output, and users' own `WEIR_*` or `LSB_*` variables. They also rewrite a drained mount's path inside longer paths.
 - One load flagged 37 missing outputs of links whose inputs were kept. That has not been traced.
-- A freed name that is renamed over a file takes its bytes, if the same task is still writing that file, or its saved copy was deleted by hand.
+- By reading, [a freed name's rename](bugs/moved-freed-name-destroys-a-committed-file.md) is judged before it is logged. So it may still replace a file that another node makes in that moment, or if its source is freed in that moment.
 
 ## Possible hangs and needless errors
 

@@ -170,6 +170,22 @@ fn a_freed_name_is_not_renamed_over_a_file_that_has_bytes() {
 }
 
 #[test]
+fn a_freed_name_is_not_renamed_over_a_growing_file_that_has_bytes() {
+    let cluster = start(UNTIL, "", "");
+    cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
+    cluster.task(1, "cal", "cp raw/a cal").succeeds();
+    wait_freed(&cluster, "raw/a");
+    for (name, write) in [("closed", "echo sky > closed"), ("open", "exec 3> open; echo sky >&3")] {
+        let line = format!("{write}; mv raw/a {name}");
+        cluster.task(2, "tidy", &line).fails_with("No data available");
+        cluster.weir(&["accept", name]).succeeds();
+        assert_eq!(read(&cluster, name), "sky\n");
+    }
+    cluster.task(2, "tidy", ": > empty; mv raw/a empty").succeeds();
+    assert!(is_freed(&cluster, "empty"));
+}
+
+#[test]
 fn a_task_of_another_step_frees_nothing_by_touching_a_growing_output() {
     let cluster = start("{ until = 'cal/sum' }", "", "");
     cluster.task(0, "ingest", "echo sky | tee raw/{a,b}").succeeds();

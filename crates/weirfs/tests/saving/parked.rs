@@ -80,6 +80,19 @@ fn another_files_copy_of_the_same_size_does_not_pass_for_a_freed_files() {
 }
 
 #[test]
+fn a_freed_name_is_not_renamed_over_its_own_bytes_whose_saved_copy_has_been_deleted() {
+    let scratch = "[[files]]\npath = 'other/*'\nreaders = ['calibrate']\nkeep = 'until-read'";
+    let cluster = start(Cluster::builder(WEIR, &format!("{PIPELINE}{scratch}")));
+    cluster.task(0, "image", "echo sky > other/a").succeeds();
+    cluster.task(1, "calibrate", "cp other/a out").succeeds();
+    cluster.wait_status("a freed file", |status| status.files.more["freed"] == 1);
+    assert_eq!(saved(&cluster, "out"), ["a: sky"]);
+    fs::remove_file(archive(&cluster).join("out/a")).unwrap();
+    cluster.task(1, "tidy", "mv other/a out").fails_with("No data available");
+    assert_eq!(cluster.task(2, "check", "cat out/a").succeeds(), "sky\n");
+}
+
+#[test]
 fn a_freed_file_does_not_count_as_saved_in_a_folder_that_new_rules_name() {
     let cluster = with_freed_files("a");
     end_outage(&cluster);
@@ -137,6 +150,16 @@ fn a_condensed_name_keeps_its_copy_and_gets_it_when_it_comes_back() {
     cluster.task(1, "tidy", "mv out/a raw/a; mv raw/a raw/b").succeeds();
     cluster.weir(&["wait", "--saved"]).succeeds();
     assert_eq!(fs::read_to_string(archive(&cluster).join("raw/b")).unwrap(), "1\n");
+}
+
+#[test]
+fn a_condensed_name_is_not_renamed_over_its_own_bytes() {
+    let cluster = with_condensed_name();
+    cluster.task(0, "ingest", "echo 1 > raw/b").succeeds();
+    cluster.weir(&["wait", "--saved"]).succeeds();
+    ["raw/a", "raw/b"].iter().for_each(|it| fs::remove_file(archive(&cluster).join(it)).unwrap());
+    cluster.task(1, "tidy", "mv raw/a raw/b").fails_with("No data available");
+    assert_eq!(cluster.task(2, "check", "cat raw/b").succeeds(), "1\n");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Entry, Generation, Kind, Name, Over, Rename, Shape, State};
+use weir_core::{Entry, Generation, Kind, Name, Over, Rename, Shape, State, Sum};
 use weir_node::awaiting::Place;
 use weir_tasks::Terms;
 
@@ -37,12 +37,7 @@ pub(crate) async fn rename(
         return Ok(());
     }
     let other = replaced.as_ref().filter(|it| it.inode != entry.inode);
-    // On a disk it would bring its bytes along, and those that it replaces may be their only copy.
-    let has_unsaved_bytes =
-        |it: &Generation| !it.saved && matches!(it.state, State::Committed(sum) if sum.bytes > 0);
-    if entry.file().is_some_and(|it| matches!(it.current.state, State::Freed(_)))
-        && other.is_some_and(|it| it.generations().any(has_unsaved_bytes))
-    {
+    if other.is_some_and(|other| would_lose_bytes(call, &entry, other)) {
         return Err(Why::Freed.at(&from.path));
     }
     let _unlocked = Box::pin(twin_locks::will_remove(call, &to, other)).await?;
@@ -101,6 +96,25 @@ pub(crate) async fn rename(
     }
     call.fs.inodes.get(parents.1).iter().for_each(|parent| parent.note_slow_call(call.tid));
     if is_new { Box::pin(notes::added(call, &to)).await } else { Ok(()) }
+}
+
+/// Whether `moved` is a freed name that must not replace `other`. On a disk it would bring its bytes along, and
+/// those that it replaces may be their only copy.
+fn would_lose_bytes(call: &Call, moved: &Entry, other: &Entry) -> bool {
+    let Some(freed) = moved.file().map(|file| &file.current) else { return false };
+    let State::Freed(Sum { bytes, crc }) = freed.state else { return false };
+    // A condensed name has no checksum, and has a fingerprint only if it was saved.
+    let may_be_same = |it: &Generation, sum: Sum| {
+        sum.bytes == bytes
+            && [0, sum.crc].contains(&crc)
+            && it.fingerprint.zip(freed.fingerprint).is_none_or(|(a, b)| a.digest == b.digest)
+    };
+    other.generations().any(|it| match it.state {
+        // Its saved copy may have been deleted since.
+        State::Committed(sum) => sum.bytes > 0 && (!it.saved || may_be_same(it, sum)),
+        State::Growing => call.fs.growing_files.get(it.id).is_none_or(|file| file.len() > 0),
+        State::Failed(_) | State::Freed(_) => false,
+    })
 }
 
 async fn move_entry(
