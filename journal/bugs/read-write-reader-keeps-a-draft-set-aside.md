@@ -2,11 +2,22 @@
 
 **Found by** independent testing of the clients.
 
-**How it shows.** A listed reader opens a growing `"exit"` input with `O_RDWR`, as Fortran's plain `OPEN` and Python's `"r+b"` do. The writer renames the file aside, and writes a new one. The reader gets the draft and end-of-file, with status 0.
+**How it showed.** A listed reader opened a growing `"exit"` input with `O_RDWR`, as Fortran's plain `OPEN` and Python's `"r+b"` do. The writer renamed the file aside, and wrote a new one. The reader got the draft and end-of-file, with status 0.
 That also happens in a store that is not streamed. A read-only reader got such a draft too, from a stream under `"close"`, and in one run under `after`.
 
-**Cause**, from reading the code. The check at the reader's `close` needs the handle's `followed_at`. `calls/open/handle.rs` sets that only for a handle that cannot write, and only under `"exit"`.
+**Cause.** The check at the reader's `close` needs the handle's `followed_at`. `calls/open/handle.rs` set that only for a handle that cannot write, and only under `"exit"`.
 
-**Open.** No fix has been tried.
+**Fix.** Under `"exit"`, every handle that a listed reader opens on a growing file has it. A handle's first write makes the same check, since a writer's `close` does not.
 
-**Test.** `open commits::a_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside` is marked as known to fail.
+**Cost.** A look at the node's view of the folder in that `close` or write, and a request if another file has the name.
+
+**Open.** Two parts remain. These ways were weighed by reading the code, and none was built.
+
+| Part | Way | Why not |
+|---|---|---|
+| `"close"`, `after` and `bytes` | The same check | The log says only where a file was at its commit, which trails the call that met the rule. A folder's rename need not wait for that, so a rotation just after a good `close` would fail its follower. And a draft can commit before its successor is made, when the check finds nothing |
+| A store's file | The same check | The catalog keeps the paths that a file has left only if it has a rule with readers, so a rotation after the commit would fail the reader. To keep more changes what the log's entries do, which needs a new level |
+| A store's file | Have the `open` wait, as a read-only one does | It would block a try at an empty lock file, as [a wait in the lock](look-commits-half-a-stores-file.md) did |
+
+**Test.** `readers drafts::a_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside` and `such_a_reader_keeps_a_file_that_was_committed_in_place`.
+In `open commits`, `a_follower_does_not_keep_a_draft_that_is_set_aside_before_its_close` and `a_stores_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside` are marked as known to fail.

@@ -87,17 +87,34 @@ fn a_closed_file_commits_after_a_closed_flag_though_its_task_is_killed_at_once()
 }
 
 #[test]
-fn a_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside() {
-    let rules = "files = [{ path = '*.vis', stream = true, writer = 'w', readers = ['r'] }]";
+fn a_follower_does_not_keep_a_draft_that_is_set_aside_before_its_close() {
+    let rules = "[[files]]
+        path = '*.vis'
+        commit = 'close'
+        stream = true
+        writer = 'w'
+        readers = ['r']";
     let cluster = Cluster::start(WEIR, rules);
-    let write = format!("echo draft >a.vis; {PAUSE}; mv a.vis bad; echo whole >a.vis");
+    let again = "mv a.vis bad; exec 3>&-; echo whole >a.vis";
+    let write = format!("exec 3>a.vis; echo draft >&3; {PAUSE}; {again}");
     let writer = paused(cluster.task(0, "w", &write));
-    let read = r#"file = os.open("a.vis", os.O_RDWR)
-print(os.read(file, 6).decode())
-print(os.read(file, 6).decode())"#;
-    let mut reader = cluster.task(1, "r", &python(read));
-    reader.wait_for_output("draft");
+    let reader = paused(cluster.task(1, "r", &format!("exec 3<a.vis; {PAUSE}; cat <&3")));
     resumed(writer).succeeds();
-    let answers = Answers { right: "draft (exit status: 125)", wrong: "draft" };
-    known_bug("read-write-reader-keeps-a-draft-set-aside", &answer(reader)[..], answers);
+    let has_succeeded = resumed(reader).wait().status.success();
+    let answers = Answers { right: false, wrong: true };
+    known_bug("read-write-reader-keeps-a-draft-set-aside", has_succeeded, answers);
+}
+
+#[test]
+fn a_stores_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside() {
+    let cluster =
+        Cluster::start(WEIR, "files = [{ path = '*.ms', writer = 'w', readers = ['r'] }]");
+    let again = "mv a.ms/rows bad; echo whole >a.ms/rows";
+    let write = format!("mkdir a.ms; echo draft >a.ms/rows; {PAUSE}; {again}");
+    let writer = paused(cluster.task(0, "w", &write));
+    let reader = paused(cluster.task(1, "r", &format!("exec 3<>a.ms/rows; {PAUSE}; cat <&3")));
+    resumed(writer).succeeds();
+    let has_succeeded = resumed(reader).wait().status.success();
+    let answers = Answers { right: false, wrong: true };
+    known_bug("read-write-reader-keeps-a-draft-set-aside", has_succeeded, answers);
 }

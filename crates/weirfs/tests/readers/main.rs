@@ -1,5 +1,6 @@
 //! A listed reader gets all of its input or an error, whether it looks, lists, measures or reads.
 
+mod drafts;
 mod listings;
 mod loops;
 mod missing;

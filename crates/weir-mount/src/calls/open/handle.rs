@@ -119,7 +119,10 @@ impl Opening<'_> {
                 let size = generation.state.sum().map(|sum| sum.bytes);
                 let reader = self.reader(reading, (generation.shape, size), pace, rule);
                 let awaits_exit = rule.is_some_and(|rule| rule.commit == FileCommit::Exit);
-                let followed_at = (follows && awaits_exit).then(|| inputs::as_reached(call, place));
+                let is_followed =
+                    follows || generation.state == State::Growing && self.is_listed(rule);
+                let followed_at =
+                    (is_followed && awaits_exit).then(|| inputs::as_reached(call, place));
                 let reader = Reader { followed_at, ..reader };
                 return Ok(Some(self.open_reader(node, named, reader, rule)));
             }

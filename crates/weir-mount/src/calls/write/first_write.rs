@@ -9,7 +9,7 @@ use weir_node::awaiting::{Source, await_settled};
 use weir_process::{mappings, site, syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, sharing};
+use crate::calls::caller::{guests, inputs, sharing};
 use crate::calls::older_handles;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
@@ -81,6 +81,10 @@ async fn first_write<'a>(call: &Call, handle: &'a Handle, edit: Edit) -> Result<
     // Not under the lock below, which the file's writer needs to open it again.
     if sharing::is_listed_for(call, &file.named) {
         Box::pin(await_input(call, &file.named)).await?;
+    }
+    // Its `close` would no longer ask.
+    if let Some(reader) = file.reader() {
+        Box::pin(inputs::check_followed(call, &reader)).await?;
     }
     current_entry::hand_over(call, &handle.opener, &file.named.place()).await?;
     let _starting = call.wait(&path, Awaited::Room, file.named.starting.lock()).await?;
