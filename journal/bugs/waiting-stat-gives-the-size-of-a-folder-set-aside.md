@@ -2,10 +2,17 @@
 
 **Found by** independent testing of the fixes for folders that are moved aside.
 
-**How it shows.** A listed reader's `stat` waits for the commit of `raw/1/a.vis`. The writer moves `raw/1` aside and writes the scan again. The reader gets the draft's size, with status 0.
+**How it showed.** A listed reader's `stat` waited for the commit of `raw/1/a.vis`. The writer moved `raw/1` aside and wrote the scan again. The reader got the draft's size, with status 0.
 
-**Cause**, from reading the code. `stat_name` finds the entry unchanged in its directory, and does not ask whether that directory still has its path. `check_in_place` does so for an `open`.
+**Cause.** `stat_name` found the entry unchanged in its directory, and did not ask whether that directory still had its path. `check_in_place` does so for an `open`.
 
-**Open.** There was no time to try a fix. The same check after the wait, followed by another walk, is the likely one.
+**Fix.** A listed reader's `stat` that found the file unfinished makes that check after its wait. If another file has the path, it waits for that one, and the kernel walks the path again.
+A walk that begins in the moved folder would find the draft once more. So a caller that stands in a moved folder, or has one open, gets `EIO`, as from `open`.
 
-**Test.** `open calls::a_waiting_stat_gives_the_size_of_the_file_that_has_its_path`, which is marked as known to fail.
+**Cost.** None unless the folder has moved. A caller that holds any moved folder gets the error even for a full path, since weir does not see where a path begins.
+
+**Open.** The draft's size is still given if it commits before another file has the path. A wait for the old path would hold a reader whose folder was only published by the rename, if weir cannot see that it stands there, as below a bind mount.
+From reading the code, a store's file with no rule of its own is not checked, and nor is a `stat` that finds the draft committed already.
+
+**Test.** In `readers sizes`: `a_waiting_stat_gives_the_size_of_the_file_that_has_its_path`, `a_waiting_stat_fails_in_a_folder_that_is_moved_aside_for_another` and `a_waiting_stat_follows_a_folder_whose_path_no_other_takes`.
+`open calls::a_waiting_stat_gives_no_size_while_its_folders_path_is_vacant` is marked as known to fail.

@@ -110,15 +110,16 @@ fn a_reader_fails_if_an_operator_removes_the_folder_that_it_stands_in() {
 }
 
 #[test]
-fn a_waiting_stat_gives_the_size_of_the_file_that_has_its_path() {
-    let rules = "files = [{ path = 'raw/*/*.vis', writer = 'w', readers = ['r'] }]";
+fn a_waiting_stat_gives_no_size_while_its_folders_path_is_vacant() {
+    let rules = "files = [{ path = 'raw/*/*.vis', writer = 'w', readers = ['r'] }]
+        steps.w.tasks = 1";
     let cluster = Cluster::start(WEIR, rules);
-    let again = "mv raw/1 old; mkdir raw/1; seq 9 >raw/1/a.vis";
-    let line = format!("mkdir -p raw/1; echo 1 >raw/1/a.vis; {PAUSE}; {again}");
+    let line = format!("mkdir -p raw/1; echo 1 >raw/1/a.vis; {PAUSE}; mv raw/1 old");
     let writer = paused(cluster.task(0, "w", &line));
-    let mut reader = cluster.task(1, "r", "stat -c %s raw/1/a.vis");
+    let mut reader = cluster.task(1, "r", "stat -c %s raw/1/a.vis || true");
     wait_ended_or_waiting(&cluster, &mut reader, "raw/1/a.vis");
     resumed(writer).succeeds();
-    let answers = Answers { right: "18", wrong: "2" };
-    known_bug("waiting-stat-gives-the-size-of-a-folder-set-aside", &*answer(reader), answers);
+    let answers = Answers { right: "", wrong: "2" };
+    let size = reader.wait().stdout;
+    known_bug("waiting-stat-gives-the-size-of-a-folder-set-aside", size.trim(), answers);
 }

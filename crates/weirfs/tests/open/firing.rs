@@ -224,19 +224,3 @@ fn a_readers_lock_shows_no_half_of_a_directorys_member() {
     let answers = Answers { right: None, wrong: Some("half\n") };
     known_bug("look-fires-a-directory-on-half-its-members", read.as_deref(), answers);
 }
-
-#[test]
-fn a_waiting_stat_gives_no_size_of_a_draft_whose_folder_is_moved_aside() {
-    let cluster =
-        Cluster::start(WEIR, "files = [{ path = 'raw/*/*.vis', writer = 'w', readers = ['r'] }]");
-    let line = format!(
-        "mkdir -p raw/1; echo a > raw/1/a.vis; {PAUSE}; mv raw/1 old; mkdir raw/1; echo whole > raw/1/a.vis"
-    );
-    let writer = paused(cluster.task(0, "w", &line));
-    let size = python(r#"print(os.stat("raw/1/a.vis").st_size)"#);
-    let mut reader = cluster.task(1, "r", &size);
-    wait_ended_or_waiting(&cluster, &mut reader, "raw/1/a.vis");
-    resumed(writer).succeeds();
-    let answers = Answers { right: "6", wrong: "2" };
-    known_bug("folder-moved-aside-ends-its-readers-wait-with-0", &*answer(reader), answers);
-}

@@ -1,5 +1,7 @@
 //! No program acts on a false size.
 
+use weir_testkit::scripts::answer;
+
 use crate::*;
 
 const PIPELINE: &str = r#"
@@ -75,4 +77,49 @@ print(int.from_bytes(left, sys.byteorder))"#;
         Some(_) => weir_testkit::known_bug("fionread-tells-a-false-size", &*told, answers),
         None => assert_eq!(told, answers.right),
     }
+}
+
+const SCANS: &str = "files = [{ path = 'raw/*/*.vis', writer = 'w', readers = ['r'] }]";
+const AGAIN: &str = "mv raw/1 old; mkdir raw/1; seq 9 >raw/1/a.vis";
+
+/// What `reader` answers if it waits for `raw/1/a.vis`, whose writer then runs `then`.
+fn measured(then: &str, reader: impl Fn(&Cluster) -> Running) -> String {
+    let cluster = Cluster::start(WEIR, SCANS);
+    let line = format!("mkdir -p raw/1; echo 1 >raw/1/a.vis; {PAUSE}; {then}");
+    let writer = paused(cluster.task(0, "w", &line));
+    let mut reader = reader(&cluster);
+    wait_ended_or_waiting(&cluster, &mut reader, "raw/1/a.vis");
+    resumed(writer).succeeds();
+    answer(reader)
+}
+
+#[test]
+fn a_waiting_stat_gives_the_size_of_the_file_that_has_its_path() {
+    let by_python = python(r#"print(os.stat("raw/1/a.vis").st_size)"#);
+    for (node, line) in
+        [(1, "stat -c %s raw/1/a.vis"), (0, "cd raw; stat -c %s 1/a.vis"), (1, &by_python)]
+    {
+        assert_eq!(measured(AGAIN, |cluster| cluster.task(node, "r", line)), "18", "{line}");
+    }
+}
+
+#[test]
+fn a_waiting_stat_fails_in_a_folder_that_is_moved_aside_for_another() {
+    let above = "mv raw old; mkdir -p raw/1; seq 9 >raw/1/a.vis";
+    for (then, line) in
+        [(AGAIN, "cd raw/1; stat -c %s a.vis"), (above, "cd raw; stat -c %s 1/a.vis")]
+    {
+        let found = measured(then, |cluster| cluster.task(1, "r", &format!("{line} || true")));
+        assert_eq!(found, "(exit status: 125)", "{line}");
+    }
+    let entered_before =
+        "cd raw/1; test -d .; $WEIR run --node n2 --step r -- stat -c %s a.vis 2>&1";
+    let found = measured(AGAIN, |cluster| cluster.shell(1, entered_before));
+    assert!(found.contains(EIO), "{found}");
+}
+
+#[test]
+fn a_waiting_stat_follows_a_folder_whose_path_no_other_takes() {
+    let line = "cd raw/1; stat -c %s a.vis";
+    assert_eq!(measured("mv raw/1 raw/2", |cluster| cluster.task(1, "r", line)), "2");
 }

@@ -2,12 +2,13 @@
 
 use weir_core::{DirId, DirView, Entry, GenId, Generation, Kind, Name, Outcome, Query, Request};
 use weir_fs::Caller;
+use weir_fs::stat::await_final;
 use weir_node::awaiting::{Place, Walk, walk};
 use weir_rules::Pipeline;
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs;
-use crate::error::{Result, Why};
+use crate::error::{Error, Result, Why};
 use crate::handles::handle::Reader;
 use crate::ids::inode::Inode;
 use crate::waits::waiters::Awaited;
@@ -15,15 +16,19 @@ use crate::waits::waiters::Awaited;
 /// Follows a task's lookup, for [`as_reached`].
 pub(crate) fn note_way(call: &Call, place: &Place, entry: &Entry) {
     let task = &call.process().task;
-    // The kernel has a directory's id for its inode until it has asked for the attributes.
-    let directory = |inode| match call.fs.inodes.get(inode).as_deref() {
-        Ok(Inode::Dir(dir)) => Some(dir.id),
-        _ => task.views.dir_with(inode),
-    };
+    let directory = |inode| directory_with(call, inode);
     task.views.came_by(place, entry, || {
         let own = call.fs.callers.all().into_iter().filter(|it| it.task.key == task.key);
         own.flat_map(|it| weir_process::places::inodes_held(it.pid)).filter_map(directory).collect()
     });
+}
+
+/// The kernel has a directory's id for its inode until it has asked for the attributes.
+fn directory_with(call: &Call, inode: u64) -> Option<DirId> {
+    match call.fs.inodes.get(inode).as_deref() {
+        Ok(Inode::Dir(dir)) => Some(dir.id),
+        _ => call.process().task.views.dir_with(inode),
+    }
 }
 
 /// `place`, with the path by which the caller's task came to its directory.
@@ -76,6 +81,39 @@ pub(crate) async fn check_not_left_behind(
 pub(crate) async fn check_followed(call: &Call, reader: &Reader) -> Result<()> {
     let Some(place) = &reader.followed_at else { return Ok(()) };
     check_in_place(call, place, reader.reading.id()).await
+}
+
+/// As [`check_in_place`], for a `stat` that found `file` unfinished. The kernel is sent along the path again, unless that
+/// may begin in the directory that was moved.
+pub(crate) async fn check_measured(call: &Call, place: &Place, file: &Generation) -> Result<()> {
+    let Some(mistaken) = mistaken_place(call, place, file) else { return Ok(()) };
+    match check_in_place(call, &mistaken, file.id).await {
+        Err(Error { why: Why::Displaced(_), .. })
+            if !holds_moved_directory(call, &mistaken.path).await? =>
+        {
+            Err(await_final(call, &mistaken.path).await?)
+        }
+        checked => checked,
+    }
+}
+
+/// Whether the caller stands in a directory, or has one open, that has left the path by which its task came to it.
+async fn holds_moved_directory(call: &Call, path: &Name) -> Result<bool> {
+    // One that it entered before its task began has had no lookup.
+    let unseen = |inode| match call.fs.inodes.named_by(inode)?.last_entry().kind {
+        Kind::Dir(dir) => Some(dir),
+        _ => None,
+    };
+    let held = weir_process::places::inodes_held(call.tid).into_iter();
+    for dir in held.filter_map(|inode| directory_with(call, inode).or_else(|| unseen(inode))) {
+        let way = call.process().task.views.way_to(dir);
+        let Some(way) = way.filter(|_| dir != DirId::ROOT) else { continue };
+        match call.wait(path, Awaited::Cluster, walk(&call.fs.node, &way, true)).await? {
+            Ok(Walk::Found(_, Entry { kind: Kind::Dir(now), .. })) if now == dir => {}
+            _ => return Ok(true),
+        }
+    }
+    Ok(false)
 }
 
 /// Refuses a file that was moved aside for another before its commit, alone or with its directory, as in the

@@ -12,7 +12,7 @@ use weir_fs::stat::{
 
 use crate::calls::call::Call;
 use crate::calls::caller::programs::{self, FirstAnswer};
-use crate::calls::caller::{sharing, whereabouts};
+use crate::calls::caller::{inputs, sharing, whereabouts};
 use crate::calls::read::short;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{dir_times, other_names, so_far};
@@ -268,6 +268,9 @@ async fn stat_name(call: &Call, node: &FileNode, seeks: bool) -> Result<Attribut
         && Box::pin(retry::await_retried(call, &place, &entry)).await?
     {
         return Err(Box::pin(await_final(call, &place.path)).await?);
+    }
+    if let Some(found) = entry.generation(id).filter(|_| need == Need::Final) {
+        Box::pin(inputs::check_measured(call, &place, found)).await?;
     }
     let size = match entry.generation(id) {
         found if waits && found.is_none_or(|found| found.state == State::Growing) => {
