@@ -1,0 +1,10 @@
+# A CAPIO-CL `permanent` store's copy mixes two nights
+
+**Found by** independent testing of CAPIO-CL: `capio-permanent-store-mixes-two-nights`.
+
+**How it shows.** A workflow has `"permanent": ["cube.zarr"]`. The first night writes chunks 0 and 1. After `weir reset`, the second removes the store and writes only chunk 0, as zarr does when a chunk is all fill.
+`weir wait --saved cube.zarr` gives 0, and the copy has the second night's chunk 0 beside the first night's chunk 1. The same rule in TOML, without `separate`, gives a true copy.
+
+**Cause.** `file_rule` in `capio/translate.rs` sets `separate` for everything that is permanent, so no folder is a store and nothing is set aside. CAPIO-CL has no key that could say otherwise.
+
+**Open.** It has not been fixed.
