@@ -818,7 +818,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [removed-working-folder-gives-a-reader-enoent-and-0](removed-working-folder-gives-a-reader-enoent-and-0.md) **(open)** | A reader in a removed folder got `ENOENT`, and status 0 |  |
 | [restored-file-stays-deleted-on-a-readers-node](restored-file-stays-deleted-on-a-readers-node.md) | A restored file stayed deleted on a reader's node |  |
 | [waiting-stat-gives-the-size-of-a-folder-set-aside](waiting-stat-gives-the-size-of-a-folder-set-aside.md) **(open)** | A waiting `stat` gives the size of a draft whose folder was moved aside |  |
-| [killed-task-fails-a-closed-after-file](killed-task-fails-a-closed-after-file.md) **(open)** | A killed task fails a closed `after` file |  |
+| [killed-task-fails-a-closed-after-file](killed-task-fails-a-closed-after-file.md) | A killed task failed a closed `after` file |  |
 | [server-outlives-its-job](server-outlives-its-job.md) | A discarded server outlived its Slurm job |  |
 | [read-write-reader-keeps-a-draft-set-aside](read-write-reader-keeps-a-draft-set-aside.md) **(open)** | A reader with a read-write handle keeps a draft that was set aside |  |
 | [write-after-link-and-unlink-is-lost](write-after-link-and-unlink-is-lost.md) **(open)** | A synced write after `link` and `unlink` was in no file |  |

@@ -1,12 +1,28 @@
-# A killed task fails a closed `after` file
+# A killed task failed a closed `after` file
 
 **Found by** the soak, with seed 4100552, on a host at a load of 100 to 200. It broke P8 three times in its first ten rounds.
 
-**How it shows.** A task closes a file under `"close"`, and one that commits `after` it, and is killed 10 to 85 ms later. The second file fails, and its readers get `EIO`. Nothing that was confirmed is lost.
+**How it showed.** A task closed a file under `"close"`, and one that commits `after` it, and was killed 10 to 85 ms later. The second file failed, and its readers got `EIO`. Nothing that was confirmed was lost.
+0.10.0 has the same race. Of 12 tasks that were killed 0, 3, 20 and 300 ms after their closes, it committed 0, 1, 11 and 12 files.
 
-**Cause.** The first file's commit had not been logged, so the second one's rule was not yet met. The manual says that such a file fails with its task. The checker holds that two closes are enough, as they would be a moment later.
-0.10.0 has the same race. Of 12 tasks that were killed 0, 3, 20 and 300 ms after their closes, it committed 0, 1, 11 and 12 files, and 0.11.0 committed 5, 8, 12 and 12, on a host whose load was falling.
+**Cause.** The task's failure was told to its files at once. But a `close` returns before its RELEASE is served, before its commit is logged, and before a file that waits for that commit has heard of it.
+So the failure could overtake any of the three. A program outside `weir run` had the same race, and a last close under `closes` had the first of them.
 
-**Open.** No fix has been tried, and the checker is unchanged, so a fault test can fail by this on an overloaded host. A task's failure could wait for the commits of its own closed files before it judges those that wait for them.
+**Fix.** When a task ends badly, each closed file of its under `after` or `closes` is held if every file that it waits for is committed in this node's view, or is the task's own and closed.
+It commits if those very generations turn out to be committed, and nobody has written or closed it since. Otherwise it fails as before. Files that wait for each other are judged in rounds, so none can wait in a circle.
 
-**Test.** `open commits::a_closed_file_commits_after_a_closed_flag_though_its_task_is_killed_at_once` is marked as known to fail.
+Putting off the whole failure until the task's commits had landed would have been shorter. But a flag that somebody made meanwhile could then have committed half a file, and so could a look at a file with no rule.
+
+| Of 25 programs that were killed straight after their closes | Before | After |
+|---|---|---|
+| Under `weir run`, the `after` file committed | 0 | 25 |
+| Outside it | 1 | 25 |
+| A file whose second flag came after the kill committed | 0 | 0 |
+
+**Cost.** Such a file's readers wait for those commits, which the task's end already waited for. It also takes a few more looks at the catalog, only when a task has failed.
+
+**What it leaves.** The file still fails, as the manual allows, if the news that it lacked was of a directory or a link, or if its node had no fresh view of a flag that had just committed.
+A task that weir has [given an error](../../docs/failures.md#a-task-that-meets-an-error) or fenced still fails its growing files at once.
+
+**Tests.** In `tasks endings::after`: `a_closed_file_commits_after_a_closed_flag_though_its_task_is_killed_at_once` and `a_closed_flag_saves_no_file_that_lacked_more_when_its_task_was_killed`.
+Also `faults remnants::a_close_takes_effect_before_its_tasks_failure_however_late_it_is_served`, and in `weir-tasks`, `late_news_of_a_close_or_commit_gives_a_failed_tasks_file_the_end_that_timely_news_would`.

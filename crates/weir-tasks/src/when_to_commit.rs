@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | `Growing` | [`Event::Failed`], even while it is held | `Decided(Err)` |
 //! | `Growing` | any event after which it is not held, and the next table decides | `Decided` |
+//! | `Growing` | [`Event::MetBeforeMishap`], if only its teller holds it and the rest of its rule is met | `Decided(Ok)` |
 //! | `Decided` | [`Event::Logged`], which may turn a commit into a failure but never the reverse | `Logged` |
 //! | `Logged` | nothing | |
 //!
@@ -79,6 +80,9 @@ pub enum Event {
     PrerequisitesMet,
     /// One of them has been removed or begun again since.
     PrerequisitesUnmet,
+    /// Its closes, and the commits that it waits for, were on their way when its task ended badly, and
+    /// have landed. Whoever says so has held it since.
+    MetBeforeMishap,
     /// Whether its step has ended. A retry may reopen it.
     StepEnded(bool),
     Failed(Arc<str>),
@@ -175,6 +179,16 @@ impl Growth {
             }
             Event::PrerequisitesMet => self.prerequisites_met = true,
             Event::PrerequisitesUnmet => self.prerequisites_met = false,
+            Event::MetBeforeMishap => {
+                let earlier =
+                    Self { holds: 0, task_mishap: None, prerequisites_met: true, ..self.clone() };
+                if self.holds == 1
+                    && earlier.may_be_met_already()
+                    && earlier.verdict(seen) == Some(Ok(()))
+                {
+                    self.phase = Phase::Decided(Ok(()));
+                }
+            }
             Event::StepEnded(has_ended) => self.step_ended = has_ended,
             Event::Failed(cause) if self.is_growing() => self.phase = Phase::Decided(Err(cause)),
             Event::Failed(_) => {}
@@ -253,6 +267,16 @@ impl Growth {
     /// Whether its rule may be met by what others do later.
     pub fn outlives_its_tasks(&self) -> bool {
         matches!(self.terms.commit, FileCommit::After(_) | FileCommit::Closes(_))
+    }
+
+    /// Whether its task's failure would fail it, though it may lack only the news of a close or a commit.
+    pub fn may_be_met_already(&self) -> bool {
+        self.outlives_its_tasks()
+            && self.is_growing()
+            && (self.holds, self.doubts) == (0, 0)
+            && self.task_mishap.is_none()
+            && !self.terms.outlasts_tasks
+            && !self.is_reserved()
     }
 
     pub fn are_prerequisites_met(&self) -> bool {

@@ -160,6 +160,32 @@ proptest! {
     }
 
     #[test]
+    fn late_news_of_a_close_or_commit_gives_a_failed_tasks_file_the_end_that_timely_news_would(
+        path in select(&["twice", "after"][..]),
+        events in prop::collection::vec((event(), seen()), 0..10),
+        last in seen(),
+    ) {
+        let mut life = Life::new(path);
+        events.into_iter().for_each(|(event, seen)| _ = life.live(event, seen));
+        if life.running == 0 || !life.growth.may_be_met_already() {
+            return Ok(());
+        }
+        let end = |events: Vec<Option<Event>>| {
+            let mut growth = life.growth.clone();
+            events.into_iter().flatten().for_each(|event| growth.handle(event, last));
+            assert!(!growth.is_growing());
+            growth.phase() == &Phase::Decided(Ok(()))
+        };
+        let release = (life.open > 0).then_some(Event::Released);
+        let crash = Some(Event::TaskEnded(Some("crashed".into())));
+        let [held, met, let_go] = [Event::Held, Event::MetBeforeMishap, Event::LetGo].map(Some);
+        prop_assert_eq!(
+            end(vec![release.clone(), Some(Event::PrerequisitesMet), crash.clone()]),
+            end(vec![held, crash, release, met, let_go])
+        );
+    }
+
+    #[test]
     fn nothing_grows_on_once_all_that_it_could_wait_for_has_ended(
         path in select(PATHS),
         events in prop::collection::vec((event(), seen()), 0..30),

@@ -237,7 +237,10 @@ impl Task {
             mishap = Some("wrote another file that failed".into());
         }
         mishap.as_deref().inspect(|mishap| fail_own(mishap));
-        self.state.conclude(|| mishap.clone());
+        match mishap.clone() {
+            Some(mishap) => Box::pin(self.fs.growing_files.end_badly(&self.state, mishap)).await,
+            None => self.state.conclude(|| None),
+        }
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
         let (files, work) = (self.growing_files(), self.state.work());
         let written = Vec::from_iter(files.iter().map(|it| it.named.path()));

@@ -9,6 +9,7 @@ pub mod append_turns;
 pub mod commit_or_fail;
 pub mod death;
 pub mod extensions;
+mod failed_task;
 pub mod file;
 mod holes;
 pub mod incomplete;

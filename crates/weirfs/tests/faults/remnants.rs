@@ -94,6 +94,18 @@ fn a_close_takes_effect_before_the_next_call_however_late_it_is_served() {
 }
 
 #[test]
+fn a_close_takes_effect_before_its_tasks_failure_however_late_it_is_served() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = '*', commit.closes = 2 }]");
+    let tracer = delay_requests(&cluster);
+    for name in 0..8 {
+        let line = format!("(echo 1 >{name}; echo 2 >>{name}; true); exit 1");
+        cluster.task(0, "w", &line).fails();
+    }
+    tracer.signal_group(Signal::TERM);
+    assert_eq!(cluster.shell(2, "cat *").succeeds(), "1\n2\n".repeat(8));
+}
+
+#[test]
 fn a_close_frees_its_lock_before_the_next_call_however_late_it_is_served() {
     let cluster = Cluster::start(WEIR, "");
     cluster.task(0, "w", "echo a > f").succeeds();

@@ -67,26 +67,6 @@ fn a_dash_script_waits_for_its_redirected_output_with_weir_wait() {
 }
 
 #[test]
-fn a_closed_file_commits_after_a_closed_flag_though_its_task_is_killed_at_once() {
-    let rules =
-        "files = [{ path = 'flag', commit = 'close' }, { path = 'data', commit.after = ['flag'] }]";
-    let cluster = Cluster::start(WEIR, rules);
-    let write =
-        format!("exec 3>flag 4>data; echo x >&3; echo x >&4; {PAUSE}; exec 3>&- 4>&-; kill -9 $$");
-    let writer = paused(cluster.task(0, "w", &write));
-    // The flag cannot commit before the task's end.
-    [1, 2].into_iter().for_each(|node| cluster.pause(node));
-    let writer = resumed(writer);
-    let has_failed =
-        || cluster.logs().lines().any(|it| it.contains("data (") && it.contains("has failed"));
-    weir_testkit::wait_until("the file to fail", has_failed);
-    [1, 2].into_iter().for_each(|node| cluster.resume(node));
-    writer.fails();
-    let wait = cluster.weir(&["wait", "data"]);
-    known_error("killed-task-fails-a-closed-after-file", &wait, "its task was ended by signal 9");
-}
-
-#[test]
 fn a_follower_does_not_keep_a_draft_that_is_set_aside_before_its_close() {
     let rules = "[[files]]
         path = '*.vis'

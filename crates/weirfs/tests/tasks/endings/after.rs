@@ -98,3 +98,45 @@ fn the_readers_of_a_writer_that_dies_between_its_closes_get_an_error() {
     writer.signal(weir_testkit::Signal::KILL);
     readers.into_iter().for_each(|reader| _ = reader.fails_with(EIO));
 }
+
+/// Has a task open `paths`, run `last` and die while nothing can be logged. `meanwhile` follows its death.
+fn kill_before_any_commit(cluster: &Cluster, paths: &[&str], last: &str, meanwhile: impl FnOnce()) {
+    let open = |(path, fd)| format!("exec {fd}>{path}; echo x >&{fd}; ");
+    let opens = String::from_iter(paths.iter().zip(3..).map(open));
+    let line = format!("echo x >witness; {opens}{PAUSE}; {last}; kill -9 $$");
+    let writer = paused(cluster.task(0, "w", &line));
+    [1, 2].into_iter().for_each(|node| cluster.pause(node));
+    let writer = resumed(writer);
+    let is_failure = |line: &str| line.contains("witness (") && line.contains("has failed");
+    wait_until("the task's end to be seen", || cluster.logs().lines().any(is_failure));
+    meanwhile();
+    [1, 2].into_iter().for_each(|node| cluster.resume(node));
+    writer.fails();
+}
+
+#[test]
+fn a_closed_file_commits_after_a_closed_flag_though_its_task_is_killed_at_once() {
+    let rules = "files = [{ path = 'flag', commit = 'close' },
+        { path = 'data', commit.after = 'flag' }, { path = 'index', commit.after = ['flag', 'data'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    kill_before_any_commit(&cluster, &["flag", "data", "index"], "exec 3>&- 4>&- 5>&-", || ());
+    assert_eq!(cluster.task(1, "r", "cat flag data index").succeeds(), "x\nx\nx\n");
+}
+
+#[test]
+fn a_closed_flag_saves_no_file_that_lacked_more_when_its_task_was_killed() {
+    let rules = "files = [{ path = '{flag,late}', commit = 'close' },
+        { path = 'open', commit.after = 'flag' },
+        { path = 'behind-open', commit.after = ['flag', 'open'] },
+        { path = 'behind-exit', commit.after = ['flag', 'witness'] },
+        { path = 'behind-late', commit.after = ['flag', 'late'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let mut other = paused(cluster.task(0, "o", &format!("exec 3>late; {PAUSE}; exec 3>&-")));
+    let paths = ["flag", "behind-open", "behind-exit", "behind-late", "open"];
+    kill_before_any_commit(&cluster, &paths, "exec 3>&- 4>&- 5>&- 6>&-", || other.send_line(""));
+    other.succeeds();
+    cluster.weir(&["wait", "flag", "late"]).succeeds();
+    for path in &paths[1..] {
+        cluster.wait_state(1, path, "failed");
+    }
+}
