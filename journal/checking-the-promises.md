@@ -537,12 +537,34 @@ All of these shared 32 cores with builds and other clusters, at loads of 100 to 
 | The unattended night, seed 230601, for its hour | c3a21394 | None in 60 faults and 900 images. 871 images were short and marked so, since ingest nodes were lost for good |
 | The outside check with `--held`, seed 230617, for eight minutes | c3a21394 | `dirlock` 46, `consumed` 9 and `stall` 5. Status showed stalled writers on half-full nodes, and [the cause was not traced](leads.md) |
 | The outside check, seed 4100551, for ten minutes | 4ac2bdbf | `dirlock` 34, `crowd` 242 and `stall` 3. The stalls, of 5.2 to 6.6 s, were not traced. All 126 lies were caught |
-| The soak, seed 4100552, with six nodes in racks | 4ac2bdbf | In its first 16 rounds, P8 three times, by [a bug that 0.10.0 has too](bugs/killed-task-fails-a-closed-after-file.md), and P32 three times in one round, by `mkdir`s beside a slowed node |
+| The soak, seed 4100552, with six nodes in racks, for its hour: 177 faults and 149,069 tasks | 4ac2bdbf | P8 nine times, by [a bug that 0.10.0 has too](bugs/killed-task-fails-a-closed-after-file.md), and P32 three times in one round, by `mkdir`s beside a slowed node. It also said ["disk use grows"](#the-soaks-disk-use), from 22 to 34 MiB |
+| The same seed for 12 minutes, with `--largest 131072 --every 400ms` and 192 MiB of spill: 39 faults and 24,601 tasks | 20bf3c86 | P8 three times, each for an `after` file |
 
 Neither run of the outside check had time for every kind of fault. The held run missed two lies, which it had planted in an answer that was wrong already. They are now planted only in right ones, and are caught in that record.
 
 Of the six bugs that `scripts/plant-bugs` plants, one patch had been landing in the wrong function, and did not compile. It is mended, and a patch must now fit exactly.
 Four of the simulator's 115 planted bugs had lost their places too, and its script overlooked a failed scenario in a module. Three of the four are caught again. The fourth, `wait-passes-folder-being-written`, and the other 111 were not run.
+
+The script then missed `commit-with-one-copy`, whose test broke P31 and not P5. That patch named a second holder without waiting for it, but the bytes were still sent. In the run that was traced, the files that the test reads straight after each loss were all there.
+Others were gone: 25 could not be repaired, so the test's wait for a healthy cluster ran out before the audit that would have read them. A test that stops early lists its running tasks under P31.
+The patch now sends no second copy at all, and broke P5 eight times in each of three runs. **That is a cruder bug:** the script no longer shows that a commit which only runs ahead of its copy is caught. The test does fail for that one, but at its wait.
+
+### The soak's disk use
+
+The growth was first put down to the record for `weir report`, but the soak leaves that out of the figure which must stay flat. The record is two files of 32 MiB, of which the older is dropped, and the soak holds it to that by itself.
+
+The hour's disks were not kept, so every `data_dir` was sampled 20 times a second during the shorter run:
+
+| File | The most that it took | What bounds it |
+|---|---|---|
+| `catalog.log` | 21.2 MiB | It is compacted at twice its live records plus 4 MiB, and has 8 MiB in reserve. A group's records give way to a snapshot once they pass both 1 MiB and the last snapshot |
+| `catalog.log.new`, a compaction's draft | 11.6 MiB | It has the live records, and a reserve of its own |
+| The spill's `index` | 0.2 MiB | It is rewritten at two records for each copy, plus 4,096 |
+| The record | 6.0 MiB | 64 MiB |
+
+The log and its draft together reached 31.4 MiB. A finished draft takes the log's place only at the next write, so a quiet node kept one for 40 s, and one of the soak's own figures went from 17 to 21 MiB and back to 15 by it.
+So 22 MiB fits a full log, and 34 a full log beside its draft. That is the likely cause, though the hour was not repeated. No leak was found, and neither weir nor the soak was changed.
+The soak can thus give this alarm falsely. Waiting for the draft to go would hang on a quiet node, and leaving it out would make the check less strict.
 
 ## Wrong guesses
 
