@@ -1,0 +1,30 @@
+# A store is confirmed before the files in its subfolders commit
+
+**Found by** independent testing of the core: `store-is-confirmed-before-its-subfolders-commit`.
+
+**How it shows.** With the manual's rules for a MeasurementSet:
+
+```toml
+[[files]]
+path = "cal/*.ms/**"
+writer = "w"
+readers = ["r"]
+
+[[directories]]
+path = "cal/*.ms"
+writer = "w"
+readers = ["r"]
+commit = { after = ["cal/{1}.ms/table.dat"] }
+```
+
+```sh
+weir run --node n1 --step w -- bash -c 'mkdir -p cal/7.ms/DATA; echo head >cal/7.ms/table.dat
+    for i in $(seq 3000); do echo x >cal/7.ms/DATA/c$i; done' &
+weir wait cal/7.ms && kill -9 $PID_OF_N1
+```
+
+The wait gives 0, and about 1,400 of the 3,000 chunks then fail with the node. None does if they are at the top of the store. Nor did any in one run with 300.
+
+**Cause.** A task's `"exit"` files commit one by one, and those at rest 256 at a time (`end_resting`), so an early `table.dat` commits well before the last. The directory fires once its own members are quiet, and `await_dir` does not look below a directory that has a rule.
+
+**Open.**
