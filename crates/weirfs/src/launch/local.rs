@@ -1,7 +1,7 @@
 //! Starting and ending server processes on this host.
 
 use std::fs;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use futures_util::future::join_all;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{
+    Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use weir_net::{Cluster, NodeSpec};
@@ -120,6 +122,15 @@ impl Process {
     pub async fn ended(&self) {
         while poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&Timespec::default())) != Ok(1)
         {
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    /// Waits for its end, and leaves no zombie of it if it is this process's child.
+    pub async fn reap(&self) {
+        self.ended().await;
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG;
+        while matches!(waitid(WaitId::PidFd(self.0.as_fd()), options), Ok(None)) {
             sleep(Duration::from_millis(5)).await;
         }
     }

@@ -104,6 +104,38 @@ fn a_job_that_just_ends_saves_its_results_and_frees_its_folder() {
     }
 }
 
+/// Stops a process at a system call of its first thread, until it is killed. `strace` would hold it after that too.
+const HOLD_AT_EXIT: &str = r#"
+import ctypes, os, sys
+SYSCALL, SEIZE, INTERRUPT = 24, 0x4206, 0x4207
+pid, call = int(sys.argv[1]), sys.argv[2]
+def ptrace(request):
+    assert ctypes.CDLL(None).ptrace(request, pid, None, None) == 0
+ptrace(SEIZE)
+ptrace(INTERRUPT)
+open("traced", "w").close()
+while os.WIFSTOPPED(os.waitpid(pid, 0)[1]):
+    if open(f"/proc/{pid}/syscall").read().split()[0] == call:
+        open("held", "w").close()
+    else:
+        ptrace(SYSCALL)
+"#;
+
+#[test]
+fn a_discarded_server_that_does_not_exit_ends_with_its_job() {
+    let site = Site::new(3).with_slurm();
+    let script = "weir up --memory 64MiB; echo ready
+         until [ -e traced ]; do sleep 0.1; done; weir down --discard
+         until [ -e held ]; do sleep 0.1; done; echo done";
+    let job = submit(&site, "--nodes 3", script);
+    wait_until_ready(&site, &job);
+    site.write("hold.py", HOLD_AT_EXIT);
+    let server = "$(grep -szxl --regexp=--kept /proc/[0-9]*/cmdline | cut -d/ -f3)";
+    let _holder = site.on("h2", &format!("python3 hold.py {server} {}", libc::SYS_exit_group));
+    assert_leaves_nothing(&site, &job);
+    assert_says(&site.read(&format!("slurm-{job}.out")), &["done"]);
+}
+
 #[test]
 fn down_fails_in_a_job_whose_results_are_not_saved() {
     let site = Site::new(3).with_slurm();

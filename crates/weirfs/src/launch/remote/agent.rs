@@ -56,11 +56,17 @@ async fn obey(envelope: Envelope<Value>, host: &str, stay: &mut Option<Stay>) ->
                 ignore_warnings()?;
                 let (client, terminate) =
                     (Client::new(cluster.clone())?, signal(SignalKind::terminate())?);
-                *stay = Some(Stay { client, nodes: here.clone(), job, terminate });
+                let (nodes, servers) = (here.clone(), Vec::new());
+                *stay = Some(Stay { client, nodes, servers, job, terminate });
             }
             let client = Client::new(cluster)?;
             let started = try_join_all(here.iter().map(|node| local::start(&client, node, is_job)));
-            timeout(launch::PATIENCE, started).await.map_err(|_| anyhow!(launch::SILENT))??;
+            let started = timeout(launch::PATIENCE, started).await;
+            // They are found by their folders, which a discard can wipe as soon as this has been answered.
+            if let Some(stay) = stay {
+                stay.servers.extend(here.iter().filter_map(local::Process::of));
+            }
+            started.map_err(|_| anyhow!(launch::SILENT))??;
         }
         Order::Clear { nodes, discard } => {
             let (cluster, here) = nodes.on(host)?;

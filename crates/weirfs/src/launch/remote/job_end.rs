@@ -16,7 +16,7 @@ use weir_net::NodeSpec;
 use super::slurm::Job;
 use crate::admin::{Ask, Client};
 use crate::folder::{KEEPS_RESULTS, MAY_LACK_RESULTS};
-use crate::launch::local;
+use crate::launch::local::{self, Process};
 use crate::{mountpoint, overflow, private, text};
 
 /// Slurm's default gives a job that has ended 30 s before it kills it.
@@ -27,7 +27,7 @@ const PERSIST_AFTER: Duration = Duration::from_secs(5);
 const TURN: Duration = Duration::from_secs(1);
 /// How long the servers have to take the news.
 const TELL_WITHIN: Duration = Duration::from_secs(5);
-/// How long a server that has wiped its folder may take to exit.
+/// How long a server that has stopped may take to exit, once the job has ended.
 const EXIT_WITHIN: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// How seldom Slurm is asked about a job that has outlived a SIGTERM. Every host asks.
@@ -38,35 +38,42 @@ const MARKS: [&str; 2] = [MAY_LACK_RESULTS, KEEPS_RESULTS];
 pub(super) struct Stay {
     pub client: Client,
     pub nodes: Vec<NodeSpec>,
+    /// Those that ran when their start ended.
+    pub servers: Vec<Process>,
     pub job: Job,
     pub terminate: Signal,
 }
 
 impl Stay {
+    /// A server wipes its folder before it exits, and Slurm may not know of a process that the agent has left.
     pub async fn until_job_ends(mut self) -> Result<()> {
-        let servers = Vec::from_iter(self.nodes.iter().filter_map(local::Process::of));
         let discarded = async {
             while self.nodes.iter().any(|node| node.data_dir.exists()) {
                 sleep(Duration::from_secs(1)).await;
             }
+            join_all(self.servers.iter().map(Process::ended)).await;
         };
         let has_job_ended = tokio::select! {
             () = discarded => false,
             () = job_ends(&self.job, &mut self.terminate) => true,
         };
-        if has_job_ended {
-            let (cluster, nodes) = (&self.client.cluster, Vec::from_iter(&self.nodes));
-            if !nodes.iter().any(|node| node.data_dir.exists()) || self.are_results_saved().await {
-                local::clear_here(cluster, &nodes, true).await?;
-                overflow::discard(cluster);
-            } else {
-                self.tell(&self.nodes, &Ask::Stop { discard: false, is_all_saved: false }).await;
-                local::clear_here(cluster, &nodes, false).await?;
-            }
-        }
-        // A server wipes its folder before it exits, and Slurm does not wait for a process that the agent has left.
-        drop(timeout(EXIT_WITHIN, join_all(servers.iter().map(local::Process::ended))).await);
+        let stopped = if has_job_ended { self.stop_servers().await } else { Ok(()) };
+        drop(timeout(EXIT_WITHIN, join_all(self.servers.iter().map(Process::reap))).await);
         clear_up(&self.nodes, remove_link);
+        stopped
+    }
+
+    async fn stop_servers(&self) -> Result<()> {
+        let (cluster, nodes) = (&self.client.cluster, Vec::from_iter(&self.nodes));
+        if !nodes.iter().any(|node| node.data_dir.exists()) || self.are_results_saved().await {
+            let cleared = local::clear_here(cluster, &nodes, true).await;
+            // That does not find a server that has wiped its folder.
+            join_all(self.servers.iter().map(|server| server.end(EXIT_WITHIN))).await;
+            cleared.map(|_| overflow::discard(cluster))?;
+        } else {
+            self.tell(&self.nodes, &Ask::Stop { discard: false, is_all_saved: false }).await;
+            local::clear_here(cluster, &nodes, false).await?;
+        }
         Ok(())
     }
 
