@@ -14,6 +14,6 @@ A task's own files do not count, so a journal that it makes and removes many tim
 
 **Cost.** One stored field, and 8 bytes or so in the task's node for each file of another's that it removes. After 65,536 of those, none of its new files is taken back.
 
-**Limit.** As the manual says, a restore cannot bring back what a task deleted. It does not know of a name that the task left empty, or to which it then renamed a new file, nor of [the files in a folder that it moved away](restore-misses-a-folder-that-was-moved-aside.md), which is an open bug.
+**Limit.** As the manual says, a restore cannot bring back what a task deleted. It does not know of a name that the task left empty, or to which it then renamed a new file, nor of [a folder that it swapped for one that it had filled](restore-misses-a-folder-that-was-moved-aside.md), which is an open bug.
 
 **Tests.** `saving proofs::a_restore_does_not_take_a_chunk_that_was_removed_and_made_again_for_a_new_file` and `nor_does_it_if_the_rewrite_has_been_moved_aside_and_back`.

@@ -96,7 +96,7 @@ pub(crate) struct TaskState {
     /// Empty under `weir run`.
     pub directories: Directories,
     pub links: Vacated,
-    /// Only those where that was a file of another task.
+    /// Only those where that was a file of another task, and both paths of another's folder that it has moved.
     pub removed_files: Vacated,
     pub input_links: InputLinks,
     pub output_links: InputLinks,

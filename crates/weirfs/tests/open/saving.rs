@@ -41,11 +41,11 @@ fn a_whole_store_is_confirmed_after_a_restart_under_its_idle_maker() {
 }
 
 #[test]
-fn a_restore_gives_no_0_without_the_chunks_of_a_folder_that_was_moved_aside() {
+fn a_restore_gives_no_0_without_the_chunks_of_a_folder_that_was_swapped_for_a_new_one() {
     let cluster = Cluster::start(WEIR, "files = [{ path = '*.zarr', save_to = 'results' }]");
     cluster.task(0, "w", "mkdir -p a.zarr/arr; echo old | tee a.zarr/{index,arr/0}").succeeds();
     cluster.weir(&["wait", "--saved", "a.zarr"]).succeeds();
-    let edit = "mv a.zarr/arr old; mkdir a.zarr/arr; echo new | tee a.zarr/{index,arr/0}; exit 1";
+    let edit = "mkdir new; echo new | tee a.zarr/index new/0; mv a.zarr/arr old; mv new a.zarr/arr; exit 1";
     cluster.task(1, "edit", edit).fails();
     let is_restored = cluster.weir(&["salvage", "--restore", "a.zarr"]).status.success();
     // A refusal would be right too.

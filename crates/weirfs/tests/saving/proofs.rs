@@ -313,6 +313,36 @@ fn a_restore_does_not_take_the_chunks_of_a_folder_that_was_made_again_for_new_fi
 }
 
 #[test]
+fn nor_those_of_a_folder_that_was_moved_aside() {
+    let cluster = cluster();
+    for (store, edit) in [
+        ("out/x", "mv c old; mkdir c; echo new >c/0"),
+        ("out/y", "mv c old; rm old/0; mv old c; echo new >c/0"),
+        ("out/z", "rm c/0; mv c old; echo new >old/0; mv old c"),
+    ] {
+        let make = format!("mkdir -p {store}/c; echo old | tee {store}/{{index,c/0}}");
+        cluster.task(0, "image", &make).succeeds();
+        cluster.task(0, "image", &format!("cd {store}; echo new >index; {edit}; false")).fails();
+        assert_says(&cluster.weir(&["salvage", "--restore", store]).fails(), "1 failed file");
+        assert_eq!(
+            cluster.shell(1, &format!("cd {store}; cat index; ls c")).succeeds(),
+            "old\n0\n"
+        );
+    }
+}
+
+#[test]
+fn a_restore_removes_the_folders_that_a_failed_task_has_made_and_moved() {
+    let cluster = cluster();
+    cluster.task(0, "image", "mkdir out/z; echo old >out/z/index").succeeds();
+    let line = "cd out/z; echo new >index
+        for c in a b; do mkdir next; echo new >next/0; mv next $c; echo new >$c/1; done; false";
+    cluster.task(0, "image", line).fails();
+    cluster.weir(&["salvage", "--restore", "out/z"]).succeeds();
+    assert_eq!(cluster.shell(1, "cd out/z; cat index; ls").succeeds(), "old\nindex\n");
+}
+
+#[test]
 fn an_incomplete_file_keeps_its_note_in_the_place_of_a_folder() {
     let rules = "files = [{ path = 'out/*', save_to = 'results' }]
         directories = [{ path = 'scan', writer = 'w', readers = ['image'], commit.files = 2, at_least = 1, deadline = '1s' }]";

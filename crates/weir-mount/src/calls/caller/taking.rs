@@ -15,15 +15,15 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
     will_take(call, place, &entry, None).await
 }
 
-/// Whether the caller's task may have taken another's file away from `place`.
+/// Whether the caller's task may have taken another's file away from `place`, by itself or with a folder.
 pub(crate) fn has_removed(call: &Call, place: &Place) -> bool {
-    call.process().task.removed_files.may_have(path_key(place))
+    place.path.ancestors().any(|path| call.process().task.removed_files.may_have(path_key(path)))
         && call.fs.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED
 }
 
 /// It stays the same if the directory is removed and made again.
-fn path_key(place: &Place) -> u64 {
-    weir_core::digest(0, [&place.path[..]])
+fn path_key(path: &[u8]) -> u64 {
+    weir_core::digest(0, [path])
 }
 
 /// For a new version of `entry`.
@@ -49,6 +49,12 @@ pub(crate) async fn will_rename(
 ) -> Result<()> {
     let Some(moved) = will_vacate(call, from).await?.filter(|_| from != to) else { return Ok(()) };
     will_take(call, from, &moved, Some(moved.inode)).await?;
+    if matches!(moved.kind, Kind::Dir(_)) && !is_new(call, from, &moved).await? {
+        // Its files leave one path, and those that have been removed from it are missing at the other.
+        for place in [from, to] {
+            call.process().task.removed_files.add(path_key(&place.path));
+        }
+    }
     let replaced = if no_replace { None } else { will_vacate(call, to).await? };
     // A file that the task's own file replaces is kept until that commits. A link is not.
     let is_rewrite = moved.file().is_some_and(|file| is_written(call, &file.current));
@@ -134,7 +140,7 @@ async fn will_vacate(call: &Call, place: &Place) -> Result<Option<Entry>> {
     }
     let is_others = |it: &Generation| it.state.sum().is_some() && !is_written(call, it);
     if entry.as_ref().is_some_and(|entry| entry.generations().any(is_others)) {
-        call.process().task.removed_files.add(path_key(place));
+        call.process().task.removed_files.add(path_key(&place.path));
     }
     Ok(entry)
 }
