@@ -89,6 +89,8 @@ fn count_unlisted(overview: &Overview, listed: &[FailedTask]) -> BTreeMap<String
 /// Settles which lines refuse for their standard output. A task may replace a file that it seemed to share,
 /// if that has nothing to lose and no earlier line prints there: to `weir run`, a plain `>` in dash looks
 /// just like a loop's. A shell cannot append to a failed file, unless an earlier line has replaced it.
+/// No line replaces what an earlier line prints, or what has been written since its task failed: a loop may give
+/// all its tasks one temporary name.
 async fn judge_outputs(
     client: &Client,
     overview: &Overview,
@@ -99,7 +101,7 @@ async fn judge_outputs(
     let mut found = BTreeMap::new();
     for task in tasks {
         let had_succeeded = task.had_succeeded();
-        let FailedTask { launch, step, .. } = task;
+        let FailedTask { launch, step, at_ns, .. } = task;
         let Some((path, appends)) = launch.setting.output.clone() else {
             // A whole script's pipe may only be its log. What a line prints can be made again, unless inputs go.
             let frees = |rule: &weir_rules::FileRule| {
@@ -125,24 +127,31 @@ async fn judge_outputs(
             continue;
         }
         let Ok(path) = paths::inside(&client.cluster, &path) else { continue };
-        let is_judged = taken.insert(path.clone()) && (appends || launch.setting.shares_output);
-        if !(is_judged || appends && had_succeeded) {
+        let is_first = taken.insert(path.clone());
+        let is_judged = is_first && (appends || launch.setting.shares_output);
+        if !(is_first || appends && had_succeeded) {
+            launch.setting.shares_output |= !appends;
             continue;
         }
-        let file = match found.entry(path.clone()) {
+        let entry = match found.entry(path.clone()) {
             btree_map::Entry::Occupied(known) => known.into_mut(),
             btree_map::Entry::Vacant(unknown) => {
                 unknown.insert(match client.query(&Ask::Inspect(path)).await? {
-                    Facts::Leaf(listed) => listed.entry.file().map(|file| file.current.clone()),
+                    Facts::Leaf(listed) => Some(listed.entry),
                     Facts::Missing | Facts::Dir(_) => None,
                 })
             }
         }
         .as_ref();
+        let file = entry.and_then(|entry| entry.file()).map(|file| &file.current);
         // What was accepted has the row of a task that had succeeded.
-        let has_its_row = had_succeeded && file.is_some_and(|file| file.is_cut_short());
+        let has_its_row =
+            had_succeeded && (is_judged || appends) && file.is_some_and(|file| file.is_cut_short());
         if has_its_row || !is_judged {
-            launch.setting.shares_output |= has_its_row;
+            // A file that a shell has opened bears no task's signature.
+            let is_newer = entry.is_some_and(|entry| entry.meta.mtime_ns > *at_ns)
+                && matches!(file.map(|file| &file.state), Some(State::Committed(sum)) if sum.bytes > 0);
+            launch.setting.shares_output |= has_its_row || !appends && is_newer;
             continue;
         }
         let has_joiners = file.is_some_and(|file| !file.joiners.is_empty());

@@ -153,3 +153,48 @@ fn redirections_leave_the_mount_of_a_node_that_has_been_drained() {
     retry(&cluster, "cat").succeeds();
     assert_eq!(table(&cluster), "1\n");
 }
+
+#[test]
+fn a_line_does_not_replace_what_another_has_printed_under_one_temporary_name() {
+    let cluster = with_broken(1, 3);
+    std::fs::write(cluster.scratch().join("broken"), "1\n2\n").unwrap();
+    cluster
+        .shell(0, &format!("for i in 1 2; do {ROW} > table && mv table $i || true; done"))
+        .succeeds();
+    // By the second time, the first line has succeeded and is gone.
+    for _ in 0..2 {
+        assert_says(&retry(&cluster, "cat").fails(), &["--needs stdout"]);
+        assert_eq!(table(&cluster), "1\n");
+    }
+    cluster.shell(0, "mv table 1").succeeds();
+    retry(&cluster, "cat").succeeds();
+    assert_eq!(table(&cluster), "2\n");
+}
+
+#[test]
+fn a_task_that_has_failed_twice_writes_its_own_file_again() {
+    let cluster = with_broken(1, 3);
+    let job = ROW.replace("--task $i ", "");
+    cluster.shell(0, &format!("i=1; {job} > table || true; {job} > table || true")).succeeds();
+    retry(&cluster, "cat").succeeds();
+    assert_eq!(table(&cluster), "1\n");
+}
+
+#[test]
+fn a_line_replaces_its_own_file_after_that_has_been_accepted_or_restored() {
+    for mend in [&["accept", "table"][..], &["salvage", "--restore", "table"]] {
+        let cluster = with_broken(1, 3);
+        let job = ROW.replace(
+            "! grep -qsx $0 $SCRATCH/broken && echo $0",
+            "echo $0; ! test -e $SCRATCH/broken && echo 2",
+        );
+        if mend[0] == "salvage" {
+            cluster.task(0, "earlier", "echo 0 > table").succeeds();
+        }
+        cluster.shell(0, &format!("i=1; {job} > table")).fails();
+        cluster.wait_state(0, "table", "failed");
+        cluster.weir(mend).succeeds();
+        retry(&cluster, "cat").succeeds();
+        assert_eq!(table(&cluster), "1\n2\n");
+    }
+}
