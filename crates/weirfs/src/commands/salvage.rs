@@ -1,5 +1,6 @@
 //! `weir salvage`.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
@@ -162,11 +163,18 @@ impl Salvage<'_> {
         ensure!(self.force || !is_taken, "{shown} exists; name another place, or add --force");
         let (mut whole, mut previous, mut parts, mut missing) = (0, 0, 0, Vec::new());
         let mut pending = vec![(top.clone(), dest.to_owned())];
+        let mut strays = BTreeSet::new();
         while let Some((dir, dest)) = pending.pop() {
             std::fs::create_dir_all(&dest).with_context(|| format!("cannot write {shown}"))?;
+            if is_taken {
+                for found in dest.read_dir().with_context(|| format!("cannot list {shown}"))? {
+                    strays.insert(found?.path());
+                }
+            }
             let list = async |node| self.client.list(node, &dir).await;
             for Listed { name, entry, .. } in self.client.through_any(list).await? {
                 let (path, dest) = (dir.join(&name), dest.join(paths::as_path(&name)));
+                strays.remove(&dest);
                 match &entry.kind {
                     // What a link in DEST leads to is outside DEST.
                     Kind::Dir(_) if dest.is_symlink() => {
@@ -197,12 +205,17 @@ impl Salvage<'_> {
             text::count(whole + previous + parts, "file"),
             paths::show(top)
         );
-        match missing.first() {
-            Some(first) => {
-                bail!("{} left out, such as {first}", text::count(missing.len() as u64, "file"))
-            }
-            None => Ok(()),
+        if let Some(first) = missing.first() {
+            bail!("{} left out, such as {first}", text::count(missing.len() as u64, "file"));
         }
+        if let Some(first) = strays.first() {
+            bail!(
+                "the copy is mixed with {} that the folder lacks, such as {}; remove those, or name another place",
+                text::count(strays.len() as u64, "older name"),
+                text::path(first)
+            );
+        }
+        Ok(())
     }
 }
 

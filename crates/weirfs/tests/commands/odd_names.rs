@@ -19,6 +19,18 @@ fn a_forced_salvage_replaces_a_link() {
 }
 
 #[test]
+fn a_forced_salvage_fails_if_its_copy_is_mixed_with_an_older_one() {
+    let cluster = Cluster::start(WEIR, "");
+    cluster.task(0, "w", "mkdir -p store/c; echo old | tee store/c/{0,1}").succeeds();
+    cluster.weir(&["salvage", "store", "copy/store"]).succeeds();
+    cluster.task(0, "w", "rm store/c/1; echo new >store/c/0").succeeds();
+    let forced = || cluster.weir(&["salvage", "--force", "store", "copy"]);
+    assert!(forced().fails().contains("copy/store/c/1"));
+    assert_eq!(answer(script(&cluster, "cat copy/store/c/*; rm copy/store/c/1")), "new old");
+    forced().succeeds();
+}
+
+#[test]
 fn a_steps_name_may_have_both_kinds_of_quotation_mark() {
     let cluster = Cluster::start(WEIR, "");
     let rules = r#"steps."5'30\"".tasks = 1
