@@ -665,6 +665,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [swapped-stores-stop-the-saver-for-good](swapped-stores-stop-the-saver-for-good.md) | Swapped stores with a freed chunk and a link stopped the saver for good |  |
 | [restore-guts-a-store-whose-chunks-were-freed](restore-guts-a-store-whose-chunks-were-freed.md) | A restore took freed chunks out of a saved store |  |
 | [retries-line-drops-an-unread-standard-input](retries-line-drops-an-unread-standard-input.md) **(open)** | A retry's line dropped an input that its task had yet to read | `retries-line-drops-a-device-or-descriptor`, `background-loops-retries-refuse-for-its-list` |
+| [retries-lines-overwrite-one-output](retries-lines-overwrite-one-output.md) | Two retries' lines overwrote one output |  |
+| [wait-saved-for-the-mount-passes-failed-files](wait-saved-for-the-mount-passes-failed-files.md) | A wait that named the top of the mount passed over failed files |  |
+| [forced-salvage-mixes-two-versions-of-a-folder](forced-salvage-mixes-two-versions-of-a-folder.md) | A forced salvage mixed two versions of a folder |  |
 | [retries-line-names-a-drained-nodes-mount](retries-line-names-a-drained-nodes-mount.md) | A retry's line named a drained node's mount |  |
 | [retries-line-drops-its-callers-pipe](retries-line-drops-its-callers-pipe.md) **(open)** | A retry's line runs without its caller's pipe |  |
 | [salvage-into-the-mount-drops-a-mark](salvage-into-the-mount-drops-a-mark.md) | A salvage into the mount drops a mark |  |
