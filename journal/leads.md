@@ -18,7 +18,6 @@ Independent testing of 0.11.0's fixes saw each of these once, or found it by rea
 
 ## Possible hangs and needless errors
 
-- Outside `weir run`, casacore's deep copy of an open table hung on its own `table.lock`.
 - With a hung overflow, `weir drain` had not ended after 25 s. By reading, a drain also refuses a worker whose file needs another close.
 - `rm` of a growing result waited 10 s for its writer's paused node, where it had taken 0.2 s.
 - A reader that started between a failed linking task and its retry by hand got `EIO`. So did other readers' listings after a store's reader had failed to add a file.

@@ -824,6 +824,9 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [killed-task-fails-a-closed-after-file](killed-task-fails-a-closed-after-file.md) | A killed task failed a closed `after` file |  |
 | [server-outlives-its-job](server-outlives-its-job.md) | A discarded server outlived its Slurm job |  |
 | [read-write-reader-keeps-a-draft-set-aside](read-write-reader-keeps-a-draft-set-aside.md) **(open)** | A reader with a read-write handle keeps a draft that was set aside |  |
+| [perl-file-test-gets-the-stand-in-size](perl-file-test-gets-the-stand-in-size.md) **(open)** | Perl's `-T` leaves the stand-in size in `_` |  |
+| [casacore-deep-copy-hangs-outside-a-task](casacore-deep-copy-hangs-outside-a-task.md) **(open)** | casacore's copy of an open table hangs outside `weir run` |  |
+| [reader-moves-an-unfired-scan-and-takes-half](reader-moves-an-unfired-scan-and-takes-half.md) **(open)** | A reader that moves a scan before it has fired takes half of it |  |
 | [write-after-link-and-unlink-is-lost](write-after-link-and-unlink-is-lost.md) **(open)** | A synced write after `link` and `unlink` was in no file |  |
 | [write-back-undoes-a-set-time](write-back-undoes-a-set-time.md) | A mapping's write-back undid a time that had been set |  |
 | [writer-takes-a-confirmed-copy-along](writer-takes-a-confirmed-copy-along.md) | A task's removal deleted a confirmed copy from the archive | `removing-a-store-deletes-its-saved-files`, `moving-a-file-away-and-back-deletes-its-saved-copy` |

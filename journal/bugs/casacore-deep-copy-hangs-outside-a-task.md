@@ -8,3 +8,5 @@
 **Cause.** casacore starts a child process to copy the folder, and waits for it. Outside `weir run` each process is a task of its own, so the child waits for the commit of a file that its parent has open. The circle through the parent's `wait4` is not broken.
 
 **Open.** It has not been fixed.
+
+**Test.** `open calls::a_child_copies_a_file_that_its_parent_has_open_outside_a_task`, which is marked as known to fail.

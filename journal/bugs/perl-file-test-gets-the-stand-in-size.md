@@ -7,3 +7,5 @@
 **Cause.** `first_answer` in `calls/caller/programs.rs` gives the stand-in to any first `fstat` from Perl on a descriptor above 2, taking it for that of `open`. `-T` and `-B` open the file themselves, and keep that answer for later tests on `_`.
 
 **Open.** It has not been fixed.
+
+**Test.** `open calls::perls_test_for_text_keeps_the_true_size_of_a_stream`, which is marked as known to fail.

@@ -15,3 +15,5 @@ Every status is 0. With an `ls $1` before the `mv`, the image is whole. A plain 
 `restored::refuse` gives such a reader `EIO` for a restored file, since a rename cannot wait. Nothing does so for a folder that has not fired.
 
 **Open.** It has not been fixed.
+
+**Test.** `open firing::a_reader_that_moves_a_scan_before_it_has_fired_does_not_succeed_with_half`, which is marked as known to fail.

@@ -123,3 +123,26 @@ fn a_waiting_stat_gives_no_size_while_its_folders_path_is_vacant() {
     let size = reader.wait().stdout;
     known_bug("waiting-stat-gives-the-size-of-a-folder-set-aside", size.trim(), answers);
 }
+
+#[test]
+fn perls_test_for_text_keeps_the_true_size_of_a_stream() {
+    let rules = "files = [{ path = 'list', stream = true, writer = 'w', readers = ['r'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let writer = paused(cluster.task(0, "w", &format!("seq 10000 >list; {PAUSE}")));
+    let mut reader = cluster.task(1, "r", r#"perl -e 'print -s _ if -T "list"'"#);
+    wait_ended_or_waiting(&cluster, &mut reader, "list");
+    resumed(writer).succeeds();
+    let answers = Answers { right: "48894", wrong: "4611686020574867456" };
+    known_bug("perl-file-test-gets-the-stand-in-size", &*answer(reader), answers);
+}
+
+#[test]
+fn a_child_copies_a_file_that_its_parent_has_open_outside_a_task() {
+    let cluster = Cluster::start(WEIR, "");
+    let code = r#"import subprocess
+lock = os.open("table.lock", os.O_RDWR | os.O_CREAT); os.write(lock, b"rows"); print("paused")
+subprocess.run(["cp", "table.lock", "copy"], check=True)"#;
+    let mut parent = paused(cluster.shell(0, &python(code)));
+    wait_ended_or_waiting(&cluster, &mut parent, "table.lock");
+    known_hang("casacore-deep-copy-hangs-outside-a-task", || !parent.is_running());
+}

@@ -224,3 +224,20 @@ fn a_readers_lock_shows_no_half_of_a_directorys_member() {
     let answers = Answers { right: None, wrong: Some("half\n") };
     known_bug("look-fires-a-directory-on-half-its-members", read.as_deref(), answers);
 }
+
+#[test]
+fn a_reader_that_moves_a_scan_before_it_has_fired_does_not_succeed_with_half() {
+    let rules = "steps.w.tasks = 2
+        files = [{ path = 'raw/*/*.vis', writer = 'w', readers = ['r'] }]
+        directories = [{ path = 'raw/*', writer = 'w', readers = ['r'], commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let write =
+        |name| cluster.task(0, "w", &format!("mkdir -p raw/7; echo {name} >raw/7/{name}.vis"));
+    write("a").succeeds();
+    let mut reader = cluster.task(1, "r", "mv raw/7 claimed; cat claimed/*.vis");
+    wait_ended_or_waiting(&cluster, &mut reader, "raw/7");
+    write("b").succeeds();
+    let has_taken_half = answer(reader) == "a";
+    let answers = Answers { right: false, wrong: true };
+    known_bug("reader-moves-an-unfired-scan-and-takes-half", has_taken_half, answers);
+}
