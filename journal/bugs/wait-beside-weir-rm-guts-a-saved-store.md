@@ -1,0 +1,18 @@
+# A wait beside `weir rm -r` guts a saved store
+
+**Found by** independent testing of the operator's tools.
+
+**How it shows.** `*/*.ms` has a `save_to`. `monday/a.ms` is saved and confirmed, and `monday/raw` has a thousand folders, so that removing the night takes a moment.
+
+```
+weir rm -r monday &
+weir wait --saved        # in another script
+```
+
+Both give 0. The copy of `a.ms` then lacks `table.dat` and `table.f0` for good. They are in `.weir-replaced`, and nothing says so. With a plain `rm -r`, or with no wait beside it, the copy stays whole.
+A store of 3,000 subfolders lost up to 2,176 of them in the same way, in three runs of eight.
+
+**Cause.** `remove_by_command` (fs `removals.rs`) opens a remover only for a path inside a store. For a store itself, or a folder above it, `begin_removal` gives none, so nothing holds the wait up.
+Both of [its looks](../proving-a-save.md) find the same names missing from the mount, and it has them set aside while the store's folder is still there. By reading, `weir down` makes the same comparison.
+
+**Open.** No fix has been tried.
