@@ -1,0 +1,20 @@
+# A clean retry repeats the appends that a lost task had committed
+
+**Found by** independent testing of the core: `clean-retry-doubles-rows-of-a-half-committed-task`.
+
+**How it shows.** Step `w` has `retry = "clean"`, and `curves/*` commits on `"exit"`. Each of 3,000 files has one row.
+
+```sh
+job='for i in $(seq 3000); do echo tuesday >>curves/$i; done; touch /tmp/written; sleep 1'
+weir run --node n1 --step w --task tuesday -- sh -c "$job" &
+until [ -e /tmp/written ]; do sleep .01; done; weir wait curves/1; kill -9 $PID_OF_N1
+weir run --node n2 --step w --task tuesday -- sh -c "$job"
+```
+
+The retry gives 0, and about 1,600 files have its row twice. With 200 files, all did. With 20, the task had ended before the kill. None has it twice if the node dies before the command exits.
+
+It needs no lost node if a provisional success is taken back. A task appended to an `"exit"` file and left an `after` file, whose flag then failed. `weir retries` listed the task, and its clean retry gave 0 with the row twice.
+
+**Cause.** A task's `"exit"` files commit [one by one](store-is-confirmed-before-its-subfolders-commit.md), before its success is logged or is final. A clean retry restores only failed files, and nothing tells it or the operator that its earlier attempt has committed others. Only an attempt of `weir work` commits all or none.
+
+**Open.**
