@@ -827,6 +827,10 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [perl-file-test-gets-the-stand-in-size](perl-file-test-gets-the-stand-in-size.md) **(open)** | Perl's `-T` leaves the stand-in size in `_` |  |
 | [casacore-deep-copy-hangs-outside-a-task](casacore-deep-copy-hangs-outside-a-task.md) **(open)** | casacore's copy of an open table hangs outside `weir run` |  |
 | [reader-moves-an-unfired-scan-and-takes-half](reader-moves-an-unfired-scan-and-takes-half.md) **(open)** | A reader that moves a scan before it has fired takes half of it |  |
+| [sruns-output-is-lost-after-its-inputs-are-freed](sruns-output-is-lost-after-its-inputs-are-freed.md) **(open)** | What ranks print through `srun` is lost after their inputs are freed |  |
+| [srun-label-commits-a-failed-tasks-output](srun-label-commits-a-failed-tasks-output.md) **(open)** | `srun --label` commits a failed task's output |  |
+| [inner-run-goes-round-its-tasks-fence](inner-run-goes-round-its-tasks-fence.md) **(open)** | A `weir run` inside a replaced task overwrites its repeat's result |  |
+| [dropped-reader-frees-nothing](dropped-reader-frees-nothing.md) **(open)** | New rules that drop a reader free nothing |  |
 | [write-after-link-and-unlink-is-lost](write-after-link-and-unlink-is-lost.md) **(open)** | A synced write after `link` and `unlink` was in no file |  |
 | [write-back-undoes-a-set-time](write-back-undoes-a-set-time.md) | A mapping's write-back undid a time that had been set |  |
 | [writer-takes-a-confirmed-copy-along](writer-takes-a-confirmed-copy-along.md) | A task's removal deleted a confirmed copy from the archive | `removing-a-store-deletes-its-saved-files`, `moving-a-file-away-and-back-deletes-its-saved-copy` |

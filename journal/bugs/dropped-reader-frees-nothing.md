@@ -6,4 +6,6 @@
 
 **Cause.** `"until-read"` is judged only in `Shard::put`. New rules build the index again, but put no entry, so the file stays until something else changes its entry.
 
-**Open.**
+**Open.** No fix has been built. To judge the files again as new rules are applied changes what that entry of the log does, so it needs a new level.
+
+**Test.** `open steps::an_input_is_freed_once_new_rules_drop_the_reader_that_it_waited_for`, which is marked.

@@ -14,4 +14,6 @@ The same happens if the inner task was already running, and after `SIGKILL` of t
 **Cause.** `begin` in `server/tasks.rs` checks only the caller's user. It does not pass the gate of the task that the caller is in, as [other commands do](commands-go-round-a-tasks-fence.md), and the new task gets a tag of its own.
 A running inner task is another task by design, and nothing fences it with the outer one.
 
-**Open.** It has not been fixed.
+**Open.** No fix has been built, for lack of time. A check at the start would not cover an inner task that is running already, perhaps on another node. To fence that too, the log must know which task has started which.
+
+**Test.** `open steps::a_replaced_task_changes_nothing_by_starting_another`, which is marked.

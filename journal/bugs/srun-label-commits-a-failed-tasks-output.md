@@ -12,4 +12,6 @@ srun --label -o $PWD/sums/%t -e /dev/null weir run --step sum -- sh -c 'echo hal
 
 **Cause.** From its behaviour: with a label, `slurmstepd` does not hand the file to the task, but copies into it from a pipe, and exits 0 itself. So the task never holds the descriptor, and the file is judged by a writer outside any task that ended well.
 
-**Open.** It has not been fixed.
+**Open.** No fix has been built, for lack of time. It would have to follow the task's pipe into `slurmstepd`, which also writes the files of the host's other ranks.
+
+**Test.** `hosts printed::a_file_that_srun_labels_fails_with_its_task`, which is marked.

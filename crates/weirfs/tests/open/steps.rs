@@ -268,3 +268,27 @@ fn a_lost_log_repeats_no_finished_match_that_printed_nothing() {
     let answers = Answers { right: "1 2 3", wrong: "1 1 2 2 3 3" };
     known_bug("printing-workers-lost-rows-end-in-success", &exported[..], answers);
 }
+
+#[test]
+fn a_replaced_task_changes_nothing_by_starting_another() {
+    let cluster = Cluster::start(WEIR, "");
+    let inner = format!("$WEIR run --step cal --node {}", cluster.name(0));
+    let line = format!("cd $SCRATCH; {PAUSE}; {inner} -- sh -c 'echo old > $WEIR_MOUNT/cal'");
+    let stale = paused(named(&cluster, 0, "scan", "7", &line));
+    named(&cluster, 1, "scan", "7", "echo new > cal").succeeds();
+    resumed(stale).fails();
+    let found = cluster.task(2, "look", "cat cal").succeeds();
+    let answers = Answers { right: "new\n", wrong: "old\n" };
+    known_bug("inner-run-goes-round-its-tasks-fence", found.as_str(), answers);
+}
+
+#[test]
+fn an_input_is_freed_once_new_rules_drop_the_reader_that_it_waited_for() {
+    let rules =
+        |readers| format!("files = [{{ path = 'raw', readers = {readers}, keep = 'until-read' }}]");
+    let cluster = Cluster::start(WEIR, &rules("['a', 'b']"));
+    cluster.task(0, "w", "echo sky > raw").succeeds();
+    cluster.task(1, "a", "cat raw").succeeds();
+    apply(&cluster, &rules("['a']"));
+    known_hang("dropped-reader-frees-nothing", || is_freed(&cluster, "raw"));
+}
