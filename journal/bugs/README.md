@@ -856,6 +856,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [look-frees-the-input-of-half-an-output](look-frees-the-input-of-half-an-output.md) **(open)** | A commit that its task had not asked for freed that task's inputs | `peers-end-frees-a-running-tasks-input`, `failed-task-of-a-loop-frees-its-input`, `dash-frees-the-input-of-a-failed-task`, `all-night-task-frees-nothing-until-its-end`, `consumed-output-never-frees-its-input` |
 | [full-file-frees-a-failed-tasks-input](full-file-frees-a-failed-tasks-input.md) | A file that committed at its size freed the input of a loop's failed task |  |
 | [moved-ticket-frees-a-failed-attempts-input](moved-ticket-frees-a-failed-attempts-input.md) **(open)** | A flag that a task moved into place freed inputs whatever became of that task | `moved-ticket-frees-what-a-short-image-left-out`, `moved-ticket-still-frees-a-failed-tasks-input` |
+| [awaited-file-frees-itself](awaited-file-frees-itself.md) | Under `any_version`, the awaited file freed itself |  |
 | [own-growing-input-is-freed-with-its-unread-tail](own-growing-input-is-freed-with-its-unread-tail.md) | A task's own input was freed with the rows that it added later |  |
 | [files-made-during-a-folders-rename-are-freed-by-an-old-output](files-made-during-a-folders-rename-are-freed-by-an-old-output.md) | An older output freed what a folder's rename had not dated | `restored-input-in-a-moved-folder-is-freed-by-an-old-output` |
 | [retry-of-a-lost-task-destroys-outputs-of-freed-inputs](retry-of-a-lost-task-destroys-outputs-of-freed-inputs.md) **(open)** | A retry removed the outputs whose inputs had been freed | `requeued-task-destroys-the-output-of-its-freed-input`, `repeats-rm-makes-no-room` |

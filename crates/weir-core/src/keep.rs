@@ -116,7 +116,8 @@ impl Awaited {
         }
         // Nothing says that `kept` went into it.
         let may_be_unused = is_marked || is_cut_short || kept.is_left_out;
-        rule.any_version && !may_be_unused && self.came_after(kept)
+        // An output may match the rule of its own inputs.
+        rule.any_version && !may_be_unused && *path != self.path && self.came_after(kept)
     }
 
     /// Whether it was written, and came to its path, after `kept` got its name.

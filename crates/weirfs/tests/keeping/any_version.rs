@@ -129,3 +129,16 @@ fn an_older_output_frees_no_version_that_is_restored_after_its_folders_move() {
     wait_freed(&cluster, "raw/8/a");
     assert_eq!(read(&cluster, "raw/7/a"), "sky\n");
 }
+
+#[test]
+fn an_output_that_matches_the_rule_of_its_inputs_does_not_free_itself() {
+    let rules =
+        "files = [{ path = 'scan/*/*', keep = { until = 'scan/{1}/image', any_version = true } }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "ingest", "mkdir -p scan/{7,8}; echo sky | tee scan/{7,8}/raw").succeeds();
+    for scan in ["scan/7", "scan/8"] {
+        cluster.task(1, "image", &format!("cat {scan}/raw > {scan}/image")).succeeds();
+        wait_freed(&cluster, &format!("{scan}/raw"));
+    }
+    assert_eq!(read(&cluster, "scan/{7,8}/image"), "sky\nsky\n");
+}
