@@ -376,6 +376,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [lost-rename-leaves-two-names](lost-rename-leaves-two-names.md) | A rename that half of the catalog had lost left two names |  |
 | [lost-task-takes-its-retrys-success](lost-task-takes-its-retrys-success.md) | `weir run` gave 0 for a lost task, whose files had failed |  |
 | [many-failures-slow-every-start](many-failures-slow-every-start.md) | Thousands of failed tasks stalled the catalog |  |
+| [many-steps-stop-the-cluster](many-steps-stop-the-cluster.md) | Rules with a few hundred steps stopped the cluster |  |
 | [mark-comes-after-appended-bytes](mark-comes-after-appended-bytes.md) | A stream had a marked task's bytes, and no mark |  |
 | [mark-does-not-pass-between-mounts](mark-does-not-pass-between-mounts.md) | A mark did not pass between two mounts that one task used |  |
 | [mark-does-not-pass-through-names](mark-does-not-pass-through-names.md) | A mark did not pass through names that one task made for another |  |

@@ -1,8 +1,8 @@
-# Rules with a few hundred steps stop the cluster
+# Rules with a few hundred steps stopped the cluster
 
 **Found by** independent testing of the core: `many-steps-stop-the-cluster`.
 
-**How it shows.** Each of N steps has two rules: `in/I`, which it reads and which is kept until `cal/I`, and `cal/I`, which it writes. `weir apply` gave these to three idle nodes on three cores:
+**How it showed.** Each of N steps has two rules: `in/I`, which it reads and which is kept until `cal/I`, and `cal/I`, which it writes. `weir apply` gave these to three idle nodes on three cores:
 
 | Steps | Then |
 |---|---|
@@ -12,6 +12,12 @@
 
 The rules for 200, with one step in place of them all, cost under a second. `weir up` gave 1 for a pipeline of 500 such steps, and took 28 s for 1,500 steps with no `until`.
 
-**Cause.** `ranks` calls `rank` for each step, and each call builds `feeds` afresh, which matches each `until` against the rules. `follow_roster` does that on the catalog's thread. Each task's start calls `rank` once more.
+**Cause.** `ranks` called `rank` for each step, and each call matched every `until` against the rules, once for the whole pipeline and once more for each step. `follow_roster` does that on the catalog's thread.
 
-**Open.**
+**Fix.** `ranking` works out all the steps' ranks in one pass. The ranks are the same. With an unoptimised build, the longest create in the reproducer was 1 s at 500 steps.
+
+**What is left.** That pass still grows with the square of the rules, and each task's start makes it once. `weir retries` and the search for circles of waits make it for each task or step that they look at.
+
+**Test.** `commands steering::a_cluster_goes_on_under_rules_for_hundreds_of_steps`. Without the fix its `weir apply` gave 1, in an unoptimised build.
+
+**Cost.** None.

@@ -39,7 +39,7 @@ pub use host::{NodeLock, Removal, RestingWriter, Writer};
 pub use linger::Linger;
 pub use log::discard_bookmarks;
 pub use node::{Node, Parts};
-pub use rank::{may_feed, rank};
+pub use rank::{may_feed, rank, ranking};
 pub use save::{Doubt, check_is_mounted};
 pub use views::{Changes, Observer};
 pub use weir_data_io::{Parked, ReadError, Reading, WriteError};

@@ -54,21 +54,25 @@ pub(crate) fn gatherer<'p>(pipeline: &'p Pipeline, rule: &FileRule) -> Option<&'
     pipeline.file_rule(later.as_str().as_bytes()).filter(|_| gathers)?.writer.as_deref()
 }
 
-fn reads_directory(pipeline: &Pipeline, step: &str) -> bool {
-    pipeline.directories.iter().any(|rule| rule.is_reader(step))
-        || pipeline.files.iter().any(|rule| gatherer(pipeline, rule) == Some(step))
+fn directory_readers(pipeline: &Pipeline) -> BTreeSet<&str> {
+    let listed = pipeline.directories.iter().flat_map(|rule| &rule.readers).map(String::as_str);
+    listed.chain(pipeline.files.iter().filter_map(|rule| gatherer(pipeline, rule))).collect()
 }
 
 /// By the longest chain of steps that feeds `step`. A cycle stops at the number of steps.
 pub fn rank(pipeline: &Pipeline, step: &str) -> u8 {
+    ranking(pipeline)(step)
+}
+
+/// Gives the [`rank`] of any step. Making it matches each `until` against all the rules, so do that once.
+pub fn ranking(pipeline: &Pipeline) -> impl Fn(&str) -> u8 {
     let (feeds, mut ranks) = (feeds(pipeline), BTreeMap::<&str, u8>::new());
-    let steps = pipeline.step_names();
-    let gatherers = BTreeSet::from_iter(steps.iter().filter(|it| reads_directory(pipeline, it)));
+    let (steps, gatherers) = (pipeline.step_names(), directory_readers(pipeline));
     for _ in 0..steps.len().min(u8::MAX.into()) {
         let before = ranks.clone();
         for &(writer, later) in &feeds {
             let writer = before.get(writer).copied().unwrap_or(0);
-            let between = ranks_for_oldest(writer) * u8::from(gatherers.contains(&later));
+            let between = ranks_for_oldest(writer) * u8::from(gatherers.contains(later));
             let rank = ranks.entry(later).or_default();
             *rank = writer.saturating_add(between + 1).max(*rank);
         }
@@ -76,7 +80,7 @@ pub fn rank(pipeline: &Pipeline, step: &str) -> u8 {
             break;
         }
     }
-    ranks.get(step).copied().unwrap_or(0)
+    move |step| ranks.get(step).copied().unwrap_or(0)
 }
 
 /// The ranks that the oldest unfired directory of a rule has.
@@ -88,7 +92,8 @@ pub(crate) struct OldestRanks {
 
 impl OldestRanks {
     pub fn of(pipeline: &Pipeline, rule: &DirRule) -> Option<Self> {
-        let members = rule.readers.iter().map(|step| rank(pipeline, step)).min()?.checked_sub(1)?;
+        let rank = ranking(pipeline);
+        let members = rule.readers.iter().map(|step| rank(step)).min()?.checked_sub(1)?;
         let writer =
             (0..members).rfind(|&it| it.saturating_add(ranks_for_oldest(it)) <= members)?;
         Some(Self { members, writer })
@@ -105,14 +110,12 @@ impl OldestRanks {
 }
 
 pub(crate) fn ranks(pipeline: &Pipeline) -> Ranks {
-    let writers: BTreeSet<_> = pipeline.files.iter().flat_map(|rule| &rule.writer).collect();
-    let steps = pipeline.step_names().into_iter().map(|step| (step, rank(pipeline, step)));
-    let steps = Vec::from_iter(steps);
-    let oldest = steps.iter().filter(|(step, _)| reads_directory(pipeline, step));
-    let writers = writers.into_iter().map(|step| rank(pipeline, step));
-    let last_writer =
-        writers.chain(oldest.map(|(_, rank)| rank.saturating_sub(1))).max().unwrap_or(0);
-    Ranks { last_writer, has_later: steps.iter().any(|(_, rank)| *rank > last_writer) }
+    let rank = ranking(pipeline);
+    let writers = pipeline.files.iter().flat_map(|rule| &rule.writer).map(|step| rank(step));
+    let oldest = directory_readers(pipeline).into_iter().map(|step| rank(step).saturating_sub(1));
+    let last_writer = writers.chain(oldest).max().unwrap_or(0);
+    let has_later = pipeline.step_names().into_iter().any(|step| rank(step) > last_writer);
+    Ranks { last_writer, has_later }
 }
 
 #[cfg(test)]

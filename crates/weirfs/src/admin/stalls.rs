@@ -95,8 +95,8 @@ impl Survey {
                     until files are deleted, `weir apply` adds a `keep` rule, or `weir add` adds a node"
                 .into();
         };
-        let rank = |step| weir_node::rank(pipeline, step);
-        let last_rank = pipeline.step_names().into_iter().map(rank).max().filter(|&last| last > 0);
+        let rank = weir_node::ranking(pipeline);
+        let last_rank = pipeline.step_names().into_iter().map(&rank).max().filter(|&last| last > 0);
         let stalled = vitals.waits.iter().filter(|wait| wait.wanted == Wanted::Room);
         let last_step =
             stalled.filter_map(|wait| wait.step.as_deref()).find(|&it| Some(rank(it)) == last_rank);

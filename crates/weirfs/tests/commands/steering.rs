@@ -51,6 +51,22 @@ fn apply_changes_the_rules_for_good_and_a_bad_file_changes_nothing() {
 }
 
 #[test]
+fn a_cluster_goes_on_under_rules_for_hundreds_of_steps() {
+    let cluster = night();
+    let rules = |n| {
+        format!(
+            "[[files]]\npath = 'in/{n}'\nwriter = 'ingest'\nreaders = ['step{n}']\n\
+             keep = {{ until = 'out/{n}' }}\n\
+             [[files]]\npath = 'out/{n}'\nwriter = 'step{n}'\nreaders = ['image']\n"
+        )
+    };
+    fs::write(cluster.root().join("many.toml"), String::from_iter((0..200).map(rules))).unwrap();
+    cluster.weir(&["apply", "many.toml"]).succeeds();
+    cluster.task(0, "step199", "mkdir out; echo sky > out/199").succeeds();
+    assert_eq!(cluster.task(1, "image", "cat out/199").succeeds(), "sky\n");
+}
+
+#[test]
 fn salvage_copies_out_what_survives_of_a_failed_file() {
     let cluster = night();
     let line =
