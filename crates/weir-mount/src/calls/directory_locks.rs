@@ -95,6 +95,10 @@ pub(crate) async fn catch_up(call: &Call) -> Result<()> {
     if !open.is_empty() {
         let (process, mut line) = (call.process(), None);
         open.retain(|it| {
+            // A walk of a tree has its own directories open at each step of each path.
+            if it.opener.pid == process.pid {
+                return true;
+            }
             let is_akin = it.opener.task.key == process.task.key
                 || it.opener.task.step.is_none() && process.task.step.is_none()
                 || process

@@ -23,6 +23,10 @@ settings = { naptime = 0.01, allow_remount = false }
 dummy_auth.entries = [["daemon", "daemon"], ["bin", "bin"]]
 "#;
 
+/// pjdfstest has a group of cases for each of these.
+const CALLS: &str = "chmod chown ftruncate link mkdir mkfifo mknod open posix_fallocate rename \
+                     rmdir symlink truncate unlink utimensat";
+
 /// A case may fail if its name holds one of these.
 const EXCUSED: &[&str] = &[
     // No sockets or devices.
@@ -58,11 +62,18 @@ fn pjdfstest() {
     let is_root = rustix::process::geteuid().is_root();
     let cluster = if is_root { builder.arg("--allow-other") } else { builder }.start();
     fs::write(cluster.scratch().join("pjdfstest.toml"), PJDFSTEST).unwrap();
+    // Thousands of the cases' calls each wait for a sync of the log, which calls side by side share.
     let line = format!(
-        "chmod 711 $SCRATCH/.. ..; RUST_BACKTRACE=0 {TOOLS}/pjdfstest -c $SCRATCH/pjdfstest.toml"
+        "chmod 711 $SCRATCH/.. ..; export RUST_BACKTRACE=0
+         for call in {CALLS}; do
+           {TOOLS}/pjdfstest -c $SCRATCH/pjdfstest.toml tests::$call:: > $SCRATCH/$call.cases &
+         done
+         wait; cat $SCRATCH/*.cases"
     );
     let report = cluster.task(0, "w", &line).wait();
-    assert!(report.stdout.contains("Summary: "), "{report}");
+    let totals = report.stdout.lines().filter(|line| line.starts_with("Summary: "));
+    let total = |line: &str| line.rsplit(' ').nth(1).unwrap().parse::<usize>().unwrap();
+    assert_eq!(totals.map(total).sum::<usize>(), 398, "{report}");
     let cases = |result: &'static str| {
         let ends_so = move |line: &&str| line.trim_end().ends_with(result);
         report.stdout.lines().filter(ends_so).filter_map(|line| line.split_whitespace().next())
