@@ -44,3 +44,25 @@ The agent now clears up twice. The unit test `a_jobs_folder_goes_though_weir_dow
 | Three in `saving parked` | A new fix [refused too many renames](bugs/moved-freed-name-destroys-a-committed-file.md), and was narrowed |
 | `slurm::a_job_that_ends_without_its_results_says_so_and_keeps_them`, once | [A server outlived its job](bugs/server-outlives-its-job.md) |
 | `a_queue_of_mkdirs…`, and some tests of `memory`, in builds that are not optimised and at loads over 100 | They passed in the suite's own build. They were not traced further |
+
+## pjdfstest, and the tests nearest their limits
+
+CI refused 20bf3c86 because `programs suites::pjdfstest` had not ended after 60 s. Tests beside it that take 2 s took 11 s then, so the disk or the processors were short.
+
+The test had little room. Alone, at a load of 25, it took 31 s, and the three servers flushed the disk 65,000 times. Its 398 cases ran one after another, and each change waits for the log.
+A profile also put 60% of its server's processor time in reading `/proc`. [The look for a directory's lock](bugs/directory-flock-has-two-holders.md) read the status of each of the caller's ancestors for each part of each path, and the cases that fill `PATH_MAX` remove trees that are 32 deep.
+
+| Change | Time |
+|---|---|
+| None, at a load of 25 | 31 s |
+| The 15 groups of cases run side by side, at a load of 85 | 16 to 19 s, and 23 s inside the suite |
+| Also, a caller that opened the directory itself needs no look at its ancestors | 14 s, in one run beside other work |
+
+The test now also runs alone. Its limit is unchanged, and it demands that all 398 cases ran.
+
+To find the next such test, the suite ran once at loads of 70 to 230, with a test kit that recorded how much of its limit each wait used. No wait used over 51%, but for a workload's optional looks and these two:
+
+| Test | Cause |
+|---|---|
+| `faults remnants::a_close_frees_its_lock_before_the_next_call…` used 42 s | Its `strace` held up every `read` of the chosen threads, and not only those of the kernel's requests. A look in `/proc` that fell to such a thread cost 19 s. Six runs had none, one or two such looks, and three or four would fail it. It now holds up only reads of `/dev/fuse`, and takes 2 to 4 s |
+| `calls locks::the_maker_of_a_lock_directory_is_told_the_true_size` failed | It took its lock with one `mkdir`, which [can be told of a name that has just gone](bugs/mkdir-finds-a-name-that-has-just-gone.md). It now tries until it has the lock |

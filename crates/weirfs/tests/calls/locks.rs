@@ -134,11 +134,17 @@ for kind, at in (LOCK_SH, 0), (LOCK_SH, 39), (LOCK_SH, 60), (LOCK_SH, 89), (LOCK
 #[test]
 fn the_maker_of_a_lock_directory_is_told_the_true_size() {
     let cluster = after("mkfifo $SCRATCH/{ask,done}");
-    let add = "exec 3> log; echo paused
-        while read -r < $SCRATCH/ask; do mkdir lock; echo >&3; rmdir lock; echo > $SCRATCH/done; done";
-    let _adder = paused(cluster.task(0, "add", add));
-    let turn = "echo > $SCRATCH/ask; cat $SCRATCH/done > /dev/null
-        mkdir lock; stat -c %s log; rmdir lock";
+    // A node may still show a lock that a running task on another has just removed.
+    let lock = "until mkdir lock; do sleep 0.01; done";
+    let add = format!(
+        "exec 3> log; echo paused
+        while read -r < $SCRATCH/ask; do {lock}; echo >&3; rmdir lock; echo > $SCRATCH/done; done"
+    );
+    let _adder = paused(cluster.task(0, "add", &add));
+    let turn = format!(
+        "echo > $SCRATCH/ask; cat $SCRATCH/done > /dev/null
+        {lock}; stat -c %s log; rmdir lock"
+    );
     let turns = format!("for _ in {{1..9}}; do {turn}; done | xargs");
     assert_eq!(cluster.task(1, "add", &turns).succeeds(), "1 2 3 4 5 6 7 8 9\n");
     assert_eq!(cluster.shell(2, &turns).succeeds(), "10 11 12 13 14 15 16 17 18\n");

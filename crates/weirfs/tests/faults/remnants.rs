@@ -72,7 +72,7 @@ fn different_damage_on_both_holders_loses_nothing() {
 fn delay_requests(cluster: &Cluster) -> Running {
     let line = format!(
         "grep -lE '^fuser-[0-9]*[02468]$' /proc/{}/task/*/comm | cut -d/ -f5 | sed s/^/-p/ |
-         xargs strace -o /dev/null -e trace=read -e inject=read:delay_exit=150ms 2>&1",
+         xargs strace -o /dev/null -P /dev/fuse -e trace=read -e inject=read:delay_exit=150ms 2>&1",
         cluster.pid(0)
     );
     let mut tracer = cluster.shell(1, &line);
