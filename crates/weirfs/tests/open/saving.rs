@@ -58,3 +58,73 @@ fn a_restore_gives_no_0_without_the_chunks_of_a_folder_that_was_swapped_for_a_ne
     let answers = Answers { right: true, wrong: false };
     known_bug("restore-misses-a-folder-that-was-moved-aside", is_right, answers);
 }
+
+/// The chunks of these stores commit one by one.
+const STORES: &str = "files = [{ path = 'out/*.zarr', save_to = 'results' },
+    { path = 'out/*.zarr/**', commit = 'close', save_to = 'results' }]";
+
+/// A task has run `then` after the first chunk of `out/a.zarr`, and has failed.
+fn with_half_a_store(then: &str) -> Cluster {
+    let cluster = Cluster::start(WEIR, STORES);
+    cluster.task(0, "setup", "mkdir out").succeeds();
+    let half = format!("mkdir out/a.zarr; echo 0 >out/a.zarr/0; {then}; read -r; false");
+    let task = cluster.task(0, "image", &half);
+    wait_until("the chunk's copy", || cluster.root().join("results/out/a.zarr/0").exists());
+    resumed(task).fails();
+    assert_says(&cluster.weir(&["wait", "--saved", "out/a.zarr"]).fails(), &["has failed"]);
+    cluster
+}
+
+#[test]
+fn a_wait_for_the_folder_above_a_failed_tasks_store_fails() {
+    let status = with_half_a_store(":").weir(&["wait", "--saved", "out"]).status.code();
+    let answers = Answers { right: Some(1), wrong: Some(0) };
+    known_bug("wait-above-a-failed-tasks-store-gives-0", status, answers);
+}
+
+#[test]
+fn half_a_store_is_not_confirmed_once_it_has_been_removed() {
+    let cluster = with_half_a_store(":");
+    cluster.weir(&["rm", "-r", "out/a.zarr"]).succeeds();
+    let status = cluster.weir(&["wait", "--saved", "out/a.zarr"]).status.code();
+    let answers = Answers { right: Some(1), wrong: Some(0) };
+    known_bug("wait-saved-confirms-a-removed-half-store", status, answers);
+}
+
+#[test]
+fn a_task_that_rewrites_a_shared_file_is_no_retry_of_one_that_failed() {
+    let cluster = with_half_a_store("echo a >status");
+    cluster.task(0, "image", "echo b >status; mkdir out/b.zarr; echo 0 >out/b.zarr/0").succeeds();
+    let status = cluster.weir(&["wait", "--saved", "out/a.zarr"]).status.code();
+    let answers = Answers { right: Some(1), wrong: Some(0) };
+    known_bug("sibling-passes-for-a-failed-tasks-retry", status, answers);
+}
+
+#[test]
+fn a_subfolder_that_weir_rm_has_taken_from_a_store_is_not_saved() {
+    let cluster = Cluster::start(WEIR, "");
+    script(&cluster, "echo in the way >results").succeeds();
+    apply(&cluster, "files = [{ path = '*.zarr', save_to = 'results' }]");
+    cluster.task(0, "w", "mkdir -p a.zarr/bad; echo bad >a.zarr/bad/0").succeeds();
+    cluster.weir(&["rm", "-r", "a.zarr/bad"]).succeeds();
+    // No round of the saver that began before the removal may reach the folder.
+    cluster.weir(&["down"]).succeeds();
+    script(&cluster, "rm results").succeeds();
+    cluster.restart();
+    cluster.weir(&["wait", "--saved", "a.zarr"]).succeeds();
+    let is_saved = cluster.root().join("results/a.zarr/bad/0").exists();
+    let answers = Answers { right: false, wrong: true };
+    known_bug("weir-rm-of-a-subfolder-still-saves-its-files", is_saved, answers);
+}
+
+#[test]
+fn a_salvage_through_standard_output_keeps_its_mark() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = '*.fits', save_to = 'results' }]");
+    cluster.task(0, "w", "echo half >draft; false").fails();
+    cluster.weir(&["accept", "draft"]).succeeds();
+    cluster.shell(0, "$WEIR salvage draft - >sky.fits").succeeds();
+    cluster.weir(&["wait", "--saved", "sky.fits"]).succeeds();
+    let has_note = script(&cluster, "ls results").succeeds().contains("sky.fits.weir-");
+    let answers = Answers { right: true, wrong: false };
+    known_bug("salvage-to-standard-output-drops-the-mark", has_note, answers);
+}

@@ -129,6 +129,17 @@ fn a_change_that_saves_nothing_does_not_confirm_another_version() {
 }
 
 #[test]
+fn nor_is_one_of_the_same_size_and_time_confirmed() {
+    let write = |version| format!("echo {version} > out/a; touch -d @1700000000 out/a");
+    let cluster = restored_after(&write(1), &write(2), true);
+    assert_eq!(cluster.shell(0, "cat out/a").succeeds(), "1\n");
+    assert_eq!(contents(&archive(&cluster).join("out")), ["a: 2"]);
+    let status = cluster.weir(&["wait", "--saved", "out/a"]).status.code();
+    let answers = weir_testkit::Answers { right: Some(1), wrong: Some(0) };
+    weir_testkit::known_bug("restored-backup-takes-a-copy-of-its-size-and-time", status, answers);
+}
+
+#[test]
 fn an_edit_after_a_plain_restart_sets_nothing_aside() {
     let cluster = cluster();
     cluster.task(0, "image", "echo 1 | tee out/{a,b}").succeeds();
