@@ -669,6 +669,15 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [retries-lines-overwrite-one-output](retries-lines-overwrite-one-output.md) | Two retries' lines overwrote one output |  |
 | [wait-saved-for-the-mount-passes-failed-files](wait-saved-for-the-mount-passes-failed-files.md) | A wait that named the top of the mount passed over failed files |  |
 | [forced-salvage-mixes-two-versions-of-a-folder](forced-salvage-mixes-two-versions-of-a-folder.md) | A forced salvage mixed two versions of a folder |  |
+| [down-waits-for-a-remover-that-it-holds-up](down-waits-for-a-remover-that-it-holds-up.md) **(open)** | `weir down` waits for a task that it holds up |  |
+| [restored-backup-takes-a-copy-of-its-size-and-time](restored-backup-takes-a-copy-of-its-size-and-time.md) **(open)** | After a restore from a backup, a copy of the same size and time passes for the file's |  |
+| [salvage-to-standard-output-drops-the-mark](salvage-to-standard-output-drops-the-mark.md) **(open)** | A salvage to standard output drops a mark |  |
+| [sibling-passes-for-a-failed-tasks-retry](sibling-passes-for-a-failed-tasks-retry.md) **(open)** | Another task passes for a failed task's retry, and its half store is confirmed |  |
+| [upgraded-retries-line-drops-its-output](upgraded-retries-line-drops-its-output.md) **(open)** | The line for a task that failed before an upgrade drops its output |  |
+| [wait-above-a-failed-tasks-store-gives-0](wait-above-a-failed-tasks-store-gives-0.md) **(open)** | A wait above a failed task's folder gives 0 |  |
+| [wait-beside-weir-rm-guts-a-saved-store](wait-beside-weir-rm-guts-a-saved-store.md) **(open)** | A wait beside `weir rm -r` guts a saved store |  |
+| [wait-saved-confirms-a-removed-half-store](wait-saved-confirms-a-removed-half-store.md) **(open)** | `weir wait --saved` confirms a half store once that is removed |  |
+| [weir-rm-of-a-subfolder-still-saves-its-files](weir-rm-of-a-subfolder-still-saves-its-files.md) **(open)** | A subfolder that `weir rm -r` removes is still saved in its store's copy |  |
 | [retries-line-names-a-drained-nodes-mount](retries-line-names-a-drained-nodes-mount.md) | A retry's line named a drained node's mount |  |
 | [retries-line-drops-its-callers-pipe](retries-line-drops-its-callers-pipe.md) **(open)** | A retry's line runs without its caller's pipe |  |
 | [salvage-into-the-mount-drops-a-mark](salvage-into-the-mount-drops-a-mark.md) | A salvage into the mount drops a mark |  |

@@ -9,3 +9,5 @@ It then says "the copies could not be looked at in time, so save_to may lack som
 The last check waits for every open remover, until its `CHECK_LIMIT`.
 
 **Open.** No fix has been tried.
+
+**Test.** There is none. A test would have to begin a removal between two steps inside a server, and then wait for two minutes.

@@ -8,3 +8,5 @@
 **Cause.** [The look at older files' copies](restored-backup-says-old-version-is-saved.md) does not read one that has the file's size and time (`is_cleared` in node `save/doubts.rs`).
 
 **Open.** No fix has been tried.
+
+**Test.** `saving keeping::nor_is_one_of_the_same_size_and_time_confirmed` is marked as known to fail.

@@ -19,3 +19,5 @@ A task's other failed files stay failed, while `weir retries | bash -e` gives 0.
 Every folder that the attempt made then counts as whole, though nobody has written there.
 
 **Open.** No fix has been tried.
+
+**Test.** `open saving::a_task_that_rewrites_a_shared_file_is_no_retry_of_one_that_failed` is marked as known to fail.

@@ -8,3 +8,5 @@
 **Cause.** 0.10.0 did not record an output outside the mount. `judge_outputs` (`commands/retries.rs`) cannot tell such a record from that of a task which had none, so the line has no `--needs stdout`.
 
 **Open.** No fix has been tried.
+
+**Test.** There is none. A test needs a record that 0.10.0 has made of such a task.

@@ -16,3 +16,5 @@ The copy has two chunks and no note. `weir wait --saved out/a.zarr` also gives 0
 For [programs outside `weir run`](killed-programs-half-store-is-confirmed.md), a wait looks at each folder below, and one with no path at each store. For tasks, neither does.
 
 **Open.** No fix has been tried.
+
+**Test.** `open saving::a_wait_for_the_folder_above_a_failed_tasks_store_fails` is marked as known to fail.

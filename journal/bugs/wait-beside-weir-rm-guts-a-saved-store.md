@@ -15,4 +15,6 @@ A store of 3,000 subfolders lost up to 2,176 of them in the same way, in three r
 **Cause.** `remove_by_command` (fs `removals.rs`) opens a remover only for a path inside a store. For a store itself, or a folder above it, `begin_removal` gives none, so nothing holds the wait up.
 Both of [its looks](../proving-a-save.md) find the same names missing from the mount, and it has them set aside while the store's folder is still there. By reading, `weir down` makes the same comparison.
 
-**Open.** No fix has been tried.
+**Open.** No fix has been tried. A remover for each store below the path would hold the wait up. But that logs one more operation for each, and after a node's loss has each copy compared with a half-removed store, which needs tests of its own.
+
+**Test.** There is none. No way was found to hold `weir rm` half-way while a wait goes on.

@@ -15,3 +15,5 @@ The copy has two chunks and no note, and an earlier whole copy is in `.weir-repl
 **Cause.** For a name that has gone, the wait asks only whether the copy is tonight's and whether a writer may bring another (`server/saved/deleted.rs`). The maker's failure went with the folder, and nothing in the copy records it.
 
 **Open.** No fix has been tried.
+
+**Test.** `open saving::half_a_store_is_not_confirmed_once_it_has_been_removed` is marked as known to fail.

@@ -17,3 +17,5 @@ Random changes also gave a 0 for a store with no file left, whose copy had an ea
 [The earlier fix](stores-copy-is-confirmed-with-other-names.md) left that to the wait's comparison. That is not made for a store that has gone, or that has no saved file (node `save/proof.rs`).
 
 **Open.** No fix has been tried.
+
+**Test.** `open saving::a_subfolder_that_weir_rm_has_taken_from_a_store_is_not_saved` is marked as known to fail.
