@@ -90,6 +90,16 @@ These changed with the fixes that followed. A model that had written none of the
 | The marked tests of a small hole, a lost task's link, a second writer in a store, a linked handle and a socket's late input | Those cases were fixed, and each bug's marked test now shows what is left of it |
 | The other marked tests whose cases were fixed | They moved to their subjects' programs, and demand the right answer |
 
+These changed [to end chance failures](failures-under-load.md#pjdfstest-and-the-tests-nearest-their-limits). A model that had written none of them checked each.
+
+| Test | Verdict |
+|---|---|
+| `programs suites::pjdfstest` | It is as strict about answers. The 15 groups do not overlap, and one run with no filter has the same 398 cases. Their count is a new demand. Its 60 s now hold groups that run side by side with no other test, so it would miss a slowdown that it once caught |
+| The three tests of `faults remnants` that use `delay_requests` | They are as strict. With the trace kept, 14, 62 and 66 reads of `/dev/fuse` were held up in them. They do not themselves demand that any is |
+| `calls locks::the_maker_of_a_lock_directory_is_told_the_true_size` | It demands the same 18 sizes. **It is less strict** about the lock: it no longer demands that the first `mkdir` after another node's `rmdir` succeeds. That is [an open bug](bugs/mkdir-finds-a-name-that-has-just-gone.md), which now has no test |
+
+The patch `commit-with-one-copy` of `scripts/plant-bugs` changed too, and nobody else has checked it. **It is less strict:** it [sends no second copy](checking-the-promises.md#the-check-of-release-0110), where it only did not wait for one.
+
 ## Marked tests
 
 `known_bug` took a closure and passed on any panic in it, a time-out included. `racing_bug` passed whatever happened.
