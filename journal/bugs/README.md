@@ -832,6 +832,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [restored-file-stays-deleted-on-a-readers-node](restored-file-stays-deleted-on-a-readers-node.md) | A restored file stayed deleted on a reader's node |  |
 | [waiting-stat-gives-the-size-of-a-folder-set-aside](waiting-stat-gives-the-size-of-a-folder-set-aside.md) **(open)** | A waiting `stat` gives the size of a draft whose folder was moved aside |  |
 | [killed-task-fails-a-closed-after-file](killed-task-fails-a-closed-after-file.md) | A killed task failed a closed `after` file |  |
+| [store-is-confirmed-before-its-subfolders-commit](store-is-confirmed-before-its-subfolders-commit.md) | A store was confirmed before the files in its subfolders had committed |  |
+| [until-frees-before-the-rest-of-a-store-commits](until-frees-before-the-rest-of-a-store-commits.md) | `until` freed an input before the rest of its task's store had committed |  |
 | [server-outlives-its-job](server-outlives-its-job.md) | A discarded server outlived its Slurm job |  |
 | [read-write-reader-keeps-a-draft-set-aside](read-write-reader-keeps-a-draft-set-aside.md) **(open)** | A reader with a read-write handle keeps a draft that was set aside |  |
 | [perl-file-test-gets-the-stand-in-size](perl-file-test-gets-the-stand-in-size.md) **(open)** | Perl's `-T` leaves the stand-in size in `_` |  |

@@ -15,4 +15,4 @@ The input is freed, and about 1,350 of the 3,000 chunks fail with the node. The 
 
 **Cause.** The awaited file frees its inputs as it commits. The other files that wait for the same exit commit [later](store-is-confirmed-before-its-subfolders-commit.md), and only an attempt of `weir work` has them sealed first.
 
-**Open.**
+**Fix.** The awaited file commits after its task's other files. [That entry](store-is-confirmed-before-its-subfolders-commit.md) has the cost, the test and what it leaves.

@@ -239,7 +239,7 @@ impl Task {
         mishap.as_deref().inspect(|mishap| fail_own(mishap));
         match mishap.clone() {
             Some(mishap) => Box::pin(self.fs.growing_files.end_badly(&self.state, mishap)).await,
-            None => self.state.conclude(|| None),
+            None => Box::pin(self.fs.growing_files.end_well(&self.state)).await,
         }
         self.fs.growing_files.clone().end_resting(self.state.clone()).await;
         let (files, work) = (self.growing_files(), self.state.work());

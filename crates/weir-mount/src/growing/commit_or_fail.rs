@@ -23,6 +23,10 @@ impl GrowingFile {
             // Unboxed, it would enlarge each of the thousands of ends that wait for their turns.
             return Box::pin(self.log_now(&table, decided)).await;
         }
+        let decided = match decided {
+            Ok(()) => Box::pin(self.await_first_commits()).await,
+            failed => failed,
+        };
         let task = self.first_task();
         let (turns, pace) = match decided {
             Ok(()) => (task.as_ref().map(|task| &task.turns_to_commit), &table.commits),

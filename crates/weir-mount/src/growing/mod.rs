@@ -14,6 +14,7 @@ pub mod file;
 mod holes;
 pub mod incomplete;
 pub mod kernel_size;
+mod last_commits;
 pub mod news_for_writers;
 pub mod night_record;
 mod pace;

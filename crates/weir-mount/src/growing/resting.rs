@@ -19,7 +19,7 @@ use crate::growing::file::{GrowingFile, GrowingFiles, Resting, Slot, State};
 use crate::tasks::task::TaskState;
 
 /// At their task's end.
-const WOKEN_AT_ONCE: usize = 256;
+pub(super) const WOKEN_AT_ONCE: usize = 256;
 
 impl GrowingFiles {
     /// Queues a file that has become awake, and looks at the two that have been so the longest.

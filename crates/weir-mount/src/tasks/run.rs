@@ -1,16 +1,18 @@
 //! What only a `weir run` has: its clock, the order to end it, and the parts that its launch asks for.
 
+use std::collections::HashSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 use weir_core::{GenId, Launch, Name, Started, TaskId, Version};
 use weir_fs::{Earlier, Spared};
 use weir_node::awaiting::Place;
 use weir_node::{Gatherer, Node};
 use weir_rules::{FileRule, Keep};
+use weir_tasks::Ending;
 
 use crate::tasks::side_inputs::SideInputs;
 use crate::tasks::withheld::Withheld;
@@ -44,6 +46,8 @@ pub(crate) struct Run {
     /// Noted only in those two cases.
     pub side_inputs: SideInputs,
     pub withheld: Withheld,
+    /// The files that its success is to commit last, and how the others have ended, once they have.
+    pub last_commits: OnceLock<(HashSet<GenId>, watch::Receiver<Option<Ending>>)>,
     /// Whether its success has been logged, even if that is provisional.
     pub has_succeeded: AtomicBool,
     /// Set for an attempt, and for a task that has run before and whose inputs may have been freed.
@@ -108,6 +112,7 @@ impl Run {
             work,
             version_at_id: OnceLock::new(),
             side_inputs: SideInputs::default(),
+            last_commits: OnceLock::new(),
             withheld: Withheld::default(),
             has_succeeded: false.into(),
             spared: spares.then(|| Spared::of(started, launch, node.net().settings().memory_bytes)),

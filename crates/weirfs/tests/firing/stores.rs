@@ -243,3 +243,24 @@ fn a_reader_can_try_a_lock_file_that_a_running_task_has_made_in_its_store() {
     let _writer = paused(cluster.task(0, "w", &format!("mkdir a.zarr; : > a.zarr/lock; {PAUSE}")));
     cluster.task(1, "r", "exec 3<> a.zarr/lock; flock -n 3 || true").succeeds();
 }
+
+#[test]
+fn a_file_that_fires_a_store_or_frees_an_input_commits_after_its_tasks_other_files() {
+    let frees = "files = [{ path = 'raw', readers = ['w'], keep.until = 'a.ms/table.dat' },
+        { path = 'a.ms/**', writer = 'w' }]";
+    let fires = "files = [{ path = 'a.ms/**', writer = 'w' }]
+        directories = [{ path = 'a.ms', commit.after = 'a.ms/table.dat' }]";
+    for rules in [frees, fires] {
+        let cluster = Cluster::start(WEIR, rules);
+        cluster.shell(1, "echo sky > raw").succeeds();
+        let line = format!(
+            "mkdir -p a.ms/DATA; cat raw > a.ms/table.dat; for n in {{1..1000}}; do echo > a.ms/DATA/$n; done; {PAUSE}"
+        );
+        let writer = paused(cluster.task(0, "w", &line));
+        let wait = cluster.spawn_weir(&["wait", "a.ms/table.dat"]);
+        let _writer = resumed(writer);
+        wait.succeeds();
+        cluster.kill(0);
+        assert_eq!(cluster.shell(1, "cat a.ms/DATA/* | wc -l").succeeds(), "1000\n");
+    }
+}
