@@ -832,6 +832,10 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [restored-file-stays-deleted-on-a-readers-node](restored-file-stays-deleted-on-a-readers-node.md) | A restored file stayed deleted on a reader's node |  |
 | [waiting-stat-gives-the-size-of-a-folder-set-aside](waiting-stat-gives-the-size-of-a-folder-set-aside.md) **(open)** | A waiting `stat` gives the size of a draft whose folder was moved aside |  |
 | [killed-task-fails-a-closed-after-file](killed-task-fails-a-closed-after-file.md) | A killed task failed a closed `after` file |  |
+| [clean-retry-doubles-rows-of-a-half-committed-task](clean-retry-doubles-rows-of-a-half-committed-task.md) **(open)** | A clean retry repeats the appends that its earlier attempt had committed |  |
+| [retrys-new-folder-forgets-expect](retrys-new-folder-forgets-expect.md) **(open)** | A folder that a retry makes again forgets `weir expect` |  |
+| [joiners-success-commits-half-a-member](joiners-success-commits-half-a-member.md) **(open)** | A second writer's success gives a reader half of a member |  |
+| [wait-for-a-ruled-directory-ignores-its-subfolders](wait-for-a-ruled-directory-ignores-its-subfolders.md) **(open)** | `weir wait` for a ruled directory ignores a failed file in a subfolder |  |
 | [store-is-confirmed-before-its-subfolders-commit](store-is-confirmed-before-its-subfolders-commit.md) | A store was confirmed before the files in its subfolders had committed |  |
 | [until-frees-before-the-rest-of-a-store-commits](until-frees-before-the-rest-of-a-store-commits.md) | `until` freed an input before the rest of its task's store had committed |  |
 | [server-outlives-its-job](server-outlives-its-job.md) | A discarded server outlived its Slurm job |  |

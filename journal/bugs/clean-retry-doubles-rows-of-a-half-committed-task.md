@@ -17,4 +17,6 @@ It needs no lost node if a provisional success is taken back. A task appended to
 
 **Cause.** A task's `"exit"` files commit [one by one](store-is-confirmed-before-its-subfolders-commit.md), before its success is logged or is final. A clean retry restores only failed files, and nothing tells it or the operator that its earlier attempt has committed others. Only an attempt of `weir work` commits all or none.
 
-**Open.**
+**Open.** No fix has been tried.
+
+**Test.** `open commits::a_clean_retry_does_not_append_again_to_what_a_success_that_was_taken_back_had_committed` is marked as known to fail.

@@ -21,6 +21,9 @@ Putting off the whole failure until the task's commits had landed would have bee
 
 **Cost.** Such a file's readers wait for those commits, which the task's end already waited for. It also takes a few more looks at the catalog, only when a task has failed.
 
+Independent testing found that a program which closes both files as it unwinds, as Perl's `die` does, now commits half of the `after` file in 10 runs of 10. That was 2 of 10 before, and 10 of 10 if its task lasted 0.3 s longer.
+It is [a crash that looks like a close](../../docs/programs.md#crashes-that-look-like-a-close), and the manual now says that this carries over to `after`. Kills, open files, late flags and Python's exceptions still failed the file.
+
 **What it leaves.** The file still fails, as the manual allows, if the news that it lacked was of a directory or a link, or if its node had no fresh view of a flag that had just committed.
 A task that weir has [given an error](../../docs/failures.md#a-task-that-meets-an-error) or fenced still fails its growing files at once.
 

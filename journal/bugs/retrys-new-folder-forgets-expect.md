@@ -15,4 +15,6 @@ The directory fires at two files, and the reader gives 0 with those. The retry g
 
 **Cause.** The count is in the directory's `DirInfo`, and goes with it. `Remade` hands a date or a hold on to the new directory, but not a count, and passes over directories under `files`.
 
-**Open.**
+**Open.** No fix has been tried.
+
+**Test.** `open firing::a_directory_that_a_retry_makes_again_keeps_its_expected_count` is marked as known to fail.

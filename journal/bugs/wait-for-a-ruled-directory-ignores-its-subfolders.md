@@ -13,4 +13,6 @@ The wait gives 0. It gives 1 if the failed file is at the top of the store. It a
 
 **Cause.** `await_dir` returns at once for a directory that has a rule, and `DirInfo::is_broken` counts only direct members.
 
-**Open.**
+**Open.** No fix has been tried.
+
+**Test.** `open firing::a_wait_for_a_ruled_directory_fails_with_a_file_in_its_subfolder` is marked as known to fail.

@@ -98,3 +98,20 @@ fn a_stores_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_as
     let answers = Answers { right: false, wrong: true };
     known_bug("read-write-reader-keeps-a-draft-set-aside", has_succeeded, answers);
 }
+
+#[test]
+fn a_clean_retry_does_not_append_again_to_what_a_success_that_was_taken_back_had_committed() {
+    let rules = "steps.w.retry = 'clean'
+        files = [{ path = 'curve', writer = 'w' }, { path = 'late', writer = 'w', commit.after = 'flag' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    named(&cluster, 0, "w", "monday", "echo monday > curve").succeeds();
+    let line = "echo tuesday >> curve; echo x > late";
+    named(&cluster, 0, "w", "tuesday", line).succeeds();
+    cluster.task(1, "check", "echo > flag; exit 1").fails();
+    wait_until("the success to be taken back", || awaited(&cluster) == 2);
+    cluster.shell(1, "rm flag; touch flag").succeeds();
+    named(&cluster, 1, "w", "tuesday", line).wait();
+    let found = answer(cluster.task(2, "r", "cat curve"));
+    let answers = Answers { right: "monday tuesday", wrong: "monday tuesday tuesday" };
+    known_bug("clean-retry-doubles-rows-of-a-half-committed-task", &*found, answers);
+}

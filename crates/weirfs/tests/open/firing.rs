@@ -241,3 +241,47 @@ fn a_reader_that_moves_a_scan_before_it_has_fired_does_not_succeed_with_half() {
     let answers = Answers { right: false, wrong: true };
     known_bug("reader-moves-an-unfired-scan-and-takes-half", has_taken_half, answers);
 }
+
+#[test]
+fn a_wait_for_a_ruled_directory_fails_with_a_file_in_its_subfolder() {
+    let rules = "files = [{ path = 'a.ms/**', writer = 'w' }]
+        directories = [{ path = 'a.ms', commit.after = 'a.ms/table.dat' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    let write = "mkdir -p a.ms/FIELD; echo old > a.ms/FIELD/f0; echo head > a.ms/table.dat";
+    cluster.task(0, "w", write).succeeds();
+    cluster.weir(&["wait", "a.ms"]).succeeds();
+    cluster.task(0, "w", "exec > a.ms/FIELD/f0; echo half; kill -9 $$").fails();
+    cluster.wait_state(1, "a.ms/FIELD/f0", "failed");
+    let status = cluster.weir(&["wait", "a.ms"]).status.code();
+    let answers = Answers { right: Some(1), wrong: Some(0) };
+    known_bug("wait-for-a-ruled-directory-ignores-its-subfolders", status, answers);
+}
+
+#[test]
+fn a_second_writers_success_gives_a_directorys_reader_no_half_of_a_member() {
+    let rules = "[[directories]]\npath = 'scan'\nwriter = 'w'\nreaders = ['r']
+        commit = { files = 1, matching = '*.vis' }";
+    let cluster = Cluster::start(WEIR, rules);
+    let line = format!("mkdir scan; echo half > scan/a.vis; {PAUSE}; exit 1");
+    let first = paused(cluster.task(0, "w", &line));
+    cluster.task(0, "w", "echo note >> scan/a.vis").succeeds();
+    let reader = settled(&cluster, cluster.task(1, "r", "ls scan > /dev/null; cat scan/a.vis"));
+    resumed(first).fails();
+    cluster.weir(&["finish", "w", "--failed"]).succeeds();
+    let answers = Answers { right: "", wrong: "half\nnote\n" };
+    known_bug("joiners-success-commits-half-a-member", &*reader.wait().stdout, answers);
+}
+
+#[test]
+fn a_directory_that_a_retry_makes_again_keeps_its_expected_count() {
+    let rules = "files = [{ path = 'raw/*', commit = 'close' }]
+        directories = [{ path = 'raw', writer = 'w', readers = ['r'], commit = { files = 1, matching = '*.vis' } }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir raw").succeeds();
+    cluster.weir(&["expect", "raw", "--files", "2"]).succeeds();
+    named(&cluster, 0, "w", "7", "echo 1 > raw/1.vis; exit 1").fails();
+    named(&cluster, 0, "w", "7", "rm -r raw; mkdir raw; echo 1 > raw/1.vis").succeeds();
+    named(&cluster, 0, "w", "8", "echo 2 > raw/2.vis").wait();
+    let found = answer(cluster.task(1, "r", "cat raw/*"));
+    known_bug("retrys-new-folder-forgets-expect", &*found, Answers { right: "1 2", wrong: "1" });
+}
