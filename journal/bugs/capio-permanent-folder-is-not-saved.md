@@ -10,4 +10,16 @@ An output of `*.fits` does the same. So does `"permanent": ["out/*.ms"]` with an
 and the outputs get a rule of their own with none, which wins for them. The wait gives 1 for such a later rule in a store, but not under `separate = true`, which the translation always sets.
 So the same false 0 comes in TOML, from a `separate` rule for `out` and a later rule for `**.fits`.
 
-**Open.** It has not been fixed.
+**Fix, in part.** Each rule for files below a `permanent` name without wildcards now saves them, unless that name is itself an output and no other name lies below it (`permanent_folders`).
+The name does not become a directory, so its files get no new writer or reader. A cluster's stored rules change only when the file is applied again.
+
+**Cost.** Such a name gets a rule for each pattern that can match below it, and a workflow in which that makes over 1,000 patterns is refused. Under `"permanent": ["res/out"]`, the rule
+`res/out/**.dat` spells `res` out, so a look at a missing `res` by a reader of `*.dat` waits, as it does under `"res/out/"`.
+
+**Open.** Three cases remain.
+
+- The name has a wildcard. Taking it for a folder wherever another name lies below it was tried. It fails the property test `capio_statements_add_up`, whose reference says that a wildcard speaks only of the paths that it matches. A fix must replace that reference.
+- The name is an output, and only a pattern such as `*.json` reaches into it. Nothing tells it from a file. Taking each such name for a folder would give the wait above to a module that reads `*.dat` and makes `res` for its own `res/sum`.
+- In TOML, a later rule takes files out of a `separate` folder. `store_lacking` would have to count that folder too, which has not been tried.
+
+**Tests.** `programs capio::a_permanent_folder_is_saved_with_outputs_that_lie_further_down`, and in `weir-rules`, `capio a_permanent_folder_is_saved_with_the_outputs_in_it`. `open capio` shows each of the three cases.

@@ -252,3 +252,29 @@ fn the_longer_pattern_wins_whether_it_is_a_name_or_a_dirname() {
         assert_eq!(described(&pipeline, path).starts_with("commits on close"), is_on_close);
     }
 }
+
+#[test]
+fn a_permanent_folder_is_saved_with_the_outputs_in_it() {
+    for outputs in
+        [&["out/*/*.fits"][..], &["out/7/a.fits"], &["*.fits"], &["out", "out/*/*.fits"], &["*"]]
+    {
+        let pipeline = parse(&json!({
+            "name": "w", "permanent": ["out"], "exclude": ["*/no.fits"],
+            "IO_Graph": [{ "name": "a", "output_stream": outputs }],
+        }));
+        let wanted = "commits when its task exits 0; written by a; saved separately to .";
+        assert_eq!(described(&pipeline, "out/7/a.fits"), wanted, "{outputs:?}");
+        assert_eq!(pipeline.save_to(b"outer/7/a.fits"), None, "{outputs:?}");
+        assert!(!described(&pipeline, "out/7/no.fits").contains("saved"), "{outputs:?}");
+    }
+}
+
+#[test]
+fn a_permanent_output_does_not_make_its_folder_an_input() {
+    let pipeline = parse(&json!({ "name": "w", "permanent": ["results/sum"], "IO_Graph": [
+        { "name": "a", "output_stream": ["*.dat"] },
+        { "name": "b", "input_stream": ["*.dat"], "output_stream": ["results/sum"] },
+    ]}));
+    assert_eq!(pipeline.save_to(b"results/sum"), Some("."));
+    assert!(!pipeline.awaits_name("b", b"results"));
+}

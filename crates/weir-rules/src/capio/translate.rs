@@ -105,7 +105,29 @@ fn file_regions(
             }
         }
     }
+    // A file with no rule is saved by its folder's. One that has a rule is saved only if that rule says so.
+    for Mention { glob, span, .. } in permanent_folders(statements) {
+        if !directories.contains(glob) {
+            regions.amend(&glob.contents(), span, &Claim::Permanent)?;
+        }
+    }
     Ok(regions)
+}
+
+/// The `permanent` names without wildcards, but for those that are an output with no name below it.
+fn permanent_folders(statements: &[Statement]) -> impl Iterator<Item = &Mention> {
+    let outputs = statements.iter().filter(|each| matches!(each.claim, Claim::WrittenBy(_)));
+    let mut files = BTreeSet::from_iter(outputs.map(|each| &each.mention.glob));
+    for mut folder in parents(statements) {
+        while !folder.is_root() {
+            files.remove(&folder);
+            folder = folder.parent();
+        }
+    }
+    let permanent = statements.iter().filter(|each| matches!(each.claim, Claim::Permanent));
+    permanent
+        .map(|each| &each.mention)
+        .filter(move |mention| mention.glob.is_literal() && !files.contains(&mention.glob))
 }
 
 fn dir_regions(statements: &[Statement], directories: &BTreeSet<&Glob>) -> Result<Regions, Fault> {

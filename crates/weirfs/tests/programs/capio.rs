@@ -98,3 +98,18 @@ fn absolute_names_and_a_dirname_with_a_star_make_a_reader_wait() {
     cluster.task(0, "w", "echo 2 > night/b").succeeds();
     assert_eq!((listing.succeeds(), missing.succeeds()), ("a\nb\n".into(), "2\n".into()));
 }
+
+#[test]
+fn a_permanent_folder_is_saved_with_outputs_that_lie_further_down() {
+    let rules = r#"{"name": "w", "permanent": ["out"],
+        "IO_Graph": [{"name": "image", "output_stream": ["out/*/*.fits"]}]}"#;
+    let cluster = crate::cluster(rules).start();
+    cluster
+        .task(0, "image", "mkdir -p out/7; echo sky > out/7/a.fits; echo log > out/7/log")
+        .succeeds();
+    cluster.weir(&["finish", "image"]).succeeds();
+    cluster.weir(&["wait", "--saved", "out"]).succeeds();
+    let saved = |name| std::fs::read_to_string(cluster.root().join(name)).ok();
+    assert_eq!(saved("out/7/a.fits").as_deref(), Some("sky\n"));
+    assert_eq!(saved("out/7/log").as_deref(), Some("log\n"));
+}
