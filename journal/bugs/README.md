@@ -597,6 +597,11 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [cached-size-is-false-beside-the-library](cached-size-is-false-beside-the-library.md) **(open)** | With the library, a cached size was above 2^61 |  |
 | [capio-reader-takes-a-late-scan-for-empty](capio-reader-takes-a-late-scan-for-empty.md) **(open)** | Under a CAPIO-CL wildcard, a late scan passes for an empty one |  |
 | [capio-shorter-pattern-wins](capio-shorter-pattern-wins.md) | The shorter CAPIO-CL pattern wins |  |
+| [capio-permanent-folder-is-not-saved](capio-permanent-folder-is-not-saved.md) **(open)** | A CAPIO-CL `permanent` folder is not saved, and the wait gives 0 |  |
+| [capio-permanent-store-mixes-two-nights](capio-permanent-store-mixes-two-nights.md) **(open)** | A CAPIO-CL `permanent` store's copy mixes two nights |  |
+| [capio-file-of-two-modules-ends-early](capio-file-of-two-modules-ends-early.md) **(open)** | A CAPIO-CL file of two modules ends when the first has |  |
+| [capio-reader-of-a-store-is-told-its-files-are-missing](capio-reader-of-a-store-is-told-its-files-are-missing.md) **(open)** | A CAPIO-CL reader of a folder is told that its files are missing |  |
+| [capio-subfolder-of-another-module-is-listed-short](capio-subfolder-of-another-module-is-listed-short.md) **(open)** | A CAPIO-CL subfolder that another module fills is listed short |  |
 | [chmod-after-a-restore-destroys-a-newer-result](chmod-after-a-restore-destroys-a-newer-result.md) **(open)** | After a restore from a backup, a `chmod` destroyed a newer saved result | `idle-chmod-after-a-restore-confirms-a-mixed-store`, `rename-after-a-restore-destroys-a-newer-result`, `sed-after-a-restore-destroys-a-newer-result` |
 | [chmod-makes-last-nights-copy-tonights](chmod-makes-last-nights-copy-tonights.md) | Chmod makes last night's copy tonight's |  |
 | [clean-retry-deletes-what-a-commit-left](clean-retry-deletes-what-a-commit-left.md) | A clean retry deleted the last copy of what a commit had destroyed | `clean-retry-deletes-all-that-is-left`, `clean-retry-loses-a-rotated-file`, `clean-retry-loses-a-file-rotated-by-rename` |

@@ -7,4 +7,6 @@
 
 **Cause.** `file_rule` in `capio/translate.rs` sets `separate` for everything that is permanent, so no folder is a store and nothing is set aside. CAPIO-CL has no key that could say otherwise.
 
-**Open.** It has not been fixed.
+**Open.** No fix was tried. A `permanent` folder may be a store or may collect each night's results, and CAPIO-CL does not say which. Without `separate`, the second kind would have its earlier results set aside.
+
+**Test.** `open capio::the_copy_of_a_permanent_store_has_no_chunk_of_an_earlier_night`.

@@ -4,6 +4,7 @@
 
 mod as_root;
 mod calls;
+mod capio;
 mod commands;
 mod commits;
 mod firing;
