@@ -25,3 +25,19 @@ fn gzip_reads_a_committed_input_before_its_writer_step_has_ended() {
     cluster.task(0, "w", "echo > raw/2").succeeds();
     assert_eq!(reader.succeeds(), "sky\n");
 }
+
+#[test]
+fn a_repeat_whose_input_has_come_again_has_the_room_of_the_output_that_it_removes() {
+    let rules = "files = [
+        { path = 'raw', readers = ['r'], keep = 'until-read' },
+        { path = 'gains', readers = ['r', 'image'], keep = 'until-read' },
+    ]";
+    let cluster = Cluster::builder(WEIR, rules).memory("128MiB").spill("0").start();
+    let line = "rm -f cube; cat gains raw; head -c 60M /dev/zero > cube";
+    cluster.task(0, "w", "echo sky | tee gains raw").succeeds();
+    named(&cluster, 1, "r", "a", line).succeeds();
+    cluster.task(0, "w", "echo again > raw").succeeds();
+    let mut repeat = named(&cluster, 1, "r", "a", line);
+    repeat.wait_for_output("again");
+    known_hang("retry-of-a-lost-task-destroys-outputs-of-freed-inputs", || !repeat.is_running());
+}
