@@ -164,6 +164,21 @@ fn a_job_that_ends_without_its_results_says_so_and_keeps_them() {
     assert_says(&site.read(&format!("slurm-{job}.out")), &["save_to may lack results"]);
 }
 
+#[test]
+fn a_host_that_has_lost_its_folder_leaves_unsaved_results_in_the_overflow() {
+    let site = Site::new(3).with_slurm();
+    site.write("night.toml", "[[files]]\npath = '*'\nsave_to = 'results'\n");
+    site.write("results", "in the way");
+    // The results do not fit on the hosts.
+    let script = "weir up --pipeline night.toml --memory 64MiB --spill 16MiB --overflow shared
+         weir run --step any -- bash -ec 'for i in {1..24}; do head -c 8M /dev/urandom > $WEIR_MOUNT/$i; done'
+         mv disks/h2/weir-*/data lost; echo ready";
+    let job = submit(&site, "--nodes 3", script);
+    wait_until_ready(&site, &job);
+    wait_until("the job's end", || has_ended(&site, &job));
+    assert_ne!(site.on(LOGIN, "find shared -type f -size +1M").succeeds(), "");
+}
+
 fn assert_next_job_saves_the_image(site: &Site, job: &str) {
     wait_until("the job's end", || has_ended(site, job));
     site.wait_until_nothing_remains(&HOSTS);

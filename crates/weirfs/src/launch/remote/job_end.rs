@@ -65,11 +65,16 @@ impl Stay {
 
     async fn stop_servers(&self) -> Result<()> {
         let (cluster, nodes) = (&self.client.cluster, Vec::from_iter(&self.nodes));
-        if !nodes.iter().any(|node| node.data_dir.exists()) || self.are_results_saved().await {
+        let is_wiped = !nodes.iter().any(|node| node.data_dir.exists());
+        if is_wiped || self.are_results_saved().await {
             let cleared = local::clear_here(cluster, &nodes, true).await;
             // That does not find a server that has wiped its folder.
             join_all(self.servers.iter().map(|server| server.end(EXIT_WITHIN))).await;
-            cleared.map(|_| overflow::discard(cluster))?;
+            cleared?;
+            // A folder may have been lost, and not discarded. Whoever discards a cluster empties its overflow.
+            if !is_wiped {
+                overflow::discard(cluster);
+            }
         } else {
             self.tell(&self.nodes, &Ask::Stop { discard: false, is_all_saved: false }).await;
             local::clear_here(cluster, &nodes, false).await?;
