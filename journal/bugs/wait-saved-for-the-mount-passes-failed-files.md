@@ -1,13 +1,14 @@
-# A wait that named the top of the mount passed over failed files
+# A wait that names the top of the mount passes over failed files
 
 **Found by** independent testing of the operator's tools.
 
-**How it showed.** `weir wait --saved .` in the top of the mount gave 0 while a result there grew, and after it had failed. One folder down, it waited and gave 1.
+**How it shows.** `weir wait --saved .` in the top of the mount gives 0 while a result there grows, and after it has failed. One folder down, it waits and gives 1.
 
 **Cause.** The command sends the same empty path for the top and for no path, which covers only what has met its rule.
 
-**Fix.** For a top that was named, the command first makes the plain wait, as a server does for any other folder.
+**What failed.** For a top that was named, the command first made the plain wait, as a server does for any other folder. Independent testing found that this waits for the inputs of every rule, even one that saves nothing.
+With all results saved, it hung if a `writer` with no `tasks` had not been finished, or if the job's own log was in the mount. It gave 1 if a rule had `readers` and no `writer`. So it was undone.
 
-**Cost.** That wait also gives 1 for a failed file that no rule saves, as it does in any folder.
+**Open.** A fix must judge only the files that a rule saves, which takes a new message to the server.
 
-**Test.** `saving waits::a_wait_that_names_the_top_of_the_mount_does_not_pass_over_a_failed_file`.
+**Test.** `open saving::a_wait_that_names_the_top_of_the_mount_does_not_pass_over_a_failed_file` is marked as known to fail.

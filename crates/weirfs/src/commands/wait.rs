@@ -38,7 +38,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         let path = path?;
         let left =
             deadline.map_or(Duration::MAX, |(limit, began)| limit.saturating_sub(began.elapsed()));
-        match timeout(left, wait_for(&client, &path, !args.paths.is_empty(), args.saved)).await {
+        match timeout(left, wait_for(&client, &path, args.saved)).await {
             Ok(waited) => waited.with_context(|| paths::show(&path))?,
             Err(_) if args.saved => {
                 bail!("timed out; `weir status` says what is not saved, and why")
@@ -51,21 +51,14 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn wait_for(client: &Client, path: &Name, is_named: bool, saved: bool) -> Result<()> {
+async fn wait_for(client: &Client, path: &Name, saved: bool) -> Result<()> {
     // A script that has removed names from a store cannot end before this wait does.
     let ask = Ask::EndRemovals { pids: own_ancestors() };
     let here = folder::nodes_here(&client.cluster).into_iter().filter(|_| saved);
     let told = join_all(here.map(|node| client.ask::<()>(node.id, &ask)));
-    let answer = async {
-        // A server takes the top of the mount for no path, and passes over what grows or has failed.
-        if saved && is_named && path.is_empty() {
-            ask_nodes(client, path, false).await?;
-        }
-        ask_nodes(client, path, saved).await
-    };
     tokio::select! {
         never = told.then(|_| std::future::pending()) => never,
-        answer = answer => answer,
+        answer = ask_nodes(client, path, saved) => answer,
     }
 }
 

@@ -138,15 +138,3 @@ fn a_wait_through_a_link_to_a_folder_goes_by_the_real_path() {
     wait("unsaved/a").fails_with("no rule gives it a save_to folder");
     wait("circle/a").fails();
 }
-
-#[test]
-fn a_wait_that_names_the_top_of_the_mount_does_not_pass_over_a_failed_file() {
-    let cluster = cluster();
-    cluster.task(0, "image", "echo whole >out/a").succeeds();
-    named_task(&cluster, 0, "b", "echo half >out/b; false").fails();
-    assert_says(&cluster.shell(1, "$WEIR wait --saved .").fails(), "out/b");
-    assert_eq!(saved(&cluster, "out"), ["a: whole"]);
-    named_task(&cluster, 0, "b", "echo whole >out/b").succeeds();
-    cluster.shell(1, "$WEIR wait --saved .").succeeds();
-    assert_eq!(contents(&archive(&cluster).join("out")), ["a: whole", "b: whole"]);
-}
