@@ -672,7 +672,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [restore-guts-a-store-whose-chunks-were-freed](restore-guts-a-store-whose-chunks-were-freed.md) | A restore took freed chunks out of a saved store |  |
 | [retries-line-drops-an-unread-standard-input](retries-line-drops-an-unread-standard-input.md) **(open)** | A retry's line dropped an input that its task had yet to read | `retries-line-drops-a-device-or-descriptor`, `background-loops-retries-refuse-for-its-list` |
 | [retries-lines-overwrite-one-output](retries-lines-overwrite-one-output.md) | Two retries' lines overwrote one output |  |
-| [wait-saved-for-the-mount-passes-failed-files](wait-saved-for-the-mount-passes-failed-files.md) | A wait that named the top of the mount passed over failed files |  |
+| [wait-saved-for-the-mount-passes-failed-files](wait-saved-for-the-mount-passes-failed-files.md) **(open)** | A wait that names the top of the mount passes over failed files |  |
 | [forced-salvage-mixes-two-versions-of-a-folder](forced-salvage-mixes-two-versions-of-a-folder.md) | A forced salvage mixed two versions of a folder |  |
 | [down-waits-for-a-remover-that-it-holds-up](down-waits-for-a-remover-that-it-holds-up.md) **(open)** | `weir down` waits for a task that it holds up |  |
 | [restored-backup-takes-a-copy-of-its-size-and-time](restored-backup-takes-a-copy-of-its-size-and-time.md) **(open)** | After a restore from a backup, a copy of the same size and time passes for the file's |  |
