@@ -836,7 +836,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [removed-working-folder-gives-a-reader-enoent-and-0](removed-working-folder-gives-a-reader-enoent-and-0.md) **(open)** | A reader in a removed folder got `ENOENT`, and status 0 |  |
 | [restored-file-stays-deleted-on-a-readers-node](restored-file-stays-deleted-on-a-readers-node.md) | A restored file stayed deleted on a reader's node |  |
 | [waiting-stat-gives-the-size-of-a-folder-set-aside](waiting-stat-gives-the-size-of-a-folder-set-aside.md) **(open)** | A waiting `stat` gives the size of a draft whose folder was moved aside |  |
-| [killed-task-fails-a-closed-after-file](killed-task-fails-a-closed-after-file.md) | A killed task failed a closed `after` file |  |
+| [killed-task-fails-a-closed-after-file](killed-task-fails-a-closed-after-file.md) **(open)** | A killed task failed a closed `after` file |  |
 | [clean-retry-doubles-rows-of-a-half-committed-task](clean-retry-doubles-rows-of-a-half-committed-task.md) **(open)** | A clean retry repeats the appends that its earlier attempt had committed |  |
 | [retrys-new-folder-forgets-expect](retrys-new-folder-forgets-expect.md) **(open)** | A folder that a retry makes again forgets `weir expect` |  |
 | [joiners-success-commits-half-a-member](joiners-success-commits-half-a-member.md) **(open)** | A second writer's success gives a reader half of a member |  |

@@ -8,15 +8,14 @@
 **Cause.** The task's failure was told to its files at once. But a `close` returns before its RELEASE is served, before its commit is logged, and before a file that waits for that commit has heard of it.
 So the failure could overtake any of the three. A program outside `weir run` had the same race, and a last close under `closes` had the first of them.
 
-**Fix.** When a task ends badly, each closed file of its under `after` or `closes` is held if every file that it waits for is committed in this node's view, or is the task's own and closed.
+**Fix.** When a `weir run` ends badly, each closed file of its under `after` or `closes` is held if every file that it waits for is committed in this node's view, or is the task's own and closed.
 It commits if those very generations turn out to be committed, and nobody has written or closed it since. Otherwise it fails as before. Files that wait for each other are judged in rounds, so none can wait in a circle.
 
 Putting off the whole failure until the task's commits had landed would have been shorter. But a flag that somebody made meanwhile could then have committed half a file, and so could a look at a file with no rule.
 
 | Of 25 programs that were killed straight after their closes | Before | After |
 |---|---|---|
-| Under `weir run`, the `after` file committed | 0 | 25 |
-| Outside it | 1 | 25 |
+| The `after` file committed | 0 | 25 |
 | A file whose second flag came after the kill committed | 0 | 0 |
 
 **Cost.** Such a file's readers wait for those commits, which the task's end already waited for. It also takes a few more looks at the catalog, only when a task has failed.
@@ -24,7 +23,12 @@ Putting off the whole failure until the task's commits had landed would have bee
 Independent testing found that a program which closes both files as it unwinds, as Perl's `die` does, now commits half of the `after` file in 10 runs of 10. That was 2 of 10 before, and 10 of 10 if its task lasted 0.3 s longer.
 It is [a crash that looks like a close](../../docs/programs.md#crashes-that-look-like-a-close), and the manual now says that this carries over to `after`. Kills, open files, late flags and Python's exceptions still failed the file.
 
-**What it leaves.** The file still fails, as the manual allows, if the news that it lacked was of a directory or a link, or if its node had no fresh view of a flag that had just committed.
+**What was undone.** The first fix also held the files of a program outside `weir run`. But nothing waits for such a hold, so that program's shell ran on into it, and independent testing found two faults.
+An `mv` gave a held file the terms of `"close"`, under which half of it committed, in 108 runs of 200. An append joined a held file and gave 0, and the file then failed, in 40 of 40.
+That part was undone, and a held file that is not saved is now failed outright, whatever its name has become. No test forces that rename, since it and the hold's end wait for the same log.
+
+**What it leaves.** Outside `weir run` the race remains, and there is no test of it, since such a program's `close` waits for the other nodes.
+The file still fails, as the manual allows, if the news that it lacked was of a directory or a link, or if its node had no fresh view of a flag that had just committed.
 A task that weir has [given an error](../../docs/failures.md#a-task-that-meets-an-error) or fenced still fails its growing files at once.
 
 **Tests.** In `tasks endings::after`: `a_closed_file_commits_after_a_closed_flag_though_its_task_is_killed_at_once` and `a_closed_flag_saves_no_file_that_lacked_more_when_its_task_was_killed`.

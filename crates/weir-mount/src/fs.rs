@@ -77,19 +77,17 @@ impl Fs {
         let runtime = tokio::runtime::Handle::current();
         let (eager, events) = (Eager::new(runtime.clone()), Arc::default());
         let inodes = Inodes::new();
-        let growing_files = GrowingFiles::new(&node, &eager, &events, &inodes.named);
-        let callers = Arc::new(Callers::new(mountpoint, Arc::downgrade(&growing_files)));
         Ok(Arc::new(Self {
             stocker: node.new_thread("shelves")?,
             settle_elsewhere: OnceLock::new(),
-            growing_files,
+            growing_files: GrowingFiles::new(&node, &eager, &events, &inodes.named),
             lost_holders: LostHolders::new(&node, mountpoint),
             node,
             runtime,
             eager,
             events,
             sharing: Sharing::default(),
-            callers,
+            callers: Arc::new(Callers::new(mountpoint)),
             inodes,
             handles: Table::default(),
             reading_handles: 0.into(),

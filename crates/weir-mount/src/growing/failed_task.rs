@@ -43,13 +43,14 @@ struct Flag {
 }
 
 impl GrowingFiles {
-    /// [Concludes](TaskState::conclude) a task that has ended badly. `mishap` says how.
+    /// [Concludes](TaskState::conclude) a `weir run` that has ended badly. `mishap` says how.
     pub async fn end_badly(self: &Arc<Self>, task: &TaskState, mishap: String) {
         let own = task.growing_files(usize::MAX).into_iter().filter_map(|id| self.get(id));
         let rounds = hold_in_rounds(&self.node, own.collect());
+        let cause = format!("its task {mishap}");
         task.conclude(|| Some(mishap));
         for round in rounds {
-            let judge = |held: Held| Box::pin(held.judge(&self.node));
+            let judge = |held: Held| Box::pin(held.judge(&self.node, &cause));
             stream::iter(round).for_each_concurrent(ENDED_AT_ONCE, judge).await;
         }
     }
@@ -128,8 +129,8 @@ impl Held {
         Some(Self { _hold: growing.hold(), closed, terms, flags })
     }
 
-    /// It fails for its task as the hold goes, unless this has decided its commit.
-    async fn judge(self, node: &Node) {
+    /// Decides its end before the hold goes, since a rename may have given it a rule that forgives a failure.
+    async fn judge(self, node: &Node, cause: &str) {
         let growing = &self.closed.growing;
         let is_met = tokio::select! {
             biased;
@@ -140,6 +141,7 @@ impl Held {
             if is_met && *state.growth.terms() == self.terms && self.closed.is_as_left(state) {
                 state.tell(Event::MetBeforeMishap);
             }
+            state.tell(Event::Failed(cause.into()));
         });
     }
 

@@ -2,13 +2,12 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 
 use dashmap::DashMap;
 use weir_process::life::Life;
 use weir_process::remnants::Remnants;
 
-use crate::growing::file::GrowingFiles;
 use crate::processes::mkdirs::Rivals;
 use crate::processes::process::{Bar, ENDED_UNSEEN, Process};
 use crate::tasks::task::TaskState;
@@ -30,14 +29,12 @@ pub(crate) struct Callers {
     pub remnants: Remnants,
     /// By a hash of the place where they are about to make a directory.
     pub rivals: WeakMap<Rivals>,
-    growing_files: Weak<GrowingFiles>,
 }
 
 impl Callers {
-    pub fn new(mountpoint: &Path, growing_files: Weak<GrowingFiles>) -> Self {
+    pub fn new(mountpoint: &Path) -> Self {
         let (threads, stranger, tasks, totals, rivals) = Default::default();
-        let remnants = Remnants::new(mountpoint);
-        Self { threads, stranger, tasks, totals, rivals, remnants, growing_files }
+        Self { threads, stranger, tasks, totals, rivals, remnants: Remnants::new(mountpoint) }
     }
 
     pub fn process(self: &Arc<Self>, tid: u32) -> Arc<Process> {
@@ -194,13 +191,7 @@ impl Callers {
         if Arc::strong_count(&process) > 1 {
             process.life.record_end().await;
         }
-        if is_lone
-            && !process.task.growing_files(1).is_empty()
-            && let Some(mishap) = process.life.status().and_then(weir_process::exit::mishap)
-            && let Some(growing_files) = self.growing_files.upgrade()
-        {
-            Box::pin(growing_files.end_badly(&process.task, mishap)).await;
-        } else if is_lone {
+        if is_lone {
             process.task.conclude(|| match process.life.status() {
                 Some(status) => weir_process::exit::mishap(status),
                 None => Some(ENDED_UNSEEN.into()),
@@ -215,7 +206,7 @@ mod tests {
 
     #[test]
     fn the_totals_of_steps_without_a_task_do_not_pile_up() {
-        let callers = Callers::new(Path::new("/"), Weak::new());
+        let callers = Callers::new(Path::new("/"));
         let running = callers.totals("running");
         (0..25_000).for_each(|step| drop(callers.totals(&step.to_string())));
         assert!(callers.totals.len() <= weir_core::MAX_IDLE_STEPS + 1);
