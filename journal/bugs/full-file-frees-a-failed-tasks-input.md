@@ -13,4 +13,6 @@ To wait for that success would leave the inputs for good wherever [a quick consu
 
 **Test.** `keeping loops::a_file_that_commits_at_its_size_frees_no_input_of_a_task_that_has_failed`, which failed without the fix.
 
+Independent testing of the fix ran 11 kinds of loop under bash and dash, with and without `any_version`. Only the inputs of failed or killed tasks stayed that 0.10.0 had freed, and a retry in the loop freed those.
+
 **Cost.** A failed task's inputs stay until they are removed. Under `any_version`, that file frees nothing, as with one that commits at its close.

@@ -19,5 +19,7 @@ That also happens in a store that is not streamed. A read-only reader got such a
 | A store's file | The same check | The catalog keeps the paths that a file has left only if it has a rule with readers, so a rotation after the commit would fail the reader. To keep more changes what the log's entries do, which needs a new level |
 | A store's file | Have the `open` wait, as a read-only one does | It would block a try at an empty lock file, as [a wait in the lock](look-commits-half-a-stores-file.md) did |
 
+Independent testing of the fix found updates, appends and a reader's own rename or removal unchanged. A read-write handle that has read nothing now gives `EIO` at its `close` too, if the draft was set aside.
+
 **Test.** `readers drafts::a_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside` and `such_a_reader_keeps_a_file_that_was_committed_in_place`.
 In `open commits`, `a_follower_does_not_keep_a_draft_that_is_set_aside_before_its_close` and `a_stores_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_aside` are marked as known to fail.

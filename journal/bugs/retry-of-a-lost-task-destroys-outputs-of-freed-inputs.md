@@ -16,7 +16,7 @@ If it is lost with its node, the end of its next retry sees to those files.
 **One surviving input ended the protection.** Independent testing gave that lead, and a test repeated it. A task read its own raw file and a table that another step had yet to read. Its repeat found the table still kept, took all its inputs to be there, and lost a large output.
 Surviving inputs now count only if every `"until-read"` rule of the step lets a file outlast that step's read. A file that has no other reader and no `save_to` goes at once, so the survivors say nothing of it.
 `keeping spared::a_shared_input_that_is_still_there_…` failed without that. In such a step, a repeat's `rm` makes no room until it ends, even if that task has read only shared inputs.
-Independent testing showed that cost: a repeat whose own input has been written again stalls if two outputs do not fit, where 0.10.0 succeeds (`repeat-with-new-input-stalls-on-its-removed-output`). The fix stays, since the loss was worse. `open limits::a_repeat_whose_input_has_come_again_…` marks the stall.
+Independent testing showed that cost: a repeat whose own input has been written again stalls if two outputs do not fit, where 0.10.0 succeeds (`repeat-with-new-input-stalls-on-its-removed-output`). In one long run it had not been given `ENOSPC` after 11 minutes. The fix stays, since the loss was worse. `open limits::a_repeat_whose_input_has_come_again_…` marks the stall.
 
 **Still open.** A task may remove a file to make room, and [stalled](finished-match-runs-again-on-freed-input.md) if that was kept. So all are kept only where the inputs have probably gone: for tonight's outputs that name an input under `until`, and in a repeat with `--task` that finds none of its earlier inputs still kept (`repeats-rm-makes-no-room`).
 Others are kept up to a 32nd of a node's memory. `open steps::a_requeued_task_with_no_id_keeps_a_large_output` marks the rest.

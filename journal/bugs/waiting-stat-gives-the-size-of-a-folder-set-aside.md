@@ -11,6 +11,10 @@ A walk that begins in the moved folder would find the draft once more. So a call
 
 **Cost.** None unless the folder has moved. A caller that holds any moved folder gets the error even for a full path, since weir does not see where a path begins.
 
+Independent testing of the fix got the new size through `stat`, `ls`, `du`, `cp`, Perl, Node, symbolic links and a second move. It also found a new, needless wait.
+A writer publishes `raw/now` as `raw/1`, and the next scan takes `raw/now`. If another process of the reader's task stands in that folder, a `stat` of the unfinished `raw/1/a.vis` waits for the next scan's file. 0.10.0 gave the right size at the commit.
+The task keeps its old way to a folder while any of its processes holds it, but `holds_moved_directory` asks only the caller. That has no test. The fix stays, since the wrong size was worse.
+
 **Open.** The draft's size is still given if it commits before another file has the path. A wait for the old path would hold a reader whose folder was only published by the rename, if weir cannot see that it stands there, as below a bind mount.
 From reading the code, a store's file with no rule of its own is not checked, and nor is a `stat` that finds the draft committed already.
 
