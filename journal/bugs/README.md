@@ -673,7 +673,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [retries-line-drops-an-unread-standard-input](retries-line-drops-an-unread-standard-input.md) **(open)** | A retry's line dropped an input that its task had yet to read | `retries-line-drops-a-device-or-descriptor`, `background-loops-retries-refuse-for-its-list` |
 | [retries-lines-overwrite-one-output](retries-lines-overwrite-one-output.md) | Two retries' lines overwrote one output |  |
 | [wait-saved-for-the-mount-passes-failed-files](wait-saved-for-the-mount-passes-failed-files.md) **(open)** | A wait that names the top of the mount passes over failed files |  |
-| [forced-salvage-mixes-two-versions-of-a-folder](forced-salvage-mixes-two-versions-of-a-folder.md) | A forced salvage mixed two versions of a folder |  |
+| [forced-salvage-mixes-two-versions-of-a-folder](forced-salvage-mixes-two-versions-of-a-folder.md) **(open)** | A forced salvage mixed two versions of a folder |  |
 | [down-waits-for-a-remover-that-it-holds-up](down-waits-for-a-remover-that-it-holds-up.md) **(open)** | `weir down` waits for a task that it holds up |  |
 | [restored-backup-takes-a-copy-of-its-size-and-time](restored-backup-takes-a-copy-of-its-size-and-time.md) **(open)** | After a restore from a backup, a copy of the same size and time passes for the file's |  |
 | [salvage-to-standard-output-drops-the-mark](salvage-to-standard-output-drops-the-mark.md) **(open)** | A salvage to standard output drops a mark |  |
@@ -875,7 +875,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [power-cut-after-a-freeing-takes-both](power-cut-after-a-freeing-takes-both.md) **(open)** | A crash of every node just after a freeing takes both input and output | `crash-takes-a-printed-output-and-its-freed-input`, `power-cut-takes-a-redirected-output-and-its-input` |
 | [printing-workers-lost-rows-end-in-success](printing-workers-lost-rows-end-in-success.md) **(open)** | Workers gave 0 though the rows that their attempts printed were lost | `teed-log-repeats-a-workers-finished-matches` |
 | [look-frees-the-input-of-half-an-output](look-frees-the-input-of-half-an-output.md) **(open)** | A commit that its task had not asked for freed that task's inputs | `peers-end-frees-a-running-tasks-input`, `failed-task-of-a-loop-frees-its-input`, `dash-frees-the-input-of-a-failed-task`, `all-night-task-frees-nothing-until-its-end`, `consumed-output-never-frees-its-input` |
-| [full-file-frees-a-failed-tasks-input](full-file-frees-a-failed-tasks-input.md) | A file that committed at its size freed the input of a loop's failed task |  |
+| [full-file-frees-a-failed-tasks-input](full-file-frees-a-failed-tasks-input.md) **(open)** | A file that committed at its size freed the input of a loop's failed task |  |
 | [moved-ticket-frees-a-failed-attempts-input](moved-ticket-frees-a-failed-attempts-input.md) **(open)** | A flag that a task moved into place freed inputs whatever became of that task | `moved-ticket-frees-what-a-short-image-left-out`, `moved-ticket-still-frees-a-failed-tasks-input` |
 | [awaited-file-frees-itself](awaited-file-frees-itself.md) | Under `any_version`, the awaited file freed itself |  |
 | [own-growing-input-is-freed-with-its-unread-tail](own-growing-input-is-freed-with-its-unread-tail.md) | A task's own input was freed with the rows that it added later |  |
@@ -891,6 +891,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [replaced-output-frees-its-input](replaced-output-frees-its-input.md) | An output that was replaced before its commit freed its input |  |
 | [siblings-create-commits-a-crashed-pythons-file](siblings-create-commits-a-crashed-pythons-file.md) | Another program's create committed a crashed Python's file |  |
 | [staged-link-hangs-its-reader](staged-link-hangs-its-reader.md) | A staged link hung its reader |  |
+| [mkdir-finds-a-name-that-has-just-gone](mkdir-finds-a-name-that-has-just-gone.md) **(open)** | `mkdir` found a name that another node had just removed |  |
+| [set-time-on-a-removed-file-is-ignored](set-time-on-a-removed-file-is-ignored.md) **(open)** | A time that is set on a removed file is ignored |  |
 
 ## Limits that are bugs
 

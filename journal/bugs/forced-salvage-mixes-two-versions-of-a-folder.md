@@ -8,6 +8,8 @@
 
 **Fix.** The command copies all that it can, and then gives 1 and names one that the folder lacks. It does not delete them, since they may be the only copies of something.
 
-**Cost.** A forced salvage into a folder with unrelated files gives 1 too. So does one that repeats an interrupted salvage, until the `.salvage…` draft that it names is removed, as independent testing of the fix found.
+**Cost.** A forced salvage into a folder with unrelated files gives 1 too.
+
+**Open.** Independent testing of the fix found a needless error. A forced salvage that repeats an interrupted one gives 1, until the `.salvage…` draft that it names is removed. No test shows that. The fix stays, since the mixed copy was worse.
 
 **Test.** `commands odd_names::a_forced_salvage_fails_if_its_copy_is_mixed_with_an_older_one`.

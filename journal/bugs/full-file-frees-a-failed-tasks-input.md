@@ -8,7 +8,7 @@
 
 **Fix.** They are also held back if the task has failed, or has ended with no success logged.
 
-A task that is still running when the file fills frees its inputs then, as if it had opened the file itself, even if it later fails. The file has met its rule by then.
+**Open.** A task that is still running when the file fills frees its inputs then, as if it had opened the file itself, even if it later fails. The manual promises that they stay until it has succeeded. No test shows this case.
 To wait for that success would leave the inputs for good wherever [a quick consumer](quick-consumer-leaves-an-until-input-for-ever.md) removes the output first.
 
 **Test.** `keeping loops::a_file_that_commits_at_its_size_frees_no_input_of_a_task_that_has_failed`, which failed without the fix.

@@ -7,4 +7,6 @@ It is right while the file has its name, through a read-write handle, and for `f
 
 **Cause.** From reading the code: `set_meta` in `calls/stat/setattr.rs` gives the time to a growing file only if `growing_here` finds that by the entry, and `Attributes::of_growing` goes by the growing file's own time. This has not been confirmed.
 
-**Open.** It has not been fixed.
+**Open.** No fix has been tried.
+
+**Test.** There is none, for lack of time.

@@ -15,4 +15,8 @@ The input is freed, and about 1,350 of the 3,000 chunks fail with the node. The 
 
 **Cause.** The awaited file frees its inputs as it commits. The other files that wait for the same exit commit [later](store-is-confirmed-before-its-subfolders-commit.md), and only an attempt of `weir work` has them sealed first.
 
-**Fix.** The awaited file commits after its task's other files. [That entry](store-is-confirmed-before-its-subfolders-commit.md) has the cost, the test and what it leaves.
+**Fix.** The awaited file commits after its task's other files. [That entry](store-is-confirmed-before-its-subfolders-commit.md) says what it leaves.
+
+**Cost.** The inputs are freed one round of commits later, and take room until then.
+
+**Test.** `firing stores::a_file_that_fires_a_store_or_frees_an_input_commits_after_its_tasks_other_files`.
