@@ -842,6 +842,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [joiners-success-commits-half-a-member](joiners-success-commits-half-a-member.md) **(open)** | A second writer's success gives a reader half of a member |  |
 | [wait-for-a-ruled-directory-ignores-its-subfolders](wait-for-a-ruled-directory-ignores-its-subfolders.md) **(open)** | `weir wait` for a ruled directory ignores a failed file in a subfolder |  |
 | [store-is-confirmed-before-its-subfolders-commit](store-is-confirmed-before-its-subfolders-commit.md) | A store was confirmed before the files in its subfolders had committed |  |
+| [output-that-would-free-room-waits-for-room](output-that-would-free-room-waits-for-room.md) **(open)** | An output that would free room waits for room |  |
 | [until-frees-before-the-rest-of-a-store-commits](until-frees-before-the-rest-of-a-store-commits.md) | `until` freed an input before the rest of its task's store had committed |  |
 | [server-outlives-its-job](server-outlives-its-job.md) | A discarded server outlived its Slurm job |  |
 | [read-write-reader-keeps-a-draft-set-aside](read-write-reader-keeps-a-draft-set-aside.md) **(open)** | A reader with a read-write handle keeps a draft that was set aside |  |

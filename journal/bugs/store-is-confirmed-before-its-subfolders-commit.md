@@ -30,7 +30,7 @@ The wait gives 0, and about 1,400 of the 3,000 chunks then fail with the node. N
 **Fix.** A task's success commits its files in two rounds. Those that an `after` rule or an `until` names wait until the others' commits are logged, and fail if one of those does.
 The wait is in front of the commit itself. Only putting them last in the task's own loop would not do, since anyone who waits for a resting file wakes it.
 
-**Cost.** Such a file commits one round later if its task has other files, and so frees its inputs that much later.
+**Cost.** Such a file commits one round later if its task has other files, and so frees its inputs that much later. In a full cluster it can [wait for the room that it would make](output-that-would-free-room-waits-for-room.md).
 
 **What it leaves.** Files that such rules name have no order among themselves. A file that still grows after its task's end, as one does that is shared with a running task, is not waited for.
 [The wait itself](wait-for-a-ruled-directory-ignores-its-subfolders.md) still does not look below a ruled directory.
