@@ -20,6 +20,7 @@ Independent testing of 0.11.0's fixes saw each of these once, or found it by rea
 - Two files that are each kept until the other, under `any_version`, may both be freed.
 - An `after` flag on a short directory has no mark, and may free inputs that nobody has read.
 - A resting file forgets `begun_by`, which names the task whose unfinished version it has edited.
+- By reading, a returning node keeps a failed file whose copy in the overflow is damaged, but [does not write it there again](bugs/returning-node-deletes-the-last-good-copy.md).
 
 ## Possible hangs and needless errors
 
@@ -34,6 +35,8 @@ Independent testing of 0.11.0's fixes saw each of these once, or found it by rea
 - With three of six nodes dead, on a host at a load near 190, writes waited up to 14 s on nodes that were half full.
 - Closing a read-only descriptor can leave its process's `fcntl` locks held, so that others get a needless `EAGAIN`.
 - A symbolic link as the output that `until` names frees nothing.
+- By reading, [a match that can never start](bugs/match-is-retried-without-end.md), such as one with a path of 64 KiB, ends its workers and is not given up.
+- By reading, status does not list the inputs that stay [after an uncommitted output is removed](bugs/removed-output-frees-its-input.md).
 
 ## Leads that did not repeat
 

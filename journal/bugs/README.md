@@ -672,7 +672,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [restore-guts-a-store-whose-chunks-were-freed](restore-guts-a-store-whose-chunks-were-freed.md) | A restore took freed chunks out of a saved store |  |
 | [retries-line-drops-an-unread-standard-input](retries-line-drops-an-unread-standard-input.md) **(open)** | A retry's line dropped an input that its task had yet to read | `retries-line-drops-a-device-or-descriptor`, `background-loops-retries-refuse-for-its-list` |
 | [retries-lines-overwrite-one-output](retries-lines-overwrite-one-output.md) | Two retries' lines overwrote one output |  |
-| [wait-saved-for-the-mount-passes-failed-files](wait-saved-for-the-mount-passes-failed-files.md) **(open)** | A wait that names the top of the mount passes over failed files |  |
+| [wait-saved-for-the-mount-passes-failed-files](wait-saved-for-the-mount-passes-failed-files.md) **(open)** | A wait that names the top of the mount passes over failed files | `wait-saved-for-the-mount-waits-for-inputs` |
 | [forced-salvage-mixes-two-versions-of-a-folder](forced-salvage-mixes-two-versions-of-a-folder.md) **(open)** | A forced salvage mixed two versions of a folder |  |
 | [down-waits-for-a-remover-that-it-holds-up](down-waits-for-a-remover-that-it-holds-up.md) **(open)** | `weir down` waits for a task that it holds up |  |
 | [restored-backup-takes-a-copy-of-its-size-and-time](restored-backup-takes-a-copy-of-its-size-and-time.md) **(open)** | After a restore from a backup, a copy of the same size and time passes for the file's |  |
@@ -835,8 +835,8 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [remade-store-gives-a-waiting-reader-estale-and-0](remade-store-gives-a-waiting-reader-estale-and-0.md) | A reader that waited in a remade store got `ESTALE`, and status 0 |  |
 | [removed-working-folder-gives-a-reader-enoent-and-0](removed-working-folder-gives-a-reader-enoent-and-0.md) **(open)** | A reader in a removed folder got `ENOENT`, and status 0 |  |
 | [restored-file-stays-deleted-on-a-readers-node](restored-file-stays-deleted-on-a-readers-node.md) | A restored file stayed deleted on a reader's node |  |
-| [waiting-stat-gives-the-size-of-a-folder-set-aside](waiting-stat-gives-the-size-of-a-folder-set-aside.md) **(open)** | A waiting `stat` gives the size of a draft whose folder was moved aside |  |
-| [killed-task-fails-a-closed-after-file](killed-task-fails-a-closed-after-file.md) **(open)** | A killed task failed a closed `after` file |  |
+| [waiting-stat-gives-the-size-of-a-folder-set-aside](waiting-stat-gives-the-size-of-a-folder-set-aside.md) **(open)** | A waiting `stat` gives the size of a draft whose folder was moved aside | `stat-of-a-published-file-waits-for-the-next-scan` |
+| [killed-task-fails-a-closed-after-file](killed-task-fails-a-closed-after-file.md) **(open)** | A killed task failed a closed `after` file | `unwinding-task-commits-half-an-after-file`, `renamed-held-file-commits-without-its-flag`, `append-to-a-held-file-gives-0-and-fails-it` |
 | [clean-retry-doubles-rows-of-a-half-committed-task](clean-retry-doubles-rows-of-a-half-committed-task.md) **(open)** | A clean retry repeats the appends that its earlier attempt had committed |  |
 | [retrys-new-folder-forgets-expect](retrys-new-folder-forgets-expect.md) **(open)** | A folder that a retry makes again forgets `weir expect` |  |
 | [joiners-success-commits-half-a-member](joiners-success-commits-half-a-member.md) **(open)** | A second writer's success gives a reader half of a member |  |
