@@ -597,7 +597,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [cached-size-is-false-beside-the-library](cached-size-is-false-beside-the-library.md) **(open)** | With the library, a cached size was above 2^61 |  |
 | [capio-reader-takes-a-late-scan-for-empty](capio-reader-takes-a-late-scan-for-empty.md) **(open)** | Under a CAPIO-CL wildcard, a late scan passes for an empty one |  |
 | [capio-shorter-pattern-wins](capio-shorter-pattern-wins.md) | The shorter CAPIO-CL pattern wins |  |
-| [capio-permanent-folder-is-not-saved](capio-permanent-folder-is-not-saved.md) **(open)** | A CAPIO-CL `permanent` folder is not saved, and the wait gives 0 |  |
+| [capio-permanent-folder-is-not-saved](capio-permanent-folder-is-not-saved.md) **(open)** | A CAPIO-CL `permanent` folder is not saved, and the wait gives 0 | `permanent-file-makes-its-folder-an-input` |
 | [capio-permanent-store-mixes-two-nights](capio-permanent-store-mixes-two-nights.md) **(open)** | A CAPIO-CL `permanent` store's copy mixes two nights |  |
 | [capio-file-of-two-modules-ends-early](capio-file-of-two-modules-ends-early.md) **(open)** | A CAPIO-CL file of two modules ends when the first has |  |
 | [capio-reader-of-a-store-is-told-its-files-are-missing](capio-reader-of-a-store-is-told-its-files-are-missing.md) **(open)** | A CAPIO-CL reader of a folder is told that its files are missing |  |
