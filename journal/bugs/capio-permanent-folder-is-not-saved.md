@@ -26,3 +26,7 @@ With `"permanent": ["res/sum.txt"]`, a reader's `[ -d res ] || mkdir res` waited
 - In TOML, a later rule takes files out of a `separate` folder. `store_lacking` would have to count that folder too, which has not been tried.
 
 **Tests.** `programs capio::a_permanent_folder_is_saved_with_outputs_that_lie_further_down`, and in `weir-rules`, `capio a_permanent_folder_is_saved_with_the_outputs_in_it`. `open capio` shows each of the three cases.
+
+**Independent testing of the fix.** Five layouts that had left files unsaved now save them, and `exclude` holds. Both costs also fall on a `permanent` file that only a pattern outputs.
+With `"permanent": ["res/sum.txt"]`, an output of `*.txt` and an input of `*.dat`, the reader's `[ -d res ] || mkdir res` waits until the writer is finished, in 3 runs of 3. It did not wait before, and `mkdir -p` does not.
+A workflow with 13 patterns and 100 such names is now refused, and one with 50 is not.
