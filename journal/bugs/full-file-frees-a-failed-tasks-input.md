@@ -8,10 +8,11 @@
 
 **Fix.** They are also held back if the task has failed, or has ended with no success logged.
 
-**Open.** A task that is still running when the file fills frees its inputs then, as if it had opened the file itself, even if it later fails. The manual promises that they stay until it has succeeded. No test shows this case.
+**Open.** A task that is still running when the file fills frees its inputs then, as if it had opened the file itself, even if it later fails. The manual promises that they stay until it has succeeded.
 To wait for that success would leave the inputs for good wherever [a quick consumer](quick-consumer-leaves-an-until-input-for-ever.md) removes the output first.
 
 **Test.** `keeping loops::a_file_that_commits_at_its_size_frees_no_input_of_a_task_that_has_failed`, which failed without the fix.
+`open commits::a_file_that_fills_under_a_task_frees_no_input_if_that_task_then_fails` is marked as known to fail.
 
 Independent testing of the fix ran 11 kinds of loop under bash and dash, with and without `any_version`. Only the inputs of failed or killed tasks stayed that 0.10.0 had freed, and a retry in the loop freed those.
 

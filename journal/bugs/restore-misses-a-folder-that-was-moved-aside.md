@@ -13,8 +13,8 @@ The same holds below the name of another's file that the task has removed.
 
 **Cost.** Such a file stays even if it really is new, and has to be removed by hand. A folder's rename looks up the folder's maker, and a create takes one hash for each folder on its path.
 
-**Open.** A task that fills a new folder first, and then moves it into the old one's place, still gets 0 for a store that lacks those chunks. Independent testing of the fix got the same for a chunk that was written outside the new folder and then moved in, which has no test. A file is marked only as it is made, and the catalog has no operation that marks it later.
+**Open.** A task that fills a new folder first, and then moves it into the old one's place, still gets 0 for a store that lacks those chunks. Independent testing of the fix got the same for a chunk that was written outside the new folder and then moved in. A file is marked only as it is made, and the catalog has no operation that marks it later.
 To take an archived copy as proof of an earlier version would help only saved stores, and would refuse every restore while the archive is away.
 
 **Tests.** `saving proofs::nor_those_of_a_folder_that_was_moved_aside` and `a_restore_removes_the_folders_that_a_failed_task_has_made_and_moved`.
-`open saving::a_restore_gives_no_0_without_the_chunks_of_a_folder_that_was_swapped_for_a_new_one` is marked as known to fail.
+`open saving::a_restore_gives_no_0_without_the_chunks_of_a_folder_that_was_swapped_for_a_new_one` and `a_restore_gives_no_0_without_a_chunk_that_was_moved_into_a_replaced_folder` are marked as known to fail.

@@ -146,3 +146,33 @@ subprocess.run(["cp", "table.lock", "copy"], check=True)"#;
     wait_ended_or_waiting(&cluster, &mut parent, "table.lock");
     known_hang("casacore-deep-copy-hangs-outside-a-task", || !parent.is_running());
 }
+
+#[test]
+fn a_waiting_stat_of_a_published_file_does_not_wait_for_the_next_scan() {
+    let rules = "files = [{ path = 'raw/*/*.vis', writer = 'w', readers = ['r'] }]";
+    let cluster = Cluster::start(WEIR, rules);
+    // All run on one node, so each sees at once what the others have done.
+    let scan = |line: &str| paused(cluster.task(0, "w", line));
+    let publish = "mv raw/now raw/1; echo published; read -r";
+    let mut first = scan(&format!("mkdir -p raw/now; echo 1 >raw/now/a.vis; {PAUSE}; {publish}"));
+    let look = format!("cd raw/now; {PAUSE}; env -C $WEIR_MOUNT stat -c %s raw/1/a.vis; true");
+    let reader = paused(cluster.task(0, "r", &look));
+    first.send_line("");
+    first.wait_for_output("published");
+    let next = scan(&format!("mkdir raw/now; echo 22 >raw/now/a.vis; {PAUSE}"));
+    let mut reader = resumed(reader);
+    let mut awaits_size_of = |path: &str| {
+        wait_until("the reader to end or to wait", || {
+            let waits = cluster.status().more["waits"].as_array().cloned().unwrap_or_default();
+            !reader.is_running() || waits.iter().any(|it| it["for"] == "size" && it["path"] == path)
+        });
+        reader.is_running()
+    };
+    assert!(awaits_size_of("raw/1/a.vis"));
+    finish(first);
+    let waits_on = awaits_size_of("raw/now/a.vis");
+    finish(next);
+    assert_eq!(answer(reader), "2");
+    let answers = Answers { right: false, wrong: true };
+    known_bug("waiting-stat-gives-the-size-of-a-folder-set-aside", waits_on, answers);
+}

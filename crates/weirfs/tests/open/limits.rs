@@ -41,3 +41,24 @@ fn a_repeat_whose_input_has_come_again_has_the_room_of_the_output_that_it_remove
     repeat.wait_for_output("again");
     known_hang("retry-of-a-lost-task-destroys-outputs-of-freed-inputs", || !repeat.is_running());
 }
+
+#[test]
+fn a_task_ends_if_its_output_would_free_the_room_that_its_other_file_needs() {
+    let rules = "files = [{ path = 'raw', writer = 'sky', readers = ['w'], keep.until = 'cal' },
+        { path = '{cal,side,old*}', writer = 'w' }]";
+    let cluster = Cluster::builder(WEIR, rules).memory("64MiB").spill("0").start();
+    cluster.task(0, "sky", "head -c 40M /dev/zero >raw").succeeds();
+    let listing = cluster.weir(&["ls", "raw"]).succeeds();
+    let holds_raw = |node| listing.split([' ', ',', '\n']).any(|word| word == cluster.name(node));
+    let spare = (0..3).find(|&node| !holds_raw(node)).expect("a node without the input");
+    // Each holder of `raw` has room for the second copy of just one of these, and then none for `side`.
+    for old in ["old1", "old2"] {
+        cluster.task(spare, "w", &format!("head -c 18M /dev/zero >{old}")).succeeds();
+    }
+    let line = "head -c 4 raw >cal; head -c 6M /dev/zero >side; echo written";
+    let mut task = cluster.task(spare, "w", line);
+    task.wait_for_output("written");
+    known_hang("output-that-would-free-room-waits-for-room", || !task.is_running());
+    cluster.weir(&["rm", "old1", "old2"]).succeeds();
+    task.succeeds();
+}

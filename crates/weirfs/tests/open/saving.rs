@@ -40,12 +40,11 @@ fn a_whole_store_is_confirmed_after_a_restart_under_its_idle_maker() {
     known_error("killed-programs-half-store-is-confirmed", &wait, "a.z: the process that");
 }
 
-#[test]
-fn a_restore_gives_no_0_without_the_chunks_of_a_folder_that_was_swapped_for_a_new_one() {
+/// Restores a saved store after `edit`, which replaces its chunk and fails.
+fn restore_misses_the_chunk(edit: &str) {
     let cluster = Cluster::start(WEIR, "files = [{ path = '*.zarr', save_to = 'results' }]");
     cluster.task(0, "w", "mkdir -p a.zarr/arr; echo old | tee a.zarr/{index,arr/0}").succeeds();
     cluster.weir(&["wait", "--saved", "a.zarr"]).succeeds();
-    let edit = "mkdir new; echo new | tee a.zarr/index new/0; mv a.zarr/arr old; mv new a.zarr/arr; exit 1";
     cluster.task(1, "edit", edit).fails();
     let is_restored = cluster.weir(&["salvage", "--restore", "a.zarr"]).status.success();
     // A refusal would be right too.
@@ -57,6 +56,18 @@ fn a_restore_gives_no_0_without_the_chunks_of_a_folder_that_was_swapped_for_a_ne
     };
     let answers = Answers { right: true, wrong: false };
     known_bug("restore-misses-a-folder-that-was-moved-aside", is_right, answers);
+}
+
+#[test]
+fn a_restore_gives_no_0_without_the_chunks_of_a_folder_that_was_swapped_for_a_new_one() {
+    let edit = "mkdir new; echo new | tee a.zarr/index new/0; mv a.zarr/arr old; mv new a.zarr/arr; exit 1";
+    restore_misses_the_chunk(edit);
+}
+
+#[test]
+fn a_restore_gives_no_0_without_a_chunk_that_was_moved_into_a_replaced_folder() {
+    let replace = "echo new | tee a.zarr/index new; mv a.zarr/arr old; mkdir a.zarr/arr";
+    restore_misses_the_chunk(&format!("{replace}; mv new a.zarr/arr/0; exit 1"));
 }
 
 /// The chunks of these stores commit one by one.
