@@ -16,9 +16,6 @@ The name does not become a directory, so its files get no new writer or reader. 
 **Cost.** Such a name gets a rule for each pattern that can match below it, and a workflow in which that makes over 1,000 patterns is refused. Under `"permanent": ["res/out"]`, the rule
 `res/out/**.dat` spells `res` out, so a look at a missing `res` by a reader of `*.dat` waits, as it does under `"res/out/"`.
 
-Independent testing of the fix found that five layouts which had lost files now save them. It also found that this wait hits a plain file that only a pattern outputs (`permanent-file-makes-its-folder-an-input`).
-With `"permanent": ["res/sum.txt"]`, a reader's `[ -d res ] || mkdir res` waited until the writer was finished, in 3 runs of 3, and never before. With 13 patterns, 100 such names are refused, and 50 pass. That is open, and has no test. The fix stays, since the loss was worse.
-
 **Open.** Three cases remain.
 
 - The name has a wildcard. Taking it for a folder wherever another name lies below it was tried. It fails the property test `capio_statements_add_up`, whose reference says that a wildcard speaks only of the paths that it matches. A fix must replace that reference.
@@ -29,4 +26,4 @@ With `"permanent": ["res/sum.txt"]`, a reader's `[ -d res ] || mkdir res` waited
 
 **Independent testing of the fix.** Five layouts that had left files unsaved now save them, and `exclude` holds. Both costs also fall on a `permanent` file that only a pattern outputs.
 With `"permanent": ["res/sum.txt"]`, an output of `*.txt` and an input of `*.dat`, the reader's `[ -d res ] || mkdir res` waits until the writer is finished, in 3 runs of 3. It did not wait before, and `mkdir -p` does not.
-A workflow with 13 patterns and 100 such names is now refused, and one with 50 is not.
+A workflow with 13 patterns and 100 such names is now refused, and one with 50 is not. Both are open, and have no test. The fix stays, since the loss was worse.
