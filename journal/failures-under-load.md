@@ -66,3 +66,13 @@ To find the next such test, the suite ran once at loads of 70 to 230, with a tes
 |---|---|
 | `faults remnants::a_close_frees_its_lock_before_the_next_call…` used 42 s | Its `strace` held up every `read` of the chosen threads, and not only those of the kernel's requests. A look in `/proc` that fell to such a thread cost 19 s. Six runs had none, one or two such looks, and three or four would fail it. It now holds up only reads of `/dev/fuse`, and takes 2 to 4 s |
 | `calls locks::the_maker_of_a_lock_directory_is_told_the_true_size` failed | It took its lock with one `mkdir`, which [can be told of a name that has just gone](bugs/mkdir-finds-a-name-that-has-just-gone.md). It now tries until it has the lock |
+
+## A review of the last tests
+
+The newest tests ran with each flush delayed by up to 0.2 s, with one stall of the disk for 15 s, with late packets, and with 1.2 s between a script's commands.
+
+| Test | Cause |
+|---|---|
+| `keeping loops::a_match_whose_printed_row_is_lost…` failed 4 of 4 with those gaps | Its worker could finish before the shell had started the pipe's reader. It now waits for that reader, and passes with the gaps |
+| `keeping loops::an_input_stays_until_the_file_at_the_end…` failed 3 of 3 when `> all` came 2 s late | A task could end before its pipeline had opened the file, and weir then frees its input. The loop now waits for that open, and passes with the delay |
+| `firing stores::a_file_that_fires_a_store…` and `saving parked::a_condensed_name_is_not_renamed…` ran out of time with the slow flushes | Each makes 1,000 files in one folder, and each file waits for the log. They are unchanged |

@@ -85,7 +85,9 @@ fn an_input_stays_until_the_file_at_the_end_of_its_tasks_pipeline_commits() {
         let cluster = with_inputs();
         let end = if is_killed { "kill -9 $BASHPID" } else { "true" };
         let rows = each(&cluster, "");
-        cluster.shell(1, &format!("{rows} | {{ rows=$(cat); echo $rows; {end}; }} > all")).wait();
+        let first = format!("until [ -e $SCRATCH/opened ]; do sleep 0.02; done; {rows}");
+        let last = format!("touch $SCRATCH/opened; rows=$(cat); echo $rows; {end}");
+        cluster.shell(1, &format!("{{ {first}; }} | {{ {last}; }} > all")).wait();
         match is_killed {
             true => assert!(stays(&cluster, "raw/1") && !is_freed(&cluster, "raw/3")),
             false => wait_freed(&cluster, "raw/3"),
@@ -122,8 +124,10 @@ fn a_match_whose_printed_row_is_lost_with_its_node_is_run_again() {
     let work = |node| {
         format!("$WEIR work --node {} --step cal --each 'raw/*' -- cat {{}}", cluster.name(node))
     };
-    // The file is open before any attempt ends.
-    let _lost = cluster.shell(2, &format!("exec 3> rows; {} | cat >&3", work(2)));
+    // The pipe's reader prints into the file before any attempt starts.
+    let first = format!("until [ -e $SCRATCH/opened ]; do sleep 0.02; done; {}", work(2));
+    let last = "{ touch $SCRATCH/opened; exec cat; } >&3";
+    let _lost = cluster.shell(2, &format!("exec 3> rows; {{ {first}; }} | {last}"));
     wait_until("their successes", || {
         cluster.weir(&["status"]).stdout.contains("\ncal ") && step(&cluster, "cal").1 == 3
     });
