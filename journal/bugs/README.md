@@ -893,6 +893,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [siblings-create-commits-a-crashed-pythons-file](siblings-create-commits-a-crashed-pythons-file.md) | Another program's create committed a crashed Python's file |  |
 | [staged-link-hangs-its-reader](staged-link-hangs-its-reader.md) | A staged link hung its reader |  |
 | [mkdir-finds-a-name-that-has-just-gone](mkdir-finds-a-name-that-has-just-gone.md) **(open)** | `mkdir` found a name that another node had just removed |  |
+| [paused-server-takes-its-caller-for-hidden](paused-server-takes-its-caller-for-hidden.md) | A paused server took its caller for a hidden one |  |
 | [set-time-on-a-removed-file-is-ignored](set-time-on-a-removed-file-is-ignored.md) **(open)** | A time that is set on a removed file is ignored |  |
 
 ## Limits that are bugs

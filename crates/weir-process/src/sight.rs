@@ -19,6 +19,8 @@ const ANCESTORS_SEARCHED: usize = 256;
 const LOOKS_QUEUED: usize = 64;
 /// Another of the caller's threads may hold the lock on its memory while it waits for this mount.
 const LOOK_LIMIT: Duration = Duration::from_secs(2);
+/// That limit is counted in parts, so that a pause of this process uses up only one.
+const PARTS: u32 = 20;
 
 type Queue = mpsc::Sender<(Look, oneshot::Sender<Vec<u8>>)>;
 
@@ -87,10 +89,8 @@ impl Looker {
         std::thread::Builder::new().spawn(serve).map(|_| Self(ask, told))
     }
 
-    /// `None` if the look has blocked. The limit is counted in parts, so that a pause of this process uses up
-    /// only one.
+    /// `None` if the look has blocked.
     fn make(&self, look: Look) -> Option<Vec<u8>> {
-        const PARTS: u32 = 20;
         self.0.send(look).ok()?;
         (0..PARTS).find_map(|_| self.1.recv_timeout(LOOK_LIMIT / PARTS).ok())
     }
@@ -159,7 +159,13 @@ impl Memory {
 pub(super) async fn aside<T: Send + 'static>(
     look: impl FnOnce() -> Option<T> + Send + 'static,
 ) -> Option<T> {
-    tokio::time::timeout(LOOK_LIMIT, tokio::task::spawn_blocking(look)).await.ok()?.ok()?
+    let mut looking = tokio::task::spawn_blocking(look);
+    for _ in 0..PARTS {
+        if let Ok(seen) = tokio::time::timeout(LOOK_LIMIT / PARTS, &mut looking).await {
+            return seen.ok()?;
+        }
+    }
+    None
 }
 
 fn ancestor_of(tid: u32) -> Option<Queue> {
@@ -232,5 +238,18 @@ mod tests {
             borrowed.await.unwrap();
             assert!(ancestor_of(pid).is_none());
         });
+    }
+
+    #[tokio::test]
+    async fn a_look_outlasts_a_pause_of_the_looker() {
+        let (finish, finished) = std::sync::mpsc::channel();
+        let pause = async {
+            std::thread::sleep(LOOK_LIMIT);
+            // The timers that have run out meanwhile come first.
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            finish.send("seen").unwrap();
+        };
+        let (seen, ()) = tokio::join!(biased; aside(move || finished.recv().ok()), pause);
+        assert_eq!(seen, Some("seen"));
     }
 }
