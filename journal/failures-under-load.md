@@ -76,3 +76,11 @@ The newest tests ran with each flush delayed by up to 0.2 s, with one stall of t
 | `keeping loops::a_match_whose_printed_row_is_lost…` failed 4 of 4 with those gaps | Its worker could finish before the shell had started the pipe's reader. It now waits for that reader, and passes with the gaps |
 | `keeping loops::an_input_stays_until_the_file_at_the_end…` failed 3 of 3 when `> all` came 2 s late | A task could end before its pipeline had opened the file, and weir then frees its input. The loop now waits for that open, and passes with the delay |
 | `firing stores::a_file_that_fires_a_store…` and `saving parked::a_condensed_name_is_not_renamed…` ran out of time with the slow flushes | Each makes 1,000 files in one folder, and each file waits for the log. They are unchanged |
+
+## Three more, at loads of 90 to 160
+
+| Test | Cause |
+|---|---|
+| `faults contract::a_size_does_not_shrink_on_a_writers_node_that_is_retired` | [An older bug](bugs/paused-server-takes-its-caller-for-hidden.md), now fixed |
+| `disks one_shard::so_it_does_if_that_had_committed` | It killed the shard's nodes before the file's commit was logged, so the task failed with the other test's message. It now waits for that commit |
+| `demo ctrl_c_leaves_nothing…` | **The cause is not proven.** It never saw the imager among the host's processes. One pass over those took up to 1.7 s at that load, so it may have missed it, or the demo may have ended early. It now runs alone, and prints the demo's output if that ends first |

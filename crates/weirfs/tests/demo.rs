@@ -52,8 +52,11 @@ fn the_demo_overlaps_the_steps_only_on_weir_and_leaves_nothing() {
 #[test]
 fn ctrl_c_leaves_nothing_while_servers_start_or_while_the_night_runs() {
     for running in [" node ", "weir-telescope image"] {
-        let (sandbox, demo) = start(&["demo"]);
-        wait_until(running, || processes(&sandbox).iter().any(|line| line.contains(running)));
+        let (sandbox, mut demo) = start(&["demo"]);
+        wait_until(running, || {
+            assert!(demo.is_running(), "{running:?} was never seen in {demo}");
+            processes(&sandbox).iter().any(|line| line.contains(running))
+        });
         demo.signal_group(Signal::INT);
         demo.fails_with("interrupted");
         assert_nothing_left(&sandbox);

@@ -141,6 +141,10 @@ fn loses_an_output(rules: &str, cause: &str) {
     let line = format!("echo > {dir}/out; ln -s out {dir}/link; echo written; read -r");
     let mut writer = cluster.task(*root.first().unwrap(), "w", &line);
     writer.wait_for_output("written");
+    // Its `close` has not waited for the commit that a rule asks for.
+    if !rules.is_empty() {
+        cluster.wait_state(*root.first().unwrap(), &format!("{dir}/out"), "committed");
+    }
     cluster.kill_together(&Vec::from_iter(lost.iter().copied()));
     go_back(&cluster, &lost);
     writer.send_line("");
