@@ -539,8 +539,9 @@ All of these shared 32 cores with builds and other clusters, at loads of 100 to 
 | The outside check, seed 4100551, for ten minutes | 4ac2bdbf | `dirlock` 34, `crowd` 242 and `stall` 3. The stalls, of 5.2 to 6.6 s, were not traced. All 126 lies were caught |
 | The soak, seed 4100552, with six nodes in racks, for its hour: 177 faults and 149,069 tasks | 4ac2bdbf | P8 nine times, by [a bug that 0.10.0 has too](bugs/killed-task-fails-a-closed-after-file.md), and P32 three times in one round, by `mkdir`s beside a slowed node. It also said ["disk use grows"](#the-soaks-disk-use), from 22 to 34 MiB |
 | The same seed for 12 minutes, with `--largest 131072 --every 400ms` and 192 MiB of spill: 39 faults and 24,601 tasks | 20bf3c86 | P8 three times, each for an `after` file |
+| The outside check, seed 510337, with 63 faults and 194,137 tasks | dc818b1e | `dirlock` 119 and `crowd` 39. All 126 lies were caught |
 
-Neither run of the outside check had time for every kind of fault. The held run missed two lies, which it had planted in an answer that was wrong already. They are now planted only in right ones, and are caught in that record.
+Neither of the first two runs of the outside check had time for every kind of fault. The held run missed two lies, which it had planted in an answer that was wrong already. They are now planted only in right ones, and are caught in that record.
 
 Of the six bugs that `scripts/plant-bugs` plants, one patch had been landing in the wrong function, and did not compile. It is mended, and a patch must now fit exactly.
 Four of the simulator's 115 planted bugs had lost their places too, and its script overlooked a failed scenario in a module. Three of the four are caught again. The fourth, `wait-passes-folder-being-written`, and the other 111 were not run.

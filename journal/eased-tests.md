@@ -97,8 +97,11 @@ These changed [to end chance failures](failures-under-load.md#pjdfstest-and-the-
 | `programs suites::pjdfstest` | It is as strict about answers. The 15 groups do not overlap, and one run with no filter has the same 398 cases. Their count is a new demand. Its 60 s now hold groups that run side by side with no other test, so it would miss a slowdown that it once caught |
 | The three tests of `faults remnants` that use `delay_requests` | They are as strict. With the trace kept, 14, 62 and 66 reads of `/dev/fuse` were held up in them. They do not themselves demand that any is |
 | `calls locks::the_maker_of_a_lock_directory_is_told_the_true_size` | It demands the same 18 sizes. **It is less strict** about the lock: it no longer demands that the first `mkdir` after another node's `rmdir` succeeds. That is [an open bug](bugs/mkdir-finds-a-name-that-has-just-gone.md), which now has no test |
+| `disks one_shard::so_it_does_if_that_had_committed` | It is as strict. It waits for the commit that its name assumes |
+| `demo ctrl_c_leaves_nothing…` | It is as strict, but no longer runs beside other tests |
+| The two tests of `keeping loops` that now wait for their pipeline's open | They have the same assertions. **They are narrower:** a late open is [an open bug](bugs/killed-loops-rows-are-lost.md), with a marked test of its own |
 
-The patch `commit-with-one-copy` of `scripts/plant-bugs` changed too, and nobody else has checked it. **It is less strict:** it [sends no second copy](checking-the-promises.md#the-check-of-release-0110), where it only did not wait for one.
+The patch `commit-with-one-copy` of `scripts/plant-bugs` changed too, and was checked in the same way. **It is less strict:** it [sends no second copy](checking-the-promises.md#the-check-of-release-0110), where it only did not wait for one.
 
 ## Marked tests
 

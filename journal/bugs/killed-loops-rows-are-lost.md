@@ -38,3 +38,6 @@ A task that also writes any other file frees its inputs with no guard, since its
 A rule that names the file's `writer` avoids it. `open steps::a_killed_loop_keeps_the_rows_of_tasks_that_also_wrote_another_file` marks this.
 
 Two more were seen, and there was no time to fix them. A pipe that ends on another node's mount frees its inputs at once. And in `weir run A | weir run B`, A's inputs stay for good if B prints into a scratch file and removes it, which is a cost of following the pipe. `open steps::a_pipelines_scratch_file_keeps_no_input` marks that.
+
+Independent testing reproduced the late open with plain use. `weir run … | python3`, whose script read everything, opened its output and was killed, lost 6 of 6 inputs, and a rule with a `writer` did not help. With `| … > FILE`, 20 of 20 were kept.
+No fix was tried. `open steps::a_task_keeps_its_input_though_its_pipeline_opens_the_output_only_after_its_end` marks it.

@@ -12,3 +12,5 @@ Repeated under load, the test failed 6 of 100 times, and 5 of 60 with release 0.
 **Tests.** `a_look_outlasts_a_pause_of_the_looker` in `weir-process` forces the order, and fails with one part. `faults contract::a_size_does_not_shrink_on_a_writers_node_that_is_retired` showed the bug, and is unchanged.
 
 **Cost.** On a starved server, a look that does block is given up later than after 2 s.
+
+**Independent testing** widened the race with `strace`. Pollers got `EIO` in 6 of 16 runs before the fix, and in none after it. A look that does block ended its call in 8.0 s before and 8.1 s after. Yama was not tried.

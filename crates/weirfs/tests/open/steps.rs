@@ -63,6 +63,20 @@ fn a_killed_loop_keeps_the_rows_of_tasks_that_also_wrote_another_file() {
 }
 
 #[test]
+fn a_task_keeps_its_input_though_its_pipeline_opens_the_output_only_after_its_end() {
+    let rules = "files = [{ path = 'raw', readers = ['r'], keep = 'until-read' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.task(0, "w", "echo sky > raw").succeeds();
+    let task = format!("$WEIR run --step r --node {} -- cat raw", cluster.name(1));
+    let last = "rows=$(cat); exec > all; echo $rows; kill -9 $BASHPID";
+    cluster.shell(1, &format!("{{ {task}; true; }} | {{ {last}; }}")).fails();
+    cluster.wait_state(1, "all", "failed");
+    let freed =
+        weir_testkit::poll(weir_testkit::PATIENCE, || is_freed(&cluster, "raw").then_some(()));
+    known_bug("killed-loops-rows-are-lost", freed.is_some(), Answers { right: false, wrong: true });
+}
+
+#[test]
 fn workers_end_after_a_node_is_lost_with_ingest_tasks_that_it_had_not_begun() {
     let rules = "steps.w.tasks = 3
         files = [{ path = 'raw*', writer = 'w', readers = ['r'], wait_limit = '1s' }]";
