@@ -540,6 +540,8 @@ All of these shared 32 cores with builds and other clusters, at loads of 100 to 
 | The soak, seed 4100552, with six nodes in racks, for its hour: 177 faults and 149,069 tasks | 4ac2bdbf | P8 nine times, by [a bug that 0.10.0 has too](bugs/killed-task-fails-a-closed-after-file.md), and P32 three times in one round, by `mkdir`s beside a slowed node. It also said ["disk use grows"](#the-soaks-disk-use), from 22 to 34 MiB |
 | The same seed for 12 minutes, with `--largest 131072 --every 400ms` and 192 MiB of spill: 39 faults and 24,601 tasks | 20bf3c86 | P8 three times, each for an `after` file |
 | The outside check, seed 510337, with 63 faults and 194,137 tasks | dc818b1e | `dirlock` 119 and `crowd` 39. All 126 lies were caught |
+| The outside check, seed 510339, for ten minutes: 28 faults and 112,068 tasks | After the last fix | `dirlock` 62, and `memory` once: 161 MiB of 160, during `kill_with_open_files`. That looks like [the quick creates](bugs/quick-creates-pass-the-memory-limit.md), and was not traced. All 126 lies were caught |
+| The soak, seed 510338, with six nodes in racks, for 18 minutes: 57 faults and 49,589 tasks | After the last fix | None |
 
 Neither of the first two runs of the outside check had time for every kind of fault. The held run missed two lies, which it had planted in an answer that was wrong already. They are now planted only in right ones, and are caught in that record.
 
