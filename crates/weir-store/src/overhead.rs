@@ -10,7 +10,7 @@ use crate::blob::Shared;
 use crate::memory::arena::Blank;
 use crate::memory::budget::{Budget, Claim};
 use crate::memory::process::{
-    cpu_time, program_bytes, resident_bytes, socket_bytes, trim_heap, trim_program,
+    cpu_time, divide_program, program_bytes, resident_bytes, socket_bytes, trim_heap, trim_program,
 };
 use crate::{Class, OVERHEAD_BYTES, PIECE_BYTES};
 
@@ -36,7 +36,11 @@ const TRIM_STEP_BYTES: usize = 4 << 20;
 /// And this often while there is any excess, since a heap that has shrunk looks no smaller.
 const TRIM_EVERY: Duration = Duration::from_secs(2);
 /// An arena of this size can make up for the whole program, even when it is full.
-pub const AMPLE_MEMORY_BYTES: usize = 4 << 30;
+const AMPLE_MEMORY_BYTES: usize = 4 << 30;
+/// One of this size can while it is nearly empty, so its program is divided only when it gets busy.
+pub const ROOMY_MEMORY_BYTES: usize = 64 << 20;
+/// It is busy once the arena and the heap use this much between them.
+const BUSY_BYTES: usize = 24 << 20;
 /// The catalog can grow while nothing happens in the store.
 pub const MEASURE_EVERY: Duration = Duration::from_millis(500);
 /// A process that uses less of a core than this is idle, and its queues do not grow.
@@ -58,6 +62,7 @@ pub struct Overhead {
     /// How much of it is resident now, for as long as the whole stays at the second figure.
     mapped: Option<(usize, Option<usize>)>,
     survey: Survey,
+    has_been_busy: bool,
 }
 
 /// What is in the sockets' queues. It takes a call for each to find out.
@@ -106,6 +111,19 @@ impl Overhead {
         self.mapped.take_if(|(_, then)| *then != resident);
         let measure = || (program_bytes().unwrap_or(self.program_bytes), resident);
         let (mapped_bytes, _) = *self.mapped.get_or_insert_with(measure);
+        if !self.has_been_busy
+            && (ROOMY_MEMORY_BYTES..AMPLE_MEMORY_BYTES).contains(&budget.memory_bytes)
+        {
+            if resident.unwrap_or(0).saturating_sub(mapped_bytes) + queued_bytes + burst_bytes
+                < BUSY_BYTES
+            {
+                return;
+            }
+            // It takes a lock that all processes of this program share, thousands of times.
+            divide_program();
+            (self.has_been_busy, self.mapped) = (true, None);
+            return self.measure(shared);
+        }
         self.program_bytes = self.program_bytes.max(mapped_bytes);
         let unseen_bytes = queued_bytes + burst_bytes + self.program_bytes - mapped_bytes;
         let excess_bytes =
