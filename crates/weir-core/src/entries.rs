@@ -61,7 +61,7 @@ pub(crate) struct Trace {
     /// For a file that has been saved, what its copy is known by, and [`Generation::owed_at`].
     #[serde(default, deserialize_with = "crate::added")]
     copy: Option<Box<(Fingerprint, Option<Box<OwedAt>>)>>,
-    /// See [`Generation::incomplete`]. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    /// See [`Generation::incomplete`].
     #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
     incomplete: Option<Mark>,
 }

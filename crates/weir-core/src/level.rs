@@ -20,6 +20,8 @@ impl Level {
     pub const BATCHES: Self = Self(11);
     /// Files are freed, directories fire and copies go only on what can no longer be taken back.
     pub const SETTLED: Self = Self(12);
+    /// Nodes hear only what they wait for, and a fence needs no answer. No earlier level is spoken beside it.
+    pub const DIRECT: Self = Self(13);
 }
 
 /// A range of levels. It keeps this form in every release.
@@ -31,7 +33,7 @@ pub struct Levels {
 
 impl Levels {
     /// Those of this release.
-    pub const SPOKEN: Self = Self { oldest: Level::BATCHES, newest: Level::SETTLED };
+    pub const SPOKEN: Self = Self { oldest: Level::DIRECT, newest: Level::DIRECT };
 
     /// Those of a node that the operator holds at `most`.
     pub fn up_to(most: Level) -> Result<Self, String> {

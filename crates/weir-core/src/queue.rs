@@ -46,7 +46,7 @@ pub struct AttemptEnd {
     /// Another step's file or directory, whose failure it met.
     pub failed_input: Option<Name>,
     /// With a failure, its command was not started, since it would have destroyed what was made from the
-    /// freed bytes. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    /// freed bytes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub freed: Option<Freed>,
 }
@@ -123,25 +123,20 @@ pub enum QueueOp {
     /// The sealed outputs of this attempt no longer grow. With a cause, one could not commit.
     Committed(TaskId, Option<String>),
     /// A task that is no attempt is about to succeed. Its id is this path, which had this version, and these are
-    /// its [`Freed::Beside`]. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    /// its [`Freed::Beside`].
     Remember(Name, Version, Vec<Name>),
-    /// A rename is about to replace this original with this copy. Only from that level on.
+    /// A rename is about to replace this original with this copy.
     Copied { original: Version, copy: Version },
     /// As `Committed` with this cause, where another output has committed. A retry would build on that, so the
-    /// match is given up. Only from that level on.
+    /// match is given up.
     CommittedInPart(TaskId, String),
 }
 
 impl QueueOp {
     /// What follows a success, if one output has this `failure`, and any is whole.
-    pub fn committed(
-        task: TaskId,
-        failure: Option<String>,
-        is_any_whole: bool,
-        level: crate::Level,
-    ) -> Self {
+    pub fn committed(task: TaskId, failure: Option<String>, is_any_whole: bool) -> Self {
         match failure {
-            Some(cause) if is_any_whole && level >= crate::Level::SETTLED => {
+            Some(cause) if is_any_whole => {
                 Self::CommittedInPart(task, format!("{cause}; another output has committed"))
             }
             failure => Self::Committed(task, failure),
@@ -172,13 +167,13 @@ pub enum QueueQuery {
     Ended(u64),
     /// Answered at once with [`Outcome::Names`](crate::Outcome::Names): the [`Freed::Beside`] of this
     /// version's success, as they are called now that it is at this path. With no version, those of the last
-    /// success at the path. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    /// success at the path.
     SideInputs(Arc<str>, Name, Option<Version>),
     /// Refused with [`Refusal::Changed`](crate::Refusal::Changed) while a repeat runs that has taken the place of this
-    /// provisional success. Only from that level on.
+    /// provisional success.
     Repeated(TaskId),
     /// Answered at once. Refused with [`Refusal::NotFound`](crate::Refusal::NotFound) if this task of the step is
-    /// known to have been no attempt. Only from that level on.
+    /// known to have been no attempt.
     WasAttempt(Arc<str>, Attempt),
 }
 

@@ -39,7 +39,7 @@ pub enum ShardOp {
         made_at: u64,
         #[serde(default, deserialize_with = "crate::added")]
         maker: Option<Attempt>,
-        /// It is [held](crate::Work::held_for) for its maker. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+        /// It is [held](crate::Work::held_for) for its maker.
         #[serde(
             default,
             deserialize_with = "crate::added",
@@ -288,8 +288,7 @@ pub enum ShardOp {
         reader: Arc<str>,
         stands: bool,
     },
-    /// Gives a growing generation [`Author::Unrepeatable`](crate::Author::Unrepeatable). Only from
-    /// [`Level::SETTLED`](crate::Level::SETTLED) on.
+    /// Gives a growing generation [`Author::Unrepeatable`](crate::Author::Unrepeatable).
     Unrepeatable(GenId),
     /// Sets [`Shape::flaws`](crate::Shape::flaws), ahead of the commit. It needs level 12.
     HasFlaws(GenId, crate::Flaws),
@@ -476,12 +475,8 @@ pub enum Upkeep {
 }
 
 impl Upkeep {
-    pub fn fire(dir: DirId, path: &Name, rules_version: u64, level: crate::Level) -> Self {
-        Self::Fire {
-            dir,
-            rules_version,
-            path: (level >= crate::Level::SETTLED).then(|| path.clone()),
-        }
+    pub fn fire(dir: DirId, path: &Name, rules_version: u64) -> Self {
+        Self::Fire { dir, rules_version, path: Some(path.clone()) }
     }
 }
 
@@ -583,11 +578,9 @@ pub enum RootOp {
     },
     /// Changes the queue of this step.
     Queue(Arc<str>, crate::QueueOp),
-    /// Answered with [`Outcome::Numbers`]: one that is greater than every earlier answer. Only from
-    /// [`Level::SETTLED`](crate::Level::SETTLED) on.
+    /// Answered with [`Outcome::Numbers`]: one that is greater than every earlier answer.
     Tick,
-    /// A running task's standard input, which was an empty pipe, has been written to. Only from
-    /// [`Level::SETTLED`](crate::Level::SETTLED) on.
+    /// A running task's standard input, which was an empty pipe, has been written to.
     Fed(TaskId),
 }
 
@@ -675,15 +668,12 @@ pub enum Query {
     Overflow(ShardId, crate::OverflowQuery),
     /// Answered with [`Outcome::Names`]: the next few matches that `weir work` has given up, in order.
     GivenUp { after: Name },
-    /// Answered with [`Outcome::Done`] once nobody has a grant of this directory.
-    Recall(DirId),
-    /// As [`Query::Sync`], but without the files that have been made under a grant and are not logged yet.
-    SyncLogged(DirId),
+
     /// Answered with [`Outcome::Settled`]: whether `shown` was the last generation of a removed file. What has been
-    /// forgotten `since` a version counts as a change. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    /// forgotten `since` a version counts as a change.
     Unchanged { shard: ShardId, shown: GenId, since: Option<u64> },
     /// Answered with [`Outcome::Spared`]: the next few files that have been [spared](crate::LeftoverOp::Spare),
-    /// `by` this attempt or by any, in order. Only from that level on.
+    /// `by` this attempt or by any, in order.
     Spared { shard: ShardId, by: Option<crate::Attempt>, after: Option<GenId> },
 }
 
@@ -929,7 +919,7 @@ impl Request {
                 | Query::RootSettled,
             ) => GroupId::Root,
             Self::Query(Query::Sync(topic)) => topic.group(),
-            Self::Query(Query::Recall(dir) | Query::SyncLogged(dir)) => GroupId::Shard(dir.shard()),
+
             Self::Query(Query::Replaced(it)) => GroupId::Shard(it.from.0.shard()),
             Self::Query(Query::Paths { dir, .. }) => GroupId::Shard(dir.shard()),
             Self::Query(Query::Locate(generation) | Query::Fate(generation)) => {

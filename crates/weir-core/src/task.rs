@@ -124,7 +124,7 @@ pub struct Started {
     #[serde(default)]
     pub earlier: Vec<TaskId>,
     /// The pattern of its step's workers, if it has no claim and its id is one of their matches. It is
-    /// then an attempt like theirs. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    /// then an attempt like theirs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub each: Option<Arc<str>>,
 }

@@ -58,10 +58,6 @@ impl Host for Server {
         self.catalog.second_holders()
     }
 
-    fn ranks_streams_by_checks(&self) -> bool {
-        *self.net.speech().reached().borrow() >= weir_core::Level::SETTLED
-    }
-
     fn is_retired(&self, who: Incarnation) -> bool {
         self.catalog.is_retired(who)
     }

@@ -155,9 +155,7 @@ impl<H: Host> Copy<H> {
     /// ranks above the checks so far and below any later one.
     pub fn remains_to_save(&self, host: &H) -> Remains<H> {
         match self.role {
-            Role::Written { streamed } if !streamed || host.ranks_streams_by_checks() => {
-                Remains { recency: host.node().token(), ..self.remains() }
-            }
+            Role::Written { .. } => Remains { recency: host.node().token(), ..self.remains() },
             _ => self.remains(),
         }
     }

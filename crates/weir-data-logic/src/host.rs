@@ -35,10 +35,7 @@ pub trait Host: Sized {
     /// Those of them that may hold the second copy of a file which is written here.
     fn second_holders(&self) -> Arc<[Incarnation]>;
     fn racks(&self) -> Arc<Racks>;
-    /// Whether the cluster's level allows [`Begin::ranks_by_checks`](crate::message::Begin::ranks_by_checks).
-    fn ranks_streams_by_checks(&self) -> bool {
-        true
-    }
+
     fn is_retired(&self, who: Incarnation) -> bool;
     /// Whether its latest incarnation is live, even if it is being drained.
     fn is_member(&self, node: NodeId) -> bool;

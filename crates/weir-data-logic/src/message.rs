@@ -145,8 +145,8 @@ pub struct Begin {
     pub resumes: Option<u64>,
     /// It was chosen for its room, so it is to decline if it is fuller than this.
     pub most_used: Option<Used>,
-    /// Whether a stream's remains rank by their last check, as any other file's do. Those of one that
-    /// began below level 12 rank by their length, since its other copies may.
+    /// Whether a stream's remains rank by their last check, as any other file's do. Those of a repair
+    /// rank by their length.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ranks_by_checks: bool,
 }

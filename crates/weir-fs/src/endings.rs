@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::{Attempt, Level, Query, QueueQuery, Request};
+use weir_core::{Attempt, Query, QueueQuery, Request};
 
 use crate::{Fs, Host};
 
@@ -15,8 +15,7 @@ pub struct Rests {
 impl Rests {
     /// Lasts until `task` ends, or for a second. If it is known to have ended, lasts for `pause`.
     pub async fn take(&mut self, node: &Fs<impl Host>, task: Option<Attempt>, pause: Duration) {
-        let is_told = node.roster(|roster| roster.level >= Level::BATCHES);
-        let Some(task) = task.filter(|_| is_told && task != self.ended) else {
+        let Some(task) = task.filter(|_| task != self.ended) else {
             return node.sleep(pause).await;
         };
         if node.call(Request::Query(Query::Queue(QueueQuery::Ended(task.number)))).await.is_ok() {

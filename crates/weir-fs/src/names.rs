@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_core::{
-    DirId, Entry, Kind, Level, LockSpan, Meta, Name, Outcome, Refusal, Rename, RenameSource,
-    Replacement, Request, ShardId, ShardOp, State, Topic, TrailOp, digest, finish_move,
+    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, RenameSource, Replacement,
+    Request, ShardId, ShardOp, State, Topic, TrailOp, digest, finish_move,
 };
 use weir_rules::DirCommit;
 
@@ -346,8 +346,7 @@ impl<H: Host> Fs<H> {
         if self.0.mending.lock().insert(shard) {
             let node = self.clone();
             self.spawn(async move {
-                let level = node.roster(|roster| roster.level);
-                drop(shard.mend_trails(node.shards(), level, |request| node.call(request)).await);
+                drop(shard.mend_trails(node.shards(), |request| node.call(request)).await);
                 node.0.mending.lock().remove(&shard);
             });
         }
@@ -386,13 +385,11 @@ impl<H: Host> Fs<H> {
         }
         // That name may be all that is left of a directory whose shard has gone back.
         let revive = TrailOp::Revive { dir: child, path: self.path_of(dir, &name).await };
-        if self.roster(|roster| roster.level) >= Level::SETTLED {
-            match self.alter(child, ShardOp::Trail(revive)).await {
-                Err(Refusal::NotFound) => {}
-                revived => {
-                    self.sync(Topic::Dir(child)).await;
-                    return revived.map(|_| false);
-                }
+        match self.alter(child, ShardOp::Trail(revive)).await {
+            Err(Refusal::NotFound) => {}
+            revived => {
+                self.sync(Topic::Dir(child)).await;
+                return revived.map(|_| false);
             }
         }
         self.unlink_dir(dir, name, child).await.map(|()| true)

@@ -35,6 +35,11 @@ impl Terms {
                 "the cluster has risen to {reached}, so install a release that speaks it, or raise \
                  --max-level"
             ),
+            _ if caller.newest.min(server.newest) < Level::DIRECT => format!(
+                "0.11.0 and earlier cannot run beside {}, so stop all servers with the old release's \
+                 `weir down`, and then use one release on every host",
+                env!("CARGO_PKG_VERSION")
+            ),
             _ => {
                 "upgrade one release at a time, and let the cluster's level rise in between".into()
             }

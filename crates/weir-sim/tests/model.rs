@@ -14,17 +14,6 @@ fn three_hundred_runs_of_file_calls_match_the_reference() {
 }
 
 #[test]
-fn no_program_can_tell_that_a_directory_was_granted() {
-    let run =
-        |seed| model::grants::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
-    let runs: Vec<_> = (0..200).into_par_iter().map(|seed| run(seed).1).collect();
-    let sum = |count: fn(&model::grants::Coverage) -> u64| runs.iter().map(count).sum::<u64>();
-    let covered = [sum(|it| it.granted_creates), sum(|it| it.rivals_under_a_grant)];
-    println!("{covered:?}");
-    assert!(covered[0] > 10_000 && covered[1] > 100);
-}
-
-#[test]
 fn a_seed_replays_its_file_calls() {
     (0..20).into_par_iter().for_each(|seed| assert_eq!(model::run(seed), model::run(seed)));
 }

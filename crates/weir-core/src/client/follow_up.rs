@@ -1,5 +1,5 @@
-//! Requests that take more than one step: a rename between two shards, a question about a file that has
-//! been renamed out of the shard that made it, and a change that meets a grant.
+//! Requests that take more than one step: a rename between two shards, and a question about a file that has
+//! been renamed out of the shard that made it.
 
 use super::{Asker, Client, Pending};
 use crate::{Answer, GroupId, Outcome, Query, Refusal, Request, RequestId, ShardOp};
@@ -47,17 +47,13 @@ impl Client {
             (Err(Refusal::Elsewhere(shard)), request) if origin.hops < MAX_HOPS => {
                 (GroupId::Shard(*shard), request)
             }
-            (Err(Refusal::Leaving), _) if !matches!(asker, Asker::Transfer(..)) => {
+            (Err(Refusal::Leaving | Refusal::Granted(_)), _)
+                if !matches!(asker, Asker::Transfer(..)) =>
+            {
                 origin.hops = 0;
                 (origin.request.group(), origin.request.clone())
             }
-            (&Err(Refusal::Granted(dir)), _) if !matches!(asker, Asker::Transfer(..)) => {
-                (GroupId::Shard(dir.shard()), Request::Query(Query::Recall(dir)))
-            }
-            (Ok(_), Request::Query(Query::Recall(_))) => {
-                origin.hops = 1;
-                (origin.request.group(), origin.request.clone())
-            }
+
             _ => return Some((origin.id, asker, origin.request)),
         };
         let is_deferred = origin.hops == 0;

@@ -183,7 +183,7 @@ impl Client {
 
     pub fn tick(&mut self, out: &mut Outbox) {
         for (&group, requests) in &mut self.pending {
-            let leader = self.routes.known(group).filter(|_| out.level >= crate::Level::BATCHES);
+            let leader = self.routes.known(group);
             let mut overdue = Vec::new();
             for (&id, pending) in requests {
                 // By chance, so that two renames that are in each other's way do not meet again.
@@ -275,7 +275,7 @@ impl Pending {
     fn needs_incarnation(&self) -> bool {
         match &self.request {
             // A recall is followed by the change that called for it.
-            Request::Query(query) => matches!(query, Query::Audit(..) | Query::Recall(_)),
+            Request::Query(query) => matches!(query, Query::Audit(..)),
             Request::Shard(..) | Request::Root(_) => self.asker != Asker::Join,
         }
     }

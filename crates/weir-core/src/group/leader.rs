@@ -133,11 +133,7 @@ impl Leader {
                 {
                     out.emit(crate::Effect::Save);
                 }
-                if let Request::Shard(_, crate::ShardOp::Create(create)) = &ask.request
-                    && out.now < self.full_until
-                {
-                    self.syncs.recall(create.dir, machine, out);
-                }
+
                 self.admit(from, ask, out)
             }
             (ToLeader::Awaits(mut ids), ..) => {
@@ -222,7 +218,7 @@ impl Leader {
 
     pub fn tick(&mut self, replica: &mut Replica, machine: &Machine, around: &mut Around<'_>) {
         self.reads_are_urgent = true;
-        self.syncs.tick();
+
         self.publisher.tick(machine, around.views.roster(), around.out);
         self.replicas.tick(replica, around);
         match (&mut self.role, &machine.state) {
@@ -270,7 +266,7 @@ impl Leader {
             }
         }
         self.answer_reads(replica, machine, around);
-        for (node, reply) in self.syncs.take_due(machine, around.out) {
+        for (node, reply) in self.syncs.take_due(machine) {
             self.reply(node, reply, around.out);
         }
         if let State::Root(root) = &machine.state {
@@ -359,28 +355,15 @@ impl Leader {
                 (Read::Query(node, ask), ..)
                     if let Request::Query(Query::Sync(topic)) = ask.request =>
                 {
-                    self.syncs.add(node, ask.id, topic, ask.sender, machine)
+                    self.syncs.add(node, ask.id, topic, machine)
                 }
-                (Read::Query(node, ref ask), ..)
-                    if let Request::Query(Query::Recall(dir)) = ask.request =>
-                {
-                    self.syncs.add(node, ask.id, Topic::Dir(dir), None, machine)
-                }
+
                 (Read::Query(node, ref ask), ..)
                     if let Request::Query(Query::Queue(query)) = &ask.request =>
                 {
                     self.polls.add(node, ask.id, query.clone(), around.out)
                 }
-                (Read::Query(node, ref ask), ..)
-                    if let Request::Query(Query::SyncLogged(dir)) = ask.request =>
-                {
-                    let (answer, version) = (Ok(Outcome::Done), machine.version(Topic::Dir(dir)));
-                    self.reply(
-                        node,
-                        Reply { id: ask.id, answer, version, names: Vec::new() },
-                        around.out,
-                    )
-                }
+
                 (Read::Query(node, ask), ..) => {
                     let answer = self.query(&ask, replica, machine, around);
                     self.reply(
@@ -475,11 +458,11 @@ impl Leader {
                 let roster = around.views.roster();
                 let settled = self.replicas.are_settled(replica, around.views, around.out)
                     && shard.is_following(roster);
-                let mut stats = match &self.role {
+                let stats = match &self.role {
                     Role::Shard(duties) => duties.stats(shard, settled),
                     _ => shard.stats(settled),
                 };
-                stats.lost_versions.retain(|_| around.out.level >= crate::Level::SETTLED);
+
                 Ok(Outcome::Stats(stats.into()))
             }
             _ => Err(Refusal::Invalid("the query went to the wrong group".into())),

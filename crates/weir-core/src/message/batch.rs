@@ -20,10 +20,6 @@ pub(crate) struct Asks {
 }
 
 impl Asks {
-    pub fn requests(&self) -> impl Iterator<Item = &Request> {
-        self.requests.iter().map(|(_, request)| request)
-    }
-
     pub fn into_bodies(self) -> impl Iterator<Item = Body> {
         let Self { group, sender, oldest, at_ns, requests } = self;
         requests.into_iter().map(move |(offset, request)| {

@@ -1,7 +1,7 @@
 //! What cores say to each other.
 
 pub(crate) mod batch;
-mod levels;
+
 pub(crate) mod raft;
 mod update;
 
@@ -72,8 +72,6 @@ pub(crate) enum Body {
     Replies(Vec<Reply>),
     /// Those of a [`ToLeader::Awaits`] that the leader is not working on.
     Lacks(GroupId, Vec<RequestId>),
-    /// To the holder of a grant: somebody waits for its end.
-    Recall(crate::DirId, crate::DirGrant),
 }
 
 /// Between a node and a shard's leader, by way of that node's gateway.

@@ -27,9 +27,7 @@ impl Core {
         if !self.reach(applied.map_or(Level::NONE, |roster| roster.level)) {
             effects.clear();
         }
-        if self.out.level >= Level::BATCHES {
-            effects = crate::message::batch::gather(effects);
-        }
+        effects = crate::message::batch::gather(effects);
         for effect in &mut effects {
             if let Effect::Send { message, .. } = effect {
                 message.1 = self.out.level;

@@ -538,8 +538,7 @@ impl Core {
                 }
             }
             Body::View(topic, message) => self.views.handle(from, topic, message, out),
-            // Only a node of 0.10.0 holds a grant.
-            Body::Recall(..) => {}
+
             Body::Holder(message) => {
                 if let crate::message::ToHolder::Moved(ids) = &message {
                     self.sizes.forget_moved(ids);
@@ -601,9 +600,7 @@ impl Core {
             (Asker::Shell, Request::Query(Query::Sync(topic))) => {
                 self.views.answer_at(topic, version, id, answer, out)
             }
-            (Asker::Shell, Request::Query(Query::SyncLogged(dir))) => {
-                self.views.answer_at(Topic::Dir(dir), version, id, answer, out)
-            }
+
             (Asker::Shell, Request::Root(_)) => {
                 self.views.answer_at(Topic::Roster, version, id, answer, out)
             }

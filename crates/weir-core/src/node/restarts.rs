@@ -4,7 +4,7 @@ use super::Core;
 use super::keeper::Keeper;
 use crate::group::Group;
 use crate::message::{Body, Position};
-use crate::{Bookmarks, GroupId, Level, LogWrite, NodeId};
+use crate::{Bookmarks, GroupId, LogWrite, NodeId};
 
 /// Stored in place of the root group's log on a member that has no replica in it, before that group's
 /// lineage. Without this, a cluster whose nodes mostly hold nothing could be founded a second time.
@@ -109,7 +109,7 @@ impl Core {
             bookmark: self.bookmarks.get(id),
             hints: hints.cloned().unwrap_or_default(),
             wants_answer,
-            is_stalled: self.stalled_for().is_some() && self.level() >= Level::SETTLED,
+            is_stalled: self.stalled_for().is_some(),
         };
         self.out.send(to, Body::Position(id, Box::new(position)));
     }

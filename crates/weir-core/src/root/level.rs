@@ -1,16 +1,19 @@
 //! When the cluster's level rises.
 
 use super::Root;
-use crate::Standing;
 use crate::change::Change;
 use crate::night::{ALL_STEPS, Dusk};
 use crate::output::Output;
+use crate::{Level, Standing};
 
 impl Root {
     /// Comes after every change of members. One that is down counts, since it may come back as it was.
     pub(super) fn raise_level(&mut self, output: &mut Output) {
         let members = self.roster.members.values().filter(|it| it.standing != Standing::Removed);
-        if let Some(level) = members.map(|it| it.host.levels.newest).min()
+        let levels = members.map(|it| it.host.levels);
+        // Such a member talks to no older node, so those can only come back with a new release.
+        let floor = levels.clone().map(|it| it.oldest).max().filter(|&it| it == Level::DIRECT);
+        if let Some(level) = levels.map(|it| it.newest).min().max(floor)
             && level > self.roster.level
             && !self.roster.founders.is_empty()
         {

@@ -27,7 +27,7 @@ pub enum LeftoverOp {
     /// As [`ShardOp::Undo`](crate::ShardOp::Undo). What comes back is [marked](crate::Generation::restored_for).
     UndoFor { dir: DirId, name: Name, failed: GenId, retry: Attempt },
     /// As [`ShardOp::Unlink`](crate::ShardOp::Unlink), or `Retract` if it `is_by_writer`. What an earlier run of that
-    /// task had committed there is kept without a name. Only from [`Level::SETTLED`](crate::Level::SETTLED) on.
+    /// task had committed there is kept without a name.
     Spare { dir: DirId, name: Name, by: Attempt, is_by_writer: bool },
     /// These need be spared no longer.
     LetGo(Vec<GenId>),

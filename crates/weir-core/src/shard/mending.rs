@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::trails::{Listing, Named, Step, TrailOp, TrailQuery, Trails};
-use crate::{Answer, GenId, Level, Outcome, Query, Refusal, Request, ShardId, ShardOp};
+use crate::{Answer, GenId, Outcome, Query, Refusal, Request, ShardId, ShardOp};
 
 /// How often files that keep changing are asked about, before they are left to the next run.
 const MOST_LOOKS: usize = 8;
@@ -27,10 +27,10 @@ impl ShardId {
     pub async fn mend_trails<F: Future<Output = Answer>>(
         self,
         shards: Vec<ShardId>,
-        level: Level,
+
         call: impl Fn(Request) -> F,
     ) -> Result<(), Refusal> {
-        let catalog = Catalog { shards, level, call };
+        let catalog = Catalog { shards, call };
         let states = catalog.ask_all(&[]).await?;
         let broken = catalog.shards.iter().zip(&states).filter(|(_, state)| state.needs_mending);
         let broken =
@@ -62,7 +62,7 @@ impl ShardId {
 
 struct Catalog<C> {
     shards: Vec<ShardId>,
-    level: Level,
+
     call: C,
 }
 

@@ -9,7 +9,7 @@ mod duties;
 mod errands;
 mod freed_copies;
 mod freeing;
-mod grants;
+
 mod holders;
 mod index;
 mod invariants;
@@ -161,7 +161,7 @@ struct Dir {
     #[serde(default, deserialize_with = "crate::added")]
     members: short::Members,
     #[serde(default, deserialize_with = "crate::added")]
-    creators: grants::Creators,
+    creators: legacy::grants::Creators,
     /// It had not fired when its shard went back, and the operator has not given its count since.
     #[serde(
         default,

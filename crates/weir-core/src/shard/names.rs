@@ -627,7 +627,7 @@ mod tests {
         )
         .unwrap();
         for (path, fires) in [("before", false), ("set", true)] {
-            let fire = Upkeep::fire(dir, &path.into(), 1, crate::Level::SETTLED);
+            let fire = Upkeep::fire(dir, &path.into(), 1);
             apply(&mut shard, ShardOp::Upkeep(fire)).unwrap();
             assert_eq!(shard.dirs[&dir].info.fired, fires);
         }

@@ -44,9 +44,9 @@ pub enum OverflowQuery {
     Due { after: Option<GenId> },
     /// What is to become of each of these files.
     Judge(Vec<(GenId, Stowed)>),
-    /// The next few files that should be there. It needs level 12.
+    /// The next few files that should be there.
     Listed { after: Option<GenId> },
-    /// Whether any node has logged this [`OverflowOp::SeenAt`]. It needs level 12.
+    /// Whether any node has logged this [`OverflowOp::SeenAt`].
     WasSeenAt(u64),
 }
 

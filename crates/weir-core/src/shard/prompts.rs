@@ -126,7 +126,7 @@ impl Prompts {
             let since = since(earlier.remove(&dir), path);
             if prove(Some(since), &is_due) == Some(true) {
                 self.firing.insert(dir);
-                work.push(Upkeep::fire(dir, path, rules_version, out.level));
+                work.push(Upkeep::fire(dir, path, rules_version));
             } else {
                 self.dirs.insert(dir, (since, path.clone()));
             }

@@ -38,8 +38,7 @@ impl Shard {
     pub fn would_grow(&self, op: &ShardOp) -> bool {
         match op {
             ShardOp::MakeDir { .. } | ShardOp::Grant { .. } => true,
-            // Its program has been answered. The leader recalls the grant instead.
-            ShardOp::Create(create) if self.grant_of(create.dir).is_some() => false,
+
             ShardOp::MakePipe { dir, name, .. }
             | ShardOp::Symlink { dir, name, .. }
             | ShardOp::FormerSymlink { dir, name, .. } => self.entry(*dir, name).is_err(),

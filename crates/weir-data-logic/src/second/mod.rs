@@ -83,8 +83,6 @@ pub struct Second<H: Host> {
     retry_at: Duration,
     /// The nodes that have, or are getting, the file's other copy, if it has three.
     pub beside: Vec<NodeId>,
-    /// See [`Begin::ranks_by_checks`]. The first push of a stream decides for all.
-    ranks_by_checks: Option<bool>,
 }
 
 impl<H: Host> Second<H> {
@@ -115,7 +113,6 @@ impl<H: Host> Second<H> {
             avoided: Vec::new(),
             retry_at: Duration::ZERO,
             beside: Vec::new(),
-            ranks_by_checks: None,
         }
     }
 
@@ -132,7 +129,7 @@ impl<H: Host> Second<H> {
             syncs: self.syncs,
             waited_since: self.waited_since,
             wanted: self.wanted,
-            ranks_by_checks: self.ranks_by_checks,
+
             ..Self::new(self.blob.clone(), self.shape, self.rank)
         }
     }
@@ -182,7 +179,7 @@ impl<H: Host> Second<H> {
             expected_bytes: self.blob.prefix(),
             resumes: None,
             most_used: None,
-            ranks_by_checks: self.ranks_by_checks == Some(true),
+            ranks_by_checks: true,
         }
     }
 
@@ -193,9 +190,6 @@ impl<H: Host> Second<H> {
         to: Incarnation,
         most_used: Option<Used>,
     ) {
-        if self.shape.streamed {
-            self.ranks_by_checks.get_or_insert_with(|| cx.host.ranks_streams_by_checks());
-        }
         let begin = Begin { most_used, ..self.begin(to) };
         // A `Vec` would make room for four, in each of thousands of open files.
         self.attempts.reserve_exact(1);

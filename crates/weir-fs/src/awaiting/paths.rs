@@ -419,14 +419,14 @@ async fn fire_after(
     let is_due = |view: &DirView| view.info().path == *path && view.info().is_quiet();
     loop {
         node.sleep(LEADERS_TURN).await;
-        let (rules, level) = node.roster(|roster| (roster.rules.clone(), roster.level));
+        let rules = node.roster(|roster| roster.rules.clone());
         if rules.pipeline.dir_rule(path) == Some(rule)
             && node.look(dir, is_due).await
             && Box::pin(are_committed(node, paths)).await
         {
             node.sync(Topic::Dir(dir)).await;
             if node.look(dir, is_due).await {
-                let fire = Upkeep::fire(dir, path, rules.version, level);
+                let fire = Upkeep::fire(dir, path, rules.version);
                 drop(node.call(Request::Shard(dir.shard(), ShardOp::Upkeep(fire))).await);
             }
         }

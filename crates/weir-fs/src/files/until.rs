@@ -1,7 +1,7 @@
 //! What the log is told for `keep = { until = … }`.
 
 use weir_core::{
-    Dates, GenId, Generation, Level, MadeFrom, Name, Outcome, Refusal, Request, RootOp, ShardOp,
+    Dates, GenId, Generation, MadeFrom, Name, Outcome, Refusal, Request, RootOp, ShardOp,
 };
 
 use crate::awaiting::{Walk, walk};
@@ -50,7 +50,6 @@ impl<H: Host> Fs<H> {
 
     fn dates_files(&self) -> bool {
         self.pipeline().files.iter().any(|rule| rule.any_version)
-            && self.roster(|roster| roster.level >= Level::SETTLED)
     }
 
     async fn tick(&self) -> Result<u64, Refusal> {

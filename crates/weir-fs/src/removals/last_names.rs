@@ -4,8 +4,8 @@
 use std::collections::HashSet;
 
 use weir_core::{
-    Action, DirId, ERRANDS_SHARD, Entry, Kind, Level, Name, Outcome, Query, Refusal, Request,
-    SavingOp, SavingQuery, State, digest,
+    Action, DirId, ERRANDS_SHARD, Entry, Kind, Name, Outcome, Query, Refusal, Request, SavingOp,
+    SavingQuery, State, digest,
 };
 
 use crate::{Fs, Host, Walked};
@@ -105,9 +105,6 @@ impl<H: Host> Fs<H> {
     }
 
     async fn ask_of_stores(&self, query: SavingQuery) -> Result<Outcome, Refusal> {
-        if self.roster(|roster| roster.level) < Level::SETTLED {
-            return Ok(Outcome::Done);
-        }
         self.call(Request::Query(Query::Saving(ERRANDS_SHARD, query))).await
     }
 }

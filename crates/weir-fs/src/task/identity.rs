@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use rustc_hash::FxHashSet;
 use weir_core::{
-    Attempt, Core, File, Launch, Level, Outcome, Refusal, Request, RootOp, ShardId, ShardOp,
-    Started, StepState, TaskId, Topic,
+    Attempt, Core, File, Launch, Outcome, Refusal, Request, RootOp, ShardId, ShardOp, Started,
+    StepState, TaskId, Topic,
 };
 
 use crate::{Fs, Host};
@@ -68,7 +68,7 @@ impl<H: Host> Fs<H> {
         step: &str,
         reader: &Arc<str>,
     ) -> Result<Vec<ShardId>, Refusal> {
-        if self.roster(|it| it.level < Level::SETTLED) || !self.pipeline().may_outlast_read(step) {
+        if !self.pipeline().may_outlast_read(step) {
             return Ok(Vec::new());
         }
         let tell = |shard| async move {

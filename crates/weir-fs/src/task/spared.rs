@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use weir_core::{
-    Attempt, Author, DirId, Entry, GenId, Generation, Kind, Launch, LeftoverOp, Level, Meta, Name,
+    Attempt, Author, DirId, Entry, GenId, Generation, Kind, Launch, LeftoverOp, Meta, Name,
     Outcome, Over, Query, Refusal, Request, Shape, ShardId, ShardOp, Started,
 };
 use weir_rules::{FileRule, Keep};
@@ -184,8 +184,7 @@ impl<H: Host> Fs<H> {
     }
 
     fn may_spare(&self) -> bool {
-        self.roster(|roster| roster.level >= Level::SETTLED)
-            && self.pipeline().files.iter().any(|rule| rule.keep != Keep::UntilDeleted)
+        self.pipeline().files.iter().any(|rule| rule.keep != Keep::UntilDeleted)
     }
 
     async fn put_back(&self, by: Attempt, id: GenId, path: &Name) -> Result<(), Refusal> {

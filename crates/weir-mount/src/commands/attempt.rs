@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use futures_util::future::{join_all, try_join_all};
-use weir_core::{AttemptEnd, Freed, Kind, Level, Name, QueueOp, Refusal, Version};
+use weir_core::{AttemptEnd, Freed, Kind, Name, QueueOp, Refusal, Version};
 use weir_node::awaiting::{Place, Walk, walk};
 
 use crate::fs::Fs;
@@ -116,13 +116,12 @@ impl<'t> Outputs<'t> {
         let look = self.work.look.get();
         // With no claim, the queue may not know which version is there.
         let opened = opened.or(look.and_then(|it| it.version).filter(|_| self.work.is_by_hand));
-        let is_understood = self.fs.node.roster(|it| it.level >= Level::SETTLED);
+
         if !has_succeeded {
             self.abort(cause.strip_prefix("it ").unwrap_or("has failed")).await;
             let freed_input = look.and_then(|it| Some(it.freed.as_ref()?.1.clone()));
-            let failed_input = freed_input.filter(|_| is_understood).or(self.failed_input().await);
-            let freed =
-                look.and_then(|it| Some(it.freed.as_ref()?.0.clone())).filter(|_| is_understood);
+            let failed_input = freed_input.or(self.failed_input().await);
+            let freed = look.and_then(|it| Some(it.freed.as_ref()?.0.clone()));
             return AttemptEnd { opened, failed_input, freed, ..AttemptEnd::default() };
         }
         let others = Vec::from_iter(self.work.other_matches.lock().clone());
@@ -132,7 +131,7 @@ impl<'t> Outputs<'t> {
             sealed: self.work.sealed.borrow().values().cloned().collect(),
             opened,
             failed_input: None,
-            freed: (is_understood && !side_inputs.is_empty())
+            freed: (!side_inputs.is_empty())
                 .then_some(Freed::Beside(side_inputs, others))
                 .or(freed),
         }
@@ -160,8 +159,7 @@ impl<'t> Outputs<'t> {
         let is_any_whole = named.clone().any(|it| it.failure().is_none());
         let failed = named.find_map(|it| Some(format!("{}: {}", it.named.path(), it.failure()?)));
         if !self.work.sealed.borrow().is_empty() {
-            let level = self.fs.node.roster(|it| it.level);
-            let committed = QueueOp::committed(self.work.task, failed.clone(), is_any_whole, level);
+            let committed = QueueOp::committed(self.work.task, failed.clone(), is_any_whole);
             self.fs.node.tell_queue(&self.work.step, committed).await.map_err(|_| lost)?;
         }
         failed.map_or(Ok(()), Err)

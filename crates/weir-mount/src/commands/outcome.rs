@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use weir_core::{Ending, GenId, Level, Query, QueueQuery, Refusal, Request, RootOp, TaskId};
+use weir_core::{Ending, GenId, Query, QueueQuery, Refusal, Request, RootOp, TaskId};
 use weir_node::coverage::mark;
 use weir_tasks::by_dir;
 
@@ -151,8 +151,8 @@ pub(super) async fn settle_success(
             failed = failed.or(ended.failure().map(|why| why.at(&ended.named.path()).to_string()));
         }
         holding -= usize::from(is_own);
-        let is_told = fs.node.roster(|roster| roster.level) >= Level::SETTLED;
-        if is_own && holding == 0 && failed.is_none() && !ends.is_empty() && is_told {
+
+        if is_own && holding == 0 && failed.is_none() && !ends.is_empty() {
             let ending = Ending { is_provisional: true, ..Ending::default() };
             drop(
                 fs.node.call(Request::Root(RootOp::Settle { task, succeeded: true, ending })).await,

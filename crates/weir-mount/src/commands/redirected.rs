@@ -17,7 +17,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
-use weir_core::{Entry, Kind, Launch, Level, Name, Note, Request, ShardOp};
+use weir_core::{Entry, Kind, Launch, Name, Note, Request, ShardOp};
 use weir_node::{Node, Writer};
 use weir_process::descriptors::{
     is_standard_error, is_standard_input, open_for_reading, written_after,
@@ -179,7 +179,7 @@ impl Redirected {
 /// Keeps a second run from writing over what survives of `growing`, should that fail. False if it cannot.
 async fn guard(node: &Node, growing: &GrowingFile) -> bool {
     let guard = Request::Shard(growing.id.shard(), ShardOp::Unrepeatable(growing.id));
-    node.roster(|roster| roster.level >= Level::SETTLED) && node.call(guard).await.is_ok()
+    node.call(guard).await.is_ok()
 }
 
 /// Waits until the bytes so far have all their copies. False if the file fails first.

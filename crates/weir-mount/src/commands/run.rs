@@ -306,9 +306,7 @@ impl Task {
             has_left_input,
             ..self.ending(end, &report)
         };
-        ending.caveats.holds_directories = is_provisional
-            && own_count > 0
-            && self.fs.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED;
+        ending.caveats.holds_directories = is_provisional && own_count > 0;
         if let Some(outputs) = &outputs {
             ending.attempt =
                 Some(outputs.ending(report.ok, &ending.cause, side_inputs).await.into());
@@ -401,7 +399,7 @@ impl Task {
         let send = |succeeded, ending| {
             node.call(Request::Root(RootOp::EndTask { task, succeeded, ending }))
         };
-        if report.ok && node.roster(|roster| roster.level) >= weir_core::Level::SETTLED {
+        if report.ok {
             let mut first = ending.clone();
             first.caveats.may_be_overtaken = true;
             let answer = send(true, first).await;

@@ -97,7 +97,7 @@ impl GrowingFile {
                 is_early: self.is_early(node, &place),
                 begun_by: self.begun_by.get().copied(),
             };
-            if !flaws.are_none() && node.roster(|it| it.level >= weir_core::Level::SETTLED) {
+            if !flaws.are_none() {
                 let note = Request::Shard(self.id.shard(), ShardOp::HasFlaws(self.id, flaws));
                 Box::pin(node.call(note)).await?;
             }

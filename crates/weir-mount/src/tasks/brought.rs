@@ -5,7 +5,7 @@ use std::collections::HashSet;
 
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use weir_core::{Attempt, DirId, Entry, Kind, Level, Name, Note, Request, ShardOp};
+use weir_core::{Attempt, DirId, Entry, Kind, Name, Note, Request, ShardOp};
 use weir_node::Node;
 use weir_node::awaiting::Place;
 use weir_rules::{DirCommit, FileCommit, Pipeline};
@@ -32,11 +32,11 @@ impl Brought {
         if !is_own || !can_hold(&pipeline, &place.path) {
             return None;
         }
-        let (level, is_worked) = node.roster(|roster| (roster.level, roster.is_worked(by)));
+        let is_worked = node.roster(|roster| roster.is_worked(by));
         // As for a flag, whose file would have committed already.
         let is_final = !is_worked
             && pipeline.file_rule(&place.path).is_some_and(|it| it.commit == FileCommit::Close);
-        let node = node.incarnation().filter(|_| level >= Level::SETTLED && !is_final)?;
+        let node = node.incarnation().filter(|_| !is_final)?;
         self.0.lock().as_mut()?.insert(place.dir);
         Some(Note::Brought { name: place.name.clone(), inode: entry.inode, by, node })
     }

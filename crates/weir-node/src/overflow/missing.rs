@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::{
-    Entry, GenId, Kind, Level, Name, OverflowAnswer, OverflowOp, OverflowQuery, Request, ShardId,
-    ShardOp, Stowed,
+    Entry, GenId, Kind, Name, OverflowAnswer, OverflowOp, OverflowQuery, Request, ShardId, ShardOp,
+    Stowed,
 };
 
 use super::{AGREE_WITHIN, AT_ONCE, LOOK_EVERY};
@@ -21,11 +21,7 @@ impl Node {
     pub(super) async fn seek_missing(self) {
         loop {
             let (_, began) = (self.overflow_folder().await, Instant::now());
-            let mut changes = self.0.shell.roster_changes.subscribe();
-            if !self.logs_findings() {
-                drop(changes.changed().await);
-                continue;
-            }
+
             for shard in self.shards_in_care() {
                 self.seek_missing_of(shard).await;
             }
@@ -36,10 +32,7 @@ impl Node {
     /// For a catalog that has gone back, and may list what has since been swept. It does not wait for a
     /// disk that is away.
     pub async fn seek_all_missing(&self) {
-        if self.has_overflow()
-            && timeout(AGREE_WITHIN, self.overflow_folder()).await.is_ok()
-            && self.logs_findings()
-        {
+        if self.has_overflow() && timeout(AGREE_WITHIN, self.overflow_folder()).await.is_ok() {
             for shard in self.roster(|roster| roster.shards()) {
                 self.seek_missing_of(shard).await;
             }
@@ -51,7 +44,7 @@ impl Node {
     pub async fn seek_missing_at(&self, path: &Name) -> bool {
         let overflow = self.0.store.overflow();
         let is_there = self.0.overflow.folder.borrow().is_some() && overflow.trouble().is_none();
-        if !is_there || !self.logs_findings() {
+        if !is_there {
             return false;
         }
         let mut files = Vec::new();
@@ -80,10 +73,6 @@ impl Node {
     async fn check_each(&self, files: Vec<(GenId, Stowed)>) {
         let check = async |(id, _)| drop(self.check_stowed(id).await);
         stream::iter(files).for_each_concurrent(AT_ONCE, check).await;
-    }
-
-    pub(super) fn logs_findings(&self) -> bool {
-        self.roster(|roster| roster.level) >= Level::SETTLED
     }
 
     async fn seek_missing_of(&self, shard: ShardId) {
@@ -125,8 +114,7 @@ impl Node {
             let copy =
                 Stowed { is_damaged: is_sound.map_or(listed.is_damaged, |it| !it), ..listed };
             let op = ShardOp::Overflow(OverflowOp::Checked { generation: id, copy });
-            let is_news =
-                copy != listed && found.generation.state.sum().is_some() && self.logs_findings();
+            let is_news = copy != listed && found.generation.state.sum().is_some();
             let is_logged = !is_news || self.call(Request::Shard(id.shard(), op)).await.is_ok();
             (is_sound != Some(true) || !is_logged).then_some(found.path)
         };

@@ -111,7 +111,7 @@ impl Node {
                 && !is_known_to_be_unmounted(root.clone()).await;
             let found = overflow.folder(lineage, may_make, weir_net::trust::check_owner).await.ok();
             has_seen |= found.is_some();
-            if has_seen && !is_logged && self.logs_findings() {
+            if has_seen && !is_logged {
                 let seen = Request::Shard(SEERS_SHARD, ShardOp::Overflow(OverflowOp::SeenAt(path)));
                 is_logged = self.call(seen).await.is_ok();
             }
@@ -142,9 +142,6 @@ impl Node {
     }
 
     async fn was_seen_at(&self, path: u64) -> Option<bool> {
-        if !self.logs_findings() {
-            return Some(false);
-        }
         let answer = self.ask_overflow(SEERS_SHARD, OverflowQuery::WasSeenAt(path)).await?;
         Some(answer == OverflowAnswer::WasSeen(true))
     }

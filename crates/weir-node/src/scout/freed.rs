@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use weir_core::{
-    Awaited, Commit, Entry, Freed, GenStanding, Kind, Level, Name, Outcome, Query, QueueQuery,
-    Request, Version,
+    Awaited, Commit, Entry, Freed, GenStanding, Kind, Name, Outcome, Query, QueueQuery, Request,
+    Version,
 };
 use weir_rules::{FileRule, Keep};
 
@@ -44,9 +44,7 @@ impl Look {
 pub async fn look_at_id(node: &Node, step: &str, id: &Name) -> Look {
     let may_be_freed =
         |it: &FileRule| it.keep != Keep::UntilDeleted && it.writer.as_deref() != Some(step);
-    if node.roster(|it| it.level < Level::SETTLED)
-        || !node.pipeline().files.iter().any(may_be_freed)
-    {
+    if !node.pipeline().files.iter().any(may_be_freed) {
         return Look::default();
     }
     let Ok((_, entry)) = node.resolve(id, true).await else { return Look::default() };
@@ -165,9 +163,7 @@ async fn side_inputs(
     let query = QueueQuery::SideInputs(step.into(), path.clone(), version);
     let (mut there, mut gone) = (Vec::new(), Vec::new());
     // Only a retired node is refused, and then its attempt does not start.
-    if node.roster(|roster| roster.level >= Level::SETTLED)
-        && let Ok(Outcome::Names(paths)) = node.call(Request::Query(Query::Queue(query))).await
-    {
+    if let Ok(Outcome::Names(paths)) = node.call(Request::Query(Query::Queue(query))).await {
         for path in paths {
             match node.resolve(&path, true).await {
                 Ok((_, entry)) => there.push((path, entry)),

@@ -7,8 +7,8 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 use weir_core::{
     Attempt, Author, Commit, Condition, DirId, DirView, Entry, File, GenStanding, Generation, Kind,
-    Level, Name, NodeId, Query, QueueOp, QueueQuery, Refusal, Report, Request, Sighting, State,
-    Topic, Version,
+    Name, NodeId, Query, QueueOp, QueueQuery, Refusal, Report, Request, Sighting, State, Topic,
+    Version,
 };
 use weir_rules::{DirRule, Pattern};
 
@@ -165,11 +165,10 @@ impl Scout {
                 let condition = match generation.standing() {
                     GenStanding::Committed(Commit { is_freed: true, .. }) => {
                         // The queue may know of it from an earlier round, or from an attempt.
-                        if self.node.roster(|roster| roster.level >= Level::SETTLED) {
-                            self.seen
-                                .entry(path.clone())
-                                .or_insert((Version::of_file(generation.id), Condition::Freed));
-                        }
+
+                        self.seen
+                            .entry(path.clone())
+                            .or_insert((Version::of_file(generation.id), Condition::Freed));
                         return self.end(&path, Condition::Freed);
                     }
                     GenStanding::Failed(_) => Condition::Failed,
@@ -199,8 +198,7 @@ impl Scout {
         if !self.makers.contains_key(&maker.number) {
             let ask =
                 Request::Query(Query::Queue(QueueQuery::WasAttempt(self.step.clone(), maker)));
-            let is_own = self.node.roster(|roster| roster.level < Level::SETTLED)
-                || self.node.call(ask).await != Err(Refusal::NotFound)
+            let is_own = self.node.call(ask).await != Err(Refusal::NotFound)
                 || self.is_named_after_a_match(maker);
             self.makers.insert(maker.number, is_own);
         }

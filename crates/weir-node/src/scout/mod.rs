@@ -188,6 +188,6 @@ async fn see_off(node: &Node, step: &Arc<str>, task: TaskId, outputs: Vec<GenId>
             tokio::time::sleep(LOOK_EVERY).await;
         }
     }
-    let level = node.roster(|roster| roster.level);
-    drop(node.tell_queue(step, QueueOp::committed(task, failure, is_any_whole, level)).await);
+
+    drop(node.tell_queue(step, QueueOp::committed(task, failure, is_any_whole)).await);
 }

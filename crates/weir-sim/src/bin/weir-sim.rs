@@ -20,8 +20,7 @@ enum Command {
     ThreeCopies(Seeds),
     /// Check what listed readers are told while writers die, and print each seed that misleads one
     Scans(Seeds),
-    /// Have rivals and faults meet a node that is granted a directory, and print each seed that goes wrong
-    Grants(Seeds),
+
     /// Garble messages and log records at random, and print each seed that makes a core panic
     Garble(Seeds),
     /// Run one night and print what happens in it
@@ -36,9 +35,7 @@ enum Command {
         /// The seed is one of `scans`
         #[arg(long, conflicts_with_all = ["model", "three_copies"])]
         scans: bool,
-        /// The seed is one of `grants`
-        #[arg(long, conflicts_with_all = ["model", "three_copies", "scans"])]
-        grants: bool,
+
         /// info shows faults, debug adds requests and effects, and trace adds every message
         #[arg(long, default_value = "info")]
         log: tracing::Level,
@@ -65,7 +62,6 @@ enum Kind {
     Model,
     ThreeCopies,
     Scans,
-    Grants,
 }
 
 fn main() -> ExitCode {
@@ -74,23 +70,23 @@ fn main() -> ExitCode {
         Command::Model(seeds) => nights(seeds, Kind::Model),
         Command::ThreeCopies(seeds) => nights(seeds, Kind::ThreeCopies),
         Command::Scans(seeds) => nights(seeds, Kind::Scans),
-        Command::Grants(seeds) => nights(seeds, Kind::Grants),
+
         Command::Garble(seeds) => {
             let panics = |&seed: &u64| catch_unwind(|| weir_sim::fuzz::at_random(seed)).is_err();
             seeds.all().filter(panics).inspect(|seed| println!("seed {seed}: [panic]")).count() == 0
         }
-        Command::Replay { seed, model, three_copies, scans, grants, log } => {
+        Command::Replay { seed, model, three_copies, scans, log } => {
             tracing_subscriber::fmt().without_time().with_target(false).with_max_level(log).init();
             let kind = match (model, three_copies, scans) {
                 (true, ..) => Kind::Model,
                 (_, true, _) => Kind::ThreeCopies,
                 (.., true) => Kind::Scans,
-                _ if grants => Kind::Grants,
+
                 _ => Kind::Night,
             };
             match kind {
                 Kind::Night => println!("{:?}", night::plan(seed)),
-                Kind::Model | Kind::Grants => println!("{:?}", model::plan(seed)),
+                Kind::Model => println!("{:?}", model::plan(seed)),
                 Kind::ThreeCopies => println!("{:?}", three_copies::plan(seed)),
                 Kind::Scans => println!("{:?}", model::scans::plan(seed)),
             }
@@ -104,7 +100,7 @@ fn run(seed: u64, kind: Kind) -> Option<Report> {
     let run = match kind {
         Kind::Night => night::run,
         Kind::Model => model::run,
-        Kind::Grants => |seed| model::grants::run(seed).map(|(report, _)| report),
+
         Kind::ThreeCopies => three_copies::run,
         Kind::Scans => model::scans::run,
     };

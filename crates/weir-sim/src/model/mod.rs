@@ -6,7 +6,7 @@
 
 mod caller;
 mod calls;
-pub mod grants;
+
 mod history;
 mod job;
 mod round;

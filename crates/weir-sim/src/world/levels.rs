@@ -19,9 +19,7 @@ impl World {
     pub(super) fn is_left_behind(&mut self, from: Pid, to: Pid, message: &Message) -> bool {
         let (reached, newest) =
             (self.machine(from.node).disk.level, self.machine(to.node).levels.newest);
-        if message.needs() > message.level() {
-            self.ledger.broken("levels", format!("{from:?} was too early to send {message:?}"));
-        } else if reached > newest && self.serving_as(to.node).is_some() {
+        if reached > newest && self.serving_as(to.node).is_some() {
             self.ledger.broken("levels", format!("{reached} has left the member {to:?} behind"));
         } else if reached > newest && self.network.is_open(from.node, to.node) {
             self.schedule(self.now, Some(to), Event::Input(Input::Level(reached)));

@@ -4,11 +4,16 @@ use weir_core::{Level, Levels};
 
 use super::*;
 
-const NEW: Levels = Levels::SPOKEN;
-const OLD: Levels = Levels { oldest: NEW.oldest, newest: NEW.oldest };
+/// The next release.
+const NEW: Levels = Levels { newest: Level(OLD.newest.0 + 1), ..OLD };
+const OLD: Levels = Levels::SPOKEN;
+
+fn install_all(night: &Night, levels: Levels) {
+    night.sim.world().machines.iter_mut().for_each(|machine| machine.levels = levels);
+}
 
 async fn start_old(night: &Night) {
-    night.sim.world().machines.iter_mut().for_each(|machine| machine.levels = OLD);
+    install_all(night, OLD);
     night.start_all().await;
     night.recover().await;
 }
@@ -59,6 +64,7 @@ fn the_level_rises_with_the_last_node_whatever_fails_on_the_way() {
 fn an_old_node_holds_the_level_while_it_is_down_and_not_once_it_is_removed() {
     from_the_start(4, 0, async |night| {
         let old = shuffled(night)[0];
+        install_all(night, NEW);
         night.sim.world().machine_mut(old).levels = OLD;
         night.start_all().await;
         night.recover().await;
@@ -75,6 +81,7 @@ fn an_old_node_holds_the_level_while_it_is_down_and_not_once_it_is_removed() {
 fn one_node_goes_back_just_as_the_last_goes_forward() {
     from_the_start(5, 1, async |night| {
         let [last, back, ..] = shuffled(night)[..] else { unreachable!() };
+        install_all(night, NEW);
         night.sim.world().machine_mut(last).levels = OLD;
         night.sim.world().ledger.may_lose = true;
         night.start_all().await;

@@ -208,8 +208,6 @@ pub struct Usage {
     pub longest_heartbeat_wait_ms: u64,
     /// What its own copies have in the overflow.
     pub overflow_part_bytes: u64,
-    /// The files that a server of 0.10.0 has made under grants. Later servers make none.
-    pub granted_creates: u64,
 }
 
 /// A program's call that is blocked.

@@ -1,7 +1,7 @@
 //! The task that a command runs in. What the command changes is that task's change, and is fenced with it.
 
 use anyhow::{Context, Result, ensure};
-use weir_core::{Level, NodeId};
+use weir_core::NodeId;
 use weir_net::{Conn, Lane, NodeSpec, write_frame};
 use weir_process::remnants::runs_on;
 
@@ -46,13 +46,9 @@ impl Client {
     /// A connection on which the next ask is made for this command's task.
     pub(super) async fn dial_as_task(&self, own: NodeId) -> Result<Conn> {
         let pid = self.while_alive(own, async { Ok(self.own_pid(own).await) }).await?;
-        let level = self.overview(own).await?.level;
+
         let mut conn = self.net.dial(own, Lane::Admin).await?;
-        if level >= Level::SETTLED {
-            write_frame(&mut conn, &Ask::ForTask { pid }).await.context(Unanswered::HungUp)?;
-        } else if let Some(refusal) = self.ask_mount(own, refusal_of).await {
-            return Err(refusal).context("this command's task can change nothing more");
-        }
+        write_frame(&mut conn, &Ask::ForTask { pid }).await.context(Unanswered::HungUp)?;
         Ok(conn)
     }
 
@@ -71,9 +67,4 @@ impl Client {
 
 fn has_tag_of(node: &NodeSpec) -> bool {
     runs_on(std::process::id(), &node.mount)
-}
-
-/// The mount refuses every call of a task that has been lost, stopped or replaced.
-fn refusal_of(mount: &std::path::Path) -> Option<std::io::Error> {
-    std::fs::read_dir(mount).err()
 }

@@ -340,7 +340,7 @@ mod tests {
                 steps: None,
                 is_root_settled: true,
                 shards: vec![Some(ShardStats { files, ..ShardStats::default() })],
-                level: weir_core::Level::SETTLED,
+                level: weir_core::Level::DIRECT,
             };
             let (name, address, mount, data_dir, rack) = Default::default();
             let node = SurveyedNode {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_bytes::ByteBuf;
-use weir_core::{Kind, Level, Name, NodeId};
+use weir_core::{Kind, Name, NodeId};
 use weir_net::Conn;
 
 use crate::admin::{
@@ -144,7 +144,6 @@ impl Salvage<'_> {
             let mut draft = draft_for(dest, mode, self.force)?;
             if let Salvaged::Part { .. } = salvaged
                 && let Some((_, copy)) = self.client.cluster.mount_of(draft.path())
-                && self.client.overview(node).await?.level >= Level::SETTLED
             {
                 (conn, salvaged) = self.open(node, path, Some(paths::normalize(&copy)?)).await?;
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
-use weir_core::{Level, RootOp, StepReport};
+use weir_core::{RootOp, StepReport};
 use weir_net::Cluster;
 
 use crate::admin::{Ask, Client, Facts, Overview};
@@ -113,8 +113,8 @@ pub async fn put_in_force(client: &Client, rules: String) -> Result<bool> {
 async fn do_all_follow(client: &Client, overview: &Overview) -> bool {
     const RELAYS: usize = 3;
     let ask = || Ask::FollowsRules(overview.rules.version);
-    let is_known = overview.level >= Level::SETTLED;
-    let live = overview.members.iter().filter(|(_, member)| is_known && member.is_live());
+
+    let live = overview.members.iter().filter(|(_, member)| member.is_live());
     let answers =
         join_all(live.map(async |(&node, _)| (node, client.ask_soon::<()>(node, &ask()).await)))
             .await;

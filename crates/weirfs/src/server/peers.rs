@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::select_ok;
 use serde::de::DeserializeOwned;
-use weir_core::{Level, NodeId};
+use weir_core::NodeId;
 use weir_net::{Conn, Lane, write_frame};
 use weir_node::Node;
 
@@ -27,8 +27,7 @@ pub(super) async fn ask<T: DeserializeOwned>(
     ask: impl Fn() -> Ask,
 ) -> Option<T> {
     let relays = node.roster(|roster| {
-        let live =
-            roster.members.iter().filter(|(_, it)| it.is_live() && roster.level >= Level::SETTLED);
+        let live = roster.members.iter().filter(|(_, it)| it.is_live());
         let others = live.map(|(&id, _)| id).filter(|&id| id != to && id != node.spec().id);
         fastrand::choose_multiple(others, RELAYS)
     });

@@ -13,7 +13,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
-use weir_core::{Launch, Level, Stdin, StepState};
+use weir_core::{Launch, Stdin, StepState};
 use weir_mount::{Task, TaskEnd, TaskReport};
 use weir_rules::Pattern;
 
@@ -90,8 +90,7 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
         () = server.node.serving() => {}
         _ = socket.fill_buf() => return Ok(()),
     }
-    let asks_if_fed = launch.setting.input == Stdin::Empty
-        && server.node.roster(|roster| roster.level) >= Level::SETTLED;
+    let asks_if_fed = launch.setting.input == Stdin::Empty;
     let task = match begin(server, &step, launch, socket.get_ref()).await {
         Ok(task) => task,
         Err(refusal) => return send(&mut socket, &Err::<Begun, _>(refusal)).await,

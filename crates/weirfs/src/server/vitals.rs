@@ -34,7 +34,7 @@ impl Server {
             memory_limit_bytes: store.memory_cap_bytes,
             spill_bytes: store.spill_bytes,
             overflow_part_bytes: self.node.overflow_part_bytes(),
-            granted_creates: 0,
+
             spill_limit_bytes: store.spill_limit_bytes,
             catalog_bytes: catalog.bytes() as u64,
             catalog_limit_bytes: catalog.limit_bytes as u64,
@@ -57,8 +57,8 @@ impl Server {
             written_bytes: totals.bytes_written,
             read_bytes: totals.bytes_read,
         };
-        let is_told = self.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED;
-        let floors = is_told.then(|| self.node.heeded_floors());
+
+        let floors = Some(self.node.heeded_floors());
         let troubles = self.node.troubles();
         let is_full = |stall: &Stall| {
             stall.lacks == Shortage::Room && matches!(stall.class, Class::Home { .. })

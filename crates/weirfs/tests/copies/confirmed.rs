@@ -41,14 +41,6 @@ fn a_barely_begun_copy_of_a_renamed_stream_does_not_outrank_the_synced_one() {
     assert!(outlasts_a_barely_begun_copy(&cluster));
 }
 
-/// journal/ranking-remains.md
-#[test]
-fn nor_does_it_at_level_11() {
-    let cluster = cluster(4, STREAM).separate_networks().env("WEIR_MAX_LEVEL", "11").start();
-    let answers = weir_testkit::Answers { right: true, wrong: false };
-    weir_testkit::known_bug("ranking-remains", outlasts_a_barely_begun_copy(&cluster), answers);
-}
-
 fn outlasts_a_barely_begun_copy(cluster: &Cluster) -> bool {
     make_data(cluster, 20_000_000);
     let line = "exec 3> draft; cat $SCRATCH/data >&3; sync draft; echo synced

@@ -20,7 +20,6 @@ mod silence;
 mod slow_leaders;
 mod storms;
 mod strangers;
-mod upgrades;
 
 use std::time::Duration;
 

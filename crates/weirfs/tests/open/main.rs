@@ -9,7 +9,7 @@ mod commands;
 mod commits;
 mod firing;
 mod handles;
-mod levels;
+
 mod limits;
 mod locks;
 mod marks;

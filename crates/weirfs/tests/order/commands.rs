@@ -42,14 +42,12 @@ fn repeat(cluster: &Cluster) {
 
 #[test]
 fn a_task_that_a_repeat_has_replaced_changes_nothing_by_commands() {
-    for level in ["--max-level=11", "--max-level=12"] {
-        let cluster = Cluster::builder(WEIR, SCANS).arg(level).start();
-        let stale = start_stale(&cluster);
-        repeat(&cluster);
-        assert_changes_nothing(&cluster, stale);
-        let done = cluster.task(0, "steer", EACH_COMMAND).succeeds();
-        assert_eq!(done.lines().count(), 5, "{done}");
-    }
+    let cluster = Cluster::builder(WEIR, SCANS).start();
+    let stale = start_stale(&cluster);
+    repeat(&cluster);
+    assert_changes_nothing(&cluster, stale);
+    let done = cluster.task(0, "steer", EACH_COMMAND).succeeds();
+    assert_eq!(done.lines().count(), 5, "{done}");
 }
 
 #[test]

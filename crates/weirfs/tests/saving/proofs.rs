@@ -275,34 +275,6 @@ fn a_restore_does_not_take_a_chunk_that_was_removed_and_made_again_for_a_new_fil
 }
 
 #[test]
-fn an_earlier_nights_copy_is_not_taken_for_tonights_after_an_upgrade() {
-    let rules = "steps.image.tasks = 1
-        files = [{ path = 'out/*', writer = 'image', save_to = 'results' }]";
-    let cluster = start(Cluster::builder(WEIR, rules).arg("--max-level=11"));
-    cluster.task(0, "image", "echo monday >out/a").succeeds();
-    cluster.shell(0, "$WEIR wait --saved; $WEIR rm out/a; $WEIR reset").succeeds();
-    cluster.weir(&["down"]).succeeds();
-    cluster.weir(&["up", "--max-level=12"]).succeeds();
-    cluster.restart();
-    cluster.wait_status("the rise", |status| status.more["level"]["cluster"] == 12);
-    cluster.task(0, "image", "echo tuesday >out/b").succeeds();
-    cluster.weir(&["rm", "out/b"]).succeeds();
-    cluster.weir(&["wait", "--saved", "out/a"]).fails();
-    cluster.weir(&["wait", "--saved", "out/b"]).succeeds();
-}
-
-#[test]
-fn a_wait_for_a_result_that_was_deleted_before_an_upgrade_ends() {
-    let cluster = start(Cluster::builder(WEIR, PIPELINE).arg("--max-level=11"));
-    cluster.shell(0, "echo sky >out/a; $WEIR wait --saved out/a; $WEIR rm out/a").succeeds();
-    cluster.weir(&["down"]).succeeds();
-    cluster.weir(&["up", "--max-level=12"]).succeeds();
-    cluster.restart();
-    cluster.wait_status("the rise", |status| status.more["level"]["cluster"] == 12);
-    assert_says(&cluster.weir(&["wait", "--saved", "out/a"]).fails(), "which night");
-}
-
-#[test]
 fn a_restore_does_not_take_the_chunks_of_a_folder_that_was_made_again_for_new_files() {
     let cluster = cluster();
     cluster.task(0, "image", "mkdir -p out/z/c; echo old | tee out/z/{index,c/0}").succeeds();

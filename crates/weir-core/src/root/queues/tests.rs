@@ -361,7 +361,7 @@ fn a_match_is_not_run_again_if_only_some_of_its_outputs_have_committed() {
         let sealed = vec![crate::Sealed { generation, sum, second, mtime_ns: None, third: None }];
         bench.end(task, true, AttemptEnd { sealed, ..AttemptEnd::default() }).unwrap();
         let failure = Some("an output has failed".into());
-        bench.tell(QueueOp::committed(task, failure, is_any_whole, Level::SETTLED)).unwrap();
+        bench.tell(QueueOp::committed(task, failure, is_any_whole)).unwrap();
         assert_eq!(bench.offered(worker).is_empty(), is_any_whole);
         assert!(!bench.root.failed_tasks(0).is_empty());
     }

@@ -4,7 +4,7 @@ use crate::{Following, Level};
 
 /// The edition that a leader logs in a cluster that has reached `level`.
 pub(in crate::shard) fn edition_at(level: Level) -> u32 {
-    if level >= Level::SETTLED { 7 } else { 6 }
+    6 + u32::from(level >= Level::SETTLED) + u32::from(level >= Level::DIRECT)
 }
 
 /// A rule that the entries of an earlier edition were applied without.

@@ -1,16 +1,16 @@
 //! Granting a directory to the one node that fills it, and keeping all else away from its free names.
 //!
-//! Only its holder's word or retirement ends a grant. Only a node of 0.10.0 asks for one, so this serves
-//! a cluster that is being upgraded, and replays that release's logs.
+//! Only its holder's word or retirement ends a grant. Only nodes of 0.10.0 asked for one, so this replays
+//! that release's logs.
 
 use serde::{Deserialize, Serialize};
 
-use super::Shard;
+use crate::shard::Shard;
 use crate::{Create, DirGrant, DirId, Incarnation, Name, NodeId, Refusal, Rename, ShardOp};
 
 /// The nodes that have made files in a directory.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(super) enum Creators {
+pub(in crate::shard) enum Creators {
     #[default]
     Nobody,
     One(NodeId),
@@ -37,7 +37,7 @@ impl Shard {
     }
 
     /// A silent holder would stall the other writers of a shared directory, and delay a rule's firing.
-    pub(super) fn grant(
+    pub(in crate::shard) fn grant(
         &mut self,
         id: DirId,
         holder: Incarnation,
@@ -53,14 +53,14 @@ impl Shard {
         Ok(())
     }
 
-    pub(super) fn end_grant(&mut self, dir: DirId, holder: Incarnation, number: u64) {
+    pub(in crate::shard) fn end_grant(&mut self, dir: DirId, holder: Incarnation, number: u64) {
         if self.grant_of(dir) == Some(DirGrant { holder, number }) {
             self.set_grant(dir, None);
         }
     }
 
     /// The files that were not logged are lost with their node.
-    pub(super) fn revoke_retired_grants(&mut self) {
+    pub(in crate::shard) fn revoke_retired_grants(&mut self) {
         let is_lost =
             |dir: &DirId| self.grant_of(*dir).is_some_and(|it| self.is_retired(it.holder));
         for dir in Vec::from_iter(self.dirs.keys().copied().filter(is_lost)) {
@@ -73,7 +73,7 @@ impl Shard {
         self.touched.push(id);
     }
 
-    pub(super) fn note_creator(&mut self, dir: DirId, node: NodeId) {
+    pub(in crate::shard) fn note_creator(&mut self, dir: DirId, node: NodeId) {
         self.dirs.entry(dir).and_modify(|dir| {
             let is_alone = [Creators::Nobody, Creators::One(node)].contains(&dir.creators);
             dir.creators = if is_alone { Creators::One(node) } else { Creators::Several };
@@ -81,7 +81,7 @@ impl Shard {
     }
 
     /// Refuses an `op` that a file which is not logged yet could affect, or be affected by.
-    pub(super) fn check_grants(
+    pub(in crate::shard) fn check_grants(
         &self,
         sender: Option<Incarnation>,
         op: &ShardOp,
@@ -106,7 +106,7 @@ impl Shard {
     }
 
     /// Refuses a name that looks free, and that a holder other than `exempt` may have used.
-    pub(super) fn check_known(
+    pub(in crate::shard) fn check_known(
         &self,
         dir: DirId,
         name: &Name,

@@ -7,6 +7,7 @@ mod edition_1;
 mod edition_4;
 mod editions;
 mod format_1;
+pub(super) mod grants;
 
 pub(super) use edition_4::as_meant;
 pub(super) use editions::{Since, edition_at};

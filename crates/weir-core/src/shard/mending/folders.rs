@@ -9,7 +9,7 @@ use super::{Catalog, index};
 use crate::shard::moves::finish_move;
 use crate::shard::recovered::spare_name;
 use crate::shard::trails::{Folder, Named, TrailOp, Trails};
-use crate::{Answer, DirId, Level, Name, Outcome, Query, Refusal, Request};
+use crate::{Answer, DirId, Name, Outcome, Query, Refusal, Request};
 
 /// One look at all folders.
 struct Tree {
@@ -63,7 +63,7 @@ impl<F: Future<Output = Answer>, C: Fn(Request) -> F> Catalog<C> {
     pub(super) async fn mend_folders(&self, states: &[Trails]) -> Result<bool, Refusal> {
         let (before, mut tree) = (self.tree().await?, self.tree().await?);
         let (forgotten, mut has_revived) = (&before.forgotten() & &tree.forgotten(), false);
-        for (dir, path) in forgotten.into_iter().filter(|_| self.level >= Level::SETTLED) {
+        for (dir, path) in forgotten {
             match self.tell(dir.shard(), TrailOp::Revive { dir, path }).await {
                 Err(Refusal::NotFound) => {}
                 answer => has_revived |= answer.map(|_| true)?,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::{Attempt, DirId, DirView, Level, Note, Refusal, Request, ShardOp, Tally, Topic};
+use weir_core::{Attempt, DirId, DirView, Note, Refusal, Request, ShardOp, Tally, Topic};
 use weir_rules::{DirCommit, DirRule};
 use weir_tasks::expand;
 
@@ -102,9 +102,9 @@ pub(super) async fn reopen_if_emptied(node: &Fs<impl Host>, dir: DirId, rule: &D
     node.sync(Topic::Roster).await;
     node.sync(Topic::Dir(dir)).await;
     let writer = rule.writer.as_deref().unwrap_or_default();
-    let (began, level) = node.roster(|roster| (roster.night_began(writer), roster.level));
+    let began = node.roster(|roster| roster.night_began(writer));
     let is_due = |view: &DirView| is_emptied(view) && view.info().worked_at() < began;
-    if level >= Level::SETTLED && node.look(dir, is_due).await {
+    if node.look(dir, is_due).await {
         note(node, dir, Note::NewNight { began, written_at: began }).await;
     }
 }

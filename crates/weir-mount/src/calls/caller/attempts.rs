@@ -1,6 +1,6 @@
 //! What an attempt notes before it changes a name.
 
-use weir_core::{DirView, Entry, GenId, Level, Name, QueueOp, Version};
+use weir_core::{DirView, Entry, GenId, Name, QueueOp, Version};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
@@ -25,8 +25,7 @@ pub(crate) async fn will_replace(
     copy: GenId,
 ) -> Result<()> {
     let (node, [original, copy]) = (&call.fs.node, [original, copy].map(Version::of_file));
-    let worked = node.roster(|it| (it.level >= Level::SETTLED).then(|| it.worked.clone()));
-    for step in worked.into_iter().flatten() {
+    for step in node.roster(|it| it.worked.clone()) {
         let told = node.tell_queue(&step, QueueOp::Copied { original, copy });
         call.logged(path, told).await?.map_err(|refusal| Why::from(refusal).at(path))?;
     }

@@ -5,7 +5,7 @@ use std::process::ExitStatus;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
-use weir_core::{DirId, Filler, Level, Note, Request, ShardOp, Topic, digest};
+use weir_core::{DirId, Filler, Note, Request, ShardOp, Topic, digest};
 use weir_node::Node;
 use weir_node::awaiting::Place;
 
@@ -22,7 +22,7 @@ const TOLD_AT_ONCE: usize = 64;
 /// is told, so that a failure goes with what it has spoilt.
 pub(super) async fn will_add(call: &Call, place: &Place) -> Result<()> {
     let (node, process) = (&call.fs.node, call.process());
-    if process.pid == 0 || node.roster(|all| all.level) < Level::SETTLED {
+    if process.pid == 0 {
         return Ok(());
     }
     let dir = place.dir;

@@ -4,7 +4,7 @@ pub mod ancestors;
 pub(crate) mod attempts;
 mod facts;
 mod fillers;
-pub mod grants;
+
 pub mod guests;
 pub mod handed_marks;
 pub mod inputs;

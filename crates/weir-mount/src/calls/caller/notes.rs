@@ -2,8 +2,8 @@
 //! who answers for a directory, and which night a directory belongs to.
 
 use weir_core::{
-    Attempt, Author, DirId, DirInfo, DirView, Entry, Generation, Kind, Level, Name, Note, Query,
-    Refusal, Remake, Request, ShardOp, Topic,
+    Attempt, Author, DirId, DirInfo, DirView, Entry, Generation, Kind, Name, Note, Query, Refusal,
+    Remake, Request, ShardOp, Topic,
 };
 use weir_node::Node;
 use weir_node::awaiting::{Place, are_committed, end_old_holds};
@@ -45,9 +45,7 @@ pub(crate) async fn holds_new_dir(call: &Call, path: &Name) -> Result<bool> {
 /// The rule of a directory that the caller's task fills, if a new one at `path` would fare differently under it.
 fn remade_rule<'p>(call: &Call, pipeline: &'p Pipeline, path: &Name) -> Option<&'p DirRule> {
     pipeline.dir_rule(path).filter(|rule| {
-        !matches!(rule.commit, DirCommit::Files { .. })
-            && call.is_step(|step| fills(step, rule))
-            && call.fs.node.roster(|roster| roster.level) >= Level::SETTLED
+        !matches!(rule.commit, DirCommit::Files { .. }) && call.is_step(|step| fills(step, rule))
     })
 }
 
@@ -120,7 +118,6 @@ pub(crate) fn comes_to_share(node: &Node, dir: &DirInfo, own: Attempt) -> bool {
         && [dir.maker, dir.work.heir].iter().all(|&it| it != Some(own))
         && dir.maker.is_some_and(|maker| maker.step == own.step)
         && exit_rule(&node.pipeline(), &dir.path).is_some()
-        && node.roster(|roster| roster.level) >= Level::SETTLED
 }
 
 /// Follows the logging of a directory's name, which may be that of one that the caller's task has taken away.
@@ -238,13 +235,10 @@ async fn stamp(call: &Call, place: &Place, id: DirId, dir: &DirInfo, effect: Eff
 
 /// Tells a directory of an earlier night that its writer is filling it again, which takes back its firing.
 async fn begin_night(call: &Call, place: &Place, id: DirId, dir: &DirInfo) -> Result<()> {
-    let (node, pipeline) = (&call.fs.node, call.fs.node.pipeline());
+    let pipeline = call.fs.node.pipeline();
     let (began, written_at) =
         (night_began(call), call.identity().attempt.map_or(0, |own| own.number));
-    if dir.worked_at() >= began
-        || written_at < began
-        || node.roster(|all| all.level) < Level::SETTLED
-    {
+    if dir.worked_at() >= began || written_at < began {
         return Ok(());
     }
     let below = place.path.strip_prefix(&*dir.path).unwrap_or_default();
@@ -308,9 +302,7 @@ async fn stamp_arrivals(call: &Call, from: &Place, to: &Place, top: DirId) -> Re
             if let Some(at) = written_at.max().filter(|&at| at > view.info().worked_at()) {
                 note(call, to, dir, Note::WrittenAt(at)).await?;
             }
-            if call.fs.node.roster(|roster| roster.level) >= Level::SETTLED
-                && !Box::pin(is_callers_alone(call, &old, dir, view.info())).await?
-            {
+            if !Box::pin(is_callers_alone(call, &old, dir, view.info())).await? {
                 note(call, to, dir, Note::Shared).await?;
             }
             let info = view.info().clone();

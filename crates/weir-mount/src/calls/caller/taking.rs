@@ -18,7 +18,6 @@ pub(crate) async fn will_remove(call: &Call, place: &Place) -> Result<()> {
 /// Whether the caller's task may have taken another's file away from `place`, by itself or with a folder.
 pub(crate) fn has_removed(call: &Call, place: &Place) -> bool {
     place.path.ancestors().any(|path| call.process().task.removed_files.may_have(path_key(path)))
-        && call.fs.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED
 }
 
 /// It stays the same if the directory is removed and made again.

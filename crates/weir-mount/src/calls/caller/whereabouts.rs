@@ -1,7 +1,7 @@
 //! Finding an open file that another node has renamed. It may have changed since, so only its inode tells.
 
 use futures_util::future::try_join_all;
-use weir_core::{DirId, DirView, Entry, GenId, Level, Name, Outcome, Query, Request, Topic};
+use weir_core::{DirId, DirView, Entry, GenId, Name, Outcome, Query, Request, Topic};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
@@ -40,9 +40,7 @@ pub(crate) async fn was_changed(
     since: Option<u64>,
 ) -> Result<bool> {
     let (node, Place { dir, path, .. }) = (&call.fs.node, named.place());
-    if node.roster(|roster| roster.level) < Level::SETTLED {
-        return Ok(false);
-    }
+
     let version = named.last_entry().version;
     let is_near = call.look(dir, &path, |view| has_kept_all(view, version)).await?;
     let twins = named.last_entry().file().map_or(Vec::new(), |it| it.current.twins.clone());

@@ -7,7 +7,7 @@ use weir_fs::stat::UNKNOWN_SIZE;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{grants, guests, inputs, places};
+use crate::calls::caller::{guests, inputs, places};
 use crate::calls::lookup::found::{self, Found};
 use crate::calls::lookup::{placeholder, renamed};
 use crate::calls::stat::attributes::Attributes;
@@ -49,11 +49,7 @@ async fn look_up(call: &Call, parent_id: u64, name: Name) -> Result<Found> {
                 if entry.file().is_some() {
                     guests::refuse(call, &place.path).await?;
                 }
-                if let weir_core::Kind::Dir(child) = entry.kind
-                    && call.process().task.views.needs_sync(child).is_some()
-                {
-                    Box::pin(grants::recall_before_rename(call, child, &place.path)).await?;
-                }
+
                 short::check_found(call, &place, Some(&entry)).await?;
                 if call.is_step(|_| true) {
                     inputs::note_way(call, &place, &entry);

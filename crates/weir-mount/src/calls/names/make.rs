@@ -59,8 +59,8 @@ async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
 pub(crate) async fn mkfifo(call: &Call, parent: u64, name: Name, mode: u16) -> Result<Found> {
     let place = places::new_place(call, parent, name.clone()).await?;
     notes::will_add(call, &place).await?;
-    let is_told = call.fs.node.roster(|roster| roster.level) >= weir_core::Level::SETTLED;
-    let maker = call.identity().attempt.filter(|_| is_told).map(Box::new);
+
+    let maker = call.identity().attempt.map(Box::new);
     let pipe = ShardOp::MakePipe { dir: place.dir, name, meta: new_meta(mode), maker };
     match call.change(&place, pipe).await? {
         Outcome::Entry(entry) => Ok(found::found(call, place, &entry, parent)),

@@ -1,21 +1,17 @@
 //! A directory's times. Its own shard keeps them, in one order with the changes to its names.
 
-use weir_core::{DirTimes, DirView, Meta, Note, Query, Request, ShardOp, Topic};
+use weir_core::{DirTimes, DirView, Meta, Note, Request, ShardOp, Topic};
 use weir_node::wall_ns;
 
 use crate::calls::call::Call;
-use crate::calls::caller::grants;
+
 use crate::error::{Result, Why};
 use crate::ids::inode::Dir;
 use crate::waits::waiters::Awaited;
 
 /// Puts them in the `meta` of its entry.
 pub(super) async fn show(call: &Call, dir: &Dir, meta: &mut Meta) -> Result<()> {
-    let times = tokio::select! {
-        biased;
-        times = logged(call, dir) => times?,
-        () = grants::is_seen(call, dir.id) => Box::pin(under_grant(call, dir)).await?,
-    };
+    let times = logged(call, dir).await?;
     if times.ctime_ns != 0 {
         meta.mtime_ns = times.mtime_ns;
         meta.ctime_ns = meta.ctime_ns.max(times.ctime_ns);
@@ -55,15 +51,4 @@ async fn logged(call: &Call, dir: &Dir) -> Result<DirTimes> {
 
 async fn sync(call: &Call, dir: &Dir) -> Result<()> {
     call.wait(&dir.path(), Awaited::Cluster, call.fs.node.sync(Topic::Dir(dir.id))).await
-}
-
-/// The files that the log lacks are of tasks that still run, so the holder need not be waited for.
-async fn under_grant(call: &Call, dir: &Dir) -> Result<DirTimes> {
-    let node = &call.fs.node;
-    let times = async {
-        // It is never refused.
-        drop(node.call(Request::Query(Query::SyncLogged(dir.id))).await);
-        node.look(dir.id, |view| view.info().times.clone()).await
-    };
-    call.wait(&dir.path(), Awaited::Cluster, times).await
 }

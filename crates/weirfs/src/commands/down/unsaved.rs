@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
-use weir_core::{Author, File, Level, Member, Name, NodeId, State};
+use weir_core::{Author, File, Member, Name, NodeId, State};
 use weir_net::{Cluster, Conn, NodeSpec};
 use weir_rules::Pipeline;
 
@@ -176,7 +176,7 @@ fn is_unaccounted(cluster: &Cluster) -> bool {
 /// Lets the files commit that have met their rules, since a script cannot tell that they have yet to.
 async fn finish_commits(client: &Client) {
     let survey = Survey::take(client).await;
-    if survey.overview.as_ref().is_none_or(|it| it.level < Level::SETTLED) {
+    if survey.overview.is_none() {
         return;
     }
     let busy =

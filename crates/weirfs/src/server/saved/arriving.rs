@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
 use tokio::time::sleep;
-use weir_core::{DirId, DirView, Entry, Incarnation, Kind, Level, Name, State, Topic};
+use weir_core::{DirId, DirView, Entry, Incarnation, Kind, Name, State, Topic};
 use weir_node::Node;
 
 use super::LOOK_EVERY;
@@ -74,7 +74,7 @@ pub(in crate::server) async fn settle_elsewhere(node: Node, home: Incarnation, t
     let ask =
         || peers::ask::<()>(&node, home.node(), || Ask::Settle { results_at: Some(top.clone()) });
     let answered = async {
-        while node.roster(|roster| roster.level) >= Level::SETTLED && ask().await.is_none() {
+        while ask().await.is_none() {
             sleep(LOOK_EVERY).await;
         }
     };
