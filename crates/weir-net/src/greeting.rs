@@ -53,7 +53,12 @@ pub(crate) async fn offer(
     let body = read_body(&mut tls, LIMIT_BYTES).await?;
     let (verdict, terms): (Verdict, _) = postcard::take_from_bytes(&body).map_err(undecodable)?;
     if !terms.is_empty() {
-        speech.hear(hello.to, postcard::from_bytes(terms).map_err(undecodable)?);
+        let terms: Terms = postcard::from_bytes(terms).map_err(undecodable)?;
+        speech.hear(hello.to, terms);
+        // An earlier release cannot know what to advise.
+        if verdict.is_err() && terms.levels.newest < oldest {
+            Terms::check(speech.terms(), terms, hello.from.is_some()).map_err(refusal)?;
+        }
     }
     verdict.map_err(|cause| refusal(cause.escape_debug().to_string()))?;
     let mut conn = unwrap_if(hello.plain, tls);

@@ -86,6 +86,11 @@ impl Speech {
         self.reached.subscribe()
     }
 
+    /// Whether `peer`, by its last greeting, speaks only levels below this process's.
+    pub fn is_older(&self, peer: NodeId) -> bool {
+        self.peers.read().get(&peer).is_some_and(|&newest| newest < self.levels.oldest)
+    }
+
     /// Whether the cluster has risen past `peer` since its greeting, so that it must be sent no more.
     pub fn has_left_behind(&self, peer: NodeId) -> bool {
         self.peers.read().get(&peer).is_some_and(|&newest| newest < *self.reached.borrow())

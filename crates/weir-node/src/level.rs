@@ -1,8 +1,22 @@
 //! Keeps the core, the connections and the log at one level.
 
+use std::io;
+
+use futures_util::future::try_join_all;
 use weir_core::{Input, Level};
+use weir_net::{Cluster, Lane, Net, NodeSpec};
 
 use crate::Node;
+
+/// Comes before an earlier release's log is converted, since that release could then not read it.
+pub(crate) async fn refuse_older_servers(cluster: &Cluster) -> io::Result<()> {
+    let net = Net::new(cluster, None)?;
+    let check = async |node: &NodeSpec| match net.dial(node.id, Lane::Admin).await {
+        Err(cause) if net.speech().is_older(node.id) => Err(io::Error::other(cause)),
+        _ => Ok(()),
+    };
+    try_join_all(cluster.nodes.iter().map(check)).await.map(drop)
+}
 
 impl Node {
     /// Says why, once the cluster is known to be past this node's levels. It can then only stop.

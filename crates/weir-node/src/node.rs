@@ -82,6 +82,9 @@ impl Node {
             io::Error::new(cause.kind(), format!("data_dir {:?}: {cause}", spec.data_dir))
         };
         let data_dir = DataDir::occupy(&spec.data_dir).map_err(in_data_dir)?;
+        if crate::stored_level(&cluster, &spec).is_some_and(|stored| stored < levels.oldest) {
+            crate::level::refuse_older_servers(&cluster).await?;
+        }
         let net = Net::speaking(&cluster, Some(id), levels)?;
         // The runtime's workers may all be waiting for the core, and the standby must be reached.
         let tasks = Tasks::new();

@@ -64,7 +64,8 @@ impl Log {
 
     /// The level to which the log in `dir` has been raised, if its header can be read.
     pub fn level(dir: &Path, owner: Owner) -> Option<Level> {
-        Place::new(dir, owner).read(Some(format::HEADER_BYTES)).ok().map(|records| records.level)
+        let file = std::fs::File::open(dir.join(file::NAME)).ok()?;
+        format::read(file, owner, Some(format::HEADER_BYTES), |_| Ok(())).ok().map(|it| it.level)
     }
 
     /// Reads the log in `dir`. A damaged one is set aside and counts as none. Another's is an error.
