@@ -15,6 +15,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Freed names](freed-names.md) |  |
 | [An encoding that can grow](encoding.md) | Postcard: f69eea6 |
 | [Levels: two releases in one cluster](levels.md) |  |
+| [Level 13 is spoken alone](one-level-alone.md) | Two levels, and grants: 5b1eb715 |
 | [The Raft log: sync before acknowledging, or write behind](raft-log.md) | Write behind: e23daaf |
 | [Creates: wait for the log, or return under a lease](creates.md) | Creates under a lease: 8ccc029 |
 | [Writers that do not wait](writers-that-do-not-wait.md) | Always waiting, and never waiting: 6681936 |

@@ -110,3 +110,15 @@ A marked test now names the right answer and the bug's, and passes only on the s
 
 Two of the four racing tests could be given a fixed order. The retry keeps its folder away until the reader's node has missed it, and the test of `git clone` makes git's comparison itself.
 The other two race inside the kernel, where [no order can be forced](bugs/copy-of-own-file-gets-zeros.md). They lost only the assertion that could not fail.
+
+## Release 0.12.0
+
+[Level 13 is spoken alone](one-level-alone.md), so no server can be held at an older level.
+
+| Test | What became of it |
+|---|---|
+| The simulator's `no_program_can_tell_that_a_directory_was_granted`, its five planted bugs, and "a batch is sent below its level" | Their code has gone, but for the replay of a stored grant |
+| `open levels::…at_level_11` and `copies confirmed::nor_does_it_at_level_11`, which were marked | Their bugs needed a running cluster at level 11 |
+| `faults upgrades::`, and four of `commands levels::` | **It is less strict:** the rise, a step back and a late hold are tested only in the simulator. Two new tests refuse an older hold, node and command |
+| `saving proofs::…after_an_upgrade` and `…deleted_before_an_upgrade_ends` | **They are gone, and their code is not.** They ran a night at level 11 first, and no stored cluster has a saved result that was deleted |
+| `order commands::a_task_that_a_repeat_has_replaced…` | It runs at the one level that is left |

@@ -1,0 +1,28 @@
+# Where CI's time goes
+
+CI took 38 to 47 minutes, in four phases one after another, and its cluster tests ran 16 at a time.
+
+## A lock that all servers share
+
+More tests at once made the suite no faster. Each small server divided its program into about 16,000 mappings as it started, to keep unused pages from becoming resident.
+Each split, and each unmapping at the exit, takes the lock of the program's file, which all servers on the host share.
+
+| Option | Result |
+|---|---|
+| An environment variable with which tests skip the division | It worked, in an earlier try whose code was not kept. But most tests then ran a server that users never get |
+| Divide when the process first passes its allowance | The whole program and an idle heap already pass it, so nothing is saved |
+| **Divide once the arena and the heap use 24 MiB** | Chosen. Until then the untouched arena makes up for the whole program. A server with less than 64 MiB still divides at once |
+
+## The schedule
+
+No test's limit changed. `scripts/test` has four parts.
+
+| Part | Beside it | Why there |
+|---|---|---|
+| `logic` | The end of packaging and lint | These tests use every core, and wait for no clock |
+| `clusters` | Its second pass, without the library | Most wait. The fault and memory tests run flat out, so they go first, and at most 15 run at once |
+| `alone` | Nothing, and then the guests beside the two longest | Those two wait for the disk, which the guests leave alone |
+| `kernels` | Two guests for each kernel, where there was one | Each takes its tests one by one |
+
+KVM cannot be used where CI runs, so the guests stay emulated.
+The demo's test now runs alone. It has 60 s for two nights that run flat out, and missed that at a load of 260, where the other 1,400 tests that ran passed.
