@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use weir_core::{Copies, GenId, Incarnation, Progress, Seconds, Shape, Sum};
 use weir_data_logic::RestingCopies;
-use weir_data_logic::unsent::{HOLD_STEP, LONGEST_HOLD};
+use weir_data_logic::unsent::{AHEAD_BYTES, HOLD_STEP, LONGEST_HOLD};
 use weir_store::{Blob, Byte, Class, Full, Held, MAX_CALL_BYTES, Slice, Slices};
 
 use crate::files::{Decider, File, Files};
@@ -128,7 +128,7 @@ impl Writer {
 
     fn is_held_back(&self) -> bool {
         let file = &self.0.file;
-        file.files.host.node.unsent.is_over_limit()
+        file.files.host.node.unsent.bytes() >= AHEAD_BYTES
             && file.lock().decider.holds_back(&file.context())
     }
 

@@ -13,6 +13,8 @@ use weir_core::GenId;
 
 /// Their second copies may come in any order while together they take this fraction of the room.
 const UNORDERED_SHARE: u64 = 8;
+/// A series may have thousands of small files in line, which are too many to add up at each write.
+const COUNTED_LEADERS: usize = 64;
 
 #[derive(Default)]
 pub struct Closed {
@@ -26,6 +28,9 @@ struct Leader {
     /// How many of its copies are still to be made.
     copies: u8,
     waiting: Vec<GenId>,
+    unsent_bytes: u64,
+    /// Whether a node is taking its bytes.
+    is_moving: bool,
 }
 
 /// How much room a node has beside its closed files.
@@ -58,6 +63,20 @@ impl Closed {
     /// Has the later files of `series` wait for this one.
     pub fn lead(&self, series: u64, id: GenId) {
         self.leaders.lock().entry((series, id.serial)).or_default().copies += 1;
+    }
+
+    pub fn report(&self, series: u64, id: GenId, unsent_bytes: u64, is_moving: bool) {
+        if let Some(leader) = self.leaders.lock().get_mut(&(series, id.serial)) {
+            (leader.unsent_bytes, leader.is_moving) = (unsent_bytes, is_moving);
+        }
+    }
+
+    /// What must be sent before `id` has its turn. `None` unless the first in line is being sent.
+    pub fn bytes_ahead(&self, series: u64, id: GenId) -> Option<u64> {
+        let leaders = self.leaders.lock();
+        let ahead = leaders.range((series, 0)..(series, id.serial)).map(|(_, leader)| leader);
+        ahead.clone().next().filter(|first| first.is_moving)?;
+        Some(ahead.take(COUNTED_LEADERS).map(|leader| leader.unsent_bytes).sum())
     }
 
     /// Undoes [`lead`](Self::lead), and returns the files that were waiting.

@@ -11,8 +11,13 @@ use std::time::Duration;
 pub const LONGEST_HOLD: Duration = Duration::from_millis(50);
 /// How often a write that is held back asks again.
 pub const HOLD_STEP: Duration = Duration::from_millis(1);
+/// A writer that is less far ahead than this is never held back.
+pub const AHEAD_BYTES: u64 = 36 << 20;
 /// The limit is this fraction of the node's memory.
 const MEMORY_SHARE: u64 = 8;
+/// Or this fraction of the room that the writer has left, if that is less. Once its closed files are
+/// more than that room, a `close` waits for all that is unsent before it.
+const ROOM_SHARE: u64 = 4;
 
 pub struct Unsent {
     total_bytes: Arc<AtomicU64>,
@@ -34,8 +39,8 @@ impl Unsent {
         self.total_bytes.load(Relaxed)
     }
 
-    pub fn is_over_limit(&self) -> bool {
-        self.bytes() > self.limit_bytes
+    pub(crate) fn is_over_limit(&self, room_bytes: u64) -> bool {
+        self.bytes() > self.limit_bytes.min(room_bytes / ROOM_SHARE)
     }
 
     /// Makes `part` count for `bytes`.

@@ -574,3 +574,33 @@ fn a_writer_is_not_kept_to_the_pace_of_a_second_that_is_slower_than_its_peers() 
         },
     );
 }
+
+#[test]
+fn writers_that_outrun_their_network_until_their_node_is_nearly_full_meet_no_long_close() {
+    let mut hardware = [Hardware { memory_bytes: 16 << 30, ..ROOMY }; 5];
+    hardware[0] = Hardware { bytes_per_s: 900 * MIB, ..ROOMY };
+    run_stage(false, hardware, async |stage| {
+        let room = stage.sim.with(|world| world.plane(world.pid(NodeId(0))?)).unwrap().room();
+        let files = room.writers_share(0) / (4 * 143 * MIB);
+        let longest = Rc::new(Cell::new(Duration::ZERO));
+        for series in 0..4 {
+            let longest = longest.clone();
+            stage.start(0, async move |stage, server| {
+                for _ in 0..files {
+                    let id = stage.create(&server, STREAMED).await.id;
+                    server.set_series(id, series);
+                    for offset in (0..143).map(|mib| mib * MIB) {
+                        server.write_at(id, offset..offset + MIB).await.unwrap();
+                        stage.sim.sleep(ms(1)).await;
+                    }
+                    let closed_at = stage.sim.now();
+                    server.close(id, series).await.unwrap();
+                    longest.set(longest.get().max(stage.sim.now() - closed_at));
+                    stage.start(0, async move |_, server| server.commit(id).await.unwrap());
+                }
+            });
+        }
+        stage.join().await;
+        assert!(longest.get() < ms(250), "a close took {:?}", longest.get());
+    });
+}

@@ -158,8 +158,7 @@ impl<H: Host> File<H> {
 
     /// Whether the next write should [wait a little](crate::unsent) for the second copy.
     pub fn holds_back(&mut self, cx: &Context<H>) -> bool {
-        cx.node.unsent.is_over_limit()
-            && self.further_copies().fold(false, |holds, copy| holds | copy.holds_back(cx))
+        self.further_copies().fold(false, |holds, copy| holds | copy.holds_back(cx))
     }
 
     /// It needs no tending afterwards.

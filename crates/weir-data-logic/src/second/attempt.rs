@@ -8,6 +8,8 @@ use weir_core::Incarnation;
 use crate::copy_sender::{Check, Push};
 use crate::host::{Blob, Context, Host, Link, SILENT};
 use crate::message::Begin;
+use crate::room::Class;
+use crate::unsent::AHEAD_BYTES;
 use crate::watch::{Tick, Watch};
 
 /// A second whose link keeps breaking, with nothing confirmed in between, is given up.
@@ -124,11 +126,13 @@ impl<H: Host> Attempt<H> {
 
     /// Whether its writer should wait for it: it is far behind, and is taking bytes.
     pub fn holds_back(&mut self, cx: &Context<H>) -> bool {
-        let holds = self.unsent_bytes() >= FAR_BYTES + BACKLOG_BYTES
-            && !(self.is_stuck(None, 1, Duration::ZERO)
-                || cx.peer(self.node.node()).is_slow(cx.now));
+        let holds = self.unsent_bytes() >= AHEAD_BYTES && self.is_taking(cx);
         self.has_held |= holds;
         holds
+    }
+
+    pub fn is_taking(&self, cx: &Context<H>) -> bool {
+        !(self.is_stuck(None, 1, Duration::ZERO) || cx.peer(self.node.node()).is_slow(cx.now))
     }
 
     /// Starts to watch it now, and not at the next tick.
@@ -194,6 +198,14 @@ impl<H: Host> super::Second<H> {
     }
 
     pub fn holds_back(&mut self, cx: &Context<H>) -> bool {
-        !self.attempts.is_empty() && self.attempts.iter_mut().all(|it| it.holds_back(cx))
+        let room_bytes = cx.host.room().bytes_for(Class::Home { rank: self.rank });
+        if !cx.node.unsent.is_over_limit(room_bytes) {
+            false
+        } else if self.attempts.is_empty() {
+            let queued_bytes = self.series.and_then(|it| cx.node.closed.bytes_ahead(it, cx.id));
+            queued_bytes.is_some_and(|bytes| bytes + self.unsent_bytes() >= AHEAD_BYTES)
+        } else {
+            self.attempts.iter_mut().all(|it| it.holds_back(cx))
+        }
     }
 }

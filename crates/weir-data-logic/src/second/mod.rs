@@ -525,6 +525,10 @@ impl<H: Host> Second<H> {
         if lacks_room && self.closed_bytes.is_some() {
             self.lead(cx);
         }
+        if let Some((series, _)) = self.series.zip(self.leads_until) {
+            let is_moving = self.attempts.iter().any(|attempt| attempt.is_taking(cx));
+            cx.node.closed.report(series, cx.id, self.unsent_bytes(), is_moving);
+        }
         if lacks_room && is_sealed && choice::is_any_full(cx, self.need()) {
             cx.node.peers.lock().second_refused_at = Some(cx.now);
         }

@@ -143,12 +143,14 @@ impl Server {
         told
     }
 
+    pub fn set_series(&self, id: GenId, series: u64) {
+        self.update(id, |file, _| file.set_series(series));
+    }
+
     /// As a task's `close`, after [`set_series`](File::set_series).
     pub async fn close(&self, id: GenId, series: u64) -> Result<(), WriteError> {
-        let may_go = self.update(id, |file, cx| {
-            file.set_series(series);
-            file.may_go_unawaited(cx)
-        });
+        self.set_series(id, series);
+        let may_go = self.update(id, |file, cx| file.may_go_unawaited(cx));
         if may_go { Ok(()) } else { self.sync(id).await.map(drop) }
     }
 
