@@ -54,7 +54,11 @@ impl Edge {
         let has_readers = read.for_cache && !older_handles::beside_mapping(&handle).is_empty();
         // A write that fills a gap may have to drop the page that a cached read has locked.
         let has_gap = !read.for_cache && handle.file.has_gap_for(tid);
-        let is_plain = suspicion.is_none() && mappings.is_empty() && !has_readers && !has_gap;
+        let is_sampled = read.is_ahead()
+            && !handle.may_write
+            && handle.opener.task.totals.note_read_ahead(read.len as u64);
+        let is_plain =
+            suspicion.is_none() && mappings.is_empty() && !(has_readers || has_gap || is_sampled);
         if is_plain && let Some(reader) = handle.direct_reader(&self.fs, read) {
             let fs = self.fs.clone();
             let caller = (request.request_id().0, tid);
@@ -74,6 +78,9 @@ impl Edge {
         serve!(self, request, |mut call| {
             let at = read.offset..read.offset + read.len as u64;
             let mut judged = judge(&call, &handle, suspicion).await;
+            if is_sampled && let Some(bytes) = Box::pin(syscall::read_count(tid)).await {
+                handle.opener.task.totals.note_read_call(bytes);
+            }
             if has_gap {
                 let (path, filled) = (handle.file.named.path(), handle.file.until_filled(tid));
                 let filled = call.wait(&path, Awaited::Room, filled).await;

@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// Reads of about this size cost the same with and without the page cache, the first time.
 const BULK_BYTES: u64 = 96 << 10;
+/// A step that has been put on the page cache has a call looked at once in this much.
+const SAMPLE_BYTES: u64 = 4 << 20;
 
 #[derive(Default)]
 pub(crate) struct Totals {
@@ -12,6 +14,7 @@ pub(crate) struct Totals {
     pub bytes_read: AtomicU64,
     /// A moving average of what its programs' own reads ask for. 0 before the first.
     read_call_bytes: AtomicU64,
+    read_ahead_bytes: AtomicU64,
 }
 
 impl Totals {
@@ -22,6 +25,14 @@ impl Totals {
             average => average,
         };
         self.read_call_bytes.store(average - average / 64 + bytes.div_ceil(64), Relaxed);
+    }
+
+    /// Counts the kernel's read-ahead, whose size says nothing of the program's call. True if that call
+    /// is to be looked at, since nothing else would show that the step's reads have become large.
+    pub fn note_read_ahead(&self, bytes: u64) -> bool {
+        !self.reads_in_bulk()
+            && self.read_ahead_bytes.fetch_add(bytes, Relaxed) % SAMPLE_BYTES + bytes
+                >= SAMPLE_BYTES
     }
 
     /// True until the step has shown otherwise.

@@ -62,3 +62,22 @@ fn closing_a_small_file_frees_its_record_lock() {
     reader.send_line("");
     reader.succeeds();
 }
+
+/// Before Linux 6.6, every committed file goes through the page cache.
+#[test]
+fn a_step_whose_reads_have_become_large_leaves_the_page_cache_again() {
+    let cluster = start();
+    cluster.task(0, "w", "for n in 1 2 3 4; do head -c 40M /dev/zero > $n.whole; done").succeeds();
+    let code = r#"
+        import ctypes
+        def is_cached(name, size, calls):
+            fd, found = os.open(name, os.O_RDONLY), ctypes.create_string_buffer(1)
+            for n in range(calls): assert len(os.pread(fd, size, n * size)) == size
+            page = ctypes.c_char.from_buffer(mmap.mmap(fd, 4096, access=mmap.ACCESS_COPY))
+            assert ctypes.CDLL(None).mincore(ctypes.byref(page), ctypes.c_size_t(4096), found) == 0
+            return found.raw[0] & 1
+        first = is_cached("1.whole", 4096, 200)
+        print(is_cached("2.whole", 4096, 10000), is_cached("3.whole", 1 << 20, 40))
+        print(is_cached("4.whole", 1 << 20, 1) == first)"#;
+    assert_eq!(cluster.task(0, "r", &python(code)).succeeds(), "1 1\nTrue\n");
+}
