@@ -167,6 +167,16 @@ impl Reading {
         self.0.file.wait(|file| file.is_gathered().then_some(())).await;
     }
 
+    /// Waits until a growing file has filled what was to be gathered as a cache. False once it has
+    /// stopped growing.
+    pub async fn filled(&self) -> bool {
+        let known = self.0.file.wait(|file| match file.fate() {
+            Some(_) => Some(false),
+            None => file.is_filled().then_some(true),
+        });
+        known.await
+    }
+
     /// How much is on this node from the start on, whether or not it may be read yet.
     pub fn cached_bytes(&self) -> u64 {
         self.0.file.look(|file| file.local_bytes())

@@ -25,6 +25,8 @@ pub struct Serve<H: Host> {
     pub route: Route,
     /// The fetcher is to be told when this many bytes are final.
     pub notifies_at: Option<u64>,
+    /// The fetcher gathers, and was told that the second copy brings it everything.
+    pub awaits_push: bool,
     /// Set while it sends bytes that are not final, to whether none has been rewritten yet.
     early: Option<bool>,
     /// Set until the fetcher has been told that it is open, to whether a push brings it everything.
@@ -79,6 +81,7 @@ impl<H: Host> Serve<H> {
             flow: Flow::new(cx, link),
             route,
             notifies_at: None,
+            awaits_push: false,
             early: is_early.then_some(true),
             unanswered: Some(pushed),
         }

@@ -46,7 +46,7 @@ pub struct Parts {
     pub(crate) data: Data,
     pub(crate) store: Store,
     pub(crate) saves: Saves,
-    pub(crate) gathering: crate::gather::Room,
+    pub(crate) gathering: crate::gather::Gathering,
     pub(crate) overflow: crate::overflow::Overflowing,
     /// A file has started to grow.
     pub(crate) created: Notify,
@@ -136,7 +136,7 @@ impl Node {
             standby_links: standby.links.clone(),
             shell, links, log, bookmarks, data, store, saves, created, repairs_from, tasks, net, cluster,
             spec, data_dir, overflow: Default::default(),
-            gathering: crate::gather::Room::new(memory_bytes),
+            gathering: crate::gather::Gathering::new(memory_bytes),
         }));
 
         let served = node.clone();

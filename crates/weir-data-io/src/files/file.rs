@@ -365,7 +365,7 @@ impl Receiver for File {
             return self.tend(state, cx);
         }
         state.decider.landed(&mut cx, head.purpose, head.range());
-        let is_gathered = state.decider.is_gathered();
+        let is_gathered = state.decider.is_gathered() || state.decider.is_filled();
         self.perform(state, cx, None).finish(&self);
         if is_gathered {
             self.changed.notify_waiters();

@@ -146,3 +146,38 @@ async fn a_gathered_file_arrives_while_it_grows_and_never_shows_old_bytes() {
         assert_eq!(received, 1 + usize::from(is_rewritten));
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_gatherer_that_loses_the_second_copy_fills_a_cache_while_the_file_grows() {
+    let (rig, bytes) = (Rig::with(&[(128, 1024); 3], false).await, noise(40 * MIB));
+    let writing = rig.create(0, PLAIN);
+    let all = Gather { offered_bytes: Some(u64::MAX), ..Gather::first(u64::MAX) };
+    let gathering = rig[1].data.gather(writing.id(), PLAIN, Source::Growing, all);
+    gathering.ready().await;
+    rig[0].tap.freeze(true);
+    pour(&writing, 0, &bytes).await;
+    until(|| writing.seconds()[0] == Some(rig[2].me)).await;
+    rig[0].tap.freeze(false);
+    until(|| gathering.cached_bytes() == bytes.len() as u64).await;
+    assert_eq!(rig.commit(&writing).await, 2);
+    verify(&rig.open(1, writing.id()), 0, &bytes).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn gathered_bytes_that_a_writer_has_pushed_out_come_again() {
+    let (rig, bytes) = (Rig::with(&[(128, 0), (128, 0), (32, 0)], false).await, noise(16 * MIB));
+    rig.book.lock().members.pop();
+    let writing = rig.create(0, PLAIN);
+    let gather = |bytes| rig[2].data.gather(writing.id(), PLAIN, Source::Growing, bytes);
+    let first = gather(Gather::first(15 * MIB as u64));
+    pour(&writing, 0, &bytes).await;
+    assert!(soon(first.filled()).await);
+    let ballast = rig.create(2, PLAIN);
+    rig[2].data.discard(ballast.id());
+    pour(&ballast, 0, &noise(20 * MIB)).await;
+    assert!(first.cached_bytes() < 15 * MIB as u64);
+    drop(ballast);
+    until(|| rig[2].store.usage().kept_memory_bytes < MIB as u64).await;
+    let rest = gather(Gather::first(16 * MIB as u64));
+    until(|| rest.cached_bytes() == bytes.len() as u64).await;
+}

@@ -4,6 +4,7 @@ mod cache;
 mod pins;
 mod search;
 mod stripes;
+mod sweep;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use self::cache::Cache;
 use self::pins::Pins;
 use self::search::{Fault, Next, Search};
 use self::stripes::{MOST_LINKS, Stripes};
+use self::sweep::Sweep;
 use crate::error::ReadError;
 use crate::host::{Context, Host, Link, SILENT, Timer};
 use crate::message::{Message, Offer, Open, Purpose, Route, ToFetcher, ToServer};
@@ -65,7 +67,7 @@ struct Upstream<H: Host> {
     /// A push is bringing the whole file.
     is_pushed: bool,
     /// What it has been asked for on behalf of those who gather.
-    gathered: Range<u64>,
+    sweep: Option<Box<Sweep>>,
     /// It will say when this many bytes are final.
     notifies_at: Option<u64>,
     watch: Watch,
@@ -161,16 +163,27 @@ impl<H: Host> Fetch<H> {
         }
     }
 
-    /// Asks each upstream for `range` once. What is then dropped or missed waits for a reader.
+    /// Asks for what the [`Sweep`] finds lacking of `range`.
     pub fn gather(&mut self, cx: &mut Context<H>, range: Range<u64>, is_committed: bool) {
         if let Some(upstream) = self.upstream.as_mut().filter(|it| it.is_open)
             && (is_committed || !upstream.is_pushed)
+            && !self.cache.is_stalled
         {
-            let asked = std::mem::replace(&mut upstream.gathered, range.clone());
-            let rest =
-                [range.start..asked.start.min(range.end), asked.end.max(range.start)..range.end];
-            rest.into_iter().filter(|it| !it.is_empty()).for_each(|it| self.want(cx, it));
+            let lacking = upstream.sweep.get_or_insert_default().advance(&self.cache, range);
+            lacking.into_iter().for_each(|range| self.want(cx, range));
         }
+    }
+
+    /// Whether all of `range` has been gathered, though some may have been dropped since.
+    pub fn has_gathered(&self, range: &Range<u64>) -> bool {
+        let sweep = self.upstream.as_ref().and_then(|upstream| upstream.sweep.as_ref());
+        sweep.is_some_and(|sweep| sweep.has_covered(range))
+            && !(self.cache.is_stalled || self.expects(range.end))
+    }
+
+    pub fn found_room(&mut self) {
+        self.cache.is_stalled = false;
+        self.upstream.iter_mut().flat_map(|it| &mut it.sweep).for_each(|sweep| sweep.rewind());
     }
 
     /// Whether any of the first `bytes` are on their way.
@@ -214,7 +227,7 @@ impl<H: Host> Fetch<H> {
             _ if !is_first => {}
             ToFetcher::Opened { pushed, early } => {
                 (upstream.is_open, upstream.is_pushed) = (true, pushed);
-                (upstream.gathered, upstream.notifies_at) = (0..0, None);
+                (upstream.sweep, upstream.notifies_at) = (None, None);
                 self.cache.drop_early(cx);
                 self.cache.early = early;
                 if pushed {
@@ -229,7 +242,7 @@ impl<H: Host> Fetch<H> {
             ToFetcher::Final { early, .. } if self.cache.early != Some(early) => {}
             ToFetcher::Final { intact: true, .. } => self.cache.early = None,
             ToFetcher::Final { intact: false, .. } => {
-                upstream.gathered = 0..0;
+                upstream.sweep = None;
                 self.cache.drop_early(cx);
             }
             ToFetcher::Redirect { relay, ticket } if upstream.route == Route::Any => {
@@ -270,7 +283,7 @@ impl<H: Host> Fetch<H> {
         };
         let open = Open { first, route, offer, gathers: needs.gathers };
         cx.send(&link, Message::ToServer(ToServer::Open(open)));
-        let (is_open, is_pushed, gathered, notifies_at, watch) = Default::default();
+        let (is_open, is_pushed, sweep, notifies_at, watch) = Default::default();
         self.upstream = Some(Upstream {
             links: Stripes::new(link),
             may_stripe: holder.is_some() && needs.holders.is_some() && !self.shuns_stripes,
@@ -278,7 +291,7 @@ impl<H: Host> Fetch<H> {
             holder,
             is_open,
             is_pushed,
-            gathered,
+            sweep,
             notifies_at,
             watch,
         });

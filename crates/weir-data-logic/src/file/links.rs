@@ -122,6 +122,7 @@ impl<H: Host> File<H> {
             return Err(redirect);
         }
         let mut serve = Serve::new(cx, link, route, is_early, pushed);
+        serve.awaits_push = gathers && pushed;
         serve.flow.owed.add(if pushed { 0..0 } else { first });
         self.away.came_back(link.peer());
         self.serves.reserve_exact(1);
@@ -187,7 +188,7 @@ impl<H: Host> File<H> {
         match purpose {
             _ if !self.awaits_room(purpose, blob) => {}
             Purpose::Copy(_) => self.sources.holding.found_room(cx),
-            _ => self.sources.fetch.iter_mut().for_each(|fetch| fetch.cache.is_stalled = false),
+            _ => self.sources.fetch.iter_mut().for_each(|fetch| fetch.found_room()),
         }
     }
 

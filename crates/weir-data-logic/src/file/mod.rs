@@ -332,6 +332,16 @@ impl<H: Host> File<H> {
         }
     }
 
+    /// A node that gathers a growing file, and has lost its second copy, asks again and fills a cache.
+    fn refuse_unpushed(&mut self, cx: &mut Context<H>) {
+        if self.is_growing() && self.serves.iter().any(|serve| serve.awaits_push) {
+            let seconds = Vec::from_iter(self.further_copies().flat_map(|copy| copy.nodes()));
+            self.refuse_serves(cx, false, |serve, _| {
+                serve.awaits_push && !seconds.contains(&serve.flow.link.peer())
+            });
+        }
+    }
+
     /// Brings every part in line with the others, and with the links and the members. It can be
     /// called at any time.
     pub fn tend(&mut self, cx: &mut Context<H>) {
@@ -346,6 +356,7 @@ impl<H: Host> File<H> {
             cx.emit(Effect::Repaired(outcome));
         }
         self.tend_writer(cx);
+        self.refuse_unpushed(cx);
         self.sendings.retain_mut(|sending| sending.tend(cx, &self.sources.holding));
         for serve in self.serves.extract_if(.., |serve| serve.flow.link.is_dead()) {
             self.away.left(cx, serve.flow.link.clone());

@@ -80,6 +80,11 @@ impl<H: Host> File<H> {
                     .any(|it| it.expects(bytes.min(self.gather.range().end))))
     }
 
+    /// Whether a cache has been sent all that is to be gathered, so that it could take more.
+    pub fn is_filled(&self) -> bool {
+        self.sources.fetch.as_ref().is_some_and(|fetch| fetch.has_gathered(&self.gather.range()))
+    }
+
     /// Gives the answer, or else the token of a later [`Effect::Answer`]. It needs tending
     /// afterwards only if it waits and its [`supply`](Self::supply) is not held.
     pub fn read(

@@ -6,41 +6,43 @@
 //! | Waits for a directory, on the first node of its step to do so | All its files, while they grow |
 //! | Listed a ruled directory, and opened some of its files | More of them, the more it has opened |
 //!
-//! `watch` finds those files in this node's views, `plan` says which is next, and `room` is what all
-//! of a node's tasks share.
+//! `watch` finds those files in this node's views, `plan` says which is next, `asking` asks for it, and
+//! `room` is what all of a node's tasks share.
 
+mod asking;
 mod plan;
 mod room;
 mod watch;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use weir_core::{DirId, GenId, LockSpan, Name};
 use weir_data_io::Gather;
 use weir_rules::Pattern;
 
-use self::plan::{Extent, Hold, Plan};
-pub(crate) use self::room::Room;
+use self::plan::Plan;
+use self::room::{Claim, Room};
 use self::watch::{Wanted, Watch};
 use crate::{Node, NodeLock, Reader};
 
-/// A task has at most this much of committed files on the way, so that they come in order.
-const IN_FLIGHT_KIB: usize = 64 << 10;
-/// A large file counts as only this much of it, so that several holders send at once.
-const FILE_IN_FLIGHT_KIB: u32 = 8 << 10;
-/// A file that has not come by then no longer holds up the next.
-const ARRIVAL_LIMIT: Duration = Duration::from_secs(10);
 /// Closing a handle sends a message, which would slow a task in its run through small files.
 const CLOSE_AFTER: Duration = Duration::from_secs(2);
 /// A larger one is closed at once, since its copies stay in memory, and are spilled, while it is open.
 const SMALL_BYTES: u64 = 1 << 20;
 /// A task that has opened this many of a directory's files is expected to open more.
 const OPENS_BEFORE_GUESSING: usize = 3;
+
+/// What all of a node's tasks share.
+pub(crate) struct Gathering {
+    room: Room,
+    /// Those that have said what they will read.
+    declared: Mutex<Vec<Weak<Shared>>>,
+}
 
 /// What one task is expected to read. Dropping it does not [stop](Self::stop) it.
 #[derive(Clone)]
@@ -58,8 +60,9 @@ struct Shared {
 #[derive(Default)]
 struct State {
     plan: Plan,
-    /// The handles of files that the task has opened since.
-    spent: Vec<Reader>,
+    /// The handles of small files that the task has opened since, and the room of very large ones,
+    /// whose bytes it has yet to read.
+    spent: Vec<(Option<Reader>, Option<Claim>)>,
     is_asking: bool,
     has_declared: bool,
     guess: Option<Guess>,
@@ -73,7 +76,29 @@ struct Guess {
     given_up: CancellationToken,
 }
 
+impl Gathering {
+    pub fn new(memory_bytes: u64) -> Self {
+        Self { room: Room::new(memory_bytes), declared: Mutex::default() }
+    }
+}
+
 impl Node {
+    /// A step whose task here has named more than the node can have in memory for it, and one such file.
+    pub fn unfit_reads(&self) -> Option<(Arc<str>, Name)> {
+        let declared = self.0.gathering.declared.lock().clone();
+        declared.iter().filter_map(Weak::upgrade).find_map(|task| {
+            let state = task.state.lock();
+            let unfit = state.plan.unfit().cloned();
+            let held = Vec::from_iter(state.plan.readers().map(|it| (it.0.clone(), it.1.clone())));
+            drop(state);
+            // Second copies take none of the room, but beyond this they go to disk.
+            let bytes: u64 = held.iter().map(|(_, reader)| reader.cached_bytes()).sum();
+            let last = held.into_iter().map(|it| it.0).max();
+            let spilled = last.filter(|_| bytes > self.net().settings().memory_bytes);
+            Some((task.step.clone(), unfit.or(spilled)?))
+        })
+    }
+
     /// For a task of `step`. It costs nothing until it is told of something.
     pub fn gatherer(&self, step: Arc<str>) -> Gatherer {
         let (state, changed, stopped) = Default::default();
@@ -107,10 +132,15 @@ impl Gatherer {
     /// The task says that it will read `range` of the files that match, or that are in directories that do.
     pub fn will_read(&self, pattern: Pattern, range: Range<u64>) {
         let mut state = self.0.state.lock();
-        state.has_declared = true;
+        let is_first = !std::mem::replace(&mut state.has_declared, true);
         state.guess.take().inspect(|guess| guess.given_up.cancel());
         state.plan.allow_all();
         drop(state);
+        if is_first {
+            let mut declared = self.0.node.0.gathering.declared.lock();
+            declared.retain(|task| task.strong_count() > 0);
+            declared.push(Arc::downgrade(&self.0));
+        }
         let wanted = Wanted::Matching(pattern.into(), Name::default());
         self.spawn(&self.0.stopped, Watch::new(self, DirId::ROOT, wanted, range).run());
     }
@@ -139,10 +169,15 @@ impl Gatherer {
     /// The task has opened a file in `dir`. Call it once that handle exists.
     pub fn opened(&self, dir: DirId, id: GenId) {
         let hold = self.0.state.lock().plan.opened(id);
-        let hold = hold.filter(|hold| hold.reader.safe_bytes() < SMALL_BYTES);
+        let spare_bytes = self.0.node.0.gathering.room.spare_bytes();
+        let hold = hold.and_then(|hold| {
+            let reader = Some(hold.reader).filter(|reader| reader.safe_bytes() < SMALL_BYTES);
+            let room = hold.room.filter(|room| room.bytes > spare_bytes);
+            (reader.is_some() || room.is_some()).then_some((reader, room))
+        });
         let mut state = self.0.state.lock();
         let is_first_spent = state.spent.is_empty();
-        let hold = hold.map(|hold| state.spent.push(hold.reader));
+        let hold = hold.map(|hold| state.spent.push(hold));
         let has_more = state.plan.next().is_some();
         let due = state.guess.as_mut().filter(|guess| guess.dir == dir).and_then(|guess| {
             let opened = guess.opened.as_mut()?;
@@ -211,53 +246,5 @@ impl Gatherer {
     fn spawn(&self, until: &CancellationToken, work: impl Future<Output = ()> + Send + 'static) {
         let work = until.clone().run_until_cancelled_owned(work);
         self.0.node.spawn(async move { work.await.unwrap_or_default() });
-    }
-
-    /// Has the plan's committed files asked for, from now until the task ends.
-    fn keep_asking(&self) {
-        if std::mem::replace(&mut self.0.state.lock().is_asking, true) {
-            self.0.changed.notify_one();
-        } else {
-            self.spawn(&self.0.stopped, self.clone().ask_in_turn());
-        }
-    }
-
-    fn ask(&self, id: GenId, extent: Extent, room: Option<OwnedSemaphorePermit>) -> Option<Reader> {
-        let ask = self.0.state.lock().plan.ask(id, extent)?;
-        let (node, shape) = (&self.0.node, ask.generation.shape);
-        // As a second copy it crosses the network once. A guess takes it only if it fits in memory,
-        // and leaves that of a streamed file to those who follow it.
-        let expected_bytes = shape.declared_bytes.unwrap_or(node.0.gathering.expected_bytes());
-        let has_declared = self.0.state.lock().has_declared;
-        let offered_bytes = match has_declared {
-            true => (ask.range == Self::WHOLE).then_some(u64::MAX),
-            false => (!shape.streamed && expected_bytes <= ask.bytes).then_some(ask.bytes),
-        };
-        let gather = Gather { from: ask.range.start, bytes: ask.bytes, offered_bytes };
-        let reader = node.gather(ask.dir, &ask.generation, gather).ok()?;
-        let unwanted = self.0.state.lock().plan.hold(id, Hold { reader: reader.clone(), room });
-        drop(unwanted);
-        Some(reader)
-    }
-
-    async fn ask_in_turn(self) {
-        let Shared { node, state, changed, stopped, .. } = &*self.0;
-        let in_flight = Arc::new(Semaphore::new(IN_FLIGHT_KIB));
-        loop {
-            let Some(next) = state.lock().plan.next() else {
-                changed.notified().await;
-                continue;
-            };
-            let more_kib = room::kib(next.more_bytes);
-            let turn = in_flight.clone().acquire_many_owned(more_kib.min(FILE_IN_FLIGHT_KIB));
-            let (Ok(turn), Some(room)) = (turn.await, node.0.gathering.take(more_kib).await) else {
-                return;
-            };
-            let Some(reader) = self.ask(next.id, Extent::Queued, Some(room)) else { continue };
-            self.spawn(stopped, async move {
-                let _ = tokio::time::timeout(ARRIVAL_LIMIT, reader.gathered()).await;
-                drop(turn);
-            });
-        }
     }
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use tokio::sync::OwnedSemaphorePermit;
 use weir_core::{DirId, GenId, Generation, Name};
 
+use super::room::Claim;
 use crate::Reader;
 
 /// A file's place in the order of reading: its directory's turn, then its name.
@@ -15,7 +15,7 @@ pub(super) type Place = (u64, Name);
 /// Keeps a file's bytes here, and counts them against the node's room.
 pub(super) struct Hold {
     pub reader: Reader,
-    pub room: Option<OwnedSemaphorePermit>,
+    pub room: Option<Claim>,
 }
 
 /// Holds are handed back and not dropped, since a plan is used under a lock.
@@ -41,6 +41,10 @@ struct File {
     asked_bytes: u64,
     wanted_bytes: u64,
     hold: Option<Hold>,
+    /// The task is known to want this very file.
+    is_named: bool,
+    /// Less of it has been asked for than there is, for want of room.
+    lacks_room: bool,
     /// How many watches have added it.
     watches: u32,
 }
@@ -48,13 +52,22 @@ struct File {
 pub(super) enum Extent {
     /// This much of a file that is still growing.
     WhileGrowing(u64),
-    /// All that is wanted of one in the queue.
-    Queued,
+    /// This much of one in the queue, which it then leaves.
+    Queued(u64),
 }
 
 pub(super) struct Next {
     pub id: GenId,
-    pub more_bytes: u64,
+    pub asked_bytes: u64,
+    pub wanted_bytes: u64,
+}
+
+/// A growing file of which more is wanted.
+pub(super) struct Growth {
+    pub asked_bytes: u64,
+    pub most_bytes: u64,
+    /// It is to leave room for files that will be read sooner.
+    pub yields: bool,
 }
 
 pub(super) struct Ask {
@@ -62,6 +75,7 @@ pub(super) struct Ask {
     pub generation: Generation,
     pub range: Range<u64>,
     pub bytes: u64,
+    pub is_named: bool,
 }
 
 impl Plan {
@@ -93,29 +107,41 @@ impl Plan {
         Some(&self.files.get(&id)?.hold.as_ref()?.reader)
     }
 
-    pub fn add(&mut self, place: Place, dir: DirId, generation: Generation, range: Range<u64>) {
-        let (id, (asked_bytes, wanted_bytes, hold, watches)) = (generation.id, Default::default());
+    pub fn add(
+        &mut self,
+        place: Place,
+        dir: DirId,
+        generation: Generation,
+        range: Range<u64>,
+        is_named: bool,
+    ) {
         let Range { start, end } = range;
-        let file = File { place, dir, generation, range, asked_bytes, wanted_bytes, hold, watches };
-        let file = self.files.entry(id).or_insert(file);
+        let file = self.files.entry(generation.id).or_insert(File {
+            place,
+            dir,
+            generation,
+            range,
+            asked_bytes: 0,
+            wanted_bytes: 0,
+            hold: None,
+            is_named,
+            lacks_room: false,
+            watches: 0,
+        });
         file.watches += 1;
+        file.is_named |= is_named;
         file.range = file.range.start.min(start)..file.range.end.max(end);
     }
 
-    /// Queues up to `most_bytes` of a file that has committed with `size`, if need be. Gives its
-    /// hold, and the bytes that it covers.
-    pub fn committed(
-        &mut self,
-        generation: Generation,
-        size: u64,
-        most_bytes: u64,
-    ) -> Option<(&mut Hold, u64)> {
+    /// Queues a file that has committed, if more is needed of the `size` that this node lacks. Gives
+    /// its hold, and the bytes that it covers.
+    pub fn committed(&mut self, generation: Generation, size: u64) -> Option<(&mut Hold, u64)> {
         let file = self.files.get_mut(&generation.id)?;
-        let wanted_bytes =
-            file.range.end.min(size).saturating_sub(file.range.start).min(most_bytes);
+        let wanted_bytes = file.range.end.min(size).saturating_sub(file.range.start);
         if wanted_bytes > file.asked_bytes {
             self.queue.insert(file.place.clone(), generation.id);
         }
+        file.lacks_room &= wanted_bytes > file.asked_bytes;
         (file.generation, file.wanted_bytes) = (generation, wanted_bytes);
         Some((file.hold.as_mut()?, file.asked_bytes.min(wanted_bytes)))
     }
@@ -132,14 +158,36 @@ impl Plan {
         });
         let (_, &id) = near.or(self.queue.first_key_value())?;
         let file = self.files.get(&id)?;
-        Some(Next { id, more_bytes: file.wanted_bytes - file.asked_bytes })
+        Some(Next { id, asked_bytes: file.asked_bytes, wanted_bytes: file.wanted_bytes })
+    }
+
+    pub fn growth(&self, id: GenId) -> Option<Growth> {
+        let file = self.files.get(&id).filter(|file| file.generation.state.sum().is_none())?;
+        let (asked_bytes, most_bytes) = (file.asked_bytes, file.range.end - file.range.start);
+        let yields = !(file.is_named && self.queue.is_empty());
+        (asked_bytes < most_bytes).then_some(Growth { asked_bytes, most_bytes, yields })
+    }
+
+    pub fn note_room(&mut self, id: GenId, has_room: bool) {
+        self.files.entry(id).and_modify(|file| file.lacks_room = !has_room);
+    }
+
+    /// The first file that there is no room for.
+    pub fn unfit(&self) -> Option<&Name> {
+        let unfit = self.files.values().filter(|file| file.lacks_room);
+        unfit.map(|file| &file.place).min().map(|place| &place.1)
+    }
+
+    /// The files that have been asked for.
+    pub fn readers(&self) -> impl Iterator<Item = (&Name, &Reader)> {
+        self.files.values().filter_map(|file| Some((&file.place.1, &file.hold.as_ref()?.reader)))
     }
 
     /// Notes that a file is being asked for. None if it has changed or been opened meanwhile.
     pub fn ask(&mut self, id: GenId, extent: Extent) -> Option<Ask> {
         let file = self.files.get_mut(&id)?;
         file.asked_bytes = match extent {
-            Extent::Queued => self.queue.remove(&file.place).map(|_| file.wanted_bytes)?,
+            Extent::Queued(bytes) => self.queue.remove(&file.place).map(|_| bytes)?,
             Extent::WhileGrowing(_) if self.is_wary || file.generation.state.sum().is_some() => {
                 return None;
             }
@@ -151,16 +199,14 @@ impl Plan {
             generation: file.generation.clone(),
             range: file.range.clone(),
             bytes: file.asked_bytes,
+            is_named: file.is_named,
         })
     }
 
     /// Keeps `hold` until the file is opened. Gives back the one that is not needed.
     pub fn hold(&mut self, id: GenId, mut hold: Hold) -> Option<Hold> {
         let Some(file) = self.files.get_mut(&id) else { return Some(hold) };
-        let earlier = file.hold.as_mut().and_then(|earlier| earlier.room.take());
-        if let (Some(room), Some(earlier)) = (&mut hold.room, earlier) {
-            room.merge(earlier);
-        }
+        hold.room = hold.room.or_else(|| file.hold.as_mut()?.room.take());
         file.hold.replace(hold)
     }
 

@@ -1,5 +1,6 @@
 //! Following one directory's view, and keeping a task's plan in step with its files.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,11 +10,10 @@ use futures_util::future::BoxFuture;
 use rustc_hash::FxHashMap;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
-use weir_core::{DirId, DirView, Entry, GenId, Generation, Kind, Name, State};
+use weir_core::{DirId, DirInfo, DirView, Entry, GenId, Generation, Kind, Name, State};
 use weir_rules::{DirCommit, Pattern};
 
 use super::Gatherer;
-use super::plan::Extent;
 
 /// How often a directory that has fired is checked for being done with.
 const CHECK_EVERY: Duration = Duration::from_secs(5);
@@ -29,6 +29,18 @@ pub(super) enum Wanted {
     AllBut(Vec<GenId>),
     /// What matches, in the directory of this path and below it.
     Matching(Arc<Pattern>, Name),
+}
+
+impl Wanted {
+    /// The only names in the directory that can matter, if those are known.
+    fn only_names(&self) -> Option<BTreeSet<Name>> {
+        match self {
+            Self::Matching(pattern, path) if !pattern.matches(path) => {
+                Some([pattern.only_name_in(path)?.as_slice().into()].into())
+            }
+            Self::Matching(..) | Self::AllBut(_) => None,
+        }
+    }
 }
 
 pub(super) struct Watch {
@@ -79,27 +91,45 @@ impl Watch {
     async fn follow(mut self) {
         let node = self.gatherer.0.node.clone();
         let (mut changes, mut names) = (node.changed_names(self.dir), None::<Vec<Name>>);
-        let mut idle = (0, Instant::now());
+        let (only, mut idle) = (self.wanted.only_names(), (0, Instant::now()));
         loop {
-            let view = node.look(self.dir, DirView::snapshot).await;
-            match names {
-                Some(names) => names.into_iter().for_each(|name| self.note(view.get(&name), name)),
-                None => {
-                    let known = self.seen.keys().chain(self.followed.keys());
-                    let gone = known.filter(|name| view.get(name).is_none()).cloned();
-                    gone.collect::<Vec<_>>().into_iter().for_each(|name| self.note(None, name));
-                    view.entries().for_each(|(name, entry)| self.note(Some(entry), name));
-                }
-            }
-            self.ask_for_growing(&view);
+            let info = match &only {
+                Some(only) => self.note_only(only, names).await,
+                None => self.note_any(&node.look(self.dir, DirView::snapshot).await, names),
+            };
+            self.ask_for_growing(&info);
             self.gatherer.keep_asking();
-            if !view.info().exists || self.is_done(view.info().fired, &mut idle) {
+            if !info.exists || self.is_done(info.fired, &mut idle) {
                 return;
             }
-            drop(view);
             let rest = if self.unasked.is_empty() { CHECK_EVERY } else { SETTLE };
             names = timeout(rest, changes.next()).await.unwrap_or(Some(Vec::new()));
         }
+    }
+
+    /// Looks at no other names, so that this node need not hear of them. `changed` is None if any may have.
+    async fn note_only(&mut self, only: &BTreeSet<Name>, changed: Option<Vec<Name>>) -> DirInfo {
+        let mut names = changed.unwrap_or_else(|| only.iter().cloned().collect());
+        names.retain(|name| only.contains(name));
+        let read = |view: &DirView| {
+            (view.info().clone(), Vec::from_iter(names.iter().map(|name| view.get(name))))
+        };
+        let (info, entries) = self.gatherer.0.node.look(self.dir, read).await;
+        entries.into_iter().zip(names).for_each(|(entry, name)| self.note(entry, name));
+        info
+    }
+
+    fn note_any(&mut self, view: &DirView, changed: Option<Vec<Name>>) -> DirInfo {
+        match changed {
+            Some(names) => names.into_iter().for_each(|name| self.note(view.get(&name), name)),
+            None => {
+                let known = self.seen.keys().chain(self.followed.keys());
+                let gone = known.filter(|name| view.get(name).is_none()).cloned();
+                gone.collect::<Vec<_>>().into_iter().for_each(|name| self.note(None, name));
+                view.entries().for_each(|(name, entry)| self.note(Some(entry), name));
+            }
+        }
+        view.info().clone()
     }
 
     /// `idle` is the task's count of opens, and since when it has stood there.
@@ -115,14 +145,14 @@ impl Watch {
         has_fired && (idle.1.elapsed() > patience || self.seen.values().all(|it| !plan.has(it.id)))
     }
 
-    /// Files that grow together share the room. Those that the directory's rule counts are asked for
+    /// Files that grow together start with equal shares. Those that the directory's rule counts are asked for
     /// at once. How many others there will be is known only when no more come. A task that has named
     /// some files shares the room among those alone, and asks before their second copies are placed.
-    fn ask_for_growing(&mut self, view: &DirView) {
+    fn ask_for_growing(&mut self, info: &DirInfo) {
         if self.unasked.is_empty() {
             return;
         }
-        let (node, info) = (&self.gatherer.0.node, view.info());
+        let node = &self.gatherer.0.node;
         let pipeline = node.pipeline();
         let counted = pipeline.dir_rule(&info.path).and_then(|rule| match rule.commit {
             DirCommit::Files { count, .. } => Some((rule, info.expected_files.unwrap_or(count))),
@@ -137,12 +167,13 @@ impl Watch {
             files = files.max(self.seen.values().filter(|seen| !seen.is_committed).count() as u64);
         }
         let cache_bytes = node.0.data.cache_room_bytes();
-        let share_bytes = node.0.gathering.share_bytes(files, cache_bytes);
+        let share_bytes = node.0.gathering.room.share_bytes(files, cache_bytes);
         let is_due =
             |name: &Name| has_settled || counted.is_some_and(|(rule, _)| rule.counts(name));
         for (_, id) in self.unasked.extract_if(.., |(name, _)| is_due(name)) {
-            if share_bytes >= LEAST_SHARE_BYTES {
-                self.gatherer.ask(id, Extent::WhileGrowing(share_bytes), None);
+            // A file that is known to be wanted may come as a second copy, or find room later.
+            if share_bytes >= LEAST_SHARE_BYTES || is_slice {
+                self.gatherer.keep_up(id, share_bytes.max(LEAST_SHARE_BYTES));
             }
         }
     }
@@ -190,7 +221,7 @@ impl Watch {
 
     fn add(&mut self, name: Name, generation: &Generation) {
         let (node, id) = (&self.gatherer.0.node, generation.id);
-        let Some(place) = node.0.gathering.try_remember() else { return };
+        let Some(place) = node.0.gathering.room.try_remember() else { return };
         self.seen.insert(name.clone(), GatheredFile { id, is_committed: false, _place: place });
         if generation.state == State::Growing && self.unasked.len() < self.seen.len() {
             self.unasked.push((name.clone(), id));
@@ -201,17 +232,18 @@ impl Watch {
             self.dir,
             generation.clone(),
             self.range.clone(),
+            !matches!(self.wanted, Wanted::AllBut(_)),
         );
     }
 
     fn committed(&mut self, generation: Generation, bytes: u64) {
         self.largest_bytes = self.largest_bytes.max(bytes);
-        self.gatherer.0.node.0.gathering.expect(self.largest_bytes);
+        self.gatherer.0.node.0.gathering.room.expect(self.largest_bytes);
         let (node, mut state) = (&self.gatherer.0.node, self.gatherer.0.state.lock());
         let is_here = node.incarnation().is_some_and(|me| generation.holders.contains(&me));
-        let most_bytes = if is_here { 0 } else { node.0.gathering.most_bytes() };
-        if let Some((hold, bytes)) = state.plan.committed(generation, bytes, most_bytes) {
-            hold.room = node.0.gathering.try_take(bytes);
+        let (id, lacking_bytes) = (generation.id, if is_here { 0 } else { bytes });
+        if let Some((hold, bytes)) = state.plan.committed(generation, lacking_bytes) {
+            hold.room = Some(node.0.gathering.room.settle(id, bytes));
         }
     }
 
@@ -220,7 +252,7 @@ impl Watch {
         let path = path.join(name);
         if (pattern.matches(&path) || pattern.can_match_below(&path))
             && self.followed.get(name) != Some(&child)
-            && let Some(place) = self.gatherer.0.node.0.gathering.try_remember()
+            && let Some(place) = self.gatherer.0.node.0.gathering.room.try_remember()
         {
             self.followed.insert(name.clone(), child);
             let watch = Watch::new(

@@ -116,7 +116,7 @@ impl Pattern {
     }
 
     /// The one name in `dir` that it can match, or match below, if it spells that out.
-    pub(crate) fn only_name_in(&self, dir: &[u8]) -> Option<Vec<u8>> {
+    pub fn only_name_in(&self, dir: &[u8]) -> Option<Vec<u8>> {
         self.0.automaton.only_way_on(dir, true)
     }
 

@@ -167,6 +167,8 @@ pub struct Vitals {
     /// How many copies here are not yet as safe as the catalog takes them to be: repaired and not on
     /// disk, or the best of a failed file and not on another node.
     pub unsettled_copies: u64,
+    /// A step whose task here has named more than fits, and the name of one such file.
+    pub unfit_reads: Option<(String, Name)>,
     /// A sentence on why it cannot use the overflow.
     pub overflow_trouble: Option<String>,
     /// The median time of its last syncs of the catalog's log.

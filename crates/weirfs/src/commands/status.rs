@@ -150,10 +150,24 @@ pub fn problems(survey: &Survey) -> Vec<String> {
     problems.extend(
         of_disks.take(10).map(|(name, problem)| format!("{name}: {}", text::printable(problem))),
     );
+    problems.extend(unfit_reads(survey));
     problems.extend(survey.unusable.problems());
     problems.extend(survey.overflow_troubles());
     problems.extend(survey.stalls());
     problems
+}
+
+fn unfit_reads(survey: &Survey) -> Option<String> {
+    let unfit = survey.answering().filter_map(|it| Some((&*it.0.name, it.1.unfit_reads.as_ref()?)));
+    let (nodes, reads): (Vec<_>, Vec<_>) = unfit.unzip();
+    let (step, name) = reads.first()?;
+    Some(format!(
+        "{}: what step {} will read does not fit in memory, so files such as {} will be slow to \
+         read; give these nodes more memory, or each task fewer files",
+        text::some_of(nodes),
+        text::safe(step),
+        text::safe(&**name)
+    ))
 }
 
 fn catalog_problems(overview: &Overview) -> Vec<String> {

@@ -93,6 +93,7 @@ impl Server {
             log_sync: self.node.log_sync_time(),
             replaced_as_slow: self.node.replaced_as_slow(),
             cut_links: self.node.cut_links(),
+            unfit_reads: self.node.unfit_reads().map(|(step, name)| (step.to_string(), name)),
             overflow_trouble: self.node.overflow_trouble(),
             floors,
         }

@@ -217,3 +217,73 @@ fn a_task_is_sent_only_the_bytes_that_it_names_and_can_still_read_the_others() {
         assert!(cluster.weir(&[&run[..], &[bad, "true"]].concat()).fails().contains("START..END"));
     }
 }
+
+const MB: u64 = 1000 * KB;
+
+/// Neighbours are taken to share a rack, so what the first node writes reaches the second only as a cache.
+fn start_in_racks(memory: &str) -> Cluster {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_weir"), PIPELINE);
+    builder.nodes(7).memory(memory).spill("1GiB").start()
+}
+
+/// Writes files of these sizes in MB side by side, and holds them open until it gets a line.
+fn grow_uneven(cluster: &Cluster, set: &str, sizes: &str) -> Running {
+    let code = format!(
+        r#"
+        os.makedirs("sets/{set}", exist_ok=True)
+        files = {{open(f"sets/{set}/{{n:03}}", "wb", 0): (n, mb) for n, mb in enumerate({sizes})}}
+        for part in range(20):
+            for file, (n, mb) in files.items(): file.write(bytes([n]) * (mb * 50_000))
+        print("written"); input()
+        for file in files: file.close()
+        for name in "ab": open(f"sets/{set}/{{name}}.dat", "w").close()"#
+    );
+    let mut writer = cluster.task(0, "w", &python(&code));
+    writer.wait_for_output("written");
+    writer
+}
+
+/// A task on the second node that names the first four files of a set, and reads them when sent a line.
+fn name_four(cluster: &Cluster, set: &str, sizes: &str) -> Running {
+    let read = read_set(set, ":4", &format!("bytes([n]) * ({sizes}[n] * 1_000_000)"));
+    let mut run = cluster.weir_command(Some(1));
+    run.args(["run", "--step", "r", "--node", "n2"]);
+    (0..4).for_each(|n| _ = run.arg(format!("--will-read=sets/{set}/00{n}")));
+    run.args(["--", "bash", "-ec", &format!("cd $WEIR_MOUNT; read -r; {read}")]);
+    cluster.spawn(run)
+}
+
+#[test]
+fn a_large_file_takes_the_room_that_small_ones_leave() {
+    // The node gathers in 117 MB.
+    let (cluster, sizes) = (start_in_racks("256MiB"), "[1, 90, 1, 1, 20]");
+    for (set, is_late) in [("a", false), ("b", true)] {
+        let before = received_bytes(&cluster, 1);
+        let reader = (!is_late).then(|| name_four(&cluster, set, sizes));
+        let mut writer = Some(grow_uneven(&cluster, set, sizes));
+        writer.take_if(|_| is_late).into_iter().for_each(finish);
+        let mut reader = reader.unwrap_or_else(|| name_four(&cluster, set, sizes));
+        wait_until("the four files", || received_bytes(&cluster, 1) >= before + 93 * MB);
+        assert!(!cluster.weir(&["status"]).succeeds().contains("does not fit"));
+        writer.into_iter().for_each(finish);
+        reader.send_line("");
+        assert_eq!(reader.succeeds(), "4\n");
+        assert!(received_bytes(&cluster, 1) < before + 100 * MB);
+    }
+}
+
+#[test]
+fn status_says_that_named_files_do_not_fit_until_they_have_been_read() {
+    // The node gathers in 29 MB.
+    let (cluster, sizes) = (start_in_racks("64MiB"), "[1, 60, 1, 1]");
+    let mut reader = name_four(&cluster, "a", sizes);
+    let writer = grow_uneven(&cluster, "a", sizes);
+    let line = "n2: what step r will read does not fit in memory, so files such as 001 will";
+    let is_told = || cluster.weir(&["status"]).succeeds().contains(line);
+    wait_until("the warning", is_told);
+    assert!(received_bytes(&cluster, 1) < 40 * MB);
+    finish(writer);
+    reader.send_line("");
+    assert_eq!(reader.succeeds(), "4\n");
+    wait_until("the warning to go", || !is_told());
+}
