@@ -45,6 +45,16 @@ impl Table {
         self.cells.extend(ratios);
     }
 
+    /// Adds `column`: each row's figure under `of`, divided by its figure under `base`.
+    pub fn put_ratios_of_columns(&mut self, column: &str, of: &str, base: &str) {
+        let ratio = |(row, _, figure): &(String, String, f64)| {
+            let base = self.get(row, base).filter(|base| *base > 0.0)?;
+            Some((row.clone(), column.to_owned(), figure / base))
+        };
+        let ratios: Vec<_> = self.cells.iter().filter(|it| it.1 == of).filter_map(ratio).collect();
+        self.cells.extend(ratios);
+    }
+
     /// One object, with each figure at `TABLE.ROW.COLUMN`. Keys are the labels in snake case.
     pub fn to_json(tables: &[Self]) -> Value {
         let mut all = Map::new();

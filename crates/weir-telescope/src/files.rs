@@ -21,7 +21,7 @@ pub fn close(file: File) -> io::Result<()> {
 }
 
 /// Fills `buffer`. A count short of its length means that the end-of-file was met.
-pub fn read_full(file: &mut File, buffer: &mut [u8]) -> io::Result<usize> {
+pub fn read_full(file: &mut impl Read, buffer: &mut [u8]) -> io::Result<usize> {
     let mut count = 0;
     while count < buffer.len() {
         match file.read(&mut buffer[count..]) {

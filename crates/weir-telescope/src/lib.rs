@@ -9,6 +9,7 @@ pub mod drills;
 pub mod files;
 pub mod log;
 pub mod night;
+pub mod observatory;
 pub mod pattern;
 pub mod task;
 
@@ -59,6 +60,8 @@ enum Program {
         #[arg(long)]
         json: bool,
     },
+    /// Be one task of `weir bench night`
+    Observe(observatory::Args),
     /// Exercise one kind of file call
     #[command(subcommand)]
     Drill(Drill),
@@ -121,6 +124,7 @@ fn run(program: Program) -> Result<()> {
                 if json { serde_json::to_string_pretty(&summary)? } else { summary.to_string() };
             print(&(text + "\n"))
         }
+        Program::Observe(args) => observatory::run(args),
         Program::Drill(Drill::Write(args)) => streams::write_files(&args),
         Program::Drill(Drill::Read(args)) => streams::read_files(&args),
         Program::Drill(Drill::TcpWrite(args)) => tcp::write(&args),

@@ -16,6 +16,13 @@ pub fn mix(a: u64, b: u64) -> u64 {
     x ^ (x >> 31)
 }
 
+/// The numbers below `count`, in an order that `key` chooses.
+pub fn shuffled(count: u32, key: u64) -> Vec<u32> {
+    let mut numbers: Vec<u32> = (0..count).collect();
+    numbers.sort_by_cached_key(|&number| mix(key, number.into()));
+    numbers
+}
+
 /// A size within a quarter of `mean_bytes`, in whole 8-byte words, chosen by `key`.
 pub fn uneven_bytes(mean_bytes: u64, key: u64) -> u64 {
     (mean_bytes - mean_bytes / 4 + key % (mean_bytes / 2 + 1)).next_multiple_of(8)

@@ -1,4 +1,4 @@
-//! `weir demo` and `weir bench night`, from outside.
+//! `weir demo` and `weir bench`, from outside.
 
 use std::fs;
 use std::path::PathBuf;
@@ -65,20 +65,11 @@ fn ctrl_c_leaves_nothing_while_servers_start_or_while_the_night_runs() {
 
 /// Versions are compared by these names, so they must not change.
 #[test]
-fn the_night_benchmark_gives_its_figures_under_fixed_names() {
-    let (sandbox, bench) = start(&[
-        "bench",
-        "night",
-        "--json",
-        "--scans=8",
-        "--chunk=1MB",
-        "--memory=128MiB",
-        "--scan-chunks=24",
-        "--scan-seconds=1",
-        "--scan-rounds=1",
-    ]);
+fn the_staged_benchmark_gives_its_figures_under_fixed_names() {
+    let (sandbox, bench) =
+        start(&["bench", "staged", "--json", "--scans=8", "--chunk=1MB", "--memory=128MiB"]);
     let report: serde_json::Value = serde_json::from_str(&bench.succeeds()).unwrap();
-    for night in ["night_of_real_scans", "paced_night", "flat_out_night"] {
+    for night in ["paced_night", "flat_out_night"] {
         for figure in [
             "last_close_to_last_image_s",
             "whole_night_s",
@@ -95,4 +86,57 @@ fn the_night_benchmark_gives_its_figures_under_fixed_names() {
         }
     }
     assert_nothing_left(&sandbox);
+}
+
+mod as_root {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// Five hosts and four bands. It passes however long anything takes.
+    fn start_night(options: &str) -> (Sandbox, Running) {
+        let words = format!(
+            "bench night --json --hosts 5 --tasks 2 --scan-seconds 0.5 --chunk 300KB \
+             --parts 3 --busy-one-in 4 --memory 64MiB --ingest-memory 64MiB --prefault false \
+             --lead 1 --seed 1 {options}"
+        );
+        start(&words.split_whitespace().collect::<Vec<_>>())
+    }
+
+    fn night(options: &str) -> Value {
+        let (sandbox, bench) = start_night(&format!("--scans 2 {options}"));
+        let report: Value = serde_json::from_str(&bench.succeeds()).unwrap();
+        assert_eq!(report["night"]["failures"], json!([]));
+        assert!(report["scans"]["scan_1"]["plane"].as_f64() > Some(0.0), "{report:#}");
+        assert_nothing_left(&sandbox);
+        report
+    }
+
+    #[test]
+    fn a_night_in_namespaces_is_imaged_on_weir_and_over_tcp() {
+        let report = night("");
+        for (figure, system) in [
+            ("bytes_on_the_links_for_each_written", "plain_tcp"),
+            ("file_bytes_sent_for_each_written", "weir"),
+        ] {
+            assert!(report["night"][figure][system].as_f64() > Some(0.0), "{report:#}");
+        }
+    }
+
+    #[test]
+    fn workers_and_unnamed_ranks_image_a_night() {
+        night("--workers --unnamed --steady --limit-scans 0");
+    }
+
+    #[test]
+    fn ctrl_c_leaves_nothing_of_a_night() {
+        let (sandbox, mut bench) = start_night("--limit-scans 0 --scans 600");
+        wait_until("a server", || {
+            assert!(bench.is_running(), "no server was seen in {bench}");
+            processes(&sandbox).iter().any(|line| line.contains(" node "))
+        });
+        bench.signal_group(Signal::INT);
+        bench.fails_with("interrupted");
+        assert_nothing_left(&sandbox);
+    }
 }

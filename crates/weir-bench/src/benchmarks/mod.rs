@@ -4,9 +4,8 @@ mod commands;
 mod latency;
 mod memory;
 mod metadata;
-mod night;
 mod pairs;
-mod scans;
+mod staged;
 mod systems;
 
 use std::io::Write;
@@ -15,6 +14,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use clap::{FromArgMatches, Subcommand};
 
+use crate::night;
 use crate::report::Table;
 use crate::rig::{Lab, LabArgs};
 
@@ -31,8 +31,16 @@ pub struct BenchArgs {
 
 #[derive(Subcommand)]
 enum Benchmark {
-    /// Nights on weir beside the same programs staged on disk: of real scans, paced, and flat out
+    /// An observatory's night on many hosts, beside the same bytes over plain TCP. Needs root
     Night(night::Args),
+    /// One machine's part in a night that `weir bench night --hosts-named` has prepared
+    Host(night::HostArgs),
+    /// Where the time of such a night went
+    Tables(night::TablesArgs),
+    #[command(hide = true)]
+    Switch(night::SwitchArgs),
+    /// Small nights, paced and flat out, beside the same programs staged on disk
+    Staged(staged::Args),
     /// Writers followed by readers on other nodes, flat out, beside plain TCP and the peers
     Pairs(pairs::Args),
     /// The delay of a small record, and from a close to a remote end-of-file
@@ -57,6 +65,9 @@ enum Benchmark {
 
 /// Runs a benchmark with the `weir` program at `weir_exe`, and the telescope beside it.
 pub fn bench(args: BenchArgs, weir_exe: &Path) -> Result<()> {
+    if let Benchmark::Switch(args) = &args.benchmark {
+        return night::switch(args);
+    }
     let lab = Lab::new(&args.lab, weir_exe)?;
     let benchmarks = match args.benchmark {
         Benchmark::All => all_with_defaults()?,
@@ -89,6 +100,9 @@ pub fn bench(args: BenchArgs, weir_exe: &Path) -> Result<()> {
 fn run(benchmark: &Benchmark, lab: &Lab) -> Result<Vec<Table>> {
     Ok(match benchmark {
         Benchmark::Night(args) => night::run(args, lab)?,
+        Benchmark::Host(args) => night::host(args, lab).map(|()| Vec::new())?,
+        Benchmark::Tables(args) => night::tables(args)?,
+        Benchmark::Staged(args) => staged::run(args, lab)?,
         Benchmark::Pairs(args) => pairs::run(args, lab)?,
         Benchmark::Latency(args) => vec![latency::run(args, lab)?],
         Benchmark::Reread(args) => vec![pairs::reread(args, lab)?],
@@ -98,7 +112,7 @@ fn run(benchmark: &Benchmark, lab: &Lab) -> Result<Vec<Table>> {
         Benchmark::Spill(args) => vec![memory::spill(args, lab)?],
         Benchmark::Retention(args) => vec![memory::retention(args, lab)?],
         Benchmark::Commands(args) => commands::run(args, lab)?,
-        Benchmark::All => Vec::new(),
+        Benchmark::All | Benchmark::Switch(_) => Vec::new(),
     })
 }
 
@@ -108,13 +122,14 @@ fn all_with_defaults() -> Result<Vec<(String, Benchmark)>> {
         let matches = command.clone().try_get_matches_from(["bench", name])?;
         Ok((name.to_owned(), Benchmark::from_arg_matches(&matches)?))
     };
-    command.get_subcommands().map(|subcommand| with_defaults(subcommand.get_name())).collect()
+    let names = command.get_subcommands().map(clap::Command::get_name);
+    names.filter(|name| !["host", "tables", "switch"].contains(name)).map(with_defaults).collect()
 }
 
 #[cfg(test)]
 mod tests {
     #[test]
     fn every_benchmark_has_defaults() {
-        assert_eq!(super::all_with_defaults().unwrap().len(), 11);
+        assert_eq!(super::all_with_defaults().unwrap().len(), 12);
     }
 }

@@ -13,7 +13,7 @@ use weir_telescope::log::{self, Logs};
 use super::Site;
 use super::process::Process;
 
-pub(super) const TELESCOPE: &str = "weir-telescope";
+pub const TELESCOPE: &str = "weir-telescope";
 /// Time for readers that have started to reach their first `open`.
 const SETTLE: Duration = Duration::from_millis(50);
 

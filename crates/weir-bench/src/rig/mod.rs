@@ -10,9 +10,10 @@ mod process;
 mod site;
 
 use std::cell::Cell;
+use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -21,8 +22,9 @@ use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-pub use job::{Job, Program, Side};
+pub use job::{Job, Program, Side, TELESCOPE};
 pub use night::{NightRun, Order};
+pub use process::Process;
 pub use site::{ClusterSpec, Site};
 
 const POLL_PAUSE: Duration = Duration::from_millis(10);
@@ -96,13 +98,44 @@ impl Lab {
         Ok(folder)
     }
 
+    /// `weir VERB` on a cluster, with the program that is being measured.
+    pub fn weir(&self, verb: &str, cluster: &Path) -> Command {
+        let mut command = Command::new(&self.weir_exe);
+        command.arg(verb).arg("--cluster").arg(cluster).stdin(Stdio::null());
+        command
+    }
+
+    /// The options that give another `weir bench` a lab like this one, inside its scratch folder.
+    pub fn options_within(&self) -> Vec<OsString> {
+        let mut options = vec!["--scratch".into(), self.scratch.clone().into()];
+        options.extend(["--weir".into(), self.weir_exe.clone().into()]);
+        options.push(format!("--stage-limit={}", self.stage_limit.as_secs()).into());
+        options.extend(self.keep_scratch.get().then(|| "--keep-logs".into()));
+        options
+    }
+
+    /// Starts `command`, with its output in the scratch folder.
+    pub fn start(&self, name: &str, command: &mut Command) -> Result<Process> {
+        Process::start(name.to_owned(), command, self.scratch.join(name.replace(' ', "-")))
+    }
+
+    /// Runs `command`, which must succeed, and gives what it printed.
+    pub fn output(&self, command: &mut Command) -> Result<String> {
+        self.check_interrupt()?;
+        let stem = self.scratch.join("timed");
+        Process::start(format!("{command:?}"), command, stem)?.finish(self.stage_limit)
+    }
+
     /// Runs `command`, which must succeed, and gives the seconds that it took.
     pub fn time(&self, command: &mut Command) -> Result<f64> {
-        self.check_interrupt()?;
-        let (name, began) = (format!("{command:?}"), Instant::now());
-        let mut process = process::Process::start(name, command, self.scratch.join("timed"))?;
-        process.finish(self.stage_limit)?;
-        Ok(began.elapsed().as_secs_f64())
+        let began = Instant::now();
+        self.output(command).map(|_| began.elapsed().as_secs_f64())
+    }
+
+    /// One turn of a loop that polls.
+    pub fn pause(&self) -> Result<()> {
+        std::thread::sleep(POLL_PAUSE);
+        self.check_interrupt()
     }
 
     pub fn check_interrupt(&self) -> Result<()> {

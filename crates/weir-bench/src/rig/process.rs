@@ -54,6 +54,10 @@ impl Process {
         Ok(fs::read_to_string(&self.output)?)
     }
 
+    pub fn id(&self) -> i32 {
+        self.child.id() as i32
+    }
+
     pub fn close_input(&mut self) {
         self.child.stdin = None;
     }

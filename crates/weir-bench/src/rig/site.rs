@@ -84,7 +84,7 @@ impl<'a> Site<'a> {
         fs::write(&pipeline_path, pipeline)?;
         let mut site =
             Self::empty(lab, Kind::Weir { cluster: cluster.clone(), preload: spec.preload });
-        let mut up = weir(lab, "up", &cluster);
+        let mut up = lab.weir("up", &cluster);
         up.arg("--pipeline").arg(pipeline_path).arg(format!("--nodes={}", spec.nodes));
         up.args([
             format!("--memory={}", spec.memory_bytes),
@@ -93,7 +93,7 @@ impl<'a> Site<'a> {
         up.args((!spec.encrypted).then_some("--no-encryption"));
         // Not interruptible: `weir down` can only stop servers that have finished starting.
         run_weir("up", &mut up, &cluster, lab.stage_limit)?;
-        let mut status = weir(lab, "status", &cluster);
+        let mut status = lab.weir("status", &cluster);
         let json = run_weir("status", status.arg("--json"), &cluster, lab.stage_limit)?;
         site.take_status(&json).context("cannot use what `weir status --json` printed")?;
         Ok(site)
@@ -143,7 +143,7 @@ impl<'a> Site<'a> {
     /// `weir VERB` on this cluster.
     pub fn command(&self, verb: &str) -> Result<Command> {
         let Kind::Weir { cluster, .. } = &self.kind else { anyhow::bail!("it is no weir cluster") };
-        Ok(weir(self.lab, verb, cluster))
+        Ok(self.lab.weir(verb, cluster))
     }
 
     /// A command that runs `program` as a task of `step`.
@@ -156,7 +156,7 @@ impl<'a> Site<'a> {
         will_read: &[PathBuf],
     ) -> Command {
         let Kind::Weir { cluster, preload } = &self.kind else { return Command::new(program) };
-        let mut run = weir(self.lab, "run", cluster);
+        let mut run = self.lab.weir("run", cluster);
         run.args(["--step", step, "--node", &self.node(side, task).name]);
         will_read.iter().for_each(|path| _ = run.arg("--will-read").arg(path));
         run.args((!preload).then_some("--no-preload")).arg("--").arg(program);
@@ -226,7 +226,7 @@ impl<'a> Site<'a> {
 
     fn total(&self, counter: fn(&Node) -> u64) -> Result<u64> {
         let Kind::Weir { cluster, .. } = &self.kind else { return Ok(0) };
-        let mut status = weir(self.lab, "status", cluster);
+        let mut status = self.lab.weir("status", cluster);
         let json = run_weir("status", status.arg("--json"), cluster, self.lab.stage_limit)?;
         Ok(serde_json::from_str::<Status>(&json)?.nodes.iter().map(counter).sum())
     }
@@ -236,7 +236,7 @@ impl<'a> Site<'a> {
             Kind::Folder(folder) => Ok(fs::remove_dir_all(folder)?),
             Kind::Weir { cluster, .. } if !cluster.exists() => Ok(()),
             Kind::Weir { cluster, .. } => {
-                let mut down = weir(self.lab, "down", cluster);
+                let mut down = self.lab.weir("down", cluster);
                 run_weir("down", down.arg("--discard"), cluster, STOP_LIMIT).map(drop)
             }
             Kind::Peer(process) => {
@@ -254,12 +254,6 @@ impl Drop for Site<'_> {
             self.lab.keep_scratch.set(true);
         }
     }
-}
-
-fn weir(lab: &Lab, verb: &str, cluster: &Path) -> Command {
-    let mut command = Command::new(&lab.weir_exe);
-    command.arg(verb).arg("--cluster").arg(cluster).stdin(Stdio::null());
-    command
 }
 
 fn run_weir(verb: &str, command: &mut Command, cluster: &Path, limit: Duration) -> Result<String> {

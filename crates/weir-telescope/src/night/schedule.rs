@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use clap::ValueEnum;
 
 use super::Night;
-use crate::pattern::mix;
+use crate::pattern::{mix, shuffled};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, serde::Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -29,13 +29,6 @@ impl fmt::Display for ReadOrder {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.to_possible_value().map_or(Ok(()), |value| value.get_name().fmt(out))
     }
-}
-
-/// The numbers below `count`, in an order that `key` chooses.
-fn shuffled(count: u32, key: u64) -> Vec<u32> {
-    let mut numbers: Vec<u32> = (0..count).collect();
-    numbers.sort_by_cached_key(|&number| mix(key, number.into()));
-    numbers
 }
 
 impl Night {

@@ -1,11 +1,10 @@
-//! The night benchmark. Versions of weir are compared by it, so its options and defaults stay put.
+//! Small nights on one host, beside the same programs run one step after another on disk.
 
 use anyhow::Result;
 use weir_telescope::log::{FileTiming, Role};
 use weir_telescope::night::Night;
 use weir_telescope::parse_bytes;
 
-use super::scans;
 use crate::report::Table;
 use crate::rig::{ClusterSpec, Lab, NightRun, Order, Site, say};
 
@@ -35,34 +34,20 @@ pub struct Args {
     /// Have imaging tasks say which scans they will read, which releases before 0.4 cannot
     #[arg(long)]
     will_read: bool,
-    /// Run only some of the nights [default: all but real-size and spread]
+    /// Run only one of the nights
     #[arg(long, value_name = "NIGHT", value_delimiter = ',')]
     only: Vec<Kind>,
-    /// Servers in the spread night, which have 128MiB each
-    #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(4..=1000))]
-    spread_nodes: u32,
-    #[command(flatten)]
-    real: scans::Args,
     #[command(flatten)]
     night: Night,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Kind {
-    /// Scans of the real shape, with many chunks
-    Scans,
     /// As the night's options describe it
     Paced,
     /// The same with no pace, chunks twice the size, and the least work
     FlatOut,
-    /// Chunks of 150 MB flat out, on nodes of 256 MiB that spill, imaged by three ranks
-    RealSize,
-    /// Real scans on many servers with eight tasks each, as at the observatory
-    Spread,
 }
-
-const TASKS_A_SERVER: u32 = 8;
-const SPREAD_MEMORY_BYTES: u64 = 128 << 20;
 
 impl Args {
     fn cluster(&self) -> ClusterSpec {
@@ -80,16 +65,6 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
     let mut tables = Vec::new();
     let is_wanted = |kind| args.only.is_empty() || args.only.contains(&kind);
     let spec = args.cluster();
-    if is_wanted(Kind::Scans) {
-        tables.extend(scan_tables("Night of real scans", &args.real.night(), spec, args, lab)?);
-    }
-    if args.only.contains(&Kind::Spread) {
-        let tasks = args.spread_nodes / 2 * TASKS_A_SERVER;
-        let night = Night { writers: tasks, calibrators: tasks, ..args.real.night() };
-        let spec =
-            ClusterSpec { nodes: args.spread_nodes, memory_bytes: SPREAD_MEMORY_BYTES, ..spec };
-        tables.extend(scan_tables("Spread night", &night, spec, args, lab)?);
-    }
     if is_wanted(Kind::Paced) {
         let (mut table, [weir, staged]) = compare("Paced night", &args.night, spec, args, lab)?;
         let tail_s = weir.summary.last_close_to_last_image_s;
@@ -110,9 +85,6 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
         let night = Night { pace: 0, chunk, calibrate_work: 1, image_work: 1, ..args.night };
         tables.push(compare("Flat-out night", &night, spec, args, lab)?.0);
     }
-    if args.only.contains(&Kind::RealSize) {
-        tables.push(real_size(args, lab)?);
-    }
     Ok(tables)
 }
 
@@ -131,18 +103,6 @@ fn least_tail_s(night: &Night, files: &[FileTiming]) -> f64 {
         last_close_ns = closed_ns.max(last_close_ns);
     }
     (free_at_ns.into_iter().max().unwrap_or(0) - last_close_ns) as f64 / 1e9
-}
-
-fn scan_tables(
-    name: &str,
-    night: &Night,
-    spec: ClusterSpec,
-    args: &Args,
-    lab: &Lab,
-) -> Result<[Table; 2]> {
-    let (mut table, [weir, _]) = compare(name, night, spec, args, lab)?;
-    table.note(format!("{} tasks write each scan", night.writers));
-    Ok([table, scans::by_order(night, &weir, lab)?])
 }
 
 fn compare(
@@ -190,37 +150,4 @@ fn compare(
     table.put("bytes sent for each written", "weir", sent_bytes as f64 / (2e9 * gb));
     table.put("resident at the end, MiB", "weir", (resident_bytes >> 20) as f64);
     Ok((table, [weir, staged]))
-}
-
-/// Its ranks wait for each other, which no disk lets them do, so it has no staged run beside it.
-fn real_size(args: &Args, lab: &Lab) -> Result<Table> {
-    let night = Night {
-        scans: 8,
-        chunk: 150_000_000,
-        pace: 0,
-        backlog: 1_200_000_000,
-        calibrate_work: 1,
-        image_work: 1,
-        scheduled: true,
-        ranks: true,
-        ..args.night
-    };
-    say(format_args!("Real-size night on weir"));
-    let spec = ClusterSpec { memory_bytes: 256 << 20, ..args.cluster() };
-    let site = Site::weir(lab, spec, &night.pipeline(false))?;
-    let run = NightRun::of(&site, &night, fastrand::u64(..), Order::Announced)?;
-    let (summary, gb) = (&run.summary, run.summary.raw_bytes as f64 / 1e9);
-    let caption = format!("{gb:.2} GB, {} nodes of 256 MiB, {} cores", spec.nodes, lab.cores);
-    let mut table = Table::new("Real-size night", caption);
-    for (row, figure) in [
-        ("last close to last image, s", summary.last_close_to_last_image_s),
-        ("GB/s", summary.gb_per_s),
-        ("CPU-s/GB", run.cpu_s / gb),
-        ("longest writer stall, ms", summary.longest_writer_stall_ms),
-        ("bytes sent for each written", site.sent_bytes()? as f64 / (2e9 * gb)),
-        ("bytes spilled for each written", site.spilled_bytes()? as f64 / (2e9 * gb)),
-    ] {
-        table.put(row, "weir", figure);
-    }
-    Ok(table)
 }
