@@ -19,19 +19,6 @@ LEAD_S = 4.0
 
 
 @dataclass
-class Shape:
-    """The night's scans."""
-
-    # On each host that writes or calibrates.
-    tasks: int
-    chunk_bytes: int
-    scan_s: int
-    gap_s: int
-    scans: int
-    imagers: int
-
-
-@dataclass
 class Host:
     index: int
     count: int
@@ -41,7 +28,6 @@ class Host:
     mount: Path
     out: Path
     run: str
-    shape: Shape
     # The first host's clock, less this one's.
     offset_s: float = 0.0
     round_trip_s: float = 0.0
@@ -143,15 +129,6 @@ def server_folder() -> Path:
         if words[0].endswith(b"weir") and b"node" in words:
             return folder
     raise LookupError("no server runs on this host")
-
-
-def bytes_sent() -> int:
-    """What all servers have sent each other of files so far. Some may be slow to answer at first."""
-    for _ in range(5):
-        nodes = json.loads(subprocess.check_output(["weir", "status", "--json"]))["nodes"]
-        if all("sent_bytes" in node for node in nodes):
-            return sum(node["sent_bytes"] for node in nodes)
-    raise TimeoutError("some servers never answered")
 
 
 def server_costs(server: Path) -> dict[str, float]:

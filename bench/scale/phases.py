@@ -1,19 +1,14 @@
 """The measurements. Every host runs the same phase at once, and returns lists of figures."""
 
-import itertools
 import json
 import os
-import selectors
-import signal
 import socket
-import struct
 import subprocess
-import tempfile
 import threading
 import time
 from collections.abc import Callable
 
-from host import Figures, Host, bytes_sent, gather, receive, server_folder, server_rates
+from host import Figures, Host, gather, server_rates
 
 TASKS = 8
 FILES_PER_INGESTER = 250
@@ -39,118 +34,6 @@ def telescope(host: Host, step: str, start: float, task: int, *words: object) ->
     logs.mkdir(exist_ok=True)
     common = ["--root", host.root, "--seed", host.seed, "--logs", logs, "--start-at", start]
     return host.task(step, "weir-telescope", *words, "--task", task, *common)
-
-
-def call_bytes(host: Host) -> int:
-    return min(max(1 << (host.shape.chunk_bytes // 8).bit_length(), 4096), 1 << 20)
-
-
-def night_options(host: Host) -> list[object]:
-    shape = host.shape
-    calibrators = shape.tasks * (host.count - host.ingesters - shape.imagers)
-    return [
-        *["--writers", shape.tasks * host.ingesters, "--calibrators", calibrators, "--imagers", shape.imagers],
-        *["--scans", shape.scans, "--chunk", shape.chunk_bytes, "--pace", shape.chunk_bytes // shape.scan_s, "--gap", shape.gap_s],
-        *["--call", call_bytes(host), "--calibrate-work", 1, "--image-work", 1, "--scheduled", "--order", "each"],
-    ]
-
-
-def start_night(host: Host) -> tuple[str, float, list["subprocess.Popen[str]"]]:
-    """Starts this host's tasks, and gives their step and when they begin. The last hosts only image."""
-    shape, imager = host.shape, host.count - 1 - host.index
-    start = host.meet() + 4 + shape.tasks // 20
-    step, place = ("ingest", host.index) if host.reader < 0 else ("calibrate", host.reader)
-    numbers = range(shape.tasks * place, shape.tasks * (place + 1))
-    if imager < shape.imagers:
-        step, numbers = "image", range(imager, imager + 1)
-    return step, start, [telescope(host, step, start, number, step, *night_options(host)) for number in numbers]
-
-
-def align_logs(host: Host) -> None:
-    """Puts the telescope's logs on the first host's clock."""
-    for log in (host.out / host.run).glob("*.jsonl"):
-        entries = [json.loads(line) for line in log.read_text().splitlines()]
-        for entry, moment in itertools.product(entries, ["began_ns", "ended_ns", "done_ns"]):
-            entry["file"][moment] += int(1e9 * host.offset_s)
-        log.write_text("".join(json.dumps(entry) + "\n" for entry in entries))
-
-
-def night(host: Host) -> Figures:
-    """Scans of the real shape. `weir-telescope summary` reads the logs."""
-    shape, sent = host.shape, bytes_sent() if host.index == 0 else 0
-    step, start, tasks = start_night(host)
-    figures = server_rates(step, start, shape.scans * (shape.scan_s + shape.gap_s) - shape.gap_s) | gather(tasks)
-    align_logs(host)
-    host.meet()
-    written = 2 * shape.scans * shape.tasks * host.ingesters * shape.chunk_bytes
-    return figures | {"bytes sent for each written": [(bytes_sent() - sent) / written] if host.index == 0 else []}
-
-
-def orphan(host: Host) -> Figures:
-    """A night with `--imagers 1`, whose server is killed in the first scan. The host before it takes over a second later."""
-    _, start, tasks = start_night(host)
-    time.sleep(max(0.0, start + host.shape.scan_s / 2 - time.time()))
-    if host.index == host.count - 1:
-        os.kill(int(server_folder().name), signal.SIGKILL)
-    elif host.index == host.count - 2:
-        time.sleep(1)
-        tasks.append(telescope(host, "image", start, 0, "image", *night_options(host)))
-    figures = gather(tasks)
-    align_logs(host)
-    return figures
-
-
-def fan_in(host: Host, hub: int, senders: range, each_bytes: int, rounds: int) -> list[float]:
-    """The seconds until a sender has the answer that `hub` gives when it has all senders' bytes, over open connections."""
-    port, period = host.port + 1, 1 + each_bytes * len(senders) / 100e6
-    if host.index == hub:
-        with socket.create_server(("", port), backlog=len(senders)) as server, selectors.DefaultSelector() as ready:
-            host.meet()
-            links, buffer = [server.accept()[0] for _ in senders], bytearray(1 << 20)
-            for link in links:
-                ready.register(link, selectors.EVENT_READ, link)
-            for _ in range(rounds):
-                left = each_bytes * len(senders)
-                while left:
-                    left -= sum(key.data.recv_into(buffer) for key, _ in ready.select())
-                for link in links:
-                    link.sendall(struct.pack("d", 0))
-        return []
-    start, payload, times = host.meet(), bytes(each_bytes), []
-    if host.index in senders:
-        with socket.create_connection((host.names % hub, port)) as link:
-            for moment in (start + nth * period for nth in range(rounds)):
-                time.sleep(max(0.0, moment - time.time()))
-                link.sendall(payload)
-                receive(link)
-                times.append(time.time() - moment)
-    return times
-
-
-def floors(host: Host) -> Figures:
-    """What a scan's steps cost without weir: over plain TCP from all calibrating hosts, and on tmpfs."""
-    shape, last = host.shape, host.count - 1
-    senders, chunks = range(host.ingesters, host.count - shape.imagers), shape.tasks * host.ingesters
-    figures = {
-        "TCP: a word to one host and back, s": fan_in(host, 1, senders, 8, 3),
-        "TCP: each chunk's last call, s": fan_in(host, last, senders, chunks * call_bytes(host) // len(senders), 3),
-        "TCP: a scan, s": fan_in(host, last, senders, chunks * shape.chunk_bytes // len(senders), 1),
-    }
-    if host.index != last:
-        return figures
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        times = subprocess.check_output(["weir-telescope", "floor", folder, *map(str, night_options(host))])
-    return figures | {f"imaging on tmpfs, {order}, s": [seconds] for order, seconds in json.loads(times)}
-
-
-def clear(host: Host) -> Figures:
-    """Removes the raw files of the night with the same attempt number."""
-    folder = host.mount / host.run.replace("clear", "night") / "raw"
-    if host.index != host.count - 1:
-        return {}
-    began = time.time()
-    subprocess.run(["rm", "-r", folder], check=True)
-    return {"rm -r, ms a file": [1000 * (time.time() - began) / (host.shape.scans * host.shape.tasks * host.ingesters)]}
 
 
 def stream(host: Host, start: float, *shape: object) -> Figures:
@@ -245,4 +128,4 @@ def doomed(host: Host) -> Figures:
     return gather(tasks)
 
 
-PHASES: list[Callable[[Host], Figures]] = [up, idle, night, orphan, floors, clear, ring, tcp, polled, fire, popular, doomed]
+PHASES: list[Callable[[Host], Figures]] = [up, idle, ring, tcp, polled, fire, popular, doomed]

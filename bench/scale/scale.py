@@ -6,19 +6,13 @@ import json
 from collections import defaultdict
 from pathlib import Path
 
-from host import Host, Shape
+from host import Host
 from phases import PHASES
-
-
-def print_pipeline(arguments: argparse.Namespace) -> None:
-    text = Path(__file__).with_name("pipeline.toml.in").read_text()
-    print(text.replace("CHUNKS", str(arguments.tasks * (arguments.count * 2 // 5))))
 
 
 def run_phase(arguments: argparse.Namespace) -> None:
     run = f"{arguments.phase}{arguments.attempt}"
-    shape = Shape(arguments.tasks, arguments.chunk, arguments.seconds, arguments.gap, arguments.scans, arguments.imagers)
-    host = Host(arguments.index, arguments.count, arguments.names, arguments.port, arguments.mount, arguments.out, run, shape)
+    host = Host(arguments.index, arguments.count, arguments.names, arguments.port, arguments.mount, arguments.out, run)
     figures = {phase.__name__: phase for phase in PHASES}[arguments.phase](host)
     (host.out / f"{run}.{host.index}.figures").write_text(json.dumps(figures))
 
@@ -40,9 +34,6 @@ def summarise(arguments: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     actions = parser.add_subparsers(required=True)
-    pipeline = actions.add_parser("pipeline", help="print the pipeline file")
-    pipeline.add_argument("--count", type=int, required=True, help="how many hosts there are")
-    pipeline.set_defaults(action=print_pipeline)
     run = actions.add_parser("run", help="play this host's part in a phase")
     run.add_argument("phase", choices=[phase.__name__ for phase in PHASES])
     run.add_argument("--index", type=int, required=True, help="this host's place, from 0")
@@ -52,13 +43,6 @@ def main() -> None:
     run.add_argument("--mount", type=Path, required=True)
     run.add_argument("--out", type=Path, required=True, help="a local folder for the figures")
     run.add_argument("--attempt", type=int, default=1, help="use a new one to repeat a phase")
-    for command in (pipeline, run):
-        command.add_argument("--tasks", type=int, default=8, help="the night's tasks on each host")
-    run.add_argument("--chunk", type=int, default=100_000, help="the mean bytes of a chunk")
-    run.add_argument("--seconds", type=int, default=8, help="how long a scan lasts")
-    run.add_argument("--gap", type=int, default=0, help="seconds between scans")
-    run.add_argument("--scans", type=int, default=8, help="they are read listed, sorted, shuffled and by a pool, in turn")
-    run.add_argument("--imagers", type=int, default=4, help="how many of the last hosts image")
     run.set_defaults(action=run_phase)
     summary = actions.add_parser("summary", help="sum up all hosts' figures")
     summary.add_argument("folder", type=Path)

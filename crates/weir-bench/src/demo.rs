@@ -27,8 +27,6 @@ const NIGHT: Night = Night {
     image_work: 48,
     scheduled: false,
     order: ReadOrder::Sorted,
-    gap: 0,
-    ranks: false,
 };
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 

@@ -37,13 +37,6 @@ enum Program {
     Calibrate(NightTask),
     /// Check all of a scan's calibrated chunks and grid them into images/
     Image(NightTask),
-    /// Write one calibrated scan, and print as JSON the seconds that imaging takes in each order
-    Floor {
-        /// An empty folder, on tmpfs for the least time
-        root: PathBuf,
-        #[command(flatten)]
-        night: Night,
-    },
     /// Print the weir pipeline file for a night
     Pipeline {
         /// Keep every file, instead of freeing it once its product is committed
@@ -113,10 +106,6 @@ fn run(program: Program) -> Result<()> {
         Program::Ingest(args) => night::ingest(&args.night, &args.task),
         Program::Calibrate(args) => night::calibrate(&args.night, &args.task),
         Program::Image(args) => night::image(&args.night, &args.task),
-        Program::Floor { root, night } => {
-            let times = night::floor(&night, &root, clock::now_ns())?;
-            print(&(serde_json::to_string(&times)? + "\n"))
-        }
         Program::Pipeline { keep_all, night } => print(&night.pipeline(keep_all)),
         Program::Summary { logs, json } => {
             let summary = night::Summary::of(&log::Logs::read(&logs)?.files)?;

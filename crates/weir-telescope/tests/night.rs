@@ -22,8 +22,6 @@ const NIGHT: Night = Night {
     image_work: 2,
     scheduled: false,
     order: ReadOrder::Sorted,
-    gap: 0,
-    ranks: false,
 };
 
 type Program = fn(&Night, &TaskArgs) -> Result<()>;
@@ -103,19 +101,4 @@ fn a_scheduled_night_makes_the_same_images_in_every_order() {
         (0..night.scans).map(image).collect::<Vec<_>>()
     };
     assert!(images(ReadOrder::Each, 30) == images(ReadOrder::Sorted, 7));
-}
-
-#[test]
-fn ranks_make_the_image_that_one_imager_does() {
-    let (alone, shared) = (calibrated(), calibrated());
-    step(alone.path(), night::image, NIGHT.imagers).unwrap();
-    for task in (0..NIGHT.imagers).rev() {
-        let (root, logs) = (shared.path().to_owned(), shared.path().join("logs"));
-        let args = TaskArgs { root, task, seed: 9, logs, start_at: None, gate: false };
-        night::image(&Night { ranks: true, ..NIGHT }, &args).unwrap();
-    }
-    for image in (0..NIGHT.scans).map(|scan| NIGHT.image_path(scan)) {
-        let [one, other] = [&alone, &shared].map(|it| fs::read(it.path().join(&image)).unwrap());
-        assert!(one == other, "{image:?}");
-    }
 }

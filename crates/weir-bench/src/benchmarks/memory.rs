@@ -37,8 +37,6 @@ const CYCLE: Night = Night {
     image_work: 1,
     scheduled: false,
     order: ReadOrder::Sorted,
-    gap: 0,
-    ranks: false,
 };
 
 /// `cycle` repeated until it holds `bytes`.

@@ -7,8 +7,11 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use signal_hook::flag::register_conditional_shutdown;
 
 use super::plan::Plan;
 use crate::rig::Lab;
@@ -28,16 +31,22 @@ pub fn run(night: &Path, out: &Path, lab: &Lab) -> Result<()> {
     command.args(["--net", "--pid", "--mount-proc", "--kill-child"]).arg(std::env::current_exe()?);
     command.args(["bench", "switch"]).arg(night).arg("--").arg("--out").arg(out);
     let mut hosts = lab.start("the night", command.args(lab.options_within()))?;
-    // Each host has its own limits on time.
-    while !hosts.has_succeeded()? {
-        lab.pause()?;
+    // Each host has its own limits on time. `unshare` ends only after all that is inside.
+    let mut is_wanted = Ok(());
+    while is_wanted.is_ok() && !hosts.has_succeeded()? {
+        is_wanted = lab.pause();
     }
-    Ok(())
+    while matches!(hosts.has_succeeded(), Ok(false)) {
+        hosts.signal(Signal::TERM);
+        let _ = lab.pause();
+    }
+    is_wanted
 }
 
 /// Runs in new namespaces. A host that fails says why in its outcome.
 pub fn switch(args: &Args) -> Result<()> {
     ensure!(std::process::id() == 1, "only `weir bench night` starts this");
+    register_conditional_shutdown(Signal::TERM.as_raw(), 1, Arc::new(true.into()))?;
     let plan = Plan::load(&args.night)?;
     feed(&["mount", "-t", "tmpfs", "netns", "/run"], "")?;
     std::fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;

@@ -172,9 +172,12 @@ fn headline(nights: &[Night; 2], outcomes: &[Outcome]) -> Table {
                 seconds(scan.until_us(&PLANE, 1.0)),
             );
         }
-        let from_end =
-            night.scans.iter().map(|it| night.lateness_us(it) + it.until_us(&PLANE, 1.0));
-        put("scan's end to last plane, worst scan, s", seconds(from_end.max().unwrap_or(0)));
+        let from_end = |scan| night.lateness_us(scan) + scan.until_us(&PLANE, 1.0);
+        let mut from_end: Vec<_> = night.scans.iter().map(from_end).collect();
+        from_end.sort();
+        for (which, place) in [("median", from_end.len() / 2), ("worst", from_end.len() - 1)] {
+            put(&format!("scan's end to last plane, {which} scan, s"), seconds(from_end[place]));
+        }
         let (used, written) = (night.used(0, i64::MAX), night.written_bytes());
         put("bytes on the links for each written", used.sent / written);
         put("CPU-s/GB written", used.busy * 1e6 / written);
@@ -186,13 +189,14 @@ fn headline(nights: &[Night; 2], outcomes: &[Outcome]) -> Table {
             put("file bytes sent for each written", total("sent_bytes") / written);
             put("bytes spilled for each written", total("disk_written_bytes") / written);
         }
-        let errors_us = night.runs.values().map(|run| run.clock_error_us);
-        put("largest error of a clock, s", seconds(errors_us.max().unwrap_or(0)));
     }
     table.put_ratios_of_columns("times the limit", WEIR, LIMIT);
     if let (Some(host), Some(scan)) = (plan.silent_host(), plan.silent_in) {
         table.note(format!("Host {host} fell silent in scan {scan}. Its metrics are not counted."));
     }
+    let runs = nights.iter().flat_map(|night| night.runs.values());
+    let error_ms = runs.map(|run| run.clock_error_us).max().unwrap_or(0) as f64 / 1e3;
+    table.note(format!("No clock is out by more than {error_ms:.1} ms."));
     let warnings: usize = outcomes.iter().map(|outcome| outcome.warnings.len()).sum();
     table.note(format!("The outcomes hold {warnings} warnings of servers."));
     table.failures = failures(nights, outcomes);

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 
 use super::signal::{Grid, Solution, digest};
 use super::{Night, ReadOrder};
-use crate::clock::{cpu_ns, now_ns, seconds_between};
+use crate::clock::{cpu_ns, now_ns};
 use crate::files::{self, CallBuffer};
 use crate::log::{FileTiming, Role};
 use crate::pattern::{Noise, mix};
@@ -20,46 +20,12 @@ const POOL_THREADS: usize = 8;
 /// Images this task's share of the scans, each from whatever its directory lists.
 pub fn image(night: &Night, args: &TaskArgs) -> Result<()> {
     let mut task = args.start_one_of("image", night.imagers)?;
-    let imager = Imager {
-        night,
-        root: &args.root,
-        seed: args.seed,
-        noise: Noise::new(args.seed),
-        task: args.task,
-    };
-    for scan in (0..night.scans)
-        .filter(|&scan| night.ranks || night.imager_of(args.seed, scan) == args.task)
-    {
+    let imager = Imager { night, root: &args.root, seed: args.seed, noise: Noise::new(args.seed) };
+    for scan in (0..night.scans).filter(|&scan| night.imager_of(args.seed, scan) == args.task) {
         let timing = imager.image_scan(scan, night.order_of(scan));
-        if let Some(timing) =
-            timing.with_context(|| format!("cannot image {:?}", imager.folder(scan)))?
-        {
-            task.log(timing)?;
-        }
+        task.log(timing.with_context(|| format!("cannot image {:?}", imager.folder(scan)))?)?;
     }
     Ok(())
-}
-
-/// The seconds that imaging takes in each order on one scan, which it first writes under `root`.
-/// On tmpfs that is the least that any file system can cost it.
-pub fn floor(night: &Night, root: &Path, seed: u64) -> Result<Vec<(ReadOrder, f64)>> {
-    let imager = Imager { night, root, seed, noise: Noise::new(seed), task: 0 };
-    let mut buffer = vec![0; night.call];
-    for chunk in 0..night.writers {
-        let solution = Solution::new(seed, chunk, night.calibrate_work);
-        let mut contents = imager.noise.file(0, chunk, night.chunk_bytes(seed, 0, chunk));
-        let mut file = files::create(&root.join(night.chunk_path("cal", 0, chunk)))?;
-        while let Some(count) = contents.make(&mut buffer).map(<[u8]>::len) {
-            solution.apply(&mut buffer[..count]);
-            file.write_all(&buffer[..count])?;
-        }
-    }
-    let time = |order| {
-        let began_ns = now_ns();
-        imager.image_scan(0, order)?;
-        Ok((order, seconds_between(began_ns, now_ns())))
-    };
-    ReadOrder::ALL.into_iter().map(time).collect()
 }
 
 struct Imager<'a> {
@@ -67,7 +33,6 @@ struct Imager<'a> {
     root: &'a Path,
     seed: u64,
     noise: Noise,
-    task: u32,
 }
 
 impl Imager<'_> {
@@ -75,8 +40,7 @@ impl Imager<'_> {
         self.root.join(self.night.scan_path("cal", scan))
     }
 
-    /// None for a rank that only hands its grid to the first.
-    fn image_scan(&self, scan: u32, order: ReadOrder) -> Result<Option<FileTiming>> {
+    fn image_scan(&self, scan: u32, order: ReadOrder) -> Result<FileTiming> {
         let (began_cpu_ns, listing) = (cpu_ns(), fs::read_dir(self.folder(scan))?);
         let mut timing = FileTiming::begin(Role::Image, scan, 0, 0);
         let mut chunks: Vec<_> =
@@ -93,7 +57,6 @@ impl Imager<'_> {
         timing.bytes =
             chunks.iter().map(|(chunk, _)| self.night.chunk_bytes(self.seed, scan, *chunk)).sum();
 
-        chunks.retain(|(chunk, _)| self.night.grids(self.task, *chunk));
         let next = AtomicUsize::new(0);
         let work =
             || self.grid(scan, std::iter::from_fn(|| chunks.get(next.fetch_add(1, Relaxed))));
@@ -104,26 +67,12 @@ impl Imager<'_> {
                 anyhow::Ok(grid.plus(&other.join().map_err(|_| anyhow!("a thread panicked"))??))
             })
         })?;
-        if self.night.ranks && self.task > 0 {
-            return write(&self.root.join(self.night.grid_path(scan, self.task)), &grid.to_fits())
-                .map(|()| None);
-        }
-        let grid =
-            (1..self.night.imagers).filter(|_| self.night.ranks).try_fold(grid, |grid, rank| {
-                let path = self.root.join(self.night.grid_path(scan, rank));
-                let fits = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
-                anyhow::Ok(
-                    grid.plus(
-                        &Grid::from_fits(&fits).with_context(|| format!("{path:?} is short"))?,
-                    ),
-                )
-            })?;
         timing.ended_ns = now_ns();
         let (image, path) = (grid.to_fits(), self.root.join(self.night.image_path(scan)));
         timing.digest = digest(&image);
         write(&path, &image)?;
         timing.cpu_ns = cpu_ns() - began_cpu_ns;
-        Ok(Some(timing))
+        Ok(timing)
     }
 
     fn grid<'c>(

@@ -14,19 +14,11 @@ use clap::value_parser;
 
 use crate::pattern::{mix, uneven_bytes};
 use crate::{parse_bytes, parse_call};
-pub use imaging::{floor, image};
+pub use imaging::image;
 pub use schedule::ReadOrder;
 pub use signal::digest;
 pub use steps::{calibrate, ingest};
-pub use summary::{ScanFigures, Summary};
-
-const GRIDS_RULE: &str = r#"
-[[files]]
-path    = "grids/*/*.fits"
-writer  = "image"
-readers = ["image"]
-commit  = "close"
-"#;
+pub use summary::Summary;
 
 /// The shape of a night. All of its tasks must be given the same one.
 #[derive(Clone, Debug, clap::Args, serde::Serialize)]
@@ -72,14 +64,6 @@ pub struct Night {
     /// The order in which imaging reads a scan's chunks.
     #[arg(long, default_value = "sorted", value_name = "ORDER")]
     pub order: ReadOrder,
-    /// Seconds from the end of one scan to the start of the next
-    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
-    pub gap: u32,
-    // Off by default, since the benchmarks compare versions on one imager for each scan. Turn it on
-    // for scans that one node cannot fetch in time. See journal/imaging-on-many-nodes.md.
-    /// Make the imaging tasks ranks: each grids a share of every scan, and the first adds the grids
-    #[arg(long)]
-    pub ranks: bool,
 }
 
 fn parse_chunk(text: &str) -> Result<u64, String> {
@@ -105,10 +89,8 @@ impl Night {
             format!("--calibrate-work={}", self.calibrate_work),
             format!("--image-work={}", self.image_work),
             format!("--order={}", self.order),
-            format!("--gap={}", self.gap),
         ];
         args.extend(self.scheduled.then(|| "--scheduled".into()));
-        args.extend(self.ranks.then(|| "--ranks".into()));
         args
     }
 
@@ -142,10 +124,6 @@ impl Night {
             false => format!("{{ until = \"{product}\" }}"),
         };
         let (keep_raw, keep_cal) = (keep("cal/{1}/{2}.vis"), keep("images/{1}.fits"));
-        let grids = match self.ranks {
-            true => format!("{GRIDS_RULE}keep    = {keep_cal}\n"),
-            false => String::new(),
-        };
         format!(
             r#"[steps.ingest]
 tasks = {writers}
@@ -181,7 +159,7 @@ commit  = {{ files = {writers}, matching = "*.vis" }}
 path    = "images/*.fits"
 writer  = "image"
 commit  = "close"
-{grids}"#
+"#
         )
     }
 }

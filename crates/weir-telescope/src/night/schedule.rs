@@ -60,24 +60,10 @@ impl Night {
         }
     }
 
-    /// Whether imaging's `task` grids this chunk of the scans that it works on.
-    pub(super) fn grids(&self, task: u32, chunk: u32) -> bool {
-        !self.ranks || chunk % self.imagers == task
-    }
-
-    /// Patterns for what imaging's `task` reads, below the root.
+    /// The folders that imaging's `task` reads, below the root.
     pub fn imaged_by(&self, seed: u64, task: u32) -> impl Iterator<Item = PathBuf> {
-        let scans =
-            (0..self.scans).filter(move |&scan| !self.ranks && self.imager_of(seed, scan) == task);
-        let chunks = (0..self.writers).filter(|&chunk| self.ranks && self.grids(task, chunk));
-        let numbers = chunks.map(|chunk| format!("{chunk:05}")).reduce(|all, one| all + "," + &one);
-        let choice = numbers.map(|it| if it.contains(',') { format!("{{{it}}}") } else { it });
-        let share = choice.map(|choice| format!("cal/*/chunk{choice}.vis").into());
-        scans.map(|scan| self.scan_path("cal", scan)).chain(share)
-    }
-
-    pub(super) fn grid_path(&self, scan: u32, rank: u32) -> PathBuf {
-        self.scan_path("grids", scan).join(format!("rank{rank:05}.fits"))
+        let scans = (0..self.scans).filter(move |&scan| self.imager_of(seed, scan) == task);
+        scans.map(|scan| self.scan_path("cal", scan))
     }
 
     fn scan_name(&self, scan: u32) -> String {

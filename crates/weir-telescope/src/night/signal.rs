@@ -84,12 +84,6 @@ impl Grid {
         Self(std::array::from_fn(|cell| self.0[cell].wrapping_add(other.0[cell])))
     }
 
-    /// None unless it is as long as what [`to_fits`](Self::to_fits) gives.
-    pub fn from_fits(fits: &[u8]) -> Option<Self> {
-        let cells = fits.get(FITS_BLOCK_BYTES..)?.as_chunks().0.get(..SIDE * SIDE)?;
-        Some(Self(std::array::from_fn(|cell| u32::from_be_bytes(cells[cell]))))
-    }
-
     /// The grid as a FITS image of 32-bit integers.
     pub fn to_fits(&self) -> Vec<u8> {
         let side = SIDE.to_string();

@@ -33,7 +33,7 @@ pub fn ingest(night: &Night, args: &TaskArgs) -> Result<()> {
         let path = args.root.join(night.chunk_path("raw", scan, args.task));
         let timing = step.record_chunk(&path, scan, sky_bytes);
         step.task.log(timing.with_context(|| format!("cannot write {path:?}"))?)?;
-        sky_bytes += night.mean_chunk_bytes(scan) + night.pace * u64::from(night.gap);
+        sky_bytes += night.mean_chunk_bytes(scan);
     }
     Ok(())
 }
@@ -81,7 +81,7 @@ impl<'a> Step<'a> {
     }
 
     /// A scan lasts as long for every antenna, whatever the size of its chunk. `sky_bytes` is the
-    /// sum of the earlier scans' mean sizes and gaps, which the pace turns into this scan's start.
+    /// sum of the earlier scans' mean sizes, which the pace turns into this scan's start.
     fn record_chunk(&mut self, path: &Path, scan: u32, sky_bytes: u64) -> Result<FileTiming> {
         let size = self.night.chunk_bytes(self.args.seed, scan, self.args.task);
         let sky_per_byte = self.night.mean_chunk_bytes(scan) as f64 / size as f64;

@@ -1,6 +1,7 @@
 //! The work of each step. Every byte that is read is checked.
 
 use std::io::Write;
+use std::mem::ManuallyDrop;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -102,7 +103,7 @@ impl<'a, M: Medium> Observer<'a, M> {
         let (start_us, parts) = (self.sky.start_us(raw.scan), self.sky.parts);
         self.wait_until(start_us);
         let mut record = Record::at(Step::Ingest, raw.scan, raw.index, self.now_us());
-        let mut output = self.medium.create(raw)?;
+        let mut output = self.create(raw)?;
         record.opened_us = self.now_us();
         let (mut contents, bytes) = (self.contents(raw), self.sky.bytes(raw));
         for part in 1..=parts {
@@ -117,7 +118,7 @@ impl<'a, M: Medium> Observer<'a, M> {
             }
         }
         record.ended_us = self.now_us();
-        self.medium.close(raw, output)?;
+        self.medium.close(raw, ManuallyDrop::into_inner(output))?;
         Ok(Record { done_us: self.now_us(), ..record })
     }
 
@@ -125,7 +126,7 @@ impl<'a, M: Medium> Observer<'a, M> {
         let raw = Product { stage: Stage::Raw, ..calibrated };
         let mut input = self.medium.open(raw).with_context(|| format!("cannot open {raw}"))?;
         let mut record = Record::at(Step::Calibrate, raw.scan, raw.index, self.now_us());
-        let mut output = self.medium.create(calibrated)?;
+        let mut output = self.create(calibrated)?;
         record.opened_us = self.now_us();
         let (mut expected, mut contents) = (self.contents(raw), self.contents(calibrated));
         let mut count = buffer.len();
@@ -136,7 +137,7 @@ impl<'a, M: Medium> Observer<'a, M> {
             output.write_all(contents.make(&mut buffer[..count]).unwrap_or_default())?;
         }
         expected.check_end().with_context(|| format!("{raw} is wrong"))?;
-        self.medium.close(calibrated, output)?;
+        self.medium.close(calibrated, ManuallyDrop::into_inner(output))?;
         Ok(Record { done_us: self.now_us(), ..record })
     }
 
@@ -151,12 +152,18 @@ impl<'a, M: Medium> Observer<'a, M> {
             record.ended_us = self.now_us();
             record.longest_us = record.longest_us.max(record.ended_us - began_us);
         }
-        let (mut output, mut contents) = (self.medium.create(plane)?, self.contents(plane));
+        let (mut output, mut contents) = (self.create(plane)?, self.contents(plane));
         while let Some(piece) = contents.make(buffer) {
             output.write_all(piece)?;
         }
-        self.medium.close(plane, output)?;
+        self.medium.close(plane, ManuallyDrop::into_inner(output))?;
         Ok(Record { done_us: self.now_us(), ..record })
+    }
+
+    /// After an error the output stays open until the process exits non-zero, which fails it. Closing
+    /// it on the way out would commit half of it.
+    fn create(&self, product: Product) -> Result<ManuallyDrop<M::Output>> {
+        self.medium.create(product).map(ManuallyDrop::new)
     }
 
     fn check(&self, product: Product, buffer: &mut [u8]) -> Result<()> {
