@@ -35,7 +35,7 @@ The root puts the old attempt in the roster's `fenced`. Its node fails it and sh
 and then logs the task's end. Only then does the repeat's command start. A first attempt pays one atomic count for each change, and no message.
 
 If the old node is retired instead, its last requests may still be on their way, and a shard takes them until it has followed the roster. So the repeat asks every shard whether it has.
-The root remembers the last lost attempt of each id for that, since the loss may come long before the repeat.
+The root remembers the last lost attempt of each id for that, since the loss may come long before the repeat. Both waits have [changed since](a-fence-without-an-answer.md).
 
 The first draft logged a fenced task's success as a failure. That let the repeat start while the old task's gate was still open. The root now refuses the success, and the node stops the task as above.
 

@@ -77,7 +77,7 @@ pub use racks::Racks;
 pub use request::*;
 pub use roster::*;
 pub use shard::{
-    Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, Finding, FolderReview, Gone,
+    Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, Fence, Finding, FolderReview, Gone,
     LeftoverOp, LeftoverPage, LeftoverQuery, NewFolder, OverflowAnswer, OverflowOp, OverflowQuery,
     OwedFile, Rank, Replacement, SavingOp, SavingQuery, Site, Taken, TrailOp, Transfer, Unsaved,
     finish_move, take_number,

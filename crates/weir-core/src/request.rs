@@ -292,6 +292,11 @@ pub enum ShardOp {
     Unrepeatable(GenId),
     /// Sets [`Shape::flaws`](crate::Shape::flaws), ahead of the commit. It needs level 12.
     HasFlaws(GenId, crate::Flaws),
+    /// A task's change: see [`ShardOp::made_by`].
+    For(TaskId, Box<ShardOp>),
+    /// Fails the growing files of a [fenced](RootOp::Fence) task, and refuses its changes from now on. It is answered
+    /// with [`Refusal::Busy`] while the task's node has something here that only that node can give up.
+    Fence(Box<crate::Fence>),
 }
 
 /// What a lock covers.
@@ -582,6 +587,19 @@ pub enum RootOp {
     Tick,
     /// A running task's standard input, which was an empty pipe, has been written to.
     Fed(TaskId),
+    /// Ends a fenced task that [every shard refuses](ShardOp::Fence), if its node has not done so.
+    Oust {
+        task: TaskId,
+        at_ns: i64,
+    },
+    /// Fences an attempt of `weir work`, and queues its match again at once, which uses up no attempt. Refused with
+    /// [`Refusal::Changed`] if it has ended or is anchored, or if its match has been moved before.
+    Move {
+        task: TaskId,
+        cause: Arc<str>,
+    },
+    /// Keeps the attempt with this [`Attempt::number`] from being moved. Refused if it has been fenced.
+    Anchor(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -658,7 +676,8 @@ pub enum Query {
     Replaced(Box<Replacement>),
     /// Answered with [`Outcome::Place`] if a file with this inode has come from another directory, or else `Done`.
     Arrival(ShardId, u64),
-    /// Refused with [`Refusal::Busy`] until this shard refuses that incarnation's requests.
+    /// Refused with [`Refusal::Busy`] until this shard refuses that incarnation's requests, and has finished
+    /// the renames that retired nodes have begun.
     Retired(ShardId, Incarnation),
     /// Answered with [`Outcome::Leftovers`].
     Leftovers(ShardId, crate::LeftoverQuery),
@@ -885,6 +904,8 @@ pub enum Refusal {
     /// The core follows this up itself.
     #[error("a node has the sole right to add names to its directory")]
     Granted(DirId),
+    #[error("its task has been stopped or replaced")]
+    Fenced,
 }
 
 impl Request {

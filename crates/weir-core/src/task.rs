@@ -120,13 +120,17 @@ pub struct Started {
     /// Whether it has taken the place of a task that had succeeded.
     #[serde(default)]
     pub is_repeat: bool,
-    /// Its earlier attempts that may still be changing something. It must not begin until none does.
+    /// Its earlier attempts that still run. It must not begin until none does.
     #[serde(default)]
     pub earlier: Vec<TaskId>,
     /// The pattern of its step's workers, if it has no claim and its id is one of their matches. It is
     /// then an attempt like theirs.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub each: Option<Arc<str>>,
+    /// The last node that was lost with a task of its step, which it may repeat under any name. It must not
+    /// begin until every shard refuses that node.
+    #[serde(default)]
+    pub lost: Option<crate::Incarnation>,
 }
 
 /// What a task's node says of it at its end.

@@ -283,6 +283,7 @@ impl From<Refusal> for Why {
             Refusal::NotDir => Self::Plain(libc::ENOTDIR),
             Refusal::NotEmpty => Self::Plain(libc::ENOTEMPTY),
             Refusal::Busy { .. } => Self::Busy,
+            Refusal::Fenced => Self::Remnant,
             Refusal::AlreadyFailed(failure) => Self::Failed(failure.cause.as_str().into()),
             other => Self::Refused(other),
         }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::RwLock;
-use weir_core::{Answer, Core, DirId, Incarnation, Name, Request, ShardId};
+use weir_core::{Answer, Core, DirId, Incarnation, Name, NodeId, Request, ShardId};
 
 use crate::Host;
 use crate::abandoned::Abandoned;
@@ -27,6 +27,8 @@ pub(crate) struct Shared<H> {
     pub abandoned: Abandoned,
     /// The last [`weir_core::Roster::floors`] that every shard has been seen to follow.
     pub followed_floors: tokio::sync::Mutex<u64>,
+    /// Each node's last incarnation that every shard has been seen to refuse.
+    pub outlasted: tokio::sync::Mutex<FxHashMap<NodeId, Incarnation>>,
     pub replacing: Replacing,
     pub removers: Removers,
     pub lock_requests: LockRequests,
@@ -44,6 +46,7 @@ impl<H: Host> Fs<H> {
             gate: Arc::default(),
             abandoned: Abandoned::default(),
             followed_floors: Default::default(),
+            outlasted: Default::default(),
             replacing: Replacing::default(),
             removers: Removers::default(),
             lock_requests: LockRequests::default(),
@@ -62,7 +65,7 @@ impl<H: Host> Fs<H> {
         if let Request::Query(_) = request {
             return self.ask(request).await;
         }
-        let node = self.clone();
+        let (node, request) = (self.clone(), crate::fences::signed(request));
         self.see_through(async move { node.ask(request).await }).await
     }
 

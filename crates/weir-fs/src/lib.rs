@@ -29,6 +29,7 @@ mod trees;
 mod views;
 
 pub use caller::{Awaited, Caller};
+pub use fences::in_name_of;
 pub use files::{RestingWriter, Writer};
 pub use fs::Fs;
 pub use host::{Host, Writing};

@@ -18,6 +18,7 @@ use weir_rules::DirCommit;
 use self::pins::Pin;
 pub(crate) use self::pins::PinQueues;
 use crate::abandoned::CallersWait;
+use crate::fences::{in_name_of, sender, signed};
 use crate::{Fs, Host};
 
 /// Held while a directory changes its parent. Two nodes that each moved one below the other's would
@@ -230,7 +231,7 @@ impl<H: Host> Fs<H> {
         let _passing = self.0.gate.read().await;
         let places = [(rename.from_dir, rename.from.clone()), (rename.to_dir, rename.to.clone())];
         let request = Request::Shard(rename.from_dir.shard(), ShardOp::Rename(rename));
-        self.drop_after(dir, places, self.ask(request)).await
+        self.drop_after(dir, places, self.ask(signed(request))).await
     }
 
     /// Keeps the pinned `dir` empty while `change` takes its name, `to`, and drops it if that succeeds.
@@ -421,7 +422,7 @@ impl<H: Host> Fs<H> {
     {
         let (wait, _waiting) = tokio::sync::watch::channel(());
         let (node, change) = (self.clone(), Box::pin(change(CallersWait(wait))));
-        self.see_through(async move { node.to_the_end(change).await }).await
+        self.see_through(in_name_of(sender(), async move { node.to_the_end(change).await })).await
     }
 
     pub(crate) async fn to_the_end<T: Send + 'static>(
@@ -437,7 +438,7 @@ impl<H: Host> Fs<H> {
                 done = work => done,
             }
         };
-        self.detach(work).await.unwrap_or(Err(Refusal::Retired))
+        self.detach(in_name_of(sender(), work)).await.unwrap_or(Err(Refusal::Retired))
     }
 }
 

@@ -71,7 +71,7 @@ impl<H: Host> Fs<H> {
             match self.call(Request::Shard(dir.shard(), undo)).await {
                 Ok(_) => Ok(1),
                 Err(Refusal::Changed) => Ok(0),
-                Err(Refusal::Retired) => Err(Refusal::Retired),
+                Err(refusal @ (Refusal::Retired | Refusal::Fenced)) => Err(refusal),
                 Err(refusal) => Err(Refusal::Invalid(format!("{path}: {refusal}"))),
             }
         };

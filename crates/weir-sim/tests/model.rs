@@ -1,9 +1,11 @@
 //! Programs of real file calls, against the reference model.
 
+use futures_util::future::join_all;
 use rayon::prelude::*;
-use weir_core::{DirId, Refusal, Rename, Request, ShardOp};
+use weir_core::{DirId, Launch, Query, Refusal, Rename, Request, ShardOp};
+use weir_fs::Host as _;
 use weir_sim::night::Night;
-use weir_sim::world::{Setup, Sim};
+use weir_sim::world::{Setup, Sim, Stop, Weather};
 use weir_sim::{model, ms};
 
 #[test]
@@ -25,6 +27,34 @@ fn no_listed_reader_is_misled_in_a_hundred_runs_of_dying_writers() {
     let whole: usize = (0..100).into_par_iter().map(|seed| run(seed).commits).sum();
     assert!(whole > 3000, "only {whole} answers showed a whole file or listing");
     (0..4).into_par_iter().for_each(|seed| assert_eq!(run(seed), run(seed)));
+}
+
+/// journal/bugs/lost-tasks-rm-deletes-its-retrys-result.md
+#[test]
+fn every_shard_refuses_a_lost_task_before_its_retry_with_no_id_begins() {
+    let behind = |seed| {
+        let weather = Weather { latency: ms(1), late: 0.1, late_by: ms(200), ..Weather::default() };
+        let setup = Setup { nodes: 7, shards: 4, weather, ..model::plan(seed) };
+        Sim::run(setup, async move |sim| {
+            let night = Night::new(sim.clone(), 0);
+            night.start_all().await;
+            night.recover().await;
+            let [dying, heir] =
+                [0, 1].map(|nth| sim.with(|it| it.pids()[(seed as usize + nth) % 7]));
+            let (step, launch, fs) = ("w".into(), Launch::default(), sim.server(heir).fs());
+            let (lost, _) = sim.server(dying).fs().start_task(&step, &launch).await.unwrap();
+            sim.world().stop(dying.node, Stop::Crash);
+            while !fs.is_retired(lost.node) {
+                sim.sleep(ms(1)).await;
+            }
+            let (_, started) = fs.start_task(&step, &launch).await.unwrap();
+            fs.await_earlier(&started).await.unwrap();
+            let shards = fs.roster(|roster| Vec::from_iter(roster.shards()));
+            let ask = |shard| fs.call(Request::Query(Query::Retired(shard, lost.node)));
+            join_all(shards.into_iter().map(ask)).await.iter().filter(|it| it.is_err()).count()
+        })
+    };
+    (0..48).into_par_iter().for_each(|seed| assert_eq!(behind(seed), Ok(0), "seed {seed}"));
 }
 
 /// journal/bugs/folder-made-during-a-rename-keeps-the-old-path.md

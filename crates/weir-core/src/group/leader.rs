@@ -417,10 +417,9 @@ impl Leader {
             (Request::Query(Query::Absent(_, ids, _)), State::Shard(shard), _) => {
                 Ok(Outcome::Absent(shard.absent(ids)))
             }
-            (Request::Query(Query::Retired(_, home)), State::Shard(shard), _) => shard
-                .is_retired(*home)
-                .then_some(Outcome::Done)
-                .ok_or(Refusal::Busy { home: *home }),
+            (Request::Query(Query::Retired(_, home)), State::Shard(shard), _) => {
+                shard.check_retired(*home).map(|()| Outcome::Done)
+            }
             (Request::Query(Query::Arrival(_, inode)), State::Shard(shard), _) => {
                 Ok(shard.arrival(*inode))
             }

@@ -11,7 +11,7 @@ impl Root {
             assert!(member.incarnation.ordinal() <= version, "{member:?} is ahead of the log");
         }
         for &task in self.roster.fenced.keys() {
-            assert!(self.steps.is_running(task), "{task:?} has ended, and its repeat still waits");
+            assert!(!self.roster.is_retired(task.node), "the repeat of {task:?} waits in vain");
         }
         for (step, report) in self.step_reports() {
             assert_eq!(self.roster.step(&step), report.state, "nodes are misled about {step}");

@@ -111,6 +111,7 @@ impl Root {
                 }
                 let is_retry = self.steps.start(task, step.clone(), launch, output.version);
                 self.publish_step(step.clone(), output);
+                let lost = self.steps.last_lost(&step);
                 let (step, night_began) = (self.roster.step(&step), self.roster.night_began(&step));
                 return Ok(Outcome::Started(Started {
                     attempt,
@@ -124,10 +125,26 @@ impl Root {
                     is_repeat,
                     earlier,
                     each,
+                    lost,
                 }));
             }
             RootOp::Fence { task, cause } => {
                 self.fence(task, cause, output);
+                return Ok(outcome);
+            }
+            RootOp::Move { task, cause } => {
+                self.move_attempt(task, &cause)?;
+                self.fence(task, cause, output);
+                return Ok(outcome);
+            }
+            RootOp::Anchor(number) => return self.anchor(number).map(|()| outcome),
+            RootOp::Oust { task, at_ns } => {
+                let Some(cause) = self.roster.fenced.get(&task) else { return Ok(outcome) };
+                let ending = Ending { cause: format!("it {cause}"), at_ns, ..Ending::default() };
+                let pipeline = &self.roster.rules.pipeline;
+                if let Ok(step) = self.steps.end(task, false, ending, pipeline, output.version) {
+                    self.publish_step(step, output);
+                }
                 return Ok(outcome);
             }
             RootOp::EndTask { task, succeeded, mut ending } => {
@@ -137,6 +154,9 @@ impl Root {
                     }
                     ending.cause = format!("it {cause}");
                     self.change(Change::Fenced(task, None), output);
+                    if !self.steps.is_running(task) {
+                        return Ok(outcome);
+                    }
                 }
                 let read = std::mem::take(&mut ending.read);
                 let has_sealed = ending.attempt.as_ref().is_some_and(|it| !it.sealed.is_empty());
@@ -404,7 +424,7 @@ impl Root {
         self.steps.lose(&member, &self.roster.rules.pipeline, output.version);
         self.change(Change::Member(member), output);
         self.raise_level(output);
-        let lost = self.roster.fenced.keys().filter(|&&task| !self.steps.is_running(task));
+        let lost = self.roster.fenced.keys().filter(|task| self.roster.is_retired(task.node));
         for task in Vec::from_iter(lost.copied()) {
             self.change(Change::Fenced(task, None), output);
         }

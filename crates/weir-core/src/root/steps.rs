@@ -36,8 +36,6 @@ const FAILURE_BYTES: usize = 8 << 20;
 const OVERFLOW_BYTES: usize = 1 << 20;
 /// More than can fail in the seconds for which a `weir run` asks how its own task has ended.
 const LATELY_FAILED: usize = 1 << 16;
-/// Of the tasks with an id that were lost with their nodes.
-const MOST_LOST: usize = 1 << 15;
 const PAGE_BYTES: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -64,7 +62,7 @@ pub(super) struct Steps {
     /// The attempts that failed last, oldest first, whatever has become of their tasks since.
     #[serde(default, deserialize_with = "crate::added")]
     lately_failed: VecDeque<u64>,
-    /// By key, the last lost attempt of each task with an id that has not succeeded since.
+    /// By [`Attempt::step`](crate::Attempt::step), the last task that was lost with its node.
     #[serde(default, deserialize_with = "crate::added")]
     lost: BTreeMap<u64, TaskId>,
     /// The tasks with [`crate::Caveats::holds_directories`]. Only those that still have pledges count.
@@ -195,9 +193,6 @@ impl Steps {
         let follows_a_peer = step.follows_a_peer((number, &launch), &ending);
         let (key, is_tonights) = (launch.key, number > step.reset_at);
         let (doubted, mut success) = (self.repeats.remove(&task), None);
-        if succeeded {
-            self.lost.remove(&key);
-        }
         if is_tonights && self.edition >= BY_NAME {
             if succeeded {
                 step.count_by_name(&launch, &ending.mended, tasks_of(&name, pipeline));
@@ -307,13 +302,17 @@ impl Steps {
         }
     }
 
-    /// The attempts with `launch`'s id that still run, and then the last that was lost.
+    /// The attempts with `launch`'s id that still run.
     pub fn earlier(&self, launch: &Launch) -> Vec<TaskId> {
         if launch.id.is_none() || self.edition < BY_NAME {
             return Vec::new();
         }
-        let running = self.running_with(launch.key).map(|(task, _)| task);
-        running.chain(self.lost.get(&launch.key).copied()).collect()
+        self.running_with(launch.key).map(|(task, _)| task).collect()
+    }
+
+    /// See [`Started::lost`](crate::Started::lost).
+    pub fn last_lost(&self, step: &str) -> Option<crate::Incarnation> {
+        self.lost.get(&step_key(step)).map(|task| task.node)
     }
 
     pub fn is_running(&self, task: TaskId) -> bool {
@@ -325,11 +324,7 @@ impl Steps {
         let (node, floor) = (member.incarnation.node(), member.floor());
         let lost = self.running.keys().filter(|task| task.node.node() == node && task.node < floor);
         for task in lost.copied().collect::<Vec<_>>() {
-            let launch = self.launches.get(&task).filter(|(_, launch)| launch.id.is_some());
-            self.lost.extend(launch.map(|(_, launch)| (launch.key, task)));
-            if self.lost.len() > MOST_LOST {
-                self.lost.pop_first();
-            }
+            self.lost.insert(step_key(&self.running[&task]), task);
             let cause = format!("its node {} was lost", member.host.name);
             let ending = Ending { cause, at_ns: member.since_ns, ..Ending::default() };
             drop(self.end(task, false, ending, pipeline, version));
@@ -358,6 +353,7 @@ impl Steps {
 
     pub fn forget(&mut self, name: &str) {
         self.steps.remove(name);
+        self.lost.remove(&step_key(name));
         self.pledges.retain(|_, pledge| *pledge.step != *name);
     }
 
@@ -438,6 +434,10 @@ impl Steps {
         };
         self.steps.values().map(bytes).sum()
     }
+}
+
+fn step_key(name: &str) -> u64 {
+    crate::digest(0, [name.as_bytes()])
 }
 
 fn tasks_of(name: &str, pipeline: &Pipeline) -> Option<u64> {

@@ -64,6 +64,10 @@ impl Shard {
         }
     }
 
+    pub(super) fn has_lock_of(&self, node: Incarnation) -> bool {
+        self.locks.0.values().any(|(holder, _)| *holder == node)
+    }
+
     pub(super) fn free_retired_locks(&mut self, version: u64) {
         let lost = self.locks.0.iter().filter(|(_, (holder, _))| self.is_retired(*holder));
         for (inode, id) in Vec::from_iter(lost.map(|(key, _)| *key)) {

@@ -7,6 +7,7 @@ mod deadlines;
 mod debts;
 mod duties;
 mod errands;
+mod fences;
 mod freed_copies;
 mod freeing;
 
@@ -53,6 +54,7 @@ pub use self::debts::{
 pub(crate) use self::duties::Duties;
 use self::errands::Errands;
 pub use self::errands::{Action, Departure, Errand, ErrandId, FolderReview, NewFolder};
+pub use self::fences::Fence;
 use self::index::{Index, Judged};
 use self::leftovers::Takers;
 pub use self::leftovers::{LeftoverOp, LeftoverPage, LeftoverQuery, Taken};
@@ -126,12 +128,10 @@ pub(crate) struct Shard {
     #[serde(default, deserialize_with = "crate::added")]
     lost_versions: Vec<std::ops::Range<u64>>,
     /// See [`OverflowOp::SeenAt`].
-    #[serde(
-        default,
-        deserialize_with = "crate::added",
-        skip_serializing_if = "overflow::Paths::is_empty"
-    )]
+    #[serde(default, deserialize_with = "crate::added")]
     overflow_paths: overflow::Paths,
+    #[serde(default, deserialize_with = "crate::added")]
+    fences: fences::Fences,
     /// The sum of its directories'.
     #[serde(skip)]
     content_bytes: usize,
@@ -205,6 +205,7 @@ impl Shard {
             receipts: Default::default(),
             lost_versions: Vec::new(),
             overflow_paths: Default::default(),
+            fences: Default::default(),
             touched: Vec::new(),
             errands: Errands::default(),
             transfers: Transfers::default(),
@@ -245,7 +246,9 @@ impl Shard {
             "the last command was left half done"
         );
         self.rewrites.watch(output.version);
-        let is_transfer = matches!(op, ShardOp::Arrive(_) | ShardOp::SeeOff { .. });
+        let op = self.admit(sender, op)?;
+        let is_transfer =
+            matches!(op, ShardOp::Arrive(_) | ShardOp::SeeOff { .. } | ShardOp::Fence(_));
         let answer = self.dispatch(sender, op, output);
         // Only now, so that the two halves of a rename are seen together.
         let mut touched = std::mem::take(&mut self.touched);
@@ -327,6 +330,8 @@ impl Shard {
                 })
             }
             ShardOp::Link { original, twin } => self.note_link(original, twin, output)?,
+            ShardOp::For(..) => return Err(Refusal::Invalid("it names two tasks".into())),
+            ShardOp::Fence(fence) => self.fence(&fence, output)?,
             ShardOp::Cut(id) => self.edit(id, output, |generation| generation.start_bytes = 0),
             ShardOp::HasFlaws(id, flaws) => self.edit(id, output, |it| it.shape.flaws = flaws),
             ShardOp::AddErrands(errands) => self.errands.add(errands, output.version)?,

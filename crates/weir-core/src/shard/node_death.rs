@@ -139,7 +139,8 @@ impl Shard {
     pub(super) fn retire(&mut self, output: &mut Output) {
         self.free_retired_locks(output.version);
         self.revoke_retired_grants();
-        self.fail_lost_bringers();
+        self.forget_retired_fences();
+        self.fail_bringers(|shard, _, node| shard.is_retired(node));
         self.edit_all(output, |shard, old| {
             let is_orphan = old.state == State::Growing && shard.is_retired(old.id.home);
             let is_hit = is_orphan || old.holders.iter().any(|&holder| shard.is_retired(holder));

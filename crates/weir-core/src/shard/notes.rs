@@ -101,14 +101,14 @@ impl Shard {
         self.touched.push(id);
     }
 
-    /// Holds the directories into which the tasks of retired nodes have brought members.
-    pub(super) fn fail_lost_bringers(&mut self) {
+    /// Holds the directories into which lost tasks have brought members.
+    pub(super) fn fail_bringers(&mut self, is_lost: impl Fn(&Self, Attempt, Incarnation) -> bool) {
         let mut dirs = std::mem::take(&mut self.dirs);
         for (&id, Dir { vacancies: Vacancies { holds, .. }, info, .. }) in &mut dirs {
-            if holds.fail(|_, node| !info.fired && self.is_retired(node)) {
+            if holds.fail(|task, node| !info.fired && is_lost(self, task, node)) {
                 self.touched.push(id);
             }
-            holds.brought.retain(|_, &mut (_, node)| !self.is_retired(node));
+            holds.brought.retain(|_, &mut (task, node)| !is_lost(self, task, node));
         }
         self.dirs = dirs;
     }

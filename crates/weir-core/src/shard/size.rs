@@ -37,6 +37,7 @@ impl Shard {
     /// end, and files may be renamed and written again.
     pub fn would_grow(&self, op: &ShardOp) -> bool {
         match op {
+            ShardOp::For(_, op) => self.would_grow(op),
             ShardOp::MakeDir { .. } | ShardOp::Grant { .. } => true,
 
             ShardOp::MakePipe { dir, name, .. }

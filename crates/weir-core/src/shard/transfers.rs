@@ -36,7 +36,7 @@ pub struct Transfer {
     pub id: u64,
     /// All the source's transfers before this one were over by then.
     oldest_open: u64,
-    sender: Incarnation,
+    pub(super) sender: Incarnation,
     /// A rename, or a create that takes a file from its name.
     op: ShardOp,
     entry: Entry,

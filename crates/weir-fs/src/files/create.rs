@@ -8,6 +8,7 @@ use weir_core::{
 };
 
 use super::Writer;
+use crate::fences::signed;
 use crate::names::entry_of;
 use crate::{Fs, Host, Writing};
 
@@ -61,7 +62,7 @@ impl<H: Host> Writer<H> {
     /// Has its create logged. If that is refused, its bytes are discarded.
     pub async fn log_create(&mut self, create: Create) -> Result<Entry, Refusal> {
         self.start_bytes = (create.basis.bytes > 0).then(|| Arc::new(create.basis.bytes.into()));
-        let request = Request::Shard(create.dir.shard(), ShardOp::Create(create));
+        let request = signed(Request::Shard(create.dir.shard(), ShardOp::Create(create)));
         let mut creating =
             Creating { writer: self.clone(), answer: Some(self.node.submit(request)) };
         creating.finish().await.inspect_err(|_| self.discard())

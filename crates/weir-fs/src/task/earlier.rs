@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use weir_core::{Attempt, Name, Refusal, Started, Symlink, Taken, digest};
+use weir_core::{Attempt, Name, Refusal, Request, RootOp, Started, Symlink, Taken, digest};
 
 use crate::awaiting::Place;
 use crate::{Fs, Host};
@@ -115,6 +115,9 @@ impl Earlier {
         taken.inode.take_if(|_| logged.len() == MOST_MOVES);
         self.has_taken.store(true, Relaxed);
         let inode = taken.inode;
+        if logged.is_empty() && node.roster(|roster| roster.is_worked(self.attempt)) {
+            node.call(Request::Root(RootOp::Anchor(self.attempt.number))).await?;
+        }
         node.will_take(self.attempt, taken).await?;
         logged.push(inode);
         Ok(())

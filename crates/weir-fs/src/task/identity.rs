@@ -32,7 +32,7 @@ pub struct Identity {
 }
 
 impl<H: Host> Fs<H> {
-    /// Logs a task's start. It must change nothing until its earlier attempts [are fenced](Self::await_fenced).
+    /// Logs a task's start. It must change nothing until its earlier attempts [are fenced](Self::await_earlier).
     pub async fn start_task(
         &self,
         step: &Arc<str>,

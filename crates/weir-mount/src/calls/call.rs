@@ -93,6 +93,7 @@ impl Call {
         change: impl Future<Output = T>,
     ) -> impl Future<Output = Result<T>> {
         self.process().task.made.rolls_before.get_or_init(|| self.fs.node.rolls_answered());
+        let change = self.process().task.signed(change);
         // Once its task is lost, it must not go on under the node's next incarnation.
         let change = Box::pin(async move {
             let pass = self.pass_for_change(path)?;

@@ -24,6 +24,6 @@ pub(super) async fn change<T>(
     tokio::select! {
         biased;
         _ = OptionFuture::from(incarnation.map(|own| fs.node.retired(own))) => Err(Refusal::Retired),
-        answer = change => Ok(pass.answered(answer)),
+        answer = call.process().task.signed(change) => Ok(pass.answered(answer)),
     }
 }

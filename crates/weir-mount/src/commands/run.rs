@@ -90,8 +90,7 @@ impl Task {
         let printed = printed_in_mount(&fs, &launch);
         let task =
             Self { printed, fs, pid, tag, state, run, fence, feeding: Arc::default(), started };
-        let alone = task.fs.node.await_fenced(&task.started.earlier);
-        task.while_member(alone.map(Ok)).await?;
+        task.while_member(Box::pin(task.fs.node.await_earlier(&task.started))).await?;
         if let Some(freed) = task.while_member(Box::pin(task.keep_inputs())).await? {
             let cause = format!("was not started, since its input {freed} has been freed");
             // The repeat has changed nothing, so the success whose place it took stands.

@@ -31,7 +31,8 @@ pub(super) fn stop(fs: &Fs, run: &Arc<Run>, cause: Arc<str>) {
         let fence = RootOp::Fence { task: run.task, cause: cause.clone() };
         // Only a retired node is refused, and its tasks have failed.
         drop(node.call(Request::Root(fence)).await);
-        node.await_fenced(&[run.task]).await;
+        node.sync(weir_core::Topic::Roster).await;
+        node.await_word(run.task).await;
         drop(run.stopped.set(cause));
     });
 }

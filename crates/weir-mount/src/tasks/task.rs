@@ -209,6 +209,11 @@ impl TaskState {
         self.run.as_ref()?.earlier.as_deref()
     }
 
+    /// Runs a change of this task's. A repeat may have the shards refuse those, if it has an id.
+    pub fn signed<F: Future>(&self, change: F) -> impl Future<Output = F::Output> + use<F> {
+        weir_fs::in_name_of(self.earlier().and(self.identity.task), change)
+    }
+
     /// If it is an attempt of `weir work`.
     pub fn work(&self) -> Option<&Work> {
         self.run.as_ref()?.work.as_deref()

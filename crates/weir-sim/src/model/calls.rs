@@ -106,7 +106,7 @@ impl Task {
         let result = work.await;
         let answer = match &result {
             Ok(_) => Ok(()),
-            Err(Refusal::Retired) => return result,
+            Err(Refusal::Retired | Refusal::Fenced) => return result,
             Err(Refusal::Invalid(_)) => Err(INVALID),
             Err(refusal) => Err(refusal.clone()),
         };

@@ -34,7 +34,9 @@ impl Task {
         };
         let Kind::Dir(dir) = entry.kind else { return Err(Refusal::NotDir) };
         fs.walk(dir, |found| {
-            if found.entry.file().is_some_and(|it| it.current.state.sum().is_none()) {
+            // One that has been fenced without its node may see what its repeat writes.
+            let is_later = found.entry.meta.atime_ns > meta.atime_ns;
+            if found.entry.file().is_some_and(|it| it.current.state.sum().is_none()) && !is_later {
                 self.broken("retries", format!("a clean retry has met {found:?}"));
             }
         })

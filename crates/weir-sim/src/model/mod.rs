@@ -18,7 +18,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
-use weir_core::{Attempt, DirId, Kind, Refusal};
+use weir_core::{Attempt, DirId, Kind};
 
 use self::history::Record;
 use self::round::{Round, Task, strike};
@@ -127,7 +127,7 @@ impl Director {
             let _is_running = is_running;
             let program = async |task: &Task| {
                 let ended = task.fill_folder().await;
-                if let Some(refusal) = ended.as_ref().err().filter(|it| **it != Refusal::Retired) {
+                if let Some(refusal) = ended.as_ref().err().filter(|it| !task.may_get(it)) {
                     task.broken(
                         "retries",
                         format!("a job that has its folder to itself was told: {refusal}"),
@@ -183,7 +183,7 @@ impl Director {
             .count()
     }
 
-    /// The calls, none of which may outlast its attempt's fence, and the failures of lost nodes' files.
+    /// The calls, none of which may outlast its attempt's fence, and the failures of lost and fenced attempts' files.
     fn history(&self) -> Vec<Record> {
         let (mut records, mut failures) = (self.round.records.borrow().clone(), Vec::new());
         for record in &mut records {
@@ -194,10 +194,14 @@ impl Director {
             }
             if let Call::Rewrite(_, tag, home)
             | Call::Make(_, Item::File(tag, Phase::Growing(home), _)) = record.call
-                && self.night.sim.world().serving_as(home.node()) != Some(home)
+                && let Some(since) = match self.night.sim.world().serving_as(home.node()) {
+                    serving if serving != Some(home) => Some(record.began),
+                    _ => record.by.and_then(|it| self.round.replaced_at(it)),
+                }
             {
                 failures.push(Record {
                     call: Call::Fail(tag),
+                    began: since.max(record.began),
                     ended: fenced_at,
                     answer: None,
                     ..*record

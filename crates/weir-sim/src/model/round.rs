@@ -34,6 +34,8 @@ pub struct Round {
     /// Those whose creates were answered, which are all that can have committed.
     pub generations: RefCell<BTreeMap<GenId, Tag>>,
     pub records: RefCell<Vec<Record>>,
+    /// When each attempt's start was answered.
+    pub started: RefCell<Vec<(Attempt, Duration)>>,
     /// When each attempt was told that its earlier ones change nothing more.
     pub admitted: RefCell<Vec<(Attempt, Duration)>>,
     /// Who has the round's lock, and whether it is shared.
@@ -79,6 +81,11 @@ impl Round {
         }
     }
 
+    /// From when on a repeat may have fenced `attempt`.
+    pub fn replaced_at(&self, attempt: Attempt) -> Option<Duration> {
+        self.started.borrow().iter().find(|(repeat, _)| attempt.precedes(*repeat)).map(|it| it.1)
+    }
+
     /// About how long a few calls take.
     pub fn span(&self, sim: &Sim) -> Duration {
         self.pace * 4 + sim.world().setup.weather.latency * 20 + ms(20)
@@ -104,6 +111,7 @@ impl Task {
         let mut launch = Launch::new(&step, name, Vec::new(), Vec::new(), Name::default());
         launch.waits_for_retries = *step == *PATIENT;
         let (id, started) = fs.start_task(&step, &launch).await.ok()?;
+        round.started.borrow_mut().push((started.attempt, fs.now()));
         let task = Self {
             round,
             server,
@@ -120,9 +128,9 @@ impl Task {
             let succeeded = tokio::select! {
                 biased;
                 _ = fs.fence_of(id) => false,
-                () = fs.await_fenced(&started.earlier) => {
+                Ok(()) = fs.await_earlier(&started) => {
                     task.round.admitted.borrow_mut().push((task.attempt, fs.now()));
-                    program(&task).await && !task.is_fenced()
+                    weir_fs::in_name_of(Some(id), program(&task)).await && !task.is_fenced()
                 }
             };
             let end = |succeeded| {
@@ -143,6 +151,15 @@ impl Task {
 
     pub fn is_fenced(&self) -> bool {
         self.fs.fence_of(self.id).now_or_never().is_some()
+    }
+
+    /// Whether the refusal is for its own loss or fence.
+    pub fn may_get(&self, refusal: &Refusal) -> bool {
+        let is_replaced = self.round.replaced_at(self.attempt).is_some();
+        match refusal {
+            Refusal::Fenced | Refusal::AlreadyFailed(_) | Refusal::NotFound => is_replaced,
+            refusal => *refusal == Refusal::Retired,
+        }
     }
 
     pub async fn rest(&self) {

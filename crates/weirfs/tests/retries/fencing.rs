@@ -65,6 +65,28 @@ fn a_repeat_outwaits_an_older_attempt_whose_node_is_paused() {
 }
 
 #[test]
+fn a_repeat_needs_no_answer_from_a_paused_node() {
+    let cluster = Cluster::builder(WEIR, RULES).nodes(4).arg("--timeout=10m").start();
+    cluster.shell(0, "mkdir {1..8}").succeeds();
+    let bystander =
+        paused(named(&cluster, 3, "other", "it", &format!("exec 3> kept; {PAUSE}; echo kept >&3")));
+    let busy = "exec 3> out; echo old >&3; set +e
+        for n in {1..8}; do while rm -f $n/gone && echo old > $n/gone; do :; done & done; echo paused; wait";
+    let older = paused(named(&cluster, 3, "w", "same", busy));
+    cluster.pause(3);
+    named(&cluster, 1, "w", "same", "echo new | tee out {1..8}/gone").succeeds();
+    assert_eq!((step(&cluster, "w"), awaited(&cluster)), (("open".into(), 1), 0));
+    cluster.resume(3);
+    older.fails_with("was replaced by a later run");
+    resumed(bystander).succeeds();
+    assert_eq!(
+        cluster.task(2, "r", "cat kept out */gone").succeeds(),
+        format!("kept\n{}", "new\n".repeat(9))
+    );
+    assert_eq!((step(&cluster, "w"), awaited(&cluster)), (("open".into(), 1), 0));
+}
+
+#[test]
 fn an_older_attempt_changes_nothing_through_another_nodes_mount() {
     let cluster = Cluster::start(WEIR, RULES);
     cluster.shell(0, "mkdir d").succeeds();

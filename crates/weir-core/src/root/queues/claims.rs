@@ -25,6 +25,9 @@ pub(super) struct Claimed {
     pub sealed: Option<Vec<Sealed>>,
     /// The version that it opened, if it has succeeded. Until then, the one that a reset took from it.
     pub opened: Option<Version>,
+    /// See [`RootOp::Anchor`](crate::RootOp::Anchor).
+    #[serde(default)]
+    pub is_anchored: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -79,7 +79,9 @@ impl Queue {
 /// Then comes a node that has the bytes, and then the least busy worker.
 fn choose(loads: &Loads, found: &Match, has_room: impl Fn(&Load) -> bool) -> Option<WorkerId> {
     let node = |worker: &WorkerId| worker.0.node.node();
-    let failures = |worker| found.failed_on.iter().filter(|&&it| it == node(worker)).count();
+    let failures = |worker| {
+        found.failed_on.iter().chain(&found.moved_from).filter(|&&it| it == node(worker)).count()
+    };
     let moving = loads.iter().filter(|(_, load)| has_room(load) || !load.is_stalled());
     let fewest = moving.map(|(worker, _)| failures(worker)).min()?;
     let fit = loads.iter().filter(|(worker, load)| has_room(load) && failures(worker) == fewest);

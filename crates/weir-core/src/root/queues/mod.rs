@@ -172,9 +172,28 @@ impl Root {
             RootOp::StartTask { step, launch: Some(launch), .. } => {
                 Event::StartsUnnamed(step.clone(), launch.key)
             }
+            RootOp::Oust { task, .. } if let Some(cause) = self.roster.fenced.get(task) => {
+                Event::Ends(*task, Err(format!("it {cause}")), AttemptEnd::default())
+            }
             RootOp::Reset { steps } => Event::Reset(steps.clone()),
             _ => Event::Other,
         })
+    }
+
+    /// See [`RootOp::Move`]. The task runs on until its node answers, or the next attempt ousts it.
+    pub(super) fn move_attempt(&mut self, task: TaskId, cause: &str) -> Result<(), Refusal> {
+        let is_free = self.steps.is_running(task) && !self.roster.fenced.contains_key(&task);
+        let (queue, key) = self.queues.of_task(task).filter(|_| is_free).ok_or(Refusal::Changed)?;
+        queue.move_away(key, task, format!("it {cause}"))
+    }
+
+    /// See [`RootOp::Anchor`].
+    pub(super) fn anchor(&mut self, number: u64) -> Result<(), Refusal> {
+        let task = self.steps.running_as(number).filter(|it| !self.roster.fenced.contains_key(it));
+        let task = task.ok_or(Refusal::Fenced)?;
+        let claim = self.queues.0.values_mut().find_map(|queue| queue.claim_of(task));
+        claim.into_iter().for_each(|claim| claim.is_anchored = true);
+        Ok(())
     }
 
     /// The match that counts as done for the provisional success of `task`.

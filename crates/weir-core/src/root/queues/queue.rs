@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `Waiting` | a worker has room | `Claimed` |
 //! | `Claimed` | its attempt's outputs have committed | the successes |
-//! | `Claimed` | its attempt has failed, or its worker has left before that started | `Waiting`, `Blocked` or `Spent` |
+//! | `Claimed` | its attempt has failed or been moved, or its worker has left before that started | `Waiting`, `Blocked` or `Spent` |
 //! | `Blocked` | the input is sound again | `Waiting` |
 //! | any but `Claimed` | it has a new version, or the step is reset | `Waiting`, as a new match |
 //! | any but `Claimed` | its `keep` rule frees it | `Spent` |
@@ -19,8 +19,8 @@ use super::claims::{Claimed, Claims, Key, Slot};
 use super::load::{Age, Loads};
 use super::successes::Successes;
 use crate::{
-    AttemptEnd, Condition, Freed, InputState, Name, NodeId, Sighting, TaskId, Version, WorkerId,
-    task_key,
+    AttemptEnd, Condition, Freed, InputState, Name, NodeId, Refusal, Sighting, TaskId, Version,
+    WorkerId, task_key,
 };
 
 /// So many attempts in a row that meet the same failed input are not counted. Any more are, so that the
@@ -135,8 +135,11 @@ pub(super) struct Match {
     pub was_tried: bool,
     pub cause: String,
     /// The failed input that its latest attempts have met, and how many of them have.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub blocks: Option<(Name, u32)>,
+    /// Where an attempt was too slow.
+    #[serde(default)]
+    pub moved_from: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -164,7 +167,7 @@ impl Match {
 
     /// With none of its attempts held against it.
     fn afresh(self) -> Self {
-        Self { failed_on: Vec::new(), was_tried: false, blocks: None, ..self }
+        Self { failed_on: Vec::new(), was_tried: false, blocks: None, moved_from: None, ..self }
     }
 
     /// Its place in [`Queue::waiting`], if it has one.
@@ -329,8 +332,12 @@ impl Queue {
         self.forget_old_scans();
         let (now, round) = (self.tick(), self.round);
         let age = (self.scans.get(seen.path.split().0).map_or(now, |scan| scan.0), now);
-        let (stage, (failed_on, was_tried, cause, blocks)) = (Stage::Waiting, Default::default());
-        self.put(key, Match { seen, round, age, stage, failed_on, was_tried, cause, blocks });
+        let (stage, (failed_on, was_tried, cause, blocks, moved_from)) =
+            (Stage::Waiting, Default::default());
+        self.put(
+            key,
+            Match { seen, round, age, stage, failed_on, was_tried, cause, blocks, moved_from },
+        );
     }
 
     /// A match that has gone is forgotten, unless an attempt of it has failed and may have removed it. One
@@ -391,8 +398,18 @@ impl Queue {
     pub fn claim(&mut self, key: Key, worker: Option<WorkerId>, slot: Slot) {
         let Some(found) = self.take(key) else { return };
         let (number, version) = (self.tick(), Some(found.seen.version));
-        let (task, is_stalled, sealed, opened) = Default::default();
-        let claim = Claimed { number, worker, version, task, slot, is_stalled, sealed, opened };
+        let (task, is_stalled, sealed, opened, is_anchored) = Default::default();
+        let claim = Claimed {
+            number,
+            worker,
+            version,
+            task,
+            slot,
+            is_stalled,
+            sealed,
+            opened,
+            is_anchored,
+        };
         self.claims.insert(key, claim);
         self.put(key, Match { stage: Stage::Claimed, ..found });
         self.tell(worker);
@@ -535,6 +552,21 @@ impl Queue {
             }
         };
         self.put_back(key, found);
+    }
+
+    /// Takes a match from the worker that runs it as `task`, and holds nothing against it.
+    pub fn move_away(&mut self, key: Key, task: TaskId, cause: String) -> Result<(), Refusal> {
+        let claim = &self.claims[&key];
+        let is_tonights = claim.worker.is_some() && claim.version.is_some();
+        if !is_tonights || claim.is_anchored || self.open[&key].moved_from.is_some() {
+            return Err(Refusal::Changed);
+        }
+        self.claims.remove(&key);
+        if let Some(found) = self.take(key) {
+            let (stage, moved_from) = (Stage::Waiting, Some(task.node.node()));
+            self.put_back(key, Match { stage, was_tried: true, cause, moved_from, ..found });
+        }
+        Ok(())
     }
 
     /// Every match is new. One whose attempt is running is run again after that, unless that frees it.

@@ -406,3 +406,39 @@ fn a_success_that_its_repeat_may_have_overtaken_is_sent_back() {
     end(first, false).unwrap();
     assert_eq!(bench.root.roster.step("in"), StepState::Succeeded);
 }
+
+#[test]
+fn a_moved_attempt_uses_up_no_attempt_and_its_node_need_not_answer() {
+    let mut bench = Bench::new();
+    bench.apply(RootOp::Apply { rules: "steps.s.attempts = 1".into() }).unwrap();
+    let slow = bench.worker(0, 1);
+    bench.see(Condition::Ready, &["1/a"]);
+    let (old, attempt) = bench.run(slow, "1/a");
+    let spare = bench.worker(1, 1);
+    let moved = |task| RootOp::Move { task, cause: "was slow".into() };
+    bench.apply(moved(old)).unwrap();
+    assert_eq!(bench.apply(RootOp::Anchor(attempt.number)), Err(Refusal::Fenced));
+    assert!(bench.end(old, true, AttemptEnd::default()).is_err());
+    let (new, _) = bench.run(spare, "1/a");
+    assert_eq!(bench.apply(moved(new)), Err(Refusal::Changed));
+    bench.apply(RootOp::Oust { task: old, at_ns: 0 }).unwrap();
+    bench.end(new, true, AttemptEnd::default()).unwrap();
+    bench.end_input(true);
+    bench.report(Report::Surveyed);
+    assert_eq!(bench.root.roster.step("s"), StepState::Succeeded);
+    bench.end(old, false, AttemptEnd::default()).unwrap();
+    assert!(bench.root.roster.fenced.is_empty() && bench.root.failed_tasks(0).is_empty());
+}
+
+#[test]
+fn an_attempt_that_is_anchored_or_has_succeeded_is_not_moved() {
+    let mut bench = Bench::new();
+    let worker = bench.worker(0, 1);
+    bench.see(Condition::Ready, &["1/a"]);
+    let (task, attempt) = bench.run(worker, "1/a");
+    let moved = RootOp::Move { task, cause: "was slow".into() };
+    bench.apply(RootOp::Anchor(attempt.number)).unwrap();
+    assert_eq!(bench.apply(moved.clone()), Err(Refusal::Changed));
+    bench.end(task, true, AttemptEnd::default()).unwrap();
+    assert_eq!(bench.apply(moved), Err(Refusal::Changed));
+}

@@ -138,7 +138,8 @@ pub(crate) async fn brought(call: &Call, place: &Place, entry: &Entry) {
         let request = Request::Shard(place.dir.shard(), ShardOp::Note(place.dir, note));
         // Even if the caller is killed meanwhile, this must be logged, and ahead of its task's end.
         let pass = call.pass(&place.path);
-        let told = call.fs.runtime.spawn(async move { drop((node.call(request).await, pass)) });
+        let told = async move { drop((node.call(request).await, pass)) };
+        let told = call.fs.runtime.spawn(call.process().task.signed(told));
         drop(call.wait(&place.path, Awaited::Cluster, told).await);
     }
 }

@@ -106,7 +106,7 @@ async fn make_real(call: &Call, path: &Name) -> Result<DirId> {
                 let maker = call.process().task.identity.attempt;
                 let made = call.fs.node.mkdir(place.dir, place.name, new_meta(0o755), maker);
                 let _pass = call.pass(path)?;
-                match made.await {
+                match call.process().task.signed(made).await {
                     Ok(_) | Err(Refusal::Exists) => {}
                     Err(refusal) => return Err(Why::from(refusal).at(path)),
                 }
