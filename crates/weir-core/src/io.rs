@@ -82,8 +82,8 @@ pub enum Input {
     /// An [`Effect::Fetch`] could not be done.
     FetchFailed(GenId),
     /// These copies keep this node's writers from writing, and are better kept elsewhere. Send it every
-    /// second or so while that lasts, and then once with none.
-    Crowding(Vec<GenId>),
+    /// second or so while that lasts, and then once with none. The number is the [rank](FetchJob::for_rank) of those writers.
+    Crowding(Vec<GenId>, u8),
     /// The answer to an [`Effect::Outlast`].
     Outlasted { generation: GenId, is_safe: bool },
     /// As `Holding` with no sum, for a part of a generation that no push has brought.
@@ -177,6 +177,8 @@ pub struct FetchJob {
     pub insists: bool,
     #[serde(default)]
     pub copies: crate::Copies,
+    /// The place in the pipeline of the writers for whom it makes room. The later, the fuller a node may be that takes it.
+    pub for_rank: u8,
 }
 
 /// A failed generation whose remains are short of a holder. The fields are as in [`FetchJob`].

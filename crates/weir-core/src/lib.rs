@@ -111,4 +111,4 @@ const LEASE_SHARE: f64 = 0.6;
 const MAX_VOTERS: usize = 5;
 
 /// The fewest nodes that can keep two copies and a quorum through the loss of one.
-const MIN_NODES: usize = 3;
+pub const MIN_NODES: usize = 3;

@@ -238,6 +238,11 @@ impl Data {
         all
     }
 
+    /// Whether a writer here still has it, as until its end is logged.
+    pub fn is_writing(&self, id: GenId) -> bool {
+        self.0.growing.lock().contains_key(&id)
+    }
+
     /// Those that have found no room for a second copy since the last call.
     pub fn take_unplaced(&self) -> Vec<GenId> {
         self.0.host.node.take_unplaced()

@@ -24,6 +24,7 @@
 //! | `overflow`, `room`, `eviction` | What leaves the node, who may take memory, and what leaves that first |
 //! | `message`, `error`, `ranges` | Plain values |
 
+pub mod admission;
 mod closed;
 mod copy_holder;
 mod copy_sender;

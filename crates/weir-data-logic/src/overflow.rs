@@ -63,7 +63,9 @@ mod tests {
         for last_writer in 0..4 {
             let ranks = Ranks { last_writer, has_later: true };
             let (memory_bytes, spill_bytes) = (64 << 20, 192 << 20);
-            let empty = Room { memory_bytes, spill_bytes, kept_bytes: 0, repair_bytes: 0, ranks };
+            let (kept_bytes, repair_bytes, reserve) = Default::default();
+            let empty =
+                Room { memory_bytes, spill_bytes, kept_bytes, repair_bytes, ranks, reserve };
             for kept_bytes in (0..256).map(|mib| mib << 20) {
                 let room = Room { kept_bytes, ..empty };
                 match excess_bytes(&room) {

@@ -54,6 +54,15 @@ pub struct Ranks {
     pub has_later: bool,
 }
 
+/// What [admission](crate::admission) leaves to later scans, where that is less than their steps' shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reserve {
+    /// The oldest scan's files have this rank or a later one.
+    pub rank: u8,
+    /// How full the node may get by what is written on it at an earlier rank.
+    pub limit_bytes: u64,
+}
+
 /// A node's memory and spill at one moment.
 #[derive(Clone, Copy, Debug)]
 pub struct Room {
@@ -65,10 +74,11 @@ pub struct Room {
     /// The part of that which [was borrowed](Self::borrowed_by) when it came.
     pub repair_bytes: u64,
     pub ranks: Ranks,
+    pub reserve: Option<Reserve>,
 }
 
 impl Room {
-    fn capacity(&self) -> u64 {
+    pub fn capacity(&self) -> u64 {
         self.memory_bytes.saturating_add(self.spill_bytes)
     }
 
@@ -108,11 +118,17 @@ impl Room {
         self.share(rank) - self.margin()
     }
 
+    /// The reserve, if writers of this rank must leave it alone. Their second copies need not.
+    pub fn reserve_against(&self, rank: u8) -> Option<Reserve> {
+        self.reserve.filter(|reserve| rank < reserve.rank)
+    }
+
     /// How much more `class` may keep.
     pub fn bytes_for(&self, class: Class) -> u64 {
         let left = |limit: u64| limit.saturating_sub(self.kept_bytes);
         match class {
-            Class::Home { rank } => left(self.writers_share(rank)),
+            Class::Home { rank } => left(self.writers_share(rank))
+                .min(self.reserve_against(rank).map_or(u64::MAX, |it| left(it.limit_bytes))),
             Class::Second { rank } => left(self.share(rank)),
             Class::Overdue { rank } => left(self.share(rank)).max(self.bytes_for(Class::Repair)),
             Class::Repair => {
@@ -126,7 +142,14 @@ impl Room {
 
     /// Whether a repair of `bytes` would leave this node's own writers little room.
     pub fn is_crowded_by(&self, bytes: u64) -> bool {
-        self.kept_bytes.saturating_add(bytes) > self.crowded_bytes()
+        self.is_crowded_for(0, bytes)
+    }
+
+    /// The same for writers of this rank. A later step has room enough in what earlier ones cannot take.
+    pub fn is_crowded_for(&self, rank: u8, bytes: u64) -> bool {
+        let most_bytes =
+            rank.checked_sub(1).map_or(self.crowded_bytes(), |it| self.writers_share(it));
+        self.kept_bytes.saturating_add(bytes) > most_bytes
     }
 
     /// From here on, others' copies are better kept elsewhere.

@@ -183,7 +183,9 @@ impl Node {
                 self.0.shell.retirements.send_modify(|count| *count += 1);
             }
             // A node that others' losses fill would stall its writers until those copies had moved on.
-            Effect::Fetch(job) if !job.insists && self.room().is_crowded_by(job.sum.bytes) => {
+            Effect::Fetch(job)
+                if !job.insists && self.room().is_crowded_for(job.for_rank, job.sum.bytes) =>
+            {
                 self.0.shell.input_later(Input::FetchFailed(job.generation));
             }
             Effect::Fetch(FetchJob { generation, sum, from, copies, .. }) => {

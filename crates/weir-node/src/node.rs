@@ -157,6 +157,7 @@ impl Node {
         catalog.spawn(node.clone().drive(clock::Alarm::on(&catalog.runtime)?));
         node.spawn(node.clone().report_progress());
         node.spawn(node.clone().seek_relief());
+        node.spawn(node.clone().admit_by_scan());
         node.start_overflow();
         node.spawn(node.clone().follow_greetings());
         Ok(node)

@@ -1,19 +1,19 @@
-//! Moving other nodes' files off a node whose own writers are stalled.
+//! Moving committed files off a node whose writers are stalled, to nodes that have room.
 //!
-//! Repairs and second copies go to a full node when there is no other. Once there is, they move on.
+//! Other nodes' files go first, and then its own. A copy goes only once its successor is as safe.
 
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use weir_core::{GenId, Input};
-use weir_store::{Class, Room};
+use weir_core::{GenId, Input, MIN_NODES};
+use weir_store::{Class, Room, Shortage};
 
 use crate::Node;
 
 const REST: Duration = Duration::from_millis(250);
 /// The most copies that are offered at once.
 const MOST_OFFERED: usize = 1024;
-/// The largest copies are offered first, and after this long the smallest, since those may fit nowhere.
+/// After this long the copies are offered in the opposite order, since the first may fit nowhere.
 const TURN: Duration = Duration::from_secs(10);
 
 impl Node {
@@ -28,31 +28,49 @@ impl Node {
             if !self.stalled_for_room().is_empty() {
                 let turns =
                     (began - *stalled_since.get_or_insert(began)).as_secs() / TURN.as_secs();
-                self.0.shell.input(Input::Crowding(self.crowding(turns.is_multiple_of(2))));
+                let rank = self.admitted_rank();
+                let copies = self.crowding(rank, turns.is_multiple_of(2));
+                self.0.shell.input(Input::Crowding(copies, rank.unwrap_or(0)));
             } else if stalled_since.take().is_some() {
-                self.0.shell.input(Input::Crowding(Vec::new()));
+                self.0.shell.input(Input::Crowding(Vec::new(), 0));
             }
             rest = REST.max(began.elapsed() * 10);
         }
     }
 
-    /// Enough of the whole copies of others' files that this node would not be crowded without them.
-    fn crowding(&self, largest_first: bool) -> Vec<GenId> {
-        let store = &self.0.store;
-        let blobs = store.ids().into_iter().filter(|id| id.home.node() != self.spec().id);
-        let blobs = blobs.filter_map(|id| store.get(id)).filter(|blob| {
-            blob.class() != Class::Cache && blob.sum().is_some() && blob.vouched().is_none()
+    /// The latest among the stalled writers, unless an overflow is to make room for them. One that
+    /// admission holds back has none, or later scans would fill the cluster with the files that it moved.
+    fn admitted_rank(&self) -> Option<u8> {
+        let stalls = self.0.store.stalls().into_iter().filter(|it| it.lacks == Shortage::Room);
+        let ranks = stalls.filter_map(|it| match it.class {
+            Class::Home { rank } => Some(rank.min(self.room().ranks.last_writer)),
+            _ => None,
         });
+        ranks.max().filter(|&it| self.room().reserve_against(it).is_none() && !self.has_overflow())
+    }
+
+    /// Enough of the whole copies here that this node would not be crowded without them. With no `rank`,
+    /// only those of other nodes' files. Likewise in the smallest cluster, where a full node's second
+    /// copies have half filled the others already.
+    fn crowding(&self, rank: Option<u8>, largest_first: bool) -> Vec<GenId> {
+        let store = &self.0.store;
+        let is_own = |id: GenId| id.home.node() == self.spec().id;
+        let may_move_own = rank.is_some() && self.roster(|it| it.staying().count()) > MIN_NODES;
+        let may_move = |&id: &GenId| !is_own(id) || may_move_own && !self.0.data.is_writing(id);
+        let blobs = store.ids().into_iter().filter(may_move).filter_map(|id| store.get(id)).filter(
+            |blob| blob.class() != Class::Cache && blob.sum().is_some() && blob.vouched().is_none(),
+        );
         let mut copies = Vec::from_iter(blobs.map(|blob| (blob.stored_bytes(), blob.id())));
         copies.retain(|&(bytes, _)| bytes > 0);
         copies.sort_unstable();
         if largest_first {
             copies.reverse();
         }
+        copies.sort_by_key(|&(_, id)| is_own(id) == largest_first);
         let mut room = self.room();
         let needed = copies.into_iter().take(MOST_OFFERED).take_while(|&(bytes, _)| {
             let without = Room { kept_bytes: room.kept_bytes.saturating_sub(bytes), ..room };
-            std::mem::replace(&mut room, without).is_crowded_by(0)
+            std::mem::replace(&mut room, without).is_crowded_for(rank.unwrap_or(0), 0)
         });
         needed.map(|(_, id)| id).collect()
     }

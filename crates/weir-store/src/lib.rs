@@ -45,8 +45,9 @@ pub use memory::process::keep_heap_tight;
 pub use overflow::{Draft, Overflow, Stored};
 pub use spill::saved::count_remains;
 pub use store::{Store, Usage};
+pub use weir_data_logic::admission;
 pub use weir_data_logic::overflow as overflow_rules;
-pub use weir_data_logic::room::{Class, PIECE_BYTES, Ranks, Room};
+pub use weir_data_logic::room::{Class, PIECE_BYTES, Ranks, Reserve, Room};
 
 /// The most that one write takes, or one read returns.
 pub const MAX_CALL_BYTES: usize = 4 * PIECE_BYTES;

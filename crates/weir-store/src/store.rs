@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -169,6 +169,25 @@ impl Store {
         self.0.shared.budget.last_writer.store(ranks.last_writer, Relaxed);
         self.0.shared.budget.has_later.store(ranks.has_later, Relaxed);
         self.0.shared.budget.freed();
+    }
+
+    pub fn set_reserve(&self, reserve: Option<crate::Reserve>) {
+        let budget = &self.0.shared.budget;
+        if budget.room().reserve != reserve {
+            reserve.inspect(|it| budget.reserve_limit_bytes.store(it.limit_bytes, SeqCst));
+            budget.reserve_rank.store(reserve.map_or(0, |it| it.rank), SeqCst);
+            budget.freed();
+        }
+    }
+
+    /// Has [`rung`](Self::rung) return once so much more has been taken for keeping.
+    pub fn ring_after(&self, bytes: u64) {
+        self.0.shared.budget.unnoticed_bytes.store(bytes as i64, Relaxed);
+    }
+
+    /// One task at a time may ask.
+    pub async fn rung(&self) {
+        self.0.shared.budget.filled.notified().await
     }
 
     /// Shrinks the arena whenever the rest of this process would take it more than

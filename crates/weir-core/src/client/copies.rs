@@ -274,13 +274,13 @@ impl Copies {
     }
 
     /// [`Input::Crowding`](crate::Input::Crowding).
-    pub fn offer(&mut self, ids: Vec<GenId>, client: &Client, out: &mut Outbox) {
+    pub fn offer(&mut self, ids: Vec<GenId>, rank: u8, client: &Client, out: &mut Outbox) {
         self.offered = ids.iter().copied().collect();
         for (shard, ids) in
             ids.iter().copied().into_group_map_by(|&id| self.shard_of(id)).into_iter().sorted()
         {
             if let Some(leader) = client.routes.known(GroupId::Shard(shard)) {
-                out.send(leader, Body::to_shard(shard, ToLeader::Offer(ids)));
+                out.send(leader, Body::to_shard(shard, ToLeader::Offer(ids, rank)));
             }
         }
         self.audit(ids);

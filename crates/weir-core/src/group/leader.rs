@@ -175,8 +175,8 @@ impl Leader {
                     }
                 }
             }
-            (ToLeader::Offer(generations), Role::Shard(duties), _) => {
-                duties.repairs.offered(generations, from, out)
+            (ToLeader::Offer(generations, rank), Role::Shard(duties), _) => {
+                duties.repairs.offered(generations, rank, from, out)
             }
             (ToLeader::RepairFailed(generation), Role::Shard(duties), _) => {
                 duties.repairs.failed(generation, from, out)

@@ -180,8 +180,8 @@ pub(crate) enum ToLeader {
     Full,
     /// Likewise, while it has little left.
     NearlyFull,
-    /// The sender would be rid of its copies of these. It says so again while that lasts.
-    Offer(Vec<GenId>),
+    /// The sender would be rid of its copies of these, for writers of this rank. It says so again while that lasts.
+    Offer(Vec<GenId>, u8),
     /// The sender has long had no answer to these. Sending them again would only add to an overload.
     Awaits(Vec<RequestId>),
 }

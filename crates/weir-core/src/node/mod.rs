@@ -300,7 +300,7 @@ impl Core {
             }
             Input::Dropped(generation) => self.copies.dropped(generation, &mut self.client),
             Input::Want(generation) => out.send(generation.home.node(), Body::Wanted(generation)),
-            Input::Crowding(ids) => self.copies.offer(ids, &self.client, out),
+            Input::Crowding(ids, rank) => self.copies.offer(ids, rank, &self.client, out),
             Input::FetchFailed(generation) => {
                 self.copies.fetch_failed(generation, &self.client, out)
             }

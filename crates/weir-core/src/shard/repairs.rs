@@ -36,8 +36,8 @@ const OFFER_LASTS: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(crate) struct Repairs {
     copies: Jobs,
-    /// The copies that full nodes would be rid of, and when each last said so.
-    offers: BTreeMap<GenId, (NodeId, Duration)>,
+    /// The copies that full nodes would be rid of, when each last said so, and for which rank.
+    offers: BTreeMap<GenId, (NodeId, Duration, u8)>,
     takeovers: Jobs,
     remains: Jobs,
 }
@@ -65,12 +65,12 @@ impl Repairs {
         self.remains.failed(id, node, out);
     }
 
-    /// Where several holders offer a file, one's copy moves at a time.
-    pub fn offered(&mut self, ids: Vec<GenId>, node: NodeId, out: &Outbox) {
+    /// Where several holders offer a file, one's copy moves at a time, and a later rank's first.
+    pub fn offered(&mut self, ids: Vec<GenId>, rank: u8, node: NodeId, out: &Outbox) {
         for id in ids {
-            let (first, at) = self.offers.entry(id).or_insert((node, out.now));
-            if *first == node {
-                *at = out.now;
+            let first = self.offers.entry(id).or_insert((node, out.now, rank));
+            if first.0 == node || first.2 < rank {
+                *first = (node, out.now, rank);
             }
         }
     }
@@ -105,8 +105,9 @@ impl Repairs {
     fn hand_out_takeovers(&mut self, shard: &Shard, roster: &Roster, out: &mut Outbox) {
         let listed =
             |id, node| shard.generation(id)?.holders.into_iter().find(|it| it.node() == node);
-        self.offers
-            .retain(|&id, (node, at)| out.since(*at) < OFFER_LASTS && listed(id, *node).is_some());
+        self.offers.retain(|&id, (node, at, _)| {
+            out.since(*at) < OFFER_LASTS && listed(id, *node).is_some()
+        });
         let giver = |id| listed(id, self.offers.get(&id)?.0);
         let suits = |id, worker| {
             !roster.is_retired(worker)
@@ -120,7 +121,8 @@ impl Repairs {
                 && let Some(sum) = generation.state.sum()
             {
                 let (from, copies) = (generation.holders, generation.shape.copies);
-                let job = FetchJob { generation: id, sum, from, insists: false, copies };
+                let (insists, for_rank) = (false, self.offers[&id].2);
+                let job = FetchJob { generation: id, sum, from, insists, copies, for_rank };
                 out.send(worker.node(), Body::Holder(ToHolder::TakeOver(job, giver)));
             }
         }
@@ -151,6 +153,7 @@ impl Repairs {
                     from: it.holders,
                     insists,
                     copies: it.shape.copies,
+                    for_rank: 0,
                 };
                 out.send(worker.node(), Body::Holder(ToHolder::Repair(job)));
             }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use weir_core::{DirId, GenId};
-use weir_node::Short;
+use weir_node::{Oldest, Short, admission};
 
 use crate::growing::file::{GrowingFile, GrowingFiles};
 
@@ -23,6 +23,8 @@ const LOOK_LIMIT: Duration = Duration::from_secs(5);
 const REFUSE_AFTER: Duration = Duration::from_secs(10);
 /// And how long while it keeps other files too, whose slow readers may yet make just enough room.
 pub(crate) const HOPE_FOR: Duration = Duration::from_secs(600);
+/// How long it stands still before files that fill it together take turns.
+const TURNS_AFTER: Duration = Duration::from_secs(1);
 /// A node that gains or loses less than this has stood still.
 const NOTABLE_BYTES: u64 = 1 << 20;
 /// A file that lacks a second copy tries again well within this time.
@@ -103,10 +105,14 @@ pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
             continue;
         }
         let short = Vec::from_iter(short.into_iter().filter_map(|id| table.get(id)));
-        let too_large = timeout(LOOK_LIMIT, table.promote(&short)).await.unwrap_or_default();
-        let is_stalled = |growing: &GrowingFile| stalled.contains(&growing.id);
+        let mut stuck = timeout(LOOK_LIMIT, table.promote(&short)).await.unwrap_or_default();
+        stuck.retain(|it| stalled.contains(&it.growing.id));
+        if refusals.stood_still_for() >= TURNS_AFTER {
+            _ = timeout(LOOK_LIMIT, table.give_a_turn(&stuck)).await;
+        }
         if refusals.stood_still_for() >= REFUSE_AFTER
-            && let Some((growing, dir)) = too_large.iter().find(|(it, _)| is_stalled(it))
+            && let Some(Stuck { growing, member_of: Some(dir), .. }) =
+                stuck.iter().find(|it| it.member_of.is_some())
             && timeout(LOOK_LIMIT, table.is_too_large(*dir, growing, &refusals)).await == Ok(true)
         {
             refusals.refuse(growing, DIRECTORY_CAUSE);
@@ -118,14 +124,37 @@ pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
 const DIRECTORY_CAUSE: &str = "its directory is read only when complete, and does not fit in the room \
     that is kept for it; give the nodes more memory or spill, or add nodes";
 
+/// A file of an oldest scan, which has its rank already, and no earlier scan's going to wait for.
+struct Stuck {
+    growing: Arc<GrowingFile>,
+    given_rank: u8,
+    member_of: Option<DirId>,
+    oldest: Arc<Oldest>,
+}
+
 impl GrowingFiles {
-    /// Returns the members of directories that have all the room that they will get.
-    async fn promote(&self, short: &[Arc<GrowingFile>]) -> Vec<(Arc<GrowingFile>, DirId)> {
+    /// Only a file that commits when it is closed makes room by being finished.
+    async fn give_a_turn(&self, stuck: &[Stuck]) {
+        let closing = Vec::from_iter(stuck.iter().filter(|it| it.growing.commits_on_a_close()));
+        let Some(first) = closing.first() else { return };
+        let may_be_freed = self.node.keeps_whole_input(&first.oldest).await;
+        let files = Vec::from_iter(closing.iter().map(|it| admission::Stuck {
+            bytes: it.growing.writer.stored_bytes(),
+            given_rank: it.given_rank,
+            rank: it.growing.writer.rank(),
+        }));
+        if let Some((index, rank)) = admission::next_turn(&self.node.room(), &files, may_be_freed) {
+            closing[index].growing.writer.raise_rank(rank);
+        }
+    }
+
+    async fn promote(&self, short: &[Arc<GrowingFile>]) -> Vec<Stuck> {
         // A stalled write holds the kernel's lock on its file, for which the others wait unseen.
         short.iter().for_each(|growing| growing.writer.raise_rank(growing.latest_author()));
         let pipeline = self.node.pipeline();
-        let all_oldest = self.node.oldest_unfired(&pipeline).await;
-        let mut members = Vec::new();
+        let all_oldest =
+            Vec::from_iter(self.node.oldest_unfired(&pipeline).await.into_iter().map(Arc::new));
+        let mut stuck = Vec::new();
         for growing in short.iter().filter(|_| !all_oldest.is_empty()) {
             let task = growing.first_task();
             let mut file = Short {
@@ -141,13 +170,15 @@ impl GrowingFiles {
                 let Some(rank) = oldest.rank_for(&pipeline, &file) else { continue };
                 let had_it = growing.writer.rank() >= rank;
                 let is_member = file.path.as_ref().is_some_and(|it| it.is_within(&oldest.path));
-                if had_it && !oldest.follows_unread && is_member {
-                    members.push((growing.clone(), oldest.dir));
+                if had_it && !oldest.follows_unread {
+                    let member_of = is_member.then_some(oldest.dir);
+                    let (growing, oldest) = (growing.clone(), oldest.clone());
+                    stuck.push(Stuck { growing, given_rank: rank, member_of, oldest });
                 }
                 growing.writer.raise_rank(rank);
             }
         }
-        members
+        stuck
     }
 
     async fn is_too_large(&self, dir: DirId, member: &GrowingFile, refusals: &Refusals) -> bool {

@@ -5,4 +5,5 @@ mod progress;
 mod room;
 
 pub use self::open::Reader;
-pub use self::room::Short;
+pub(crate) use self::room::ScanFolders;
+pub use self::room::{Oldest, Short};

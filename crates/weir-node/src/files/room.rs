@@ -26,9 +26,17 @@ const PAGE_BYTES: u64 = 4096;
 pub struct Oldest {
     pub dir: DirId,
     pub path: Name,
-    rule: DirRule,
+    pub(crate) rule: DirRule,
     /// An older one has yet to be read, and will then make room.
     pub follows_unread: bool,
+    /// Itself, the later ones, and the last few before it.
+    pub(crate) series: Vec<ScanFolders>,
+}
+
+pub(crate) struct ScanFolders {
+    /// The ruled directory, and then the folder of each of its inputs that has been made.
+    pub dirs: Vec<Option<DirId>>,
+    pub is_later: bool,
 }
 
 struct Folder {
@@ -41,6 +49,7 @@ struct Folder {
 struct Scan<'a> {
     ruled: &'a Folder,
     first: &'a Folder,
+    inputs: Vec<Option<DirId>>,
 }
 
 /// Groups scans by the nearest folder that holds several, such as a night's. A scan that an earlier
@@ -216,14 +225,15 @@ impl Node {
                 None => is_implied && rule.path.matches(&it.path),
             };
             // Tasks make their output folders in any order, but each source writes its scans in turn.
-            let mut firsts = HashMap::new();
-            for folder in &folders {
-                let matching = inputs.iter().filter(|it| it.matches(&folder.path));
-                firsts.extend(matching.map(|it| (it.captures(&folder.path), folder)));
-            }
-            let mut scans = Vec::from_iter(folders.iter().filter(is_ruled).map(|ruled| Scan {
-                ruled,
-                first: firsts.get(&rule.path.captures(&ruled.path)).unwrap_or(&ruled),
+            let by_captures = Vec::from_iter(inputs.iter().map(|input| {
+                let matching = folders.iter().filter(|it| input.matches(&it.path));
+                HashMap::<_, _>::from_iter(matching.map(|it| (input.captures(&it.path), it)))
+            }));
+            let mut scans = Vec::from_iter(folders.iter().filter(is_ruled).map(|ruled| {
+                let captures = rule.path.captures(&ruled.path);
+                let inputs = by_captures.iter().map(|it| it.get(&captures).copied());
+                let first = inputs.clone().flatten().min_by_key(|it| it.made_ns).unwrap_or(ruled);
+                Scan { ruled, first, inputs: inputs.map(|it| Some(it?.dir)).collect() }
             }));
             scans.sort_by_key(|it| Reverse(it.first.made_ns));
             for series in into_series(scans) {
@@ -264,7 +274,7 @@ impl Node {
         is_ruled: bool,
     ) -> Option<Oldest> {
         let (made_ns, mut seen, mut read) = (newest_first.first()?.first.made_ns, Vec::new(), 0);
-        for Scan { ruled, first } in newest_first {
+        for Scan { ruled, first, inputs: input_dirs } in newest_first {
             let view = self.look(ruled.dir, DirView::snapshot).await;
             let inputs = self.look(first.dir, DirView::snapshot).await;
             let first_ns =
@@ -272,17 +282,22 @@ impl Node {
             let (stage, begun_ns) =
                 (Stage::of(&view, is_ruled), made_ns.max(first_ns.unwrap_or(0)));
             read += usize::from(matches!(stage, Stage::Read) && begun_ns == made_ns);
-            seen.push((begun_ns, stage, ruled.dir, ruled.path.clone()));
+            seen.push((begun_ns, stage, ruled, input_dirs));
             if read == PASSED_BY {
                 break;
             }
         }
         seen.sort_by_key(|(begun_ns, ..)| Reverse(*begun_ns));
         let (mut oldest, mut follows_unread, mut read) = (None, false, 0);
-        for (_, stage, dir, path) in seen {
+        let mut series = Vec::<ScanFolders>::new();
+        for (_, stage, ruled, inputs) in seen {
+            let dirs = [Some(ruled.dir)].into_iter().chain(inputs).collect();
+            series.push(ScanFolders { dirs, is_later: false });
             match stage {
                 Stage::Empty => {}
-                Stage::Filling => (oldest, follows_unread) = (Some((dir, path)), false),
+                Stage::Filling => {
+                    (oldest, follows_unread) = (Some((ruled, series.len() - 1)), false)
+                }
                 Stage::Unread => follows_unread = true,
                 Stage::Read => read += 1,
             }
@@ -290,7 +305,23 @@ impl Node {
                 break;
             }
         }
-        oldest.map(|(dir, path)| Oldest { dir, path, rule: rule.clone(), follows_unread })
+        let (Folder { dir, path, .. }, later) = oldest?;
+        series[..later].iter_mut().for_each(|scan| scan.is_later = true);
+        Some(Oldest { dir: *dir, path: path.clone(), rule: rule.clone(), follows_unread, series })
+    }
+
+    /// Whether any of its inputs has committed, and has yet to be freed.
+    pub async fn keeps_whole_input(&self, oldest: &Oldest) -> bool {
+        let own = oldest.series.iter().find(|scan| !scan.is_later);
+        for &dir in own.iter().flat_map(|scan| scan.dirs[1..].iter().flatten()) {
+            let view = self.look(dir, DirView::snapshot).await;
+            let mut files =
+                view.entries().filter_map(|(_, it)| Some(it.file()?.current.state.clone()));
+            if files.any(|state| matches!(state, State::Committed(_))) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Whether a file is there, and has not been freed.

@@ -90,7 +90,14 @@ impl Store {
         let memory_bytes = memory_bytes - RESERVED_BYTES;
         let kept_bytes =
             if self.is_full.get() { memory_bytes + spill_bytes } else { self.kept_bytes.get() };
-        Room { memory_bytes, spill_bytes, kept_bytes, repair_bytes: 0, ranks: Ranks::default() }
+        Room {
+            memory_bytes,
+            spill_bytes,
+            kept_bytes,
+            repair_bytes: 0,
+            ranks: Ranks::default(),
+            reserve: None,
+        }
     }
 
     pub fn create(self: &Rc<Self>, id: GenId, class: Class) -> Arc<Blob> {

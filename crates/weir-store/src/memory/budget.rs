@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex as Queue, Notify};
 use weir_core::GenId;
-use weir_data_logic::room::{Class, MAX_RANK, Ranks, Room};
+use weir_data_logic::room::{Class, MAX_RANK, Ranks, Reserve, Room};
 
 use crate::PIECE_BYTES;
 use crate::memory::free_list::{FreeList, Pool};
@@ -106,6 +106,12 @@ pub struct Budget {
     pub repair_bytes: AtomicU64,
     pub last_writer: AtomicU8,
     pub has_later: AtomicBool,
+    /// The two parts of a [`Reserve`]. With none, the rank is 0.
+    pub reserve_rank: AtomicU8,
+    pub reserve_limit_bytes: AtomicU64,
+    /// How much more may be kept before `filled` is notified.
+    pub unnoticed_bytes: AtomicI64,
+    pub filled: Notify,
     pub evictor: Bell,
     queues: [[Queue<()>; 3]; QUEUE_SETS],
     queued: [[AtomicUsize; 3]; QUEUE_SETS],
@@ -136,6 +142,9 @@ impl Budget {
                 last_writer: self.last_writer.load(Relaxed),
                 has_later: self.has_later.load(Relaxed),
             },
+            reserve: Some(self.reserve_rank.load(SeqCst))
+                .filter(|&rank| rank > 0)
+                .map(|rank| Reserve { rank, limit_bytes: self.reserve_limit_bytes.load(SeqCst) }),
         }
     }
 
@@ -161,6 +170,9 @@ impl Budget {
     pub fn taken(&self, claim: Claim, bytes: usize, free: &FreeList) {
         if claim.is_kept() {
             self.kept_memory_bytes.fetch_add(bytes as u64, Relaxed);
+            if (0..bytes as i64).contains(&self.unnoticed_bytes.fetch_sub(bytes as i64, Relaxed)) {
+                self.filled.notify_one();
+            }
         }
         if self.deficit_bytes(free) > 0 || free.wants_faulting() {
             self.evictor.ring();

@@ -123,7 +123,9 @@ impl Survey {
         match text::some_of(roomy.map(|(node, _)| &node.name)) {
             nodes if nodes.is_empty() => nodes,
             nodes => {
-                format!(". A file stays on its writer's node; writers on {nodes} would find room")
+                format!(
+                    ". A growing file stays on its writer's node; writers on {nodes} would find room"
+                )
             }
         }
     }

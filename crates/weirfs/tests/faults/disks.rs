@@ -159,7 +159,8 @@ fn a_full_cluster_stalls_its_writers_survives_a_crash_and_drains() {
     let mut trial = idle_trial(nodes(4).memory("32MiB").spill("76MiB"));
     trial.start_night(Plan { scans: 12, ..Plan::endless("night", 37) });
     trial.end_night();
-    let ballast = commit_files(&trial, 0, "full/ballast", 4, 6 << 20);
+    // No other node takes over a file that is more than three quarters of that.
+    let ballast = commit_files(&trial, 0, "full/ballast", 1, 44 << 20);
 
     // With the ballast, this is more than its node can hold.
     let files = vec![("full/late/file.close".to_owned(), 40 << 20)];

@@ -9,7 +9,7 @@ use super::*;
 const SCANS: usize = 40;
 const UNTIL_CAL: &str = r#"{ until = "cal/{1}/{2}" }"#;
 
-/// Three series of 512 KiB chunks. A scan is imaged when it is whole, which frees it.
+/// Three series of chunks. A scan is imaged when it is whole, which frees it.
 fn night(raw_keep: &str) -> String {
     format!(
         r#"
@@ -25,11 +25,15 @@ fn night(raw_keep: &str) -> String {
 
 /// Series 0 of step `late` starts once the others have filled the cluster with later scans.
 fn drains_after_late_start(pipeline: &str, late: &str) {
+    drains_with_chunks_of(512 << 10, SCANS, pipeline, late);
+}
+
+fn drains_with_chunks_of(bytes: u64, scans: usize, pipeline: &str, late: &str) {
     let cluster = small(pipeline, "0").start();
-    let each_scan = |action: &str| format!("for s in $(seq {SCANS}); do {action}; done");
+    let each_scan = |action: &str| format!("for s in $(seq {scans}); do {action}; done");
     let start = |step, k: usize| match step {
         "ingest" => {
-            let write = format!("mkdir -p raw/$s; head -c 512K /dev/zero > raw/$s/{k}");
+            let write = format!("mkdir -p raw/$s; head -c {bytes} /dev/zero > raw/$s/{k}");
             cluster.task(k, step, &each_scan(&write))
         }
         _ => {
@@ -48,7 +52,7 @@ fn drains_after_late_start(pipeline: &str, late: &str) {
     wait_until_full(&cluster);
     tasks.push(start(late, 0));
     tasks.into_iter().for_each(|task| drop(task.succeeds()));
-    assert_eq!(cluster.shell(0, "cat *.sum").succeeds(), "1572864\n".repeat(SCANS));
+    assert_eq!(cluster.shell(0, "cat *.sum").succeeds(), format!("{}\n", 3 * bytes).repeat(scans));
 }
 
 #[test]
@@ -59,6 +63,25 @@ fn a_late_calibrator_gets_room_for_the_oldest_scan() {
 #[test]
 fn a_late_input_of_the_oldest_scan_gets_room() {
     drains_after_late_start(&night(UNTIL_CAL), "ingest");
+}
+
+#[test]
+fn later_scans_leave_room_for_one_that_takes_half_of_the_cluster() {
+    drains_with_chunks_of(4 * MIB, 8, &night(UNTIL_CAL), "ingest");
+}
+
+#[test]
+fn files_that_fill_their_node_together_are_finished_in_turn() {
+    let cluster = small(&night(UNTIL_CAL), "0").nodes(8).start();
+    cluster.task(1, "calibrate", "mkdir -p cal/1; echo > cal/1/log").succeeds();
+    // None is whole before all have stalled.
+    let write = "mkdir -p raw/1; for k in 0 1 2; do exec {fd}> raw/1/$k
+        head -c 6M /dev/zero >&$fd; fds+=($fd); done
+        for fd in ${fds[@]}; do (for o in ${fds[@]}; do [ $o = $fd ] || exec {o}>&-; done
+            head -c 3M /dev/zero >&$fd) & done
+        for fd in ${fds[@]}; do exec {fd}>&-; done; wait";
+    cluster.task(0, "ingest", write).succeeds();
+    assert_eq!(cluster.shell(2, "cat raw/1/* | wc -c").succeeds(), format!("{}\n", 27 * MIB));
 }
 
 #[test]
@@ -327,10 +350,9 @@ fn only_one_scan_is_the_oldest_though_each_has_several_directories() {
 
 #[test]
 fn a_node_that_is_full_of_its_own_files_goes_on_while_others_have_room() {
-    let cluster = small(&until_read("close"), "0").nodes(6).start();
-    let write = "for n in {1..30}; do head -c 1M /dev/zero > raw$n; done";
-    let mut writer = cluster.task(0, "ingest", write);
-    wait_until_full(&cluster);
-    let has_ended_well = || writer.try_wait().is_some_and(|end| end.status.success());
-    weir_testkit::known_hang("full-node-stalls-while-others-have-room", has_ended_well);
+    let cluster = start(small(&until_read("close"), "0").nodes(6));
+    task(&cluster, 0, "ingest", "for n in {1..40}; do bytes $n 1M > raw$n; done").succeeds();
+    // Each file still has two copies.
+    cluster.kill(1);
+    shell(&cluster, 2, "for n in {1..40}; do check raw$n $n 1M; done").succeeds();
 }

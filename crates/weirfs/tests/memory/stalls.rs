@@ -164,7 +164,7 @@ fn a_full_readers_node_stops_no_writer_while_others_have_room() {
 #[test]
 fn a_writer_that_has_filled_its_own_node_is_told_where_there_is_room() {
     let cluster = start(small("", "16MiB").nodes(6));
-    let _writer = shell(&cluster, 0, "for n in $(seq 99); do bytes $n 1M > $n; done");
+    let _writer = shell(&cluster, 0, "bytes 1 99M > large");
     wait_until_full(&cluster, 1);
     let status = cluster.weir(&["status"]).stdout;
     assert!(status.contains("stays on its writer's node; writers on n2"), "{status}");
