@@ -34,6 +34,9 @@ pub struct Sealed {
     pub mtime_ns: Option<i64>,
     #[serde(default, deserialize_with = "crate::added")]
     pub third: Option<Incarnation>,
+    /// Added to its [`Generation::made_from`](crate::Generation::made_from).
+    #[serde(default, deserialize_with = "crate::added")]
+    pub made_from: Vec<crate::MadeFrom>,
 }
 
 /// What an attempt's node adds to its [`Ending`](crate::Ending).
@@ -116,7 +119,8 @@ pub enum QueueOp {
     Report(u64, Report),
     /// This attempt has begun to wait for a directory, and gives its slot up.
     Park(TaskId),
-    /// It wants its slot back: see [`QueueQuery::Slot`].
+    /// It wants its slot back. [`Outcome::Settled`](crate::Outcome::Settled) says whether it has that, and if not,
+    /// [`QueueQuery::Slot`] waits for it.
     Resume(TaskId),
     /// An attempt is about to commit or move these to paths that match. They are no matches.
     Own(Vec<Version>),

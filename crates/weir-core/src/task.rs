@@ -131,6 +131,12 @@ pub struct Started {
     /// begin until every shard refuses that node.
     #[serde(default)]
     pub lost: Option<crate::Incarnation>,
+    /// Whether it is known to be the first run with its id, but for successes before the last reset.
+    #[serde(default)]
+    pub is_first: bool,
+    /// Whether any success of its step is remembered to have had [side inputs](crate::QueueQuery::SideInputs).
+    #[serde(default)]
+    pub has_side_inputs: bool,
 }
 
 /// What a task's node says of it at its end.

@@ -37,7 +37,8 @@ mod weak_collections;
 
 pub use calls::xattr::CALLERS_PID;
 pub use commands::mount::{Mount, StepTotals};
-pub use commands::run::{Task, TaskEnd};
+pub use commands::parts::TaskEnd;
+pub use commands::run::Task;
 pub use commands::running::RunningTask;
 pub use error::{Error, Logged};
 pub use fuse::session::Options;

@@ -1,11 +1,11 @@
-//! What a task has read of its `until-read` files, and freeing those that it has read through.
+//! What a task has read of its `until-read` files.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use weir_core::{GenId, Outcome, Query, Refusal, Request, RootOp, ShardId, ShardOp, State, TaskId};
+use weir_core::{GenId, Outcome, Query, Request, State};
 
 use crate::Node;
 
@@ -16,7 +16,6 @@ const HEADER_BYTES: u64 = 16 << 10;
 const FILES_REMEMBERED: usize = 1 << 20;
 /// So does a file that is read in more separate ranges than this.
 const RANGES_REMEMBERED: usize = 1 << 16;
-const MARKED_AT_ONCE: usize = 4096;
 
 /// One task's, by file.
 #[derive(Default)]
@@ -108,44 +107,6 @@ impl Reads {
         }
         (read, bytes)
     }
-}
-
-/// Frees, for the part of its [`reader`](weir_core::Launch::reader), what `task` has read through. Its success must be in the log: a task
-/// that counts as failed is run again, and needs its inputs.
-///
-/// Only a retired node is refused, and the root's leader then does the rest.
-pub async fn mark(node: &Node, task: TaskId, reader: &Arc<str>, mut read: Vec<GenId>) {
-    read.sort_unstable_by_key(|generation| generation.shard());
-    let of_shards = read.chunk_by(|one, other| one.shard() == other.shard());
-    for batch in of_shards.flat_map(|files| files.chunks(MARKED_AT_ONCE)).collect::<Vec<_>>() {
-        if mark_read(node, batch[0].shard(), batch, reader).await.is_err() {
-            return;
-        }
-    }
-    if !read.is_empty() {
-        let marked = Request::Root(RootOp::Marked { task, shard: None, moved: Vec::new() });
-        let node = node.clone();
-        tokio::spawn(async move { drop(node.call(marked).await) });
-    }
-}
-
-/// Follows those that renames have taken to other shards.
-async fn mark_read(
-    node: &Node,
-    shard: ShardId,
-    batch: &[GenId],
-    step: &Arc<str>,
-) -> Result<(), Refusal> {
-    let mut pending = vec![(shard, batch.to_vec())];
-    while let Some((shard, generations)) = pending.pop() {
-        let mark = ShardOp::MarkRead { generations, step: step.clone() };
-        if let Outcome::Elsewhere(mut moved) = node.call(Request::Shard(shard, mark)).await? {
-            moved.sort_unstable_by_key(|&(_, shard)| shard);
-            let runs = moved.chunk_by(|one, other| one.1 == other.1);
-            pending.extend(runs.map(|run| (run[0].1, run.iter().map(|&(id, _)| id).collect())));
-        }
-    }
-    Ok(())
 }
 
 async fn committed_size(node: &Node, generation: GenId) -> Option<u64> {

@@ -57,6 +57,15 @@ fn every_shard_refuses_a_lost_task_before_its_retry_with_no_id_begins() {
     (0..48).into_par_iter().for_each(|seed| assert_eq!(behind(seed), Ok(0), "seed {seed}"));
 }
 
+#[test]
+fn no_input_is_freed_without_its_outputs_in_two_hundred_runs_of_tasks() {
+    let run =
+        |seed| model::lives::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    let successes: usize = (0..200).into_par_iter().map(|seed| run(seed).commits).sum();
+    assert!(successes > 2000, "only {successes} runs succeeded");
+    (0..4).into_par_iter().for_each(|seed| assert_eq!(run(seed), run(seed)));
+}
+
 /// journal/bugs/folder-made-during-a-rename-keeps-the-old-path.md
 #[test]
 fn a_folder_that_is_made_while_its_parent_is_renamed_gets_the_new_path() {

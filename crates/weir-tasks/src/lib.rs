@@ -1,5 +1,6 @@
 //! When a task has failed, and when its files commit. Nothing here does I/O or reads a clock.
 //!
+//! - [`Life`] orders all that is done for a task, from its start to the freeing of its inputs.
 //! - [`Terms`] is what a path's rule asks of its writer.
 //! - [`Growth`] follows one file from its create until it commits or fails.
 //! - [`Policy`] says which errors fail a task, and which signals may end its waits.
@@ -10,6 +11,7 @@
 mod bound;
 mod deadlocks;
 mod failure_messages;
+mod life;
 mod listers;
 mod policy;
 mod signals;
@@ -19,6 +21,7 @@ mod when_to_commit;
 pub use bound::{Binding, Standstill, bound};
 pub use deadlocks::{Blocked, Deadlock, Lack, Need, Output, deadlocks};
 pub use failure_messages::{Failed, by_dir};
+pub use life::{Breed, Duty, Evidence, Life, Upshot};
 pub use listers::{StepWait, Stuck, TaskWaits};
 pub use policy::Policy;
 pub use signals::{Pending, SignalSets};

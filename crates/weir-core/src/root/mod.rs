@@ -21,8 +21,8 @@ use crate::night::{ALL_STEPS, Dusk, Nights};
 use crate::output::Output;
 use crate::{
     Answer, Attempt, Config, Ending, FailedTask, GroupId, Host, Incarnation, Level, MIN_NODES,
-    Member, Membership, NodeId, Outcome, Refusal, RootOp, Roster, Rules, ShardId, Standing,
-    Started, StepReport, StepState, TaskId, Topic,
+    Member, Membership, NodeId, Outcome, QueueOp, QueueQuery, Refusal, RootOp, Roster, Rules,
+    ShardId, Standing, Started, StepReport, StepState, TaskId, Topic,
 };
 
 #[derive(Default, Serialize, Deserialize)]
@@ -60,9 +60,15 @@ impl Root {
     pub fn apply(&mut self, mut op: RootOp, output: &mut Output) -> Answer {
         self.queues.speak(self.roster.level);
         let event = self.admit(&mut op)?;
+        let slot = match &op {
+            RootOp::Queue(step, QueueOp::Resume(task)) => {
+                Some(QueueQuery::Slot(step.clone(), *task))
+            }
+            _ => None,
+        };
         let outcome = self.carry_out(op, output)?;
         self.follow_event(event, output);
-        Ok(outcome)
+        Ok(slot.map_or(outcome, |slot| Outcome::Settled(self.has_news(&slot))))
     }
 
     fn carry_out(&mut self, op: RootOp, output: &mut Output) -> Answer {
@@ -112,6 +118,8 @@ impl Root {
                 let is_retry = self.steps.start(task, step.clone(), launch, output.version);
                 self.publish_step(step.clone(), output);
                 let lost = self.steps.last_lost(&step);
+                let is_first = is_new_id && !self.steps.may_have_failed(key);
+                let has_side_inputs = self.queues.has_side_inputs(&step);
                 let (step, night_began) = (self.roster.step(&step), self.roster.night_began(&step));
                 return Ok(Outcome::Started(Started {
                     attempt,
@@ -126,6 +134,8 @@ impl Root {
                     earlier,
                     each,
                     lost,
+                    is_first,
+                    has_side_inputs,
                 }));
             }
             RootOp::Fence { task, cause } => {

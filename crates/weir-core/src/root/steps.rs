@@ -158,6 +158,11 @@ impl Steps {
             && self.running_with(launch.key).next().is_none()
     }
 
+    /// Whether a run with this key may have failed, in any night, and not been made good.
+    pub fn may_have_failed(&self, key: u64) -> bool {
+        self.unmended.may_have(key)
+    }
+
     pub fn note_fed(&mut self, task: TaskId) {
         if let Some((_, launch)) = self.launches.get_mut(&task) {
             launch.setting.input = crate::Stdin::Spent;

@@ -20,6 +20,10 @@ impl Unmended {
         }
     }
 
+    pub fn may_have(&self, key: u64) -> bool {
+        self.0.len() == MOST || self.0.values().any(|&it| it == key)
+    }
+
     pub fn key_of(&self, number: u64) -> Option<u64> {
         self.0.get(&number).copied()
     }

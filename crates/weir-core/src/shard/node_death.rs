@@ -33,7 +33,7 @@ impl Shard {
         // As if their home had asked just before its retirement. Most are of other shards.
         for it in std::mem::take(&mut following.sealed) {
             let holders = Holders::Sealed(Seconds { second: it.second, third: it.third });
-            drop(self.commit(it.generation, it.sum, holders, it.mtime_ns, Vec::new(), output));
+            drop(self.commit(it.generation, it.sum, holders, it.mtime_ns, it.made_from, output));
         }
         let new_rules = following.rules_version != self.rules.version;
         let (mut is_judged_anew, old_rules) = (false, self.rules.pipeline.clone());

@@ -14,6 +14,8 @@ use crate::{Fs, Host, Writing};
 
 /// How often a commit that waits for room on a disk tries again.
 const DISK_RETRY: Duration = Duration::from_secs(1);
+/// A sealed output takes so many inputs along through the root group. Any more go to its shard beforehand.
+const SEALED_INPUTS: usize = 16;
 
 impl<H: Host> Writer<H> {
     /// For an `fsync`: its commit is to wait until it is on a disk, if one has room for it.
@@ -96,9 +98,10 @@ impl<H: Host> Writer<H> {
         inputs: &[MadeFrom],
         leave: impl Fn(weir_core::Sealed) -> F,
     ) -> Result<Sum, Refusal> {
-        // Should this node be lost after `leave`, the shard commits the file with no word of them.
-        Box::pin(self.node.log_inputs(self.id(), inputs)).await?;
-        self.seal_and_log(mtime_ns, &[], leave).await
+        let (carried, rest) =
+            if inputs.len() > SEALED_INPUTS { (&[][..], inputs) } else { (inputs, &[][..]) };
+        Box::pin(self.node.log_inputs(self.id(), rest)).await?;
+        self.seal_and_log(mtime_ns, carried, leave).await
     }
 
     async fn seal_and_log<F: Future<Output = ()>>(
@@ -129,7 +132,8 @@ impl<H: Host> Writer<H> {
                 }
                 continue;
             }
-            leave(weir_core::Sealed { generation, sum, second, mtime_ns, third }).await;
+            let made_from = inputs.to_vec();
+            leave(weir_core::Sealed { generation, sum, second, mtime_ns, third, made_from }).await;
             let made_from = inputs.to_vec();
             let commit = ShardOp::Commit { generation, sum, second, mtime_ns, made_from, third };
             match self.log(commit).await {

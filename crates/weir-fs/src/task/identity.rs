@@ -24,6 +24,8 @@ pub struct Identity {
     /// See [`Started::is_repeat`].
     pub is_repeat: bool,
     pub is_retry: bool,
+    /// Whether a run that it repeats may have left names behind.
+    pub may_have_leftovers: bool,
     /// See [`Started::beside`].
     beside: FxHashSet<u64>,
     /// Whether its step had a failed task when it started.
@@ -90,13 +92,14 @@ impl<H: Host> Fs<H> {
 
 impl Identity {
     pub fn of(task: TaskId, started: Started, launch: &Launch) -> Self {
-        let Started { attempt, is_retry, step, is_repeat, beside, .. } = started;
+        let Started { attempt, is_retry, step, is_repeat, beside, is_first, .. } = started;
         let may_mend = is_retry || step == StepState::Troubled;
         Self {
             attempt: Some(attempt),
             task: Some(task),
             is_repeat,
             is_retry,
+            may_have_leftovers: is_retry && !is_first,
             beside: FxHashSet::from_iter(beside),
             may_mend,
             waits_for_retries: launch.waits_for_retries,

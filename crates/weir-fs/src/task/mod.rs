@@ -1,6 +1,7 @@
 //! A task's start, and what it knows of its earlier attempts.
 
 mod earlier;
+mod freeing;
 mod identity;
 mod spared;
 

@@ -41,28 +41,25 @@ async fn note_folder(fs: &Fs, work: &Work) {
 }
 
 impl<'t> Outputs<'t> {
-    /// For a task whose `files` have been told that it is over. Returns once two nodes hold each whole,
-    /// or all have failed.
-    pub async fn seal(
-        fs: &'t Fs,
-        state: &'t TaskState,
-        work: &'t Work,
-        mut files: Vec<Arc<GrowingFile>>,
-        mishap: Option<String>,
-    ) -> Self {
+    pub fn of(fs: &'t Fs, work: &'t Work, mut files: Vec<Arc<GrowingFile>>) -> Self {
         files.retain(|growing| !growing.is_deleted());
-        let outputs = Self { fs, work, files };
+        Self { fs, work, files }
+    }
+
+    /// For a task whose files have been told that it is over. Returns once two nodes hold each whole,
+    /// or all have failed.
+    pub async fn seal(&self, state: &TaskState, mishap: Option<String>) {
+        let Self { fs, work, .. } = self;
         tokio::select! {
             () = note_folder(fs, work) => {}
             () = fs.node.retired(work.task.node) => {}
         }
         if let Some(mishap) = state.failure().as_deref().or(mishap.as_deref()) {
-            outputs.abort(mishap).await;
-        } else if let Err(cause) = outputs.try_to_seal().await {
+            self.abort(mishap).await;
+        } else if let Err(cause) = self.try_to_seal().await {
             state.fail(&cause);
-            outputs.abort(&cause).await;
+            self.abort(&cause).await;
         }
-        outputs
     }
 
     /// An error completes "it …".

@@ -1,37 +1,28 @@
 //! Ending a task for the log while its programs still run, because another node has [fenced](RootOp::Fence) it.
 //!
-//! The log's end of a task is its node's word that it changes nothing more. A repeat waits for that.
+//! The log's end of a task is its node's word that it changes nothing more. A repeat waits briefly for
+//! that, and then has the shards refuse the task instead.
 
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use tokio::sync::Mutex;
-use tokio_util::task::AbortOnDropHandle;
 use weir_core::{Ending, Request, RootOp, TaskId};
 
+use crate::commands::parts::Parts;
 use crate::fs::Fs;
 use crate::tasks::task::{ENDED_AT_ONCE, TaskState};
 
-pub(super) struct Fence {
-    /// Whether the task's end is logged. Whoever is ending it holds the lock.
-    pub is_logged: Arc<Mutex<bool>>,
-    _watch: AbortOnDropHandle<()>,
-}
-
-impl Fence {
-    pub fn watch(fs: &Arc<Fs>, state: &Arc<TaskState>, task: TaskId) -> Self {
-        let is_logged = Arc::<Mutex<bool>>::default();
-        let watch = fs.runtime.spawn(obey(fs.clone(), state.clone(), task, is_logged.clone()));
-        Self { is_logged, _watch: AbortOnDropHandle::new(watch) }
-    }
-}
-
-async fn obey(fs: Arc<Fs>, state: Arc<TaskState>, task: TaskId, is_logged: Arc<Mutex<bool>>) {
-    let cause = fs.node.fence_of(task).await;
+pub(super) async fn obey(task: Arc<Parts>) {
+    let Parts { fs, state, run, is_logged, .. } = &*task;
+    let cause = fs.node.fence_of(run.task).await;
     state.fail(&cause);
     let mut is_logged = is_logged.lock().await;
-    stop(&fs, &state, task, &cause).await;
+    stop(fs, state, run.task, &cause).await;
     *is_logged = true;
+    // Its worker has been given other work for its slot.
+    if state.work().is_some_and(|it| !it.is_by_hand) && run.first.get().is_none() {
+        drop(run.stopped.set(cause));
+    }
 }
 
 /// Logs the task's failure once it can change nothing more, and its files' ends are logged.

@@ -2,10 +2,12 @@
 
 pub mod attempt;
 mod blocked;
+mod ending;
 mod fence;
 mod for_task;
 pub mod mount;
 mod outcome;
+pub mod parts;
 mod redirected;
 mod restored;
 mod retry;

@@ -5,11 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use weir_core::{Ending, GenId, Query, QueueQuery, Refusal, Request, RootOp, TaskId};
-use weir_node::coverage::mark;
+use weir_core::{Ending, GenId, Query, QueueQuery, Refusal, Request, RootOp};
 use weir_tasks::by_dir;
 
-use crate::commands::retry;
+use crate::commands::parts::Parts;
 use crate::fs::Fs;
 use crate::growing::file::GrowingFile;
 use crate::tasks::task::{FailedFile, PATHS_REPORTED, TaskReport, TaskState};
@@ -117,18 +116,16 @@ pub(super) async fn report(fs: &Fs, state: &TaskState) -> TaskReport {
     report
 }
 
-/// Frees what a task has `read` once its `unfinished` files have committed. If one fails, so has the
-/// task. The root group does that itself if this node is lost. True if the success stands.
+/// Waits until a task's `unfinished` files have committed, or says which has failed. The root group takes the success
+/// back itself if this node is lost.
 ///
 /// The first `own_count` hold its step's directories. Its script has the rest open, and may be waiting for those.
-pub(super) async fn settle_success(
-    fs: Arc<Fs>,
-    state: Arc<TaskState>,
-    task: TaskId,
-    unfinished: Vec<Arc<GrowingFile>>,
+pub(super) async fn await_unfinished(
+    Parts { fs, state, run, .. }: &Parts,
+    unfinished: &[Arc<GrowingFile>],
     own_count: usize,
-    mut read: Vec<GenId>,
-) -> bool {
+    read: &mut Vec<GenId>,
+) -> Option<String> {
     let ends = unfinished
         .iter()
         .enumerate()
@@ -138,9 +135,9 @@ pub(super) async fn settle_success(
     while failed.is_none()
         && let Some((is_own, ended)) = ends.next().await
     {
-        failed = report(&fs, &state).await.failed.first().map(ToString::to_string);
+        failed = report(fs, state).await.failed.first().map(ToString::to_string);
         // Nothing has taken the inputs' place.
-        if !ended.keeps_work_of(&state) && !std::mem::take(&mut read).is_empty() {
+        if !ended.keeps_work_of(state) && !std::mem::take(read).is_empty() {
             let path = ended.named.path();
             tracing::warn!(
                 "{path} was removed or replaced before it committed, so its task's inputs stay"
@@ -154,14 +151,22 @@ pub(super) async fn settle_success(
 
         if is_own && holding == 0 && failed.is_none() && !ends.is_empty() {
             let ending = Ending { is_provisional: true, ..Ending::default() };
+            let task = run.task;
             drop(
                 fs.node.call(Request::Root(RootOp::Settle { task, succeeded: true, ending })).await,
             );
         }
     }
-    if failed.is_none() {
-        outlast_inputs(&fs, &state, &read, &unfinished).await;
-    }
+    failed
+}
+
+/// Logs that a provisional success is final, unless a file has `failed`. True if it stands. It may then free what is left of `read`.
+pub(super) async fn settle(
+    Parts { fs, run, .. }: &Parts,
+    failed: Option<String>,
+    read: &mut Vec<GenId>,
+) -> bool {
+    let task = run.task;
     let (succeeded, at_ns) = (failed.is_none(), weir_node::wall_ns());
     let settle = |ending| fs.node.call(Request::Root(RootOp::Settle { task, succeeded, ending }));
     let settled = match failed {
@@ -181,10 +186,5 @@ pub(super) async fn settle_success(
             }
         },
     };
-    let stands = succeeded && settled.is_ok();
-    if let Some(run) = state.run.as_ref().filter(|_| stands) {
-        mark(&fs.node, task, &run.reader, read).await;
-        retry::succeeded(&fs, &state).await;
-    }
-    stands
+    succeeded && settled.is_ok()
 }

@@ -92,7 +92,6 @@ impl Run {
         let gatherer = node.gatherer(step.clone());
         let each = launch.claim.clone().map(|claim| claim.each).or(started.each.clone());
         let work = each.zip(launch.id.clone()).map(|(each, path)| {
-            gatherer.is_for(path.clone());
             Box::new(Work::new(task, step.clone(), path, each, launch.claim.is_none()))
         });
         let may_free = |rule: &FileRule| {

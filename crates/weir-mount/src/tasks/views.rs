@@ -57,6 +57,10 @@ impl Views {
         (!known.synced.contains(&dir)).then_some(known.round)
     }
 
+    pub fn round(&self) -> Round {
+        self.known.lock().round
+    }
+
     pub fn note_synced(&self, dir: DirId, round: Round) {
         let mut known = self.known.lock();
         if known.synced.len() == DIRECTORIES_REMEMBERED {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use weir_core::{
-    GenId, Name, Query, QueueOp, QueueQuery, Refusal, Request, Sealed, TaskId, Version,
+    GenId, Name, Outcome, Query, QueueOp, QueueQuery, Refusal, Request, Sealed, TaskId, Version,
 };
 use weir_node::Node;
 use weir_node::awaiting::Place;
@@ -127,8 +127,10 @@ impl Work {
     pub async fn resume(&self, node: &Node) {
         let slot = Request::Query(Query::Queue(QueueQuery::Slot(self.step.clone(), self.task)));
         while !self.has_slot.load(Relaxed) {
-            drop(node.tell_queue(&self.step, QueueOp::Resume(self.task)).await);
-            self.has_slot.store(node.call(slot.clone()).await != Err(Refusal::Changed), Relaxed);
+            let resumed = node.tell_queue(&self.step, QueueOp::Resume(self.task)).await;
+            let has_slot = resumed == Ok(Outcome::Settled(true))
+                || node.call(slot.clone()).await != Err(Refusal::Changed);
+            self.has_slot.store(has_slot, Relaxed);
         }
     }
 }

@@ -112,13 +112,14 @@ impl Gatherer {
 
     /// The task has been started for what is at `path`. If that is a growing file which its step
     /// reads, this node offers to keep the second copy, though the program may be slow to open it.
+    /// The views on the way there must be up to date.
     pub fn is_for(&self, path: Name) {
         let (node, step) = (self.0.node.clone(), &self.0.step);
         if node.pipeline().file_rule(&path).is_none_or(|rule| !rule.is_reader(step)) {
             return;
         }
         self.spawn(&self.0.stopped, async move {
-            let Ok((dir, entry)) = node.resolve(&path, true).await else { return };
+            let Ok((dir, entry)) = node.resolve(&path, false).await else { return };
             if let Some(file) =
                 entry.file().filter(|it| it.current.state == weir_core::State::Growing)
             {

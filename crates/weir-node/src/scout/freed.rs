@@ -11,9 +11,9 @@ use weir_core::{
 };
 use weir_rules::{FileRule, Keep};
 
+use super::fresh::Fresh;
 use super::matches::matched_generation;
 use super::successors::{ANY_INPUT, has_successor, may_free_for};
-use crate::Node;
 use crate::awaiting::past_links;
 
 /// How a match stands, by views that are up to date.
@@ -41,66 +41,76 @@ impl Look {
 }
 
 /// For a task that is no attempt. Its id may be a match of workers that have left, or are yet to come.
-pub async fn look_at_id(node: &Node, step: &str, id: &Name) -> Look {
+pub async fn look_at_id(fresh: &Fresh<'_>, step: &str, id: &Name) -> Look {
     let may_be_freed =
         |it: &FileRule| it.keep != Keep::UntilDeleted && it.writer.as_deref() != Some(step);
-    if !node.pipeline().files.iter().any(may_be_freed) {
+    if !fresh.node.pipeline().files.iter().any(may_be_freed) {
         return Look::default();
     }
-    let Ok((_, entry)) = node.resolve(id, true).await else { return Look::default() };
+    let Some(entry) = fresh.find(id).await else { return Look::default() };
     let mut look = Look::of(step, &entry);
-    let freed = lacking_input(node, step, id, &mut look).await;
+    let freed = lacking_input(fresh, step, id, &mut look).await;
     Look { freed: freed.map(|at| (Freed::Input, at)), ..look }
 }
 
-pub async fn look_at_match(node: &Node, step: &str, path: &Name) -> Look {
-    let Ok((_, entry)) = node.resolve(path, true).await else { return Look::default() };
+pub async fn look_at_match(fresh: &Fresh<'_>, step: &str, path: &Name) -> Look {
+    let Some(entry) = fresh.find(path).await else { return Look::default() };
     let mut look = Look::of(step, &entry);
-    let reached = reached_from(node, path.clone(), entry).await;
+    let reached = reached_from(fresh, path.clone(), entry).await;
     look.target = reached.last().map(|(top, _)| top.clone()).filter(|top| top != path);
-    let mut freed = first_freed(node, step, reached, |at| at == path, &mut look.is_read).await;
+    let mut freed = first_freed(fresh, step, reached, |at| at == path, &mut look.is_read).await;
     if freed.is_none() && look.version.is_some() {
-        freed = lacking_input(node, step, path, &mut look).await;
+        freed = lacking_input(fresh, step, path, &mut look).await;
     }
     if freed.is_none() && look.is_file {
-        freed = lacking_successor(node, step, path, &mut look).await;
+        freed = lacking_successor(fresh, step, path, &mut look).await;
     }
     let kind = |at: &Name| if look.is_file && at == path { Freed::Match } else { Freed::Input };
     Look { freed: freed.map(|at| (kind(&at), at)), ..look }
 }
 
 /// What an earlier success had beside the match, and the next attempt would lack.
-async fn lacking_input(node: &Node, step: &str, path: &Name, look: &mut Look) -> Option<Name> {
-    let (there, gone) = side_inputs(node, step, path, look.version).await;
+async fn lacking_input(
+    fresh: &Fresh<'_>,
+    step: &str,
+    path: &Name,
+    look: &mut Look,
+) -> Option<Name> {
+    let (there, gone) = side_inputs(fresh, step, path, look.version).await;
     for input in &gone {
         let folder = input.is_within(path).then_some(&path[..]);
-        if !has_successor(node, step, input, folder, true).await {
+        if !has_successor(fresh.node, step, input, folder, true).await {
             return Some(input.clone());
         }
     }
-    first_freed(node, step, there, |_| true, &mut look.is_read).await
+    first_freed(fresh, step, there, |_| true, &mut look.is_read).await
 }
 
 /// For a file that has been written again beside a freed input of its last success. It may lead its command
 /// to other inputs, but only if there are any.
-async fn lacking_successor(node: &Node, step: &str, path: &Name, look: &mut Look) -> Option<Name> {
-    let (there, _) = side_inputs(node, step, path, None).await;
-    let input = first_freed(node, step, there, |_| true, &mut look.is_read).await?;
-    node.pipeline().file_rule(&input).filter(|rule| may_free_for(rule, step))?;
+async fn lacking_successor(
+    fresh: &Fresh<'_>,
+    step: &str,
+    path: &Name,
+    look: &mut Look,
+) -> Option<Name> {
+    let (there, _) = side_inputs(fresh, step, path, None).await;
+    let input = first_freed(fresh, step, there, |_| true, &mut look.is_read).await?;
+    fresh.node.pipeline().file_rule(&input).filter(|rule| may_free_for(rule, step))?;
     let shared = path.ancestors().take_while(|it| input.is_within(it)).last();
     let any = Name::from(shared.unwrap_or_default()).join(ANY_INPUT);
-    (!has_successor(node, step, &any, None, true).await).then_some(any)
+    (!has_successor(fresh.node, step, &any, None, true).await).then_some(any)
 }
 
 /// The first of `all` that is an input of `step`, and is freed or about to be. Also sets [`Look::is_read`].
 async fn first_freed(
-    node: &Node,
+    fresh: &Fresh<'_>,
     step: &str,
     all: Vec<(Name, Entry)>,
     is_surely_input: impl Fn(&Name) -> bool,
     is_read: &mut bool,
 ) -> Option<Name> {
-    let (pipeline, mut outputs) = (node.pipeline(), BTreeMap::<Name, Option<Awaited>>::new());
+    let (pipeline, mut outputs) = (fresh.node.pipeline(), BTreeMap::<Name, Option<Awaited>>::new());
     for (at, entry) in all {
         // A folder may hold other steps' inputs too, under rules that list no readers.
         let (rule, until) =
@@ -117,7 +127,7 @@ async fn first_freed(
                     .files
                     .iter()
                     .any(|it| may_free_for(it, step) && it.path.can_match_below(&at))
-                    && node.look(*dir, |view| view.info().forgotten.is_some()).await
+                    && fresh.node.look(*dir, |view| view.info().forgotten.is_some()).await
             }
             Kind::File(file) if is_input => match file.current.standing() {
                 GenStanding::Growing | GenStanding::Failed(_) => false,
@@ -133,9 +143,8 @@ async fn first_freed(
                 }) => {
                     *is_read |= file.current.is_read_by(step);
                     if let Some(until) = until.clone().filter(|it| !outputs.contains_key(it)) {
-                        let found = node.resolve(&until, true).await.ok();
-                        outputs
-                            .insert(until.clone(), found.and_then(|it| Awaited::new(until, it.1)));
+                        let found = fresh.find(&until).await;
+                        outputs.insert(until.clone(), found.and_then(|it| Awaited::new(until, it)));
                     }
                     let output = until.and_then(|until| outputs[&until].as_ref());
                     is_freed
@@ -155,7 +164,7 @@ async fn first_freed(
 
 /// See [`QueueQuery::SideInputs`]. Gives those that are there, and those that have gone.
 async fn side_inputs(
-    node: &Node,
+    fresh: &Fresh<'_>,
     step: &str,
     path: &Name,
     version: Option<Version>,
@@ -163,11 +172,14 @@ async fn side_inputs(
     let query = QueueQuery::SideInputs(step.into(), path.clone(), version);
     let (mut there, mut gone) = (Vec::new(), Vec::new());
     // Only a retired node is refused, and then its attempt does not start.
-    if let Ok(Outcome::Names(paths)) = node.call(Request::Query(Query::Queue(query))).await {
+    if fresh.has_side_inputs
+        && let Ok(Outcome::Names(paths)) =
+            fresh.node.call(Request::Query(Query::Queue(query))).await
+    {
         for path in paths {
-            match node.resolve(&path, true).await {
-                Ok((_, entry)) => there.push((path, entry)),
-                Err(_) => gone.push(path),
+            match fresh.find(&path).await {
+                Some(entry) => there.push((path, entry)),
+                None => gone.push(path),
             }
         }
     }
@@ -175,17 +187,17 @@ async fn side_inputs(
 }
 
 /// All that is below what `entry` is or links to, and then that.
-async fn reached_from(node: &Node, mut path: Name, mut entry: Entry) -> Vec<(Name, Entry)> {
+async fn reached_from(fresh: &Fresh<'_>, mut path: Name, mut entry: Entry) -> Vec<(Name, Entry)> {
     // Only the links before a path's last name are followed, so it is given one more.
     if let Kind::Symlink(_) = entry.kind
-        && let Some(below) = past_links(node, &path.join(b"_")).await
-        && let Ok((_, target)) = node.resolve(below.split().0, true).await
+        && let Some(below) = past_links(fresh.node, &path.join(b"_")).await
+        && let Ok((_, target)) = fresh.node.resolve(below.split().0, true).await
     {
         (path, entry) = (below.split().0.into(), target);
     }
     let mut all = Vec::new();
     if let Kind::Dir(top) = entry.kind {
-        node.walk(top, |found| all.push((path.join(&found.path), found.entry))).await;
+        fresh.node.walk(top, |found| all.push((path.join(&found.path), found.entry))).await;
     }
     all.push((path, entry));
     all

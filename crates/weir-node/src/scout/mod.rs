@@ -1,6 +1,7 @@
 //! The eyes of a step's queue: one worker's node looks at the catalog, and tells the root group.
 
 mod freed;
+mod fresh;
 mod matches;
 mod successors;
 
@@ -17,6 +18,7 @@ use weir_fs::inputs::restored::others_retry;
 use weir_rules::Pattern;
 
 pub use self::freed::{Look, look_at_id, look_at_match};
+pub use self::fresh::Fresh;
 pub use self::matches::report_matches;
 use self::successors::has_successor;
 use crate::Node;

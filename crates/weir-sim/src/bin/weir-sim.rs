@@ -20,6 +20,8 @@ enum Command {
     ThreeCopies(Seeds),
     /// Check what listed readers are told while writers die, and print each seed that misleads one
     Scans(Seeds),
+    /// Lead tasks from their starts to the freeing of their inputs, and print each seed that frees one too soon
+    Lives(Seeds),
 
     /// Garble messages and log records at random, and print each seed that makes a core panic
     Garble(Seeds),
@@ -35,6 +37,9 @@ enum Command {
         /// The seed is one of `scans`
         #[arg(long, conflicts_with_all = ["model", "three_copies"])]
         scans: bool,
+        /// The seed is one of `lives`
+        #[arg(long, conflicts_with_all = ["model", "three_copies", "scans"])]
+        lives: bool,
 
         /// info shows faults, debug adds requests and effects, and trace adds every message
         #[arg(long, default_value = "info")]
@@ -62,6 +67,7 @@ enum Kind {
     Model,
     ThreeCopies,
     Scans,
+    Lives,
 }
 
 fn main() -> ExitCode {
@@ -70,18 +76,20 @@ fn main() -> ExitCode {
         Command::Model(seeds) => nights(seeds, Kind::Model),
         Command::ThreeCopies(seeds) => nights(seeds, Kind::ThreeCopies),
         Command::Scans(seeds) => nights(seeds, Kind::Scans),
+        Command::Lives(seeds) => nights(seeds, Kind::Lives),
 
         Command::Garble(seeds) => {
             let panics = |&seed: &u64| catch_unwind(|| weir_sim::fuzz::at_random(seed)).is_err();
             seeds.all().filter(panics).inspect(|seed| println!("seed {seed}: [panic]")).count() == 0
         }
-        Command::Replay { seed, model, three_copies, scans, log } => {
+        Command::Replay { seed, model, three_copies, scans, lives, log } => {
             tracing_subscriber::fmt().without_time().with_target(false).with_max_level(log).init();
             let kind = match (model, three_copies, scans) {
                 (true, ..) => Kind::Model,
                 (_, true, _) => Kind::ThreeCopies,
                 (.., true) => Kind::Scans,
 
+                _ if lives => Kind::Lives,
                 _ => Kind::Night,
             };
             match kind {
@@ -89,6 +97,7 @@ fn main() -> ExitCode {
                 Kind::Model => println!("{:?}", model::plan(seed)),
                 Kind::ThreeCopies => println!("{:?}", three_copies::plan(seed)),
                 Kind::Scans => println!("{:?}", model::scans::plan(seed)),
+                Kind::Lives => println!("{:?}", model::lives::plan(seed)),
             }
             run(seed, kind).inspect(|report| println!("{report:?}")).is_some()
         }
@@ -103,6 +112,7 @@ fn run(seed: u64, kind: Kind) -> Option<Report> {
 
         Kind::ThreeCopies => three_copies::run,
         Kind::Scans => model::scans::run,
+        Kind::Lives => model::lives::run,
     };
     let cause = match catch_unwind(|| run(seed)) {
         Ok(Ok(report)) => return Some(report),

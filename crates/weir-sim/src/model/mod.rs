@@ -2,13 +2,15 @@
 //!
 //! A run has a few rounds. In each, tasks and their repeats fight over new folders (`calls`), a job is
 //! retried (`job`), and one fault strikes. Some order of the calls must then give every answer (`history`)
-//! in a plain tree of names (`tree`). Rules and their readers have runs of their own ([`scans`]).
+//! in a plain tree of names (`tree`). Rules and their readers have runs of their own ([`scans`]),
+//! and so has the freeing of inputs ([`lives`]).
 
 mod caller;
 mod calls;
 
 mod history;
 mod job;
+pub mod lives;
 mod round;
 pub mod scans;
 mod tree;

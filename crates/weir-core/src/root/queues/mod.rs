@@ -87,6 +87,10 @@ impl Queues {
         self.0.get(step).is_some_and(Queue::is_in_use)
     }
 
+    pub fn has_side_inputs(&self, step: &str) -> bool {
+        self.0.get(step).is_some_and(|it| !it.remembered.side_inputs.is_empty())
+    }
+
     /// Comes before each entry is applied.
     pub fn speak(&mut self, level: Level) {
         self.0.values_mut().for_each(|queue| queue.is_settled = level >= Level::SETTLED);

@@ -55,6 +55,7 @@ struct Night {
 
 fn outputs(task: TaskId) -> [Sealed; 2] {
     [0, 1].map(|shard| Sealed {
+        made_from: Vec::new(),
         generation: GenId { home: task.node, serial: task.serial << 16 | shard },
         sum: Sum { bytes: 1, crc: 1 },
         second: SECOND,
@@ -222,7 +223,7 @@ impl Night {
                 self.readers.push((task, reader, (run.of.1.clone(), run.of.2)));
             }
             Some(shard @ ..2) => {
-                let Sealed { generation, sum, second, third, mtime_ns } = sealed[shard].clone();
+                let Sealed { generation, sum, second, third, mtime_ns, .. } = sealed[shard].clone();
                 self.log(
                     shard,
                     task.node,

@@ -336,7 +336,14 @@ fn a_lost_attempts_success_frees_its_inputs_only_if_all_its_outputs_commit() {
         let [input, generation] =
             [1 << 16, 2 << 16].map(|serial| crate::GenId { home: task.node, serial });
         let (sum, second) = (crate::Sum { bytes: 1, crc: 1 }, other.0.node);
-        let sealed = vec![crate::Sealed { generation, sum, second, mtime_ns: None, third: None }];
+        let sealed = vec![crate::Sealed {
+            generation,
+            sum,
+            second,
+            mtime_ns: None,
+            third: None,
+            made_from: Vec::new(),
+        }];
         let attempt = Some(AttemptEnd { sealed, ..AttemptEnd::default() }.into());
         let ending = Ending { read: vec![input], attempt, ..Ending::default() };
         bench.apply(RootOp::EndTask { task, succeeded: true, ending }).unwrap();
@@ -358,7 +365,14 @@ fn a_match_is_not_run_again_if_only_some_of_its_outputs_have_committed() {
         let (task, _) = bench.run(worker, "1/a");
         let generation = crate::GenId { home: task.node, serial: 1 << 16 };
         let (sum, second) = (crate::Sum { bytes: 1, crc: 1 }, other.0.node);
-        let sealed = vec![crate::Sealed { generation, sum, second, mtime_ns: None, third: None }];
+        let sealed = vec![crate::Sealed {
+            generation,
+            sum,
+            second,
+            mtime_ns: None,
+            third: None,
+            made_from: Vec::new(),
+        }];
         bench.end(task, true, AttemptEnd { sealed, ..AttemptEnd::default() }).unwrap();
         let failure = Some("an output has failed".into());
         bench.tell(QueueOp::committed(task, failure, is_any_whole)).unwrap();

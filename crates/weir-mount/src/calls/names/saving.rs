@@ -291,7 +291,8 @@ async fn to_make_if_moved(node: &Node, named: &NamedFile) -> Option<Errand> {
 /// own from before any rule had a `save_to`.
 async fn unnoted(node: &Node, task: &TaskState) -> std::result::Result<Vec<Errand>, Refusal> {
     let has_own = task.made.names.lock().has_unnoted;
-    let may_have = (has_own || task.identity.is_retry) && !node.pipeline().targets().is_empty();
+    let may_have =
+        (has_own || task.identity.may_have_leftovers) && !node.pipeline().targets().is_empty();
     let Some((own, step)) = task.identity.attempt.zip(task.step.clone()).filter(|_| may_have)
     else {
         return Ok(Vec::new());

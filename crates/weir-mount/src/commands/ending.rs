@@ -1,0 +1,473 @@
+//! The duties of a task's end. [`Life`] says which comes next.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures_util::FutureExt;
+use futures_util::future::{OptionFuture, join_all};
+use tokio::sync::OwnedMutexGuard;
+use weir_core::{Ending, GenId, Name, QueueOp, Refusal, Request, RootOp, ShardOp};
+use weir_node::awaiting::WANTED_FOR;
+use weir_tasks::{Duty, Evidence, Life, Upshot};
+
+use crate::calls::caller::handed_marks;
+use crate::calls::names::saving;
+use crate::commands::attempt::Outputs;
+use crate::commands::outcome::{
+    await_unfinished, check_commits, has_failed_file, outlast_inputs, report, settle, shortened,
+};
+use crate::commands::parts::{Parts, TaskEnd};
+use crate::commands::redirected::{Held, Redirected, Share, date_dirs};
+use crate::commands::{fence, retry};
+use crate::growing::after_close::LINGER_LIMIT;
+use crate::growing::file::GrowingFile;
+use crate::tasks::run::First;
+use crate::tasks::task::{ENDED_AT_ONCE, TaskReport};
+
+type Files = Vec<Arc<GrowingFile>>;
+
+pub(super) struct End {
+    task: Arc<Parts>,
+    life: Life,
+    end: TaskEnd,
+    has_left_input: bool,
+    /// Whether a fence has had its end logged already. No fence does so while this is held.
+    is_logged: Option<OwnedMutexGuard<bool>>,
+    found: Found,
+}
+
+/// What the duties so far have found.
+#[derive(Default)]
+struct Found {
+    redirected: Redirected,
+    /// The files that a shell has opened for it, under its own step's rules.
+    lent: Files,
+    /// Its own that had yet to end when it did.
+    files: Files,
+    /// Those on which a provisional success depends. The first `own_count` are of `files`.
+    unfinished: Files,
+    own_count: usize,
+    /// What it has read through, of the files that are kept until then.
+    read: Vec<GenId>,
+    side_inputs: Vec<Name>,
+    share: Option<Share>,
+    held: Option<Held>,
+    refusal: Option<Refusal>,
+    /// Why a provisional success does not stand.
+    taken_back: Option<String>,
+    report: TaskReport,
+}
+
+fn upshot(is_well: bool) -> Upshot {
+    if is_well { Upshot::Done } else { Upshot::Failed }
+}
+
+impl End {
+    /// Does all that comes before the answer, and starts the rest.
+    pub async fn carry_out(
+        task: Arc<Parts>,
+        life: Life,
+        end: TaskEnd,
+        has_left_input: bool,
+    ) -> TaskReport {
+        let is_logged = Some(task.is_logged.clone().lock_owned().await);
+        let found = Found::default();
+        let mut own = Box::new(Self { task, life, end, has_left_input, is_logged, found });
+        own.work().await;
+        let report = std::mem::take(&mut own.found.report);
+        own.is_logged = None;
+        own.life.advance(Upshot::Done);
+        if own.life.duty().is_some() {
+            own.task.fs.runtime.clone().spawn(async move { own.work().await });
+        }
+        report
+    }
+
+    async fn work(&mut self) {
+        while let Some(duty) = self.life.duty() {
+            let upshot = match duty {
+                Duty::OutlastEarlier | Duty::KeepInputs | Duty::Restore | Duty::Run => {
+                    Upshot::Failed
+                }
+                Duty::Check => Box::pin(self.check()).await,
+                Duty::EndFiles => Box::pin(self.end_files()).await,
+                Duty::Weigh => Box::pin(self.weigh()).await,
+                Duty::Protect => Box::pin(self.protect()).await,
+                Duty::Shut => self.task.state.gate.shut().map(|()| Upshot::Done).await,
+                Duty::Undo => Box::pin(self.undo()).await,
+                Duty::Log => Box::pin(self.log()).await,
+                Duty::Retract => Box::pin(self.retract()).await,
+                Duty::Commit => Box::pin(self.commit()).await,
+                Duty::Tidy => Box::pin(self.tidy()).await,
+                Duty::Answer => return,
+                Duty::AwaitFiles => Box::pin(self.await_files()).await,
+                Duty::Settle => Box::pin(self.settle()).await,
+                Duty::Free => Box::pin(self.free()).await,
+            };
+            self.life.advance(upshot);
+        }
+    }
+
+    /// A retired node's task fails as its end is logged, so no check needs to say so.
+    async fn check(&mut self) -> Upshot {
+        let Parts { fs, state, run, pid, printed, .. } = &*self.task;
+        let (task, exited_well) = (&self.task, self.end == TaskEnd::Exited(0));
+        let is_well = || exited_well && state.failure().is_none();
+        state.gate.outlast_abandoned().await;
+        if exited_well {
+            self.await_closes().await;
+            state.stale.take_any().inspect(|stale| state.fail(&stale.mishap()));
+            if let Some(path) = state.missing.any_append() {
+                state.fail(&format!("could not append to {path}, which another task was writing"));
+            }
+        }
+        if is_well() {
+            drop(task.while_member(check_commits(fs, state).map(Ok)).await);
+            drop(task.while_member(retry::check_mended(fs, state, &run.step).map(Ok)).await);
+            self.outrun_stop();
+        }
+        if is_well()
+            && let Err(refusal) = task.while_member(saving::save_dirs(fs, state)).await
+        {
+            state.fail(&format!("could not have its folders saved: {refusal}"));
+        }
+        drop(task.while_member(date_dirs(fs, state, printed.as_ref()).map(Ok)).await);
+        let marked = handed_marks::pass_on(fs, state, *pid, printed.as_ref());
+        if let Err(refusal) = task.while_member(marked).await {
+            state.fail(&format!("could not have its output marked as incomplete: {refusal}"));
+        }
+        let redirected = Redirected::of(fs, state, *pid);
+        if exited_well {
+            redirected.await_filled(state).await;
+            redirected.fail_if_lost(state, *pid);
+        }
+        // Its other files must not commit first, since it will be run again. An attempt's never do.
+        let is_well = is_well()
+            && (state.work().is_some() || !has_failed_file(fs, state, self.growing_files()).await);
+        (self.found.lent, self.found.redirected) = (redirected.own.clone(), redirected);
+        upshot(is_well)
+    }
+
+    async fn end_files(&mut self) -> Upshot {
+        let Parts { fs, state, .. } = &*self.task;
+        if self.life.is_well() {
+            fs.growing_files.end_well(state).await;
+        } else {
+            let mishap = self.end.mishap().or(state.failure().as_deref().map(Into::into));
+            let mishap = mishap.unwrap_or_else(|| "wrote another file that failed".into());
+            self.fail_lent(&mishap);
+            fs.growing_files.end_badly(state, mishap).await;
+        }
+        fs.growing_files.clone().end_resting(state.clone()).await;
+        self.found.files = self.growing_files();
+        if let Some(outputs) = self.outputs() {
+            outputs.seal(state, self.end.mishap()).await;
+        } else {
+            let mut unfinished = self.conclude(self.found.files.clone()).await;
+            if self.life.is_well() {
+                join_all(unfinished.iter().map(|it| self.leave(it))).await;
+            }
+            unfinished.retain(|growing| !growing.is_deleted());
+            (self.found.own_count, self.found.unfinished) = (unfinished.len(), unfinished);
+        }
+        fs.node.end_removals(|it| it.key == state.key).await;
+        Upshot::Done
+    }
+
+    async fn weigh(&mut self) -> Upshot {
+        let (Parts { fs, state, run, .. }, found) = (&*self.task, &mut self.found);
+        found.report = report(fs, state).await;
+        let is_well =
+            self.life.is_well() && found.report.failed_count == 0 && state.failure().is_none();
+        let left = found.files.iter().chain(found.redirected.results());
+        let left = Vec::from_iter(left.filter(|it| !it.is_deleted()).map(|it| it.named.path()));
+        let lacks_an_output = !state.failed_borrowed().is_empty()
+            || !state.missing.allow_freeing(found.report.committed.iter().chain(&left));
+        let mut read_bytes = 0;
+        if is_well && !lacks_an_output {
+            (found.read, read_bytes) = state.reads.take_read_through(&fs.node).await;
+        }
+        let written = Vec::from_iter(found.files.iter().map(|it| it.named.path()));
+        found.side_inputs = run.side_inputs.choose(&fs.node.pipeline(), &found.read, &written);
+        if let Some((id, &version)) = run.id.clone().zip(run.version_at_id.get())
+            && self.end == TaskEnd::Exited(0)
+            && !found.side_inputs.is_empty()
+        {
+            let remember = QueueOp::Remember(id, version, found.side_inputs.clone());
+            // Only a retired node is refused, and then the task's end is too.
+            drop(fs.node.tell_queue(&run.step, remember).await);
+        }
+        if !is_well || state.failure().is_some() {
+            return Upshot::Failed;
+        }
+        let has_sealed = state.work().is_some() && found.files.iter().any(|it| !it.is_deleted());
+        let has_inputs = !found.read.is_empty();
+        let has_no_others = found.report.committed_count == 0 && !has_sealed && has_inputs;
+        let mut redirected = std::mem::take(&mut found.redirected);
+        redirected.log_sharing(fs, state).await;
+        found.unfinished.extend(redirected.take_outputs(state, has_no_others));
+        if has_inputs {
+            redirected.sync(fs).await;
+        }
+        if has_no_others
+            && let Some((results, share)) =
+                redirected.take_results(fs, state, found.read.len(), read_bytes).await
+        {
+            found.unfinished.extend(results);
+            found.share = Some(share);
+        }
+        found.held = redirected.hold();
+        let is_provisional = !found.unfinished.is_empty();
+        Upshot::Weighed(Evidence { has_inputs, lacks_an_output, is_provisional })
+    }
+
+    async fn protect(&self) -> Upshot {
+        let (Parts { fs, state, run, .. }, found) = (&*self.task, &self.found);
+        let is_late = run.has_succeeded.load(Relaxed);
+        let ended = if is_late { &found.unfinished[..] } else { &[] };
+        drop(self.task.while_member(outlast_inputs(fs, state, &found.read, ended).map(Ok)).await);
+        upshot(is_late || state.failure().is_none())
+    }
+
+    async fn undo(&self) -> Upshot {
+        let Parts { fs, state, .. } = &*self.task;
+        self.end_brought().await;
+        if let Some(spared) = state.spared() {
+            drop(self.task.while_member(spared.failed(&fs.node)).await);
+        }
+        Upshot::Done
+    }
+
+    async fn log(&mut self) -> Upshot {
+        let (task, is_well) = (self.task.clone(), self.life.is_well());
+        let failure = || task.state.failure().map(|cause| format!("it {cause}"));
+        self.found.report.ok = is_well;
+        if self.end == TaskEnd::Exited(0) && !is_well {
+            self.found.report.cause = failure().or(Some("a file that it wrote has failed".into()));
+        }
+        let (is_provisional, has_left_input) = (self.life.is_provisional(), self.has_left_input);
+        let read = if is_provisional { Vec::new() } else { self.read_for_log() };
+        let mut ending = Ending { read, is_provisional, has_left_input, ..self.ending(self.end) };
+        ending.caveats.holds_directories = is_provisional && self.found.own_count > 0;
+        if let Some(outputs) = self.outputs() {
+            let side_inputs = self.found.side_inputs.clone();
+            ending.attempt = Some(outputs.ending(is_well, &ending.cause, side_inputs).await.into());
+        }
+        if self.is_logged.as_deref() == Some(&true) {
+            self.found.report.cause = failure();
+            return Upshot::Done;
+        }
+        // The log forgets a task's launch at its end.
+        drop(task.feeding.lock().await);
+        let send = |succeeded, ending| {
+            let end = RootOp::EndTask { task: task.run.task, succeeded, ending };
+            task.fs.node.call(Request::Root(end))
+        };
+        let mut first = ending.clone();
+        first.caveats.may_be_overtaken = is_well;
+        let mut answer = send(is_well, first).await;
+        if answer == Err(Refusal::Changed) {
+            // Its `weir run` may have been given up meanwhile, and run again.
+            if failure().is_some() {
+                ending = self.ending(TaskEnd::Vanished);
+                (self.found.report.ok, self.found.report.cause) = (false, failure());
+            }
+            answer = send(self.found.report.ok, ending).await;
+        }
+        self.found.refusal = answer.err();
+        upshot(self.found.refusal.is_none() && self.found.report.ok == is_well)
+    }
+
+    async fn retract(&mut self) -> Upshot {
+        let Parts { fs, state, run, .. } = &*self.task;
+        let Some(refusal) = self.found.refusal.take() else { return Upshot::Done };
+        OptionFuture::from(self.outputs().as_ref().map(|it| it.refused(&refusal))).await;
+        self.found.report.cause = Some(match refusal {
+            Refusal::Invalid(cause) => {
+                fence::stop(fs, state, run.task, &cause).await;
+                format!("it {cause}")
+            }
+            refusal => format!("it was counted as lost: {refusal}"),
+        });
+        Upshot::Done
+    }
+
+    async fn commit(&mut self) -> Upshot {
+        let committed = OptionFuture::from(self.outputs().as_ref().map(Outputs::commit)).await;
+        self.found.report.cause = committed.and_then(Result::err);
+        upshot(self.found.report.cause.is_none())
+    }
+
+    async fn tidy(&mut self) -> Upshot {
+        let Parts { fs, state, run, tag, .. } = &*self.task;
+        self.found.report.ok = self.life.is_well();
+        self.end_brought().await;
+        if let Some(spared) = state.spared().filter(|_| self.life.is_well()) {
+            drop(self.task.while_member(spared.succeeded(&fs.node)).await);
+        }
+        // No scout sees to what a lost run of this task has spared.
+        if state.work().is_none() && run.spared.is_some() && !state.identity.is_repeat {
+            let (node, step) = (fs.node.clone(), run.step.clone());
+            let key = state.identity.attempt.map(|it| it.key);
+            fs.runtime.spawn(async move { node.sweep_spared(&step, key).await });
+        }
+        if self.life.is_well() {
+            run.has_succeeded.store(true, Relaxed);
+            if !self.life.shuts() {
+                fs.callers.remnants.succeeded(*tag);
+            }
+            let (node, state) = (fs.node.clone(), state.clone());
+            fs.runtime.spawn(async move { state.remade.end_holds(&node).await });
+        } else {
+            self.fail_lent("was not counted as a success");
+            let advice = retry::advice(fs, state, &run.step).map(Ok);
+            self.found.report.advice = self.task.while_member(advice).await.ok().flatten();
+        }
+        // A provisional success may wait all night.
+        (self.found.files, self.found.lent) = Default::default();
+        Upshot::Done
+    }
+
+    async fn await_files(&mut self) -> Upshot {
+        let Found { unfinished, own_count, read, taken_back, .. } = &mut self.found;
+        *taken_back = await_unfinished(&self.task, unfinished, *own_count, read).await;
+        upshot(taken_back.is_none())
+    }
+
+    async fn settle(&mut self) -> Upshot {
+        let (mut read, taken_back) = (self.read_for_log(), self.found.taken_back.take());
+        let stands = settle(&self.task, taken_back, &mut read).await;
+        if self.found.held.is_none() {
+            self.found.read = read;
+        }
+        upshot(stands)
+    }
+
+    async fn free(&mut self) -> Upshot {
+        let (task, read) = (self.task.clone(), std::mem::take(&mut self.found.read));
+        let read = if self.life.frees() { read } else { Vec::new() };
+        let mark =
+            async move { task.fs.node.mark_read(task.run.task, &task.run.reader, read).await };
+        match self.found.held.take() {
+            Some(held) => drop(self.task.fs.runtime.spawn(async move {
+                if held.released().await {
+                    mark.await;
+                }
+            })),
+            None => mark.await,
+        }
+        retry::succeeded(&self.task.fs, &self.task.state).await;
+        Upshot::Done
+    }
+
+    /// What the root group is to have freed if this node is lost.
+    fn read_for_log(&self) -> Vec<GenId> {
+        let frees = self.life.frees() && self.found.held.is_none();
+        if frees { self.found.read.clone() } else { Vec::new() }
+    }
+
+    fn outputs(&self) -> Option<Outputs<'_>> {
+        let work = self.task.state.work()?;
+        Some(Outputs::of(&self.task.fs, work, self.found.files.clone()))
+    }
+
+    fn fail_lent(&self, mishap: &str) {
+        self.found.lent.iter().for_each(|it| it.fail(&format!("its task {mishap}")));
+    }
+
+    async fn end_brought(&self) {
+        let Parts { fs, state, .. } = &*self.task;
+        let ended = state.brought.end(&fs.node, state.identity.attempt, self.life.is_well());
+        drop(self.task.while_member(ended.map(Ok)).await);
+    }
+
+    /// Either fails the task, or makes it too late to stop it. An attempt of `weir work` commits nothing
+    /// before its success is logged, so for that the log decides.
+    fn outrun_stop(&self) {
+        let first = match self.task.state.work().is_some() || self.task.state.failure().is_some() {
+            true => self.task.run.first.get(),
+            false => Some(self.task.run.first.get_or_init(|| First::Exit)),
+        };
+        if let Some(First::Stop(cause)) = first {
+            self.task.state.fail(cause);
+        }
+    }
+
+    fn growing_files(&self) -> Files {
+        let ids = self.task.state.growing_files(usize::MAX).into_iter();
+        ids.filter_map(|id| self.task.fs.growing_files.get(id)).collect()
+    }
+
+    /// Status 0 is the proof of a commit, so it waits for a process such as that of `>(gzip > out)`.
+    async fn await_closes(&self) {
+        let open = self.growing_files().into_iter().filter(|growing| growing.is_open());
+        let closed = open.map(async |growing| {
+            if !growing.await_last_close(&self.task.state).await {
+                self.task.state.fail(&format!(
+                    "left {} open, and it was not closed within {LINGER_LIMIT:?} of its last write",
+                    growing.named.path()
+                ));
+            }
+        });
+        join_all(closed).await;
+    }
+
+    fn ending(&self, end: TaskEnd) -> Ending {
+        let mishap = self.task.state.failure().as_deref().map(Into::into).or(end.mishap());
+        let cause = mishap.map(|mishap| format!("it {mishap}")).or(self.found.report.cause.clone());
+        let cause = shortened(cause.unwrap_or_default());
+        Ending {
+            cause,
+            input: self.task.state.failed_input.get().cloned(),
+            mended: self.task.state.others.mended().iter().map(|it| it.number).collect(),
+            at_ns: weir_node::wall_ns(),
+            ..Ending::default()
+        }
+    }
+
+    /// One commit may be what another file's `after` rule was waiting for, hence the rounds.
+    /// Returns those that grow on.
+    async fn conclude(&self, mut growing_files: Files) -> Files {
+        join_all(
+            growing_files
+                .iter()
+                .filter(|growing| growing.is_open())
+                .map(|growing| growing.released()),
+        )
+        .await;
+        loop {
+            let before = growing_files.len();
+            let mut ended = Vec::new();
+            for some in growing_files.chunks(ENDED_AT_ONCE) {
+                ended.extend(
+                    join_all(some.iter().map(|growing| growing.conclude(&self.task.fs.node))).await,
+                );
+            }
+            let mut ended = ended.into_iter();
+            growing_files.retain(|_| ended.next() == Some(false));
+            if growing_files.is_empty() || growing_files.len() == before {
+                return growing_files;
+            }
+        }
+    }
+
+    /// Leaves a file that grows on, since to wait for its other writers could deadlock. Tells the log
+    /// that no restore may drop this task's bytes. A closed one with no rule commits, as for a reader.
+    async fn leave(&self, growing: &GrowingFile) {
+        if !growing.leave() {
+            return;
+        }
+        let has_rule = self.task.fs.node.pipeline().file_rule(&growing.named.path()).is_some();
+        if !has_rule && !growing.is_open() {
+            growing.want(tokio::time::Instant::now() + WANTED_FOR);
+        }
+        let share = Request::Shard(growing.id.shard(), ShardOp::Share(growing.id));
+        // Only a retired node is refused, and then the task's end is too.
+        drop(self.task.fs.node.call(share).await);
+        // Should it fail with another writer, this task's bytes can then be salvaged.
+        if !growing.is_decided() {
+            let _ = growing.writer.sync().await;
+        }
+        growing.conclude(&self.task.fs.node).await;
+    }
+}

@@ -1,0 +1,42 @@
+//! What an attempt asks of the catalog.
+
+use std::collections::BTreeMap;
+
+use crate::*;
+
+const CHUNKS: usize = 20;
+
+#[test]
+fn a_first_attempt_asks_for_no_leftovers_and_syncs_each_directory_once() {
+    let rules = RULES
+        .replace("stream = true", "stream = true\nkeep = { until = 'cal/{1}/{2}.vis' }")
+        .replace("files = 2", &format!("files = {CHUNKS}"));
+    let rules =
+        format!("{rules}\n[[files]]\npath = 'img/*'\nwriter = 'image'\nsave_to = 'archive'");
+    let cluster =
+        Cluster::builder(WEIR, &rules).env("WEIR_LOG", "warn,weir_core::client=trace").start();
+    ingest(&cluster, 0, &format!("1/{{1..{CHUNKS}}}"));
+    finish(&cluster, "ingest");
+    let mut command = work(&cluster, 1, "cal", RAW, 1);
+    command.args(["cp", "{}", "{mount}/cal/{1}/{2}.vis"]);
+    exits(cluster.spawn(command), 0);
+    let log = cluster.logs();
+    let requests = log.lines().filter_map(|line| line.split_once("asker=Shell request="));
+    let mut counts = BTreeMap::<_, usize>::new();
+    for (_, request) in requests {
+        let words = request.split(|it: char| !it.is_alphabetic()).filter(|it| !it.is_empty());
+        let kind = match Vec::from_iter(words)[..] {
+            ["Shard", _, kind, ..]
+            | ["Root", "Queue", _, kind, ..]
+            | ["Query", "Queue", kind, ..] => kind,
+            ["Query", "Saving", _, kind, ..] | [_, kind, ..] => kind,
+            _ => continue,
+        };
+        *counts.entry(kind).or_default() += 1;
+    }
+    // Ingest, the scout and the worker's start make a few of their own, and the scout's reports share entries by chance.
+    let each = |kind| counts.get(kind).map_or(0, |count| count / CHUNKS);
+    assert_eq!(["LeftBy", "SideInputs", "MadeFrom"].map(each), [0; 3], "{counts:?}");
+    assert_eq!(["StartTask", "EndTask", "Committed"].map(each), [1; 3], "{counts:?}");
+    assert!(each("Sync") <= 5 + 1, "{counts:?}");
+}
