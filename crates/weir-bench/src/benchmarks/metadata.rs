@@ -29,6 +29,7 @@ pub fn small_files(args: &SmallFilesArgs, lab: &Lab) -> Result<Table> {
         call_bytes: 4096,
         pace_bytes_per_s: 0,
         bulk: false,
+        threaded: false,
     };
     for system in [System::Weir, System::WeirMount, System::Moosefs] {
         system.attempt(lab, &mut table, |table| {

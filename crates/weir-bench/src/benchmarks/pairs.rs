@@ -43,6 +43,9 @@ pub struct Args {
     /// How many runs to take the median of
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u32).range(1..))]
     repeats: u32,
+    /// Give each program a second thread, as most real ones have
+    #[arg(long)]
+    threaded: bool,
 }
 
 pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
@@ -68,6 +71,7 @@ pub fn run(args: &Args, lab: &Lab) -> Result<Vec<Table>> {
                 call_bytes,
                 pace_bytes_per_s: 0,
                 bulk: true,
+                threaded: args.threaded,
             };
             // A site is used again for the next size of call, unless this one fails on it.
             site = system.attempt(lab, table, |table| {
@@ -114,10 +118,17 @@ pub struct RereadArgs {
     /// How many times it is read, after a first time that is not counted
     #[arg(long, default_value_t = 8, value_parser = value_parser!(u32).range(1..))]
     passes: u32,
+    /// How it is read
+    #[arg(long, default_value = "read", value_parser = ["read", "pread", "mmap"])]
+    by: String,
+    /// Give the reader a second thread
+    #[arg(long)]
+    threaded: bool,
 }
 
 pub fn reread(args: &RereadArgs, lab: &Lab) -> Result<Table> {
-    let caption = format!("one file of {} MB, {} times", args.size / 1_000_000, args.passes);
+    let caption =
+        format!("one file of {} MB, {} times by {}", args.size / 1_000_000, args.passes, args.by);
     let mut table = Table::new("Reread", caption);
     let tmpfs = reread_on(args, &Site::folder_in(lab, Path::new("/dev/shm"))?)?;
     table.put("tmpfs", SPEED, tmpfs);
@@ -133,12 +144,22 @@ pub fn reread(args: &RereadArgs, lab: &Lab) -> Result<Table> {
 
 fn reread_on(args: &RereadArgs, site: &Site) -> Result<f64> {
     let (size_bytes, call_bytes) = (args.size, args.call);
-    let work =
-        Pairs { pairs: 1, files: 1, size_bytes, call_bytes, pace_bytes_per_s: 0, bulk: false };
+    let work = Pairs {
+        pairs: 1,
+        files: 1,
+        size_bytes,
+        call_bytes,
+        pace_bytes_per_s: 0,
+        bulk: false,
+        threaded: args.threaded,
+    };
     let (root, seed) = fresh_run();
     let run = |program: Program| Job::new(site, &root, seed)?.run([program.with(work.options())]);
-    let reader =
-        |passes| Program::reader("read", 1).on(Side::OneNode).with([format!("--passes={passes}")]);
+    let reader = |passes| {
+        Program::reader("read", 1)
+            .on(Side::OneNode)
+            .with([format!("--passes={passes}"), format!("--by={}", args.by)])
+    };
     run(Program::writer("write", 1))?;
     run(reader(1))?;
     let again = run(reader(args.passes))?;

@@ -158,6 +158,7 @@ pub struct Pairs {
     pub pace_bytes_per_s: u64,
     /// Whether sizes vary and readers delete what they have read, as suits large files.
     pub bulk: bool,
+    pub threaded: bool,
 }
 
 pub struct PairsRun {
@@ -177,6 +178,7 @@ impl Pairs {
             format!("--pace={}", self.pace_bytes_per_s),
         ];
         options.extend(self.bulk.then(|| "--uneven".to_owned()));
+        options.extend(self.threaded.then(|| "--threaded".to_owned()));
         options
     }
 

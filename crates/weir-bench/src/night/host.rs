@@ -1,4 +1,4 @@
-//! One host's part in a night: first over plain TCP, and then on weir.
+//! One host's part in a night: first on weir, and then over plain TCP.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -47,13 +47,16 @@ fn play(plan: &Plan, night: &Path, lab: &Lab, outcome: &mut Outcome) -> Result<(
     let host = outcome.host;
     let meeting = Meeting::join(plan, host, lab)?;
     meeting.gather()?;
-    if plan.limit_scans > 0 {
-        over_tcp(&plan.limit(), &meeting, lab, outcome)?;
-    }
     let mut server = Server::start(plan, night, host, lab)?;
     let result = on_weir(plan, &mut server, &meeting, lab, outcome);
     outcome.warnings = server.warnings();
     result?;
+    meeting.gather()?;
+    // The limit needs the server's memory, and gains from its having been touched.
+    drop(server);
+    if plan.limit_scans > 0 {
+        over_tcp(&plan.limit(), &meeting, lab, outcome)?;
+    }
     meeting.adjourn()
 }
 
@@ -64,9 +67,7 @@ fn over_tcp(plan: &Plan, meeting: &Meeting, lab: &Lab, outcome: &mut Outcome) ->
     let watch = Watch::start(plan, outcome.host, None, meeting)?;
     let result = wires.run(watch.clock, lab, &mut outcome.limit.records);
     outcome.errors.extend(result.err().map(|error| format!("over plain TCP: {error:#}")));
-    watch.finish(meeting, &mut outcome.limit)?;
-    wires.free_memory();
-    Ok(())
+    watch.finish(meeting, &mut outcome.limit)
 }
 
 /// A host whose tasks fail still serves the others until they have ended.

@@ -23,6 +23,14 @@ const PING: u64 = 0;
 /// Asks for the time at which the last host said this.
 const ARRIVE: u64 = 1;
 
+/// All hosts may connect at once.
+pub fn listen(port: u16) -> Result<TcpListener> {
+    let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, port));
+    let listener = listener.with_context(|| format!("cannot listen on port {port}"))?;
+    rustix::net::listen(&listener, 4096)?;
+    Ok(listener)
+}
+
 pub fn send(mut link: &TcpStream, number: u64) -> io::Result<()> {
     link.write_all(&number.to_le_bytes())
 }
@@ -50,8 +58,7 @@ pub struct Offset {
 impl<'a> Meeting<'a> {
     pub fn join(plan: &Plan, host: u32, lab: &'a Lab) -> Result<Self> {
         let (hosts, seed) = (plan.hosts, plan.sky.seed);
-        let listener = (host == 0).then(|| TcpListener::bind((Ipv4Addr::UNSPECIFIED, PORT)));
-        let listener = listener.transpose().context("cannot listen for the other hosts")?;
+        let listener = (host == 0).then(|| listen(PORT)).transpose()?;
         let chair = listener.map(|listener| thread::spawn(move || chair(listener, hosts, seed)));
         let mut link = None;
         lab.wait_until("the first host", || {

@@ -6,7 +6,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
-use std::net::{Ipv4Addr, TcpListener, TcpStream, ToSocketAddrs};
+use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::{Arc, Condvar, Mutex, OnceLock, mpsc};
 use std::thread;
 
@@ -15,7 +15,7 @@ use weir_telescope::drills::tcp::connect;
 use weir_telescope::files::read_full;
 use weir_telescope::observatory::{Duty, Medium, Observer, Product, Record, Stage};
 
-use super::meeting::{receive, send};
+use super::meeting::{listen, receive, send};
 use super::plan::Plan;
 use super::timing::Clock;
 use crate::rig::Lab;
@@ -50,8 +50,7 @@ struct Barrier {
 
 impl Wires {
     pub fn listen(plan: &Plan, host: u32) -> Result<Arc<Self>> {
-        let listener = TcpListener::bind((Ipv4Addr::UNSPECIFIED, PORT))?;
-        rustix::net::listen(&listener, 4096)?;
+        let listener = listen(PORT)?;
         let (inputs, input_came, fired, scan_fired, pool, to_barrier, barrier) = Default::default();
         let plan = plan.clone();
         let wires = Arc::new(Self {
@@ -117,10 +116,6 @@ impl Wires {
             ensure!(clock.now_us() < plan.deadline_us(), "tasks did not end; see --patience");
         }
         Ok(())
-    }
-
-    pub fn free_memory(&self) {
-        self.pool.lock().unwrap().clear();
     }
 
     fn dial(&self, host: u32, greeting: &[u64]) -> Result<TcpStream> {

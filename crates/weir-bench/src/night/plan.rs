@@ -51,7 +51,7 @@ pub struct Args {
     /// Scans on weir
     #[arg(long, default_value = "3", default_value_ifs = presets("80", "5"))]
     scans: u32,
-    /// Scans over plain TCP, which come first; 0 is none [default: as many]
+    /// Scans over plain TCP, after those; 0 is none [default: as many]
     #[arg(long, value_name = "SCANS")]
     limit_scans: Option<u32>,
     /// How long a scan lasts

@@ -5,16 +5,18 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use memmap2::Mmap;
 
 use crate::clock::now_ns;
 use crate::files::{self, CallBuffer};
 use crate::log::{Entry, FileTiming, Role};
 use crate::pattern::{Noise, mix, uneven_bytes};
-use crate::task::TaskArgs;
+use crate::task::{Task, TaskArgs};
 use crate::{parse_bytes, parse_call};
 
 /// How long a polling reader sleeps when it has caught up.
@@ -43,6 +45,9 @@ pub struct Args {
     /// Put all tasks' files in one directory, instead of one directory for each task
     #[arg(long)]
     pub one_directory: bool,
+    /// Start a second thread, which does nothing
+    #[arg(long)]
+    pub threaded: bool,
     #[command(flatten)]
     pub task: TaskArgs,
 }
@@ -58,11 +63,29 @@ pub struct ReadArgs {
     /// Read the whole series this many times
     #[arg(long, default_value_t = 1, conflicts_with = "delete")]
     passes: u32,
+    /// How each file is read
+    #[arg(long, default_value = "read")]
+    by: Access,
     #[command(flatten)]
     stream: Args,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Access {
+    Read,
+    Pread,
+    /// Copy from a mapping of the whole file, which must not change meanwhile
+    Mmap,
+}
+
 impl Args {
+    fn start(&self, program: &str) -> Result<Task> {
+        if self.threaded {
+            std::thread::spawn(|| std::thread::sleep(Duration::MAX));
+        }
+        self.task.start(program)
+    }
+
     fn size_bytes(&self, file: u32) -> u64 {
         let key = mix(mix(!self.task.seed, self.task.task.into()), file.into());
         if self.uneven { uneven_bytes(self.size, key) } else { self.size }
@@ -95,7 +118,7 @@ pub trait Inlet {
 /// Runs a writing task.
 pub fn write_to(args: &Args, outlet: &mut impl Outlet) -> Result<()> {
     let (noise, mut buffer) = (Noise::new(args.task.seed), CallBuffer::new(args.call));
-    let mut task = args.task.start("write")?;
+    let mut task = args.start("write")?;
     let (pace, mut total_bytes) = (task.pace(args.pace), 0);
     for file in 0..args.files {
         let mut timing =
@@ -121,7 +144,7 @@ pub fn write_to(args: &Args, outlet: &mut impl Outlet) -> Result<()> {
 /// Runs a reading task, which goes through the series `passes` times.
 pub fn read_from(args: &Args, passes: u32, inlet: &mut impl Inlet) -> Result<()> {
     let (noise, mut buffer) = (Noise::new(args.task.seed), CallBuffer::new(args.call));
-    let mut task = args.task.start("read")?;
+    let mut task = args.start("read")?;
     let (pace, mut total_bytes) = (task.pace(args.read_pace), 0);
     for file in (0..passes).flat_map(|_| 0..args.files) {
         let size = args.size_bytes(file);
@@ -170,19 +193,43 @@ impl Outlet for FileOutlet<'_> {
 
 struct FileInlet<'a>(&'a ReadArgs);
 
-impl Inlet for FileInlet<'_> {
-    type Open = File;
+struct Opened {
+    file: File,
+    by: Access,
+    mapping: Option<Mmap>,
+    offset: usize,
+}
 
-    fn open(&mut self, file: u32, size_bytes: u64) -> Result<File> {
+impl Read for Opened {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = match (&self.mapping, self.by) {
+            (Some(mapping), _) => (&mapping[self.offset..]).read(buffer),
+            (None, Access::Pread) => self.file.read_at(buffer, self.offset as u64),
+            (None, _) => self.file.read(buffer),
+        }?;
+        self.offset += count;
+        Ok(count)
+    }
+}
+
+impl Inlet for FileInlet<'_> {
+    type Open = Opened;
+
+    fn open(&mut self, file: u32, size_bytes: u64) -> Result<Opened> {
         let path = self.0.stream.path(file);
         while self.0.poll && !has_reached(&path, size_bytes)? {
             std::thread::sleep(POLL_PAUSE);
         }
-        Ok(File::open(path)?)
+        let (file, by) = (File::open(path)?, self.0.by);
+        // SAFETY: a drill's file is written once, and whoever asks for a mapping has waited for that.
+        let mapping =
+            matches!(by, Access::Mmap).then(|| unsafe { Mmap::map(&file) }).transpose()?;
+        Ok(Opened { file, by, mapping, offset: 0 })
     }
 
-    fn close(&mut self, file: u32, open: File) -> Result<()> {
-        files::close(open)?;
+    fn close(&mut self, file: u32, open: Opened) -> Result<()> {
+        drop(open.mapping);
+        files::close(open.file)?;
         if self.0.delete {
             fs::remove_file(self.0.stream.path(file))?;
         }
