@@ -300,3 +300,27 @@ fn an_attempts_outputs_commit_all_or_none_though_a_shard_is_lost() {
     let answers = weir_testkit::Answers { right: true, wrong: false };
     weir_testkit::known_bug("re-formed-shard-commits-half-an-attempt", found, answers);
 }
+
+#[test]
+fn an_older_version_does_not_pass_for_a_rewrite_that_is_undone() {
+    let cluster = nodes(10).start();
+    let root = voters(&cluster).remove(0);
+    let (dir, lost) = folder(&cluster, "d", |it| it.is_disjoint(&root));
+    cluster.shell(0, &format!("mkdir {dir} raw; echo new > raw/a; echo old > {dir}/a")).succeeds();
+    back_up_all(&cluster, &lost);
+    let (node, go) = (*root.first().unwrap(), cluster.scratch().join("go"));
+    let line =
+        format!("cat raw/a > {dir}/a; echo written; until [ -e {go:?} ]; do sleep 0.1; done");
+    let mut work = cluster.weir_command(Some(node));
+    work.current_dir(cluster.mount(node)).args(["work", "--step", "w", "--each", "raw/*", "--"]);
+    work.args(["sh", "-c", &line]);
+    let mut worker = cluster.spawn(work);
+    worker.wait_for_output("written");
+    cluster.kill_together(&Vec::from_iter(lost.iter().copied()));
+    go_back(&cluster, &lost);
+    cluster.wait_state(node, &format!("{dir}/a"), "committed");
+    std::fs::write(&go, "").unwrap();
+    wait_until("the match's success", || weir_testkit::operator::step(&cluster, "w").1 == 1);
+    let read = format!("cat {dir}/a");
+    assert_eq!(cluster.task(node, "r", &read).succeeds(), "new\n");
+}

@@ -213,6 +213,7 @@ pub(crate) async fn start(
     let pass = call.pass(path)?;
     let created = call.logged(path, created).await?;
     let (writer, entry) = created.map_err(|refusal| Why::from(refusal).at(path))?;
+    call.process().task.made.named(place.dir, &entry);
     taking::writes_over(call, place, &entry);
     let hold = follow(call, writer, place.clone(), &entry, terms, start);
     hold.growing().zeros_end.store(zeros_end.into_inner(), Relaxed);
