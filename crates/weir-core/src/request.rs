@@ -134,6 +134,13 @@ pub enum ShardOp {
         name: Name,
         meta: Meta,
         child: DirId,
+        /// The task that asks. A store's reader may add a folder after the firing.
+        #[serde(
+            default,
+            deserialize_with = "crate::added",
+            skip_serializing_if = "Option::is_none"
+        )]
+        by: Option<crate::Attempt>,
     },
     Symlink {
         dir: DirId,
@@ -408,6 +415,9 @@ pub struct Rename {
     /// If the old name stands for something else, it is refused with [`Refusal::Changed`].
     #[serde(default, deserialize_with = "crate::added")]
     pub source: Option<RenameSource>,
+    /// As for [`ShardOp::LinkDir`], if it is a folder that moves.
+    #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
+    pub by: Option<Box<crate::Attempt>>,
 }
 
 impl Rename {
@@ -416,7 +426,7 @@ impl Rename {
         (from_dir, from): (DirId, impl Into<Name>),
         (to_dir, to): (DirId, impl Into<Name>),
     ) -> Self {
-        let (no_replace, replaces_dir, shape, source) = Default::default();
+        let (no_replace, replaces_dir, shape, source, by) = Default::default();
         Self {
             from_dir,
             from: from.into(),
@@ -426,6 +436,7 @@ impl Rename {
             replaces_dir,
             shape,
             source,
+            by,
         }
     }
 }

@@ -110,8 +110,13 @@ impl Cluster {
             ),
         )
         .unwrap();
-        let link =
-            ShardOp::LinkDir { dir: DirId::ROOT, name: name.into(), meta: Meta::default(), child };
+        let link = ShardOp::LinkDir {
+            dir: DirId::ROOT,
+            name: name.into(),
+            meta: Meta::default(),
+            child,
+            by: None,
+        };
         self.call(0, Request::Shard(DirId::ROOT.shard(), link)).unwrap();
         child
     }

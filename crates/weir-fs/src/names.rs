@@ -58,7 +58,7 @@ impl<H: Host> Fs<H> {
                 ShardOp::MakeDir { dir: child, path: path.clone(), made_at, maker, is_held },
             )
             .await?;
-            let link = ShardOp::LinkDir { dir: parent, name: name.clone(), meta, child };
+            let link = ShardOp::LinkDir { dir: parent, name: name.clone(), meta, child, by: maker };
             let link = node.with_number(link, child, path.clone(), maker).await?;
             let linked = node.alter(parent, link).await;
             if linked.as_ref().is_err_and(|refusal| *refusal != Refusal::Retired) {

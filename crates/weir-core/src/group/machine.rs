@@ -340,7 +340,8 @@ mod tests {
         let (mut machine, mut restored) = (Machine::new(GROUP), Machine::new(GROUP));
         let span = LockSpan { inode: 1 << 16, is_flock: true, first: 0, last: 0, is_shared: false };
         let (dir, child) = (DirId::ROOT, DirId { serial: 1 << 16, ..DirId::ROOT });
-        let link = ShardOp::LinkDir { dir, name: "a".into(), meta: Meta::default(), child };
+        let link =
+            ShardOp::LinkDir { dir, name: "a".into(), meta: Meta::default(), child, by: None };
         let rename = ShardOp::Rename(Rename::new((dir, "a"), (dir, "b")));
         for (id, op) in (0..).zip([ShardOp::Lock { id: 1, span }, link, rename]) {
             ask(&mut machine, id, op, false).unwrap();

@@ -275,7 +275,7 @@ impl Shard {
         }
         self.check_unfired(&op)?;
         match op {
-            ShardOp::LinkDir { dir, name, meta, child }
+            ShardOp::LinkDir { dir, name, meta, child, .. }
             | ShardOp::FormerLinkDir { dir, name, meta, child } => {
                 return self.link(dir, name, meta, Kind::Dir(child), None, output);
             }

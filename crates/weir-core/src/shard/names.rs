@@ -334,7 +334,8 @@ impl Shard {
         rename: Rename,
         output: &mut Output,
     ) -> Answer {
-        let Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source } = rename;
+        let Rename { from_dir, from, to_dir, to, no_replace, replaces_dir, shape, source, .. } =
+            rename;
         if from_dir.shard() != to_dir.shard() {
             return Err(Refusal::CrossShard);
         }
@@ -464,19 +465,23 @@ impl Shard {
         let Some((dir, rule)) = dir.zip(rule.filter(|rule| rule.counts(name))) else {
             return Ok(());
         };
-        let is_folder = match op {
+        let (is_folder, by) = match op {
             ShardOp::Rename(rename) => match self.entry(rename.from_dir, &rename.from)?.kind {
                 // It is late, and will be left out.
                 Kind::File(_) if dir.info.short.is_some() => return Ok(()),
                 Kind::File(it) if self.is_readers_edit(rename.to_dir, name, it.current.author) => {
                     return Ok(());
                 }
-                kind => matches!(kind, Kind::Dir(_)),
+                kind => (matches!(kind, Kind::Dir(_)), rename.by.as_deref().copied()),
             },
-            op => matches!(op, ShardOp::LinkDir { .. }),
+            ShardOp::LinkDir { by, .. } => (true, *by),
+            _ => (false, None),
         };
-        let is_apart = is_folder && pipeline.admits_folder(rule, &dir.info.path.join(name));
-        if is_apart { Ok(()) } else { Err(Refusal::Fired) }
+        let path = dir.info.path.join(name);
+        let is_readers =
+            |by: crate::Attempt| pipeline.lets_reader_add(&path, |step| by.is_of(step));
+        let may_come = pipeline.admits_folder(rule, &path) || by.is_some_and(is_readers);
+        if is_folder && may_come { Ok(()) } else { Err(Refusal::Fired) }
     }
 
     /// Whether a file of this `author` may come after its directory has fired. No reader has missed it.
@@ -605,6 +610,7 @@ mod tests {
             name: "sub".into(),
             meta,
             child: DirId { serial: 2 << 16, ..SET },
+            by: None,
         };
         let rename = ShardOp::Rename(Rename::new((DirId::ROOT, "link"), (SET, "moved")));
         (shard, [folder, link(SET), rename])

@@ -264,3 +264,27 @@ fn a_file_that_fires_a_store_or_frees_an_input_commits_after_its_tasks_other_fil
         assert_eq!(cluster.shell(1, "cat a.ms/DATA/* | wc -l").succeeds(), "1000\n");
     }
 }
+
+#[test]
+fn its_reader_can_add_folders_to_it_too_as_a_flagger_does() {
+    for pattern in ["*.ms/**", "*.ms"] {
+        let rules = format!(
+            "steps.r.retry = 'clean'
+            files = [{{ path = '{pattern}', writer = 'w', readers = ['r'] }}]
+            directories = [{{ path = '*.ms', writer = 'w', readers = ['r'], commit.after = '{{1}}.ms/table.dat' }}]"
+        );
+        let cluster = Cluster::start(WEIR, &rules);
+        cluster.task(0, "w", "mkdir a.ms; echo old > a.ms/table.dat").succeeds();
+        cluster.weir(&["wait", "a.ms"]).succeeds();
+        named(&cluster, 1, "r", "a", "mkdir a.ms/Q; echo half > a.ms/Q/table.dat; exit 1").fails();
+        let edit = "test ! -e a.ms/Q; mkdir a.ms/Q; ls a.ms/Q; test ! -e a.ms/Q/table.dat
+            echo q > a.ms/Q/table.dat; mkdir draft; echo r > draft/table.dat; mv draft a.ms/R";
+        assert_eq!(named(&cluster, 1, "r", "a", edit).succeeds(), "");
+        let read = "ls a.ms; cat a.ms/table.dat a.ms/*/table.dat";
+        assert_eq!(named(&cluster, 2, "r", "b", read).succeeds(), "Q\nR\ntable.dat\nold\nq\nr\n");
+        for step in ["w", "other"] {
+            cluster.task(0, step, "mkdir a.ms/late").fails_with("not permitted");
+            cluster.task(0, step, "mkdir -p late; mv late a.ms/").fails_with("not permitted");
+        }
+    }
+}

@@ -144,6 +144,7 @@ async fn move_entry(
     let rename = Rename {
         no_replace,
         shape: growing.map(|_| terms.shape),
+        by: call.identity().attempt.filter(|_| growing.is_none()).map(Box::new),
         ..Rename::new((from.dir, from.name.clone()), (to.dir, to.name.clone()))
     };
     below.may_have_moved = true;
