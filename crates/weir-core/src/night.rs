@@ -52,7 +52,8 @@ pub struct Work {
     #[serde(default, deserialize_with = "crate::added")]
     pub sealed_at: u64,
     /// Under `after`, a task whose failed member has been taken away. It does not fire until that member is back
-    /// or the task has succeeded. So it is with a task that has made it after its flag, or in place of a held one.
+    /// or the task has succeeded. So it is with a task that has made it after its flag, or in place of a held one,
+    /// and under `"exit"` too with one that [holds](Note::Holds) it.
     #[serde(default, deserialize_with = "crate::added", skip_serializing_if = "Option::is_none")]
     pub held_for: Option<Attempt>,
 }
@@ -127,6 +128,9 @@ pub enum Note {
         by: Attempt,
         is_well: bool,
     },
+    /// This task is changing its members, which nothing else would keep it from firing without. It is
+    /// [held](Work::held_for) until that task or a retry of it has succeeded.
+    Holds(Attempt),
 }
 
 impl DirInfo {

@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use weir_core::{
-    Attempt, DirId, File, Kind, LeftoverOp, LeftoverPage, LeftoverQuery, Name, Outcome, Query,
-    Refusal, Request, ShardId, ShardOp, StepState, Taken, Topic,
+    Attempt, DirId, DirView, File, Kind, LeftoverOp, LeftoverPage, LeftoverQuery, Name, Note,
+    Outcome, Query, Refusal, Request, ShardId, ShardOp, StepState, Taken, Topic,
 };
 use weir_rules::{DirCommit, FileCommit, FileRule};
 
@@ -65,6 +65,7 @@ impl<H: Host> Fs<H> {
                     ShardOp::Leftover(LeftoverOp::UndoFor { dir, name, failed, retry })
                 }
                 (None, _) => {
+                    self.will_vacate(dir, &path, entry.left_by().pop()).await?;
                     ShardOp::Leftover(LeftoverOp::RemoveLink { dir, name, inode: entry.inode })
                 }
             };
@@ -79,7 +80,45 @@ impl<H: Host> Fs<H> {
         undone.try_fold(0, |sum, count| async move { Ok(sum + count) }).await
     }
 
+    /// Comes before a link, a pipe or a folder goes. Its directory then misses it as it would a failed file, if its `maker`
+    /// was filling that.
+    async fn will_vacate(
+        &self,
+        dir: DirId,
+        path: &Name,
+        maker: Option<Attempt>,
+    ) -> Result<(), Refusal> {
+        let (pipeline, (parent, name)) = (self.pipeline(), path.split());
+        let rule = pipeline.dir_rule(parent).filter(|rule| rule.counts(name));
+        let Some((rule, maker)) = rule.zip(maker) else { return Ok(()) };
+        let is_filler = match &rule.writer {
+            Some(writer) => maker.is_of(writer),
+            None => !rule.readers.iter().any(|reader| maker.is_of(reader)),
+        };
+        let may_fire = match (&rule.commit, &rule.writer) {
+            (DirCommit::After(_), _) => true,
+            (DirCommit::Exit, Some(step)) => {
+                self.roster(|it| it.step(step)) == StepState::Succeeded
+            }
+            _ => false,
+        };
+        // The hold comes first, so that no firing can forget the vacancy.
+        let notes = [may_fire.then_some(Note::Holds(maker)), Some(Note::Vacating(name.into()))];
+        for note in notes.into_iter().flatten().filter(|_| is_filler) {
+            self.call(Request::Shard(dir.shard(), ShardOp::Note(dir, note))).await?;
+        }
+        Ok(())
+    }
+
     async fn remove_if_empty(&self, Walked { dir, path, entry }: &Walked) -> Result<(), Refusal> {
+        if let Kind::Dir(child) = entry.kind
+            && self.pipeline().dir_rule(path.split().0).is_some()
+        {
+            self.sync(Topic::Dir(child)).await;
+            let maker = |view: &DirView| view.entries().next().is_none().then(|| view.info().maker);
+            let Some(maker) = self.look(child, maker).await else { return Ok(()) };
+            self.will_vacate(*dir, path, maker).await?;
+        }
         let (node, dir, name, kind) =
             (self.clone(), *dir, Name::from(path.split().1), entry.kind.clone());
         let removed = self.to_the_end(async move {

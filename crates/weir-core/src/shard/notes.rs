@@ -20,18 +20,25 @@ pub(super) struct Vacancies {
     holds: Holds,
 }
 
-/// The members that keep an `after` directory from firing, or may yet, each with its task.
+/// What keeps a directory from firing, or may yet. Its members do so only under `after`.
 #[derive(Default, Serialize, Deserialize)]
 struct Holds {
     /// Those that had failed when they were taken away, and those that a failed task has brought.
     failed: BTreeMap<u64, Attempt>,
     /// Those that a running task has [brought](Note::Brought), with its node.
     brought: BTreeMap<u64, (Attempt, Incarnation)>,
+    /// The tasks that [hold](Note::Holds) it whatever its members, by their numbers.
+    #[serde(
+        default,
+        deserialize_with = "crate::added",
+        skip_serializing_if = "BTreeMap::is_empty"
+    )]
+    tasks: BTreeMap<u64, Attempt>,
 }
 
 impl Holds {
     fn are_none(&self) -> bool {
-        self.failed.is_empty() && self.brought.is_empty()
+        self.failed.is_empty() && self.brought.is_empty() && self.tasks.is_empty()
     }
 
     /// False if none of the bringers `has_failed`.
@@ -60,7 +67,12 @@ impl Shard {
                 dir.vacancies.vacated.insert(digest(0, [&name[..]]));
             }
             Note::Vacating(_) => {}
+            Note::Holds(task) if !dir.info.fired => {
+                dir.vacancies.holds.tasks.insert(task.number, task);
+            }
+            Note::Holds(_) => {}
             Note::Mended(number) => {
+                dir.vacancies.holds.tasks.remove(&number);
                 dir.vacancies.holds.failed.retain(|_, task| task.number != number);
                 let remake = dir.info.times.lineage.remake.take_if(|it| it.by.number == number);
                 remake.inspect(|it| dir.info.made_at = dir.info.made_at.min(it.made_at));
@@ -81,6 +93,7 @@ impl Shard {
                 let rule = self.rules.pipeline.dir_rule(&dir.info.path);
                 if let Some(rule) = rule.filter(|_| dir.info.worked_at() < began) {
                     dir.info.work.written_at = written_at;
+                    dir.vacancies.holds.tasks.retain(|&number, _| number > began);
                     dir.reopen(rule);
                 }
             }
@@ -151,7 +164,8 @@ impl Dir {
         old: Option<&Entry>,
         new: Option<&Entry>,
     ) {
-        let Vacancies { removed, vacated, holds: Holds { failed, brought } } = &mut self.vacancies;
+        let Vacancies { removed, vacated, holds: Holds { failed, brought, .. } } =
+            &mut self.vacancies;
         let info = &mut self.info;
         let path = || info.path.join(name);
         let is_readers = |task: Attempt| pipeline.lets_reader_add(&path(), |step| task.is_of(step));
@@ -196,11 +210,15 @@ impl Dir {
         self.vacancies.holds.failed.insert(digest(0, [&b""[..]]), maker);
     }
 
-    /// See [`Work::held_for`](crate::Work::held_for). The other rules are not met without such a member.
+    /// See [`Work::held_for`](crate::Work::held_for). A count is not met without such a member.
     pub(super) fn held_for(&self, rule: Option<&DirRule>) -> Option<Attempt> {
-        let waits = !self.info.fired && self.info.expected_files.is_none();
-        let is_after = rule.is_some_and(|rule| matches!(rule.commit, DirCommit::After(_)));
-        self.vacancies.holds.failed.values().next().copied().filter(|_| waits && is_after)
+        let Holds { failed, tasks, .. } = &self.vacancies.holds;
+        let first = match rule?.commit {
+            DirCommit::After(_) => failed.values().chain(tasks.values()).next(),
+            DirCommit::Exit => tasks.values().next(),
+            DirCommit::Files { .. } => None,
+        };
+        first.copied().filter(|_| !self.info.fired && self.info.expected_files.is_none())
     }
 
     /// Follows a member's name as it comes or goes.
@@ -222,6 +240,7 @@ impl Dir {
     pub(super) fn excuse_missing(&mut self) {
         self.vacancies.vacated.clear();
         self.vacancies.holds.failed.clear();
+        self.vacancies.holds.tasks.clear();
         self.info.work.missing = 0;
     }
 }

@@ -452,7 +452,11 @@ async fn cannot_fire(
                     if let Some(task) = info.awaited_task()
                         && Box::pin(vacancies::follow_remake(node, dir, task)).await => {}
                 (StepState::Succeeded, false) => break Why::MadeLate(step),
-                (StepState::Succeeded, true) if changes.changed().await.is_err() => pending().await,
+                (StepState::Succeeded, true) => tokio::select! {
+                    biased;
+                    why = Box::pin(vacancies::stays_held(node, dir)) => break why,
+                    Ok(()) = changes.changed() => {}
+                },
                 _ => {}
             }
         },

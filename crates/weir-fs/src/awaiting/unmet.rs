@@ -65,7 +65,7 @@ pub enum Why {
     #[error("a file in it has failed, or its writer has removed one since it fired")]
     MemberFailed,
     #[error(
-        "a failed file has been taken out of it, or it was made after its flag, and that task has not succeeded since; \
+        "a task has taken a member out of it, or has changed it after its flag or its step's end, and that task has not succeeded since; \
          run the task again, or go on without the file with `weir expect`"
     )]
     MemberTaken,

@@ -228,3 +228,61 @@ fn a_third_steps_log_that_a_look_has_committed_holds_no_reader_of_its_directory(
     cluster.shell(2, "touch ended; cat scan/log").succeeds();
     cluster.task(1, "r", "cat scan/*").succeeds();
 }
+
+#[test]
+fn a_directory_misses_the_link_or_folder_that_a_clean_retry_removes() {
+    let rules = "steps.w.retry = 'clean'
+        files = [{ path = '{scan/*,done}', writer = 'w', commit = 'close' }]
+        directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'done' }]";
+    for (make, fires_first) in
+        [("ln -s a", true), ("mkdir", true), ("ln -s a", false), ("mkdir", false)]
+    {
+        let cluster = Cluster::start(WEIR, rules);
+        named(&cluster, 0, "w", "a", "mkdir scan; echo > scan/a").succeeds();
+        let flag = if fires_first { "echo > done; $WEIR wait scan" } else { ":" };
+        named(&cluster, 0, "w", "b", &format!("{make} scan/b; {flag}; exit 1")).fails();
+        let retry = paused(named(&cluster, 0, "w", "b", &format!("{PAUSE}; {make} scan/b")));
+        if fires_first {
+            cluster.task(1, "r", "ls scan").fails_with(EIO);
+        } else {
+            named(&cluster, 0, "w", "c", "echo > done").succeeds();
+            cluster.weir(&["wait", "--timeout", "2s", "scan"]).fails();
+        }
+        resumed(retry).succeeds();
+        assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a\nb\n");
+    }
+}
+
+/// Its step has been ended, and only the failed member `a` keeps `scan` from firing.
+fn with_ended_step() -> Cluster {
+    let rules = "files = [{ path = 'scan/*', writer = 'w', readers = ['r'], commit = 'close' }]
+        directories = [{ path = 'scan', writer = 'w', readers = ['r'], stream = true, commit = 'exit' }]";
+    let cluster = Cluster::start(WEIR, rules);
+    named(&cluster, 0, "w", "b", "mkdir scan; echo > scan/b").succeeds();
+    named(&cluster, 0, "w", "a", "exec 3> scan/a; echo half >&3; kill -9 $$").fails();
+    end_step(&cluster, "w");
+    cluster
+}
+
+#[test]
+fn a_retry_after_its_steps_end_holds_an_exit_directory_until_it_has_succeeded() {
+    for first in ["mv scan/a aside", "rm scan/a", "echo > scan/a"] {
+        let cluster = with_ended_step();
+        let line = format!("{first}; {PAUSE}; echo > scan/a; echo > scan/c");
+        let retry = paused(named(&cluster, 0, "w", "a", &line));
+        cluster.weir(&["wait", "--timeout", "2s", "scan"]).fails();
+        let reader = waiting_reader(&cluster, "scan", "ls scan");
+        resumed(retry).succeeds();
+        assert_eq!(reader.succeeds(), "a\nb\nc\n");
+    }
+}
+
+#[test]
+fn its_readers_get_an_error_if_that_retry_fails_until_the_operator_goes_on() {
+    let cluster = with_ended_step();
+    named(&cluster, 0, "w", "a", "rm scan/a; exit 1").fails();
+    end_step(&cluster, "w");
+    cluster.task(1, "r", "ls scan").fails_with(EIO);
+    cluster.weir(&["expect", "scan", "--files", "1"]).succeeds();
+    assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "b\n");
+}

@@ -3,7 +3,7 @@
 
 use weir_core::{
     Attempt, Author, DirId, DirInfo, DirView, Entry, Generation, Kind, Name, Note, Query, Refusal,
-    Remake, Request, ShardOp, Topic,
+    Remake, Request, ShardOp, StepState, Topic,
 };
 use weir_node::Node;
 use weir_node::awaiting::{Place, are_committed, end_old_holds};
@@ -95,6 +95,12 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
         {
             note(call, place, dir, Note::Heir(heir)).await?;
         }
+        if let Some(own) =
+            identity.attempt.filter(|&own| outlives_success(node, &info, own, effect))
+        {
+            call.process().task.remade.may_hold(dir);
+            note(call, place, dir, Note::Holds(own)).await?;
+        }
         stamp(call, place, dir, &info, effect).await?;
         if adds {
             begin_night(call, place, dir, &info).await?;
@@ -110,6 +116,23 @@ async fn will_change(call: &Call, place: &Place, effect: Effect) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether the success that is to fire a directory under `"exit"` came too soon to speak for this change of its step's.
+/// Only a member that has failed or grows has kept it from firing, and the change may take that away.
+fn outlives_success(node: &Node, dir: &DirInfo, own: Attempt, effect: Effect) -> bool {
+    let pipeline = node.pipeline();
+    let rule = exit_rule(&pipeline, &dir.path).filter(|_| !dir.fired);
+    let Some((rule, step)) = rule.and_then(|it| Some((it, it.writer.as_deref()?))) else {
+        return false;
+    };
+    own.is_of(step)
+        && dir.work.held_for != Some(own)
+        && node.roster(|roster| {
+            roster.step(step) == StepState::Succeeded
+                && roster.has_succeeded_for(rule, dir)
+                && (effect == Effect::Removes || !roster.has_succeeded_since(step, &[own.number]))
+        })
 }
 
 /// Whether it is news to a directory under `"exit"` that a task other than its maker, as `own` may be, adds to it.

@@ -63,7 +63,7 @@ impl Case<'_> {
         self.members(rule, entries);
         let sound = tally.committed + tally.growing;
         if info.work.held_for.is_some() {
-            self.say("a failed file has been taken out of it, a failed task has left a link or a folder in it, or it was made after its flag, so it waits until that file is back or that task has succeeded".to_string());
+            self.say("a failed file has been taken out of it, a failed task has left a link or a folder in it, or a task has changed it after its flag or its step's end, so it waits until that file is back or that task has succeeded".to_string());
             self.remedy(format!(
                 "to go on without that file: weir expect {} --files {sound}",
                 self.word()
