@@ -29,7 +29,7 @@ after "a new view and 21 listings"
 { night ''; others; } > night.toml
 "$weir" apply night.toml > /dev/null 2>&1
 after "2,000 more rules"
-{ night 'keep = { until = "done", any_version = true }'; others; } > night.toml
+{ night 'keep = { until = "done", any_version = true }'; others; printf '[[files]]\npath = "done"\nwriter = "last"\n'; } > night.toml
 "$weir" apply night.toml > /dev/null 2>&1
 after "a new rule for every file"
 "$weir" add > /dev/null

@@ -14,6 +14,6 @@ Keeping the step open was turned down, since files under `closes` wait for its e
 
 **After the fix.** Independent testing of the fix found two hangs. A job's open log held the directory (`job-log-holds-an-exit-directory.sh`), so a success that waits for a file which its script has open now holds none. The other is the cost above (`exit-directory-waits-for-its-own-reader.sh`), and stays: by the rules that night is the same as this bug's, and where weir cannot tell, it waits. `weir run` names the rule to add.
 
-**What remains**, as `open firing` shows. An `"exit"` directory can fire on a success that is taken back, if the rules show that one of its step's files may be waiting for a directory.
+**The rest.** [Dependencies are declared](../declared-dependencies.md) since 0.12.0, so such a circle is refused, and the directory always waits.
 
 **Test.** `firing nights::a_directory_does_not_fire_on_a_success_that_may_yet_be_taken_back` and `a_chunk_that_the_last_task_has_left_growing_is_not_left_out_of_its_scan`.

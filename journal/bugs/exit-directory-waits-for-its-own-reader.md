@@ -11,8 +11,7 @@ REGRESSION (c75795c3). On 0.10.0 the night ends.
 
 **The cause.** `leaves_files_to_settle` (`weir-rules/src/missing.rs`) takes a flag with no rule, or with no `writer`, as unable to need the firing. So `may_take_back` holds the directory for the provisional success. See also `job-log-holds-an-exit-directory`.
 
-**Open.** It is the cost of [a fix](directory-fires-on-a-provisional-success.md) for a wrong answer, whose rules look the same. `weir run` names the rule to add.
-Refusing such a flag with no rule was built and taken out again, since it also refused pipelines of 0.10.0 whose flag is no reader's.
+**Fix.** [Dependencies are declared](../declared-dependencies.md): the flag needs a rule with its `writer`, and the circle that this shows is refused.
 `EDEADLK` was turned down, since any later task or a person may write a flag that has no `writer`, so no circle can be proved. A limit of 10 minutes would fail the nights whose flag comes at dawn.
 
-**Test.** `open steps::an_exit_directory_does_not_wait_for_a_flag_from_its_reader`, which is marked as known to fail.
+**Test.** `a_file_may_not_wait_for_what_needs_its_steps_exit_directory` and `what_after_or_until_names_needs_a_rule_with_a_writer`, in the rules' tests.

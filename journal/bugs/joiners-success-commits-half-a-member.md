@@ -15,6 +15,6 @@ If the second task is on another node, the reader gets `EIO`, as the manual says
 
 **Cause.** The second task joins the file. At its end `Task::leave` logs `Share`, which drops the file's author, and then commits it early. That commit has `is_early` but no signature, so `unfinished_tasks` names nobody for the reader to wait for.
 
-**Open.** No fix has been tried.
+**Fix.** A joiner's end commits only what a look may, and [no look commits a file in a ruled directory](../declared-dependencies.md). Nor does it commit a part of a store.
 
-**Test.** `open firing::a_second_writers_success_gives_a_directorys_reader_no_half_of_a_member` is marked as known to fail.
+**Test.** `firing members::nor_does_the_success_of_a_second_writer`.

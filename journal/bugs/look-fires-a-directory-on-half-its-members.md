@@ -15,7 +15,6 @@ A reader that a writing task starts and waits for cannot read that task's member
 
 **After the fix.** Independent testing found that a third step's log in the directory then held its reader. So only the files of the rule's `writer` are noted.
 
-**Open.** Any other step's member can still be read as half, as can any under a rule with no `writer`. So can one that the reader locks through a read-write handle (`lock-shows-half-by-two-more-routes`), which `open firing` shows.
-To wait there would hold a reader that shares a database with a running writer, so it was not built.
+**The second fix.** Another step's member could still be read as half, and so could one that the reader locked through a read-write handle. Since 0.12.0 [no look commits a file in a ruled directory](../declared-dependencies.md), and nothing is noted.
 
-**Test.** `firing members::a_third_steps_log_that_a_look_has_committed_holds_no_reader_of_its_directory` and `firing members::a_member_that_a_look_has_committed_reaches_its_reader_only_with_its_tasks_success`.
+**Test.** `firing members::no_look_commits_a_member_of_any_step_before_its_task_has_succeeded`.

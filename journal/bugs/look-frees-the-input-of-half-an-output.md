@@ -15,11 +15,9 @@
 A task that has only inherited the file counts at its close if it has succeeded. At first that too was logged afterwards, and independent testing found that a quick consumer had removed the output by then (`consumed-output-never-frees-its-input`).
 A shell's open no longer counts once it has become a task's standard input.
 
-**Tests.** In `keeping until`: `an_output_with_no_rule_that_commits_early_…`, `nor_does_one_that_the_end_of_another_…` and `a_loops_file_frees_only_…`. Each failed without the fix.
+**What that left.** If all of a task's outputs waited, a night stalled whose outputs are committed by their readers. With only the latest waiting, a look at several unfinished outputs freed the inputs of the others.
+An input also stayed for ever if its output was consumed under the running task.
 
-**Cost.** A task that runs all night, and whose outputs have no rule, frees its inputs one output later.
-The inputs stay, and status lists them, if the node is lost just after the success, or if another task has changed the file again by then.
-They also stay if the consumer of an output with no rule removes or moves it under its running task. That is kept, since the loss was worse. `open steps::an_output_that_is_consumed_under_its_task_frees_its_input` marks it.
+**The second fix.** [Dependencies are declared](../declared-dependencies.md): an output that `until` names needs a rule, so no look commits it. One that still has none commits with its task.
 
-**Still open.** At first all of a task's outputs waited. Independent testing found that a night then stalled whose outputs are committed by their readers (`all-night-task-frees-nothing-until-its-end`).
-So only a running task's latest waits, and a look at several unfinished outputs frees the inputs of the others. The two cases make the same calls until it is too late. `open steps::a_look_at_two_unfinished_outputs_frees_neither_input` marks it.
+**Tests.** In `keeping until`: `no_look_commits_an_output_with_no_rule_…`, `nor_does_the_end_of_another_…` and `a_loops_file_frees_only_…`.

@@ -6,7 +6,6 @@
 
 **Cause**, from reading the code. Outside `weir run`, a file with no rule commits when it is closed, and the count takes every committed name. A `matching` avoids it.
 
-**Open.** Nothing tells a closed `2.tmp` from a closed `2.vis`, and the ingest's calls must not be refused.
-Refusing a count that has readers, no `matching` and no `writer` was built and taken out again, since it also refused pipelines of 0.10.0 that write no temporary names.
+**Fix.** [Dependencies are declared](../declared-dependencies.md): every count needs `matching`. That refusal was once built and taken out again, since it also refused pipelines that write no temporary names.
 
-**Test.** `open firing::a_temporary_name_does_not_make_up_a_count`, which is marked as known to fail.
+**Test.** `firing members::the_temporary_name_of_a_program_outside_a_task_does_not_make_up_a_count`.

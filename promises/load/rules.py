@@ -33,6 +33,7 @@ def pipeline(saved: str, copies: int, step: int | None = None) -> str:
     text = "".join(
         rule("files", f"raw/*/{name}.vis", commit, f'writer = "ingest"\npoll = ["watch"]\n{more}') for name, (commit, more) in RAW.items()
     )
+    text += rule("files", "raw/*/done", '"exit"', 'writer = "ingest"')
     text += rule("files", "cal/*/*.vis", '"exit"', 'writer = "cal"\nreaders = ["img", "qa"]\nstream = ["qa"]')
     text += rule("directories", "cal/*s", count, 'writer = "cal"\nreaders = ["img"]\nstream = true')
     text += rule("directories", "cal/*", count, 'writer = "cal"\nreaders = ["img"]')
@@ -53,7 +54,7 @@ def pipeline(saved: str, copies: int, step: int | None = None) -> str:
         "directories", "again/*/*", '{ files = 2, matching = "*" }', made
     )
     text += rule("files", "out/*c/*", '"close"', save) + rule("files", "out/*/*", '"exit"', save)
-    text += rule("files", "case/*/*.exit", '"exit"') + rule("files", "case/*/*.close", '"close"')
+    text += rule("files", "case/*/*.exit", '"exit"') + rule("files", "case/*/*.close", '"close"', 'writer = "case"')
     text += rule("files", "case/*/*.stream", '"close"', 'readers = ["follower"]\nstream = true')
     text += rule("files", "case/*/*.bytes", f"{{ bytes = {CASE_BYTES} }}")
     text += rule("files", "case/*/*.once", '"close"', 'readers = ["skimmer"]\nkeep = "until-read"')

@@ -159,7 +159,7 @@ pub fn run(options: &Options, actor: Vec<OsString>) -> Result<()> {
 fn apply_other_rules(cluster: &Cluster, rng: &mut Rng) -> Running {
     let idle = |n| {
         format!(
-            "[[files]]\npath = 'idle/{n}'\n[[directories]]\npath = 'idle-{n}'\ncommit = {{ files = 1 }}\n"
+            "[[files]]\npath = 'idle/{n}'\n[[directories]]\npath = 'idle-{n}'\ncommit = {{ files = 1, matching = '*' }}\n"
         )
     };
     let text = (0..rng.u32(..5)).map(idle).collect::<String>() + &rules::pipeline();

@@ -142,7 +142,7 @@ mod tests {
     fn the_oldest_directory_and_its_inputs_come_between_its_writer_and_its_reader() {
         let text = r#"
             files = [{ path = "a/*/*", writer = "ingest", readers = ["calibrate"] }]
-            directories = [{ path = "b/*", writer = "calibrate", readers = ["image"], commit = { files = 2 } }]
+            directories = [{ path = "b/*", writer = "calibrate", readers = ["image"], commit = { files = 2, matching = "*" } }]
         "#;
         assert_eq!(ranks(text), ([0, 1, 4, 0], 3, true));
         let pipeline = Pipeline::parse("pipeline.toml", text).unwrap();

@@ -165,6 +165,7 @@ async fn a_dead_nodes_rename_of_a_directory_brings_the_new_rules_by_itself() {
     let results = top.path().join("results");
     let rules = format!(
         "[[files]]\npath = 'old/*/*'\nkeep = {{ until = 'done', any_version = true }}\n\
+         [[files]]\npath = 'done'\nwriter = 'w'\n\
          [[files]]\npath = 'new/*/*'\nsave_to = {results:?}"
     );
     let nodes = start(&cluster(&top.path().join("cluster"), 4, &rules)).await;

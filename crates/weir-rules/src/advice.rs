@@ -13,8 +13,7 @@ impl Pipeline {
         if let Some(rule) = self.dir_rule(dir).filter(|rule| rule.is_reader(step)) {
             return Some(match (&rule.commit, &rule.writer) {
                 (DirCommit::Exit, Some(writer)) if self.leaves_files_to_settle(writer) => format!(
-                    "That ends when {}, and the files that it has left under `after` or `closes` have committed. \
-                     If they wait for a flag from this step, give that flag a rule with `writer = {step:?}`",
+                    "That ends when {}, and the files that it has left under `after` or `closes` have committed",
                     self.end_of(writer)
                 ),
                 (DirCommit::Exit, Some(writer)) => {

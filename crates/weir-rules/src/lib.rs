@@ -94,6 +94,7 @@ impl Pipeline {
 #[derive(Default)]
 struct Draft {
     pipeline: Pipeline,
+    is_capio: bool,
     /// Where each step and rule was written.
     step_spans: BTreeMap<String, Span>,
     file_spans: Vec<Span>,

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::path::{join, split};
-use crate::pattern::Example;
 use crate::{DirCommit, DirRule, FileCommit, FileRule, Pattern, Pipeline};
 
 /// Stands for a name that no pattern spells out.
@@ -141,31 +140,12 @@ impl Pipeline {
         reached.contains(to)
     }
 
-    /// Whether the tasks of `step` can leave files under `after` or `closes`, and the rules show no way in which
-    /// one of those could be waiting for a directory of that step to fire.
+    /// Whether the tasks of `step` can leave files under `after` or `closes`.
     pub fn leaves_files_to_settle(&self, step: &str) -> bool {
-        let may_need_firing = |path: Vec<u8>| match self.file_rule(&path) {
-            _ if self.dir_rule(&path).is_some() => true,
-            Some(rule) => {
-                matches!(rule.commit, FileCommit::After(_))
-                    || rule.writer.as_ref().is_some_and(|writer| self.leads_to(step, writer))
-            }
-            None => !self.writers_below(&path).is_empty(),
-        };
-        let is_circular = |rule: &FileRule| match &rule.commit {
-            FileCommit::After(flags) => match rule.path.example(&[]) {
-                Example::Found(path) => {
-                    flags.iter().any(|flag| may_need_firing(flag.expand(&rule.path, &path)))
-                }
-                Example::Taken(_) | Example::Unknown => true,
-            },
-            _ => false,
-        };
-        let mut left = self.files.iter().filter(|rule| {
+        self.files.iter().any(|rule| {
             matches!(rule.commit, FileCommit::After(_) | FileCommit::Closes(_))
                 && rule.writer.as_ref().is_none_or(|writer| writer == step)
-        });
-        left.clone().next().is_some() && !left.any(is_circular)
+        })
     }
 
     /// The `writer` and `wait_limit` of each rule with readers that can match something below `dir`.

@@ -249,6 +249,15 @@ impl Pipeline {
         self.directories.iter().find(|rule| rule.path.matches(path))
     }
 
+    /// Whether a closed file at `path` commits for another task that waits for it. Its task may not be done with it, so
+    /// nothing may fire or be freed on that.
+    pub fn commits_for_a_look(&self, path: &[u8]) -> bool {
+        self.file_rule(path).is_none()
+            && self.dir_rule(crate::path::split(path).0).is_none()
+            && (self.awaiting(path).next().is_none()
+                || self.store_around(path).is_some_and(|(_, it)| it.commit == FileCommit::Close))
+    }
+
     /// Whether a file at `path` counts towards a directory, and nothing says that its name is final.
     pub fn may_count_as_temporary(&self, path: &[u8]) -> bool {
         let slash = path.iter().rposition(|&byte| byte == b'/');

@@ -118,7 +118,7 @@ fn dir_rule() -> Value {
         "description": "When the directory is complete.",
         "oneOf": [
             word("exit", "When the writer step has succeeded."),
-            table(&["files"], json!({
+            table(&["files", "matching"], json!({
                 "files": count("When this many matching files are committed."),
                 "matching": text("The names that count or, after a !, those that do not."),
             })),

@@ -81,6 +81,20 @@ impl Template {
         fits(&self.pieces, path)
     }
 
+    /// A pattern for the paths that this names, as those of `pattern` vary.
+    pub(crate) fn as_pattern(&self, pattern: &Pattern) -> String {
+        let star = if pattern.as_str().contains("**") { "**" } else { "*" };
+        let mut text = String::new();
+        for piece in &self.pieces {
+            match piece {
+                Piece::Char(char) => text += &Pattern::escape(&char.to_string()),
+                Piece::Wildcard(_) if text.ends_with('*') && !text.ends_with("\\*") => {}
+                Piece::Wildcard(_) => text += star,
+            }
+        }
+        text
+    }
+
     /// The template in its normal spelling.
     pub fn as_str(&self) -> &str {
         &self.text

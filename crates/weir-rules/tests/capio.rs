@@ -22,6 +22,13 @@ fn with_streaming(rules: Value) -> Value {
 }
 
 #[test]
+fn a_file_that_another_waits_for_must_be_an_output() {
+    let document = with_streaming(json!([{ "name": ["d"], "committed": "on_file:x" }]));
+    let error = Pipeline::parse("w.json", &document.to_string()).unwrap_err().to_string();
+    assert!(error.contains("list it in the \"output_stream\" of one module"), "{error}");
+}
+
+#[test]
 fn each_path_gets_all_that_is_said_of_it() {
     let (pipeline, warnings) = Pipeline::check("weather.json", WEATHER).unwrap();
     assert!(warnings.is_empty(), "{warnings:?}");
@@ -61,7 +68,11 @@ fn the_spellings_of_the_manual_and_the_schema_agree() {
             json!({ "dirname": ["d"], "n_files": 5, "file_deps": [], "mode": "update" }),
         ],
     ] {
-        let [first, rest @ ..] = spellings.map(|rule| parse(&with_streaming(json!([rule]))));
+        let [first, rest @ ..] = spellings.map(|rule| {
+            let mut document = with_streaming(json!([rule]));
+            document["IO_Graph"][0]["output_stream"] = json!(["d", "x"]);
+            parse(&document)
+        });
         assert!(rest.iter().all(|other| *other == first), "{first:?} {rest:?}");
     }
 }

@@ -148,7 +148,10 @@ fn steps_that_wait_on_each_other_are_named() {
 fn files_that_could_never_commit_or_be_read_are_refused() {
     let marker = "{ path = 'out/*', commit.after = 'out/done' }";
     assert_refused(&format!("files = [{marker}]"), "\"out/done\", which waits for \"out/done\"");
-    assert_eq!(warnings(&format!("files = [{{ path = 'out/done' }}, {marker}]")), [""; 0]);
+    assert_eq!(
+        warnings(&format!("files = [{{ path = 'out/done', writer = 'w' }}, {marker}]")),
+        [""; 0]
+    );
     assert_refused("files = [{ path = '*', commit.after = '{1}.ok' }]", "without end");
     assert_refused(
         "files = [{ path = '*.a', commit.after = '{1}.b' }, { path = '*.b', commit.after = '{1}.a' }]",
@@ -156,7 +159,12 @@ fn files_that_could_never_commit_or_be_read_are_refused() {
     );
     assert_refused("files = [{ path = 'a/*', keep.until = 'a/{1}' }]", "itself");
     assert_refused("files = [{ path = 'a', commit.after = 'b', keep.until = 'b' }]", "only until");
-    assert_eq!(warnings("files = [{ path = 'data*', keep.until = 'data/{1}' }]"), [""; 0]);
+    assert_eq!(
+        warnings(
+            "files = [{ path = 'data*', keep.until = 'data/{1}' }, { path = 'data/*', writer = 'w' }]"
+        ),
+        [""; 0]
+    );
 }
 
 #[test]
@@ -274,7 +282,7 @@ fn a_finding_far_into_a_long_line_can_be_shown() {
 #[test]
 fn a_directory_may_fire_short_only_where_that_can_be_kept() {
     let rule = |keys: &str| format!("[[directories]]\npath = 'a/*'\nwriter = 'w'\n{keys}");
-    let counted = |keys: &str| rule(&format!("commit.files = 4\n{keys}"));
+    let counted = |keys: &str| rule(&format!("commit = {{ files = 4, matching = '*' }}\n{keys}"));
     for at_least in ["3", "'62.5%'"] {
         let pipeline = parse(&counted(&format!("at_least = {at_least}\ndeadline = '1m 30s'")));
         let short = pipeline.directories[0].short.unwrap();

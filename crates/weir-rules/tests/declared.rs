@@ -12,37 +12,6 @@ fn refusal(text: &str) -> Option<String> {
 }
 
 #[test]
-fn a_count_needs_matching_only_where_a_temporary_name_could_commit_early() {
-    for (files, is_refused) in [
-        ("{ path = 'cal/*/*', commit = 'close' }", true),
-        ("{ path = 'cal/*/*.vis', commit.bytes = 9 }", true),
-        ("{ path = '**', commit.closes = 2 }", true),
-        ("{ path = 'cal/*/*.log' }, { path = 'cal/*/*', commit.after = 'done' }", true),
-        ("{ path = 'cal/scan*/*.vis', commit = 'close' }", true),
-        ("{ path = '*/[0-9][0-9]/*', commit = 'close' }", true),
-        ("{ path = 'cal/scan*/sub/*', commit = 'close' }", false),
-        ("{ path = 'cal/*/*' }, { path = '*/scan*/*', commit = 'close' }", false),
-        ("", false),
-        ("{ path = 'cal/*/*.vis' }", false),
-        ("{ path = 'cal/*/{a,b}.vis', commit = 'close' }", false),
-        ("{ path = 'raw/*/*', commit = 'close' }", false),
-        ("{ path = 'cal/*/*' }, { path = '**', commit = 'close' }", false),
-    ] {
-        let text = |matching: &str| {
-            format!(
-                "files = [{files}]\ndirectories = [{{ path = 'cal/*', commit = {{ files = 2{matching} }} }}]"
-            )
-        };
-        let said = refusal(&text(""));
-        assert_eq!(said.is_some(), is_refused, "{files}");
-        assert!(
-            said.is_none_or(|it| it.starts_with("p.toml:2:") && it.contains("add matching = "))
-        );
-        assert_eq!(refusal(&text(", matching = '*'")), None);
-    }
-}
-
-#[test]
 fn an_until_whose_writer_is_no_reader_needs_any_version() {
     let text = |writer: &str, more: &str| {
         format!(
@@ -53,4 +22,67 @@ fn an_until_whose_writer_is_no_reader_needs_any_version() {
     assert_eq!(refusal(&text("cal", "")), None);
     assert!(refusal(&text("image", "")).unwrap().contains("any_version = true"));
     assert_eq!(refusal(&text("image", ", any_version = true")), None);
+}
+
+#[test]
+fn every_count_needs_matching() {
+    for (files, advice) in
+        [("", "*"), ("{ path = 'cal/*/*.vis' }", "*.vis"), ("{ path = '**' }", "*")]
+    {
+        let text = |matching: &str| {
+            format!(
+                "files = [{files}]\ndirectories = [{{ path = 'cal/*', commit = {{ files = 2{matching} }} }}]"
+            )
+        };
+        let said = refusal(&text("")).unwrap();
+        assert!(said.starts_with("p.toml:2:"), "{said}");
+        assert!(said.contains(&format!("add matching = {advice:?}")), "{said}");
+        assert_eq!(refusal(&text(", matching = '*'")), None);
+    }
+}
+
+#[test]
+fn what_after_or_until_names_needs_a_rule_with_a_writer() {
+    for (file, dir) in [
+        ("{ path = 'raw/*', commit.after = ['flags/{1}.ok'] },", ""),
+        ("{ path = 'raw/*', keep.until = 'flags/{1}.ok' },", ""),
+        ("", "{ path = 'raw/*', commit.after = ['flags/{1}.ok'] }"),
+    ] {
+        let said = |flag: &str| refusal(&format!("files = [{file} {flag}]\ndirectories = [{dir}]"));
+        assert!(said("").unwrap().contains(r#"path = "flags/*.ok" and writer = "STEP""#));
+        let no_writer = said("{ path = 'flags/*' }").unwrap();
+        assert!(no_writer.contains(r#"add writer = "STEP" to the rule for "flags/*""#));
+        assert_eq!(said("{ path = 'flags/*.ok', writer = 'w' }"), None);
+    }
+}
+
+#[test]
+fn a_file_may_not_wait_for_what_needs_its_steps_exit_directory() {
+    for (flag, is_refused) in [
+        ("by-reader", true),
+        ("by-later", true),
+        ("cal", true),
+        ("chained", true),
+        ("scan", true),
+        ("by-other", false),
+        ("by-itself", false),
+    ] {
+        let text = format!(
+            "files = [
+                {{ path = 'gains', writer = 'w', commit.after = '{flag}' }},
+                {{ path = 'by-reader', writer = 'r', readers = 'later' }},
+                {{ path = 'by-later', writer = 'later' }},
+                {{ path = 'by-other', writer = 'other' }},
+                {{ path = 'by-itself', writer = 'w' }},
+                {{ path = 'chained', writer = 'other', commit.after = 'by-later' }},
+            ]
+            directories = [
+                {{ path = 'cal', writer = 'w', readers = 'r', commit = 'exit' }},
+                {{ path = 'scan', writer = 'other', commit.after = 'cal' }},
+            ]"
+        );
+        let said = refusal(&text);
+        assert_eq!(said.is_some(), is_refused, "{flag}");
+        assert!(said.is_none_or(|it| it.contains(r#"may need "cal" to have fired"#)));
+    }
 }

@@ -83,7 +83,7 @@ fn members_of_a_directory_leave_out_dot_names_unless_asked() {
         ("{ after = 'done' }", [true, false, true]),
     ] {
         let text = format!("directories = [{{ path = 'd', commit = {commit} }}]");
-        let rule = &Pipeline::parse("p.toml", &text).unwrap().directories[0];
+        let rule = &Pipeline::reread(&text).unwrap().directories[0];
         assert_eq!(names.map(|name| rule.counts(name.as_bytes())), members, "{commit}");
     }
 }

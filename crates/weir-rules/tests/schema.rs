@@ -24,9 +24,13 @@ fn the_schema_and_the_parser_agree() {
     for (text, valid) in [
         (include_str!("samples/night.toml"), true),
         ("files = [{ path = 'a', readers = 'r', stream = true, commit.closes = 2 }]", true),
-        ("files = [{ path = 'a', commit.after = ['b'], keep = 'until-deleted' }]", true),
         (
-            "directories = [{ path = 'a', commit.after = 'b', stream = false, wait_limit = 5 }]",
+            "files = [{ path = 'a', commit.after = ['b'], keep = 'until-deleted' }, { path = 'b', writer = 'w' }]",
+            true,
+        ),
+        (
+            "directories = [{ path = 'a', commit.after = 'b', stream = false, wait_limit = 5 }]
+            files = [{ path = 'b', writer = 'w' }]",
             true,
         ),
         ("directories = [{ path = 'a', commit = 'exit', writer = 'w' }]", true),

@@ -10,10 +10,10 @@ pub struct Terms {
     pub commit: FileCommit,
     /// No rule names a `commit`, so it is `"exit"` in a task and `"close"` outside `weir run`.
     pub is_default: bool,
-    /// It has no rule, so once it is closed it also commits for another task that waits for it.
+    /// No rule depends on it, so once it is closed it also [commits](Pipeline::commits_for_a_look) for another task that waits for it.
     pub is_unruled: bool,
     /// Its name may be a temporary one that a directory would count, so it also waits for its tasks
-    /// to exit 0. That goes for a file with no rule, and for rules that an earlier release has stored.
+    /// to exit 0. Only rules that an earlier release has stored leave that open.
     pub outlasts_tasks: bool,
     pub shape: Shape,
     /// The step whose end fails a file under `closes`.
@@ -28,7 +28,8 @@ impl Terms {
         let terms = match pipeline.file_rule(path) {
             None => {
                 let shape = Shape { copies: pipeline.copies(path), ..Shape::default() };
-                Self { is_default: true, is_unruled: true, shape, ..Self::scratch() }
+                let is_unruled = pipeline.commits_for_a_look(path);
+                Self { is_default: true, is_unruled, shape, ..Self::scratch() }
             }
             Some(rule) => {
                 let (declared_bytes, prerequisites) = match &rule.commit {

@@ -9,7 +9,7 @@ const PIPELINE: &str = r#"
     steps.careful = { handles_errors = true, interrupts = ["ALRM"] }
     files = [
         { path = "default" },
-        { path = "close", commit = "close" },
+        { path = "close", writer = "w", commit = "close" },
         { path = "twice", commit = { closes = 2 } },
         { path = "bytes", commit = { bytes = 3 } },
         { path = "exit", commit = "exit" },

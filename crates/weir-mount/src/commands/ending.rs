@@ -457,8 +457,10 @@ impl End {
         if !growing.leave() {
             return;
         }
-        let has_rule = self.task.fs.node.pipeline().file_rule(&growing.named.path()).is_some();
-        if !has_rule && !growing.is_open() {
+        let (pipeline, path) = (self.task.fs.node.pipeline(), growing.named.path());
+        let is_part =
+            pipeline.store_rule(&path).is_some_and(|it| it.commit != weir_rules::FileCommit::Close);
+        if pipeline.commits_for_a_look(&path) && !is_part && !growing.is_open() {
             growing.want(tokio::time::Instant::now() + WANTED_FOR);
         }
         let share = Request::Shard(growing.id.shard(), ShardOp::Share(growing.id));

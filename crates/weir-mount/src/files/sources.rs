@@ -228,7 +228,7 @@ mod tests {
 
     #[test]
     fn only_the_last_version_of_each_of_the_latest_inputs_is_remembered() {
-        let rules = "files = [{ path = 'raw/*', keep = { until = 'cal/{1}' } }]";
+        let rules = "files = [{ path = 'raw/*', keep = { until = 'cal/{1}' } }, { path = 'cal/*', writer = 'cal' }]";
         let (pipeline, sources) = (Pipeline::parse("p.toml", rules).unwrap(), Sources::default());
         let version = |serial| GenId { home: Incarnation::new(NodeId(0), 2), serial };
         let name = |dir: &str, nth: u64| Name::from(format!("{dir}/{nth}").as_str());

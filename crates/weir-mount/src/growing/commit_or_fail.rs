@@ -115,7 +115,7 @@ impl GrowingFile {
         }
     }
 
-    /// See [`Flaws::is_early`]. Under a rule that takes every name, or only a directory rule, what is kept under a lock is shared, and is no input.
+    /// See [`Flaws::is_early`]. Under a rule that takes every name, what is kept under a lock is shared, and is no input.
     fn is_early(&self, node: &Node, place: &Place) -> bool {
         let (pipeline, sharers) = (node.pipeline(), &self.named.sharers);
         let is_wanted = {
@@ -128,16 +128,11 @@ impl GrowingFile {
         let store = pipeline.store_around(&place.path).map(|(top, rule)| (top.into(), rule));
         let store = store.or_else(|| linked().map(|(link, rule)| (link.path, rule)));
         let is_shared = sharers.is_kept_under_lock() || !sharers.guards.lock().1.is_empty();
-        match store {
-            Some((top, rule)) => {
-                rule.commit != FileCommit::Close
-                    && rule.writer.as_deref() == Some(step)
-                    && !(is_shared && pipeline.takes_any_name(&top))
-            }
-            None => pipeline.fired_by(&place.path).is_some_and(|rule| {
-                !is_shared && !rule.readers.is_empty() && rule.writer.as_deref() == Some(step)
-            }),
-        }
+        store.is_some_and(|(top, rule)| {
+            rule.commit != FileCommit::Close
+                && rule.writer.as_deref() == Some(step)
+                && !(is_shared && pipeline.takes_any_name(&top))
+        })
     }
 
     /// Dates it, and gives what its tasks have put into it of the files that are kept until a commit at `place`.
@@ -159,20 +154,13 @@ impl GrowingFile {
             } else if node.is_any_on_disk(task.sources.kept_until(&place.path)).await {
                 self.writer.hurry_to_disk();
             }
-            let is_unsure = match self.has_task(|it| it.key == task.key) {
-                true => self.may_commit_unfinished(node, place) && !task.has_ended_well(),
-                // Its `weir run` has the shell's file open until it has ended. A `bytes` rule needs no close.
-                false => {
-                    (closed.is_some() || task.is_over() || task.failure().is_some())
-                        && task.run.as_ref().is_some_and(|it| !it.has_succeeded.load(Relaxed))
-                }
-            };
-            if let Some(run) = task.run.as_ref().filter(|_| is_awaited && is_unsure) {
-                is_withheld |=
-                    run.withheld.add((self.id, self.named.inode), &mut inputs, written_at);
-                if !task.is_over() && task.failure().is_none() {
-                    run.withheld.release_all_but(node, self.named.inode).await?;
-                }
+            // Its `weir run` has the shell's file open until it has ended. A `bytes` rule needs no close.
+            if let Some(run) = task.run.as_ref().filter(|it| !it.has_succeeded.load(Relaxed))
+                && is_awaited
+                && !self.has_task(|it| it.key == task.key)
+                && (closed.is_some() || task.is_over() || task.failure().is_some())
+            {
+                is_withheld |= run.withheld.add(self.id, &mut inputs, written_at);
             }
             all.extend(inputs);
             // An attempt's files commit all or none, and an ended task's last file leaves none to fail.
@@ -190,14 +178,6 @@ impl GrowingFile {
         }
         node.log_written_at(self.id, written_at.filter(|_| !is_withheld)).await?;
         Ok(all)
-    }
-
-    /// Whether it may commit under a running task, though no rule says that a close ends it.
-    fn may_commit_unfinished(&self, node: &Node, place: &Place) -> bool {
-        let pipeline = node.pipeline();
-        let store = || pipeline.store_around(&place.path);
-        self.state.borrow().growth.terms().is_unruled
-            && store().is_none_or(|(_, rule)| rule.commit != FileCommit::Close)
     }
 
     /// Lets a task's retries start clean, should the file fail. A program outside `weir run` has no

@@ -307,11 +307,6 @@ impl TaskState {
         self.ledger.lock().end.is_some()
     }
 
-    /// For a task that had growing files at its end.
-    pub fn has_ended_well(&self) -> bool {
-        self.ledger.lock().end == Some(None)
-    }
-
     /// Why it has failed, if [`TaskState::fail`] has been called.
     pub fn failure(&self) -> Option<Arc<str>> {
         self.ledger.lock().failure.clone()

@@ -13,7 +13,7 @@ const PERMANENT_DIR: &str = ".";
 
 pub(super) fn translate(workflow: Workflow) -> Result<Draft, Fault> {
     let Workflow { mut statements, warnings } = workflow;
-    let mut draft = Draft { warnings, ..Draft::default() };
+    let mut draft = Draft { warnings, is_capio: true, ..Draft::default() };
     statements.extend(folders_above(&statements));
     // A later streaming rule replaces an earlier, so the most particular goes last.
     statements.sort_by_cached_key(|Statement { mention, claim }| {

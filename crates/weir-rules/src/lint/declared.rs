@@ -3,11 +3,17 @@
 
 use super::Findings;
 use crate::pattern::Example;
-use crate::{Draft, FileCommit, FileRule, Keep};
+use crate::{Draft, Keep};
 
 /// Each must be quick, since `weir status` runs it, and must name the rule and what to add.
-const CHECKS: &[fn(&Draft, &mut Findings)] =
-    &[until_is_opened, counts_are_declared, save_to_is_a_directory, super::stores::are_declared];
+const CHECKS: &[fn(&Draft, &mut Findings)] = &[
+    until_is_opened,
+    counts_are_declared,
+    super::awaited::are_declared,
+    super::awaited::form_no_circle,
+    save_to_is_a_directory,
+    super::stores::are_declared,
+];
 
 pub(crate) fn examine(draft: &Draft) -> Findings {
     let mut findings = Findings::default();
@@ -30,6 +36,7 @@ fn until_is_opened(draft: &Draft, findings: &mut Findings) {
     for (index, (rule, span)) in pipeline.files.iter().zip(&draft.file_spans).enumerate() {
         if let Keep::Until(until) = &rule.keep
             && !rule.any_version
+            && !rule.readers.is_empty()
             && let Example::Found(path) = rule.path.example(&patterns[..index])
             && let Some(output) = pipeline.file_rule(&until.expand(&rule.path, &path))
             && let Some(writer) = output.writer.as_ref().filter(|it| !rule.is_reader(it))
@@ -44,32 +51,19 @@ fn until_is_opened(draft: &Draft, findings: &mut Findings) {
     }
 }
 
-/// A file that commits before its task ends may still be renamed, and would have made up the count.
+/// A temporary name would otherwise make up the count, and nothing tells one from a final name.
 fn counts_are_declared(draft: &Draft, findings: &mut Findings) {
     let pipeline = &draft.pipeline;
-    let patterns = Vec::from_iter(pipeline.directories.iter().map(|rule| &rule.path));
-    let is_open = |rule: &&FileRule| rule.path.last_name().contains('*');
-    let is_early = |rule: &&FileRule| rule.commit != FileCommit::Exit;
-    let takes_all = |rule: &FileRule| rule.path.last_name().bytes().all(|byte| byte == b'*');
-    let early_in = |dir: Vec<u8>| {
-        let mut open = pipeline.rules_in(&dir).filter(is_open);
-        open.find(|it| is_early(it) || takes_all(it)).filter(is_early)
-    };
-    let suspects = Vec::from_iter(pipeline.files.iter().filter(is_open).filter(is_early));
-    for (index, (rule, span)) in pipeline.directories.iter().zip(&draft.dir_spans).enumerate() {
-        if rule.lacks_matching()
-            && let Example::Found(dir) = rule.path.example(&patterns[..index])
-        {
-            // A rule for files may take only some of its directories.
-            let narrower = suspects.iter().filter_map(|it| rule.path.example_holding(&it.path));
-            let narrower = narrower.filter(|dir| pipeline.dir_rule(dir) == Some(rule));
-            if let Some(early) = std::iter::once(dir).chain(narrower).find_map(early_in) {
-                findings.error(span, format!(
-                    "\"{}\" does not say which names count, and under \"{}\" a temporary one could commit \
-                     and fire it early; add matching = {:?} to its commit, or a narrower pattern",
-                    rule.path, early.path, early.path.last_name().replace("**", "*")
-                ));
-            }
+    for (rule, span) in pipeline.directories.iter().zip(&draft.dir_spans) {
+        if rule.lacks_matching() {
+            let dir = super::awaited::example(&rule.path, &[]);
+            let of_files =
+                dir.and_then(|dir| Some(pipeline.rules_in(&dir).next()?.path.last_name()));
+            findings.error(span, format!(
+                "\"{}\" does not say which names count, so a temporary one could fire it early; \
+                 add matching = {:?} to its commit, or a narrower pattern",
+                rule.path, of_files.unwrap_or("*").replace("**", "*")
+            ));
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Checks that compare rules. What must hang or lose data is an error, and the rest are warnings.
 
+mod awaited;
 pub(crate) mod declared;
 mod dependencies;
 mod steps;
@@ -27,7 +28,7 @@ impl Findings {
 
 pub(crate) fn examine(draft: &Draft) -> Findings {
     let pipeline = &draft.pipeline;
-    let mut findings = declared::examine(draft);
+    let mut findings = Findings::default();
     if pipeline.files.is_empty() && pipeline.directories.is_empty() {
         findings
             .warn(&(0..0), "there are no rules, so no step waits for another's files to appear");
@@ -53,6 +54,7 @@ pub(crate) fn examine(draft: &Draft) -> Findings {
         stream_has_readers(&rule.stream, &rule.readers, span, &mut findings);
     }
     steps::examine(draft, &mut findings);
+    findings.errors.extend(declared::examine(draft).errors);
     findings
 }
 

@@ -70,39 +70,6 @@ impl Pattern {
         self.can_match_child(dir)
     }
 
-    /// A directory that it matches, and in which `files` can match a name.
-    pub(crate) fn example_holding(&self, files: &Pattern) -> Option<Vec<u8>> {
-        let inner = &files.0.automaton;
-        self.shared_path(files, b"", |state| inner.outlook(inner.step(state, b'/')).by_a_name)
-    }
-
-    /// The shortest path that it matches and that leads `other`, from `dir`, to a state that `fits`.
-    fn shared_path(
-        &self,
-        other: &Pattern,
-        dir: &[u8],
-        fits: impl Fn(State) -> bool,
-    ) -> Option<Vec<u8>> {
-        let (own, other) = (&self.0.automaton, &other.0.automaton);
-        let mut queue = VecDeque::from([((own.start(), other.enter(dir), true), Vec::new())]);
-        let mut seen = HashSet::new();
-        while let Some(((mine, theirs, starts_name), path)) = queue.pop_front() {
-            if !starts_name && own.outlook(mine).already && fits(theirs) {
-                return Some(path);
-            }
-            for byte in readable_first().filter(|&byte| byte != b'/' || !starts_name) {
-                let next = (own.step(mine, byte), other.step(theirs, byte), byte == b'/');
-                if next.0 != DEAD && next.1 != DEAD && seen.insert(next) {
-                    queue.push_back((next, [&path[..], &[byte]].concat()));
-                }
-            }
-            if seen.len() > MAX_STEPS / 256 {
-                break;
-            }
-        }
-        None
-    }
-
     /// What it finds is the part below `dir`.
     fn search(&self, dir: &[u8], rivals: &[&Pattern]) -> Example {
         let own = &self.0.automaton;

@@ -10,7 +10,7 @@ use crate::{WEIR, assert_says};
 
 const RULES: &str = r#"
     files = [{ path = "cal/*/*", writer = "cal", readers = ["image"] }]
-    directories = [{ path = "cal/*", writer = "cal", readers = ["image"], commit = { files = 3 } }]"#;
+    directories = [{ path = "cal/*", writer = "cal", readers = ["image"], commit = { files = 3, matching = "*" } }]"#;
 
 fn write(cluster: &Cluster, scan: &str, chunks: &str) {
     cluster

@@ -117,9 +117,11 @@ fn comes_back_whole(format: u32) {
         cluster.wait_healthy();
         let status = cluster.weir(&["status"]).succeeds();
         assert_says(&status, &["202 files committed", "4 failed, 8 freed"]);
-        for words in ["a stored rule needs a change", "pipeline.toml:", "add matching"] {
-            assert_eq!(status.contains(words), format < 9, "{status}");
-        }
+        assert_says(
+            &status,
+            &["a stored rule needs a change", "pipeline.toml:", "writer = \"STEP\""],
+        );
+        assert_eq!(status.contains("add matching"), format < 9, "{status}");
         // It meets errors on purpose, which would fail a task.
         cluster.shell(node, CONTENTS).succeeds();
         cluster.weir(&["down"]).succeeds();

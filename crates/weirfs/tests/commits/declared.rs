@@ -8,6 +8,7 @@ files = [
     { path = "*.exit", writer = "w", readers = ["r"], commit = "exit" },
     { path = "*.once", writer = "w", readers = ["r"], keep = "until-read" },
     { path = "*.after", writer = "w", readers = ["r"], commit = { after = ["{1}.flag"] } },
+    { path = "*.flag", writer = "flagger" },
 ]
 directories = [{ path = "*.scan", readers = ["r"], commit = { after = ["{1}.flag"] } }]
 "#;

@@ -58,8 +58,7 @@ fn go_back(cluster: &Cluster, nodes: &Nodes) {
 
 #[test]
 fn a_folder_whose_shard_has_lost_its_rename_is_not_freed_by_its_old_path() {
-    let rules =
-        "[[files]]\npath = 'scan*/*.vis'\nkeep = { until = 'scan{1}.fits', any_version = true }";
+    let rules = "[[files]]\npath = 'scan*/*.vis'\nkeep = { until = 'scan{1}.fits', any_version = true }\n[[files]]\npath = 'scan*.fits'\nwriter = 'cal'";
     let cluster = Cluster::builder(WEIR, rules).nodes(7).start();
     let (scan, lost) = folder_apart(&cluster, "scan");
     cluster.task(0, "w", &format!("mkdir {scan}; echo old > {scan}/a.vis")).succeeds();
@@ -154,7 +153,7 @@ fn loses_an_output(rules: &str, cause: &str) {
 #[test]
 fn a_folder_with_no_rule_may_have_lost_members_too_and_still_has_under_a_later_name() {
     let rules = "steps.w.tasks = 2
-        files = [{ path = '*/*.vis', writer = 'w', readers = ['r'] }]
+        files = [{ path = '*/*.vis', writer = 'w', readers = ['r'] }, { path = 'done', writer = 'flagger' }]
         directories = [{ path = 'scan', readers = ['r'], commit.after = ['done'] }]";
     let cluster = nodes(7).start();
     let (dir, lost) = folder_apart(&cluster, "raw");

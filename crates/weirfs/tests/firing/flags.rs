@@ -43,7 +43,8 @@ fn a_reader_cannot_link_or_move_a_restored_version_until_its_retry_has_succeeded
 
 #[test]
 fn a_link_is_no_flag_until_its_task_has_succeeded() {
-    let rules = r#"directories = [{ path = "s*", writer = "w", readers = ["r"], commit.after = "s{1}/last" }]"#;
+    let rules = r#"files = [{ path = "s*/last", writer = "flagger" }]
+        directories = [{ path = "s*", writer = "w", readers = ["r"], commit.after = "s{1}/last" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "ingest", "echo > raw; mkdir s0 s1").succeeds();
     for status in [0, 1] {
@@ -62,8 +63,10 @@ fn a_link_is_no_flag_until_its_task_has_succeeded() {
 
 #[test]
 fn a_flag_whose_folder_has_been_removed_does_not_count() {
-    let cluster =
-        Cluster::start(WEIR, r#"files = [{ path = "{raw,seen}", commit.after = "flags/done" }]"#);
+    let cluster = Cluster::start(
+        WEIR,
+        r#"files = [{ path = "{raw,seen}", commit.after = "flags/done" }, { path = "flags/done", writer = "flagger" }]"#,
+    );
     cluster.task(0, "w", "mkdir flags; touch flags/done").succeeds();
     // The second file shows when this node has seen the flag.
     let line = format!(
@@ -77,7 +80,7 @@ fn a_flag_whose_folder_has_been_removed_does_not_count() {
 
 #[test]
 fn a_file_follows_its_flag_when_another_node_moves_their_folder() {
-    let rules = r#"files = [{ path = "night*/raw", commit.after = "night{1}/done" }]"#;
+    let rules = r#"files = [{ path = "night*/raw", commit.after = "night{1}/done" }, { path = "night*/done", writer = "flagger" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     for aside in ["night.old", "unruled"] {
         cluster.task(0, "w", "mkdir night; echo sky > night/raw").succeeds();
@@ -93,7 +96,7 @@ fn a_file_follows_its_flag_when_another_node_moves_their_folder() {
 
 #[test]
 fn a_file_fails_with_a_prerequisite_that_has_failed_since_its_commit() {
-    let rules = r#"files = [{ path = "raw", commit.after = ["a", "b"] }, { path = "seen", commit.after = "a" }]"#;
+    let rules = r#"files = [{ path = "raw", commit.after = ["a", "b"] }, { path = "seen", commit.after = "a" }, { path = "a", writer = "flagger" }, { path = "b", writer = "flagger" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(1, "check", "echo > a").succeeds();
     cluster.task(0, "w", "echo sky > raw; echo > seen").succeeds();

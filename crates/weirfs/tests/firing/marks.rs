@@ -8,7 +8,7 @@ fn with_short_scan() -> Cluster {
         path = "scan"
         writer = "w"
         readers = ["r"]
-        commit = { files = 2 }
+        commit = { files = 2, matching = "*" }
         at_least = 1
         deadline = "1s""#;
     let cluster = Cluster::start(WEIR, rules);
@@ -89,7 +89,10 @@ with open("image", "w") as image: image.write(text)"#;
 #[test]
 fn a_scan_stays_short_under_rules_that_allow_no_short_ones() {
     let cluster = with_short_scan();
-    apply(&cluster, r#"directories = [{ path = "scan", writer = "w", commit.files = 2 }]"#);
+    apply(
+        &cluster,
+        r#"directories = [{ path = "scan", writer = "w", commit = { files = 2, matching = "*" } }]"#,
+    );
     cluster.task(1, "other", "cat scan/1 > image").succeeds();
     assert_marked(&cluster, "image");
 }

@@ -4,7 +4,8 @@ use crate::*;
 
 /// `scan` has its flag, a committed member `b`, and a member `a` that task `a` has left failed.
 fn with_failed_member() -> Cluster {
-    let rules = r#"directories = [{ path = "scan", writer = "w", readers = ["r"], commit.after = "ended" }]"#;
+    let rules = r#"files = [{ path = "ended", writer = "flagger" }]
+        directories = [{ path = "scan", writer = "w", readers = ["r"], commit.after = "ended" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     named(&cluster, 0, "w", "b", "mkdir scan; echo b > scan/b").succeeds();
     named(&cluster, 0, "w", "a", "echo > scan/a; exit 1").fails();
@@ -95,8 +96,11 @@ fn a_directory_misses_a_removed_member_after_a_rename_above_it() {
 
 #[test]
 fn a_removed_draft_of_a_program_outside_a_task_holds_nothing() {
-    let cluster =
-        Cluster::start(WEIR, r#"directories = [{ path = "scan", commit.after = "done" }]"#);
+    let cluster = Cluster::start(
+        WEIR,
+        r#"files = [{ path = "done", writer = "flagger" }]
+            directories = [{ path = "scan", commit.after = "done" }]"#,
+    );
     cluster.shell(0, "mkdir scan; exec 3> scan/draft; kill -9 $$").fails();
     cluster.wait_state(0, "scan/draft", "failed");
     cluster.shell(0, "rm scan/draft; touch scan/a done").succeeds();
@@ -106,7 +110,7 @@ fn a_removed_draft_of_a_program_outside_a_task_holds_nothing() {
 #[test]
 fn a_fired_scan_does_not_deny_a_folder_that_a_wildcard_allows() {
     let rules = "files = [{ path = 'scan/*/*.vis', writer = 'w', readers = ['r'] }]
-        directories = [{ path = 'scan', writer = 'w', commit.files = 1 }]";
+        directories = [{ path = 'scan', writer = 'w', commit = { files = 1, matching = '*' } }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir scan; touch scan/header").succeeds();
     let reader = waiting_reader(&cluster, "scan/beam", "test -d scan/beam");
@@ -116,7 +120,8 @@ fn a_fired_scan_does_not_deny_a_folder_that_a_wildcard_allows() {
 
 #[test]
 fn a_failed_input_of_a_program_outside_a_task_holds_its_directory_until_it_is_back() {
-    let rules = "files = [{ path = 'scan/*.vis', readers = ['r'] }]
+    let rules =
+        "files = [{ path = 'scan/*.vis', readers = ['r'] }, { path = 'done', writer = 'flagger' }]
         directories = [{ path = 'scan', readers = ['r'], commit.after = 'done' }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.shell(0, "mkdir scan; touch scan/a.vis; exec 3> scan/b.vis; kill -9 $$").fails();
@@ -129,7 +134,7 @@ fn a_failed_input_of_a_program_outside_a_task_holds_its_directory_until_it_is_ba
 
 #[test]
 fn a_failed_tasks_link_or_folder_holds_its_directory_until_its_retry_has_succeeded() {
-    let rules = "files = [{ path = 'scan/*.final', commit = 'close' }]
+    let rules = "files = [{ path = 'scan/*.final', commit = 'close' }, { path = 'ended', writer = 'flagger' }]
         directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
     for (bring, holds) in [
         ("ln -s bad scan/a", true),
@@ -149,8 +154,8 @@ fn a_failed_tasks_link_or_folder_holds_its_directory_until_its_retry_has_succeed
     }
 }
 
-const AFTER: &str =
-    "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
+const AFTER: &str = "files = [{ path = 'ended', writer = 'flagger' }]
+        directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
 
 #[test]
 fn each_link_and_folder_of_a_failed_task_holds_its_directory_until_it_is_replaced() {
@@ -187,7 +192,8 @@ fn a_link_holds_its_directory_if_its_task_is_lost_with_its_node() {
 
 #[test]
 fn an_outside_programs_hold_from_tonight_lasts_in_a_directory_from_an_earlier_night() {
-    let rules = "files = [{ path = 'scan/*.vis', readers = ['r'] }]
+    let rules =
+        "files = [{ path = 'scan/*.vis', readers = ['r'] }, { path = 'done', writer = 'flagger' }]
         directories = [{ path = 'scan', readers = ['r'], commit.after = 'done' }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.shell(0, "mkdir scan").succeeds();
@@ -198,35 +204,6 @@ fn an_outside_programs_hold_from_tonight_lasts_in_a_directory_from_an_earlier_ni
     cluster.task(1, "r", "ls scan").fails_with(EIO);
     cluster.shell(0, "touch scan/a.vis").succeeds();
     assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a.vis\nb.vis\n");
-}
-
-#[test]
-fn a_member_that_a_look_has_committed_reaches_its_reader_only_with_its_tasks_success() {
-    for commit in ["{ after = 'ended' }", "{ files = 1, matching = '*.vis' }"] {
-        for (rest, read) in [("echo rest >> scan/a.vis", Some("half\nrest\n")), ("exit 1", None)] {
-            let cluster =
-                Cluster::start(WEIR, &AFTER.replace(".after = 'ended'", &format!("= {commit}")));
-            let line = format!("mkdir scan; echo half > scan/a.vis; {PAUSE}; {rest}");
-            let writer = paused(cluster.task(0, "w", &line));
-            cluster.shell(2, "touch ended; cat scan/a.vis").succeeds();
-            cluster.weir(&["wait", "scan"]).succeeds();
-            let reader = waiting_reader(&cluster, "scan/a.vis", "cat scan/*");
-            resumed(writer).wait();
-            match read {
-                Some(read) => assert_eq!(reader.succeeds(), read),
-                None => drop(reader.fails_with(EIO)),
-            }
-        }
-    }
-}
-
-#[test]
-fn a_third_steps_log_that_a_look_has_committed_holds_no_reader_of_its_directory() {
-    let cluster = Cluster::start(WEIR, AFTER);
-    cluster.task(0, "w", "mkdir scan").succeeds();
-    let _monitor = paused(cluster.task(0, "monitor", &format!("echo > scan/log; {PAUSE}")));
-    cluster.shell(2, "touch ended; cat scan/log").succeeds();
-    cluster.task(1, "r", "cat scan/*").succeeds();
 }
 
 #[test]
@@ -285,4 +262,62 @@ fn its_readers_get_an_error_if_that_retry_fails_until_the_operator_goes_on() {
     cluster.task(1, "r", "ls scan").fails_with(EIO);
     cluster.weir(&["expect", "scan", "--files", "1"]).succeeds();
     assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "b\n");
+}
+
+#[test]
+fn no_look_commits_a_member_of_any_step_before_its_task_has_succeeded() {
+    for (commit, step) in
+        [("{ after = 'ended' }", "other"), ("{ files = 1, matching = '*.vis' }", "w")]
+    {
+        for (rest, read) in [("echo rest >> scan/a.vis", Some("half\nrest\n")), ("exit 1", None)] {
+            let cluster =
+                Cluster::start(WEIR, &AFTER.replace(".after = 'ended'", &format!("= {commit}")));
+            let line = format!("mkdir scan; echo half > scan/a.vis; {PAUSE}; {rest}");
+            let writer = paused(cluster.task(0, step, &line));
+            cluster.shell(2, "touch ended").succeeds();
+            let looks = ["cat scan/a.vis", "exec 3<> scan/a.vis; flock -s 3; cat <&3"];
+            let looks = looks.map(|line| waiting_reader(&cluster, "scan/a.vis", line));
+            cluster.weir(&["wait", "--timeout", "2s", "scan"]).fails();
+            let lister = waiting_reader(&cluster, "scan", "ls scan >&2; cat scan/*");
+            resumed(writer).wait();
+            for reader in looks.into_iter().chain([lister]) {
+                match read {
+                    Some(read) => assert_eq!(reader.succeeds(), read),
+                    None => drop(reader.fails_with(EIO)),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn nor_does_the_success_of_a_second_writer() {
+    for rules in [
+        "directories = [{ path = 'a.ms', writer = 'w', readers = ['r'], commit = { files = 1, matching = '*' } }]",
+        "files = [{ path = '*.ms', writer = 'w', readers = ['r'] }]",
+    ] {
+        let cluster = Cluster::start(WEIR, rules);
+        let first = paused(cluster.task(
+            0,
+            "w",
+            &format!("mkdir a.ms; echo half > a.ms/f; {PAUSE}; exit 1"),
+        ));
+        cluster.task(0, "w", "echo note >> a.ms/f").succeeds();
+        let reader = waiting_reader(&cluster, "a.ms/f", "cat a.ms/f");
+        resumed(first).fails();
+        assert_eq!(reader.fails_with(EIO).stdout, "");
+    }
+}
+
+#[test]
+fn the_temporary_name_of_a_program_outside_a_task_does_not_make_up_a_count() {
+    let rules = "directories = [{ path = 'raw', readers = ['r'], commit = { files = 2, matching = '*.vis' } }]";
+    let cluster = Cluster::start(WEIR, rules);
+    std::fs::write(cluster.root().join("vague.toml"), rules.replace(", matching = '*.vis'", ""))
+        .unwrap();
+    assert_says(&cluster.weir(&["apply", "vague.toml"]).fails(), &["matching"]);
+    cluster.shell(0, "mkdir raw; echo whole > raw/1.vis; echo head > raw/2.tmp").succeeds();
+    let reader = waiting_reader(&cluster, "raw", "cat raw/*");
+    cluster.shell(0, "echo body >> raw/2.tmp; mv raw/2.tmp raw/2.vis").succeeds();
+    assert_eq!(reader.succeeds(), "whole\nhead\nbody\n");
 }

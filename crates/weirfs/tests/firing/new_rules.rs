@@ -6,7 +6,8 @@ use crate::*;
 fn new_rules_reach_the_files_that_are_growing() {
     let rules = |commit, flag| {
         format!(
-            r#"files = [{{ path = "a", commit = "{commit}" }}, {{ path = "b", commit.after = "{flag}" }}]"#
+            r#"files = [{{ path = "a", commit = "{commit}" }}, {{ path = "b", commit.after = "{flag}" }},
+                {{ path = "{flag}", writer = "w" }}]"#
         )
     };
     let cluster = Cluster::start(WEIR, &rules("close", "misspelt"));
@@ -85,7 +86,10 @@ fn a_stream_that_is_set_aside_does_not_commit_for_a_look_at_it() {
 
 #[test]
 fn a_directory_that_is_moved_aside_and_back_keeps_its_higher_count() {
-    let cluster = Cluster::start(WEIR, r#"directories = [{ path = "scan", commit.files = 1 }]"#);
+    let cluster = Cluster::start(
+        WEIR,
+        r#"directories = [{ path = "scan", commit = { files = 1, matching = "*" } }]"#,
+    );
     cluster.shell(0, "mkdir scan").succeeds();
     cluster.weir(&["expect", "scan", "--files", "2"]).succeeds();
     cluster.task(0, "w", "touch scan/a").succeeds();
@@ -97,7 +101,7 @@ fn a_directory_that_is_moved_aside_and_back_keeps_its_higher_count() {
 #[test]
 fn a_chunk_that_comes_while_its_short_scan_has_no_rule_is_left_out() {
     let rules = r#"directories = [
-        { path = "scan", writer = "w", readers = ["r"], commit.files = 2, at_least = 1, deadline = "1s" }]"#;
+        { path = "scan", writer = "w", readers = ["r"], commit = { files = 2, matching = "*" }, at_least = 1, deadline = "1s" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir scan; touch scan/a").succeeds();
     cluster.weir(&["wait", "scan"]).succeeds();

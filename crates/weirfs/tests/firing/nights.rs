@@ -8,7 +8,7 @@ fn write(cluster: &Cluster, id: &str, path: &str) {
 
 #[test]
 fn an_emptied_directory_is_listed_only_once_it_has_been_filled_again() {
-    for commit in [r#""exit""#, "{ files = 2 }"] {
+    for commit in [r#""exit""#, "{ files = 2, matching = '*' }"] {
         let rule =
             format!(r#"{{ path = "cal", writer = "w", readers = ["r"], commit = {commit} }}"#);
         let cluster = Cluster::start(WEIR, &format!("steps.w.tasks = 2\ndirectories = [{rule}]"));
@@ -75,18 +75,12 @@ fn a_repeat_that_fails_after_its_step_was_finished_holds_readers_for_its_retry()
 
 #[test]
 fn a_directory_does_not_fire_on_a_success_that_may_yet_be_taken_back() {
-    let rules = |flag| {
-        format!(
-            r#"steps.w.tasks = 1
-            files = [{{ path = "gains", writer = "w", commit.after = "{flag}" }}]
-            directories = [{{ path = "cal", writer = "w", readers = ["r"], commit = "exit" }}]"#
-        )
-    };
-    // In the last, the file itself waits for the firing.
-    for (flag, status) in [("checked", Some(0)), ("checked", Some(1)), ("cal", None)] {
-        let cluster = Cluster::start(WEIR, &rules(flag));
+    let rules = r#"steps.w.tasks = 1
+        files = [{ path = "gains", writer = "w", commit.after = "checked" }, { path = "checked", writer = "check" }]
+        directories = [{ path = "cal", writer = "w", readers = ["r"], commit = "exit" }]"#;
+    for status in [0, 1] {
+        let cluster = Cluster::start(WEIR, rules);
         cluster.task(0, "w", "mkdir cal; echo > cal/a; echo > gains").succeeds();
-        let Some(status) = status else { return cluster.wait_state(0, "gains", "committed") };
         cluster.weir(&["wait", "--timeout", "2s", "cal"]).fails();
         let reader = waiting_reader(&cluster, "cal", "ls cal");
         cluster.task(2, "check", &format!("echo > checked; exit {status}")).wait();
@@ -100,8 +94,8 @@ fn a_directory_does_not_fire_on_a_success_that_may_yet_be_taken_back() {
 #[test]
 fn a_chunk_that_the_last_task_has_left_growing_is_not_left_out_of_its_scan() {
     let rules = r#"steps.w.tasks = 1
-        files = [{ path = "cal/b", writer = "w", commit.after = "checked" }]
-        directories = [{ path = "cal", writer = "w", readers = ["r"], commit.files = 2, at_least = 1, deadline = "1h" }]"#;
+        files = [{ path = "cal/b", writer = "w", commit.after = "checked" }, { path = "checked", writer = "flagger" }]
+        directories = [{ path = "cal", writer = "w", readers = ["r"], commit = { files = 2, matching = "*" }, at_least = 1, deadline = "1h" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir cal; echo > cal/a; echo > cal/b").succeeds();
     cluster.weir(&["wait", "--timeout", "2s", "cal"]).fails();
@@ -153,7 +147,7 @@ fn a_directory_waits_for_a_tasks_own_growing_file_and_not_for_its_log() {
 
 #[test]
 fn a_lowered_count_that_was_never_met_lasts_only_for_its_night() {
-    let rules = "directories = [{ path = 'cal', writer = 'w', readers = ['r'], commit.files = 3 }]";
+    let rules = "directories = [{ path = 'cal', writer = 'w', readers = ['r'], commit = { files = 3, matching = '*' } }]";
     for is_tonights in [false, true] {
         let cluster = Cluster::start(WEIR, rules);
         let lower = || cluster.weir(&["expect", "cal", "--files", "2"]).succeeds();
@@ -174,7 +168,8 @@ fn a_lowered_count_that_was_never_met_lasts_only_for_its_night() {
 
 #[test]
 fn a_failure_holds_no_directory_that_has_been_cleared_for_the_next_night() {
-    let rules = "files = [{ path = 'raw/*.vis', readers = ['r'] }]
+    let rules =
+        "files = [{ path = 'raw/*.vis', readers = ['r'] }, { path = 'done', writer = 'flagger' }]
         directories = [{ path = 'raw', writer = 'w', readers = ['r'], commit.after = 'done' }]";
     for (is_task, is_reset) in [(true, true), (false, true), (true, false)] {
         let cluster = Cluster::start(WEIR, rules);

@@ -5,7 +5,8 @@ use crate::*;
 #[test]
 fn a_folder_that_a_retry_makes_afresh_does_not_fire_empty() {
     let rules =
-        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
+        "files = [{ path = 'ended', writer = 'flagger' }]
+            directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
     for (clear, has_flag) in [("rm -r scan", true), ("rm -r scan", false), ("mv scan old", false)] {
         let cluster = Cluster::start(WEIR, rules);
         let flag = || cluster.task(0, "schedule", "touch ended").succeeds();
@@ -81,8 +82,7 @@ fn a_folder_that_two_tasks_filled_under_another_name_does_not_fire_on_one_repeat
 #[test]
 fn a_reader_that_stays_in_a_folder_which_a_retry_moves_aside_fails() {
     let files = "files = [{ path = 'raw/*/*.vis', writer = 'w', readers = ['r'] }]\n";
-    let dirs =
-        "directories = [{ path = 'raw/*', writer = 'w', readers = ['r'], commit.files = 1 }]";
+    let dirs = "directories = [{ path = 'raw/*', writer = 'w', readers = ['r'], commit = { files = 1, matching = '*' } }]";
     for rules in [files.to_string(), format!("{files}{dirs}")] {
         let cluster = Cluster::start(WEIR, &rules);
         cluster.task(0, "w", "mkdir -p raw/1").succeeds();
@@ -101,7 +101,7 @@ fn a_reader_that_stays_in_a_folder_which_a_retry_moves_aside_fails() {
 #[test]
 fn a_reader_goes_on_in_a_fired_folder_that_it_has_listed_or_moved_though_another_takes_its_path() {
     let rules = "files = [{ path = 'in/*.vis', writer = 'w', readers = ['r'] }]
-        directories = [{ path = 'in', writer = 'w', readers = ['r'], commit.files = 1 }]";
+        directories = [{ path = 'in', writer = 'w', readers = ['r'], commit = { files = 1, matching = '*' } }]";
     for (own, others) in [("ls", "mv in done"), ("mv ../in ../done", "true")] {
         let cluster = Cluster::start(WEIR, rules);
         cluster.task(0, "w", "mkdir in; echo > in/a.vis").succeeds();

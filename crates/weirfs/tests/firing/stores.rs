@@ -229,7 +229,7 @@ fn a_readers_lock_through_a_read_write_handle_waits_for_the_task_that_writes_a_s
 #[test]
 fn a_link_above_a_scan_or_a_side_file_in_a_staged_folder_holds_no_reader() {
     let rules = "files = [{ path = '{raw/**,*.ms}', writer = 'w', readers = ['r'] }]
-        directories = [{ path = 'raw/*', writer = 'w', readers = ['r'], commit.files = 1 }]";
+        directories = [{ path = 'raw/*', writer = 'w', readers = ['r'], commit = { files = 1, matching = '*' } }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.shell(0, "mkdir night old").succeeds();
     let write = "ln -s night raw; mkdir raw/1; touch raw/1/a; ln -s old a.ms; touch a.ms/cache";

@@ -44,8 +44,7 @@ fn a_count_does_not_end_a_listing_of_inputs_that_it_counts_only_in_part() {
 
 #[test]
 fn a_scan_that_comes_as_a_link_is_listed_only_once_its_task_has_ended() {
-    let rules =
-        r#"directories = [{ path = "scan", writer = "w", readers = ["r"], commit.files = 2 }]"#;
+    let rules = r#"directories = [{ path = "scan", writer = "w", readers = ["r"], commit = { files = 2, matching = "*" } }]"#;
     let cluster = Cluster::start(WEIR, rules);
     let line = format!("mkdir real; ln -s real scan; touch scan/a; {PAUSE}; touch scan/b");
     let writer = paused(cluster.task(0, "w", &line));

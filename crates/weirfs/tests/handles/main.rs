@@ -50,6 +50,9 @@ writer = "make"
 readers = ["work"]
 commit = { files = 2, matching = "*" }
 stream = true
+[[files]]
+path = "go"
+writer = "flagger"
 "#;
 
 const WEIR: &str = env!("CARGO_BIN_EXE_weir");

@@ -186,7 +186,7 @@ fn an_older_node_follows_a_link_into_an_added_nodes_mount() {
 #[test]
 fn another_mount_tells_a_task_neither_half_a_size_nor_that_a_late_input_is_missing() {
     let rules = r#"files = [{ path = "raw/*/*", writer = "i", readers = ["w"] }]
-        directories = [{ path = "cal/*", readers = ["w"], commit = { files = 1 } }]"#;
+        directories = [{ path = "cal/*", readers = ["w"], commit = { files = 1, matching = "*" } }]"#;
     let cluster = Cluster::start(env!("CARGO_BIN_EXE_weir"), rules);
     let line = "mkdir -p raw/1 cal; ln -s $WEIR_MOUNT far; echo a > raw/1/a; echo ready; read -r";
     let mut writer = cluster.task(1, "i", line);

@@ -379,7 +379,7 @@ fn what_a_task_starts_with_ssh_lists_no_half_scan() {
     let site = site(3, "h1\nh2\nh3\n");
     site.write(
         "night.toml",
-        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.files = 2 }]",
+        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit = { files = 2, matching = '*' } }]",
     );
     on(&site, LOGIN, &format!("{UP} --pipeline night.toml")).succeeds();
     task(&site, "h1", "w", "mkdir scan; echo > scan/1").succeeds();

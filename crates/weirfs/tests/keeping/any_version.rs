@@ -40,7 +40,7 @@ fn a_refused_move_does_not_make_an_old_output_new() {
     let rules = r#"
         files = [
             { path = "raw/*", keep = { until = "cal/{1}", any_version = true } },
-            { path = "cal/*", commit = "close" },
+            { path = "cal/*", writer = "cal", commit = "close" },
             { path = "public/*/*", writer = "publish" },
         ]
         directories = [{ path = "public", writer = "publish", commit = "exit" }]
@@ -69,7 +69,12 @@ fn nor_is_one_that_is_older_than_its_rule() {
     cluster.task(0, "ingest", "mkdir raw cal").succeeds();
     cluster.task(0, "ingest", "echo sky > raw/a; exit 1").fails();
     cluster.task(1, "cal", "echo without > cal/a").succeeds();
-    apply(&cluster, &format!("files = [{{ path = 'raw/*', keep = {ANY_VERSION} }}]"));
+    apply(
+        &cluster,
+        &format!(
+            "files = [{{ path = 'raw/*', keep = {ANY_VERSION} }}, {{ path = 'cal/*', writer = 'cal' }}]"
+        ),
+    );
     cluster.weir(&["accept", "raw/a"]).succeeds();
     assert!(stays(&cluster, "raw/a"));
 }
@@ -77,7 +82,8 @@ fn nor_is_one_that_is_older_than_its_rule() {
 #[test]
 fn a_ticket_that_an_attempt_moves_into_place_frees_nothing_before_its_success() {
     let keep = "{ until = 'done/{1}', any_version = true }";
-    let cluster = start(keep, " }, { path = 'todo/*', writer = 'ingest'", "steps.cal.attempts = 1");
+    let cluster =
+        start(keep, " }, { path = '{todo,done}/*', writer = 'ingest'", "steps.cal.attempts = 1");
     cluster.task(0, "ingest", "mkdir todo done; echo sky | tee raw/{a,b}").succeeds();
     for (name, status) in [("a", 1), ("b", 0)] {
         cluster.task(0, "ingest", &format!("echo go > todo/{name}")).succeeds();
@@ -90,7 +96,11 @@ fn a_ticket_that_an_attempt_moves_into_place_frees_nothing_before_its_success() 
 
 #[test]
 fn one_that_a_task_with_an_open_log_moves_frees_its_input_at_once() {
-    let cluster = start("{ until = 'done/{1}', any_version = true }", "", "");
+    let cluster = start(
+        "{ until = 'done/{1}', any_version = true }",
+        "}, { path = 'done/*', writer = 'cal', commit = 'close'",
+        "",
+    );
     cluster.task(0, "ingest", "mkdir done; echo sky > raw/a").succeeds();
     cluster.task(0, "ingest", "echo go > a").succeeds();
     let _task = paused(cluster.task(1, "cal", &format!("exec 3> log; mv a done; {PAUSE}")));
@@ -102,9 +112,10 @@ fn a_ticket_that_a_marked_task_moves_into_place_frees_nothing_that_was_left_out(
     let rules = "files = [
         { path = 'raw/*/*', keep = { until = 'done/{1}', any_version = true } },
         { path = 'cal/*/*', writer = 'cal', readers = ['image'] },
+        { path = 'done/*', writer = 'cal' },
     ]
     directories = [
-        { path = 'cal/*', readers = ['image'], commit.files = 2, at_least = 1, deadline = '1s' },
+        { path = 'cal/*', readers = ['image'], commit = { files = 2, matching = '*' }, at_least = 1, deadline = '1s' },
     ]";
     let cluster = Cluster::start(WEIR, rules);
     let line = "mkdir -p raw/{7,8} cal/7 todo done; echo sky | tee raw/{7,8}/{a,b}";
@@ -118,7 +129,7 @@ fn a_ticket_that_a_marked_task_moves_into_place_frees_nothing_that_was_left_out(
 
 #[test]
 fn an_older_output_frees_no_version_that_is_restored_after_its_folders_move() {
-    let rules = "files = [{ path = 'raw/*/*', keep = { until = 'img/{1}', any_version = true } }]";
+    let rules = "files = [{ path = 'raw/*/*', keep = { until = 'img/{1}', any_version = true } }, { path = 'img/*', writer = 'cal' }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir -p raw/8 img 7; echo sky | tee 7/a raw/8/a").succeeds();
     cluster.task(0, "image", "echo old > img/7").succeeds();
@@ -132,8 +143,7 @@ fn an_older_output_frees_no_version_that_is_restored_after_its_folders_move() {
 
 #[test]
 fn an_output_that_matches_the_rule_of_its_inputs_does_not_free_itself() {
-    let rules =
-        "files = [{ path = 'scan/*/*', keep = { until = 'scan/{1}/image', any_version = true } }]";
+    let rules = "files = [{ path = 'scan/*/*', writer = 'cal', keep = { until = 'scan/{1}/image', any_version = true } }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "ingest", "mkdir -p scan/{7,8}; echo sky | tee scan/{7,8}/raw").succeeds();
     for scan in ["scan/7", "scan/8"] {

@@ -182,7 +182,7 @@ fn nor_does_a_teed_log_of_a_worker_or_of_a_scripts_errors() {
 #[test]
 fn a_file_that_commits_at_its_size_frees_no_input_of_a_task_that_has_failed() {
     for end in ["exit 1", "kill -9 $$"] {
-        let cluster = start("{ until = 'sum' }", " }, { path = 'sum', commit.bytes = 9", "");
+        let cluster = start_summing(", commit.bytes = 9");
         cluster.task(0, "ingest", "echo sky | tee raw/{a,b,c}").succeeds();
         let run = format!("$WEIR run --step cal --node {} -- sh -c", cluster.name(1));
         let failing = format!("{run} 'head -c 1 raw/b; {end}' || true");

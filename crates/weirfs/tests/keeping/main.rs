@@ -35,6 +35,18 @@ fn start(keep: &str, cal: &str, more: &str) -> Cluster {
 const UNTIL_READ: &str = "'until-read'";
 const UNTIL: &str = "{ until = 'cal/{1}' }";
 const ANY_VERSION: &str = "{ until = 'cal/{1}', any_version = true }";
+const AFTER_CHECK: &str = ", commit.after = 'checked' }, { path = 'checked', writer = 'check'";
+
+/// Tasks of `cal` print into `sum`, which frees `raw/NAME` and has the `rest` of its rule. It is another step's output,
+/// so it does not fail with them.
+fn start_summing(rest: &str) -> Cluster {
+    let rules = format!(
+        "files = [{{ path = 'raw/*', readers = ['cal', 'loop'], keep.until = 'sum' }}, {{ path = 'sum', writer = 'loop' {rest} }}]"
+    );
+    let cluster = Cluster::start(WEIR, &rules);
+    cluster.shell(0, "mkdir raw").succeeds();
+    cluster
+}
 
 /// Whether `path` outlasts a later file of its directory, which an output frees.
 fn stays(cluster: &Cluster, path: &str) -> bool {

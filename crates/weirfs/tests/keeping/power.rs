@@ -53,6 +53,7 @@ fn and_if_it_commits_after_its_task() {
     let rules = "files = [
         { path = 'raw', readers = ['r'], keep = 'until-read' },
         { path = 'out', commit.after = ['flag'] },
+        { path = 'flag', writer = 'flagger' },
     ]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "echo sky | dd of=raw conv=fsync").succeeds();
@@ -66,7 +67,10 @@ fn and_if_it_commits_after_its_task() {
 
 /// The tasks, each with its step and line, make `out` and free `raw`.
 fn is_known_to_lose_both(rule: &str, tasks: &[(&str, &str)]) {
-    let cluster = Cluster::start(WEIR, &format!("files = [{{ path = 'raw', {rule} }}]"));
+    let cluster = Cluster::start(
+        WEIR,
+        &format!("files = [{{ path = 'raw', {rule} }}, {{ path = '{{done,out}}', writer = 'r' }}]"),
+    );
     cluster.task(0, "w", "echo sky > raw").succeeds();
     tasks.iter().for_each(|(step, line)| drop(cluster.task(1, step, line).succeeds()));
     wait_freed(&cluster, "raw");

@@ -55,7 +55,7 @@ fn a_draft_that_was_moved_into_place_is_not_taken_for_the_output() {
     let rules = r#"
         files = [
             { path = "raw/*", keep = { until = "cal/{1}" } },
-            { path = "stage/*", commit = "close" }, { path = "cal/*" },
+            { path = "stage/*", commit = "close" }, { path = "cal/*", writer = "cal" },
         ]
         steps.move.retry = "clean""#;
     let cluster = Cluster::start(WEIR, rules);

@@ -6,8 +6,9 @@ const RULES: &str = r#"
 files = [
     { path = "raw/*.until", keep = { until = "cal/{1}" } },
     { path = "raw/*", keep = { until = "cal/{1}", any_version = true } },
+    { path = "cal/*", writer = "cal" },
 ]
-directories = [{ path = "gains", writer = "w", readers = ["cal"], commit = { files = 2 }, at_least = 1, deadline = "1s" }]
+directories = [{ path = "gains", writer = "w", readers = ["cal"], commit = { files = 2, matching = "*" }, at_least = 1, deadline = "1s" }]
 steps.clean.retry = "clean"
 "#;
 

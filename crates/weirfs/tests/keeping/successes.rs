@@ -4,7 +4,7 @@ use crate::*;
 
 #[test]
 fn an_output_that_is_removed_before_its_commit_frees_nothing() {
-    let cluster = start(UNTIL_READ, ", commit = { after = ['checked'] }", "");
+    let cluster = start(UNTIL_READ, AFTER_CHECK, "");
     cluster.task(0, "ingest", "echo sky | tee raw/{a,b}").succeeds();
     cluster.task(1, "cal", "cat raw/a > cal/a").succeeds();
     cluster.task(1, "cal", "cat raw/b > cal/b").succeeds();
@@ -17,7 +17,8 @@ fn an_output_that_is_removed_before_its_commit_frees_nothing() {
 #[test]
 fn a_provisional_success_frees_its_input_only_if_its_repeat_has_succeeded_too() {
     for (has_ended, fails) in [(true, true), (false, true), (false, false)] {
-        let cluster = start(UNTIL_READ, ", commit = { after = ['done'] }", "");
+        let cluster =
+            start(UNTIL_READ, ", commit.after = 'done' }, { path = 'done', writer = 'check'", "");
         cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
         let line = format!(
             "if rm out; then {PAUSE}; exit {}; fi; cp raw/a out; echo > cal/a",
@@ -78,7 +79,7 @@ fn a_loop_keeps_its_inputs_though_they_take_much_of_memory() {
 
 #[test]
 fn a_reader_whose_result_is_refused_fails_and_keeps_its_inputs() {
-    let fires = "directories = [{ path = 'raw', writer = 'ingest', readers = ['cal'], commit = { files = 1 } }]";
+    let fires = "directories = [{ path = 'raw', writer = 'ingest', readers = ['cal'], commit = { files = 1, matching = '*' } }]";
     let cluster = start(UNTIL_READ, "", fires);
     cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
     let line = "sky=$(cat raw/*); echo $sky > raw/a.fits || true";

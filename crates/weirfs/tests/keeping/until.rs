@@ -66,7 +66,7 @@ fn a_second_look_at_a_stream_does_not_keep_it() {
 #[test]
 fn an_output_that_is_replaced_or_emptied_before_its_commit_frees_nothing() {
     for keep in [UNTIL_READ, UNTIL] {
-        let cluster = start(keep, ", commit = { after = ['checked'] }", "");
+        let cluster = start(keep, AFTER_CHECK, "");
         cluster.task(0, "ingest", "echo sky | tee raw/{a..d}").succeeds();
         for name in ["a", "b", "c", "d"] {
             cluster.task(1, "cal", &format!("cat raw/{name} > cal/{name}")).succeeds();
@@ -99,37 +99,40 @@ fn a_closed_output_does_not_free_a_stream_that_its_task_reads_to_the_end_later()
     assert!(stays(&cluster, "raw/a"));
 }
 
+/// `weir check` tries one name of each rule, so it does not see that these outputs have none.
 #[test]
-fn an_output_with_no_rule_that_commits_early_frees_nothing_before_its_tasks_success() {
+fn no_look_commits_an_output_with_no_rule_and_so_frees_its_input() {
     for keep in ["{ until = 'sum/{1}' }", "{ until = 'sum/{1}', any_version = true }"] {
-        let cluster = start(keep, "", "");
-        cluster.task(0, "ingest", "mkdir sum; echo sky | tee raw/{a,b,c,d}").succeeds();
-        let each = format!("for n in a b; do head -c 1 raw/$n > sum/$n; done; {PAUSE}");
-        let task = paused(cluster.task(1, "cal", &format!("{each}; cat raw/a >> sum/a")));
-        let failing = format!("cp raw/c sum; {PAUSE}; exit 1");
-        let failing = paused(cluster.task(1, "cal", &failing));
-        assert_eq!(read(&cluster, "sum/{b,a,c}"), "sssky\n");
+        let cluster = start(keep, "}, { path = 'sum/?', writer = 'cal'", "");
+        cluster.task(0, "ingest", "mkdir sum; echo sky | tee raw/{aa,bb,cc,dd}").succeeds();
+        let each = format!("for n in aa bb; do head -c 1 raw/$n > sum/$n; done; {PAUSE}");
+        let task = paused(cluster.task(1, "cal", &format!("{each}; cat raw/aa >> sum/aa")));
+        let failing = paused(cluster.task(1, "cal", &format!("cp raw/cc sum; {PAUSE}; exit 1")));
+        let [a, b, c] = ["sum/aa", "sum/bb", "sum/cc"]
+            .map(|it| waiting_reader(&cluster, it, &format!("cat {it}")));
         resumed(failing).fails();
-        cluster.task(1, "cal", "cp raw/d sum").succeeds();
-        wait_freed(&cluster, "raw/d");
-        // Only its latest waits, so that a task that runs all night does not fill the cluster.
-        wait_freed(&cluster, "raw/b");
+        c.fails_with(EIO);
+        cluster.task(1, "cal", "cp raw/dd sum").succeeds();
+        wait_freed(&cluster, "raw/dd");
+        assert!(["raw/aa", "raw/bb", "raw/cc"].iter().all(|it| !is_freed(&cluster, it)));
         resumed(task).succeeds();
-        wait_freed(&cluster, "raw/a");
-        assert!(!is_freed(&cluster, "raw/c"));
+        assert_eq!([a, b].map(Running::succeeds), ["ssky\n", "s"]);
+        wait_freed(&cluster, "raw/aa");
+        wait_freed(&cluster, "raw/bb");
     }
 }
 
 #[test]
-fn nor_does_one_that_the_end_of_another_of_its_tasks_commits() {
-    let cluster = start("{ until = 'sum' }", "", "");
+fn nor_does_the_end_of_another_of_its_tasks() {
+    let cluster = start("{ until = 'sum' }", "}, { path = 'sum', writer = 'cal'", "");
     cluster.task(0, "ingest", "echo sky | tee raw/{a,b}").succeeds();
     let first = paused(cluster.task(1, "cal", &format!("cat raw/a >> sum; {PAUSE}")));
     let line = format!("head -c 1 raw/b >> sum; {PAUSE}; cat raw/b >> sum");
     let second = paused(cluster.task(1, "cal", &line));
     resumed(first).succeeds();
-    wait_freed(&cluster, "raw/a");
+    assert_eq!(cluster.state(0, "sum").unwrap(), "growing");
     resumed(second).succeeds();
+    wait_freed(&cluster, "raw/a");
     wait_freed(&cluster, "raw/b");
 }
 
@@ -147,7 +150,7 @@ fn a_loops_file_frees_only_the_inputs_of_its_tasks_that_have_succeeded() {
     for (shell, job, input) in
         [("bash", "cat raw/$0; [ $0 != b ]", ""), ("dash", "[ $0 != b ] && cat", "< raw/$n")]
     {
-        let cluster = start("{ until = 'sum' }", "", "");
+        let cluster = start_summing("");
         cluster.task(0, "ingest", "echo sky | tee raw/{a,b,c}").succeeds();
         let run = format!("$WEIR run --step cal --node {}", cluster.name(1));
         let script = format!("for n in a b c; do {run} -- sh -c '{job}' $n {input}; done > sum");

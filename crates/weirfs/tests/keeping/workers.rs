@@ -95,7 +95,7 @@ fn the_folder_that_a_worker_starts_in_is_no_pattern() {
 #[test]
 fn workers_outlast_the_writer_of_a_directory_above_that_does_not_count_their_matches() {
     let rules = "steps = { plan.tasks = 1, cal.tasks = 2 }
-        directories = [{ path = 'scan', writer = 'plan', readers = ['cal'], commit.files = 1 }]";
+        directories = [{ path = 'scan', writer = 'plan', readers = ['cal'], commit = { files = 1, matching = '*' } }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "plan", "mkdir -p scan/raw; echo > scan/plan").succeeds();
     cluster.shell(0, "echo > scan/raw/a.vis").succeeds();

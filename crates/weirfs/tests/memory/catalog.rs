@@ -60,7 +60,10 @@ fn a_freed_name_costs_tens_of_bytes() {
         readers = ["calibrate"]
         commit= "close"
         keep = { until = "done", any_version = true }
-    "#;
+    
+[[files]]
+path = "done"
+writer = "cal""#;
     let cluster = small(pipeline, "0").start();
     let write = format!("for n in $(seq -w {FILES}); do echo $RANDOM > raw/chunk-$n.vis; done");
     cluster.task(0, "ingest", &format!("mkdir raw; {write}; touch done")).succeeds();
@@ -75,7 +78,7 @@ fn a_freed_name_costs_tens_of_bytes() {
 #[test]
 fn old_freed_names_cost_nothing_and_still_fail_count_and_go() {
     let pipeline = r#"
-        files = [{ path = "raw/*", writer = "w", readers = ["r"], keep = { until = "done", any_version = true } }]
+        files = [{ path = "raw/*", writer = "w", readers = ["r"], keep = { until = "done", any_version = true } }, { path = "done", writer = "cal" }]
         directories = [{ path = "raw", writer = "w", readers = ["r"], commit = { files = 4001, matching = "*" } }]
     "#;
     let cluster = small(pipeline, "0").start();
@@ -114,7 +117,7 @@ fn a_catalog_that_is_nearly_full_forgets_old_freed_names_and_refuses_no_new_one(
     const NIGHTS: u64 = 20;
     const FILES: u64 = 1000;
     let pipeline = r#"
-        files = [{ path = "*/*.vis", writer = "w", readers = ["r"], keep = { until = "done", any_version = true } }]
+        files = [{ path = "*/*.vis", writer = "w", readers = ["r"], keep = { until = "done", any_version = true } }, { path = "done", writer = "cal" }]
         directories = [{ path = "night*", writer = "w", readers = ["r"], commit = { files = 1000, matching = "*" } }]
     "#;
     let cluster = small(pipeline, "1GiB").start();

@@ -11,7 +11,7 @@ files = [
     { path = "*.in", writer = "w", readers = ["r"] },
     { path = "*.stream", writer = "w", readers = ["r"], stream = true },
 ]
-directories = [{ path = "tree/set", writer = "w", readers = ["r"], commit = { files = 1 } }]
+directories = [{ path = "tree/set", writer = "w", readers = ["r"], commit = { files = 1, matching = "*" } }]
 "#;
 
 fn start() -> Cluster {

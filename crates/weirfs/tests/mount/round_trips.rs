@@ -6,7 +6,8 @@ use super::*;
 
 const RULES: &str = r#"files = [
     { path = "raw/*", commit = "close", keep = { until = "cal/{1}" } },
-    { path = "cal/*", commit = "close", keep = { until = "img/all" } },
+    { path = "cal/*", writer = "cal", commit = "close", keep = { until = "img/all" } },
+    { path = "img/all", writer = "cal" },
 ]"#;
 
 fn start() -> Cluster {

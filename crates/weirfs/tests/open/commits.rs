@@ -102,7 +102,7 @@ fn a_stores_reader_with_a_read_write_handle_does_not_keep_a_draft_that_is_set_as
 #[test]
 fn a_clean_retry_does_not_append_again_to_what_a_success_that_was_taken_back_had_committed() {
     let rules = "steps.w.retry = 'clean'
-        files = [{ path = 'curve', writer = 'w' }, { path = 'late', writer = 'w', commit.after = 'flag' }]";
+        files = [{ path = 'curve', writer = 'w' }, { path = 'late', writer = 'w', commit.after = 'flag' }, { path = 'flag', writer = 'flagger' }]";
     let cluster = Cluster::start(WEIR, rules);
     named(&cluster, 0, "w", "monday", "echo monday > curve").succeeds();
     let line = "echo tuesday >> curve; echo x > late";
@@ -120,7 +120,7 @@ fn a_clean_retry_does_not_append_again_to_what_a_success_that_was_taken_back_had
 fn a_file_that_fills_under_a_task_frees_no_input_if_that_task_then_fails() {
     let rules =
         "files = [{ path = 'raw', writer = 'ingest', readers = ['cal'], keep.until = 'sum' },
-        { path = 'sum', commit.bytes = 4 }]";
+        { path = 'sum', writer = 'cal', commit.bytes = 4 }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "ingest", "echo sky >raw").succeeds();
     let line =

@@ -5,7 +5,8 @@ use crate::*;
 #[test]
 fn a_directory_does_not_fire_with_the_link_of_a_task_that_fails_later() {
     let rules =
-        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
+        "files = [{ path = 'ended', writer = 'flagger' }]
+            directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
     let cluster = Cluster::start(WEIR, rules);
     let line = format!("mkdir scan; ln -s ../bad scan/a; {PAUSE}; exit 1");
     let writer = paused(cluster.task(2, "w", &line));
@@ -15,18 +16,6 @@ fn a_directory_does_not_fire_with_the_link_of_a_task_that_fails_later() {
     resumed(writer).fails();
     let answers = Answers { right: false, wrong: true };
     known_bug("directory-fires-on-a-failed-attempts-link", status == Some(0), answers);
-}
-
-#[test]
-fn a_temporary_name_does_not_make_up_a_count() {
-    let rules = "directories = [{ path = 'raw', readers = ['image'], commit = { files = 2 } }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.shell(0, "mkdir raw; echo whole >raw/1.vis; echo head >raw/2.tmp").succeeds();
-    let reader = settled(&cluster, cluster.task(1, "image", "cat raw/*"));
-    cluster.shell(0, "echo body >>raw/2.tmp; mv raw/2.tmp raw/2.vis").wait();
-    let found = answer(reader);
-    let answers = Answers { right: "whole head body", wrong: "whole head" };
-    known_bug("outsiders-temporary-name-fires-a-directory", &*found, answers);
 }
 
 #[test]
@@ -67,7 +56,8 @@ fn a_look_at_a_late_scan_waits_under_a_capio_pattern_that_starts_with_a_star() {
 
 #[test]
 fn a_directory_does_not_fire_without_the_removed_failed_member_of_a_program_outside_a_task() {
-    let rules = "directories = [{ path = 'scan', readers = ['r'], commit.after = 'done' }]";
+    let rules = "files = [{ path = 'done', writer = 'flagger' }]
+        directories = [{ path = 'scan', readers = ['r'], commit.after = 'done' }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.shell(0, "mkdir scan; touch scan/a; exec 3> scan/b; kill -9 $$").fails();
     cluster.wait_state(0, "scan/b", "failed");
@@ -76,35 +66,6 @@ fn a_directory_does_not_fire_without_the_removed_failed_member_of_a_program_outs
     let status = poll(Duration::from_secs(60), || reader.try_wait()?.status.code());
     let answers = Answers { right: false, wrong: true };
     known_bug("taking-a-failed-member-away-erases-its-failure", status == Some(0), answers);
-}
-
-#[test]
-fn a_directory_does_not_fire_on_a_success_that_its_readers_step_takes_back() {
-    let rules = "steps.w.tasks = 1
-        files = [{ path = 'gains', writer = 'w', commit.after = 'checked' }, { path = 'checked', writer = 'r' }]
-        directories = [{ path = 'cal', writer = 'w', readers = ['r'], commit = 'exit' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "w", "mkdir cal; touch cal/a gains").succeeds();
-    let reader = settled(&cluster, cluster.task(1, "r", "ls cal"));
-    cluster.task(2, "r", "touch checked; exit 1").fails();
-    cluster.wait_state(0, "gains", "failed");
-    let answers = Answers { right: false, wrong: true };
-    known_bug("directory-fires-on-a-provisional-success", reader.wait().status.success(), answers);
-}
-
-#[test]
-fn a_logged_tasks_directory_does_not_wait_for_a_flag_from_its_reader() {
-    let rules = "steps.w.tasks = 1
-        files = [{ path = 'summary', writer = 'w', commit.after = 'checked' }, { path = 'job.log', writer = 'w' }]
-        directories = [{ path = 'out', writer = 'w', readers = ['r'], commit = 'exit' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    let line = format!(
-        "cd $N1; exec 3> job.log; weir run --node n1 --step w -- sh -c 'echo hi; mkdir out; touch out/a summary' >&3; {PAUSE}"
-    );
-    let _job = paused(script(&cluster, &line));
-    let mut reader = cluster.task(1, "r", "ls out; touch checked");
-    wait_ended_or_waiting(&cluster, &mut reader, "out");
-    known_hang("logged-tasks-directory-waits-for-its-own-reader", || !reader.is_running());
 }
 
 /// What a reader makes of a `chunk` that a task of `w` writes only afterwards.
@@ -191,7 +152,8 @@ fn a_reader_that_may_create_a_stores_missing_file_waits_for_it() {
 #[test]
 fn a_directory_does_not_fire_with_the_links_that_a_failed_task_has_made_in_its_draft() {
     let rules =
-        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
+        "files = [{ path = 'ended', writer = 'flagger' }]
+            directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir draft; ln -s bad draft/a; mv draft scan; exit 1").fails();
     cluster.task(0, "schedule", "touch ended").succeeds();
@@ -210,19 +172,6 @@ fn a_reader_waits_behind_a_link_above_a_store_or_to_another_steps_folder() {
     for chunk in ["cubes/1/a.zarr/0", "cubes/2/a.zarr/0"] {
         known_bug("store-behind-a-ruled-link-gives-zeros", &*look_for(&cluster, chunk), FOUND);
     }
-}
-
-#[test]
-fn a_readers_lock_shows_no_half_of_a_directorys_member() {
-    let rules =
-        "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.after = 'ended' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    let line = format!("mkdir scan; echo half > scan/a; {PAUSE}; echo rest >> scan/a");
-    let _writer = paused(cluster.task(0, "w", &line));
-    let mut reader = cluster.task(1, "r", "exec 3<> scan/a; flock -s 3; cat <&3");
-    let read = poll(Duration::from_secs(60), || Some(reader.try_wait()?.stdout.clone()));
-    let answers = Answers { right: None, wrong: Some("half\n") };
-    known_bug("look-fires-a-directory-on-half-its-members", read.as_deref(), answers);
 }
 
 #[test]
@@ -255,21 +204,6 @@ fn a_wait_for_a_ruled_directory_fails_with_a_file_in_its_subfolder() {
     let status = cluster.weir(&["wait", "a.ms"]).status.code();
     let answers = Answers { right: Some(1), wrong: Some(0) };
     known_bug("wait-for-a-ruled-directory-ignores-its-subfolders", status, answers);
-}
-
-#[test]
-fn a_second_writers_success_gives_a_directorys_reader_no_half_of_a_member() {
-    let rules = "[[directories]]\npath = 'scan'\nwriter = 'w'\nreaders = ['r']
-        commit = { files = 1, matching = '*.vis' }";
-    let cluster = Cluster::start(WEIR, rules);
-    let line = format!("mkdir scan; echo half > scan/a.vis; {PAUSE}; exit 1");
-    let first = paused(cluster.task(0, "w", &line));
-    cluster.task(0, "w", "echo note >> scan/a.vis").succeeds();
-    let reader = settled(&cluster, cluster.task(1, "r", "ls scan > /dev/null; cat scan/a.vis"));
-    resumed(first).fails();
-    cluster.weir(&["finish", "w", "--failed"]).succeeds();
-    let answers = Answers { right: "", wrong: "half\nnote\n" };
-    known_bug("joiners-success-commits-half-a-member", &*reader.wait().stdout, answers);
 }
 
 #[test]

@@ -9,7 +9,7 @@ const UNMARKED: Answers<bool> = Answers { right: true, wrong: false };
 /// Whether `copy` has a mark after `line`, which runs outside any task. `image` is made from a short scan, and
 /// `run` starts a task.
 fn is_copy_marked(line: &str) -> bool {
-    let rules = "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit.files = 2, at_least = 1, deadline = '1s' }]";
+    let rules = "directories = [{ path = 'scan', writer = 'w', readers = ['r'], commit = { files = 2, matching = '*' }, at_least = 1, deadline = '1s' }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir scan; echo short >scan/1").succeeds();
     cluster.task(0, "r", "cat scan/* >image").succeeds();

@@ -28,17 +28,6 @@ fn a_second_night_with_the_same_names_is_not_listed_short() {
 }
 
 #[test]
-fn an_exit_directory_does_not_wait_for_a_flag_from_its_reader() {
-    let rules = "steps.cal.tasks = 1
-        files = [{ path = 'log', writer = 'cal', commit.after = 'done' }]
-        directories = [{ path = 'cal', writer = 'cal', readers = ['image'], commit = 'exit' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.task(0, "cal", "mkdir cal; echo sky | tee cal/a log").succeeds();
-    let mut reader = cluster.task(1, "image", "cat cal/*; touch done");
-    known_hang("exit-directory-waits-for-its-own-reader", || !reader.is_running());
-}
-
-#[test]
 fn a_task_that_ignores_a_busy_output_fails() {
     let cluster = Cluster::start(WEIR, "");
     let _rival = paused(cluster.task(0, "w", &format!("exec 3>> rows; echo first >&3; {PAUSE}")));
@@ -138,8 +127,7 @@ fn one_of_two_outputs_that_its_own_step_removes_keeps_the_input() {
 
 #[test]
 fn a_ticket_in_a_folder_that_a_failed_task_has_moved_frees_nothing() {
-    let rules =
-        "files = [{ path = 'raw/*', keep = { until = 'done/{1}/flag', any_version = true } }]";
+    let rules = "files = [{ path = 'raw/*', keep = { until = 'done/{1}/flag', any_version = true } }, { path = 'done/*/flag', writer = 'r', commit = 'close' }]";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir -p raw done todo/{a,b}; echo sky | tee raw/{a,b}").succeeds();
     cluster.task(0, "w", "echo go | tee todo/{a,b}/flag").succeeds();
@@ -215,32 +203,6 @@ fn a_repeat_keeps_a_large_output_if_another_reader_has_freed_one_of_its_inputs()
     let is_kept = cluster.weir(&["salvage", "--restore", "out"]).status.success();
     let answers = Answers { right: true, wrong: false };
     known_bug("retry-of-a-lost-task-destroys-outputs-of-freed-inputs", is_kept, answers);
-}
-
-#[test]
-fn a_look_at_two_unfinished_outputs_frees_neither_input() {
-    let cluster = Cluster::start(WEIR, "files = [{ path = 'raw/*', keep.until = 'sum/{1}' }]");
-    cluster.task(0, "w", "mkdir raw sum; echo sky | tee raw/{a,b,c}").succeeds();
-    let line = format!("for n in a b; do head -c 1 raw/$n > sum/$n; done; {PAUSE}");
-    let _task = paused(cluster.task(1, "r", &line));
-    cluster.task(2, "look", "cat sum/{a,b}").succeeds();
-    cluster.task(1, "r", "cp raw/c sum").succeeds();
-    wait_until("the later freeing", || is_freed(&cluster, "raw/c"));
-    let answers = Answers { right: false, wrong: true };
-    known_bug("look-frees-the-input-of-half-an-output", is_freed(&cluster, "raw/a"), answers);
-}
-
-#[test]
-fn an_output_that_is_consumed_under_its_task_frees_its_input() {
-    let cluster = Cluster::start(WEIR, "files = [{ path = 'raw/*', keep.until = 'sum/{1}' }]");
-    cluster.task(0, "w", "mkdir raw sum; echo sky | tee raw/{a,b}").succeeds();
-    let task = paused(cluster.task(1, "r", &format!("cp raw/a sum; {PAUSE}")));
-    cluster.task(2, "next", "cat sum/a; rm sum/a").succeeds();
-    resumed(task).succeeds();
-    cluster.task(1, "r", "cp raw/b sum").succeeds();
-    wait_until("the later freeing", || is_freed(&cluster, "raw/b"));
-    let answers = Answers { right: true, wrong: false };
-    known_bug("look-frees-the-input-of-half-an-output", is_freed(&cluster, "raw/a"), answers);
 }
 
 #[test]

@@ -14,8 +14,8 @@ files = [
     { path = "pong", writer = "r", readers = ["one"] },
 ]
 directories = [
-    { path = "out", writer = "w", readers = ["r"], commit = { files = 2 } },
-    { path = "flow", writer = "w", readers = ["r"], commit = { files = 2 }, stream = true },
+    { path = "out", writer = "w", readers = ["r"], commit = { files = 2, matching = "*" } },
+    { path = "flow", writer = "w", readers = ["r"], commit = { files = 2, matching = "*" }, stream = true },
 ]
 "#;
 
@@ -260,7 +260,8 @@ fn a_reader_that_stands_in_a_removed_folder_fails() {
 
 #[test]
 fn a_directory_fires_after_a_link_to_a_committed_file() {
-    let rules = r#"directories = [{ path = "scan", writer = "w", readers = ["r"], commit = { after = ["done"] } }]"#;
+    let rules = r#"files = [{ path = "done", writer = "flagger" }]
+        directories = [{ path = "scan", writer = "w", readers = ["r"], commit = { after = ["done"] } }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir scan; echo > scan/a; echo > real; ln -s real done").succeeds();
     assert_eq!(cluster.task(1, "r", "ls scan").succeeds(), "a\n");
@@ -312,7 +313,7 @@ fn a_glob_waits_through_its_writers_failures_for_their_retries() {
 #[test]
 fn a_directory_rule_spares_a_glob_the_failure_of_another_scans_task() {
     let rules = r#"files = [{ path = "*/*.vis", writer = "w", readers = ["r"] }]
-        directories = [{ path = "*", writer = "w", readers = ["r"], commit = { files = 1 } }]"#;
+        directories = [{ path = "*", writer = "w", readers = ["r"], commit = { files = 1, matching = "*" } }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "mkdir 1; echo a > 1/a.vis").succeeds();
     cluster.task(0, "w", "mkdir 2; echo b > 2/b.vis; exit 1").fails();
@@ -321,7 +322,7 @@ fn a_directory_rule_spares_a_glob_the_failure_of_another_scans_task() {
 
 #[test]
 fn with_no_writer_a_listing_needs_a_directory_rule_or_poll() {
-    let rules = r#"files = [{ path = "*/*", readers = ["r", "monitor"], poll = ["monitor"] }]
+    let rules = r#"files = [{ path = "*/*", readers = ["r", "monitor"], poll = ["monitor"] }, { path = "done", writer = "flagger" }]
         directories = [{ path = "ruled", commit = { after = ["done"] } }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.shell(0, "mkdir out ruled").succeeds();

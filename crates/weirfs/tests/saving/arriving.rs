@@ -38,7 +38,7 @@ fn down_saves_a_file_that_was_just_closed() {
 
 #[test]
 fn down_saves_the_files_whose_flag_has_just_come() {
-    let rules = "files = [{ path = 'out/*', commit.after = 'done', save_to = 'results' }]";
+    let rules = "files = [{ path = 'out/*', commit.after = 'done', save_to = 'results' }, { path = 'done', writer = 'flagger' }]";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster.task(0, "image", "for n in {1..2000}; do echo $n >out/$n; done").succeeds();
     cluster.shell(1, "touch done").succeeds();

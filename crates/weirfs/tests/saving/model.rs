@@ -46,8 +46,8 @@ fn run(seed: u64) {
         let rest = format!("commit = {commit}\nsave_to = 'results'");
         format!("[[files]]\npath = '{area}/*'\n{rest}\n[[files]]\npath = '{area}/*/**'\n{rest}\n")
     };
-    let cluster =
-        start(Cluster::builder(WEIR, &AREAS.map(rule).concat()).nodes(4).arg("--shards=4"));
+    let rules = AREAS.map(rule).concat() + "[[files]]\npath = 'other/go'\nwriter = 'image'\n";
+    let cluster = start(Cluster::builder(WEIR, &rules).nodes(4).arg("--shards=4"));
     let areas = AREAS.map(|(area, _)| area).join(" ");
     cluster.task(0, "image", &format!("mkdir {areas}; echo > other/go")).succeeds();
     let (files, products, archive, is_out, absent, texts) = Default::default();

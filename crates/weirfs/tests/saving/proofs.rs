@@ -27,7 +27,8 @@ fn idle_workers_may_still_bring_tonights_result() {
 #[test]
 fn a_fired_store_is_not_saved_while_a_part_grows_or_has_failed() {
     let rule = "[[directories]]\npath = 'closed/*'\nreaders = ['r']\ncommit = { after = ['closed/{1}/done'] }";
-    let cluster = start(Cluster::builder(WEIR, &format!("{PIPELINE}{rule}")));
+    let flag = "[[files]]\npath = 'closed/*/done'\nwriter = 'image'\ncommit = 'close'\nsave_to = 'results'";
+    let cluster = start(Cluster::builder(WEIR, &format!("{flag}{PIPELINE}{rule}")));
     let line = "mkdir -p closed/z/sub; exec 3> closed/z/sub/a; echo > closed/z/done; echo half; read -r; kill -9 $$";
     let mut task = cluster.task(0, "image", line);
     task.wait_for_output("half");
@@ -131,7 +132,7 @@ fn a_discard_is_refused_while_its_scripts_own_result_has_yet_to_commit() {
 
 #[test]
 fn another_running_task_does_not_let_a_discard_take_a_finished_ones_result() {
-    let rules = "[[files]]\npath = 'out/*'\ncommit.after = ['done']\nsave_to = 'results'";
+    let rules = "[[files]]\npath = 'out/*'\ncommit.after = ['done']\nsave_to = 'results'\n[[files]]\npath = 'done'\nwriter = 'flagger'";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster.task(0, "image", "echo sky > out/a").succeeds();
     let _other = weir_testkit::tasks::started(&cluster, 1, "monitor", "echo; read -r");
@@ -317,7 +318,7 @@ fn a_restore_removes_the_folders_that_a_failed_task_has_made_and_moved() {
 #[test]
 fn an_incomplete_file_keeps_its_note_in_the_place_of_a_folder() {
     let rules = "files = [{ path = 'out/*', save_to = 'results' }]
-        directories = [{ path = 'scan', writer = 'w', readers = ['image'], commit.files = 2, at_least = 1, deadline = '1s' }]";
+        directories = [{ path = 'scan', writer = 'w', readers = ['image'], commit = { files = 2, matching = '*' }, at_least = 1, deadline = '1s' }]";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster.task(0, "old", "mkdir out/sky; echo old >out/sky/0").succeeds();
     cluster.shell(0, "$WEIR wait --saved out/sky; $WEIR rm -r out/sky").succeeds();

@@ -12,6 +12,7 @@ files = [
     { path = "raw", readers = ["w"], poll = true, keep = "until-read" },
     { path = "late", writer = "w", commit = { after = ["flag"] } },
     { path = "*.out", writer = "w" },
+    { path = "flag", writer = "flagger" },
 ]"#;
 
 const UNTIL_GO: &str = "until [ -e $SCRATCH/go ]; do sleep 0.05; done";

@@ -94,7 +94,7 @@ fn a_count_of_files_that_commit_at_their_close_needs_matching() {
 /// As in the tutorial: a temporary name has no rule.
 const UNMATCHED: &str = r#"
 files = [{ path = "*/cal/*.vis", writer = "w" }, { path = "stage/*", commit = "close" }]
-directories = [{ path = "*/cal", writer = "w", readers = ["r"], commit = { files = 2 } }]"#;
+directories = [{ path = "*/cal", writer = "w", readers = ["r"], commit = { files = 2, matching = "*" } }]"#;
 
 #[test]
 fn a_temporary_name_that_another_task_asks_for_does_not_fire_a_directory() {
@@ -269,8 +269,8 @@ fn a_rule_that_is_applied_tonight_fires_each_directory_for_its_own_night() {
 #[test]
 fn a_fired_folder_that_is_renamed_has_not_fired_under_its_new_rule() {
     let rules = r#"directories = [
-        { path = "stage/*", commit = { files = 1 } },
-        { path = "cal/*", commit = { files = 2 } },
+        { path = "stage/*", commit = { files = 1, matching = "*" } },
+        { path = "cal/*", writer = "w", commit = { files = 2, matching = "*" } },
         { path = "img/*", commit = { after = ["cal/{1}"] } },
     ]"#;
     let cluster = Cluster::start(WEIR, rules);
@@ -287,7 +287,8 @@ fn a_fired_folder_that_is_renamed_has_not_fired_under_its_new_rule() {
 
 #[test]
 fn a_directory_fires_after_a_link_or_a_folder_with_no_rule() {
-    let rules = r#"directories = [
+    let rules = r#"files = [{ path = "*/done", writer = "flagger" }]
+        directories = [
         { path = "*/cal", writer = "w", readers = ["r"], commit = { after = ["{1}/done"] } }]"#;
     let cluster = Cluster::start(WEIR, rules);
     for (night, done) in [

@@ -56,8 +56,10 @@ fn a_buffered_look_at_a_header_frees_nothing() {
 
 #[test]
 fn what_is_being_made_from_an_input_does_not_free_its_successor() {
-    let cluster =
-        Cluster::start(WEIR, r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }]"#);
+    let cluster = Cluster::start(
+        WEIR,
+        r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }, { path = "cal/*", writer = "cal" }]"#,
+    );
     cluster.task(0, "w", "mkdir raw cal; echo old > raw/a").succeeds();
     let slow = paused(cluster.task(1, "r", &format!("cp raw/a cal/a; {PAUSE}")));
     cluster.task(0, "w", "echo new > raw/a; echo > raw/b").succeeds();
@@ -79,9 +81,8 @@ fn survives(cluster: &Cluster, before: &str, removal: &str, after: &str) -> bool
     !is_freed(cluster, "raw/a")
 }
 
-const UNTIL_CAL: &str = r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }]"#;
-const UNTIL_ANY_CAL: &str =
-    r#"files = [{ path = "raw/*", keep = { until = "cal/{1}", any_version = true } }]"#;
+const UNTIL_CAL: &str = r#"files = [{ path = "raw/*", keep = { until = "cal/{1}" } }, { path = "cal/*", writer = "cal" }]"#;
+const UNTIL_ANY_CAL: &str = r#"files = [{ path = "raw/*", keep = { until = "cal/{1}", any_version = true } }, { path = "cal/*", writer = "cal" }]"#;
 
 #[test]
 fn what_is_being_made_from_a_removed_input_does_not_free_its_successor() {
@@ -97,7 +98,10 @@ fn what_is_being_made_from_a_removed_input_does_not_free_its_successor() {
 
 #[test]
 fn an_output_that_has_lost_one_input_frees_its_others() {
-    let cluster = Cluster::start(WEIR, r#"files = [{ path = "raw/*", keep = { until = "sum" } }]"#);
+    let cluster = Cluster::start(
+        WEIR,
+        r#"files = [{ path = "raw/*", keep = { until = "sum" } }, { path = "sum", writer = "cal" }]"#,
+    );
     let sum = paused(cluster.task(1, "r", &format!("echo > sum; {PAUSE}; cat raw/* >> sum")));
     cluster.task(0, "w", "mkdir raw; echo > raw/bad; echo > raw/next").succeeds();
     cluster.task(0, "w", "rm raw/bad; mv raw/next raw/a; echo > raw/next").succeeds();
@@ -119,7 +123,7 @@ fn an_output_that_is_begun_late_from_an_old_input_does_not_free_its_successor() 
 
 #[test]
 fn a_committed_output_that_is_renamed_late_does_not_free_its_inputs_successor() {
-    let rules = UNTIL_CAL.replace(']', r#", { path = "cal/*", commit = "close" }]"#);
+    let rules = UNTIL_CAL.replace(" }]", r#", commit = "close" }]"#);
     let cluster = Cluster::start(WEIR, &rules);
     let before = "cp raw/a cal/new; $WEIR wait cal/new";
     assert!(survives(&cluster, before, "true", "mv cal/new cal/a"));
@@ -164,7 +168,7 @@ fn what_came_of_a_whole_batch_of_inputs_frees_no_version_of_them() {
 
 #[test]
 fn an_output_of_more_inputs_than_fit_a_log_entry_frees_just_what_it_opened() {
-    let rules = r#"files = [{ path = "raw/*/*", keep = { until = "sum" } }]"#;
+    let rules = r#"files = [{ path = "raw/*/*", keep = { until = "sum" } }, { path = "sum", writer = "cal" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     let fill = "mkdir -p raw/{1..8}; for n in {1..8}; do touch raw/$n/{1..513} & done; wait";
     cluster.task(0, "w", fill).succeeds();
@@ -197,7 +201,7 @@ fn a_task_frees_the_input_that_its_shell_has_opened_for_it() {
 #[test]
 fn an_output_of_many_inputs_does_not_free_those_whose_rename_it_has_overtaken() {
     let rules = r#"files = [{ path = "raw/a*", keep = { until = "sum" } },
-        { path = "raw/*", keep = { until = "cal/{1}" } }]"#;
+        { path = "raw/*", keep = { until = "cal/{1}" } }, { path = "sum", writer = "cal" }, { path = "cal/*", writer = "cal" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     let fill = "mkdir raw cal new; echo 1 | tee {raw,new}/a{1..20}; touch new/b{1..600} cal/b1";
     cluster.task(0, "w", fill).succeeds();

@@ -6,7 +6,7 @@ mod as_root {
     use crate::*;
 
     const RULES: &str = r#"
-    files = [{ path = "raw*/*", keep = { until = "cal{1}/{2}", any_version = true } }]
+    files = [{ path = "raw*/*", keep = { until = "cal{1}/{2}", any_version = true } }, { path = "cal*/*", writer = "cal" }, { path = "cal*/chunk", writer = "flagger" }]
     directories = [{ path = "scan*", commit = { after = ["cal{1}/chunk"] } }]"#;
 
     /// Two nodes other than the first that lead shards, or failing that any two.

@@ -88,7 +88,8 @@ fn a_deep_tree_is_removed() {
 
 #[test]
 fn a_directory_that_is_to_fire_after_itself_gives_an_error() {
-    let rules = r#"directories = [
+    let rules = r#"files = [{ path = "last*", writer = "flagger" }]
+        directories = [
         { path = "scan*", writer = "write", readers = ["read"], commit = { after = ["last{1}"] } },
     ]"#;
     let cluster = small(rules, "1GiB").start();

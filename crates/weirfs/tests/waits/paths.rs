@@ -6,6 +6,7 @@ const RULES: &str = r#"files = [
     { path = "out/**", writer = "w", commit = "close" },
     { path = "after-link", commit = { after = ["latest"] } },
     { path = "after-folder", commit = { after = ["out/x"] } },
+    { path = "latest", writer = "flagger" },
 ]"#;
 
 fn start() -> Cluster {
@@ -69,7 +70,7 @@ fn waits_go_by_the_rules_that_are_applied_meanwhile() {
     let file = |writer| format!(r#"{{ path = "a", writer = "{writer}", readers = ["r"] }}"#);
     let old = format!(
         r#"files = [{}, {{ path = "b", readers = ["r"] }}]
-        directories = [{{ path = "d", readers = ["r"], commit = {{ files = 5 }} }}]"#,
+        directories = [{{ path = "d", readers = ["r"], commit = {{ files = 5, matching = "*" }} }}]"#,
         file("wrong")
     );
     let cluster = Cluster::start(WEIR, &old);
@@ -210,7 +211,11 @@ fn a_reader_waits_for_a_retry_that_makes_its_folder_afresh() {
 
 #[test]
 fn a_wait_for_a_folder_outlasts_its_clean_retry() {
-    for rule in ["", "directories = [{ path = 'out', writer = 'w', commit.after = 'done' }]"] {
+    for rule in [
+        "",
+        "files = [{ path = 'done', writer = 'flagger' }]
+        directories = [{ path = 'out', writer = 'w', commit.after = 'done' }]",
+    ] {
         let cluster = Cluster::start(WEIR, &format!("steps.w.retry = 'clean'\n{rule}"));
         let _first = paused(named(&cluster, 0, "w", "a", &format!("mkdir out; {PAUSE}")));
         let mut early = cluster.task(1, "r", "$WEIR wait out");

@@ -112,7 +112,7 @@ fn a_match_runs_again_once_its_failed_chunk_is_left_out() {
         path = 'cal/*'
         writer = 'cal'
         readers = ['image']
-        commit = { files = 3 }
+        commit = { files = 3, matching = '*' }
         at_least = 2
         deadline = '1s'";
     let cluster = Cluster::start(WEIR, rules);

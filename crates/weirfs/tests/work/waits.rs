@@ -53,7 +53,7 @@ fn a_listing_waits_for_the_retry_of_the_folders_maker() {
 #[test]
 fn attempts_that_open_their_inputs_by_name_take_slots() {
     let rules = "files = [{ path = 'cal/*/*', writer = 'cal', readers = ['image'] }]
-        directories = [{ path = 'cal/*', writer = 'cal', readers = ['image'], commit = { files = 1 } }]";
+        directories = [{ path = 'cal/*', writer = 'cal', readers = ['image'], commit = { files = 1, matching = '*' } }]";
     let cluster = Cluster::start(WEIR, rules);
     let writer = paused(cluster.task(
         0,

@@ -108,9 +108,9 @@ pub(crate) async fn hold_below(
     let pipeline = call.fs.node.pipeline();
     let has_rules = |path: &Name| {
         let mut rules = pipeline.files.iter().filter(|rule| rule.commit != FileCommit::Close);
-        let mut counts = pipeline.directories.iter().filter(|rule| rule.lacks_matching());
         rules.any(|rule| rule.path.can_match_below(path))
-            || counts.any(|rule| rule.path.matches(path) || rule.path.can_match_below(path))
+            || (pipeline.directories.iter())
+                .any(|rule| rule.path.matches(path) || rule.path.can_match_below(path))
     };
     // Nothing need be copied for a rename that is sure to be refused.
     if let Some(&Entry { kind: Kind::Dir(other), .. }) = replaced.filter(|_| has_rules(to)) {

@@ -9,6 +9,7 @@ const PIPELINE: &str = r#"files = [
     { path = "*.after", commit = { after = ["done"] } },
     { path = "cal/*.ms/*", writer = "w", readers = ["r"] },
     { path = "image", writer = "r" },
+    { path = "done", writer = "flagger" },
 ]"#;
 
 /// It works and sleeps on its way out.

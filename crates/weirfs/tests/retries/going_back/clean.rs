@@ -184,7 +184,7 @@ fn the_folders_and_links_of_a_success_are_no_leftovers() {
 #[test]
 fn a_folder_stays_if_it_holds_a_commit_or_many_tasks_fill_it() {
     let cluster = start(
-        r#"files = [{ path = "kept/*", commit = "close" }]
+        r#"files = [{ path = "kept/*", commit = "close" }, { path = "table/head", writer = "flagger" }]
         directories = [
             { path = "counted", commit = { files = 2, matching = "*" } },
             { path = "table", commit = { after = ["table/head"] } },
@@ -198,7 +198,7 @@ fn a_folder_stays_if_it_holds_a_commit_or_many_tasks_fill_it() {
 #[test]
 fn a_restore_does_not_fire_a_directory_without_its_failed_member() {
     let cluster = start(
-        r#"files = [{ path = "flag", commit = "close" }]
+        r#"files = [{ path = "flag", writer = "w", commit = "close" }]
         directories = [{ path = "set", writer = "w", readers = ["r"], commit = { after = ["flag"] } }]"#,
     );
     named(&cluster, 0, "w", "a", "mkdir set; echo bad > set/f; : > flag; $WEIR wait flag; exit 1")
@@ -305,7 +305,7 @@ fn a_restore_ends_no_listing_of_a_step_that_has_been_finished() {
 #[test]
 fn a_flag_that_is_restored_does_not_fire_a_directory_without_its_failed_member() {
     let cluster = start(
-        r#"files = [{ path = "flag" }]
+        r#"files = [{ path = "flag", writer = "w" }]
         directories = [{ path = "set", writer = "w", readers = ["r"], commit = { after = ["flag"] } }]"#,
     );
     cluster.task(0, "prep", "echo > flag").succeeds();

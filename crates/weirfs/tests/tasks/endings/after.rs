@@ -7,6 +7,7 @@ const RULES: &str = r#"files = [
     { path = "*/data", writer = "w", readers = ["r"], commit = { after = ["{1}/head"] } },
     { path = "*.thrice", writer = "w", readers = ["r"], commit = { closes = 3 } },
     { path = "*.done", writer = "w", commit = "exit" },
+    { path = "*/head", writer = "flagger" },
 ]"#;
 
 #[test]
@@ -116,8 +117,8 @@ fn kill_before_any_commit(cluster: &Cluster, paths: &[&str], last: &str, meanwhi
 
 #[test]
 fn a_closed_file_commits_after_a_closed_flag_though_its_task_is_killed_at_once() {
-    let rules = "files = [{ path = 'flag', commit = 'close' },
-        { path = 'data', commit.after = 'flag' }, { path = 'index', commit.after = ['flag', 'data'] }]";
+    let rules = "files = [{ path = 'flag', writer = 'w', commit = 'close' },
+        { path = 'data', writer = 'w', commit.after = 'flag' }, { path = 'index', commit.after = ['flag', 'data'] }]";
     let cluster = Cluster::start(WEIR, rules);
     kill_before_any_commit(&cluster, &["flag", "data", "index"], "exec 3>&- 4>&- 5>&-", || ());
     assert_eq!(cluster.task(1, "r", "cat flag data index").succeeds(), "x\nx\nx\n");
@@ -125,11 +126,11 @@ fn a_closed_file_commits_after_a_closed_flag_though_its_task_is_killed_at_once()
 
 #[test]
 fn a_closed_flag_saves_no_file_that_lacked_more_when_its_task_was_killed() {
-    let rules = "files = [{ path = '{flag,late}', commit = 'close' },
-        { path = 'open', commit.after = 'flag' },
+    let rules = "files = [{ path = '{flag,late}', writer = 'w', commit = 'close' },
+        { path = 'open', writer = 'w', commit.after = 'flag' },
         { path = 'behind-open', commit.after = ['flag', 'open'] },
         { path = 'behind-exit', commit.after = ['flag', 'witness'] },
-        { path = 'behind-late', commit.after = ['flag', 'late'] }]";
+        { path = 'behind-late', commit.after = ['flag', 'late'] }, { path = 'witness', writer = 'flagger' }]";
     let cluster = Cluster::start(WEIR, rules);
     let mut other = paused(cluster.task(0, "o", &format!("exec 3>late; {PAUSE}; exec 3>&-")));
     let paths = ["flag", "behind-open", "behind-exit", "behind-late", "open"];
