@@ -16,10 +16,10 @@
 //! | `waiting_reads`, `fetch_server` | Giving bytes to programs here, and to other nodes that fetch |
 //! | `sources` | Whether bytes come from this node's copy or from a fetch |
 //! | `copy_sender` → `copy_holder` | Sending a copy, and receiving and keeping it |
-//! | `fetch` | Filling a cache from a holder or a relay, and pinning the other holders |
+//! | `fetch` | Filling a cache from the holders or a relay, and keeping the file open at every holder |
 //! | `flow`, `watch` | The ranges owed to one peer, and whether that peer is getting on |
 //! | `host` | What a file can look at, and what it can ask for |
-//! | `node`, `peers`, `turns`, `closed` | What all files on a node share |
+//! | `node`, `peers`, `lateness`, `turns`, `closed` | What all files on a node share |
 //! | `gate` | What others must have shown before a copy goes |
 //! | `overflow`, `room`, `eviction` | What leaves the node, who may take memory, and what leaves that first |
 //! | `message`, `error`, `ranges` | Plain values |
@@ -37,6 +37,7 @@ mod flow;
 mod further_copies;
 pub mod gate;
 mod host;
+mod lateness;
 pub mod message;
 mod node;
 pub mod overflow;

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use weir_core::{GenId, NodeId};
 
 use crate::closed::Closed;
+use crate::lateness::Lateness;
 use crate::peers::Peers;
 use crate::turns::Turns;
 use crate::unsent::Unsent;
@@ -40,6 +41,7 @@ pub struct Node {
     pub is_overflowing: AtomicBool,
     pub unsent: Unsent,
     pub(crate) peers: Mutex<Peers>,
+    pub(crate) lateness: Mutex<Lateness>,
     pub(crate) closed: Closed,
     /// Files that have lately found no room for a second copy.
     pub(crate) unplaced: Mutex<BTreeSet<GenId>>,
@@ -68,6 +70,7 @@ impl Node {
             is_overflowing: false.into(),
             unsent: Unsent::new(settings.memory_bytes),
             peers: Mutex::default(),
+            lateness: Mutex::default(),
             closed: Closed::default(),
             unplaced: Mutex::default(),
             reads: Turns::default(),

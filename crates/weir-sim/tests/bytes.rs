@@ -604,3 +604,79 @@ fn writers_that_outrun_their_network_until_their_node_is_nearly_full_meet_no_lon
         assert!(longest.get() < ms(250), "a close took {:?}", longest.get());
     });
 }
+
+/// Has a node that holds no copy read or gather `files` of `mib` each, one after another, from holders
+/// that send so many MiB a second. Returns how long that took, and how many MiB came.
+async fn fetch_at(
+    stage: &Stage,
+    mut speeds: [u64; 2],
+    (files, mib): (usize, u64),
+    gathers: bool,
+) -> (Duration, u64) {
+    let set_full = |is_full| {
+        (2..5).for_each(|node| stage.sim.world().machine_mut(NodeId(node)).is_full = is_full);
+    };
+    set_full(true);
+    let mut all = Vec::new();
+    for _ in 0..files {
+        all.push(stage.put(0, mib * MIB).await);
+    }
+    set_full(false);
+    let set_speed = |node, speed| stage.sim.world().machine_mut(node).hardware.bytes_per_s = speed;
+    stage.sim.world().rng.shuffle(&mut speeds);
+    (0..).zip(speeds).for_each(|(node, mib)| set_speed(NodeId(node), mib * MIB));
+    let (reader, before, began) = (stage.on(3), stage.received_mib(3), stage.sim.now());
+    for file in &all {
+        let mut reading = reader.open(file, gathers.then(|| Gather::first(u64::MAX)));
+        while gathers && reader.look_at(file.id, |it| it.local_bytes()) != Some(mib * MIB) {
+            stage.sim.sleep(ms(10)).await;
+        }
+        for at in (0..mib).filter(|_| !gathers) {
+            reading.read(at * MIB..(at + 1) * MIB, false).await.unwrap();
+        }
+        reading.close();
+    }
+    let outcome = (stage.sim.now() - began, stage.received_mib(3) - before);
+    (0..2).for_each(|node| set_speed(NodeId(node), ROOMY.bytes_per_s));
+    outcome
+}
+
+#[test]
+fn a_large_file_comes_at_the_pace_of_both_its_holders() {
+    run_stage(false, [ROOMY; 5], async |stage| {
+        for speeds in [[100, 100], [100, 30], [100, 2]] {
+            for gathers in [false, true] {
+                let (took, mib) = fetch_at(stage, speeds, (1, 400), gathers).await;
+                let least = ms(400_000 / (speeds[0] + speeds[1]));
+                assert!(took < least.mul_f64(1.15), "{took:?} at {speeds:?}, for {least:?}");
+                assert!(mib < 420, "{mib} MiB came at {speeds:?}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_read_from_both_holders_is_right_when_either_is_lost_midway() {
+    on_stage([ROOMY; 5], async |stage| {
+        let file = stage.put(0, 200 * MIB).await;
+        let holders = [0, 1].map(|nth| file.holders[nth].node());
+        for node in holders {
+            stage.sim.world().machine_mut(node).hardware.bytes_per_s = 100 * MIB;
+        }
+        stage.read((1..5).find(|&node| !holders.contains(&NodeId(node))).unwrap(), &file);
+        stage.sim.sleep_up_to(ms(900)).await;
+        let lost = holders[stage.sim.world().rng.usize(..2)];
+        let is_silent = stage.sim.world().rng.bool();
+        stage.sim.world().stop(lost, if is_silent { Stop::PowerCut } else { Stop::Crash });
+        stage.join().await;
+        stage.night.start(lost);
+    });
+}
+
+#[test]
+fn small_files_do_not_wait_for_a_holder_that_trickles() {
+    run_stage(false, [ROOMY; 5], async |stage| {
+        let (took, mib) = fetch_at(stage, [100, 2], (100, 1), false).await;
+        assert!(took < ms(2000) && mib < 110, "{mib} MiB came in {took:?}");
+    });
+}

@@ -361,10 +361,10 @@ impl Receiver for File {
         // Publishing waits only to overwrite spilled bytes. They can be loaded and sent again.
         let publish = |buffer| matches!(blob.publish(buffer, None).now_or_never(), Some(Ok(_)));
         if !buffers.is_some_and(|buffers| buffers.into_iter().all(publish)) {
-            state.decider.missed(&mut cx, head.purpose, head.range());
+            state.decider.missed(&mut cx, link.peer, head.purpose, head.range());
             return self.tend(state, cx);
         }
-        state.decider.landed(&mut cx, head.purpose, head.range());
+        state.decider.landed(&mut cx, link.peer, head.purpose, head.range());
         let is_gathered = state.decider.is_gathered() || state.decider.is_filled();
         self.perform(state, cx, None).finish(&self);
         if is_gathered {

@@ -17,7 +17,7 @@ const LOCKED_SHARE: u64 = 32;
 
 pub struct Cache<H: Host> {
     pub blob: Arc<H::Blob>,
-    /// What the upstream owes.
+    /// What has been asked for, and has not come.
     pub asked: Ranges,
     /// Set while it may have bytes that the home has yet to vouch for. Nobody may read it then.
     pub early: Option<u64>,
@@ -54,6 +54,11 @@ impl<H: Host> Cache<H> {
             self.blob.present(gap).into_iter().for_each(|present| lacking.remove(present));
         }
         lacking.iter().collect()
+    }
+
+    /// How much is on its way of the bytes before `end`.
+    pub fn owed_bytes(&self, end: u64) -> u64 {
+        self.asked.iter().map(|range| range.end.min(end).saturating_sub(range.start)).sum()
     }
 
     /// Whether all of `range` can be read.

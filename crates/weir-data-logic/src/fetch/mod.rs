@@ -1,8 +1,10 @@
-//! The receiving end of a remote read. It asks one node at a time, its *upstream*, for ranges.
+//! The receiving end of a remote read. It opens the file at one node, its *upstream*, and asks for ranges.
 
+mod asking;
 mod cache;
 mod pins;
 mod search;
+mod shares;
 mod stripes;
 mod sweep;
 
@@ -16,8 +18,9 @@ use weir_core::{Generation, Incarnation, NodeId};
 use self::cache::Cache;
 use self::pins::Pins;
 use self::search::{Fault, Next, Search};
-use self::stripes::{MOST_LINKS, Stripes};
-use self::sweep::Sweep;
+use self::shares::Shares;
+use self::stripes::Stripes;
+use self::sweep::{Sweep, WINDOW_BYTES};
 use crate::error::ReadError;
 use crate::host::{Context, Host, Link, SILENT, Timer};
 use crate::message::{Message, Offer, Open, Purpose, Route, ToFetcher, ToServer};
@@ -27,6 +30,7 @@ use crate::watch::Watch;
 
 /// A holder that owes bytes and has stopped for this long is left, if there is another.
 const STUCK_FOR: Duration = Duration::from_millis(200);
+const LONG_BYTES: u64 = 4 << 20;
 
 pub struct Fetch<H: Host> {
     pub cache: Cache<H>,
@@ -34,6 +38,8 @@ pub struct Fetch<H: Host> {
     pub final_bytes: u64,
     pub pins: Pins<H>,
     upstream: Option<Upstream<H>>,
+    /// Set while the holders of a committed file share what is asked for.
+    shares: Option<Box<Shares>>,
     search: Search,
     /// A relay has let this node down.
     shuns_relays: bool,
@@ -58,7 +64,7 @@ pub enum Supply {
 
 struct Upstream<H: Host> {
     links: Stripes<H>,
-    /// It is a holder, and the file was committed when it was asked.
+    /// It is a holder, and the file is committed.
     may_stripe: bool,
     route: Route,
     /// None for a relay.
@@ -77,6 +83,7 @@ struct Upstream<H: Host> {
 pub struct Needs<'a> {
     /// Those of a committed file.
     pub holders: Option<&'a [Incarnation]>,
+    pub bytes: Option<u64>,
     /// The holder that another node has asked this one to relay from.
     pub relays_from: Option<Incarnation>,
     /// Whether programs here have it open, and whether any of their reads is waiting.
@@ -98,6 +105,7 @@ impl<H: Host> Fetch<H> {
             final_bytes: 0,
             pins: Pins::new(),
             upstream: None,
+            shares: None,
             search: Search::default(),
             shuns_relays: false,
             shuns_stripes: false,
@@ -140,7 +148,11 @@ impl<H: Host> Fetch<H> {
         purpose: Purpose,
     ) -> Option<(&Arc<H::Blob>, bool)> {
         let cache = &self.cache;
-        (self.is_on(link) && cache.takes(purpose)).then_some((&cache.blob, !cache.is_stalled))
+        let is_shared = purpose == Purpose::Cache
+            && self.shares.is_some()
+            && self.pins.links().any(|pinned| Arc::ptr_eq(pinned, link));
+        (is_shared || self.is_on(link) && cache.takes(purpose))
+            .then_some((&cache.blob, !cache.is_stalled))
     }
 
     pub fn landed(&mut self, purpose: Purpose, range: Range<u64>) {
@@ -151,25 +163,14 @@ impl<H: Host> Fetch<H> {
         self.search.bytes_came();
     }
 
-    /// Asks for whatever part of `range` is neither here nor on its way.
-    pub fn want(&mut self, cx: &mut Context<H>, range: Range<u64>) {
-        let upstream = self.upstream.as_mut().filter(|it| it.is_open && !self.cache.is_stalled);
-        let Some(upstream) = upstream else { return };
-        let is_read = upstream.may_stripe && self.counted.is_some();
-        let most_links = if is_read { MOST_LINKS / cx.node.fetch_count() } else { 1 };
-        for lacking in self.cache.lacks(range) {
-            upstream.links.want(cx, lacking.clone(), most_links);
-            self.cache.asked.add(lacking);
-        }
-    }
-
     /// Asks for what the [`Sweep`] finds lacking of `range`.
     pub fn gather(&mut self, cx: &mut Context<H>, range: Range<u64>, is_committed: bool) {
         if let Some(upstream) = self.upstream.as_mut().filter(|it| it.is_open)
             && (is_committed || !upstream.is_pushed)
             && !self.cache.is_stalled
         {
-            let lacking = upstream.sweep.get_or_insert_default().advance(&self.cache, range);
+            let sweep = upstream.sweep.get_or_insert_default();
+            let lacking = sweep.advance(&self.cache, range, is_committed);
             lacking.into_iter().for_each(|range| self.want(cx, range));
         }
     }
@@ -231,7 +232,7 @@ impl<H: Host> Fetch<H> {
                 self.cache.drop_early(cx);
                 self.cache.early = early;
                 if pushed {
-                    (self.cache.asked, self.counted) = Default::default();
+                    (self.cache.asked, self.counted, self.shares) = Default::default();
                 }
                 self.search.since.take_if(|_| !needs.has_parked);
             }
@@ -261,11 +262,11 @@ impl<H: Host> Fetch<H> {
         needs: &Needs,
     ) {
         self.forget_asked(cx);
+        let from = if needs.gathers { needs.first.start } else { 0 };
         let limit = match needs.gathers || needs.first.is_empty() {
-            true => u64::MAX,
+            true => needs.bytes.map_or(u64::MAX, |_| from + WINDOW_BYTES),
             false => self.read_ahead_bytes(cx),
         };
-        let from = if needs.gathers { needs.first.start } else { 0 };
         let first = self.cache.lacks(from..needs.first.end.min(limit)).pop().unwrap_or_default();
         self.cache.asked.add(first.clone());
         self.last_holder = holder.or(self.last_holder);
@@ -286,7 +287,7 @@ impl<H: Host> Fetch<H> {
         let (is_open, is_pushed, sweep, notifies_at, watch) = Default::default();
         self.upstream = Some(Upstream {
             links: Stripes::new(link),
-            may_stripe: holder.is_some() && needs.holders.is_some() && !self.shuns_stripes,
+            may_stripe: false,
             route,
             holder,
             is_open,
@@ -300,6 +301,7 @@ impl<H: Host> Fetch<H> {
     fn forget_asked(&mut self, cx: &Context<H>) {
         self.cache.drop_early(cx);
         self.cache.asked = Ranges::default();
+        self.shares = None;
     }
 
     /// Lets go of every holder. The cache stays.
@@ -333,7 +335,8 @@ impl<H: Host> Fetch<H> {
         holders.retain(|holder| cx.is_other(*holder));
         holders.sort_by_cached_key(|&holder| {
             let node = holder.node();
-            let trouble = (cx.host.is_suspect(node), cx.peer(node).is_slow(cx.now));
+            let is_late = cx.node.lateness.lock().is_late(node, cx.now);
+            let trouble = (cx.host.is_suspect(node), cx.peer(node).is_slow(cx.now), is_late);
             (
                 trouble,
                 Some(holder) != self.last_holder,
@@ -345,13 +348,19 @@ impl<H: Host> Fetch<H> {
 
     /// Whether the upstream owes final bytes that somebody is waiting for.
     fn is_owed(&self, needs: &Needs) -> bool {
-        needs.holders.is_some() && needs.has_parked && self.cache.asked.first().is_some()
+        let owes = match (&self.shares, &self.upstream) {
+            (Some(shares), Some(upstream)) => shares.is_owed_by(upstream.links.peer()),
+            _ => true,
+        };
+        needs.holders.is_some() && needs.has_parked && self.cache.asked.first().is_some() && owes
     }
 
-    pub fn tick(&mut self, now: Duration, needs: &Needs) {
+    pub fn tick(&mut self, cx: &mut Context<H>, needs: &Needs) {
+        self.share_out(cx, needs, self.is_owed(needs));
+        self.ask_again(cx);
         let is_owed = self.is_owed(needs);
         if let Some(upstream) = &mut self.upstream {
-            upstream.watch.tick(now, is_owed.then_some(&upstream.links));
+            upstream.watch.tick(cx.now, is_owed.then_some(&upstream.links));
         }
     }
 
@@ -366,13 +375,17 @@ impl<H: Host> Fetch<H> {
             self.fail(cx, Fault::Unreachable);
         }
         let has_prospects = self.upstream.is_some() || self.find_upstream(cx, needs);
-        if let Some(holders) = needs.holders.filter(|_| !needs.gathers) {
+        // A gatherer needs no pins, but for fetching much.
+        let is_long =
+            || self.shares.is_some() || self.cache.owed_bytes(needs.first.end) >= LONG_BYTES;
+        if let Some(holders) = needs.holders.filter(|_| !needs.gathers || is_long()) {
             // A relay may have become a holder. A second open on its link would replace the first.
             let read_from = self.upstream.as_ref().map(|upstream| upstream.links.peer());
             let mut others = SmallVec::<[_; 2]>::from_slice(holders);
             others.retain(|holder| cx.is_other(*holder) && Some(holder.node()) != read_from);
             self.pins.tend(cx, &others);
         }
+        self.share_out(cx, needs, false);
         has_prospects
     }
 

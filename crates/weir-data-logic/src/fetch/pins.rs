@@ -1,7 +1,8 @@
-//! Keeps a committed file open at the holders that a fetch is not reading from.
+//! Keeps a committed file open at the holders other than a fetch's upstream.
 //!
 //! A holder keeps a deleted or replaced file only for those who have it open there. So a handle
-//! outlives the loss of a node only if all holders know of it. A pin is a fetch that wants nothing.
+//! outlives the loss of a node only if all holders know of it. A pin is a fetch that wants nothing,
+//! until it is given a [share](super::shares).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,12 @@ impl<H: Host> Pins<H> {
 
     pub fn links(&self) -> impl Iterator<Item = &Arc<H::Link>> {
         self.0.iter().filter_map(|pin| pin.link.as_ref())
+    }
+
+    /// The holders that have it open, and can be asked for bytes.
+    pub fn answered(&self) -> impl Iterator<Item = NodeId> {
+        let links = self.0.iter().filter(|pin| pin.is_answered).flat_map(|pin| &pin.link);
+        links.filter(|link| !link.is_dead()).map(|link| link.peer())
     }
 
     /// Pins each of `holders` that is not pinned yet.

@@ -10,27 +10,27 @@ use std::time::Duration;
 
 use weir_core::NodeId;
 
+use super::shares::STRIPE_BYTES;
 use crate::host::{Context, Host, Link, Moved};
 use crate::message::{Message, Open, ToServer};
 
 /// A node's fetches have about this many links between them, and each at least one.
 pub const MOST_LINKS: usize = 4;
-const STRIPE_BYTES: u64 = 512 << 10;
 /// A fetch may take one more link for each of these that it has asked for.
 const BYTES_PER_LINK: u64 = 2 << 20;
-/// A longer range is being gathered, and nobody is waiting for it.
-const MOST_STRIPED_BYTES: u64 = 16 << 20;
 
 pub struct Stripes<H: Host> {
     /// The one that the file was opened on. All but wants and their bytes goes there.
     pub first: Arc<H::Link>,
     others: Vec<Arc<H::Link>>,
     asked_bytes: u64,
+    /// Counts the stripes, for the links to take in turn.
+    stripes: usize,
 }
 
 impl<H: Host> Stripes<H> {
     pub fn new(first: Arc<H::Link>) -> Self {
-        Self { first, others: Vec::new(), asked_bytes: 0 }
+        Self { first, others: Vec::new(), asked_bytes: 0, stripes: 0 }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Arc<H::Link>> {
@@ -43,20 +43,20 @@ impl<H: Host> Stripes<H> {
 
     /// Asks for `range`, and takes another link if it has fewer than `most_links`.
     pub fn want(&mut self, cx: &mut Context<H>, mut range: Range<u64>, most_links: usize) {
-        let is_striped = range.end - range.start <= MOST_STRIPED_BYTES;
-        if is_striped {
+        if most_links > 1 {
             self.asked_bytes += range.end - range.start;
             if self.iter().count() < most_links.min((self.asked_bytes / BYTES_PER_LINK) as usize) {
                 self.add(cx);
             }
         }
-        if !is_striped || self.others.is_empty() {
+        if self.others.is_empty() {
             return cx.send(&self.first, Message::ToServer(ToServer::Want(range)));
         }
         while !range.is_empty() {
             let stripe = range.start / STRIPE_BYTES;
             let end = range.end.min((stripe + 1) * STRIPE_BYTES);
-            let link = self.others.get(stripe as usize % self.iter().count());
+            let link = self.others.get(self.stripes % self.iter().count());
+            self.stripes += 1;
             let want = ToServer::Want(range.start..end);
             cx.send(link.unwrap_or(&self.first), Message::ToServer(want));
             range.start = end;

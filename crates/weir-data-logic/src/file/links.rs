@@ -156,11 +156,19 @@ impl<H: Host> File<H> {
     }
 
     /// It needs no tending afterwards.
-    pub fn landed(&mut self, cx: &mut Context<H>, purpose: Purpose, range: Range<u64>) {
+    pub fn landed(
+        &mut self,
+        cx: &mut Context<H>,
+        from: NodeId,
+        purpose: Purpose,
+        range: Range<u64>,
+    ) {
         if let (Purpose::Cache | Purpose::Early(_), Some(fetch)) =
             (purpose, &mut self.sources.fetch)
         {
+            fetch.came(cx, from, range.clone());
             fetch.landed(purpose, range);
+            self.gather_on(cx);
         }
         let was_read = self.is_read();
         self.pass_on(cx);
@@ -170,10 +178,19 @@ impl<H: Host> File<H> {
     }
 
     /// There was no room for a frame.
-    pub fn missed(&mut self, cx: &mut Context<H>, purpose: Purpose, range: Range<u64>) {
+    pub fn missed(
+        &mut self,
+        cx: &mut Context<H>,
+        from: NodeId,
+        purpose: Purpose,
+        range: Range<u64>,
+    ) {
         match (purpose, &mut self.sources.fetch) {
             (Purpose::Copy(_), _) | (_, None) => self.sources.holding.missed(cx, range),
-            (_, Some(fetch)) => fetch.cache.missed(cx, range),
+            (_, Some(fetch)) => {
+                fetch.came(cx, from, range.clone());
+                fetch.cache.missed(cx, range);
+            }
         }
     }
 

@@ -238,7 +238,7 @@ impl<H: Host> File<H> {
         self.further_copies().for_each(|copy| copy.tick(cx, timer));
         if timer == Timer::Tick {
             self.sendings.iter_mut().for_each(Sending::tick);
-            self.with_fetch(cx, |fetch, cx, needs| fetch.tick(cx.now, needs));
+            self.with_fetch(cx, |fetch, cx, needs| fetch.tick(cx, needs));
         }
     }
 
@@ -401,18 +401,21 @@ impl<H: Host> File<H> {
             // Those below can ask the holders as well as this node can.
             self.refuse_serves(cx, false, |_, _| true);
         }
-        let (gathered, is_committed) =
-            (self.sources.to_fetch(cx, self.gather.range()), self.sources.fate.is_some());
-        if let Some(fetch) = &mut self.sources.fetch {
-            if !gathered.is_empty() {
-                fetch.gather(cx, self.gather.from..gathered.end, is_committed);
-            }
-            if let Some(bytes) = self.serves.iter().filter_map(|serve| serve.notifies_at).min() {
-                fetch.await_final(cx, bytes);
-            }
+        self.gather_on(cx);
+        if let Some(fetch) = &mut self.sources.fetch
+            && let Some(bytes) = self.serves.iter().filter_map(|serve| serve.notifies_at).min()
+        {
+            fetch.await_final(cx, bytes);
         }
         for range in self.serves.iter().flat_map(|serve| serve.flow.owed.iter()) {
             self.sources.want(cx, range);
+        }
+    }
+
+    fn gather_on(&mut self, cx: &mut Context<H>) {
+        let lacking = self.sources.to_fetch(cx, self.gather.range());
+        if let Some(fetch) = self.sources.fetch.as_mut().filter(|_| !lacking.is_empty()) {
+            fetch.gather(cx, self.gather.from..lacking.end, self.sources.fate.is_some());
         }
     }
 
@@ -434,6 +437,7 @@ impl<H: Host> File<H> {
             if gathers { self.gather.range() } else { 0..FIRST_BYTES * u64::from(is_fresh) };
         let needs = Needs {
             first: self.sources.to_fetch(cx, first),
+            bytes: self.sources.committed_sum().map(|sum| sum.bytes),
             relays_from: self.relays_from(),
             holders: match &self.sources.fate {
                 Some(Fate::Committed { holders, .. }) => Some(holders),

@@ -146,10 +146,12 @@ impl World {
                 let Some(blob) = place.flatten() else { return };
                 if !is_missed && blob.write(&part) {
                     self.visit(link.owner, id, None, |file, cx| {
-                        file.landed(cx, purpose, part.range)
+                        file.landed(cx, link.peer, purpose, part.range)
                     });
                 } else {
-                    self.update(link.owner, id, |file, cx| file.missed(cx, purpose, part.range));
+                    self.update(link.owner, id, |file, cx| {
+                        file.missed(cx, link.peer, purpose, part.range)
+                    });
                 }
             }
         }
