@@ -3,13 +3,16 @@
 //! | What the task has done | What is gathered |
 //! |---|---|
 //! | Said what it will read | That, and nothing else |
-//! | Waits for a directory, on the first node of its step to do so | All its files, while they grow |
-//! | Listed a ruled directory, and opened some of its files | More of them, the more it has opened |
+//! | Lists or reads a ruled directory, of whose kind its step opened only some files here lately | Their namesakes |
+//! | Waits to list one with no such history, on the first node of its step to do so | All its files, while they grow |
+//! | Listed one and opened more files than was expected, on the first node to do so | More, the more it has opened |
 //!
-//! `watch` finds those files in this node's views, `plan` says which is next, `asking` asks for it, and
-//! `room` is what all of a node's tasks share.
+//! `guessing` decides among the last three, from the node's `habits`. `watch` finds the files in this node's
+//! views, `plan` says which is next, and `asking` asks for it within the `room` that all tasks share.
 
 mod asking;
+mod guessing;
+mod habits;
 mod plan;
 mod room;
 mod watch;
@@ -21,25 +24,26 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
-use weir_core::{DirId, GenId, LockSpan, Name};
+use weir_core::{DirId, GenId, Name};
 use weir_data_io::Gather;
 use weir_rules::Pattern;
 
+use self::guessing::Guesses;
+use self::habits::Habits;
 use self::plan::Plan;
 use self::room::{Claim, Room};
 use self::watch::{Wanted, Watch};
-use crate::{Node, NodeLock, Reader};
+use crate::{Node, Reader};
 
 /// Closing a handle sends a message, which would slow a task in its run through small files.
 const CLOSE_AFTER: Duration = Duration::from_secs(2);
 /// A larger one is closed at once, since its copies stay in memory, and are spilled, while it is open.
 const SMALL_BYTES: u64 = 1 << 20;
-/// A task that has opened this many of a directory's files is expected to open more.
-const OPENS_BEFORE_GUESSING: usize = 3;
 
 /// What all of a node's tasks share.
 pub(crate) struct Gathering {
     room: Room,
+    habits: Habits,
     /// Those that have said what they will read.
     declared: Mutex<Vec<Weak<Shared>>>,
 }
@@ -65,20 +69,16 @@ struct State {
     spent: Vec<(Option<Reader>, Option<Claim>)>,
     is_asking: bool,
     has_declared: bool,
-    guess: Option<Guess>,
-}
-
-/// The ruled directory that the task listed last.
-struct Guess {
-    dir: DirId,
-    /// What it has opened there, until a watch takes over.
-    opened: Option<Vec<GenId>>,
-    given_up: CancellationToken,
+    guesses: Guesses,
 }
 
 impl Gathering {
     pub fn new(memory_bytes: u64) -> Self {
-        Self { room: Room::new(memory_bytes), declared: Mutex::default() }
+        Self {
+            room: Room::new(memory_bytes),
+            habits: Habits::default(),
+            declared: Mutex::default(),
+        }
     }
 }
 
@@ -134,7 +134,7 @@ impl Gatherer {
     pub fn will_read(&self, pattern: Pattern, range: Range<u64>) {
         let mut state = self.0.state.lock();
         let is_first = !std::mem::replace(&mut state.has_declared, true);
-        state.guess.take().inspect(|guess| guess.given_up.cancel());
+        state.guesses.give_up();
         state.plan.allow_all();
         drop(state);
         if is_first {
@@ -146,29 +146,9 @@ impl Gatherer {
         self.spawn(&self.0.stopped, Watch::new(self, DirId::ROOT, wanted, range).run());
     }
 
-    /// The task lists a ruled directory that it is a reader of, whose inode number this is.
-    pub fn lists(&self, dir: DirId, inode: u64, has_fired: bool) {
-        let mut state = self.0.state.lock();
-        if state.has_declared || state.guess.as_ref().is_some_and(|guess| guess.dir == dir) {
-            return;
-        }
-        let given_up = self.0.stopped.child_token();
-        let guess = Guess { dir, opened: Some(Vec::new()), given_up: given_up.clone() };
-        state.guess.replace(guess).inspect(|last| last.given_up.cancel());
-        drop(state);
-        if !has_fired {
-            let gatherer = self.clone();
-            self.spawn(&given_up, async move {
-                let Some(_claim) = gatherer.claim(inode).await else { return };
-                if let Some(watch) = gatherer.start_guess(dir, Plan::allow_all) {
-                    watch.run().await;
-                }
-            });
-        }
-    }
-
-    /// The task has opened a file in `dir`. Call it once that handle exists.
-    pub fn opened(&self, dir: DirId, id: GenId) {
+    /// The task has opened the file at `path`, in `dir`. Call it once that handle exists.
+    pub fn opened(&self, (dir, path): (DirId, &Name), id: GenId) {
+        self.learn(dir, path, id);
         let hold = self.0.state.lock().plan.opened(id);
         let spare_bytes = self.0.node.0.gathering.room.spare_bytes();
         let hold = hold.and_then(|hold| {
@@ -180,11 +160,6 @@ impl Gatherer {
         let is_first_spent = state.spent.is_empty();
         let hold = hold.map(|hold| state.spent.push(hold));
         let has_more = state.plan.next().is_some();
-        let due = state.guess.as_mut().filter(|guess| guess.dir == dir).and_then(|guess| {
-            let opened = guess.opened.as_mut()?;
-            opened.push(id);
-            (opened.len() == OPENS_BEFORE_GUESSING).then(|| guess.given_up.clone())
-        });
         drop(state);
         if is_first_spent && hold.is_some() {
             let gatherer = self.clone();
@@ -196,12 +171,6 @@ impl Gatherer {
         }
         if has_more {
             self.0.changed.notify_one();
-        }
-        if let Some(given_up) = due
-            && let Some(watch) =
-                self.start_guess(dir, |plan| plan.allow_by_opens(OPENS_BEFORE_GUESSING))
-        {
-            self.spawn(&given_up, watch.run());
         }
     }
 
@@ -224,24 +193,6 @@ impl Gatherer {
     /// Lets go of everything.
     pub fn stop(&self) {
         self.0.stopped.cancel();
-    }
-
-    /// Hundreds of nodes may wait for one directory, each to read a part. So only one of a step's
-    /// nodes guesses that it is to read it all: the one that gets this lock, which no program can take.
-    async fn claim(&self, inode: u64) -> Option<NodeLock> {
-        let place =
-            self.0.step.bytes().fold(0, |hash: u64, byte| hash.rotate_left(7) ^ u64::from(byte));
-        let span = LockSpan { inode, is_flock: false, first: place, last: place, is_shared: false };
-        self.0.node.lock(span, Duration::ZERO).await
-    }
-
-    /// None if the guess has changed, or has its watch already.
-    fn start_guess(&self, dir: DirId, allow: impl FnOnce(&mut Plan)) -> Option<Watch> {
-        let mut state = self.0.state.lock();
-        let opened = state.guess.as_mut().filter(|guess| guess.dir == dir)?.opened.take()?;
-        allow(&mut state.plan);
-        drop(state);
-        Some(Watch::new(self, dir, Wanted::AllBut(opened), Self::WHOLE))
     }
 
     fn spawn(&self, until: &CancellationToken, work: impl Future<Output = ()> + Send + 'static) {

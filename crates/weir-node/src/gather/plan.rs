@@ -27,6 +27,8 @@ pub(super) struct Plan {
     last_opened: Option<Place>,
     turns: u64,
     pub opens: usize,
+    /// How many files the task has opened in the directory that it listed last.
+    pub listed_opens: usize,
     asks: usize,
     /// Whether only the opens so far justify asking.
     is_wary: bool,
@@ -83,10 +85,10 @@ impl Plan {
         self.is_wary = false;
     }
 
-    /// From now on, asks for a quarter of the square of the files opened. A task that reads 5 of
-    /// 1,600 costs 6 more, and one that reads them all, in any order, has them asked for after 80.
-    pub fn allow_by_opens(&mut self, opens: usize) {
-        (self.is_wary, self.opens, self.asks) = (true, opens, 0);
+    /// From now on, asks for a quarter of the square of the files opened. A task that reads 10 of
+    /// 1,600 costs 25 more, and one that reads them all, in any order, has them asked for after 80.
+    pub fn allow_by_opens(&mut self) {
+        (self.is_wary, self.asks) = (true, 0);
     }
 
     /// The turn of one more directory, after all the others.
@@ -148,7 +150,7 @@ impl Plan {
 
     /// The first after the last one opened, else the first of its directory, else the first of all.
     pub fn next(&self) -> Option<Next> {
-        if self.is_wary && self.asks >= self.opens.saturating_mul(self.opens) / 4 {
+        if self.is_wary && self.asks >= self.listed_opens.saturating_pow(2) / 4 {
             return None;
         }
         let near = self.last_opened.as_ref().and_then(|last| {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
 use weir_core::{DirId, DirInfo, DirView, Entry, GenId, Generation, Kind, Name, State};
@@ -26,18 +26,21 @@ const SETTLE: Duration = Duration::from_millis(200);
 const LEAST_SHARE_BYTES: u64 = 4 << 10;
 
 pub(super) enum Wanted {
-    AllBut(Vec<GenId>),
+    AllBut(FxHashSet<GenId>),
+    /// The names that are forecast.
+    Learnt(Arc<BTreeSet<Name>>),
     /// What matches, in the directory of this path and below it.
     Matching(Arc<Pattern>, Name),
 }
 
 impl Wanted {
     /// The only names in the directory that can matter, if those are known.
-    fn only_names(&self) -> Option<BTreeSet<Name>> {
+    fn only_names(&self) -> Option<Arc<BTreeSet<Name>>> {
         match self {
             Self::Matching(pattern, path) if !pattern.matches(path) => {
-                Some([pattern.only_name_in(path)?.as_slice().into()].into())
+                Some(Arc::new([pattern.only_name_in(path)?.as_slice().into()].into()))
             }
+            Self::Learnt(names) => Some(names.clone()),
             Self::Matching(..) | Self::AllBut(_) => None,
         }
     }
@@ -139,7 +142,7 @@ impl Watch {
             *idle = (plan.opens, Instant::now());
         }
         let patience = match self.wanted {
-            Wanted::AllBut(_) => GUESS_PATIENCE,
+            Wanted::AllBut(_) | Wanted::Learnt(_) => GUESS_PATIENCE,
             Wanted::Matching(..) => DECLARED_PATIENCE,
         };
         has_fired && (idle.1.elapsed() > patience || self.seen.values().all(|it| !plan.has(it.id)))
@@ -158,8 +161,11 @@ impl Watch {
             DirCommit::Files { count, .. } => Some((rule, info.expected_files.unwrap_or(count))),
             DirCommit::Exit | DirCommit::After(_) => None,
         });
-        let is_slice =
-            matches!(&self.wanted, Wanted::Matching(pattern, path) if !pattern.matches(path));
+        let is_slice = match &self.wanted {
+            Wanted::AllBut(_) => false,
+            Wanted::Learnt(_) => true,
+            Wanted::Matching(pattern, path) => !pattern.matches(path),
+        };
         let to_come = counted.map_or(0, |(_, count)| count.saturating_sub(info.tally.committed));
         let mut files = if is_slice { 0 } else { to_come.max(info.tally.growing) };
         let has_settled = is_slice || self.added_at.elapsed() >= SETTLE;
@@ -213,6 +219,7 @@ impl Watch {
         !is_here
             && match &self.wanted {
                 Wanted::AllBut(opened) => !opened.contains(&generation.id),
+                Wanted::Learnt(names) => names.contains(name),
                 Wanted::Matching(pattern, path) => {
                     pattern.matches(path) || pattern.matches(&path.join(name))
                 }

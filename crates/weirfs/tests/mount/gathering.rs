@@ -287,3 +287,56 @@ fn status_says_that_named_files_do_not_fit_until_they_have_been_read() {
     assert_eq!(reader.succeeds(), "4\n");
     wait_until("the warning to go", || !is_told());
 }
+
+#[test]
+fn a_rank_that_names_nothing_is_sent_what_it_opened_in_earlier_scans_and_no_more() {
+    let (cluster, sizes) = (start_in_racks("256MiB"), "[3] * 16");
+    let rank = |set, chosen| cluster.task(1, "r", &read_set(set, chosen, "bytes([n]) * 3_000_000"));
+    let mut seen_bytes = received_bytes(&cluster, 1);
+    let mut came_mb = || {
+        let before = std::mem::replace(&mut seen_bytes, received_bytes(&cluster, 1));
+        (seen_bytes - before) / MB
+    };
+    finish(grow_uneven(&cluster, "a", sizes));
+    assert_eq!((rank("a", "::4").succeeds(), came_mb()), ("4\n".into(), 12));
+    // In one scan it takes other files, which costs time and changes no forecast.
+    for (set, chosen, mb) in [("b", "::4", 12), ("c", "1::4", 24), ("d", "::4", 12)] {
+        let (before, reader) = (received_bytes(&cluster, 1), rank(set, chosen));
+        let writer = grow_uneven(&cluster, set, sizes);
+        wait_until("its usual files", || received_bytes(&cluster, 1) >= before + 12 * MB);
+        finish(writer);
+        assert_eq!((reader.succeeds(), came_mb()), ("4\n".into(), mb), "in {set}");
+    }
+}
+
+#[test]
+fn a_rank_that_opens_its_files_by_name_is_sent_the_others_while_it_waits_for_the_first() {
+    let rule = "[[files]]\npath = 'sets/*/0*'\nwriter = 'w'\nreaders = ['r']\ncommit = 'close'";
+    let pipeline = format!("{}\n{rule}", PIPELINE.replace("files = 2,", "files = 10,"));
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_weir"), &pipeline).nodes(7).start();
+    let rank = |set| cluster.task(1, "r", &format!("cat sets/{set}/00{{0,2,4}} | wc -c"));
+    for set in ["a", "b", "c"] {
+        let (before, writer) = (received_bytes(&cluster, 1), grow_uneven(&cluster, set, "[2] * 8"));
+        let reader = rank(set);
+        if set == "c" {
+            wait_until("the other two", || received_bytes(&cluster, 1) >= before + 4 * MB);
+        }
+        finish(writer);
+        assert_eq!(reader.succeeds(), "6000000\n");
+        assert_eq!((received_bytes(&cluster, 1) - before) / MB, 6);
+    }
+}
+
+#[test]
+fn of_many_ranks_that_open_many_files_only_one_is_sent_more() {
+    let cluster = start_six();
+    finish(grow_set(&cluster, "a", "pass"));
+    let all_received = || (1..6).map(|node| received_bytes(&cluster, node)).sum::<u64>();
+    let before = all_received();
+    let line = |node| format!("({}); read -r", read_set("a", &format!("{node}::6"), AS_WRITTEN));
+    let mut ranks = Vec::from_iter((1..6).map(|node| cluster.task(node, "r", &line(node))));
+    ranks.iter_mut().for_each(|rank| _ = rank.wait_for_output("20\n"));
+    wait_until("one to be sent more", || all_received() > before + ALL_BYTES);
+    ranks.into_iter().for_each(finish);
+    assert!(all_received() < before + ALL_BYTES * 2);
+}

@@ -53,7 +53,7 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
         return Err(Why::Freed.at(&path));
     }
     if let Some(gatherer) = call.process().task.gatherer().filter(|_| rule.is_some()) {
-        gatherer.lists(dir.id, dir.inode(), has_fired);
+        gatherer.lists((dir.id, &path), dir.inode(), has_fired);
     }
     let names = match (rule, dir.named.as_ref().filter(|_| dir.private)) {
         (None, _) => match unruled::open(call, dir.id, &path).await {
@@ -69,7 +69,10 @@ pub(crate) async fn opendir(call: &Call, fuse_ino: u64) -> Result<u64> {
         (Some(_), _) if streams && !has_fired && !is_second_walk => return Err(again()),
         // Also for a streaming reader that opened ".", which the kernel does not look up.
         (Some(rule), _) => match await_members(call, dir.id, &path, rule).await {
-            Ok((names, end)) => Names::Awaited(names.into(), end),
+            Ok((names, end)) => {
+                call.process().task.gatherer().inspect(|it| it.has_listed(dir.id, &names.view));
+                Names::Awaited(names.into(), end)
+            }
             Err(Error { why: Why::Gone, .. }) => {
                 await_successor(call, &path).await?;
                 return Err(again());

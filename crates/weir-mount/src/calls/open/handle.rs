@@ -221,7 +221,8 @@ impl Opening<'_> {
         if call.is_step(|_| true) {
             call.fs.events.tell(FileEvent::Opened { file: id, task: call.process().task.key });
             if let (Some(gatherer), Some(node)) = (call.process().task.gatherer(), self.node) {
-                gatherer.opened(node.named.place().dir, id);
+                let place = node.named.place();
+                gatherer.opened((place.dir, &place.path), id);
             }
         }
         let counts = rule.is_some_and(|rule| rule.keep == Keep::UntilRead) && self.is_listed(rule);

@@ -286,7 +286,7 @@ impl<'a> Stocking<'a> {
 pub(super) fn note_taken(fs: &Fs, task: &TaskState, pipeline: &Pipeline) {
     for file in task.sources.newly_taken() {
         fs.events.tell(FileEvent::Opened { file: file.version, task: task.key });
-        task.gatherer().inspect(|it| it.opened(file.place.dir, file.version));
+        task.gatherer().inspect(|it| it.opened((file.place.dir, &file.place.path), file.version));
         task.totals.bytes_read.fetch_add(file.bytes, Relaxed);
         if pipeline.file_rule(&file.place.path).is_some_and(|it| it.keep != Keep::UntilDeleted) {
             *task.last_input.lock() = Some(file.place.clone());
