@@ -192,7 +192,7 @@ impl Shard {
         check_settled(&file.current)?;
         match (&file.current.state, &file.previous) {
             (State::Failed(_), Some(_)) => self.restore(dir, name, retry, output).map(drop),
-            (State::Failed(_), None) => self.unlink(dir, name, None, output),
+            (State::Failed(_), None) => self.unlink((dir, name), None, false, output).map(drop),
             _ => Err(Refusal::Changed),
         }
     }

@@ -312,13 +312,10 @@ impl Shard {
                 self.end_replacing(dir, by, is_replaced, output)?
             }
             ShardOp::UnlinkDir { dir, name, child } => {
-                self.unlink(dir, name, Some(child), output)?
+                return self.unlink((dir, name), Some(child), false, output);
             }
-            ShardOp::Unlink { dir, name } => self.unlink(dir, name, None, output)?,
-            ShardOp::Retract { dir, name } => {
-                names::check_kind(&self.entry(dir, &name)?, None)?;
-                self.remove(dir, &name, true, output)
-            }
+            ShardOp::Unlink { dir, name } => return self.unlink((dir, name), None, false, output),
+            ShardOp::Retract { dir, name } => return self.unlink((dir, name), None, true, output),
             ShardOp::Clear { dir } => return self.clear(dir, output),
             ShardOp::MakePipe { dir, name, meta, maker } => {
                 return self.link(dir, name, meta, Kind::Pipe, maker, output);

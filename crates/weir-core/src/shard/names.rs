@@ -143,16 +143,21 @@ impl Shard {
     }
 
     /// Removes a file or link, or with `child` that directory's name.
+    /// [`Outcome::Absent`] has the name's current generation, if nothing is kept of that.
     pub(super) fn unlink(
         &mut self,
-        dir: DirId,
-        name: Name,
+        (dir, name): (DirId, Name),
         child: Option<DirId>,
+        is_by_writer: bool,
         output: &mut Output,
-    ) -> Result<(), Refusal> {
-        check_kind(&self.entry(dir, &name)?, child)?;
-        self.remove(dir, &name, false, output);
-        Ok(())
+    ) -> Answer {
+        let entry = self.entry(dir, &name)?;
+        check_kind(&entry, child)?;
+        self.remove(dir, &name, is_by_writer, output);
+        let gone = entry.file().map(|file| file.current.id).filter(|&id| {
+            self.following.is(Since::RemovalsNameTheirFiles) && self.place(id).is_none()
+        });
+        Ok(gone.map_or(Outcome::Done, |id| Outcome::Absent(vec![id])))
     }
 
     pub(super) fn clear(&mut self, dir: DirId, output: &mut Output) -> Answer {

@@ -10,6 +10,8 @@ pub(in crate::shard) fn edition_at(level: Level) -> u32 {
 /// A rule that the entries of an earlier edition were applied without.
 #[derive(Clone, Copy)]
 pub(in crate::shard) enum Since {
+    /// A removal's answer says which file has gone with the name.
+    RemovalsNameTheirFiles,
     /// A rename may cross shards, and marks both of its directories.
     RenamesCrossShards,
     /// A rename keeps what it replaces until the commit.
@@ -90,6 +92,7 @@ impl Following {
             | AllInputsAreKept
             | OnlyTasksDateDirectories
             | RemoversKeepNames => 5,
+            RemovalsNameTheirFiles => 8,
             TransfersHaveReceipts => 6,
             MendingDoubtsMembers | StoresHaveCopies => 7,
             MarksAreCondensed => 7,

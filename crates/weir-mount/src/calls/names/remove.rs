@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures_util::future::join_all;
-use weir_core::{Entry, Name, Outcome, Query, Request, ShardOp, State, Topic};
+use weir_core::{Entry, GenId, Name, Outcome, Query, Request, ShardOp, State, Topic};
 use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
@@ -27,7 +27,7 @@ pub(crate) async fn rmdir(call: &Call, parent: u64, name: Name) -> Result<()> {
     call.logged(&place.path, thinning::took(removal, &place, entry.as_ref())).await?;
     removed.map_err(|refusal| Why::from(refusal).at(&place.path))?;
     entry.iter().for_each(|folder| stranded::fail_readers(call, parent, &place, folder));
-    deleted(call, &place, entry).await
+    deleted(call, &place, entry, &[]).await
 }
 
 pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
@@ -50,9 +50,12 @@ pub(crate) async fn unlink(call: &Call, parent: u64, name: Name) -> Result<()> {
         false => ShardOp::Unlink { dir: place.dir, name },
     });
     let removal = Box::pin(thinning::begin(call, &place, entry.as_ref(), hold.is_some())).await?;
-    call.change(&place, unlink).await?;
+    let absent = match call.change(&place, unlink).await? {
+        Outcome::Absent(generations) => generations,
+        _ => Vec::new(),
+    };
     call.logged(&place.path, thinning::took(removal, &place, entry.as_ref())).await?;
-    deleted(call, &place, entry).await
+    deleted(call, &place, entry, &absent).await
 }
 
 /// A result that has met its rule is saved though it is deleted. Only the node that it grows on knows whether it has.
@@ -73,18 +76,18 @@ async fn await_result_elsewhere(call: &Call, place: &Place) -> Result<()> {
     call.wait(&place.path, Awaited::Cluster, settled).await
 }
 
-async fn deleted(call: &Call, place: &Place, entry: Option<Entry>) -> Result<()> {
+async fn deleted(call: &Call, place: &Place, entry: Option<Entry>, absent: &[GenId]) -> Result<()> {
     if let Some(version) = call.fs.node.try_look(place.dir, |view| view.removed_at(&place.name)) {
         call.process().task.made.changed(place.dir, version);
     }
     let Some(entry) = entry else { return Ok(()) };
-    removed(call, place, &entry).await;
+    removed(call, place, &entry, absent).await;
     saving::unmade(call, place, &entry).await
 }
 
-/// Follows the loss of a name, by a removal or a rename over it.
-pub(crate) async fn removed(call: &Call, place: &Place, entry: &Entry) {
-    if call.logged(&place.path, is_gone(&call.fs, place, entry)).await.unwrap_or(false) {
+/// Follows the loss of a name, by a removal or a rename over it. The log has said that it has none of `absent`.
+pub(crate) async fn removed(call: &Call, place: &Place, entry: &Entry, absent: &[GenId]) {
+    if call.logged(&place.path, is_gone(&call.fs, place, entry, absent)).await.unwrap_or(false) {
         let writers = call.fs.growing_here(entry).map(|it| it.writing_tasks()).unwrap_or_default();
         unlinked(&call.fs, place, entry);
         let remover = &call.process().task;
@@ -121,9 +124,12 @@ async fn untwin(call: &Call, place: &Place, entry: &Entry) {
 
 /// Asks the log whether `entry` has gone with its name. It is from this node's view, and another node
 /// may have moved it away in time.
-async fn is_gone(fs: &Fs, place: &Place, entry: &Entry) -> bool {
+async fn is_gone(fs: &Fs, place: &Place, entry: &Entry, absent: &[GenId]) -> bool {
     // Only its home can move a growing file.
     let Some(file) = entry.file().filter(|_| fs.growing_here(entry).is_none()) else { return true };
+    if absent.contains(&file.current.id) {
+        return true;
+    }
     match fs.node.call(Request::Query(Query::Locate(file.current.id))).await {
         Ok(Outcome::Located(found)) => {
             found.is_none_or(|it| !it.is_current && it.path == place.path)

@@ -80,7 +80,7 @@ pub(crate) async fn rename(
         .inspect(|moved| _ = moved.renames_here.fetch_add(1, Relaxed));
     if let Some(replaced) = replaced.filter(|replaced| replaced.inode != entry.inode) {
         stranded::fail_readers(call, parents.1, &to, &replaced);
-        remove::removed(call, &to, &replaced).await;
+        remove::removed(call, &to, &replaced, &[]).await;
     }
     if from != to {
         Box::pin(notes::brought(call, &to, &entry)).await;
