@@ -63,6 +63,10 @@ pub(crate) async fn getxattr(call: &Call, fuse_ino: u64, name: &[u8]) -> Result<
             return short.map(|it| it.mark.to_string().into()).ok_or(Error::plain(libc::ENODATA));
         }
         Inode::File(node) if name.starts_with(b"user.weir.") => condition(call, node).await?,
+        // `ls -l` asks each file for its label and its ACL, until it is told that there are none to be had.
+        _ if name == b"security.selinux" || name.starts_with(b"system.posix_acl_") => {
+            return Err(Error::plain(libc::EOPNOTSUPP));
+        }
         _ => return Err(Error::plain(libc::ENODATA)),
     };
     match name {
