@@ -83,7 +83,8 @@ pub fn refresh_size(pid: u32, inodes: [u64; 2], size: u64) {
 
 /// The attributes that the kernel has. It asks no server for them.
 pub(crate) fn remembered(path: &str) -> Option<libc::statx> {
-    let (path, wanted) = (CString::new(path).ok()?, libc::STATX_INO | libc::STATX_SIZE);
+    let (path, wanted) =
+        (CString::new(path).ok()?, libc::STATX_INO | libc::STATX_SIZE | libc::STATX_CTIME);
     // SAFETY: zeros are a valid `statx`, and the call reads a C string and fills in no more than that.
     unsafe {
         let (mut found, how) = (std::mem::zeroed(), libc::AT_STATX_DONT_SYNC);

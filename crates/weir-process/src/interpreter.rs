@@ -48,24 +48,25 @@ enum Part {
 /// By a file's device, inode and time of last change.
 static PARTS: LazyLock<DashMap<(u64, u64, i64, i64), Part>> = LazyLock::new(DashMap::new);
 
-/// `None` unless the thread's program is Python, or is linked to it.
+/// `None` unless the thread's program is Python, or is linked to it. An error has a guess, which another look may better.
 ///
 /// Libraries are searched only for the loader, and for a program that needs one of Python's functions. An `exec` that
 /// closes a file keeps its process's list of them locked until the mount has answered.
-pub async fn of(tid: u32) -> Option<Python> {
+pub(super) async fn of(tid: u32) -> Result<Option<Python>, Option<Python>> {
     let look = move || {
         let program = executable::of(tid);
+        let loaded = |guess| among_libraries(tid).map(|it| Some(it.python)).ok_or(guess);
+        // A static build exports nothing, and a name can only add a wait.
+        let by_name = || is_called_python(&program).then_some(Python::Unreadable);
         Some(match part_of(&program) {
-            Some(Part::Interpreter(build)) => Some(build.python),
-            Some(Part::Caller) => {
-                Some(among_libraries(tid).map_or(Python::Unreadable, |it| it.python))
-            }
-            Some(Part::Loader) => among_libraries(tid).map(|it| it.python),
-            // A static build exports nothing, and a name can only add a wait.
-            Some(Part::Nothing) | None => is_called_python(&program).then_some(Python::Unreadable),
+            Some(Part::Interpreter(build)) => Ok(Some(build.python)),
+            Some(Part::Caller) => loaded(Some(Python::Unreadable)),
+            Some(Part::Loader) => loaded(None),
+            Some(Part::Nothing) => Ok(by_name()),
+            None => Err(by_name()),
         })
     };
-    sight::aside(look).await.unwrap_or(Some(Python::Unreadable))
+    sight::aside(look).await.unwrap_or(Err(Some(Python::Unreadable)))
 }
 
 /// Of what its objects' addresses are multiples. It was 8 in some builds before 3.8.

@@ -1,6 +1,7 @@
 //! What Linux can tell about the process behind a request.
 
 pub mod appends;
+pub mod code;
 pub mod descriptors;
 pub mod executable;
 pub mod exit;
@@ -52,15 +53,29 @@ fn status(tid: u32) -> io::Result<Status> {
     parsed(&format!("/proc/{tid}/task/{tid}/status"))
 }
 
+/// One line of a `status`, which takes several times longer to parse whole than to read.
+fn field<'a>(status: &'a str, name: &str) -> Option<&'a str> {
+    status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim)
+}
+
+/// A thread's id in its own namespace.
+fn own_id(tid: u32) -> Option<u32> {
+    let status = proc_file(tid, "status")?;
+    let ids = field(&status, "NSpid:").unwrap_or_default();
+    Some(ids.split_whitespace().next_back().and_then(|id| id.parse().ok()).unwrap_or(tid))
+}
+
 /// The process that a thread belongs to, and that process's parent.
 pub fn family(tid: u32) -> io::Result<(u32, u32)> {
-    status(tid).map(|status| (status.tgid.cast_unsigned(), status.ppid.cast_unsigned()))
+    let status = text_of(&format!("/proc/{tid}/task/{tid}/status"))?;
+    let number = |name| field(&status, name)?.parse().ok();
+    number("Tgid:").zip(number("PPid:")).ok_or_else(|| io::ErrorKind::InvalidData.into())
 }
 
 /// None if the thread may have confined itself, as with Landlock, so that only the kernel knows what it may make.
 pub fn umask_unless_confined(tid: u32) -> Option<u16> {
     let status = proc_file(tid, "status")?;
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+    let field = |name| field(&status, name);
     u16::from_str_radix(field("Umask:")?, 8).ok().filter(|_| field("NoNewPrivs:") == Some("0"))
 }
 

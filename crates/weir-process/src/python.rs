@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use super::interpreter::{self, Python};
-use super::{sight, syscall};
+use super::sight::Glances;
+use super::syscall;
 
 const STACK_BYTES: usize = 8 << 10;
 /// The thread's state is among the words that its stack holds most often.
@@ -49,7 +49,8 @@ struct Function {
     name: String,
 }
 
-/// Whether the thread is in one of these functions, each a part of its file's path and its whole name.
+/// Whether the thread, which is a [readable](super::interpreter::Python) Python's, is in one of these functions. Each is
+/// a part of its file's path and its whole name.
 pub async fn is_in(tid: u32, known: &[(&str, &str)]) -> bool {
     is_below(tid, known, 1).await
 }
@@ -62,22 +63,20 @@ pub async fn is_below(tid: u32, known: &[(&str, &str)], depth: usize) -> bool {
     Box::pin(functions(tid, depth)).await.iter().flatten().any(is_known)
 }
 
-/// Whether the thread is Python's, and weir cannot make out its functions: it is hidden, or of an unfamiliar build.
-pub async fn is_unreadable(tid: u32) -> bool {
-    match interpreter::of(tid).await {
-        Some(Python::Readable) => syscall::Raw::of(tid).await.is_none(),
-        python => python.is_some(),
-    }
+/// `None` if the thread cannot be seen, or is of a build that is laid out otherwise.
+async fn functions(tid: u32, depth: usize) -> Option<Vec<Function>> {
+    let (top, own_tid) = (syscall::Raw::of(tid).await?.stack, super::own_id(tid)?.to_ne_bytes());
+    Glances::take(tid, async move |memory| search(&memory, top, own_tid, depth).await).await
 }
 
-/// `None` if the thread is not Python's, cannot be seen, or is of a build that is laid out otherwise.
-async fn functions(tid: u32, depth: usize) -> Option<Vec<Function>> {
-    (interpreter::of(tid).await? == Python::Readable).then_some(())?;
-    let top = syscall::Raw::of(tid).await?.stack;
-    let own_tid = super::status(tid).ok()?.nspid.and_then(|ids| ids.last().copied());
-    let own_tid = own_tid.unwrap_or(tid.cast_signed()).to_ne_bytes();
+async fn search(
+    memory: &Glances,
+    top: u64,
+    own_tid: [u8; 4],
+    depth: usize,
+) -> Option<Vec<Function>> {
     let mut counts = BTreeMap::<u64, usize>::new();
-    for word in words(tid, top, STACK_BYTES / 8).await? {
+    for word in words(memory, top, STACK_BYTES / 8).await? {
         if may_point(word) && word.abs_diff(top) > 8 * STACK_BYTES as u64 {
             *counts.entry(word).or_default() += 1;
         }
@@ -85,13 +84,13 @@ async fn functions(tid: u32, depth: usize) -> Option<Vec<Function>> {
     let mut candidates = Vec::from_iter(counts);
     candidates.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
     for &(state, _) in candidates.iter().take(MOST_CANDIDATES) {
-        let fields = words(tid, state, 24).await.unwrap_or_default();
+        let fields = words(memory, state, 24).await.unwrap_or_default();
         for layout in &LAYOUTS {
             let has = |at: usize| fields.get(at).copied().filter(|&word| may_point(word));
             if let (Some(thread), Some(_)) = (has(layout.thread), has(layout.to_frame[0]))
-                && let Some(record) = sight::memory(tid, thread, THREAD_BYTES).await
+                && let Some(record) = memory.read(thread, THREAD_BYTES).await
                 && record.as_chunks().0.contains(&own_tid)
-                && let Some(functions) = layout.functions(tid, state, depth).await
+                && let Some(functions) = layout.functions(memory, state, depth).await
             {
                 return Some(functions);
             }
@@ -101,38 +100,38 @@ async fn functions(tid: u32, depth: usize) -> Option<Vec<Function>> {
 }
 
 impl Layout {
-    async fn functions(&self, tid: u32, state: u64, depth: usize) -> Option<Vec<Function>> {
+    async fn functions(&self, memory: &Glances, state: u64, depth: usize) -> Option<Vec<Function>> {
         let mut frame = state;
         for &at in self.to_frame {
-            frame = field(tid, frame, at).await?;
+            frame = field(memory, frame, at).await?;
         }
-        let mut all = vec![self.function(tid, frame).await?];
+        let mut all = vec![self.function(memory, frame).await?];
         for _ in 1..depth {
-            let Some(caller) = field(tid, frame, self.caller).await else { break };
+            let Some(caller) = field(memory, frame, self.caller).await else { break };
             frame = caller;
-            all.extend(self.function(tid, frame).await);
+            all.extend(self.function(memory, frame).await);
         }
         Some(all)
     }
 
-    async fn function(&self, tid: u32, frame: u64) -> Option<Function> {
+    async fn function(&self, memory: &Glances, frame: u64) -> Option<Function> {
         // Newer versions keep a tag in a pointer's lowest bits.
-        let code = field(tid, frame, self.code).await? & !3;
-        has_type(tid, code, b"code\0").await?;
-        let file = self.string(tid, field(tid, code, self.file).await?).await?;
+        let code = field(memory, frame, self.code).await? & !3;
+        has_type(memory, code, b"code\0").await?;
+        let file = self.string(memory, field(memory, code, self.file).await?).await?;
         Some(Function {
             file,
-            name: self.string(tid, field(tid, code, self.file + 1).await?).await?,
+            name: self.string(memory, field(memory, code, self.file + 1).await?).await?,
         })
     }
 
     /// One that is not ASCII starts a little later, and so is given with some bytes ahead of it.
-    async fn string(&self, tid: u32, object: u64) -> Option<String> {
-        has_type(tid, object, b"str\0").await?;
-        let [_, _, len, _, state] = *words(tid, object, 5).await?.first_chunk()?;
+    async fn string(&self, memory: &Glances, object: u64) -> Option<String> {
+        has_type(memory, object, b"str\0").await?;
+        let [_, _, len, _, state] = *words(memory, object, 5).await?.first_chunk()?;
         let ahead = if state & 1 << 6 == 0 { 24 } else { 0 };
         let len = STRING_BYTES.min((len as usize).saturating_add(ahead));
-        let text = sight::memory(tid, object + 8 * self.text as u64, len).await?;
+        let text = memory.read(object + 8 * self.text as u64, len).await?;
         Some(String::from_utf8_lossy(&text).into())
     }
 }
@@ -141,18 +140,18 @@ fn may_point(word: u64) -> bool {
     word.is_multiple_of(8) && (LOWEST_ADDRESS..1 << 48).contains(&word)
 }
 
-async fn words(tid: u32, address: u64, count: usize) -> Option<Vec<u64>> {
-    let bytes = sight::memory(tid, address, 8 * count).await?;
+async fn words(memory: &Glances, address: u64, count: usize) -> Option<Vec<u64>> {
+    let bytes = memory.read(address, 8 * count).await?;
     Some(bytes.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word)).collect())
 }
 
-async fn field(tid: u32, object: u64, at: usize) -> Option<u64> {
+async fn field(memory: &Glances, object: u64, at: usize) -> Option<u64> {
     may_point(object).then_some(())?;
-    words(tid, object + 8 * at as u64, 1).await?.first().copied()
+    words(memory, object + 8 * at as u64, 1).await?.first().copied()
 }
 
 /// An object's second word points to its type, and a type's fourth to its name.
-async fn has_type(tid: u32, object: u64, name: &[u8]) -> Option<()> {
-    let found = field(tid, field(tid, object, 1).await?, 3).await?;
-    (sight::memory(tid, found, name.len()).await? == name).then_some(())
+async fn has_type(memory: &Glances, object: u64, name: &[u8]) -> Option<()> {
+    let found = field(memory, field(memory, object, 1).await?, 3).await?;
+    (memory.read(found, name.len()).await? == name).then_some(())
 }

@@ -6,7 +6,9 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
+use std::pin::pin;
 use std::sync::LazyLock;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use dashmap::DashMap;
@@ -66,7 +68,7 @@ impl Look {
             ancestor.send((self, tell)).await.ok()?;
             told.await.ok()
         };
-        let mut asked = std::pin::pin!(asked);
+        let mut asked = pin!(asked);
         loop {
             if let Ok(seen) = tokio::time::timeout(LOOK_LIMIT, &mut asked).await {
                 return seen;
@@ -116,6 +118,48 @@ pub async fn memory(tid: u32, address: u64, len: usize) -> Option<Vec<u8>> {
     bytes.filter(|bytes| !bytes.is_empty())
 }
 
+/// As [`Memory`], for looks that wait for an ancestor as long as [`memory`] does.
+pub(super) struct Glances {
+    tid: u32,
+    open: Option<File>,
+}
+
+impl Glances {
+    /// Runs `work`, which awaits nothing but these looks. Where the server itself may look, they all share one
+    /// trip to another thread.
+    pub async fn take<T: Send + 'static, F: Future<Output = Option<T>> + Send>(
+        tid: u32,
+        work: impl FnOnce(Self) -> F + Send + 'static,
+    ) -> Option<T> {
+        if ancestor_of(tid).is_some() {
+            return work(Self { tid, open: None }).await;
+        }
+        aside(move || {
+            let open = Some(File::open(format!("/proc/{tid}/task/{tid}/mem")).ok()?);
+            match pin!(work(Self { tid, open })).poll(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(found) => found,
+                Poll::Pending => None,
+            }
+        })
+        .await
+    }
+
+    /// Like [`memory`].
+    pub async fn read(&self, address: u64, len: usize) -> Option<Vec<u8>> {
+        match &self.open {
+            Some(file) => read_at(file, address, len),
+            None => memory(self.tid, address, len).await,
+        }
+    }
+}
+
+fn read_at(memory: &File, address: u64, len: usize) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; len.min(MOST_BYTES)];
+    let got = memory.read_at(&mut bytes, address).ok().filter(|&got| got > 0)?;
+    bytes.truncate(got);
+    Some(bytes)
+}
+
 /// A thread's memory, for many looks in a row.
 pub(super) enum Memory {
     Open(File),
@@ -138,20 +182,14 @@ impl Memory {
 
     /// Like [`memory`].
     pub fn read(&self, address: u64, len: usize) -> Option<Vec<u8>> {
-        let len = len.min(MOST_BYTES);
-        let bytes = match self {
-            Self::Open(file) => {
-                let mut bytes = vec![0; len];
-                let got = file.read_at(&mut bytes, address).ok()?;
-                bytes.truncate(got);
-                bytes
-            }
+        match self {
+            Self::Open(file) => read_at(file, address, len),
             Self::Shown { tid, ancestor, runtime } => {
-                let look = Look { tid: *tid, address: Some(address), len: len as u32 };
-                runtime.block_on(look.ask(ancestor.clone()))?
+                let look =
+                    Look { tid: *tid, address: Some(address), len: len.min(MOST_BYTES) as u32 };
+                runtime.block_on(look.ask(ancestor.clone())).filter(|bytes| !bytes.is_empty())
             }
-        };
-        Some(bytes).filter(|bytes| !bytes.is_empty())
+        }
     }
 }
 
@@ -159,6 +197,7 @@ impl Memory {
 pub(super) async fn aside<T: Send + 'static>(
     look: impl FnOnce() -> Option<T> + Send + 'static,
 ) -> Option<T> {
+    tracing::trace!("a look at a caller takes another thread");
     let mut looking = tokio::task::spawn_blocking(look);
     for _ in 0..PARTS {
         if let Ok(seen) = tokio::time::timeout(LOOK_LIMIT / PARTS, &mut looking).await {

@@ -59,29 +59,36 @@ pub async fn of_fstat(tid: u32) -> Option<Site> {
     sight::aside(find).await
 }
 
-/// Whether a thread's call, other than `statx`, comes from the library whose file's name starts so. The preloaded
-/// one may stand between them.
-pub async fn is_call_from(tid: u32, library: &'static str) -> bool {
-    let look = async {
-        let call = syscall::Raw::of(tid).await.filter(|call| call.number != libc::SYS_statx)?;
-        let stack = sight::memory(tid, call.stack, CALLERS_BYTES).await?;
-        let find = move || {
-            let maps = Process::new(tid as i32).ok()?.maps().ok()?;
-            let is_it = |map: &MemoryMap| {
-                let is_named = |path: &PathBuf| {
-                    path.file_name()
-                        .is_some_and(|it| it.as_encoded_bytes().starts_with(library.as_bytes()))
-                };
-                map.perms.contains(MMPermissions::EXECUTE)
-                    && matches!(&map.pathname, MMapPath::Path(path) if is_named(path))
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    Library,
+    Elsewhere,
+    NotLoaded,
+}
+
+/// Whether a thread's call comes from the library whose file's name starts so. `None` for `statx`, and
+/// if it cannot be seen.
+pub(super) async fn of_call(tid: u32, library: &'static str) -> Option<Origin> {
+    let call = syscall::Raw::of(tid).await.filter(|call| call.number != libc::SYS_statx)?;
+    let stack = sight::memory(tid, call.stack, CALLERS_BYTES).await?;
+    let find = move || {
+        let maps = Process::new(tid as i32).ok()?.maps().ok()?;
+        let is_it = |map: &MemoryMap| {
+            let is_named = |path: &PathBuf| {
+                path.file_name()
+                    .is_some_and(|it| it.as_encoded_bytes().starts_with(library.as_bytes()))
             };
-            let (start, end) = maps.into_iter().find(is_it)?.address;
-            let mut words = stack.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word));
-            words.any(|word| (start..end).contains(&word)).then_some(())
+            map.perms.contains(MMPermissions::EXECUTE)
+                && matches!(&map.pathname, MMapPath::Path(path) if is_named(path))
         };
-        sight::aside(find).await
+        let Some(MemoryMap { address: (start, end), .. }) = maps.into_iter().find(is_it) else {
+            return Some(Origin::NotLoaded);
+        };
+        let mut words = stack.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word));
+        let is_from_it = words.any(|word| (start..end).contains(&word));
+        Some(if is_from_it { Origin::Library } else { Origin::Elsewhere })
     };
-    look.await.is_some()
+    sight::aside(find).await
 }
 
 impl Site {

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use weir_process::exit::{Exit, mishap};
-use weir_process::interpreter::{self, Python};
+use weir_process::interpreter::Python;
 use weir_process::unwinding::{self, Activity, Closing, Exception};
 use weir_rules::FileCommit;
 use weir_tasks::Event;
@@ -90,7 +90,7 @@ impl GrowingFile {
             return;
         }
         let (mut sign, mut may_be_passed_on) = (None, false);
-        let python = interpreter::of(process.pid).await;
+        let python = process.code.of(tid).python(process.pid).await;
         if python == Some(Python::Unreadable) {
             tracing::info!(
                 "{} waits for process {} to end: weir cannot tell why this build of Python closes a file",

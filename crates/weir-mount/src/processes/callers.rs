@@ -119,6 +119,7 @@ impl Callers {
             is_leaving: false.into(),
             cleared_in: u64::MAX.into(),
             marks: Default::default(),
+            code: Default::default(),
             rings: Default::default(),
             threads,
             program,

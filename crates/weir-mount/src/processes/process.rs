@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use weir_process::code::LatestCode;
 use weir_process::life::Life;
 use weir_process::submissions::Rings;
 
@@ -51,6 +52,7 @@ pub(crate) struct Process {
     /// How many files it has opened to write.
     pub outputs_begun: AtomicU64,
     pub marks: Mutex<Marks>,
+    pub code: LatestCode,
     /// Those of io_uring.
     pub rings: Rings,
     pub threads: Mutex<Vec<u32>>,

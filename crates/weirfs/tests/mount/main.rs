@@ -11,6 +11,7 @@ mod missing;
 mod names;
 mod races;
 mod readers;
+mod requests;
 mod round_trips;
 mod rules;
 mod series;

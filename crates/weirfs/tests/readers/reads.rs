@@ -178,6 +178,17 @@ long size(void) { struct stat found; return lstat("a", &found) ? -1 : found.st_s
 }
 
 #[test]
+fn libarchive_waits_though_its_program_has_polled_before_loading_it() {
+    let source = r#"#include <sys/stat.h>
+long size(void) { struct stat found; return lstat("a", &found) ? -1 : found.st_size; }"#;
+    let call = r#"import ctypes; os.stat("a"); library = ctypes.CDLL(sys.argv[1]); print(); print(library.size())"#;
+    let library = "$SCRATCH/libarchive.so.13";
+    let line =
+        format!("cc -shared -fPIC -xc -o {library} - <<< '{source}'; {} {library}", python(call));
+    assert_eq!(beside_a_writer(&line), "100000");
+}
+
+#[test]
 fn git_add_does_not_wait_for_a_file_that_it_was_not_given() {
     let cluster = Cluster::start(WEIR, PIPELINE);
     let git = "export GIT_DIR=$SCRATCH/git GIT_WORK_TREE=.; git init -q";

@@ -6,7 +6,6 @@ use weir_core::{DirId, DirView, Entry, Mark, Name};
 use weir_fs::inputs::parts::InputLink;
 use weir_fs::{Awaited, Caller, Identity};
 use weir_node::Parts;
-use weir_process::python;
 use weir_process::syscall::{self, Syscall};
 
 use crate::calls::call::Call;
@@ -89,6 +88,6 @@ impl Caller for Call {
     }
 
     fn is_opaque(&self) -> impl Future<Output = bool> {
-        python::is_unreadable(self.tid)
+        programs::is_opaque_python(self)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A name alone may make a caller wait. To be spared a wait it must also hold the text beside it.
 
+use weir_process::code::Library;
 use weir_process::interpreter::{self, Python};
 use weir_process::syscall::{self, Syscall};
 use weir_process::{executable, python, site};
@@ -86,12 +87,13 @@ pub(crate) async fn first_answer(call: &Call) -> FirstAnswer {
 
 /// Whether the caller's `stat` must wait for the commit, even where others poll.
 pub(crate) async fn is_archiver(call: &Call) -> bool {
-    let process = call.process();
+    let (process, code) = (call.process(), call.process().code.of(call.tid));
     ARCHIVERS.contains(&&*process.program())
         || process.is_tar().await
         || packs(call, &process.program()).await
-        || python::is_in(call.tid, TARFILE).await
-        || Box::pin(site::is_call_from(call.tid, "libarchive.")).await
+        || code.python(call.tid).await == Some(Python::Readable)
+            && python::is_in(call.tid, TARFILE).await
+        || code.is_call_from(call.tid, Library::Archive).await
 }
 
 async fn packs(call: &Call, program: &str) -> bool {
@@ -150,18 +152,35 @@ pub(crate) async fn is_remover(call: &Call) -> bool {
 
 /// Whether the caller is Python, and lists a directory only to find modules or packages in it.
 pub(crate) async fn looks_for_modules(call: &Call) -> bool {
-    python::is_in(call.tid, MODULE_FINDERS).await
-        || python::is_below(call.tid, PACKAGE_GLOBS, 12).await
+    is_below(call, MODULE_FINDERS, 1).await || is_below(call, PACKAGE_GLOBS, 12).await
 }
 
 /// Whether the caller may be Python's `pathlib`, which lists a directory only if `stat` finds it.
 pub(crate) async fn is_about_to_list(call: &Call) -> bool {
-    python::is_below(call.tid, GLOBS, 12).await || python::is_unreadable(call.tid).await
+    is_below(call, GLOBS, 12).await || is_opaque_python(call).await
 }
 
 /// Whether the caller is Python, and calls `lstat` only to learn whether a name is there, or is a link.
 pub(crate) async fn looks_for_links(call: &Call) -> bool {
-    python::is_in(call.tid, LINK_FINDERS).await
+    is_below(call, LINK_FINDERS, 1).await
+}
+
+pub(crate) async fn python_of(call: &Call) -> Option<Python> {
+    call.process().code.of(call.tid).python(call.tid).await
+}
+
+/// Whether the caller is Python, and has one of these functions among its innermost `depth` frames.
+pub(crate) async fn is_below(call: &Call, known: &[(&str, &str)], depth: usize) -> bool {
+    python_of(call).await == Some(Python::Readable)
+        && python::is_below(call.tid, known, depth).await
+}
+
+/// Whether the caller is Python, and weir cannot make out its functions: it is hidden, or of an unfamiliar build.
+pub(crate) async fn is_opaque_python(call: &Call) -> bool {
+    match python_of(call).await {
+        Some(Python::Readable) => syscall::Raw::of(call.tid).await.is_none(),
+        python => python.is_some(),
+    }
 }
 
 async fn runs(call: &Call, programs: &[Known]) -> bool {

@@ -7,8 +7,8 @@
 use parking_lot::Mutex;
 use weir_core::{DirId, Name};
 use weir_fs::listing::unruled;
+use weir_process::executable;
 use weir_process::syscall::{self, Syscall};
-use weir_process::{executable, python};
 
 use crate::calls::call::Call;
 use crate::calls::caller::{programs, tar};
@@ -49,7 +49,7 @@ pub(crate) async fn check_filled(call: &Call, dir: DirId, path: &Name) -> Result
     let is_input = unruled::is_input(call, dir, path).await?;
     let filled = unruled::check_filled(call, dir, path, is_input);
     match call.wait(path, Awaited::Cluster, filled).await? {
-        Err(_) if python::is_in(call.tid, RMTREE).await => Ok(()),
+        Err(_) if programs::is_below(call, RMTREE, 1).await => Ok(()),
         filled => filled,
     }
 }

@@ -52,7 +52,7 @@ pub(crate) async fn read(call: &Call, handle: &Handle, read: ReadRequest) -> Res
         if reader.pace == Pace::AfterCommit {
             reader.size().await?;
         }
-        let len = read.guard(call.tid, &reader).await?;
+        let len = read.guard(call, &reader).await?;
         let since = Instant::now();
         let bytes = reader.reading.read_vec(read.offset, len, read.may_be_short(&reader)).await?;
         if read.for_cache && reader.is_oversized && bytes.len() < read.len {

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use weir_core::GenId;
 use weir_fs::open::Pace;
-use weir_process::interpreter::{self, Python};
+use weir_process::interpreter::Python;
 use weir_process::{syscall, unwinding};
 
 use crate::calls::call::Call;
@@ -31,7 +31,7 @@ pub(crate) async fn note_told(call: &Call, id: GenId, bytes: u64) {
     // A shell closes a descriptor that it has copied before it reads, so it would seem to stop at 0.
     if !syscall::follows_links(call.tid).await
         && !programs::looks_for_links(call).await
-        && (bytes > 0 || interpreter::of(call.tid).await.is_some())
+        && (bytes > 0 || programs::python_of(call).await.is_some())
     {
         call.process().task.told_sizes.note(call.process().pid, id, bytes);
     }
@@ -63,10 +63,11 @@ impl ReadRequest {
     }
 
     /// Comes before the read, and returns how many bytes it may give.
-    pub async fn guard(self, tid: u32, reader: &Reader) -> std::result::Result<usize, Why> {
+    pub async fn guard(self, call: &Call, reader: &Reader) -> std::result::Result<usize, Why> {
         let Guards { awaited_to, told_bytes, reached, .. } = &reader.guards;
         if self.may_start_large_call(reader)
-            && let Some(count) = syscall::read_count(tid).await.filter(|&it| it > self.len as u64)
+            && let Some(count) =
+                syscall::read_count(call.tid).await.filter(|&it| it > self.len as u64)
         {
             let end = self.offset.saturating_add(count);
             reader.reading.read_vec(end - 1, 1, false).await?;
@@ -75,7 +76,7 @@ impl ReadRequest {
         let left = told_bytes.and_then(|told| told.checked_sub(self.offset));
         let mut len = self.len;
         if let Some(left) = left.filter(|left| (1..len as u64).contains(left) && !self.for_cache)
-            && refills_pythons_buffer(tid, len).await?
+            && refills_pythons_buffer(call, len).await?
         {
             len = left as usize;
         }
@@ -85,8 +86,9 @@ impl ReadRequest {
 }
 
 /// Whether a read of `len` bytes is seen to be a refill. An error if it may be one.
-async fn refills_pythons_buffer(tid: u32, len: usize) -> std::result::Result<bool, Why> {
-    let Some(python) = interpreter::of(tid).await else { return Ok(false) };
+async fn refills_pythons_buffer(call: &Call, len: usize) -> std::result::Result<bool, Why> {
+    let tid = call.tid;
+    let Some(python) = programs::python_of(call).await else { return Ok(false) };
     if syscall::is_other_than_read(tid).await
         || !BUFFER_BYTES.contains(&syscall::read_count(tid).await.unwrap_or(len as u64))
     {

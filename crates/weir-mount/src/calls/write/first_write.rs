@@ -6,7 +6,8 @@ use weir_core::{Entry, Generation, State, Topic};
 use weir_fs::inputs::unfinished;
 use weir_fs::stat::committed_bytes;
 use weir_node::awaiting::{Source, await_settled};
-use weir_process::{mappings, site, syscall};
+use weir_process::code::Library;
+use weir_process::{mappings, syscall};
 
 use crate::calls::call::Call;
 use crate::calls::caller::{guests, inputs, sharing};
@@ -224,7 +225,12 @@ async fn growing_for(call: &Call, handle: &Handle, edit: Edit) -> Result<Hold> {
             // gfortran writes from the start, and cuts off the rest afterwards. Others may go on to ask
             // for the end, or to append.
             (Edit::Write { offset: Some(0), len, .. }, Err(Why::Freed))
-                if Box::pin(site::is_call_from(call.tid, "libgfortran")).await =>
+                if call
+                    .process()
+                    .code
+                    .of(call.tid)
+                    .is_call_from(call.tid, Library::Fortran)
+                    .await =>
             {
                 (Origin::Emptied { creates: false }, len)
             }
