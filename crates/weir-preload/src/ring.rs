@@ -46,6 +46,10 @@ impl Order {
     pub const SEEKS: u64 = 3;
     /// Asks for no ring. It comes from `weir run`, and says that the file is its task's standard output.
     pub const OUTPUT: u64 = 4;
+    /// Asks for no ring. The answer's `call_bytes` is how much a buffer can take from `offset` without waiting.
+    pub const REFILL: u64 = 5;
+    /// Asks for no ring. The answer's `call_bytes` is how much a writer's buffer may hold back.
+    pub const HOLD: u64 = 6;
 
     /// Only for a standard output that is in a FUSE mount.
     #[cfg(not(preloaded))]

@@ -19,6 +19,7 @@ use crate::calls::read::bookkeeping::ReadRequest;
 use crate::fs::Fs;
 use crate::handles::handle::Handle;
 use crate::ids::inode::Inode;
+use crate::library::buffers;
 use crate::library::inlet::Inlet;
 use crate::library::outlet::Outlet;
 use crate::processes::process::Process;
@@ -71,8 +72,14 @@ pub(crate) async fn lend_ring(
     order: Order,
 ) -> Option<Order> {
     let (fs, process, tid, uid) = (&call.fs, call.process(), call.tid, call.uid);
-    if order.kind == Order::POSITION {
-        return Some(Order { offset: handle.position.correct(order.offset), ..order });
+    let sized = |call_bytes| Order { call_bytes, ..order };
+    match order.kind {
+        Order::POSITION => {
+            return Some(Order { offset: handle.position.correct(order.offset), ..order });
+        }
+        Order::REFILL => return buffers::refill_bytes(handle, order.offset).map(sized),
+        Order::HOLD => return buffers::hold_bytes(fs, handle).map(sized),
+        _ => {}
     }
     if order.kind == Order::OUTPUT {
         let is_empty = handle.write_handle.get().is_some_and(|it| it.growing.len() == 0);

@@ -196,10 +196,16 @@ pub fn cwd(buffer: &mut [MaybeUninit<u8>]) -> Option<&[u8]> {
 
 const READ: usize = 1;
 const READ_WRITE: usize = 3;
+const PRIVATE_ANONYMOUS: usize = 0x22;
+
+/// Memory of the process's own, of which a forked child has a copy.
+pub fn map_inherited(bytes: usize) -> Option<*mut u8> {
+    const NORMAL: usize = 0;
+    map([0, bytes, READ_WRITE, PRIVATE_ANONYMOUS, usize::MAX, 0], NORMAL)
+}
 
 /// Zeroed memory of the process's own, which is zero again in a forked child.
 pub fn map_private(bytes: usize) -> Option<*mut u8> {
-    const PRIVATE_ANONYMOUS: usize = 0x22;
     const WIPE_ON_FORK: usize = 18;
     map([0, bytes, READ_WRITE, PRIVATE_ANONYMOUS, usize::MAX, 0], WIPE_ON_FORK)
 }
@@ -260,21 +266,30 @@ pub unsafe fn unmap(base: *mut u8, bytes: usize) {
     let _ = unsafe { call(sys::MUNMAP, [base as usize, bytes]) };
 }
 
-/// Changes a pointer in a library's data, and leaves its page as writable as it was. That differs
-/// between releases of glibc. If the kernel refuses, the pointer stays.
-pub fn overwrite(place: &AtomicPtr<c_void>, value: *mut c_void) {
+/// Changes the pointers in a library's table that have these values, and leaves its pages as writable as they
+/// were. That differs between releases of glibc. If the kernel refuses, the pointers stay.
+pub fn overwrite(table: &[AtomicPtr<c_void>], changes: &[(*mut c_void, *mut c_void)]) {
     const PRIVATE_WAKE_OP: usize = 128 | 5;
     const ADD_ZERO: usize = 1 << 28;
-    let (at, page_bytes) = (place.as_ptr() as usize, sys::getpagesize() as usize);
-    // SAFETY: adding zero changes nothing, and only tells whether the word can be written.
-    let probe = unsafe { call(sys::FUTEX, [at, PRIVATE_WAKE_OP, 0, 0, at, ADD_ZERO]) };
-    // SAFETY: the page holds data, and stays readable.
-    let allow = |access| unsafe { call(sys::MPROTECT, [at & !(page_bytes - 1), 1, access]) };
-    if probe.is_ok() {
-        place.store(value, Relaxed);
-    } else if probe == Err(sys::EFAULT) && allow(READ_WRITE).is_ok() {
-        place.store(value, Relaxed);
-        let _ = allow(READ);
+    let page_of = |it: &AtomicPtr<_>| it.as_ptr() as usize & !(sys::getpagesize() as usize - 1);
+    for part in table.chunk_by(|a, b| page_of(a) == page_of(b)) {
+        let change = || {
+            for place in part.iter().filter(|it| !it.load(Relaxed).is_null()) {
+                let new = changes.iter().find(|(old, _)| *old == place.load(Relaxed));
+                new.inspect(|(_, new)| place.store(*new, Relaxed));
+            }
+        };
+        let at = part.as_ptr() as usize;
+        // SAFETY: adding zero changes nothing, and only tells whether the word can be written.
+        let probe = unsafe { call(sys::FUTEX, [at, PRIVATE_WAKE_OP, 0, 0, at, ADD_ZERO]) };
+        // SAFETY: the page holds data, and stays readable.
+        let allow = |access| unsafe { call(sys::MPROTECT, [page_of(&part[0]), 1, access]) };
+        if probe.is_ok() {
+            change();
+        } else if probe == Err(sys::EFAULT) && allow(READ_WRITE).is_ok() {
+            change();
+            let _ = allow(READ);
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 //! passes the call on.
 
 mod announcing;
+mod buffers;
 mod calls;
 mod claims;
 mod controls;
@@ -17,6 +18,7 @@ mod opens;
 mod originals;
 mod padding;
 mod polls;
+mod runs;
 mod sending;
 mod sizes;
 mod slots;

@@ -105,6 +105,9 @@ originals! {
     file_read = c"_IO_file_read"(file: *mut c_void, buffer: *mut u8, len: isize) -> isize;
     file_write = c"_IO_file_write"(file: *mut c_void, buffer: *mut u8, len: isize) -> isize;
     file_seek = c"_IO_file_seek"(file: *mut c_void, offset: i64, whence: c_int) -> i64;
+    file_put = c"_IO_file_xsputn"(file: *mut c_void, buffer: *const u8, len: usize) -> isize;
+    file_overflow = c"_IO_file_overflow"(file: *mut c_void, byte: c_int) -> c_int;
+    file_close = c"_IO_file_close"(file: *mut c_void) -> c_int;
     lseek = c"lseek"(fd: c_int, offset: i64, whence: c_int) -> i64;
     lseek64 = c"lseek64"(fd: c_int, offset: i64, whence: c_int) -> i64;
     stat = c"stat"(path: *const c_char, answer: *mut u64) -> c_int;

@@ -2,6 +2,7 @@
 //!
 //! The programs are the functions of `programs.py`.
 
+mod buffers;
 mod edits;
 mod faults;
 mod launching;
@@ -51,6 +52,11 @@ poll = ["other"]
 writer = "w"
 readers = ["r"]
 commit= "close"
+
+[[files]]
+path = "*.exit"
+writer = "w"
+readers = ["r"]
 
 [[files]]
 path = "**"
