@@ -44,6 +44,8 @@ pub enum Why {
          `weir wait` waits for its commit"
     )]
     ReadShort,
+    #[error("its rule says read_only, so its readers cannot change it")]
+    ReadOnlyInput,
     #[error("no live node holds it")]
     Lost,
     #[error("an accepted loss may have taken some of its files; `weir expect` takes it as it is")]
@@ -176,6 +178,7 @@ impl Why {
             | Self::Output(_)
             | Self::Unmet(NeverWritten(_) | LeftOut | NoSuchPart(_) | NoLongerRuled)
             | Self::Unsupported(_)
+            | Self::ReadOnlyInput
             | Self::Crowded
             | Self::NoRoom
             | Self::TooManyGrowing(_)
@@ -230,6 +233,7 @@ impl Why {
             Self::Deadlock(_) => libc::EDEADLK,
             Self::Busy | Self::OfOtherStep | Self::OfAttempt => libc::EBUSY,
             Self::Linked | Self::Rewrite | Self::Complete | Self::Unsupported(_) => libc::EPERM,
+            Self::ReadOnlyInput => libc::EACCES,
             Self::TooBig => libc::EFBIG,
             Self::TooManyWaiting(_) => libc::ENOMEM,
             Self::TooManyOpen(_) => libc::ENFILE,

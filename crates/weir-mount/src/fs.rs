@@ -19,6 +19,7 @@ use crate::handles::handle::{Handle, Sharing};
 use crate::handles::listing::Listing;
 use crate::handles::table::Table;
 use crate::ids::table::Inodes;
+use crate::library::sealed::SealedCopies;
 use crate::processes::callers::Callers;
 use crate::processes::lost_holders::LostHolders;
 use crate::shared_memory::board::Polled;
@@ -60,6 +61,7 @@ pub(crate) struct Fs {
     pub disconnected: tokio::sync::SetOnce<()>,
 
     pub polled: Arc<Polled>,
+    pub sealed: SealedCopies,
     pub shelves: Arc<Shelves>,
     /// Fills the shelves. At the end of a scan, thousands of requests are ahead in `runtime`.
     pub stocker: tokio::runtime::Handle,
@@ -100,6 +102,7 @@ impl Fs {
             dir_makers: Default::default(),
             unshown_dirs: Default::default(),
             kernel: OnceLock::new(),
+            sealed: Default::default(),
             read_once: Default::default(),
 
             disconnected: Default::default(),

@@ -20,6 +20,8 @@ mod memory;
 #[cfg_attr(not(preloaded), allow(dead_code))]
 mod program;
 pub mod ring;
+#[cfg(not(preloaded))]
+mod sealed;
 pub mod shelf;
 mod sys;
 
@@ -27,6 +29,8 @@ use core::ffi::CStr;
 
 #[cfg(not(preloaded))]
 pub use memory::Memory;
+#[cfg(not(preloaded))]
+pub use sealed::Sealed;
 pub use sys::steady_ns;
 
 /// The shared object. It is empty on a platform that it has not been written for.

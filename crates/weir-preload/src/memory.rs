@@ -21,6 +21,17 @@ pub struct Memory {
     address: Address,
 }
 
+/// A file in memory that only this user can open, and that has no seals yet.
+pub(crate) fn create(name: &str, bytes: u64) -> io::Result<(File, Address)> {
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+    let file = File::from(rustix::fs::memfd_create(name, flags)?);
+    rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
+    file.set_len(bytes)?;
+    let (pid, fd) = (std::process::id().into(), file.as_raw_fd() as u64);
+    let address = Address { pid, fd, inode: file.metadata()?.ino(), bytes };
+    Ok((file, address))
+}
+
 impl Memory {
     pub fn for_ring(capacity: usize) -> io::Result<Self> {
         Self::new("weir-ring", capacity, SealFlags::empty())
@@ -37,16 +48,10 @@ impl Memory {
 
     /// Pages are taken as they are first touched.
     pub(crate) fn new(name: &str, body_bytes: usize, seals: SealFlags) -> io::Result<Self> {
-        let bytes = (HEADER_BYTES + body_bytes.max(1)) as u64;
-        let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
-        let file = File::from(rustix::fs::memfd_create(name, flags)?);
-        rustix::fs::fchmod(&file, Mode::RUSR | Mode::WUSR)?;
-        file.set_len(bytes)?;
+        let (file, address) = create(name, (HEADER_BYTES + body_bytes.max(1)) as u64)?;
         let map = MmapRaw::map_raw(&file)?;
         let fixed = SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL;
         rustix::fs::fcntl_add_seals(&file, seals | fixed)?;
-        let (pid, fd) = (std::process::id().into(), file.as_raw_fd() as u64);
-        let address = Address { pid, fd, inode: file.metadata()?.ino(), bytes };
         Ok(Self { map, file, address })
     }
 

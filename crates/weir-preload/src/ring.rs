@@ -20,6 +20,8 @@ use crate::{Address, sys};
 pub const HEADER_BYTES: usize = size_of::<Header>().next_multiple_of(4096);
 /// The `ioctl` that takes an [`Order`] and fills in its ring. A new layout takes a new number.
 pub const LEND: u32 = 3 << 30 | (size_of::<Order>() as u32) << 16 | (b'w' as u32) << 8 | 0xe5;
+/// A shorter mapping would not repay a sealed copy.
+pub const LEAST_SEALED_BYTES: u64 = 4 << 20;
 /// On AMD processors glibc copies at half the speed once a run is as large as a core's cache.
 const COPY_BYTES: usize = 256 << 10;
 const CLOSED: u64 = 1 << 63;
@@ -50,6 +52,9 @@ impl Order {
     pub const REFILL: u64 = 5;
     /// Asks for no ring. The answer's `call_bytes` is how much a writer's buffer may hold back.
     pub const HOLD: u64 = 6;
+    /// Asks for a sealed copy of the file, to map `call_bytes` from `offset`. The answer has it in `ring`, and
+    /// in `offset` the byte that is to be locked.
+    pub const MAP: u64 = 7;
 
     /// Only for a standard output that is in a FUSE mount.
     #[cfg(not(preloaded))]

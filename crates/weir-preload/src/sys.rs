@@ -120,3 +120,68 @@ pub fn futex_wake(word: &AtomicU32) {
     // SAFETY: the call touches no memory.
     let _ = unsafe { call(FUTEX, [word.as_ptr() as usize, WAKE, i32::MAX as usize]) };
 }
+
+pub const HUGE_BYTES: usize = 2 << 20;
+
+/// Maps a file where its huge pages can be mapped whole. The kernel does not see to that for shared memory.
+pub fn map_huge(
+    len: usize,
+    access: c_int,
+    flags: c_int,
+    fd: c_int,
+    offset: u64,
+) -> Result<usize, c_int> {
+    const PRIVATE_ANONYMOUS: usize = 0x22;
+    const FIXED: c_int = 0x10;
+    let len = len.next_multiple_of(getpagesize() as usize);
+    let [access, flags, fd] = [access, flags | FIXED, fd].map(|it| it as usize);
+    // SAFETY: the kernel chooses the room, and nothing else is mapped over or unmapped.
+    unsafe {
+        let room = call(MMAP, [0, len + HUGE_BYTES, 0, PRIVATE_ANONYMOUS, usize::MAX, 0])?;
+        let before = (offset as usize).wrapping_sub(room) % HUGE_BYTES;
+        let mapped = call(MMAP, [room + before, len, access, flags, fd, offset as usize]);
+        // A failure may have left a gap, which another thread could have filled by now.
+        let _ = call(MUNMAP, [room, before]);
+        let _ = call(MUNMAP, [room + before + len, HUGE_BYTES - before]);
+        mapped
+    }
+}
+
+/// A `struct flock`, for a lock that belongs to an open file. A length of 0 has no end.
+#[repr(C)]
+pub struct Lock {
+    kind: i16,
+    whence: i16,
+    start: u64,
+    len: u64,
+    pid: c_int,
+}
+
+impl Lock {
+    pub fn shared(start: u64, len: u64) -> Self {
+        Self { kind: 0, whence: 0, start, len, pid: 0 }
+    }
+
+    #[cfg(not(preloaded))]
+    pub fn exclusive(start: u64, len: u64) -> Self {
+        Self { kind: 1, ..Self::shared(start, len) }
+    }
+
+    /// It does not wait.
+    pub fn take(mut self, fd: c_int) -> Option<()> {
+        const F_OFD_SETLK: usize = 37;
+        self.call(fd, F_OFD_SETLK)
+    }
+
+    #[cfg(not(preloaded))]
+    pub fn meets_another(mut self, fd: c_int) -> bool {
+        const F_OFD_GETLK: usize = 36;
+        const F_UNLCK: i16 = 2;
+        self.call(fd, F_OFD_GETLK).is_none() || self.kind != F_UNLCK
+    }
+
+    fn call(&mut self, fd: c_int, command: usize) -> Option<()> {
+        // SAFETY: both commands read and fill in at most this.
+        unsafe { call(FCNTL, [fd as usize, command, &raw mut *self as usize]) }.ok().map(drop)
+    }
+}

@@ -13,6 +13,9 @@ impl Display for FileRule {
         if !self.poll.is_empty() {
             write!(f, "; polled by {}", printable(&self.poll.join(", ")))?;
         }
+        if self.read_only {
+            f.write_str("; read-only")?;
+        }
         if self.short_reads {
             f.write_str("; short reads")?;
         }

@@ -86,6 +86,11 @@ pub struct FileRule {
     // journal/small-calls.md.
     /// A streaming `read` returns what has arrived, without waiting for its full count.
     pub short_reads: bool,
+    // Off by default, since some readers change their inputs. With it, a large mapping comes from
+    // shared memory, and not page by page through the mount. Turn it on for inputs that are mapped
+    // and read for the most part. See journal/sealed-copies.md.
+    /// Its readers cannot change these files, unless they are its `writer` too.
+    pub read_only: bool,
     // Freeing is off by default, since a freed file cannot be read again. It lets a night be larger
     // than memory and spill together; no gain in speed was measured. Turn it on for files that only
     // their listed readers need. See journal/freed-names.md and journal/which-task-is-which.md.

@@ -75,6 +75,11 @@ fn file_rule() -> Value {
         "items": { "type": "string" },
         "default": false,
     });
+    keys["read_only"] = json!({
+        "description": "Its readers cannot change these files, and map large ones from shared memory.",
+        "type": "boolean",
+        "default": false,
+    });
     keys["short_reads"] = json!({
         "description": "A streaming read returns what has arrived, not its full count.",
         "type": "boolean",

@@ -8,4 +8,5 @@ pub mod buffers;
 pub mod inlet;
 pub mod outlet;
 pub mod rings;
+pub mod sealed;
 pub mod shelf;

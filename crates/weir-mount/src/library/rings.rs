@@ -19,9 +19,9 @@ use crate::calls::read::bookkeeping::ReadRequest;
 use crate::fs::Fs;
 use crate::handles::handle::Handle;
 use crate::ids::inode::Inode;
-use crate::library::buffers;
 use crate::library::inlet::Inlet;
 use crate::library::outlet::Outlet;
+use crate::library::{buffers, sealed};
 use crate::processes::process::Process;
 use crate::shared_memory::flow::{Flow, IDLE_LIMIT, MAX_OFFSET, Space};
 
@@ -79,6 +79,7 @@ pub(crate) async fn lend_ring(
         }
         Order::REFILL => return buffers::refill_bytes(handle, order.offset).map(sized),
         Order::HOLD => return buffers::hold_bytes(fs, handle).map(sized),
+        Order::MAP => return Box::pin(sealed::lend(call, handle, order)).await,
         _ => {}
     }
     if order.kind == Order::OUTPUT {

@@ -7,6 +7,7 @@ use core::sync::atomic::AtomicBool;
 use core::sync::atomic::Ordering::Relaxed;
 
 use super::kernel::{self, AT_FDCWD, Part};
+use super::maps::{PRIVATE, SHARED, map_sealed};
 use super::originals::{is_last, original};
 use super::polls::{Question, STAT, STATX};
 use super::sending::{self, Message};
@@ -118,9 +119,6 @@ copies! {
     splice(fd: c_int, at: *mut i64, to: c_int, to_at: *mut i64, len: usize, flags: u32) fd at len;
 }
 
-const SHARED: c_int = 1;
-const PRIVATE: c_int = 2;
-
 macro_rules! maps {
     ($($name:ident)*) => {$(
         /// Before Linux 6.6, a file that was growing when it was opened cannot be mapped shared.
@@ -137,6 +135,9 @@ macro_rules! maps {
                 }
                 sys::syscall(sys::MMAP, at, len, access as isize, flags as isize, fd as isize, offset) as isize
             };
+            if at == 0 && fd >= 0 && let Some(mapped) = map_sealed(len, access, flags, fd, offset) {
+                return mapped as isize;
+            }
             // The kernel cuts a mapping at the size that it knows, which a ring makes false.
             if fd >= 0 && super::device().is_some() && kernel::is_marked(fd) {
                 kernel::refresh_size(fd);

@@ -220,21 +220,35 @@ pub fn map_shared(address: Address, writable: bool) -> Option<*mut u8> {
     base
 }
 
+impl Address {
+    fn path(self) -> [u8; 64] {
+        let mut path = [0; 64];
+        let parts = b"/proc/".iter().copied().chain(digits(self.pid));
+        let parts = parts.chain(*b"/fd/").chain(digits(self.fd));
+        path.iter_mut().zip(parts).for_each(|(to, byte)| *to = byte);
+        path
+    }
+
+    fn is_of(self, found: Option<Statx>) -> bool {
+        found.is_some_and(|found| (found.inode, found.size) == (self.inode, self.bytes))
+    }
+}
+
+/// Whether the server has that memory there.
+pub fn is_shared(address: Address) -> bool {
+    let path = address.path();
+    CStr::from_bytes_until_nul(&path).is_ok_and(|path| address.is_of(identify(AT_FDCWD, path)))
+}
+
 /// The file that holds a server's memory.
-fn open_shared(address: Address, writable: bool) -> Option<c_int> {
+pub fn open_shared(address: Address, writable: bool) -> Option<c_int> {
     const CLOEXEC_NONBLOCK_NOCTTY: usize = 0o2_000_000 | 0o4000 | 0o400;
-    let mut path = [0; 64];
-    let parts = b"/proc/".iter().copied().chain(digits(address.pid));
-    let parts = parts.chain(*b"/fd/").chain(digits(address.fd));
-    path.iter_mut().zip(parts).for_each(|(to, byte)| *to = byte);
-    let path = CStr::from_bytes_until_nul(&path).ok()?;
-    let is_it = |found: Statx| (found.inode, found.size) == (address.inode, address.bytes);
-    identify(AT_FDCWD, path).filter(|found| is_it(*found))?;
+    let path = is_shared(address).then(|| address.path())?;
     let flags = CLOEXEC_NONBLOCK_NOCTTY | if writable { 2 } else { 0 };
     // SAFETY: the call only reads `path`.
     let fd =
         unsafe { call(sys::OPENAT, [AT_FDCWD as usize, path.as_ptr() as usize, flags]) }.ok()?;
-    if !identify(fd as c_int, c"").is_some_and(is_it) {
+    if !address.is_of(identify(fd as c_int, c"")) {
         close(fd as c_int);
         return None;
     }

@@ -14,6 +14,7 @@ mod edits;
 mod folders;
 mod guarded;
 mod kernel;
+mod maps;
 mod opens;
 mod originals;
 mod padding;

@@ -172,6 +172,7 @@ fn file_rule(path: Pattern, facts: &Facts) -> FileRule {
         stream: facts.stream(),
         poll: Vec::new(),
         short_reads: false,
+        read_only: false,
         keep: Keep::UntilDeleted,
         any_version: false,
         copies: crate::Copies::default(),

@@ -9,6 +9,7 @@ mod launching;
 mod neighbours;
 mod polling;
 mod sameness;
+mod sealed;
 mod stdio;
 
 use weir_testkit::{Builder, Cluster, Running};
@@ -57,6 +58,19 @@ commit= "close"
 path = "*.exit"
 writer = "w"
 readers = ["r"]
+
+[[files]]
+path = "*.fixed"
+writer = "w"
+readers = ["r"]
+read_only = true
+
+[[files]]
+path = "*.fixed-once"
+writer = "w"
+readers = ["r"]
+read_only = true
+keep = "until-read"
 
 [[files]]
 path = "**"

@@ -18,6 +18,7 @@ use crate::calls::{older_handles, pages};
 use crate::error::{Error, Result, Why};
 use crate::handles::handle::{Content, Handle};
 use crate::ids::inode::{Inode, OnStat, Placeholder};
+use crate::library::sealed;
 use crate::processes::second_walk::{SecondWalk, Want};
 use crate::waits::waiters::Awaited;
 
@@ -119,6 +120,9 @@ pub(crate) async fn open_node(
     node.inspect(|node| node.expected.lock().retain(|&tid| tid != call.tid));
     let second_walk = call.take_second_walk().filter(|second_walk| second_walk.leads_to(&path));
     guests::refuse(call, &path).await?;
+    if let Some(node) = node.filter(|node| access.may_write() && node.named.unlinked.load(SeqCst)) {
+        sealed::refuse_change(call, &node.named)?;
+    }
     let is_second_walk = second_walk.is_some();
     let (path, fetched) = match second_walk {
         Some(second_walk) if *second_walk.path != *SecondWalk::ANYWHERE.as_bytes() => {
@@ -186,6 +190,9 @@ impl Opening<'_> {
                 call.wait(&path, Awaited::Cluster, Box::pin(work.resume(&call.fs.node))).await?;
             }
             let named = call.fs.inodes.named(found.clone(), &entry);
+            if self.access.may_write() {
+                sealed::refuse_change(call, &named)?;
+            }
             let plan = match self.plan(&path, &entry, &file.current, rule) {
                 Err(Why::Busy) if has_ended_here(call, &found, file.current.id).await? => {
                     place = Some(found);

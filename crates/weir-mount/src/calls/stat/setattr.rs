@@ -51,6 +51,9 @@ pub(crate) async fn setattr(
     let mut meta = changes.meta;
     let mut resized = None;
     if let Some(size) = changes.size {
+        if let Some(named) = inode.named().filter(|_| handle.is_none()) {
+            crate::library::sealed::refuse_change(call, named)?;
+        }
         resized = Some(bytes::truncate(call, fuse_ino, handle, size).await?);
         meta.mtime_ns = None;
     }
