@@ -19,10 +19,10 @@ use crate::handles::handle::{Handle, Sharing};
 use crate::handles::listing::Listing;
 use crate::handles::table::Table;
 use crate::ids::table::Inodes;
-use crate::library::sealed::SealedCopies;
 use crate::processes::callers::Callers;
 use crate::processes::lost_holders::LostHolders;
 use crate::shared_memory::board::Polled;
+use crate::shared_memory::sealed::SealedCopies;
 use crate::shared_memory::shelves::Shelves;
 use crate::tasks::task::TaskState;
 use crate::waits::resumed::Resumed;
@@ -61,7 +61,7 @@ pub(crate) struct Fs {
     pub disconnected: tokio::sync::SetOnce<()>,
 
     pub polled: Arc<Polled>,
-    pub sealed: SealedCopies,
+    pub sealed: Arc<SealedCopies>,
     pub shelves: Arc<Shelves>,
     /// Fills the shelves. At the end of a scan, thousands of requests are ahead in `runtime`.
     pub stocker: tokio::runtime::Handle,

@@ -3,5 +3,6 @@
 
 pub mod board;
 pub mod flow;
+pub mod sealed;
 pub mod shelves;
 pub mod slot;

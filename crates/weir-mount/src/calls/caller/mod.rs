@@ -12,6 +12,7 @@ pub mod name_locks;
 pub mod notes;
 pub mod places;
 pub mod programs;
+pub mod read_only;
 pub mod sharing;
 pub mod stale;
 pub mod taking;

@@ -10,7 +10,7 @@ use weir_node::awaiting::Place;
 
 use crate::calls::call::Call;
 use crate::calls::caller::until;
-use crate::calls::caller::{guests, sharing};
+use crate::calls::caller::{guests, read_only, sharing};
 use crate::calls::open::opening::{Opened, Opening};
 use crate::calls::open::{for_shelf, new_file, small};
 use crate::calls::write::current_entry::has_ended_here;
@@ -18,7 +18,6 @@ use crate::calls::{older_handles, pages};
 use crate::error::{Error, Result, Why};
 use crate::handles::handle::{Content, Handle};
 use crate::ids::inode::{Inode, OnStat, Placeholder};
-use crate::library::sealed;
 use crate::processes::second_walk::{SecondWalk, Want};
 use crate::waits::waiters::Awaited;
 
@@ -121,7 +120,7 @@ pub(crate) async fn open_node(
     let second_walk = call.take_second_walk().filter(|second_walk| second_walk.leads_to(&path));
     guests::refuse(call, &path).await?;
     if let Some(node) = node.filter(|node| access.may_write() && node.named.unlinked.load(SeqCst)) {
-        sealed::refuse_change(call, &node.named)?;
+        read_only::refuse_change(call, &node.named)?;
     }
     let is_second_walk = second_walk.is_some();
     let (path, fetched) = match second_walk {
@@ -191,7 +190,7 @@ impl Opening<'_> {
             }
             let named = call.fs.inodes.named(found.clone(), &entry);
             if self.access.may_write() {
-                sealed::refuse_change(call, &named)?;
+                read_only::refuse_change(call, &named)?;
             }
             let plan = match self.plan(&path, &entry, &file.current, rule) {
                 Err(Why::Busy) if has_ended_here(call, &found, file.current.id).await? => {

@@ -7,7 +7,7 @@ use weir_fs::stat::UNKNOWN_SIZE;
 use weir_node::wall_ns;
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, taking};
+use crate::calls::caller::{guests, read_only, taking};
 use crate::calls::pages;
 use crate::calls::stat::attributes::Attributes;
 use crate::calls::stat::{dir_times, getattr, other_names, queries};
@@ -52,7 +52,7 @@ pub(crate) async fn setattr(
     let mut resized = None;
     if let Some(size) = changes.size {
         if let Some(named) = inode.named().filter(|_| handle.is_none()) {
-            crate::library::sealed::refuse_change(call, named)?;
+            read_only::refuse_change(call, named)?;
         }
         resized = Some(bytes::truncate(call, fuse_ino, handle, size).await?);
         meta.mtime_ns = None;
