@@ -65,6 +65,8 @@ id! {
         Roster,
         /// One directory.
         Dir(DirId),
+        /// As much of a directory's entries as a listed reader's listing shows.
+        Members(DirId),
     }
 }
 
@@ -107,7 +109,7 @@ impl Topic {
     pub const fn group(self) -> GroupId {
         match self {
             Self::Roster => GroupId::Root,
-            Self::Dir(dir) => GroupId::Shard(dir.shard()),
+            Self::Dir(dir) | Self::Members(dir) => GroupId::Shard(dir.shard()),
         }
     }
 }

@@ -62,6 +62,7 @@ pub(crate) use encoding::added;
 pub use encoding::{decode, encode};
 pub(crate) use entries::Entries;
 pub use entry::*;
+pub use group::TURN_LASTS;
 pub use ids::*;
 pub use io::*;
 pub use keep::{Awaited, Dates};
@@ -86,7 +87,7 @@ pub use short::{Mark, Quorum, Shortfall};
 pub use standby::{Standby, StandbyEffect};
 pub use standing::{Commit, GenStanding};
 pub use task::*;
-pub use view::DirView;
+pub use view::{DirView, Lacks};
 pub use weir_rules::Copies;
 
 /// See [`Membership::Join`]. From 1 on, resets reach the roster, a task from before one counts for

@@ -649,6 +649,9 @@ pub enum Membership {
 pub enum Query {
     /// Answered with [`Outcome::Done`] once this node's view has everything logged so far.
     Sync(Topic),
+    /// Answered at once with [`Outcome::Settled`]: false if this name exists, or another node is about to make it.
+    /// No quorum is asked, so it is only a guess.
+    Turn(DirId, Name),
     /// Answered with [`Outcome::Located`].
     Locate(GenId),
     /// Answered with [`Outcome::Stats`].
@@ -953,7 +956,9 @@ impl Request {
             Self::Query(Query::Sync(topic)) => topic.group(),
 
             Self::Query(Query::Replaced(it)) => GroupId::Shard(it.from.0.shard()),
-            Self::Query(Query::Paths { dir, .. }) => GroupId::Shard(dir.shard()),
+            Self::Query(Query::Paths { dir, .. } | Query::Turn(dir, _)) => {
+                GroupId::Shard(dir.shard())
+            }
             Self::Query(Query::Locate(generation) | Query::Fate(generation)) => {
                 GroupId::Shard(generation.shard())
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DirInfo, Entry, Generation, Name};
+use crate::{DirInfo, Entry, File, GenId, Generation, Incarnation, Kind, Name, State, Sum};
 
 /// With these two, a mark fits in an extended attribute.
 const MOST_LINES: usize = 16;
@@ -76,6 +76,23 @@ impl Entry {
     /// See [`Generation::is_left_out`].
     pub fn is_left_out(&self) -> bool {
         self.file().is_some_and(|file| file.current.is_left_out)
+    }
+
+    /// An entry with only its inode and its kind, unless a listed reader's listing leaves it out.
+    pub(crate) fn as_listed(&self) -> Option<Self> {
+        let kind = match &self.kind {
+            _ if self.is_left_out() => return None,
+            Kind::File(_) => {
+                let id = GenId { home: Incarnation(1), serial: 0 };
+                let growing = Generation::growing(id, Default::default(), None);
+                let current =
+                    Generation { state: State::Freed(Sum { bytes: 0, crc: 0 }), ..growing };
+                Kind::File(File { current, previous: None })
+            }
+            other => other.clone(),
+        };
+        let (inode, meta) = (self.inode, Default::default());
+        Some(Self { inode, version: inode >> 16, maker: None, meta, kind })
     }
 }
 

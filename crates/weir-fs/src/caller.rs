@@ -59,7 +59,7 @@ pub trait Caller {
         &self,
         dir: DirId,
         path: &Name,
-        look: impl FnMut(&DirView) -> R + Send,
+        look: impl Fn(&DirView) -> R + Send,
     ) -> impl Future<Output = Result<R>>;
     /// What is at a place now.
     fn entry_at(&self, place: &Place) -> impl Future<Output = Result<Option<Entry>>> {

@@ -29,8 +29,9 @@ pub trait Host: Send + Sync + 'static {
     fn sync(&self, topic: Topic) -> impl Future<Output = ()> + Send;
     /// None only if the catalog has no such generation.
     fn locate(&self, generation: GenId) -> impl Future<Output = Option<Located>> + Send;
-    /// None while the view is being fetched or this node is not serving. `read` may run under the
-    /// core's mutex, so it may ask for the roster and nothing else.
+    /// None while the view is being fetched or this node is not serving, and if `read` has met the edge of a
+    /// partial view, which then grows. `read` may run under the core's mutex,
+    /// so it may ask for the roster and nothing else.
     fn try_look<R>(&self, dir: DirId, read: impl FnOnce(&DirView) -> R) -> Option<R>;
     /// Starts to note changes of `name` (with None, of any name), of the directory itself and of the roster.
     fn watch(&self, dir: DirId, name: Option<&[u8]>) -> Self::Watch;

@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_core::{
-    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Refusal, Rename, RenameSource, Replacement,
-    Request, ShardId, ShardOp, State, Topic, TrailOp, digest, finish_move,
+    DirId, Entry, Kind, LockSpan, Meta, Name, Outcome, Query, Refusal, Rename, RenameSource,
+    Replacement, Request, ShardId, ShardOp, State, TURN_LASTS, Topic, TrailOp, digest, finish_move,
 };
 use weir_rules::DirCommit;
 
@@ -29,6 +29,7 @@ const RENAME_REST: Duration = Duration::from_millis(20);
 const ASK_DISKS_EVERY: Duration = Duration::from_millis(500);
 
 impl<H: Host> Fs<H> {
+    /// After [`Refusal::Exists`] a program goes on to use the name, so this node has then heard of it.
     pub async fn mkdir(
         &self,
         parent: DirId,
@@ -51,6 +52,9 @@ impl<H: Host> Fs<H> {
         let node = self.clone();
         self.for_caller(move |wait| async move {
             let path = wait.prepare(node.path_of(parent, &name)).await?;
+            if wait.prepare(Box::pin(node.loses_race(parent, &name, &path))).await? {
+                return Err(Refusal::Exists);
+            }
             let child = wait.prepare(node.when_serving(|core| core.new_dir(parent, &path))).await?;
             let made_at = wait.prepare(node.made_at(&path)).await?;
             node.alter(
@@ -66,11 +70,29 @@ impl<H: Host> Fs<H> {
                 let own = node.clone();
                 node.spawn(async move { drop(own.drop_dir(child).await) });
             }
+            if linked == Err(Refusal::Exists) {
+                node.sync(Topic::Dir(parent)).await;
+            }
             let entry = entry_of(linked?)?;
             node.spawn(node.clone().follow_parent(parent, name, path));
             Ok(entry)
         })
         .await
+    }
+
+    /// Whether the name exists, if need be once another node that is making it has done so. It is asked only where
+    /// many are likely to race.
+    async fn loses_race(&self, parent: DirId, name: &Name, path: &Name) -> bool {
+        let turn = Request::Query(Query::Turn(parent, name.clone()));
+        if !self.pipeline().rules_children(path)
+            || self.call(turn).await != Ok(Outcome::Settled(false))
+        {
+            return false;
+        }
+        let made = self.wait_for(parent, Some(name), |view, _| view.get(name).map(drop));
+        self.timeout(TURN_LASTS, made).await;
+        self.sync(Topic::Dir(parent)).await;
+        self.look(parent, |view| view.get(name).is_some()).await
     }
 
     /// Mends a directory that was made as `path`, if a rename above it has been finished without it. The

@@ -1,6 +1,7 @@
 //! Reading this node's views of directories, and waiting for them to change.
 //!
-//! The closures must be short, and must not call back: see [`Host::try_look`].
+//! The closures may be run again, so they must change nothing. They must be short, and
+//! must not call back: see [`Host::try_look`].
 
 use weir_core::{DirId, DirView, Entry, Kind, Meta, Name, Roster, Topic};
 
@@ -18,9 +19,8 @@ pub struct Missing {
 }
 
 impl<H: Host> Fs<H> {
-    pub async fn look<R>(&self, dir: DirId, read: impl FnOnce(&DirView) -> R) -> R {
-        let mut read = Some(read);
-        self.wait_for(dir, None, |view, _| read.take().map(|read| read(view))).await
+    pub async fn look<R>(&self, dir: DirId, read: impl Fn(&DirView) -> R) -> R {
+        self.wait_for(dir, None, move |view, _| Some(read(view))).await
     }
 
     /// Runs `check` until it gives a value: now, whenever `name` changes (with None, anything in
@@ -30,14 +30,14 @@ impl<H: Host> Fs<H> {
         &self,
         dir: DirId,
         name: Option<&[u8]>,
-        mut check: impl FnMut(&DirView, &Roster) -> Option<R>,
+        check: impl Fn(&DirView, &Roster) -> Option<R>,
     ) -> R {
-        if let Some(found) = self.try_check(dir, &mut check) {
+        if let Some(found) = self.try_check(dir, &check) {
             return found;
         }
         let changes = self.watch(dir, name);
         loop {
-            if let Some(found) = self.try_check(dir, &mut check) {
+            if let Some(found) = self.try_check(dir, &check) {
                 return found;
             }
             H::changed(&changes).await;

@@ -79,7 +79,7 @@ impl Node {
                     let State { core, watchers, observer, .. } = state;
                     observer.iter().filter(|_| wholly).for_each(|it| it.changed(dir, None));
                     for observer in observer.iter().filter(|it| it.follows(dir)) {
-                        observer.stands(dir, core.directory(now, dir).map(|view| view.info()));
+                        observer.stands(dir, core.standing(now, dir));
                     }
                     watchers.dir_changed(core, now, dir, wholly, &mut chores.woken);
                 }

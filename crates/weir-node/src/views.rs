@@ -1,6 +1,7 @@
 //! Reading this node's views of directories, and waiting for them to change.
 //!
-//! The closures run under the core's mutex. They must be short, and must not call back.
+//! The closures run under the core's mutex. They must be short, and must not call back. One that has
+//! read what a partial view lacks is run again: see [`weir_core::Core::look`].
 
 use std::sync::Arc;
 
@@ -72,10 +73,11 @@ impl Node {
 
 impl Shell {
     pub fn try_look<R>(&self, dir: DirId, read: impl FnOnce(&DirView) -> R) -> Option<R> {
-        let seen = self.with(|state, now| {
-            state.core.directory(now, dir).filter(|_| self.is_serving()).map(read)
+        let (seen, has_unsent) = self.with(|state, now| {
+            let seen = state.core.look(now, dir, |view| self.is_serving().then(|| read(view)));
+            (seen.flatten(), state.core.has_unsent_watches())
         });
-        if seen.is_none() {
+        if has_unsent {
             self.poll_due.notify_one();
         }
         seen

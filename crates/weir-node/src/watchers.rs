@@ -57,7 +57,7 @@ impl Watched {
 }
 
 fn standing(core: &mut Core, now: Now, dir: DirId) -> Option<(bool, bool, Name)> {
-    let info = core.directory(now, dir)?.info();
+    let info = core.standing(now, dir)?;
     Some((info.exists, info.fired, info.path.clone()))
 }
 

@@ -6,6 +6,8 @@ mod disks;
 mod levels;
 #[path = "scenarios/nameless.rs"]
 mod nameless;
+#[path = "scenarios/notices.rs"]
+mod notices;
 #[path = "scenarios/overflow.rs"]
 mod overflow;
 #[path = "scenarios/short.rs"]

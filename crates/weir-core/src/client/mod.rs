@@ -27,9 +27,9 @@ const LONG_WAIT: Duration = Duration::from_secs(10);
 /// The leader is asked about a request after this long without an answer, or half its age if that is more.
 const RESEND_AFTER: Duration = Duration::from_millis(700);
 
-/// In a large cluster, a request waits this long at most for the answer to the last ones that went
-/// to its group, so that those of a node's many writers share a packet.
-const SHARE_FOR: Duration = Duration::from_millis(8);
+/// A leader whose last answer took this long is behind. A request then waits for the answer to the last ones,
+/// or for an eighth of that time up to the second bound, so that those of a node's many programs share a packet.
+const BEHIND: (Duration, Duration) = (Duration::from_millis(64), Duration::from_millis(400));
 
 /// How many of its programs' changes a node has at the root group at once. The rest wait here, where
 /// they hold up no heartbeat.
@@ -84,6 +84,8 @@ pub(crate) struct Client {
     unsent: BTreeMap<GroupId, Vec<RequestId>>,
     /// The last request sent to each group, and when.
     last_sent: BTreeMap<GroupId, (RequestId, Duration)>,
+    /// For the groups that are [`BEHIND`], how long a request may wait for that one.
+    shares_for: BTreeMap<GroupId, Duration>,
     /// See [`MOST_ROOT_CHANGES`]. Some may have been answered.
     root_changes: BTreeSet<RequestId>,
     complaints: complaints::Complaints,
@@ -99,6 +101,7 @@ impl Client {
             asking: BTreeSet::new(),
             unsent: BTreeMap::new(),
             last_sent: BTreeMap::new(),
+            shares_for: BTreeMap::new(),
             root_changes: BTreeSet::new(),
             complaints: Default::default(),
             warned_at: Duration::ZERO,
@@ -145,8 +148,16 @@ impl Client {
         }
     }
 
-    pub fn answered(&mut self, id: RequestId) -> Option<Pending> {
-        let pending = self.pending.values_mut().find_map(|pending| pending.remove(&id))?;
+    pub fn answered(&mut self, id: RequestId, out: &Outbox) -> Option<Pending> {
+        let (group, pending) =
+            self.pending.iter_mut().find_map(|(&group, all)| Some((group, all.remove(&id)?)))?;
+        match pending.first_sent_at.map(|at| out.since(at)) {
+            _ if pending.may_be_kept_waiting() => {}
+            Some(took) if took >= BEHIND.0 => {
+                _ = self.shares_for.insert(group, took.min(BEHIND.1) / 8)
+            }
+            _ => _ = self.shares_for.remove(&group),
+        }
         self.asking.remove(&pending.asker);
         Some(pending)
     }
@@ -198,8 +209,7 @@ impl Client {
                 }
                 let limit = (age / 2).clamp(RESEND_AFTER, RESEND_AFTER * 4);
                 if pending.sent_at.take_if(|at| out.since(*at) >= limit).is_some() {
-                    // The leader keeps these waiting on purpose.
-                    if !matches!(pending.request, Request::Query(Query::Queue(_))) {
+                    if !pending.may_be_kept_waiting() {
                         self.routes.doubt(group, out);
                     }
                     pending.sent_at = leader.map(|_| out.now);
@@ -223,14 +233,15 @@ impl Client {
         }
     }
 
-    pub fn advance(&mut self, sender: Option<Incarnation>, is_large: bool, out: &mut Outbox) {
+    pub fn advance(&mut self, sender: Option<Incarnation>, out: &mut Outbox) {
         self.unsent.retain(|&group, ids| {
             let Some(leader) = self.routes.leader(group, out) else { return true };
             let requests = self.pending.entry(group).or_default();
             let Some(&oldest) = requests.keys().next() else { return false };
-            if let Some((last, at)) = self.last_sent.get(&group).filter(|_| is_large)
+            if let Some(((last, at), span)) =
+                self.last_sent.get(&group).zip(self.shares_for.get(&group))
                 && requests.contains_key(last)
-                && !out.is_due(*at + SHARE_FOR)
+                && !out.is_due(*at + *span)
             {
                 return true;
             }
@@ -270,6 +281,11 @@ impl Pending {
             origin: None,
             is_deferred: false,
         }
+    }
+
+    /// Whether a leader does so on purpose.
+    fn may_be_kept_waiting(&self) -> bool {
+        matches!(self.request, Request::Query(Query::Queue(_)))
     }
 
     fn needs_incarnation(&self) -> bool {

@@ -8,11 +8,13 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
 use super::Around;
+use super::listeners::Listeners;
 use super::machine::{Command, Machine, State};
 use super::polls::Polls;
 use super::publisher::Publisher;
 use super::replicas::Replicas;
 use super::syncs::Syncs;
+use super::turns::Turns;
 use crate::change::Change;
 use crate::consensus::Replica;
 use crate::encoding::store;
@@ -32,10 +34,6 @@ const MAX_UNAPPLIED: u64 = 2;
 /// How long new names are refused after a node has said that it is full.
 const FULL_FOR: Duration = Duration::from_millis(700);
 
-/// In a large cluster, replies wait this long at most while more requests are being logged. Those
-/// then go first, and a node's replies share a packet.
-const REPLIES_WAIT: Duration = Duration::from_millis(30);
-
 /// What may be answered only once a quorum has confirmed that this node still leads.
 enum Read {
     Query(NodeId, Box<Ask>),
@@ -54,6 +52,7 @@ pub(super) struct Leader {
     group: GroupId,
     role: Role,
     publisher: Publisher,
+    listeners: Listeners,
     commands: Vec<Command>,
     /// Requests that are logged or waiting, so that a repeat costs nothing.
     in_progress: FxHashSet<(NodeId, RequestId)>,
@@ -65,9 +64,8 @@ pub(super) struct Leader {
     round: u64,
     syncs: Syncs,
     polls: Polls,
+    turns: Turns,
     full_until: Duration,
-    /// Those that are yet to be sent, and since when the first has waited.
-    replies: (Vec<(NodeId, Reply)>, Duration),
 }
 
 impl Leader {
@@ -86,6 +84,7 @@ impl Leader {
             group,
             role,
             publisher: Publisher::default(),
+            listeners: Listeners::default(),
             commands: Vec::new(),
             in_progress: FxHashSet::default(),
             reads: Vec::new(),
@@ -94,8 +93,8 @@ impl Leader {
             round: 0,
             syncs: Syncs::default(),
             polls: Polls::default(),
+            turns: Turns::default(),
             full_until: Duration::ZERO,
-            replies: Default::default(),
         }
     }
 
@@ -103,10 +102,10 @@ impl Leader {
         if let Role::Root(leases) = &self.role { Some(leases.clone()) } else { None }
     }
 
-    /// Has those who wait for an answer look for the next leader at once.
+    /// Has those who wait for an answer or a notice look for the next leader at once.
     pub fn step_down(self, out: &mut Outbox) {
-        let waiting: BTreeSet<NodeId> = self.in_progress.iter().map(|&(node, _)| node).collect();
-        for node in waiting {
+        let askers = self.in_progress.iter().map(|&(node, _)| node);
+        for node in BTreeSet::from_iter(askers.chain(self.listeners.nodes())) {
             out.send(node, Body::NotLeader { group: self.group, hint: None });
         }
     }
@@ -128,6 +127,14 @@ impl Leader {
             (ToLeader::WhoLeads, ..) => {
                 out.send(from, Body::Leads { group: self.group, term: self.term })
             }
+            (ToLeader::Ask(ref ask), _, State::Shard(shard))
+                if let Request::Query(Query::Turn(dir, name)) = &ask.request =>
+            {
+                let is_free = shard.entry(*dir, name).is_err()
+                    && self.turns.take(*dir, name.clone(), from, out);
+                let answer = Ok(Outcome::Settled(is_free));
+                self.reply(from, Reply { id: ask.id, answer, version: 0, names: Vec::new() }, out)
+            }
             (ToLeader::Ask(ask), ..) => {
                 if matches!(ask.request, Request::Query(Query::Saving(_, crate::SavingQuery::Call)))
                 {
@@ -144,14 +151,16 @@ impl Leader {
             }
             (ToLeader::Full, ..) => self.full_until = out.now + FULL_FOR,
             (ToLeader::NearlyFull, Role::Shard(duties), _) => duties.is_short_of_room = true,
-            (ToLeader::Watch { topic, have, avoid }, ..) if topic.group() == self.group => {
-                if from == out.me {
-                    let changes = self.contents(topic, machine);
-                    self.publisher.start(topic, machine.version(topic), changes, out);
-                } else {
-                    self.publisher.place(topic, from, have, avoid, around.views, out);
-                }
+            (ToLeader::Watch { topic, have, avoid }, ..) => {
+                self.watch(from, topic, (have, avoid), machine, around)
             }
+            (ToLeader::Listen(listen), _, State::Shard(shard)) if shard.is_ruled(listen.dir) => {
+                self.listeners.listen(from, listen)
+            }
+            (ToLeader::Listen(listen), ..) => {
+                self.watch(from, Topic::Dir(listen.dir), (None, None), machine, around)
+            }
+            (ToLeader::Unlisten(dir, serial), ..) => self.listeners.unlisten(dir, from, serial),
             (ToLeader::Unwatch(topic), ..) => self.publisher.unwatch(topic, from, out),
             (ToLeader::Heartbeat(heartbeat), Role::Root(leases), _)
                 if self.reads.len() < MAX_IN_PROGRESS =>
@@ -166,7 +175,9 @@ impl Leader {
                     if let Some(to) = shard.transfers.forward(generation) {
                         moved.entry(to).or_default().push((generation, progress));
                     } else if let Some(dir) = duties.grew(shard, generation, progress) {
-                        self.publisher.add(Topic::Dir(dir), Change::Progress(generation, progress));
+                        let change = Change::Progress(generation, progress);
+                        self.listeners.add(dir, &change, shard);
+                        self.publisher.add(Topic::Dir(dir), change, machine);
                     }
                 }
                 for (to, sizes) in moved {
@@ -200,14 +211,30 @@ impl Leader {
         }
     }
 
-    fn contents(&self, topic: Topic, machine: &Machine) -> Vec<Change> {
-        match (&machine.state, &self.role, topic) {
-            (State::Shard(shard), Role::Shard(duties), Topic::Dir(dir)) => {
-                duties.contents(shard, dir)
+    fn watch(
+        &mut self,
+        from: NodeId,
+        topic: Topic,
+        (have, avoid): (Option<u64>, Option<NodeId>),
+        machine: &Machine,
+        around: &mut Around<'_>,
+    ) {
+        let (version, changes) = match (&machine.state, &self.role, topic) {
+            _ if topic.group() != self.group => return,
+            _ if from != around.out.me => {
+                return self.publisher.place(topic, from, have, avoid, around.views, around.out);
             }
-            (State::Root(root), ..) => root.roster.snapshot(),
-            _ => Vec::new(),
-        }
+            (State::Shard(shard), Role::Shard(duties), Topic::Dir(dir)) => {
+                (shard.version(dir), duties.contents(shard, dir))
+            }
+            (State::Shard(shard), _, Topic::Members(dir)) => {
+                self.listeners.stir(dir);
+                self.publisher.members.start(dir, shard)
+            }
+            (State::Root(root), ..) => (root.version, root.roster.snapshot()),
+            _ => return,
+        };
+        self.publisher.start(topic, version, changes, around.out);
     }
 
     pub fn refused(&mut self, node: NodeId, dialled: Duration, out: &Outbox) {
@@ -220,6 +247,8 @@ impl Leader {
         self.reads_are_urgent = true;
 
         self.publisher.tick(machine, around.views.roster(), around.out);
+        self.listeners.tick(around.views.roster(), around.out);
+        self.turns.tick(around.out);
         self.replicas.tick(replica, around);
         match (&mut self.role, &machine.state) {
             (Role::Root(leases), State::Root(root)) => {
@@ -259,15 +288,16 @@ impl Leader {
         self.commands.extend(requests.into_iter().map(Command::Own));
         self.send(output, machine, around.out);
         let is_busy = !self.commands.is_empty() || replica.unapplied() > 0;
-        let may_wait = is_busy && around.views.roster().is_large() && !self.replies.0.is_empty();
-        if !may_wait || around.out.is_due(self.replies.1 + REPLIES_WAIT) {
-            for (node, reply) in std::mem::take(&mut self.replies.0) {
-                self.reply(node, reply, around.out);
-            }
-        }
+        self.publisher.push(machine, is_busy, around.out);
         self.answer_reads(replica, machine, around);
-        for (node, reply) in self.syncs.take_due(machine) {
+        for (node, topic, reply) in self.syncs.take_due(machine) {
+            if let Topic::Dir(dir) = topic {
+                self.listeners.remind(dir, node);
+            }
             self.reply(node, reply, around.out);
+        }
+        if let (State::Shard(shard), Role::Shard(duties)) = (&machine.state, &self.role) {
+            self.listeners.push(shard, duties, &self.publisher.members, around.out);
         }
         if let State::Root(root) = &machine.state {
             for (node, id, answer) in self.polls.take_due(root, machine.clock, around.out) {
@@ -279,18 +309,21 @@ impl Leader {
 
     fn send(&mut self, output: Output, machine: &Machine, out: &mut Outbox) {
         for (topic, change) in output.changes {
+            if let (Topic::Dir(dir), Change::Entry(name, _)) = (topic, &change) {
+                self.turns.end(dir, name);
+            }
             let size = match &mut self.role {
                 Role::Shard(duties) => duties.changed(&change),
                 Role::Root(_) => None,
             };
-            self.publisher.add(topic, change);
-            size.into_iter().for_each(|size| self.publisher.add(topic, size));
+            for change in [change].into_iter().chain(size) {
+                if let (Topic::Dir(dir), State::Shard(shard)) = (topic, &machine.state) {
+                    self.listeners.add(dir, &change, shard);
+                }
+                self.publisher.add(topic, change, machine);
+            }
         }
-        self.publisher.push(machine, out);
-        if self.replies.0.is_empty() {
-            self.replies.1 = out.now;
-        }
-        self.replies.0.extend(output.replies);
+        output.replies.into_iter().for_each(|(node, reply)| self.reply(node, reply, out));
         let mut tell_holders = |copies, message: fn(_) -> _| {
             let mut by_node = BTreeMap::<NodeId, Vec<GenId>>::new();
             for (node, generation) in copies {
@@ -307,6 +340,7 @@ impl Leader {
 
     fn reply(&mut self, node: NodeId, reply: Reply, out: &mut Outbox) {
         self.in_progress.remove(&(node, reply.id));
+        reply.names.iter().for_each(|&(dir, ..)| self.listeners.remind(dir, node));
         out.send(node, Body::Reply(Box::new(reply)));
     }
 

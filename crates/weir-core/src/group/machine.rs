@@ -106,7 +106,7 @@ impl Machine {
     pub fn version(&self, topic: Topic) -> u64 {
         match (&self.state, topic) {
             (State::Root(root), _) => root.version,
-            (State::Shard(shard), Topic::Dir(dir)) => shard.version(dir),
+            (State::Shard(shard), Topic::Dir(dir) | Topic::Members(dir)) => shard.version(dir),
             (State::Shard(_), Topic::Roster) => 0,
         }
     }

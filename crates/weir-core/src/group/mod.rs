@@ -2,13 +2,16 @@
 
 mod dormancy;
 mod leader;
+mod listeners;
 mod machine;
+mod members;
 mod polls;
 mod publisher;
 mod replicas;
 mod restart;
 mod syncs;
 mod trial;
+mod turns;
 
 use std::time::Duration;
 
@@ -16,6 +19,7 @@ use self::dormancy::{Dormancy, Doubt};
 use self::leader::Leader;
 use self::machine::{Command, Machine, State};
 use self::replicas::Voice;
+pub use self::turns::TURN_LASTS;
 use crate::client::Client;
 use crate::consensus::Replica;
 use crate::encoding::store;

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::machine::Machine;
+use super::machine::{Machine, State};
+use super::members::Members;
 use crate::change::Change;
 use crate::message::{Body, ToView, Update};
 use crate::outbox::Outbox;
@@ -15,7 +16,7 @@ use crate::{NodeId, PROGRESS_EVERY, Racks, Roster, Topic};
 /// The most children that a node below the leader has while none has failed.
 const FAN_OUT: usize = 4;
 
-/// In a tree of more than two levels, changes are gathered for this long after a push.
+/// In a tree of more than two levels, changes are gathered while more are being logged, for this long at most.
 const GATHER_FOR: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -23,6 +24,7 @@ pub(super) struct Publisher {
     topics: BTreeMap<Topic, Published>,
     /// Topics with logged changes that are not pushed yet.
     dirty: BTreeSet<Topic>,
+    pub members: Members,
 }
 
 #[derive(Default)]
@@ -78,12 +80,24 @@ impl Publisher {
     pub fn unwatch(&mut self, topic: Topic, node: NodeId, out: &Outbox) {
         if node == out.me {
             self.topics.remove(&topic);
+            if let Topic::Members(dir) = topic {
+                self.members.stop(dir);
+            }
         } else if let Some(published) = self.topics.get_mut(&topic) {
             published.tree.remove(node);
         }
     }
 
-    pub fn add(&mut self, topic: Topic, change: Change) {
+    pub fn add(&mut self, topic: Topic, change: Change, machine: &Machine) {
+        if let (Topic::Dir(dir), State::Shard(shard)) = (topic, &machine.state)
+            && let Some(listed) = self.topics.get_mut(&Topic::Members(dir))
+        {
+            // Until the firing nobody reads them, so they wait for a tick.
+            listed.changes.extend(self.members.follow(dir, &change, shard));
+            if matches!(&change, Change::Info(info) if info.fired) && !listed.changes.is_empty() {
+                self.dirty.insert(Topic::Members(dir));
+            }
+        }
         if let Some(published) =
             self.topics.get_mut(&topic).filter(|published| published.version.is_some())
         {
@@ -94,16 +108,18 @@ impl Publisher {
         }
     }
 
-    pub fn push(&mut self, machine: &Machine, out: &mut Outbox) {
+    pub fn push(&mut self, machine: &Machine, is_busy: bool, out: &mut Outbox) {
         self.dirty.retain(|&topic| {
             let Some(published) = self.topics.get_mut(&topic) else { return false };
             let is_large = published.tree.places.len() > FAN_OUT * (FAN_OUT + 1);
             let has_fired =
                 matches!(published.changes.last(), Some(Change::Info(info)) if info.fired);
-            let is_news = !std::mem::replace(&mut published.has_fired, has_fired) && has_fired;
-            let gathers = is_large && !is_news && !out.is_due(published.pushed_at + GATHER_FOR);
+            let is_news = !std::mem::replace(&mut published.has_fired, has_fired) && has_fired
+                || matches!(topic, Topic::Members(_));
+            let gathers =
+                is_busy && is_large && !is_news && !out.is_due(published.pushed_at + GATHER_FOR);
             if !gathers {
-                published.push(topic, machine.version(topic), out);
+                published.push(topic, version(topic, &self.members, machine), out);
             }
             gathers
         });
@@ -114,7 +130,7 @@ impl Publisher {
         for (&topic, published) in &mut self.topics {
             let period = if published.changes.is_empty() { PULSE_EVERY } else { PROGRESS_EVERY };
             if published.version.is_some() && out.since(published.pushed_at) >= period {
-                published.push(topic, machine.version(topic), out);
+                published.push(topic, version(topic, &self.members, machine), out);
             }
         }
         if out.rng.u8(..10) == 0 {
@@ -123,6 +139,11 @@ impl Publisher {
             }
         }
     }
+}
+
+fn version(topic: Topic, members: &Members, machine: &Machine) -> u64 {
+    let listed = if let Topic::Members(dir) = topic { members.version(dir) } else { None };
+    listed.unwrap_or_else(|| machine.version(topic))
 }
 
 impl Published {

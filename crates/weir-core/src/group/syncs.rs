@@ -26,7 +26,7 @@ impl Syncs {
         self.waiting.push(Waiting { node, id, topic, asked_at: machine.clock });
     }
 
-    pub fn take_due(&mut self, machine: &Machine) -> Vec<(NodeId, Reply)> {
+    pub fn take_due(&mut self, machine: &Machine) -> Vec<(NodeId, Topic, Reply)> {
         let mut due = Vec::new();
         for sync in std::mem::take(&mut self.waiting) {
             match (&machine.state, sync.topic) {
@@ -39,6 +39,7 @@ impl Syncs {
                     let (answer, version) = (Ok(Outcome::Done), machine.version(sync.topic));
                     due.push((
                         sync.node,
+                        sync.topic,
                         Reply { id: sync.id, answer, version, names: Vec::new() },
                     ));
                 }

@@ -174,6 +174,10 @@ pub(crate) enum ToLeader {
         avoid: Option<NodeId>,
     },
     Unwatch(Topic),
+    /// Answered with a [`Notice`], or as a watch if the directory has no rule.
+    Listen(Listen),
+    /// The sender has no use for the notices with this serial.
+    Unlisten(DirId, u64),
     Sizes(Vec<(GenId, Progress)>),
     RepairFailed(GenId),
     /// The sender has no memory for more names. It says so again while that lasts.
@@ -184,6 +188,32 @@ pub(crate) enum ToLeader {
     Offer(Vec<GenId>, u8),
     /// The sender has long had no answer to these. Sending them again would only add to an overload.
     Awaits(Vec<RequestId>),
+}
+
+/// Asks for notices of these names, in place of any others in the directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Listen {
+    pub dir: DirId,
+    pub serial: u64,
+    pub names: Vec<Name>,
+    /// Something was lost, so it takes no short cut.
+    pub is_repeat: bool,
+}
+
+/// What has happened to the names that a node listens for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    /// That of the request, and how many names it had.
+    pub serial: u64,
+    pub names: usize,
+    /// The version that the changes apply to. Without one they are the whole part.
+    pub from: Option<u64>,
+    pub to: u64,
+    pub changes: Vec<crate::change::Change>,
+    /// Whether the directory has no names at all.
+    pub is_empty: bool,
+    /// The version of [`Topic::Members`] that is true of `to`, if anybody watches that.
+    pub members_at: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -245,6 +275,7 @@ pub(crate) enum ToView {
         /// How many nodes it has passed through.
         hops: u8,
     },
+    Notice(Box<Notice>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

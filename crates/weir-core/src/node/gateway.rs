@@ -1,7 +1,7 @@
 //! In a very large cluster, a few neighbours reach the shards' leaders through one of them.
 //!
 //! All nodes start and end a scan together, and a leader's time goes on packets, not on what is in
-//! them. A *gateway* puts its neighbours' requests into one packet, and is sent their replies in one.
+//! them. A *gateway* puts its neighbours' requests into one packet, and is sent their replies and notices in one.
 //! It is only ever a short cut: a request that is sent again goes directly, and a gateway that is
 //! slow to answer a ping is done without.
 
@@ -16,8 +16,9 @@ use crate::{Effect, GroupId, Message, NodeId, RequestId, Roster};
 const NEIGHBOURS: u16 = 16;
 const DIRECT_UP_TO: usize = 64;
 
-/// After it has passed something on to a leader, a gateway gathers what comes for this long.
-const GATHER_FOR: Duration = Duration::from_millis(5);
+/// While a leader has yet to answer what a gateway has passed on, what comes next is gathered. So packets grow
+/// as the leader gets busier. A leader keeps some requests waiting on purpose, and so this is the limit.
+const GATHER_LIMIT: Duration = Duration::from_millis(10);
 
 /// A gateway that has been sent a request is pinged after this much silence, and then given up.
 const PING_AFTER: Duration = Duration::from_millis(80);
@@ -40,10 +41,19 @@ pub(crate) struct Gateways {
     /// Since when it should have said something, and whether it has been pinged for that.
     doubted: Option<(Duration, bool)>,
     sent: BTreeMap<GroupId, Sent>,
-    /// As a gateway: what waits for each leader, and when that one may next be sent anything.
-    gathered: BTreeMap<NodeId, (Vec<Body>, Duration)>,
+    /// As a gateway: what waits for each leader.
+    gathered: BTreeMap<NodeId, Gathered>,
     /// As a leader: the gateway by which each node's last request came.
     ways_back: BTreeMap<NodeId, NodeId>,
+}
+
+#[derive(Default)]
+struct Gathered {
+    bodies: Vec<Body>,
+    /// Whether anybody waits for an answer to those. If not, they leave at the limit.
+    is_awaited: bool,
+    is_leader_busy: bool,
+    until: Duration,
 }
 
 #[derive(Default)]
@@ -80,7 +90,9 @@ impl Gateways {
             }
             // A leader that names itself as the parent sends the view next, and that must not overtake.
             Body::View(_, ToView::Parent(parent)) if *parent == out.me => None,
-            Body::Reply(_) | Body::View(_, ToView::Parent(_)) => self.ways_back.get(&to).copied(),
+            Body::Reply(_) | Body::View(_, ToView::Parent(_) | ToView::Notice(_)) => {
+                self.ways_back.get(&to).copied()
+            }
             _ => None,
         };
         let (to, body) = match via {
@@ -98,13 +110,14 @@ impl Gateways {
         now: Duration,
     ) -> Option<NodeId> {
         let own = self.own.filter(|&own| own != leader && now >= self.given_up_until)?;
-        let is_answered = match message {
-            ToLeader::Ask(ask) if self.sent.entry(group).or_default().is_lone(ask.id, now) => true,
-            ToLeader::Watch { have: None, avoid: None, .. } => true,
-            ToLeader::Sizes(_) | ToLeader::Unwatch(_) => false,
-            _ => return None,
-        };
-        if is_answered || now > self.heard_at + SIZES_PING_AFTER {
+        match message {
+            ToLeader::Ask(ask) if self.sent.entry(group).or_default().is_lone(ask.id, now) => {}
+            ToLeader::Watch { have: None, avoid: None, .. } => {}
+            ToLeader::Listen(listen) if !listen.is_repeat => {}
+            _ if is_answered(message) => return None,
+            _ => {}
+        }
+        if is_answered(message) || now > self.heard_at + SIZES_PING_AFTER {
             self.doubted.get_or_insert((now, false));
         }
         Some(own)
@@ -128,11 +141,20 @@ impl Gateways {
     ) -> Option<(NodeId, Body)> {
         let (sender, body, via) = match body {
             Body::Gateway(Gateway::To(to, body)) => {
-                let is_for_leader = matches!(*body, Body::Leader(..));
+                let is_awaited = match &*body {
+                    Body::Leader(_, message) => Some(is_answered(message)),
+                    _ => None,
+                };
+                let is_answer =
+                    !matches!(&*body, Body::View(_, ToView::Notice(it)) if it.from.is_some());
                 let onward = Body::Gateway(Gateway::From(from, body));
-                match is_for_leader {
-                    true => self.gathered.entry(to).or_default().0.push(onward),
-                    false => out.send(to, onward),
+                if let Some(is_awaited) = is_awaited {
+                    let gathered = self.gathered.entry(to).or_default();
+                    gathered.bodies.push(onward);
+                    gathered.is_awaited |= is_awaited;
+                } else {
+                    self.gathered.entry(from).and_modify(|it| it.is_leader_busy &= !is_answer);
+                    out.send(to, onward);
                 }
                 return None;
             }
@@ -140,7 +162,9 @@ impl Gateways {
             body => (from, body, None),
         };
         // The root group's too: they come directly, and are all that a node may send while its gateway hangs.
-        if let Body::Leader(_, ToLeader::Ask(_) | ToLeader::Watch { .. }) | Body::Asks(_) = body {
+        if let Body::Leader(_, ToLeader::Ask(_) | ToLeader::Watch { .. } | ToLeader::Listen(_))
+        | Body::Asks(_) = body
+        {
             match via {
                 Some(via) => self.ways_back.insert(sender, via),
                 None => self.ways_back.remove(&sender),
@@ -158,12 +182,13 @@ impl Gateways {
 
     /// Passes on what is due. True if it has given up its own gateway, and what went there may be lost.
     pub fn advance(&mut self, out: &mut Outbox) -> bool {
-        self.gathered.retain(|&leader, (waiting, free_at)| {
-            if !waiting.is_empty() && out.is_due(*free_at) {
-                waiting.drain(..).for_each(|body| out.send(leader, body));
-                *free_at = out.now + GATHER_FOR;
+        self.gathered.retain(|&leader, Gathered { bodies, is_awaited, is_leader_busy, until }| {
+            let is_prompt = *is_awaited && !*is_leader_busy;
+            if !bodies.is_empty() && (is_prompt || out.is_due(*until)) {
+                bodies.drain(..).for_each(|body| out.send(leader, body));
+                (*is_leader_busy, *until) = (std::mem::take(is_awaited), out.now + GATHER_LIMIT);
             }
-            out.now < *free_at
+            out.now < *until
         });
         let (Some(own), Some((since, is_pinged))) = (self.own, &mut self.doubted) else {
             return false;
@@ -180,6 +205,10 @@ impl Gateways {
         }
         is_silent
     }
+}
+
+fn is_answered(message: &ToLeader) -> bool {
+    !matches!(message, ToLeader::Sizes(_) | ToLeader::Unwatch(_) | ToLeader::Unlisten(..))
 }
 
 impl Sent {

@@ -179,7 +179,37 @@ impl Core {
         self.groups.iter().filter_map(|(&id, group)| Some((id, group.stopped.as_deref()?)))
     }
 
-    /// `None` while the view is being loaded or is stale. [`Effect::DirChanged`] follows.
+    /// `None` while the view is being loaded or is stale, or lacks something that `read` has asked
+    /// it for. [`Effect::DirChanged`] follows a poll. So `read` must be fit to run again.
+    pub fn look<R>(&mut self, now: Now, dir: DirId, read: impl FnOnce(&DirView) -> R) -> Option<R> {
+        let view = self.known(now, dir)?;
+        view.take_lacks();
+        let (seen, lacks) = (read(view), view.take_lacks());
+        self.send_for(dir, lacks).then_some(seen)
+    }
+
+    /// The first half of a look.
+    pub fn known(&mut self, now: Now, dir: DirId) -> Option<&DirView> {
+        self.out.set_time(now);
+        self.views.known(dir, &self.out)
+    }
+
+    /// The second half. True if nothing was lacking.
+    pub fn send_for(&mut self, dir: DirId, lacks: crate::Lacks) -> bool {
+        self.views.send_for(dir, lacks, &self.out)
+    }
+
+    /// Whether a look has left something to send, and so calls for a poll.
+    pub fn has_unsent_watches(&self) -> bool {
+        self.views.is_seeking()
+    }
+
+    /// As much as [`DirView::info`] of a look.
+    pub fn standing(&mut self, now: Now, dir: DirId) -> Option<&crate::DirInfo> {
+        self.known(now, dir).map(DirView::info)
+    }
+
+    /// Likewise, a view that is whole.
     pub fn directory(&mut self, now: Now, dir: DirId) -> Option<&DirView> {
         self.out.set_time(now);
         self.views.directory(dir, &self.out)
@@ -418,11 +448,7 @@ impl Core {
             false
         });
         self.views.advance(&mut self.client, &mut self.out);
-        self.client.advance(
-            self.membership.incarnation,
-            self.views.roster().is_large(),
-            &mut self.out,
-        );
+        self.client.advance(self.membership.incarnation, &mut self.out);
         self.client.complain_if_due(self.views.roster(), &mut self.out);
         let peers = |id| self.groups.get(&id).map(Group::peers).unwrap_or_default();
         self.client.routes.advance(&self.config, self.views.roster(), peers, &mut self.out);
@@ -528,7 +554,7 @@ impl Core {
             }
             Body::Lacks(group, ids) => self.client.resend_some(group, ids),
             Body::Reply(reply) => {
-                if let Some(pending) = self.client.answered(reply.id) {
+                if let Some(pending) = self.client.answered(reply.id, out) {
                     self.on_reply(pending, *reply);
                 }
             }

@@ -114,6 +114,16 @@ impl Duties {
         crate::view::contents(&dir.info, &dir.entries, sizes)
     }
 
+    /// The same for a view of only these names.
+    pub fn part(&self, shard: &Shard, dir: DirId, names: &[crate::Name]) -> Vec<Change> {
+        let (mut entries, mut sizes) = (crate::Entries::default(), Vec::new());
+        for (name, entry) in names.iter().filter_map(|it| Some((it, shard.entry(dir, it).ok()?))) {
+            entries.set(name, Some(&entry));
+            sizes.extend(self.size_of(&entry));
+        }
+        crate::view::contents(&shard.summary(dir).0, &entries, sizes.into_iter())
+    }
+
     pub fn stats(&self, shard: &Shard, settled: bool) -> crate::ShardStats {
         let (unopened, unopened_paths) = self.prompts.unopened(shard);
         crate::ShardStats { unopened, unopened_paths, ..shard.stats(settled) }

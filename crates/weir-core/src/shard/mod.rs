@@ -228,6 +228,25 @@ impl Shard {
         self.dirs.get(&dir).map_or(self.dropped_at, |dir| dir.version)
     }
 
+    /// A directory's summary, and whether it is empty.
+    pub fn summary(&self, dir: DirId) -> (DirInfo, bool) {
+        let found = self.dirs.get(&dir).map(|dir| (dir.info.clone(), dir.entries.is_empty()));
+        found.unwrap_or((DirInfo::default(), true))
+    }
+
+    pub fn entries(&self, dir: DirId) -> Entries {
+        self.dirs.get(&dir).map(|dir| dir.entries.clone()).unwrap_or_default()
+    }
+
+    pub fn name_of(&self, id: GenId) -> Option<Name> {
+        self.places.get(id).map(|(_, name)| name)
+    }
+
+    /// Whether a rule speaks of a directory, or may of a file in it.
+    pub fn is_ruled(&self, dir: DirId) -> bool {
+        self.dirs.get(&dir).is_some_and(|dir| self.rules.pipeline.rules_children(&dir.info.path))
+    }
+
     pub fn is_retired(&self, incarnation: Incarnation) -> bool {
         self.following
             .floors
@@ -429,7 +448,7 @@ impl Shard {
         self.dirs.get(&dir).ok_or(Refusal::NotFound)
     }
 
-    fn entry(&self, dir: DirId, name: &[u8]) -> Result<Entry, Refusal> {
+    pub fn entry(&self, dir: DirId, name: &[u8]) -> Result<Entry, Refusal> {
         self.dir(dir)?.entries.get(name).ok_or(Refusal::NotFound)
     }
 

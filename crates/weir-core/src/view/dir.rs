@@ -1,14 +1,17 @@
 //! A node's copy of one directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::change::{Change, most_single_changes};
 use crate::{DirInfo, Entries, Entry, GenId, Kind, Name, Progress, State};
 
+/// It may have only a part of the directory. What is read of it beyond that is wrong, and noted as
+/// [lacking](Self::take_lacks). So read it through [`Core::look`](crate::Core::look), which gives no such result.
 #[derive(Default)]
 pub struct DirView {
     info: DirInfo,
@@ -20,19 +23,106 @@ pub struct DirView {
     sizes: FxHashMap<GenId, Size>,
     changed_ns: i64,
     pub(super) has_had_subdirectory: bool,
+    /// Unless it is whole.
+    scope: Option<Box<Scope>>,
 }
 
+#[derive(Default)]
+struct Scope {
+    names: BTreeSet<Name>,
+    /// Whether the directory has no names at all.
+    is_empty: bool,
+    /// Those of [`Topic::Members`](crate::Topic::Members), if they are true of this version.
+    members: Option<Entries>,
+    lacks: Mutex<Lacks>,
+}
+
+/// What was read of a partial view, and is not in it.
+#[derive(Default)]
+pub struct Lacks {
+    pub(super) names: Vec<Name>,
+    pub(super) members: bool,
+    pub(super) all: bool,
+    /// The members will be read later.
+    pub(super) will_list: bool,
+}
+
+impl Lacks {
+    pub(super) fn is_empty(&self) -> bool {
+        self.names.is_empty() && !self.members && !self.all
+    }
+}
+
+#[derive(Clone)]
 struct Size {
     progress: Progress,
     has_failed: bool,
 }
 
 impl DirView {
+    pub(super) fn partial() -> Self {
+        Self { scope: Some(Box::default()), ..Self::default() }
+    }
+
+    /// It is true of the view's version. But a partial view learns of new counts and times only with
+    /// its own names, at a sync, or within a pulse.
     pub fn info(&self) -> &DirInfo {
         &self.info
     }
 
+    /// The names that it speaks of, unless that is all of them.
+    pub fn known_names(&self) -> Option<&BTreeSet<Name>> {
+        self.scope.as_ref().map(|scope| &scope.names)
+    }
+
+    pub fn knows(&self, name: &[u8]) -> bool {
+        self.known_names().is_none_or(|names| names.contains(name))
+    }
+
+    /// If it is not whole, the look is made again once it is.
+    pub fn need_whole(&self) -> Option<&Self> {
+        self.note_lack(|lacks| lacks.all = true);
+        self.scope.is_none().then_some(self)
+    }
+
+    /// Has the members sent ahead of [`Self::snapshot_of_members`].
+    pub fn will_list(&self) {
+        self.note_lack(|lacks| lacks.will_list = true);
+    }
+
+    /// What has been read of it in vain since the last call.
+    pub fn take_lacks(&self) -> Lacks {
+        self.scope.as_ref().map(|it| std::mem::take(&mut *it.lacks.lock())).unwrap_or_default()
+    }
+
+    fn note_lack(&self, note: impl FnOnce(&mut Lacks)) {
+        if let Some(scope) = &self.scope {
+            note(&mut scope.lacks.lock());
+        }
+    }
+
+    fn need_entries(&self) -> Option<&Self> {
+        if self.is_known_empty() { Some(self) } else { self.need_whole() }
+    }
+
+    /// A copy that is as partial as it is.
+    pub fn copy(&self) -> Self {
+        let scope = self.scope.as_deref().map(|Scope { names, is_empty, members, .. }| {
+            let (names, members, lacks) = (names.clone(), members.clone(), Mutex::default());
+            Box::new(Scope { names, is_empty: *is_empty, members, lacks })
+        });
+        Self { scope, sizes: self.sizes.clone(), ..self.with_entries(self.entries.clone()) }
+    }
+
     pub fn get(&self, name: &[u8]) -> Option<Entry> {
+        if !self.knows(name) {
+            self.note_lack(|lacks| lacks.names.push(name.into()));
+            return None;
+        }
+        self.known(name)
+    }
+
+    fn known(&self, name: &[u8]) -> Option<Entry> {
         match self.ahead.get(name) {
             Some((_, entry)) => entry.as_deref().cloned(),
             None => self.entries.get(name),
@@ -41,6 +131,9 @@ impl DirView {
 
     /// Whether a freed file had this name, in a directory that had not fired when it forgot that.
     pub fn has_forgotten(&self, name: &[u8]) -> bool {
+        if self.info.forgotten.is_some() {
+            self.need_whole();
+        }
         self.entries.has_forgotten(name)
     }
 
@@ -53,17 +146,37 @@ impl DirView {
         self.entries_after(&[])
     }
 
-    /// Its entries and state as they are now, without sizes. It shares the entries' memory.
-    pub fn snapshot(&self) -> Self {
-        let (info, entries, ahead) = (self.info.clone(), self.entries.clone(), self.ahead.clone());
-        Self { info, entries, ahead, ..Self::default() }
+    /// Those of them that it has, however few.
+    pub fn known_entries(&self) -> impl Iterator<Item = (Name, Entry)> {
+        self.known_after(&[]).filter(|(name, _)| self.knows(name))
     }
 
-    /// As [`Self::snapshot`], without the files that were [left out](Entry::is_left_out).
+    /// Its entries and state as they are now, without sizes. It shares the entries' memory.
+    pub fn snapshot(&self) -> Self {
+        self.need_entries();
+        if self.info.forgotten.is_some() {
+            self.need_whole();
+        }
+        self.with_entries(self.entries.clone())
+    }
+
+    fn with_entries(&self, entries: Entries) -> Self {
+        Self { info: self.info.clone(), entries, ahead: self.ahead.clone(), ..Self::default() }
+    }
+
+    /// As [`Self::snapshot`], without the files that were [left out](Entry::is_left_out). Only the
+    /// inodes and kinds of its entries count.
     pub fn snapshot_of_members(&self) -> Self {
-        let mut snapshot = self.snapshot();
+        let mut snapshot = match self.scope.as_deref().filter(|it| self.info.fired && !it.is_empty)
+        {
+            Some(Scope { members, lacks, .. }) => {
+                lacks.lock().members |= members.is_none();
+                self.with_entries(members.clone().unwrap_or_default())
+            }
+            None => self.snapshot(),
+        };
         if self.info.short.is_some() {
-            let left_out = self.entries().filter(|(_, entry)| entry.is_left_out());
+            let left_out = self.known_after(&[]).filter(|(_, entry)| entry.is_left_out());
             snapshot.ahead.extend(left_out.map(|(name, _)| (name, (0, None))));
         }
         snapshot
@@ -71,6 +184,10 @@ impl DirView {
 
     /// The entries whose names sort after `last`.
     pub fn entries_after(&self, last: &[u8]) -> impl Iterator<Item = (Name, Entry)> {
+        self.need_entries().map(|view| view.known_after(last)).into_iter().flatten()
+    }
+
+    fn known_after(&self, last: &[u8]) -> impl Iterator<Item = (Name, Entry)> {
         let pushed = self.entries.iter_from(last).skip_while(move |(name, _)| **name == *last);
         let own = self.ahead.iter().skip_while(move |(name, _)| ***name <= *last);
         let both = pushed.merge_join_by(own, |(a, _), (b, _)| a.cmp(b));
@@ -82,6 +199,14 @@ impl DirView {
 
     /// How far a generation that is not committed has come. Its safe bytes never shrink.
     pub fn progress(&self, generation: GenId) -> Progress {
+        let is_elsewhere = || self.known_entries().all(|(_, it)| it.record(generation).is_none());
+        if self.scope.is_some() && !self.has_size(generation) && is_elsewhere() {
+            self.need_entries();
+        }
+        self.size(generation)
+    }
+
+    fn size(&self, generation: GenId) -> Progress {
         self.sizes.get(&generation).map(|size| size.progress).unwrap_or_default()
     }
 
@@ -112,6 +237,38 @@ impl DirView {
 
     pub(super) fn sizes(&self) -> impl Iterator<Item = (GenId, Progress)> {
         self.sizes.iter().map(|(&id, size)| (id, size.progress))
+    }
+
+    pub(super) fn has_size(&self, generation: GenId) -> bool {
+        self.sizes.contains_key(&generation)
+    }
+
+    /// With `names`, it is about to be given those.
+    pub(super) fn set_scope(&mut self, names: Option<&[Name]>, is_empty: bool) {
+        if let Some(scope) = &mut self.scope {
+            scope.names.extend(names.into_iter().flatten().cloned());
+            scope.is_empty = is_empty;
+        }
+    }
+
+    pub(super) fn is_known_empty(&self) -> bool {
+        self.scope.as_ref().is_some_and(|scope| scope.is_empty)
+    }
+
+    pub(super) fn set_members(&mut self, members: Option<Entries>) {
+        if let Some(scope) = &mut self.scope {
+            scope.members = members;
+        }
+    }
+
+    pub(super) fn pushed_entries(&self) -> &Entries {
+        &self.entries
+    }
+
+    /// Takes the place of a part that is no later than its own `version`.
+    pub(super) fn succeed(&mut self, part: Self, version: u64) {
+        part.sizes().for_each(|(id, progress)| self.recall(id, progress));
+        self.ahead.extend(part.ahead.into_iter().filter(|(_, (ahead, _))| *ahead > version));
     }
 
     /// Takes up a size that was shown earlier, unless a larger one is known.
@@ -191,8 +348,7 @@ impl DirView {
         }
         self.has_had_subdirectory |= entry.is_some_and(|entry| matches!(entry.kind, Kind::Dir(_)));
         if let Some(current) = entry.and_then(|entry| entry.file()).map(|file| &file.current) {
-            let mut progress =
-                taken.remove(&current.id).unwrap_or_else(|| self.progress(current.id));
+            let mut progress = taken.remove(&current.id).unwrap_or_else(|| self.size(current.id));
             if let State::Failed(failure) = &current.state {
                 progress.safe_bytes = progress.safe_bytes.max(failure.safe_bytes);
             }
@@ -215,7 +371,7 @@ impl DirView {
     ) -> bool {
         let is_news = self.ahead.get(name).is_none_or(|(ahead, _)| *ahead <= version);
         if is_news {
-            if self.get(name).map(|old| old.inode) != entry.as_ref().map(|entry| entry.inode) {
+            if self.known(name).map(|old| old.inode) != entry.as_ref().map(|entry| entry.inode) {
                 self.changed_ns = wall_ns;
             }
             self.ahead.insert(name.clone(), (version, entry));
@@ -248,7 +404,7 @@ impl DirView {
         let news = |change: &Change| match change {
             Change::Entries(entries) if *entries == self.entries => Vec::new(),
             Change::Entries(entries) => self.steps_to(entries).unwrap_or(vec![change.clone()]),
-            Change::Progress(id, progress) if self.progress(*id) == *progress => Vec::new(),
+            Change::Progress(id, progress) if self.size(*id) == *progress => Vec::new(),
             _ => vec![change.clone()],
         };
         whole.iter().flat_map(news).collect()

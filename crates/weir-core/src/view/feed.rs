@@ -17,7 +17,7 @@ pub(crate) const PULSE_EVERY: Duration = Duration::from_millis(500);
 const KEEPALIVE_AFTER: Duration = Duration::from_millis(800);
 
 /// A parent that is silent for this long is left for one further up.
-const SILENT_AFTER: Duration = Duration::from_millis(1400);
+pub(super) const SILENT_AFTER: Duration = Duration::from_millis(1400);
 
 /// Or for this long while a program waits, but only this often, lest an overload send all to the leader.
 const HURRIED_AFTER: Duration = Duration::from_millis(60);
@@ -27,7 +27,7 @@ const HURRIED_EVERY: Duration = Duration::from_secs(30);
 pub(super) const STALE_AFTER: Duration = Duration::from_secs(3);
 
 /// How long the answer to a watch may take.
-const WATCH_LIMIT: Duration = Duration::from_secs(1);
+pub(super) const WATCH_LIMIT: Duration = Duration::from_secs(1);
 
 /// A parent that speaks, but has had nothing current for this long, may be part of a ring.
 const ADRIFT_AFTER: Duration = Duration::from_secs(6);
@@ -43,6 +43,8 @@ const MAX_HOPS: u8 = 16;
 
 #[derive(Clone, Copy)]
 enum Source {
+    /// A part has been enough so far.
+    Unwanted,
     /// A watch is to be sent, or was at this time.
     Seeking { asked_at: Option<Duration>, avoid: Option<NodeId> },
     Parent {
@@ -70,10 +72,9 @@ pub(super) struct Feed {
 
 impl Feed {
     pub fn new(topic: Topic) -> Self {
-        let source = Source::Seeking { asked_at: None, avoid: None };
         Self {
             topic,
-            source,
+            source: Source::Unwanted,
             version: None,
             vouched_at: None,
             children: BTreeSet::new(),
@@ -81,6 +82,19 @@ impl Feed {
             awaited_at: None,
             patient_until: Duration::ZERO,
         }
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        !matches!(self.source, Source::Unwanted)
+    }
+
+    /// True if a watch is now due.
+    pub fn want(&mut self) -> bool {
+        let is_new = !self.is_wanted();
+        if is_new {
+            self.source = Source::Seeking { asked_at: None, avoid: None };
+        }
+        is_new
     }
 
     pub fn is_fresh(&self, out: &Outbox) -> bool {
@@ -103,7 +117,7 @@ impl Feed {
     pub fn parent(&self) -> Option<NodeId> {
         match self.source {
             Source::Parent { node, .. } => Some(node),
-            Source::Seeking { .. } => None,
+            Source::Seeking { .. } | Source::Unwanted => None,
         }
     }
 
@@ -121,6 +135,7 @@ impl Feed {
         let avoid = match self.source {
             Source::Parent { node, .. } => blame.then_some(node),
             Source::Seeking { avoid, .. } => avoid,
+            Source::Unwanted => return,
         };
         self.source = Source::Seeking { asked_at: None, avoid };
     }
@@ -233,6 +248,7 @@ impl Feed {
             }
         }
         match &mut self.source {
+            Source::Unwanted => {}
             Source::Seeking { asked_at, .. } => {
                 if asked_at.take_if(|at| out.since(*at) >= WATCH_LIMIT).is_some() {
                     client.routes.doubt(self.topic.group(), out);

@@ -2,10 +2,12 @@
 //!
 //! Programs are answered from here, so polling never reaches a leader. Each view is fed by a
 //! parent and feeds a few children, so a leader's work does not grow with the number of watchers.
+//! But of a ruled directory a node has only a [part], until a program reads more than a few of its names.
 
 mod commit_or_fail_news;
 mod dir;
 mod feed;
+mod part;
 mod proof;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,14 +15,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::commit_or_fail_news::OpenFiles;
-pub use self::dir::DirView;
 pub(crate) use self::dir::contents;
+pub use self::dir::{DirView, Lacks};
 pub(crate) use self::feed::PULSE_EVERY;
 use self::feed::{Feed, STALE_AFTER};
+pub(crate) use self::part::MOST_NAMES;
+use self::part::Part;
 pub(crate) use self::proof::{Moment, Proof};
 use crate::change::Change;
 use crate::client::Client;
-use crate::message::{Body, ToLeader, ToView, Update};
+use crate::message::{Body, Notice, ToLeader, ToView, Update};
 use crate::outbox::Outbox;
 use crate::{
     Answer, DirId, Effect, Entry, Fate, GenId, GroupId, Located, Name, NodeId, Progress, Racks,
@@ -52,12 +56,16 @@ pub(crate) struct Views {
     /// Counts the updates that changed more than sizes.
     changes: u64,
     moment: Moment,
+    /// Where the last part's serials began.
+    serial: u64,
 }
 
 struct View {
     feed: Feed,
     /// Unused by the roster's view.
     dir: DirView,
+    /// Programs are answered from this, until the whole directory is wanted and has caught up with it.
+    part: Option<Box<Part>>,
     used_at: Duration,
     pins: usize,
     syncs: proof::Syncs,
@@ -77,6 +85,8 @@ impl Views {
             old_sizes: VecDeque::new(),
             changes: 0,
             moment: Moment::default(),
+            // So that a notice meant for this node's last process matches nothing.
+            serial: out.rng.clone().u64(..1 << 62),
         };
         all.view(Topic::Roster, out).pins = 1;
         all
@@ -96,7 +106,11 @@ impl Views {
 
     pub fn highest_version(&self, group: GroupId) -> u64 {
         let views = self.views.iter().filter(|(topic, _)| topic.group() == group);
-        views.filter_map(|(_, view)| view.feed.version).max().unwrap_or(0)
+        views.filter_map(|(_, view)| view.feed.version.max(view.version())).max().unwrap_or(0)
+    }
+
+    pub fn is_seeking(&self) -> bool {
+        !self.seeking.is_empty()
     }
 
     pub fn changes(&self) -> u64 {
@@ -107,22 +121,76 @@ impl Views {
     fn view(&mut self, topic: Topic, out: &Outbox) -> &mut View {
         let view = self.views.entry(topic).or_insert_with(|| {
             self.seeking.insert(topic);
-            View {
+            self.serial += 1 << 32;
+            let part =
+                if let Topic::Dir(dir) = topic { Some(Part::new(dir, self.serial)) } else { None };
+            let mut view = View {
+                part: part.map(Box::new),
                 feed: Feed::new(topic),
                 dir: DirView::default(),
                 used_at: out.now,
                 pins: 0,
                 syncs: Default::default(),
                 held: Vec::new(),
+            };
+            if view.part.is_none() {
+                view.feed.want();
             }
+            view
         });
         view.used_at = out.now;
         view
     }
 
+    /// The same, for all of the topic.
+    fn whole(&mut self, topic: Topic, out: &Outbox) -> &mut View {
+        if self.view(topic, out).feed.want() {
+            self.seeking.insert(topic);
+        }
+        self.view(topic, out)
+    }
+
     pub fn directory(&mut self, dir: DirId, out: &Outbox) -> Option<&DirView> {
+        let view = self.whole(Topic::Dir(dir), out);
+        (view.part.is_none() && view.feed.is_fresh(out)).then_some(&view.dir)
+    }
+
+    /// The view that programs are answered from.
+    pub fn known(&mut self, dir: DirId, out: &Outbox) -> Option<&DirView> {
+        if let Some(part) = self.view(Topic::Dir(dir), out).part.as_ref().filter(|it| it.lists) {
+            let at = part.members_at;
+            let listed = self.view(Topic::Members(dir), out);
+            let is_level = at.is_some() && listed.feed.version == at;
+            let members = is_level.then(|| listed.dir.pushed_entries().clone());
+            let part = self.view(Topic::Dir(dir), out).part.as_mut()?;
+            part.lacks_members_since.take_if(|_| is_level);
+            part.dir.set_members(members);
+        }
         let view = self.view(Topic::Dir(dir), out);
-        view.feed.is_fresh(out).then_some(&view.dir)
+        view.is_fresh(out).then(|| view.shown())
+    }
+
+    /// Sends for what a look has lacked. True if that is nothing, and so its result holds.
+    pub fn send_for(&mut self, dir: DirId, lacks: Lacks, out: &Outbox) -> bool {
+        let (topic, holds) = (Topic::Dir(dir), lacks.is_empty());
+        if holds && !lacks.will_list {
+            return true;
+        }
+        let Some(part) = &mut self.view(topic, out).part else { return holds };
+        let lists = lacks.members || lacks.will_list;
+        part.lists |= lists;
+        if lacks.members {
+            part.lacks_members_since.get_or_insert(out.now);
+        }
+        if lacks.all || !lacks.names.into_iter().all(|name| part.want(name)) {
+            tracing::debug!("a program needs the whole view of {}", part.dir.info().path);
+            self.whole(topic, out);
+        } else if lists {
+            self.prepare(Topic::Members(dir), out);
+        }
+        let is_due = self.view(topic, out).needs_to_ask();
+        self.seeking.extend(is_due.then_some(topic));
+        holds
     }
 
     pub fn pin(&mut self, dir: DirId, out: &Outbox) {
@@ -166,8 +234,8 @@ impl Views {
         self.open_files.saw(entry.as_deref(), out);
         let view = self.view(Topic::Dir(dir), out);
         view.expect(version, out);
-        if view.feed.version < Some(version)
-            && view.dir.run_ahead(&name, entry, version, out.wall_ns)
+        if view.version() < Some(version)
+            && view.shown_mut().run_ahead(&name, entry, version, out.wall_ns)
         {
             self.changes += 1;
             out.emit(Effect::NameChanged { dir, name });
@@ -176,7 +244,7 @@ impl Views {
     }
 
     pub fn track(&mut self, dir: DirId, generation: GenId, out: &Outbox) {
-        let is_shown = self.view(Topic::Dir(dir), out).dir.is_growing(generation);
+        let is_shown = self.view(Topic::Dir(dir), out).shown().is_growing(generation);
         self.open_files.track(dir, generation, is_shown);
     }
 
@@ -185,8 +253,9 @@ impl Views {
     }
 
     pub fn located(&mut self, generation: GenId, located: Option<Located>, out: &mut Outbox) {
+        let names = Vec::from_iter(located.iter().map(|it| it.path.split().1.into()));
         if let Some(dir) = self.open_files.located(generation, located, out) {
-            self.prepare(Topic::Dir(dir), out);
+            self.send_for(dir, Lacks { names, ..Lacks::default() }, out);
         }
     }
 
@@ -195,7 +264,12 @@ impl Views {
     }
 
     pub fn handle(&mut self, from: NodeId, topic: Topic, message: ToView, out: &mut Outbox) {
-        match (message, self.views.get_mut(&topic)) {
+        // A part that has just asked for names may be given a parent instead, and an update may overtake that.
+        let has_use = |view: &&mut View| {
+            view.feed.is_wanted() || view.part.as_ref().is_some_and(|part| !part.is_open())
+        };
+        match (message, self.views.get_mut(&topic).filter(has_use)) {
+            (ToView::Notice(notice), _) => self.notice(from, topic, *notice, out),
             (ToView::Attach { have }, _) => self.attach(topic, from, have, out),
             (ToView::Parent(parent), Some(view)) => view.feed.adopt(from, parent, out),
             (ToView::Detach, Some(view)) => drop(view.feed.children.remove(&from)),
@@ -215,18 +289,43 @@ impl Views {
     }
 
     pub fn attach(&mut self, topic: Topic, child: NodeId, have: Option<u64>, out: &mut Outbox) {
-        self.view(topic, out).feed.children.insert(child);
+        self.whole(topic, out).feed.children.insert(child);
         let view = &self.views[&topic];
         if let Some(to) = view.feed.version {
             let from = have.map(|have| have.min(to));
             let (from, changes) = match (topic, from.and_then(|from| view.dir.since(from))) {
                 (Topic::Dir(_), Some(changes)) => (from, changes),
                 _ if from == Some(to) => (from, Vec::new()),
-                (Topic::Dir(_), None) => (None, view.dir.contents()),
+                (Topic::Dir(_) | Topic::Members(_), _) => (None, view.dir.contents()),
                 (Topic::Roster, _) => (None, self.roster.snapshot()),
             };
             view.feed.send(child, Arc::new(Update::new(from, to, changes)), 0, out);
         }
+    }
+
+    fn notice(&mut self, from: NodeId, topic: Topic, notice: Notice, out: &mut Outbox) {
+        let Topic::Dir(dir) = topic else { return };
+        // Once the whole directory is here, the part stands still for that to catch up.
+        let view = self.views.get_mut(&topic).filter(|view| view.feed.version.is_none());
+        let Some(view @ View { part: Some(_), .. }) = view else {
+            return out
+                .send(from, Body::Leader(topic.group(), ToLeader::Unlisten(dir, notice.serial)));
+        };
+        let Some(part) = &mut view.part else { return };
+        let before = (part.is_fresh(out), part.dir.is_known_empty());
+        let changed = (part.version, part.members_at) != (Some(notice.to), notice.members_at);
+        if !part.admits(from, &notice, out) {
+            return self.seeking.extend(part.is_due().then_some(topic));
+        }
+        // Whoever has found it empty expects to hear of every name.
+        let is_whole_news = before != (true, notice.is_empty);
+        let news =
+            News { dir, changes: &notice.changes, version: notice.to, is_whole_news, changed };
+        news.apply(&mut part.dir, &mut self.open_files, out);
+        if notice.from.is_none() {
+            recall(&self.old_sizes, dir, &mut part.dir);
+        }
+        view.release(out);
     }
 
     fn update(
@@ -261,27 +360,28 @@ impl Views {
                     out.emit(Effect::RosterChanged);
                 }
             }
+            Topic::Members(dir) => {
+                view.dir.apply(&update.changes, update.to, out.wall_ns, |_| {});
+                if changed {
+                    out.emit(Effect::DirChanged { dir, wholly: false });
+                }
+            }
             Topic::Dir(dir) => {
-                let taken = view.dir.apply(&update.changes, update.to, out.wall_ns, |entry| {
-                    self.open_files.saw(entry, out)
-                });
+                let part = view.part.take_if(|part| part.version <= Some(update.to));
+                let is_whole_news = part.is_some() || !was_fresh && view.feed.is_fresh(out);
+                let news = News {
+                    dir,
+                    changes: &update.changes,
+                    version: update.to,
+                    is_whole_news,
+                    changed,
+                };
+                news.apply(&mut view.dir, &mut self.open_files, out);
                 if from.is_none() {
-                    let old = self.old_sizes.iter().filter(|(of, ..)| *of == dir);
-                    old.for_each(|&(_, id, progress)| view.dir.recall(id, progress));
+                    recall(&self.old_sizes, dir, &mut view.dir);
                 }
-                let mut wholly = !was_fresh && view.feed.is_fresh(out);
-                for change in update.changes.iter().filter(|_| was_fresh) {
-                    match change {
-                        Change::Entry(name, _) => {
-                            out.emit(Effect::NameChanged { dir, name: name.clone() })
-                        }
-                        Change::Entries(_) => wholly = true,
-                        _ => {}
-                    }
-                }
-                self.open_files.lost_sight_of(&taken);
-                if wholly || changed {
-                    out.emit(Effect::DirChanged { dir, wholly });
+                if let Some(part) = part {
+                    view.dir.succeed(part.dir, update.to);
                 }
             }
         }
@@ -290,7 +390,7 @@ impl Views {
 
     /// Asks the leader for a place again, starting the view if need be.
     pub fn watch_again(&mut self, topic: Topic, out: &mut Outbox) {
-        self.view(topic, out).feed.seek(false, out);
+        self.whole(topic, out).feed.seek(false, out);
         self.seeking.insert(topic);
     }
 
@@ -298,6 +398,7 @@ impl Views {
     /// sent all.
     pub fn leader_found(&mut self, group: GroupId, is_new: bool, out: &mut Outbox) {
         for (&topic, view) in self.views.iter_mut().filter(|(topic, _)| topic.group() == group) {
+            view.part.iter_mut().for_each(|part| part.listen_again());
             if is_new || view.feed.parent().is_none() {
                 view.feed.seek(false, out);
                 self.seeking.insert(topic);
@@ -308,22 +409,25 @@ impl Views {
     pub fn link_broke(&mut self, node: NodeId, out: &mut Outbox) {
         for (&topic, view) in &mut self.views {
             view.feed.children.remove(&node);
+            view.part.iter_mut().for_each(|part| part.link_broke(node));
             if view.feed.parent() == Some(node) {
                 view.feed.seek(true, out);
-                self.seeking.insert(topic);
             }
+            self.seeking.extend(view.needs_to_ask().then_some(topic));
         }
     }
 
     pub fn idle_until(&self) -> Option<Duration> {
         // This is asked at every poll.
         (self.views.len() <= MANY_VIEWS).then_some(())?;
-        self.views.values().try_fold(Duration::MAX, |at, it| Some(at.min(it.feed.idle_until()?)))
+        self.views.values().try_fold(Duration::MAX, |at, it| Some(at.min(it.idle_until()?)))
     }
 
     pub fn tick(&mut self, timeout: Duration, client: &mut Client, out: &mut Outbox) {
         for dir in self.open_files.tick(
-            |dir, id| self.views.get(&Topic::Dir(dir)).is_some_and(|view| view.dir.is_growing(id)),
+            |dir, id| {
+                self.views.get(&Topic::Dir(dir)).is_some_and(|view| view.shown().is_growing(id))
+            },
             out,
         ) {
             self.prepare(Topic::Dir(dir), out);
@@ -337,23 +441,26 @@ impl Views {
                     || topic == Topic::Roster
             });
             let limit = match are_many {
-                true if view.dir.len() <= SMALL_ENTRIES => briefly,
-                false if view.dir.has_had_subdirectory => PARENT_UNUSED_FOR,
+                true if view.shown().len() <= SMALL_ENTRIES => briefly,
+                false if view.shown().has_had_subdirectory => PARENT_UNUSED_FOR,
                 _ => UNUSED_FOR,
             };
             let is_used = view.pins > 0
                 || !view.held.is_empty()
                 || !view.feed.children.is_empty()
                 || out.since(view.used_at) < limit;
-            if let (false, Topic::Dir(dir)) = (is_used, topic) {
-                self.old_sizes.retain(|(of, ..)| *of != dir || view.feed.version.is_none());
-                self.old_sizes.extend(view.dir.sizes().map(|(id, progress)| (dir, id, progress)));
+            if let (false, Topic::Dir(dir) | Topic::Members(dir)) = (is_used, topic) {
+                let (shown, is_whole) =
+                    (view.shown(), topic == Topic::Dir(dir) && view.part.is_none());
+                self.old_sizes.retain(|&(of, id, _)| of != dir || !is_whole && !shown.has_size(id));
+                self.old_sizes.extend(shown.sizes().map(|(id, progress)| (dir, id, progress)));
                 self.old_sizes.drain(..self.old_sizes.len().saturating_sub(MAX_OLD_SIZES));
                 view.feed.detach(out);
-                if let Some(leader) = client.routes.known(topic.group()) {
+                let leader = client.routes.known(topic.group());
+                if let Some(leader) = leader.filter(|_| view.feed.is_wanted()) {
                     out.send(leader, Body::Leader(topic.group(), ToLeader::Unwatch(topic)));
                 }
-            } else if view.feed.tick(client, out) {
+            } else if view.tick(client, out) {
                 self.seeking.insert(topic);
             }
             is_used
@@ -362,14 +469,97 @@ impl Views {
 
     /// Sends the watches and lookups that are due.
     pub fn advance(&mut self, client: &mut Client, out: &mut Outbox) {
-        self.seeking.retain(|topic| {
-            self.views.get_mut(topic).is_some_and(|view| !view.feed.watch(client, out))
-        });
+        self.seeking
+            .retain(|topic| self.views.get_mut(topic).is_some_and(|view| !view.ask(client, out)));
         self.open_files.advance(client);
     }
 }
 
+/// What an update or a notice brings to a directory's view.
+struct News<'a> {
+    dir: DirId,
+    changes: &'a [Change],
+    version: u64,
+    /// Whether any name may look different to a program, whatever the changes are.
+    is_whole_news: bool,
+    /// Whether it is more than sizes.
+    changed: bool,
+}
+
+impl News<'_> {
+    fn apply(self, view: &mut DirView, open_files: &mut OpenFiles, out: &mut Outbox) {
+        let Self { dir, changes, version, is_whole_news, changed } = self;
+        let taken = view.apply(changes, version, out.wall_ns, |entry| open_files.saw(entry, out));
+        open_files.lost_sight_of(&taken);
+        let wholly = is_whole_news || changes.iter().any(|it| matches!(it, Change::Entries(_)));
+        for change in changes.iter().filter(|_| !wholly) {
+            if let Change::Entry(name, _) = change {
+                out.emit(Effect::NameChanged { dir, name: name.clone() })
+            }
+        }
+        if wholly || changed {
+            out.emit(Effect::DirChanged { dir, wholly });
+        }
+    }
+}
+
+fn recall(old_sizes: &VecDeque<(DirId, GenId, Progress)>, dir: DirId, view: &mut DirView) {
+    let old = old_sizes.iter().filter(|(of, ..)| *of == dir);
+    old.for_each(|&(_, id, progress)| view.recall(id, progress));
+}
+
 impl View {
+    fn shown(&self) -> &DirView {
+        self.part.as_ref().map_or(&self.dir, |part| &part.dir)
+    }
+
+    fn shown_mut(&mut self) -> &mut DirView {
+        self.part.as_mut().map_or(&mut self.dir, |part| &mut part.dir)
+    }
+
+    /// That of what is shown, as is the next.
+    fn version(&self) -> Option<u64> {
+        self.part.as_ref().map_or(self.feed.version, |part| part.version)
+    }
+
+    fn is_fresh(&self, out: &Outbox) -> bool {
+        self.part.as_ref().map_or_else(|| self.feed.is_fresh(out), |part| part.is_fresh(out))
+    }
+
+    /// The part, while it is all that is wanted.
+    fn lone_part(&mut self) -> Option<&mut Part> {
+        self.part.as_deref_mut().filter(|_| !self.feed.is_wanted())
+    }
+
+    fn needs_to_ask(&mut self) -> bool {
+        self.feed.needs_watch() || self.lone_part().is_some_and(|part| part.is_due())
+    }
+
+    /// False while it has to wait for a leader to be found.
+    fn ask(&mut self, client: &mut Client, out: &mut Outbox) -> bool {
+        match self.lone_part() {
+            Some(part) => part.listen(client, out),
+            None => self.feed.watch(client, out),
+        }
+    }
+
+    fn idle_until(&self) -> Option<Duration> {
+        match self.part.as_ref().filter(|_| !self.feed.is_wanted()) {
+            Some(part) => part.idle_until(),
+            None => self.feed.idle_until(),
+        }
+    }
+
+    /// True if it now needs to ask.
+    fn tick(&mut self, client: &mut Client, out: &mut Outbox) -> bool {
+        match self.lone_part() {
+            Some(part) if part.has_lacked_members_too_long(out) => _ = self.feed.want(),
+            Some(part) => part.tick(client, out),
+            None => _ = self.feed.tick(client, out),
+        }
+        self.needs_to_ask()
+    }
+
     /// Every writer waits to see its scan's directory. The scan's own tree is new, and too busy to be disturbed.
     fn expect(&mut self, version: u64, out: &Outbox) {
         if self.feed.version < Some(version) && self.dir.has_had_subdirectory {
@@ -378,8 +568,9 @@ impl View {
     }
 
     fn release(&mut self, out: &mut Outbox) {
+        let reached = self.version();
         for (_, request, answer) in
-            self.held.extract_if(.., |(version, ..)| Some(*version) <= self.feed.version)
+            self.held.extract_if(.., |(version, ..)| Some(*version) <= reached)
         {
             out.emit(Effect::Answer { request, answer });
         }

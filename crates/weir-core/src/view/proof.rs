@@ -63,7 +63,7 @@ impl<'a> Proof<'a> {
     fn rest_on(&mut self, topic: Topic) {
         let Some(since) = self.since else { return };
         let now = self.views.moment;
-        let view = self.views.view(topic, self.out);
+        let view = self.views.whole(topic, self.out);
         let (asked, version) = view.syncs.answered;
         self.holds &= asked >= since && view.feed.version >= Some(version);
         if asked < since && !self.client.is_asking(Asker::Proof(topic)) {

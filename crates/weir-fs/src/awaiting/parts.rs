@@ -31,13 +31,14 @@ pub async fn denied_by(node: &Fs<impl Host>, place: &Place, home: Incarnation) -
     if mains.is_empty() || weir_rules::is_journal(&place.path) {
         return None;
     }
-    let (mut mains, mark) = (mains.iter().map(|main| Name::from(&main[..])), mark(&place.path));
+    let (mains, mark) = (mains.iter().map(|main| Name::from(&main[..])), mark(&place.path));
     let is_marked =
         |entry: Entry| entry.file().is_some_and(|it| it.current.read_by.contains(&mark));
     let found = async {
         node.sync(Topic::Dir(place.dir)).await;
-        let find =
-            |view: &DirView| mains.find(|main| view.get(main.split().1).is_some_and(is_marked));
+        let find = |view: &DirView| {
+            mains.clone().find(|main| view.get(main.split().1).is_some_and(is_marked))
+        };
         node.look(place.dir, find).await
     };
     tokio::select! {

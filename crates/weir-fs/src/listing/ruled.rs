@@ -19,6 +19,7 @@ pub async fn await_members(
     path: &Name,
     rule: &DirRule,
 ) -> Result<(Snapshot, Result<()>)> {
+    call.look(dir, path, DirView::will_list).await?;
     let fired = || {
         let fired = await_fired(call.node(), dir, path, rule).err_into();
         let fired = while_in_place(call.node(), dir, path, fired);

@@ -210,13 +210,13 @@ impl Call {
         &self,
         dir: DirId,
         path: &Name,
-        mut look: impl FnMut(&DirView) -> R + Send,
+        look: impl Fn(&DirView) -> R + Send,
     ) -> Result<R> {
         let (node, task) = (&self.fs.node, &self.process().task);
         self.admit(path).await?;
         self.sync(dir, path).await?;
-        let mut look = |view: &DirView| (look(view), view.info().crossed_at);
-        let (seen, crossed_at) = match node.try_look(dir, &mut look) {
+        let look = move |view: &DirView| (look(view), view.info().crossed_at);
+        let (seen, crossed_at) = match node.try_look(dir, &look) {
             Some(seen) => seen,
             None => self.wait(path, Awaited::Cluster, node.look(dir, look)).await?,
         };

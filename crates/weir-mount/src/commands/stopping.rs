@@ -12,13 +12,13 @@ use weir_process::idleness::is_held_in_kernel;
 use crate::fs::Fs;
 use crate::library::rings::Rings;
 use crate::tasks::run::{First, Run};
-use crate::waits::waiters::{Awaited, Patience, Waiter};
+use crate::waits::waiters::{Awaited, Waiter};
 
 /// Tasks are timed by sampling, so that no call pays for it. A sample counts this much however late it
 /// is, so a server that is held up charges nobody.
 const TICK: Duration = Duration::from_millis(50);
-/// Others may be waiting in the kernel behind a change that has taken this long.
-const SLOW_CHANGE: Duration = Duration::from_millis(200);
+/// Others may be waiting in the kernel behind a call that has taken this long.
+const SLOW_CALL: Duration = Duration::from_millis(200);
 
 /// Fences the task, and then sets [`Run::stopped`], unless something else came [`First`]. `cause` completes "it …".
 pub(super) fn stop(fs: &Fs, run: &Arc<Run>, cause: Arc<str>) {
@@ -68,11 +68,10 @@ async fn sample(fs: &Fs, rings: &Rings) {
     let waiting: HashSet<u64> = in_calls.chain(rings.waiting_tasks()).collect();
     limited.retain(|((key, _), ..)| !waiting.contains(key));
     // The kernel keeps a call back while another has its directory's lock.
-    let is_slow_change = |it: &Waiter| {
-        (it.patience == Patience::Change || it.awaited == Awaited::Copy)
-            && it.since.elapsed() > SLOW_CHANGE
+    let is_slow_call = |it: &Waiter| {
+        matches!(it.awaited, Awaited::Cluster | Awaited::Copy) && it.since.elapsed() > SLOW_CALL
     };
-    if fs.waiters.waiting.iter().any(|it| is_slow_change(&it)) {
+    if fs.waiters.waiting.iter().any(|it| is_slow_call(&it)) {
         let free = move || {
             limited.retain(|&((_, pid), ..)| !is_held_in_kernel(pid));
             limited

@@ -21,6 +21,8 @@ pub(super) struct Sight {
     left: BTreeSet<(Name, GenId)>,
     sizes: FxHashMap<GenId, u64>,
     has_fired: bool,
+    /// The names that it spoke of, if it was partial.
+    known: Option<BTreeSet<Name>>,
 }
 
 /// How far along its life a generation is.
@@ -37,10 +39,11 @@ impl World {
     pub fn inspect(&mut self, pid: Pid, dir: DirId) {
         let now = self.clock(pid.node);
         let Some(process) = &mut self.machines[usize::from(pid.node.0)].process else { return };
-        let Some(view) = process.core.directory(now, dir) else { return };
+        let Some(view) = process.core.known(now, dir) else { return };
         let (sight, ledger) = (process.sights.dirs.entry(dir).or_default(), &mut self.ledger);
         let at = |name: &Name| format!("{}/{name} on node {}", view.info().path, pid.node.0);
-        let entries: BTreeMap<Name, Entry> = view.entries().collect();
+        let entries: BTreeMap<Name, Entry> = view.known_entries().collect();
+        let known = std::mem::replace(&mut sight.known, view.known_names().cloned());
         let current = |name: &Name| Some(&entries.get(name)?.file()?.current);
         let mut changed = Vec::new();
         for (name, entry) in &entries {
@@ -48,6 +51,7 @@ impl World {
             let old = sight.files.get(name);
             if old.is_none()
                 && sight.has_fired
+                && known.as_ref().is_none_or(|known| known.contains(name))
                 && rules::is_member(&view.info().path, name)
                 && !ledger.may_have_returned(dir, name)
             {
@@ -65,7 +69,7 @@ impl World {
             }
         }
         sight.files.retain(|name, old| {
-            let stays = current(name).is_some_and(|file| file.id == old.id);
+            let stays = !view.knows(name) || current(name).is_some_and(|file| file.id == old.id);
             if !stays {
                 ledger.saw_leave(dir, name, old.id);
                 sight.left.insert((name.clone(), old.id));
@@ -177,7 +181,7 @@ impl World {
     pub(super) fn check_synced(&mut self, pid: Pid, dir: DirId, asked: Ticket) {
         let now = self.clock(pid.node);
         let Some(process) = &mut self.machines[usize::from(pid.node.0)].process else { return };
-        let (Some(view), ledger) = (process.core.directory(now, dir), &self.ledger) else { return };
+        let (Some(view), ledger) = (process.core.known(now, dir), &self.ledger) else { return };
         let slots = ledger.slots.range((dir, Name::default())..);
         let stale = slots.take_while(|((other, _), _)| *other == dir).find(|(slot, history)| {
             let entry = view.get(&slot.1);
@@ -191,7 +195,7 @@ impl World {
                 (has_left && !ledger.may_come_back(dir, &slot.1, shown.id))
                     || (shown.state == State::Growing && fate.is_some_and(|(_, at)| at <= asked))
             });
-            is_missing || is_old
+            view.knows(&slot.1) && (is_missing || is_old)
         });
         let fired = ledger.dirs.get(&dir).and_then(|dir| dir.fired);
         let missed = (stale.map(|((_, name), _)| name.clone()))

@@ -73,11 +73,9 @@ impl weir_fs::Host for Host {
     fn try_look<R>(&self, dir: DirId, read: impl FnOnce(&DirView) -> R) -> Option<R> {
         let Server { sim, pid } = &*self.server;
         // `read` may ask for the roster, so the world is not borrowed meanwhile.
-        let view = sim.with(|world| world.view(*pid, dir).map(DirView::snapshot));
-        if view.is_none() {
-            sim.world().poll_soon(*pid);
-        }
-        view.as_ref().map(read)
+        let view = sim.with(|world| world.look(*pid, dir, DirView::copy))?;
+        let seen = read(&view);
+        self.server.core(|core, _| core.send_for(dir, view.take_lacks())).then_some(seen)
     }
 
     fn watch(&self, dir: DirId, _name: Option<&[u8]>) -> Watch {

@@ -34,6 +34,10 @@ pub struct Scan {
     pub end_p99: Duration,
     /// From the last raw file's close to the firing of the calibrated directory.
     pub firing: Duration,
+    /// And until the last of the ranks, one on each node that calibrates, has its listing and its files' entries.
+    pub listing: Duration,
+    /// What the median node has sent and received in the scan.
+    pub bytes: u64,
     /// And to the end of the last task, if each chunk has its own.
     pub last_task: Duration,
 }
@@ -132,13 +136,29 @@ async fn scan(
         server.wait_for(dir, |view| view.info().fired.then_some(())).await;
         noted.note(server.sim.now());
     });
+    let listed_at = Longest::default();
+    for (nth, &node) in readers.iter().enumerate() {
+        let own =
+            dealt.iter().skip(nth).step_by(readers.len()).map(|&it| chunk_name(it)[..].into());
+        let (own, name, noted) = (Vec::from_iter(own), work.name.clone(), listed_at.clone());
+        crew.spawn(&night.on(node), async move |server| {
+            let dir = server.await_dir("cal", &name).await;
+            assert_eq!(server.image(dir, &own).await, chunks);
+            noted.note(server.sim.now());
+        });
+    }
+    sim.world().network.traffic.clear();
     sim.sleep(WRITING_FOR - ms(1)).await;
     doomed.iter().for_each(|&node| night.destroy(node, Stop::PowerCut));
     crew.join(night).await;
     let mut ends = work.ends.take();
     ends.sort();
     let last_close = work.closed_at.take().into_iter().max().unwrap_or_default();
+    let mut bytes = Vec::from_iter(sim.world().network.traffic.values().map(|it| it.bytes));
+    bytes.sort_unstable();
     Scan {
+        listing: listed_at.take() - last_close,
+        bytes: bytes[bytes.len() / 2],
         create: work.create.take(),
         end_median: ends[chunks / 2],
         end_p99: ends[chunks * 99 / 100],
@@ -215,6 +235,16 @@ impl Server {
         self.fate(raw).await;
         work.ends.borrow_mut().push(self.sim.now() - work.closed_at.borrow()[chunk]);
         self.commit(id).await.expect("a healthy writer commits");
+    }
+
+    /// Gives the length of the listing.
+    async fn image(&self, dir: DirId, own: &[Name]) -> usize {
+        let listed = self.wait_for(dir, |view| {
+            view.will_list();
+            let sums = own.iter().filter_map(|name| view.get(name)?.file()?.current.state.sum());
+            (sums.count() == own.len() && view.info().fired).then(|| view.snapshot_of_members())
+        });
+        listed.await.entries().count()
     }
 
     async fn grow_until(&self, id: GenId, end: Duration) {

@@ -59,7 +59,7 @@ impl Caller for Task {
         &self,
         dir: DirId,
         _: &Name,
-        look: impl FnMut(&DirView) -> R + Send,
+        look: impl Fn(&DirView) -> R + Send,
     ) -> Result<R> {
         if !self.synced.borrow().contains(&dir) {
             self.fs.sync(Topic::Dir(dir)).await;

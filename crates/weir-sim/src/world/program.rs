@@ -146,14 +146,24 @@ impl World {
         &mut self.programs.writers
     }
 
-    /// None while it is being fetched or the node is not serving.
-    pub(crate) fn view(&mut self, pid: Pid, dir: DirId) -> Option<&DirView> {
+    /// None while the view, or what `read` asks of it, is being fetched, or the node is not serving.
+    pub(crate) fn look<R>(
+        &mut self,
+        pid: Pid,
+        dir: DirId,
+        read: impl FnOnce(&DirView) -> R,
+    ) -> Option<R> {
         self.serving_as(pid.node)?;
         if self.setup.is_checked {
             self.inspect(pid, dir);
         }
         let now = self.clock(pid.node);
-        self.process_mut(pid)?.core.directory(now, dir)
+        let core = &mut self.process_mut(pid)?.core;
+        let seen = core.look(now, dir, read);
+        if core.has_unsent_watches() {
+            self.poll_soon(pid);
+        }
+        seen
     }
 }
 
@@ -320,7 +330,7 @@ impl Server {
     /// Waits until this node serves and `find` finds something in its view of `dir`.
     pub async fn wait_for<T>(&self, dir: DirId, mut find: impl FnMut(&DirView) -> Option<T>) -> T {
         self.core(|core, now| core.pin(now, dir));
-        let found = self.until(|world| find(world.view(self.pid, dir)?)).await;
+        let found = self.until(|world| world.look(self.pid, dir, &mut find)?).await;
         self.core(|core, _| core.unpin(dir));
         found
     }

@@ -276,7 +276,9 @@ impl Server {
                 Facts::Dir(self.node.look(dir, |view| view.info().clone()).await)
             }
             Ok((dir, entry)) => Facts::Leaf(
-                self.node.look(dir, |view| listed(view, path.split().1.into(), entry)).await,
+                self.node
+                    .look(dir, |view| listed(view, path.split().1.into(), entry.clone()))
+                    .await,
             ),
         }
     }

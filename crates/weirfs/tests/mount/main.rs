@@ -9,6 +9,7 @@ mod kernel;
 mod locks;
 mod missing;
 mod names;
+mod notices;
 mod races;
 mod readers;
 mod requests;

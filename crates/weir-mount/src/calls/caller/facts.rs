@@ -70,7 +70,7 @@ impl Caller for Call {
         &self,
         dir: DirId,
         path: &Name,
-        look: impl FnMut(&DirView) -> R + Send,
+        look: impl Fn(&DirView) -> R + Send,
     ) -> impl Future<Output = Result<R>> {
         Call::look(self, dir, path, look)
     }

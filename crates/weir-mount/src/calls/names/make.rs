@@ -51,7 +51,7 @@ async fn make_dir(call: &Call, place: &Place, mode: u16) -> Result<Entry> {
             saving::made(call, place, &entry).await?;
             Box::pin(notes::added(call, place)).await.map(|()| entry)
         }
-        Err(refusal) => Err(refused(call, place, refusal).await),
+        Err(refusal) => Err(Why::from(refusal).at(&place.path)),
     }
 }
 

@@ -80,8 +80,10 @@ impl<'a> Offer<'a> {
     fn small_file(&self, name: &Name) -> Option<(Place, Entry)> {
         let (node, dir) = (&self.call.fs.node, self.listing.dir);
         (self.listing.ahead.lock().files < MOST_FILES).then_some(())?;
-        let (path, entry) =
-            node.try_look(dir, |it| Some((it.info().path.join(name), it.get(name)?)))??;
+        // A file that is gathered is in the view already. To ask for the others would load them all.
+        let (path, entry) = node.try_look(dir, |it| {
+            Some((it.info().path.join(name), it.knows(name).then(|| it.get(name))??))
+        })??;
         let current = &entry.file()?.current;
         let is_wanted = matches!(current.state, State::Committed(sum) if sum.bytes <= SMALL_BYTES)
             && self.gatherer.expects(current.id)

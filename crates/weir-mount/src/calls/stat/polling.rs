@@ -17,7 +17,7 @@ pub(crate) async fn watch(call: &Call, node: &FileNode) -> Option<Watch> {
     let mut dir = DirId::ROOT;
     for name in place.path.split().0.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
         let step = call.look(dir, &place.path, |view| {
-            let Kind::Dir(child) = view.get(name)?.kind else { return None };
+            let Kind::Dir(child) = view.need_whole()?.get(name)?.kind else { return None };
             fs.polled.add_way(board, dir, name)?;
             Some(child)
         });
@@ -26,7 +26,9 @@ pub(crate) async fn watch(call: &Call, node: &FileNode) -> Option<Watch> {
     let pipeline = fs.node.pipeline();
     let rule = pipeline.file_rule(&place.path);
     let watch = call.look(dir, &place.path, |view| {
-        let entry = view.get(&place.name).filter(|entry| entry.inode == node.named.inode)?;
+        // Pollers are fed by a tree, so that their number is nothing to the leader.
+        let entry =
+            view.need_whole()?.get(&place.name).filter(|entry| entry.inode == node.named.inode)?;
         let current = &entry.file()?.current;
         let growing = match current.state {
             // What is shown of a file that grows here, or has other names, depends on more than the view.

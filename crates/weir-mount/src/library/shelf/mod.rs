@@ -131,7 +131,8 @@ async fn run(fs: Arc<Fs>, supply: Arc<Supply>, pipeline: Arc<Pipeline>) {
 async fn await_demand(fs: &Fs, supply: &Supply) -> Option<()> {
     let task = &supply.lister.task;
     let (gatherer, sources, mut listed_at) = (task.gatherer()?, &task.sources, None);
-    let is_crowded = |view: &DirView| view.entries().nth(FEWEST_FILES - 1).is_some();
+    // A task that reads so many has its node take the whole view. One that names a few must not.
+    let is_crowded = |view: &DirView| view.known_entries().nth(FEWEST_FILES - 1).is_some();
     loop {
         let is_listed = supply.state.lock().listed.is_some();
         let is_wanted = match is_listed {

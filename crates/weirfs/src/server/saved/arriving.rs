@@ -21,14 +21,12 @@ impl Server {
         let (pipeline, mut pending) = (self.node.pipeline(), vec![top]);
         while let Some((dir, path)) = pending.pop() {
             self.node.sync(Topic::Dir(dir)).await;
-            let look = |view: &DirView| {
-                pending.extend(view.entries().filter_map(|(name, entry)| {
-                    let Kind::Dir(below) = entry.kind else { return None };
-                    Some((below, path.join(&name))).filter(|it| pipeline.saves_within(&it.1))
-                }));
-                visit(&path, view);
-            };
-            self.node.look(dir, look).await;
+            let view = self.node.look(dir, DirView::snapshot).await;
+            pending.extend(view.entries().filter_map(|(name, entry)| {
+                let Kind::Dir(below) = entry.kind else { return None };
+                Some((below, path.join(&name))).filter(|it| pipeline.saves_within(&it.1))
+            }));
+            visit(&path, &view);
         }
     }
 
