@@ -46,6 +46,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not a member of the cluster."
 
+      - alert: WeirNodeSlow
+        expr: avg_over_time(weir_slow[10m]) > 0.5
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps falling behind its peers. `weir status` names the step."
+
       - alert: WeirSecondCopiesMissing
         expr: max(weir_cluster_under_replicated_files) > 0
         for: 10m

@@ -25,7 +25,7 @@ A leader now shows the library a higher `persisted` for the length of those call
 A follower stops following once a majority has answered ten rounds, of 10 ms at least, before the leader has answered one. It takes a majority of such verdicts to elect another.
 A load could still fill the link or the processors of whoever leads, so a successor is not tried for 30 s, which doubles with each verdict, up to half an hour.
 
-The root group's leader is not tried, since no create waits for it, and a new one must account for every lease.
+The root group's leader was at first not tried, since no create waits for it, and a new one must account for every lease. Every attempt of `weir work` does wait for it, so [it is now](moving-slow-work.md).
 
 ## What is shown
 

@@ -6,6 +6,8 @@
 
 **Cause.** A file's home keeps its copy. Only second copies move to make room.
 
-**Open.** Moving a home's copies was not tried. An overflow ends the stall.
+**Fix.** A home's committed files [move too](../admission-by-scan.md), in a cluster of more than three.
 
-**Test.** `memory full::a_node_that_is_full_of_its_own_files_goes_on_while_others_have_room`, which is marked as known to fail.
+**Still open.** A growing file must fit on its home. An overflow ends that stall.
+
+**Test.** `memory full::a_node_that_is_full_of_its_own_files_goes_on_while_others_have_room`.

@@ -31,6 +31,7 @@ pub(crate) enum Change {
     Worked(Arc<str>, bool),
     Level(crate::Level),
     Provisional(Arc<str>, Option<bool>),
+    Slow(NodeId, Option<crate::Slowness>),
 }
 
 impl Change {

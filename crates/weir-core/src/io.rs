@@ -84,6 +84,8 @@ pub enum Input {
     /// These copies keep this node's writers from writing, and are better kept elsewhere. Send it every
     /// second or so while that lasts, and then once with none. The number is the [rank](FetchJob::for_rank) of those writers.
     Crowding(Vec<GenId>, u8),
+    /// For the root's leader, about attempts of this step. It may be lost.
+    Efforts(std::sync::Arc<str>, Vec<crate::Effort>),
     /// The answer to an [`Effect::Outlast`].
     Outlasted { generation: GenId, is_safe: bool },
     /// As `Holding` with no sum, for a part of a generation that no push has brought.

@@ -50,6 +50,7 @@ mod root;
 mod roster;
 mod shard;
 mod short;
+mod slow;
 mod standby;
 mod standing;
 mod task;
@@ -84,6 +85,7 @@ pub use shard::{
     finish_move, take_number,
 };
 pub use short::{Mark, Quorum, Shortfall};
+pub use slow::{Effort, Slowness};
 pub use standby::{Standby, StandbyEffect};
 pub use standing::{Commit, GenStanding};
 pub use task::*;

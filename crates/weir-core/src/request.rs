@@ -611,6 +611,8 @@ pub enum RootOp {
     },
     /// Keeps the attempt with this [`Attempt::number`] from being moved. Refused if it has been fenced.
     Anchor(u64),
+    /// Has a member [passed over](crate::Roster::slow), or with `None` no longer.
+    Slow(Incarnation, Option<crate::Slowness>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -737,6 +739,9 @@ pub enum Outcome {
         /// Those to claim that have failed.
         #[serde(default, deserialize_with = "crate::added")]
         failed: Vec<GenId>,
+        /// Those to discard whose names the shard still has.
+        #[serde(default, deserialize_with = "crate::added")]
+        freed: Vec<GenId>,
     },
     /// It committed, and has since lost its name. Its holders keep it for those who have it open.
     Departed {

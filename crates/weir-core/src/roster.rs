@@ -45,12 +45,11 @@ pub struct Roster {
     pub level: crate::Level,
     /// The steps that have succeeded, and some of whose tasks have left files that are still growing. False if
     /// each of those waits for a file that its script has open, since a job's log stays open until its last step has ended.
-    #[serde(
-        default,
-        deserialize_with = "crate::added",
-        skip_serializing_if = "BTreeMap::is_empty"
-    )]
+    #[serde(default, deserialize_with = "crate::added")]
     pub(crate) provisional: BTreeMap<Arc<str>, bool>,
+    /// The live members that are passed over for now: they get work last, and carry nothing for others.
+    #[serde(default, deserialize_with = "crate::added")]
+    pub slow: BTreeMap<NodeId, crate::Slowness>,
     /// How far a node's view has come.
     #[serde(skip)]
     pub version: u64,
@@ -222,6 +221,8 @@ impl Roster {
                 _ = self.provisional.insert(name.clone(), *holds)
             }
             Change::Provisional(name, None) => _ = self.provisional.remove(name),
+            Change::Slow(node, Some(cause)) => _ = self.slow.insert(*node, cause.clone()),
+            Change::Slow(node, None) => _ = self.slow.remove(node),
             Change::Worked(name, true) => _ = self.worked.insert(name.clone()),
             Change::Worked(name, false) => _ = self.worked.remove(name),
             Change::Entry(..) | Change::Entries(_) | Change::Info(_) | Change::Progress(..) => {}
@@ -249,6 +250,7 @@ impl Roster {
                 .iter()
                 .map(|(name, &holds)| Change::Provisional(name.clone(), Some(holds))),
         );
+        changes.extend(self.slow.iter().map(|(&node, it)| Change::Slow(node, Some(it.clone()))));
         let successes = self.succeeded_at.iter();
         changes.extend(successes.map(|(name, at)| Change::SucceededAt(name.clone(), Some(*at))));
         changes

@@ -16,6 +16,10 @@ pub trait Catalog: Send + Sync + 'static {
     /// Those of them that may hold the second copy of a file which is written here.
     fn second_holders(&self) -> Arc<[Incarnation]>;
     fn racks(&self) -> Arc<Racks>;
+    /// See [`Roster::slow`](weir_core::Roster::slow).
+    fn is_slow(&self, _node: NodeId) -> bool {
+        false
+    }
     fn is_retired(&self, who: Incarnation) -> bool;
     /// Whether its latest incarnation is live, even if it is being drained.
     fn is_member(&self, node: NodeId) -> bool {

@@ -58,6 +58,10 @@ impl Host for Server {
         self.catalog.second_holders()
     }
 
+    fn is_slow(&self, node: NodeId) -> bool {
+        self.catalog.is_slow(node)
+    }
+
     fn is_retired(&self, who: Incarnation) -> bool {
         self.catalog.is_retired(who)
     }

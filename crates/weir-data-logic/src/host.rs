@@ -36,6 +36,10 @@ pub trait Host: Sized {
     fn second_holders(&self) -> Arc<[Incarnation]>;
     fn racks(&self) -> Arc<Racks>;
 
+    /// Whether the cluster [passes it over](weir_core::Roster::slow).
+    fn is_slow(&self, _node: NodeId) -> bool {
+        false
+    }
     fn is_retired(&self, who: Incarnation) -> bool;
     /// Whether its latest incarnation is live, even if it is being drained.
     fn is_member(&self, node: NodeId) -> bool;

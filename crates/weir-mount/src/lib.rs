@@ -39,7 +39,7 @@ pub use calls::xattr::CALLERS_PID;
 pub use commands::mount::{Mount, StepTotals};
 pub use commands::parts::TaskEnd;
 pub use commands::run::Task;
-pub use commands::running::RunningTask;
+pub use commands::running::{Attempting, HeldBy, RunningTask};
 pub use error::{Error, Logged};
 pub use fuse::session::Options;
 pub use growing::night_record::FileEvent;

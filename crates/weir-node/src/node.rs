@@ -224,6 +224,10 @@ impl Node {
         self.0.log.sync_time()
     }
 
+    pub fn tell_efforts(&self, step: Arc<str>, efforts: Vec<weir_core::Effort>) {
+        self.0.shell.input(weir_core::Input::Efforts(step, efforts));
+    }
+
     /// The leaders that it has helped to replace for being slow, and how long ago.
     pub fn replaced_as_slow(&self) -> Vec<(NodeId, std::time::Duration)> {
         self.0.shell.state.lock().core.replaced_as_slow()

@@ -246,6 +246,10 @@ impl weir_data_io::Catalog for Shell {
         self.known.read().second_holders.clone()
     }
 
+    fn is_slow(&self, node: weir_core::NodeId) -> bool {
+        self.known.read().roster.slow.contains_key(&node)
+    }
+
     fn is_retired(&self, who: Incarnation) -> bool {
         self.known.read().roster.is_retired(who)
     }

@@ -14,6 +14,13 @@ impl Pipeline {
         self.steps.get(step).and_then(|step| step.attempts).unwrap_or(ATTEMPTS)
     }
 
+    /// Whether `weir work` may end an attempt that has not failed, and run its match elsewhere.
+    pub fn may_move(&self, step: &str) -> bool {
+        let is_repeatable =
+            |it: &crate::Step| it.retry == crate::Retry::Clean && it.speculate != Some(false);
+        self.attempts(step) > 1 && self.steps.get(step).is_some_and(is_repeatable)
+    }
+
     /// The other steps that write what `each` matches, or fill it if it may be a folder. Not among them is
     /// one that works on this step's own results, unless it writes for this step.
     /// An error says why `step` cannot work on those matches.

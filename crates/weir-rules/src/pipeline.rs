@@ -38,6 +38,8 @@ pub struct Step {
     pub retry: Retry,
     /// See [`Pipeline::attempts`].
     pub attempts: Option<u32>,
+    /// See [`Pipeline::may_move`].
+    pub speculate: Option<bool>,
     // None by default, since only the user knows how long the work may take. It lets a night go on past
     // a task that hangs, and gains no speed. Set it for every step under `weir work`, well above its
     // slowest task. See journal/stuck-work.md.

@@ -13,6 +13,11 @@ impl Pipeline {
                 "tasks": count("The step succeeds when this many tasks have exited 0."),
                 "attempts": count("How often `weir work` tries each match. The default is 3."),
                 "time_limit": time("The longest that a task may run, not counting its waits in weir"),
+                "speculate": {
+                    "description": "`weir work` may run a slow attempt again elsewhere, if `retry` is \"clean\".",
+                    "type": "boolean",
+                    "default": true,
+                },
                 "handles_errors": {
                     "description": "A task that meets a failed input may still succeed.",
                     "type": "boolean",

@@ -37,6 +37,7 @@ fn step_lines(step: &Step) -> Vec<Line> {
         ("interrupts", (!step.interrupts.is_empty()).then(|| list(signals))),
         ("retry", (step.retry == Retry::Clean).then(|| string("clean"))),
         ("attempts", step.attempts.map(|attempts| attempts.to_string())),
+        ("speculate", step.speculate.map(|speculate| speculate.to_string())),
         time("time_limit", step.time_limit),
     ]
 }

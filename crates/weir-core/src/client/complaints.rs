@@ -1,4 +1,4 @@
-//! Tells a shard's voters that its leader keeps a request waiting, which has them try that leader. So a
+//! Tells a group's voters that its leader keeps a request waiting, which has them try that leader. So a
 //! cluster that is idle or quick pays nothing for the trials.
 
 use std::collections::BTreeMap;
@@ -29,9 +29,9 @@ impl Complaints {
         roster: &Roster,
         out: &mut Outbox,
     ) {
-        let (GroupId::Shard(_), Some(voters)) = (group, roster.replicas.get(&group)) else {
-            return;
-        };
+        // All tasks of a large cluster may start at once, which would hold up any root leader's echoes.
+        let may_be_tried = group != GroupId::Root || !roster.is_large();
+        let Some(voters) = roster.replicas.get(&group).filter(|_| may_be_tried) else { return };
         let made_at = self.made_at.entry(group).or_default();
         if !out.is_due(since.max(*made_at) + PATIENCE.max(made_at.saturating_sub(since))) {
             return;

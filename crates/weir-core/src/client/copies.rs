@@ -56,8 +56,8 @@ pub(crate) struct Copies {
     /// Where those that a rename took from their first shard were last sought.
     moved: BTreeMap<GenId, ShardId>,
     /// Those that may be in any shard, with the shards that have been asked about each since it was last
-    /// found, and whether they had a forward.
-    strays: BTreeMap<GenId, BTreeMap<ShardId, bool>>,
+    /// found, and where their forwards led.
+    strays: BTreeMap<GenId, BTreeMap<ShardId, Option<ShardId>>>,
     /// How often each has been sent on to another shard since its last verdict or pause.
     hops: BTreeMap<GenId, usize>,
     /// The roster's, when it was last looked at.
@@ -182,20 +182,28 @@ impl Copies {
         // The shard that a forward names may have got the file since it was asked.
         for (id, to) in elsewhere.iter() {
             if let Some(asked) = self.strays.get_mut(id) {
-                asked.insert(from, true);
+                asked.insert(from, Some(*to));
                 asked.remove(to);
             }
         }
         discard.retain(|&id| {
             let Some(asked) = self.strays.get_mut(&id) else { return true };
-            asked.insert(from, false);
+            asked.insert(from, None);
             let next = roster.shards().find(|shard| !asked.contains_key(shard)).or_else(|| {
-                let forwards = asked.extract_if(.., |_, has_forward| *has_forward).count();
+                let forwards = asked.extract_if(.., |_, forward| forward.is_some()).count();
                 (forwards > 0 || roster.founders.is_empty()).then_some(from)
             });
             elsewhere.extend(next.map(|shard| (id, shard)));
             next.is_none()
         });
+    }
+
+    /// A forward stays for as long as a freed file's name does, and can take nothing back from there.
+    fn end_forwards(&mut self, to: ShardId, freed: &[GenId]) {
+        for id in freed {
+            let forwards = self.strays.get_mut(id).into_iter().flat_map(BTreeMap::values_mut);
+            forwards.for_each(|forward| _ = forward.take_if(|it| *it == to));
+        }
     }
 
     /// Waits for any claim that is under way, which could otherwise be logged after it.
@@ -373,11 +381,13 @@ impl Copies {
                 floors,
                 mut elsewhere,
                 failed,
+                freed,
             }),
         ) = (request, answer)
         else {
             return;
         };
+        self.end_forwards(shard, &freed);
         self.seek_strays(shard, &mut discard, &mut elsewhere, roster);
         self.follow(shard, &elsewhere, roster);
         let elsewhere: BTreeSet<GenId> = elsewhere.iter().map(|&(id, _)| id).collect();
@@ -528,6 +538,22 @@ mod tests {
         // It is deleted, and then the forward goes.
         assert!(!is_discarded(1, vec![id], vec![]));
         assert!(is_discarded(2, vec![id], vec![]));
+    }
+
+    #[test]
+    fn a_stray_goes_if_the_only_forward_leads_to_its_freed_name() {
+        let id = GenId { home: Incarnation(1), serial: 1 << 16 };
+        let mut roster = Roster::default();
+        roster.founders = vec![Vec::new(); 2].into();
+        let mut copies = Copies::default();
+        let mut is_discarded = |from, mut discard: Vec<_>, mut elsewhere| {
+            copies.end_forwards(ShardId(from), &discard);
+            copies.seek_strays(ShardId(from), &mut discard, &mut elsewhere, &roster);
+            !discard.is_empty()
+        };
+        assert!(!is_discarded(1, vec![id], vec![(id, ShardId::ANY)]));
+        assert!(!is_discarded(0, vec![], vec![(id, ShardId(1))]));
+        assert!(is_discarded(1, vec![id], vec![(id, ShardId::ANY)]));
     }
 
     #[test]

@@ -21,7 +21,7 @@ use crate::encoding::store;
 use crate::message::{Ask, Body, Heartbeat, Reply, ToHolder, ToLeader};
 use crate::outbox::Outbox;
 use crate::output::Output;
-use crate::root::Leases;
+use crate::root::{Leases, Mover};
 use crate::shard::Duties;
 use crate::{Answer, GenId, GroupId, NodeId, Outcome, Query, Refusal, Request, RequestId, Topic};
 
@@ -65,6 +65,8 @@ pub(super) struct Leader {
     syncs: Syncs,
     polls: Polls,
     turns: Turns,
+    /// Only the root's has anything to do.
+    pub mover: Mover,
     full_until: Duration,
 }
 
@@ -94,6 +96,7 @@ impl Leader {
             syncs: Syncs::default(),
             polls: Polls::default(),
             turns: Turns::default(),
+            mover: Mover::default(),
             full_until: Duration::ZERO,
         }
     }
@@ -166,6 +169,7 @@ impl Leader {
                 if self.reads.len() < MAX_IN_PROGRESS =>
             {
                 leases.lock().heard(&heartbeat, out.now);
+                self.mover.heard(from, out.now);
                 self.reads_are_urgent |= heartbeat.urgent;
                 self.reads.push(Read::Lease(heartbeat));
             }
@@ -188,6 +192,9 @@ impl Leader {
             }
             (ToLeader::Offer(generations, rank), Role::Shard(duties), _) => {
                 duties.repairs.offered(generations, rank, from, out)
+            }
+            (ToLeader::Efforts(step, efforts), _, State::Root(root)) => {
+                self.mover.told(root, &step, efforts)
             }
             (ToLeader::RepairFailed(generation), Role::Shard(duties), _) => {
                 duties.repairs.failed(generation, from, out)
@@ -253,7 +260,8 @@ impl Leader {
         match (&mut self.role, &machine.state) {
             (Role::Root(leases), State::Root(root)) => {
                 root.marks.finish(&root.roster, around.client);
-                let requests = leases.lock().tick(root, around.config, around.out);
+                let mut requests = leases.lock().tick(root, around.config, around.out);
+                requests.extend(self.mover.tick(root, around.out).into_iter().map(Request::Root));
                 self.commands.extend(requests.into_iter().map(Command::Own));
             }
             (Role::Shard(duties), State::Shard(shard)) => {

@@ -209,7 +209,10 @@ impl Group {
                     self.trials.begin(self.id, leader, &self.peers(), out);
                 }
             }
-            ToVoter::Echoed { nonce } => self.trials.echoed(from, nonce),
+            ToVoter::Echoed { nonce } => {
+                self.leader.iter_mut().for_each(|leader| leader.mover.heard(from, out.now));
+                self.trials.echoed(from, nonce)
+            }
         }
     }
 

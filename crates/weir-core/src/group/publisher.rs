@@ -70,7 +70,11 @@ impl Publisher {
         if published.version.is_none() {
             views.watch_again(topic, out);
         }
-        let parent = published.tree.parent_for(node, avoid, views.racks()).unwrap_or(out.me);
+        let mut parent = published.tree.parent_for(node, avoid, views.racks());
+        while parent.is_some_and(|it| views.roster().slow.contains_key(&it)) {
+            parent = published.tree.parent_for(node, parent, views.racks());
+        }
+        let parent = parent.unwrap_or(out.me);
         out.send(node, Body::View(topic, ToView::Parent(parent)));
         if parent == out.me {
             views.attach(topic, node, have, out);

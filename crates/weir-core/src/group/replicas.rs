@@ -174,13 +174,17 @@ impl Replicas {
             None => self.settled = learners.is_empty(),
         }
         self.applied = replica.applied();
-        if around.limps
+        if (around.limps || roster.slow.contains_key(&out.me))
             && out.since(self.leading_since) >= LEAST_TERM
             && let Some(heir) = self.heir(replica, roster, out)
             && !self.limping.contains(&heir)
+            && !roster.slow.contains_key(&heir.node())
             && self.is_answering(heir, out)
         {
-            tracing::warn!(?group, "this node is often kept from running, so it hands over");
+            tracing::warn!(
+                ?group,
+                "this node is slow, or often kept from running, so it hands over"
+            );
             replica.hand_over(heir);
         }
 
@@ -203,7 +207,9 @@ impl Replicas {
                 && self.health(heir, roster, out) == Health::Staying
                 && !self.stalled.contains(&heir.node())
         });
-        heirs.max_by_key(|id| (!self.limping.contains(id), self.heard.get(id)))
+        let is_slow =
+            |id: &ReplicaId| self.limping.contains(id) || roster.slow.contains_key(&id.node());
+        heirs.max_by_key(|id| (!is_slow(id), self.heard.get(id)))
     }
 
     fn next_change(

@@ -15,6 +15,8 @@ use crate::{GroupId, NodeId};
 /// A leader is slow if a majority has answered this many rounds, one after another, before it has
 /// answered one. Rounds grow longer on a cluster that is busy all over.
 const ROUNDS: u32 = 10;
+/// A new leader of the root group has every worker and lease to hear from again.
+const ROOT_ROUNDS: u32 = 20;
 const LEAST_ROUND: Duration = Duration::from_millis(10);
 
 /// How long a slow leader's messages are dropped, so that they do not call off the election.
@@ -110,7 +112,7 @@ impl Trials {
         if !is_answered || !out.is_due(trial.round_ends_at) {
             return None;
         }
-        if trial.round == ROUNDS {
+        if trial.round == if group == GroupId::Root { ROOT_ROUNDS } else { ROUNDS } {
             let doublings = self.last.map_or(0, |last| MOST_DOUBLINGS.min(last.doublings + 1));
             self.last = Some(Verdict { leader: trial.leader, at: out.now, doublings });
             return self.current.take().map(|trial| trial.leader);

@@ -186,6 +186,8 @@ pub(crate) enum ToLeader {
     NearlyFull,
     /// The sender would be rid of its copies of these, for writers of this rank. It says so again while that lasts.
     Offer(Vec<GenId>, u8),
+    /// How long some of the sender's attempts of this step have taken.
+    Efforts(std::sync::Arc<str>, Vec<crate::Effort>),
     /// The sender has long had no answer to these. Sending them again would only add to an overload.
     Awaits(Vec<RequestId>),
 }

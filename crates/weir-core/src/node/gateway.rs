@@ -73,7 +73,9 @@ impl Gateways {
             .filter(|(_, it)| it.is_live());
         let replicas =
             |node: &NodeId| roster.replicas.values().filter(|it| it.contains(node)).count();
-        let best = live.map(|(&node, _)| node).min_by_key(replicas);
+        let best = live
+            .map(|(&node, _)| node)
+            .min_by_key(|node| (roster.slow.contains_key(node), replicas(node)));
         let own = best.filter(|&node| node != out.me && roster.members.len() > DIRECT_UP_TO);
         if std::mem::replace(&mut self.own, own) != own {
             (self.given_up_until, self.doubted) = (Duration::ZERO, None);

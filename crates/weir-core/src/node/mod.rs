@@ -21,7 +21,7 @@ pub use self::room::Footprint;
 use crate::client::{Asker, Client, Copies, Found, Founding, Membership, Pending, Sizes};
 use crate::group::{Around, Group};
 use crate::lost_majority::Rolls;
-use crate::message::{Body, Reply, ToVoter};
+use crate::message::{Body, Reply, ToLeader, ToVoter};
 use crate::outbox::Outbox;
 use crate::replica_id::ReplicaId;
 use crate::standby::{Handover, Lease, Standby};
@@ -330,6 +330,11 @@ impl Core {
             }
             Input::Dropped(generation) => self.copies.dropped(generation, &mut self.client),
             Input::Want(generation) => out.send(generation.home.node(), Body::Wanted(generation)),
+            Input::Efforts(step, efforts) => {
+                if let Some(leader) = self.client.routes.known(GroupId::Root) {
+                    out.send(leader, Body::Leader(GroupId::Root, ToLeader::Efforts(step, efforts)));
+                }
+            }
             Input::Crowding(ids, rank) => self.copies.offer(ids, rank, &self.client, out),
             Input::FetchFailed(generation) => {
                 self.copies.fetch_failed(generation, &self.client, out)

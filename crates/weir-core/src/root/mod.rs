@@ -15,6 +15,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::leases::Leases;
+pub(crate) use self::queues::Mover;
 use self::steps::Steps;
 use crate::change::Change;
 use crate::night::{ALL_STEPS, Dusk, Nights};
@@ -145,6 +146,11 @@ impl Root {
             RootOp::Move { task, cause } => {
                 self.move_attempt(task, &cause)?;
                 self.fence(task, cause, output);
+                return Ok(outcome);
+            }
+            RootOp::Slow(member, cause) => {
+                self.live_member(member).ok_or(Refusal::Retired)?;
+                self.set_slow(member.node(), cause, output);
                 return Ok(outcome);
             }
             RootOp::Anchor(number) => return self.anchor(number).map(|()| outcome),
@@ -431,6 +437,7 @@ impl Root {
 
     fn set_member(&mut self, member: Member, output: &mut Output) {
         self.lose_workers(&member, output);
+        self.set_slow(member.incarnation.node(), None, output);
         self.steps.lose(&member, &self.roster.rules.pipeline, output.version);
         self.change(Change::Member(member), output);
         self.raise_level(output);

@@ -85,7 +85,10 @@ impl Shard {
         // The holders that a failure names never claim. Its home watches over their copies until it is lost.
         let orphans = copies.iter().map(|&(id, _)| id).filter(|id| self.is_retired(id.home));
         let failed = claim.iter().copied().chain(orphans).filter(has_failed).unique().collect();
-        Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors, elsewhere, failed })
+        let is_freed =
+            |id: &GenId| self.generation(*id).is_some_and(|it| matches!(it.state, State::Freed(_)));
+        let freed = discard.iter().copied().filter(is_freed).collect();
+        Ok(Outcome::Verdicts { claim, surplus, discard, growing, floors, elsewhere, failed, freed })
     }
 
     pub(super) fn claim(

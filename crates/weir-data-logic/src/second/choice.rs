@@ -63,7 +63,7 @@ fn fittest<H: Host>(
     let drawbacks = |(member, peer): &Candidate| Drawbacks {
         is_suspect: cx.host.is_suspect(member.node()),
         is_nearly_full: peer.used(cx.now) >= nearly_full,
-        is_slow: peer.is_slow(cx.now),
+        is_slow: peer.is_slow(cx.now) || cx.host.is_slow(member.node()),
         is_crowded: peer.used(cx.now) >= crowded,
     };
     let judged: Vec<_> = all.iter().map(|candidate| (drawbacks(candidate), *candidate)).collect();

@@ -35,6 +35,7 @@ pub struct StepTotals {
 pub struct Mount {
     pub(crate) fs: Arc<Fs>,
     refusals: Arc<Refusals>,
+    pub(super) rings: Arc<crate::library::rings::Rings>,
     _pruning: Pruning,
     _session: fuser::BackgroundSession,
 }
@@ -48,11 +49,11 @@ impl Mount {
         fs.node.observe(fs.shelves.clone());
         let rings = Arc::default();
         let session = session::mount(fs.clone(), Arc::clone(&rings), at, &options)?;
-        fs.runtime.spawn(stopping::keep_time(Arc::downgrade(&fs), rings));
+        fs.runtime.spawn(stopping::keep_time(Arc::downgrade(&fs), Arc::clone(&rings)));
         let pruning = Pruning::start(fs.clone(), session.notifier());
         let refusals = Arc::<Refusals>::default();
         fs.runtime.spawn(room::watch(Arc::downgrade(&fs.growing_files), refusals.clone()));
-        Ok(Mount { fs, refusals, _pruning: pruning, _session: session })
+        Ok(Mount { fs, refusals, rings, _pruning: pruning, _session: session })
     }
 
     /// Returns once the mount has been unmounted or aborted, by anyone.

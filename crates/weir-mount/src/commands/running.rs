@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use weir_core::Name;
+use weir_core::{Name, TaskId};
 
 use crate::commands::mount::Mount;
 use crate::commands::stopping::stop;
 use crate::tasks::run::First;
 use crate::tasks::task::TaskState;
+use crate::waits::waiters::Awaited;
 
 const FILES_NAMED: usize = 16;
 
@@ -36,7 +37,45 @@ pub struct RunningTask {
     pub files: Vec<Name>,
 }
 
+/// An attempt of `weir work`, at one moment.
+pub struct Attempting {
+    pub task: TaskId,
+    /// Its match.
+    pub path: Name,
+    pub held_by: HeldBy,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum HeldBy {
+    /// It runs, or waits only for its own node and that one's link.
+    Nobody,
+    /// It waits for bytes of its match, which may not have been written yet.
+    ItsMatch,
+    /// It waits for another task, or for room.
+    Others,
+}
+
 impl Mount {
+    pub fn attempts(&self, step: &str) -> Vec<Attempting> {
+        let tasks = Vec::from_iter(self.fs.callers.tasks.iter().map(|it| it.clone()));
+        let is_full = !self.fs.node.stalled_for_room().is_empty();
+        let waits = std::cell::LazyCell::new(|| (self.waits(), self.rings.waiting_tasks()));
+        let describe = |task: &Arc<TaskState>| {
+            let work = task.work().filter(|it| *it.step == *step && !it.is_by_hand)?;
+            let calls =
+                waits.0.iter().filter(|it| it.task == task.key).map(|it| match it.awaited {
+                    Awaited::Cluster | Awaited::Copy | Awaited::SecondCopy => HeldBy::Nobody,
+                    Awaited::Bytes if it.path.is_within(&work.path) => HeldBy::ItsMatch,
+                    _ => HeldBy::Others,
+                });
+            let in_ring = waits.1.contains(&task.key).then_some(HeldBy::ItsMatch);
+            let held_by = calls.chain(in_ring).chain(is_full.then_some(HeldBy::Others)).max();
+            let (task, path) = (work.task, work.path.clone());
+            Some(Attempting { task, path, held_by: held_by.unwrap_or(HeldBy::Nobody) })
+        };
+        tasks.iter().filter_map(describe).collect()
+    }
+
     pub fn running_tasks(&self) -> Vec<RunningTask> {
         let tasks = Vec::from_iter(self.fs.callers.tasks.iter().map(|it| (*it.key(), it.clone())));
         let describe = |(pid, task): (u32, Arc<TaskState>)| {

@@ -258,6 +258,8 @@ pub struct Overview {
     /// `None` for each shard that did not answer.
     pub shards: Vec<Option<ShardStats>>,
     pub level: weir_core::Level,
+    #[serde(default)]
+    pub slow: BTreeMap<NodeId, weir_core::Slowness>,
 }
 
 /// What stands at a path.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
+use weir_core::Slowness;
 
 use super::survey::Survey;
 use crate::text;
@@ -39,9 +40,23 @@ impl Survey {
                 );
                 slow.push(Slow { node, cause: "disk", detail });
             }
+            match self.overview.as_ref().and_then(|it| it.slow.get(&seen.spec.id)) {
+                Some(Slowness::Silent) => {
+                    let detail = "it does not answer, so its workers' matches run elsewhere".into();
+                    slow.push(Slow { node, cause: "silent", detail });
+                }
+                Some(Slowness::Behind(step)) => {
+                    let detail = format!(
+                        "an attempt of step {} was far behind its peers there, so it gets work last; check its link and its load",
+                        text::safe(&**step)
+                    );
+                    slow.push(Slow { node, cause: "behind", detail });
+                }
+                None => {}
+            }
             if let Some(&ago) = replaced.get(&seen.spec.id) {
                 let detail = format!(
-                    "it answered far more slowly than its peers {} ago, and was replaced as a shard's leader; check its link and its load",
+                    "it answered far more slowly than its peers {} ago, and was replaced as a leader; check its link and its load",
                     text::span(ago)
                 );
                 slow.push(Slow { node, cause: "answers", detail });

@@ -130,6 +130,14 @@ impl Families {
             "Time that writes have waited for room, summed over writers",
             store.stalled.as_secs_f64(),
         );
+        let slowness =
+            server.node.roster(|roster| roster.slow.get(&server.node.spec().id).cloned());
+        self.one(
+            Gauge,
+            "slow",
+            "1 while this node is passed over, since its work was far behind its peers'",
+            slowness.is_some().into(),
+        );
         let by_step = |bytes: fn(&Traffic) -> u64| {
             vitals.steps.iter().map(move |step| (vec![label("step", &step.step)], bytes(step)))
         };

@@ -3,6 +3,7 @@
 mod accept;
 mod answers;
 mod deadlocks;
+mod efforts;
 mod filling;
 mod live_tasks;
 mod logs;

@@ -155,6 +155,7 @@ impl Server {
             replicas: roster.replicas.clone(),
             rules: roster.rules.clone(),
             level: roster.level,
+            slow: roster.slow.clone(),
             steps,
             is_root_settled: matches!(root, Some(Outcome::Settled(true))),
             shards,

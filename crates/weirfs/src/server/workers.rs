@@ -97,6 +97,7 @@ pub(super) async fn attend(
                     () = hear => Err("it has been told to stop".into()),
                     ended = session.work() => ended,
                     never = session.report_stalls() => match never {},
+                    never = super::efforts::report(server, &session.step) => match never {},
                 };
                 session.tell(QueueOp::Leave(id)).await;
                 return ended;

@@ -4,6 +4,7 @@ mod costs;
 mod endings;
 mod faults;
 mod matches;
+mod moving;
 mod night;
 mod outputs;
 mod slots;

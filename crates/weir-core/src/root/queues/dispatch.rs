@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::claims::{Key, Slot};
-use super::load::{Load, Loads};
+use super::load::{Load, Loads, Slow};
 use super::queue::{Match, Queue};
-use crate::{TaskId, WorkerId};
+use crate::{Slowness, TaskId, WorkerId};
 
 impl Queue {
     fn count_loads(&mut self) {
@@ -31,7 +31,7 @@ impl Queue {
     }
 
     /// Hands out slots and, if it `may_claim`, matches. The oldest scan comes first.
-    pub fn dispatch(&mut self, may_claim: bool) {
+    pub fn dispatch(&mut self, may_claim: bool, slow: &Slow) {
         self.count_loads();
         let loads = &mut self.loads;
         let wanting =
@@ -47,21 +47,23 @@ impl Queue {
                     Some(load) if !load.has_slot_for(age) => continue,
                     _ => claim.worker,
                 },
-                None if !loads.values().any(|load| load.has_slot_for(age)) => break,
-                None => match choose(loads, &self.open[&key], |load| load.has_slot_for(age)) {
-                    None => continue,
-                    worker => worker,
-                },
+                None if !answering(loads, slow).any(|(_, load)| load.has_slot_for(age)) => break,
+                None => {
+                    match choose(loads, slow, &self.open[&key], |load| load.has_slot_for(age)) {
+                        None => continue,
+                        worker => worker,
+                    }
+                }
             };
             let load = worker.and_then(|worker| loads.get_mut(&worker));
             load.into_iter().for_each(|load| load.add(Slot::Held, age, false));
             given.push((key, worker, Slot::Held));
         }
         for (age, key) in unfired {
-            if !loads.values().any(Load::can_park) {
+            if !answering(loads, slow).any(|(_, load)| load.can_park()) {
                 break;
             }
-            if let Some(worker) = choose(loads, &self.open[&key], Load::can_park) {
+            if let Some(worker) = choose(loads, slow, &self.open[&key], Load::can_park) {
                 loads.entry(worker).or_default().add(Slot::Parked, age, false);
                 given.push((key, Some(worker), Slot::Parked));
             }
@@ -75,20 +77,31 @@ impl Queue {
     }
 }
 
+/// A silent node gets no new match.
+fn answering<'l>(loads: &'l Loads, slow: &Slow) -> impl Iterator<Item = (&'l WorkerId, &'l Load)> {
+    loads.iter().filter(|(worker, _)| slow.get(&worker.0.node.node()) != Some(&Slowness::Silent))
+}
+
 /// A retry waits for a node where its match has failed the least, unless all of those are stalled.
-/// Then comes a node that has the bytes, and then the least busy worker.
-fn choose(loads: &Loads, found: &Match, has_room: impl Fn(&Load) -> bool) -> Option<WorkerId> {
+/// Then comes a node that is not slow, one that has the bytes, and then the least busy worker.
+fn choose(
+    loads: &Loads,
+    slow: &Slow,
+    found: &Match,
+    has_room: impl Fn(&Load) -> bool,
+) -> Option<WorkerId> {
     let node = |worker: &WorkerId| worker.0.node.node();
     let failures = |worker| {
         found.failed_on.iter().chain(&found.moved_from).filter(|&&it| it == node(worker)).count()
     };
-    let moving = loads.iter().filter(|(_, load)| has_room(load) || !load.is_stalled());
+    let moving = answering(loads, slow).filter(|(_, load)| has_room(load) || !load.is_stalled());
     let fewest = moving.map(|(worker, _)| failures(worker)).min()?;
-    let fit = loads.iter().filter(|(worker, load)| has_room(load) && failures(worker) == fewest);
+    let fit = answering(loads, slow)
+        .filter(|(worker, load)| has_room(load) && failures(worker) == fewest);
     let rank = |(worker, load): &(&WorkerId, &Load)| {
         let is_far = !found.seen.near.contains(&node(worker));
         let busy = (u64::from(load.held + load.parked) << 16) / u64::from(load.slots.max(1));
-        (load.held >= load.slots, is_far, busy)
+        (load.held >= load.slots, slow.contains_key(&node(worker)), is_far, busy)
     };
     fit.min_by_key(rank).map(|(&worker, _)| worker)
 }

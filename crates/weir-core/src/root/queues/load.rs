@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::claims::Slot;
-use crate::WorkerId;
+use crate::{NodeId, Slowness, WorkerId};
 
 /// When its directory's first match came, and when it did itself. Lower is older.
 pub(super) type Age = (u64, u64);
@@ -46,5 +46,8 @@ impl Load {
         }
     }
 }
+
+/// See [`Roster::slow`](crate::Roster::slow).
+pub(super) type Slow = BTreeMap<NodeId, Slowness>;
 
 pub(super) type Loads = BTreeMap<WorkerId, Load>;

@@ -10,6 +10,7 @@ mod dispatch;
 mod given_up;
 mod invariants;
 mod load;
+mod moving;
 mod queue;
 mod side_inputs;
 mod successes;
@@ -20,14 +21,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use self::claims::Slot;
+pub(crate) use self::moving::Mover;
 use self::queue::{Queue, Stage, Worker};
 use super::Root;
 use crate::change::Change;
 use crate::output::Output;
 use crate::{
-    Answer, Attempt, AttemptEnd, Condition, Ending, Launch, Level, Member, Name, Orders, Outcome,
-    QueueOp, QueueQuery, Refusal, Report, RootOp, Scouting, StepReport, StepState, TaskId,
-    Unattended, Verdict, WorkerId,
+    Answer, Attempt, AttemptEnd, Condition, Ending, Launch, Level, Member, Name, NodeId, Orders,
+    Outcome, QueueOp, QueueQuery, Refusal, Report, RootOp, Scouting, Slowness, StepReport,
+    StepState, TaskId, Unattended, Verdict, WorkerId,
 };
 
 /// How many of the matches that were given up a worker is told of.
@@ -191,6 +193,17 @@ impl Root {
         queue.move_away(key, task, format!("it {cause}"))
     }
 
+    /// A silent node's claims that have not started go back.
+    pub(super) fn set_slow(&mut self, node: NodeId, cause: Option<Slowness>, output: &mut Output) {
+        if self.roster.slow.get(&node) == cause.as_ref() {
+            return;
+        }
+        for queue in self.queues.0.values_mut().filter(|_| cause == Some(Slowness::Silent)) {
+            queue.recall(|worker| worker.is_some_and(|it| it.0.node.node() == node));
+        }
+        self.change(Change::Slow(node, cause), output);
+    }
+
     /// See [`RootOp::Anchor`].
     pub(super) fn anchor(&mut self, number: u64) -> Result<(), Refusal> {
         let task = self.steps.running_as(number).filter(|it| !self.roster.fenced.contains_key(it));
@@ -304,11 +317,14 @@ impl Root {
                 continue;
             };
             let mut states = queue.sources.iter().map(|source| roster.step(source));
-            queue.follow(!queue.sources.is_empty() && states.all(StepState::has_ended));
+            queue.follow(
+                !queue.sources.is_empty() && states.all(StepState::has_ended),
+                &roster.slow,
+            );
             if is_finished {
                 queue.recall(|_| true);
             }
-            queue.dispatch(!is_finished);
+            queue.dispatch(!is_finished, &roster.slow);
             let (before, is_worked) = (roster.step(&step), queue.is_in_use());
             if roster.worked.contains(&step) != is_worked {
                 self.change(Change::Worked(step.clone(), is_worked), output);

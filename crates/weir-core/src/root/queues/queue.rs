@@ -16,7 +16,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::claims::{Claimed, Claims, Key, Slot};
-use super::load::{Age, Loads};
+use super::load::{Age, Loads, Slow};
 use super::successes::Successes;
 use crate::{
     AttemptEnd, Condition, Freed, InputState, Name, NodeId, Refusal, Sighting, TaskId, Version,
@@ -554,11 +554,19 @@ impl Queue {
         self.put_back(key, found);
     }
 
-    /// Takes a match from the worker that runs it as `task`, and holds nothing against it.
-    pub fn move_away(&mut self, key: Key, task: TaskId, cause: String) -> Result<(), Refusal> {
+    /// Not once its attempt has succeeded or is anchored, nor for a second time.
+    pub fn may_move(&self, key: Key) -> bool {
         let claim = &self.claims[&key];
         let is_tonights = claim.worker.is_some() && claim.version.is_some();
-        if !is_tonights || claim.is_anchored || self.open[&key].moved_from.is_some() {
+        is_tonights
+            && claim.sealed.is_none()
+            && !claim.is_anchored
+            && self.open[&key].moved_from.is_none()
+    }
+
+    /// Takes a match from the worker that runs it as `task`, and holds nothing against it.
+    pub fn move_away(&mut self, key: Key, task: TaskId, cause: String) -> Result<(), Refusal> {
+        if !self.may_move(key) {
             return Err(Refusal::Changed);
         }
         self.claims.remove(&key);
@@ -603,13 +611,14 @@ impl Queue {
 
     /// Keeps a scout, and has it start afresh when the sources end or are reopened, or when a version
     /// that it saw under a new name is no longer claimed.
-    pub fn follow(&mut self, have_sources_ended: bool) {
+    pub fn follow(&mut self, have_sources_ended: bool, slow: &Slow) {
         let released = self.remembered.renamed.extract_if(.., |&it| !self.claims.has_version(it));
         let has_news = released.count() > 0 || self.have_sources_ended != have_sources_ended;
         (self.have_sources_ended, self.is_closed) =
             (have_sources_ended, self.is_closed && !has_news);
-        let scout = self.scout.filter(|scout| self.workers.contains_key(scout));
-        let scout = scout.or_else(|| self.workers.keys().next().copied());
+        let kept = self.scout.filter(|scout| self.workers.contains_key(scout));
+        let mut all = kept.into_iter().chain(self.workers.keys().copied());
+        let scout = all.clone().find(|it| !slow.contains_key(&it.0.node.node())).or(all.next());
         if std::mem::replace(&mut self.scout, scout) != scout || has_news {
             self.begin_round();
         }

@@ -106,7 +106,7 @@ impl Bench {
         self.tell(QueueOp::Report(self.root.queues.0["s"].round, report)).unwrap();
     }
 
-    fn see(&mut self, condition: Condition, paths: &[&str]) {
+    pub fn see(&mut self, condition: Condition, paths: &[&str]) {
         self.report(Report::Seen(paths.iter().map(|path| sighting(path, 1, condition)).collect()));
     }
 

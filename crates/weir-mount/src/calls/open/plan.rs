@@ -68,7 +68,7 @@ impl Opening<'_> {
     }
 
     /// A handle stays on its generation, so one on an empty output of `weir work` would miss its retry.
-    /// False if that has failed or gone before its first byte, and a new plan is needed.
+    /// False if that has failed or gone before its first byte, or its attempt has been moved, and a new plan is needed.
     pub async fn await_first_byte(
         &mut self,
         plan: &Plan,
@@ -76,7 +76,7 @@ impl Opening<'_> {
         rule: Option<&FileRule>,
     ) -> Result<bool> {
         let node = &self.call.fs.node;
-        let Plan::Read(growing, Pace::FullCount | Pace::Short) = plan else { return Ok(true) };
+        let Plan::Read(growing, pace) = plan else { return Ok(true) };
         let Some(Author::Task(attempt)) = growing.author else { return Ok(true) };
         if growing.state != State::Growing
             || self.in_create
@@ -84,10 +84,25 @@ impl Opening<'_> {
         {
             return Ok(true);
         }
-        let Ok(reading) = node.open(place.dir, growing) else { return Ok(true) };
-        self.fetched = Some(reading.clone());
+        let is_patient = matches!(pace, Pace::FullCount | Pace::Short);
+        let reading = is_patient.then(|| node.open(place.dir, growing).ok()).flatten();
+        // A worker's attempt that loses its input is run again. Any other reader would fail.
+        let task = self.call.process().task.clone();
+        let pipeline = node.pipeline();
+        let must_anchor = task.work().is_none_or(|work| work.is_by_hand)
+            && task.identity.attempt != Some(attempt)
+            && pipeline.steps.keys().any(|step| attempt.is_of(step) && pipeline.may_move(step));
+        if reading.is_none() && !must_anchor {
+            return Ok(true);
+        }
+        self.fetched = reading.clone().or(self.fetched.take());
         let first = async {
-            let has_come = reading.read_vec(0, 1, false).await.is_ok();
+            let anchor = weir_core::Request::Root(weir_core::RootOp::Anchor(attempt.number));
+            let has_byte = match &reading {
+                Some(reading) => reading.read_vec(0, 1, false).await.is_ok(),
+                None => true,
+            };
+            let has_come = has_byte && (!must_anchor || node.call(anchor).await.is_ok());
             if !has_come {
                 await_settled(node, place, growing.id).await;
             }

@@ -1,0 +1,55 @@
+# Admission by scan
+
+Writers that ran ahead locked a full cluster up for good. With twelve chunks of 48 MB a scan on eight nodes of 384 MiB, 6 of 10 nights on release 0.11.0 stopped, 52 to 67% full, with status healthy.
+Such a scan takes 76% of the cluster with its copies. Later scans could fill 64% of each node, and [the oldest](oldest-directory.md) had a fixed 20%. Nothing that has been written can be taken back.
+
+A node whose own chunks were 50 times as large as the others' lost them to `ENOSPC`, in a cluster that was 40% full.
+
+## Options
+
+| Option | |
+|---|---|
+| A window of scans, with each later file held at its create | Not built. A paced writer would wait for the last scan's image although it needs room only slowly. An earlier try, whose code was not kept, held ingest for 3 to 30 s in a cluster that was not full |
+| Reserve only what the oldest scan has yet to write | Not built. Its raw files are freed as it goes, so scans two ahead take that room, and the next scan no longer fits. That is how the earlier try could still lock up |
+| One budget for the cluster, kept by the root | Not built. A write would wait for a grant, and a node that writes 1 GB/s overshoots any figure that it is told |
+| Later scans get what is left beside a **whole** scan, judged on each node (kept) | No write waits for a message, and the limit is on bytes, so a paced writer never meets it |
+
+The kept design has three parts.
+
+- **The reserve** (data-logic `admission.rs`, node `reserve.rs`) lowers the limit of writers below the oldest scan's ranks. Second copies are not limited, since a close must not wait for admission, and they spread over the nodes that count them.
+  The steps' shares stay: they still order the steps, and cover pipelines with no ruled directory.
+- **Relief** now moves a node's own committed files too. A taker may fill to the share before that of the stalled writer's rank. With the old mark of 40%, 2 of 3 real nights still stopped at 54% full, with one node at 74% and no taker for its files.
+  A writer that the reserve holds back moves none of its own, or it would fill the cluster with later scans after all.
+- **Turns.** Four chunks that stall together at 70% of their size can neither move nor be freed. The largest goes on into the next share.
+
+Own files do not move in a cluster of three. The gain there is a quarter at most, and how much depends on where the second copies happened to go.
+
+A node looks at the scans only once it is a quarter full, because looking makes it follow whole directories. At first that was an eighth. By the sizes of the night on 500 machines, a third of them would then have begun to look just before each scan's end.
+
+## In a model
+
+`weir-sim/tests/room.rs` runs the real shares and admission under a model of files, with 6 to 12 nodes, random sizes, skews, speeds and late starts, and writers that go flat out. It has no catalog and no faults. The table counts the nights that stopped for good.
+
+| The largest scan's part of the cluster | 20% | 40% | 50% | 60% | 70% | 80% |
+|---|---|---|---|---|---|---|
+| Shares alone, of 100 | 0 | 1 | 5 | 9 | 25 | 42 |
+| With relief and turns, of 500 | 0 | 0 | 1 | 3 | 6 | 23 |
+| With the reserve too, of 500 | 0 | 0 | 0 | 0 | 0 | 3 |
+
+The first row also lacks the moving of second copies, which release 0.11.0 had. The last was counted with nodes that look at any fullness. The test repeats it up to 70% with the quarter.
+
+## On real servers
+
+These ran on a busy host with a build for debugging, so only the counts mean anything. Every byte was checked.
+
+| Night | Release 0.11.0 | Now |
+|---|---|---|
+| Scans of 76% of the cluster, flat out | 4 of 10 end | 6 of 6 end, and 8 of 8 with nodes that look from an eighth |
+| One node's chunks 50 times as large | 0 or 1 of 4 images | 4 of 4, in each of three nights |
+
+## What is left
+
+- **A growing file cannot leave its home.** The home seals it, serves it, and sends it again when a second is lost, so giving up its start needs a file whose extents have holders of their own. That was not begun.
+- **A scan that fits only if its chunks are taken one after another** does not drain. With chunks of 80 MB, 126% of the cluster at once, calibrators got `ENOSPC` from 22 s on, and ingest stayed stalled.
+- A scan far larger than any before it is judged too late, if later ones have begun.
+- The reserve covers files' bytes. The heap's limits are still separate.

@@ -1,0 +1,57 @@
+# Moving slow work
+
+On 500 machines, a calibration node that fell silent cost its scan 12 s, 8 of them until it was retired. On one host, a node that lingered 20 s over each task stalled all writers for 14 to 16 s, and one behind 20 Mbit/s made images 42 to 55 s late. Status said healthy.
+
+The root's leader now ends such an attempt with a fence, and queues its match again (core `root/queues/moving.rs`). Only its verdicts are logged.
+
+## Silence
+
+Heartbeats come each second. A worker's node that has missed one is asked for an echo by its standby, which answers whatever its catalog is doing, and is silent after six of the leader's own ticks. So a healthy cluster sends nothing more, and a leader that is held up accuses nobody.
+Quicker heartbeats were not built: they would cost every idle node, and the root 5,000 packets a second.
+
+A silent node also loses its unstarted claims and its scouting. Without that, the next scan would not be seen at all.
+
+## Far behind
+
+| Measure | |
+|---|---|
+| Time since the start | Not built. A streaming attempt runs as long as its scan, however quick it is |
+| Time since half of its scan had ended | Not built. It takes a late input, or a large one, for a slow node |
+| Lag, sampled by the attempt's own node, against the work of its peers (kept) | Only that node knows what the attempt waits for. It reports nothing below half a second, so the root counts a success with no report as quick |
+
+The limit is three times the peers' *work*, not their lag. A repeat starts from nothing, so a follower that is 5 s behind after a scan of 144 s must not be moved if the repeat takes 100 s. For the same reason the time to fetch the match again is allowed for.
+
+Moving cannot feed an overload: it needs a free slot on a node that is not slow, and stops while over a quarter of the nodes are behind. A long match is moved once, and loses the limit's time. `moving/tests.rs` shows both.
+
+**Racing a second attempt was not built.** Both would write the same names, and a name has one growing generation. A safe race needs outputs that are private until one wins, which readers that stream cannot follow. It would gain only where the first attempt was about to end.
+
+## A slow node carries nothing
+
+The verdict is in the roster, so each node reads it where it chooses a leader's heir, a gateway, a relay's parent or a second copy. Children that a relay already has stay until they ask again.
+
+A leader's trial was not made a verdict too. One stall of 0.1 s would then move second copies and groups for 30 s, and each of those duties already has a test of its own.
+The root's leader is now [tried](slow-leaders.md) like a shard's, with twice the rounds. Long polls do not count as being kept waiting.
+That holds only up to 32 nodes. In the simulator's storms of tasks on 50, the leader's own work held up its echoes, and it was replaced one to three times. A larger cluster needs the leader to say that it is busy, which was not built.
+
+## Figures
+
+Each is one night on twelve servers, with sixteen chunks of 8 MB every 2 s and every byte checked. The host's cores were all busy with other work, and the build was for debugging, so these are upper bounds. Release 0.11.0 ran on another day.
+
+| Fault | Latest image on release 0.11.0, s | Now, s | A healthy writer's longest call now, s |
+|---|---|---|---|
+| A calibration node lingers 20 s over each task | 20 | 1.4 | 0.18 |
+| A calibration node is paused | 9.3 | 1.7 | 0.20 |
+| A calibration node is behind 20 Mbit/s | 42 to 55 | 4.5 | 0.23 |
+| An imager is behind 20 Mbit/s | | 7.7 | 0.20 |
+| The root's leader is behind 1 Mbit/s | 22 | 2.8 | 0.15 |
+
+The two slow workers miss the goal of 3 s. The imager is allowed 2.6 s to fetch its 128 MB again before its lag counts at all.
+
+At first the straggler's second scan was 15 s late. Its moved attempts ran on and kept reporting, and each report was taken for a peer that had ended after so long.
+
+## What is left
+
+- An attempt is moved only once its match is whole, or its node is silent. A follower that falls behind in mid-scan is not.
+- A node that stays slow is tried again when its time is up, which costs that scan the limit once more.
+- A node that is slow by less than the limit is never found, so short scans gain nothing.
+- An attempt whose success is logged when its node falls silent still waits for the retirement.
