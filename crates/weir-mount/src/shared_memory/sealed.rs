@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::SetOnce;
+use tokio::sync::{Semaphore, SetOnce};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use weir_core::GenId;
@@ -22,7 +22,9 @@ const MEMORY_SHARE: u64 = 8;
 pub(crate) const MOST_BYTES: u64 = 8 << 30;
 /// Each holds a descriptor.
 const MOST_COPIES: usize = 256;
+/// The threads that fill one copy, and those that fill all.
 const FILLERS: u64 = 4;
+static ALL_FILLERS: Semaphore = Semaphore::const_new(8);
 const SPAN_BYTES: u64 = 8 << 20;
 const READ_BYTES: usize = 2 << 20;
 /// If bytes take longer to come, the mapping is left to the mount, where only those that are touched are awaited.
@@ -112,7 +114,8 @@ async fn keep(
 
 async fn make(reading: weir_node::Reader, bytes: u64) -> Option<Sealed> {
     let shared = Arc::new((Sealed::new(bytes).ok()?, AtomicU64::new(0)));
-    let fillers = (0..FILLERS.min(bytes.div_ceil(SPAN_BYTES))).map(|_| {
+    let fillers = (0..FILLERS.min(bytes.div_ceil(SPAN_BYTES))).map(async |_| {
+        let _place = ALL_FILLERS.acquire().await;
         let (shared, reading, runtime) = (shared.clone(), reading.clone(), Handle::current());
         spawn_blocking(move || {
             let (memory, next) = &*shared;
@@ -121,6 +124,7 @@ async fn make(reading: weir_node::Reader, bytes: u64) -> Option<Sealed> {
             next.fetch_max(bytes, Relaxed);
             filled
         })
+        .await
     });
     join_all(fillers).await.into_iter().try_for_each(|filled| filled.ok()?)?;
     Arc::into_inner(shared).map(|(memory, _)| memory).filter(|memory| memory.seal().is_ok())

@@ -95,3 +95,21 @@ fn copies_are_shared_take_an_eighth_of_memory_and_go_with_their_last_mapping() {
     wait_until("the copy has gone", || copies(&cluster, 0) == 0);
     drop(hold("b.fixed", "True"));
 }
+
+#[test]
+fn many_files_are_mapped_at_once_and_keep_their_bytes_when_their_server_dies() {
+    let cluster = builder().memory("1GiB").start();
+    python(&cluster, 0, "w", "for n in range(12): write(f'{n}.fixed', 9 * MIB + n)").succeeds();
+    let program =
+        "all_pages = list(ThreadPoolExecutor(12).map(mapped, [f'{n}.fixed' for n in range(12)]))
+print('mapped'); input()
+print('right' if all(pages[:] == content(len(pages)) for pages in all_pages) else 'wrong')";
+    let mut reader = python(&cluster, 0, "r", program);
+    reader.wait_for_output("mapped");
+    assert_eq!(copies(&cluster, 0), 12);
+    cluster.kill(0);
+    reader.send_line("");
+    // The task fails with its server, so the program's own word must do.
+    reader.wait_for_output("right");
+    reader.fails();
+}
