@@ -42,7 +42,8 @@ impl Queue {
         if due <= Instant::now() {
             return Some((id, None));
         }
-        self.woken_at = due.max(self.woken_at + RING_GAP);
+        let gap = self.timer.map_or(RING_GAP, |timer| timer.delay().min(RING_GAP));
+        self.woken_at = due.max(self.woken_at + gap);
         sleep_until(self.woken_at).await;
         Some((id, Some(self.woken_at.elapsed())))
     }

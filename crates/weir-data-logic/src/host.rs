@@ -112,13 +112,15 @@ pub enum Timer {
     Rest,
     /// How long a cache outlives its last reader, unless its memory is needed first.
     Linger,
+    /// The longest that a quick writer's bytes wait to be sent with its next ones.
+    Batch,
 }
 
 impl Timer {
-    pub const ALL: [Self; 4] = [Self::Tick, Self::QuickTick, Self::Rest, Self::Linger];
+    pub const ALL: [Self; 5] = [Self::Tick, Self::QuickTick, Self::Rest, Self::Linger, Self::Batch];
 
     pub const fn delay(self) -> Duration {
-        Duration::from_millis([50, 20, 1000, 60_000][self as usize])
+        Duration::from_millis([50, 20, 1000, 60_000, 1][self as usize])
     }
 }
 

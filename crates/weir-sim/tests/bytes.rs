@@ -680,3 +680,29 @@ fn small_files_do_not_wait_for_a_holder_that_trickles() {
         assert!(took < ms(2000) && mib < 110, "{mib} MiB came in {took:?}");
     });
 }
+
+#[test]
+fn a_quick_writers_small_calls_travel_together_and_its_last_follows_within_moments() {
+    run_stage(false, [ROOMY; 5], async |stage| {
+        let writer = stage.on(0);
+        let file = stage.create(&writer, STREAMED).await;
+        let offer = Gather { offered_bytes: Some(u64::MAX), ..Gather::default() };
+        let offer = stage.on(2).open(&file, Some(offer));
+        stage.sim.sleep(ms(100)).await;
+        let mut offset = 0;
+        for (gap_us, arrivals) in [(50, 70..150), (600, 1000..1001)] {
+            let mut seen = std::collections::BTreeSet::new();
+            for _ in 0..1000 {
+                writer.write_at(file.id, offset..offset + 4096).await.unwrap();
+                offset += 4096;
+                stage.sim.sleep(Duration::from_micros(gap_us)).await;
+                seen.insert(stage.received_bytes(2));
+            }
+            assert!(arrivals.contains(&seen.len()), "{} arrivals", seen.len());
+            stage.sim.sleep(ms(2)).await;
+            assert_eq!(stage.received_bytes(2), offset);
+        }
+        writer.commit(file.id).await.unwrap();
+        offer.close();
+    });
+}

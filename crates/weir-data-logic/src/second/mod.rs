@@ -9,6 +9,7 @@
 mod attempt;
 mod choice;
 mod race;
+mod streak;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use weir_core::{Incarnation, NodeId, Shape, Sum};
 use self::attempt::Attempt;
 use self::choice::Need;
 use self::race::{BEHIND_AFTER, Cause, LARGE_BEHIND_AFTER, Race};
+use self::streak::Streak;
 use crate::closed::Margin;
 use crate::copy_sender::{Check, Outcome, Push};
 use crate::host::{Blob, Context, Effect, Host, Link, RETRY, Timer};
@@ -71,6 +73,7 @@ pub struct Second<H: Host> {
     confirmed_version: u64,
     first_write: Option<Duration>,
     batched_bytes: u64,
+    streak: Streak,
     /// Callers of `sync` and `seal`, and since when there have been any.
     waiters: usize,
     waited_since: Duration,
@@ -106,6 +109,7 @@ impl<H: Host> Second<H> {
             confirmed_version: 0,
             first_write: None,
             batched_bytes: 0,
+            streak: Streak::default(),
             waiters: 0,
             syncs: 0,
             waited_since: Duration::ZERO,
@@ -208,7 +212,12 @@ impl<H: Host> Second<H> {
         let Some(second) = self.attempts.first() else {
             return is_first || had_bytes < UNPLACED_BYTES && self.batched_bytes >= UNPLACED_BYTES;
         };
-        let is_due = self.shape.streamed && second.has_reader || self.batched_bytes >= BATCH_BYTES;
+        let is_followed = self.shape.streamed && second.has_reader;
+        let is_due = is_followed && !self.streak.goes_on(cx.now, range.end - range.start)
+            || self.batched_bytes >= BATCH_BYTES;
+        if is_followed && !is_due {
+            cx.set(Timer::Batch);
+        }
         let is_outgrown = range.end > second.most_bytes;
         self.batched_bytes *= u64::from(!is_due);
         for push in self.pushes() {
