@@ -1,6 +1,6 @@
 # Mapping a node's memory
 
-**Taken out in 0.11.0: see [why](bugs/grown-mapping-shows-other-bytes.md).** The rest is as it was written for 0.10.0.
+**Taken out in 0.11.0: see [why](bugs/grown-mapping-shows-other-bytes.md).** [Sealed copies](sealed-copies.md) have its place. The rest is as it was written for 0.10.0.
 
 ## The problem
 

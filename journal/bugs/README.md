@@ -168,6 +168,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | Bug | What happened | Also seen as |
 |---|---|---|
 | [announced-create-hides-an-input](announced-create-hides-an-input.md) | An announced create had its thread told that an input was missing |  |
+| [step-stays-on-the-page-cache](step-stays-on-the-page-cache.md) | A step that had made small reads stayed slow |  |
 | [append-after-raced-rename-lost](append-after-raced-rename-lost.md) | A live file was taken for deleted |  |
 | [crowd-finds-a-removed-directory](crowd-finds-a-removed-directory.md) | A task in a crowd went by another's round trip |  |
 | [direct-read-of-input-is-refused](direct-read-of-input-is-refused.md) | An `O_DIRECT` read was refused as read-ahead |  |
@@ -192,6 +193,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 
 | Bug | What happened | Also seen as |
 |---|---|---|
+| [close-waits-for-a-line-of-files](close-waits-for-a-line-of-files.md) | A `close` waited for seconds behind its writer's earlier files |  |
 | [crowd-of-renames-waits](crowd-of-renames-waits.md) | Each rename of a folder slept for 30 ms |  |
 | [deep-rm-aborts-server](deep-rm-aborts-server.md) | Deep trees overflowed a server's stack | `retry-in-deep-folder-kills-server` |
 | [earlier-signal-hides-sigint](earlier-signal-hides-sigint.md) **(open)** | An earlier signal hid one that should have ended a wait |  |

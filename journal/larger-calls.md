@@ -1,0 +1,41 @@
+# Larger calls for programs with threads
+
+## The problem
+
+A ring moves a descriptor's offset apart from its bytes, which is exact only while no other thread can run. So one idle thread sent every call through the mount, and four pairs that used stdio at 4 KiB
+made 0.27 GB/s, a tenth of SST. A prototype that gave every stream 1 MiB made 5.2.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Rings beside threads, through a private duplicate of the descriptor | An earlier try, whose code was not kept, gave a wrong offset at a file's end and made `EMFILE` come early |
+| 1 MiB for every stream, from `fopen` | Reasoned: each seek would read 1 MiB, a follower would wait for as much, and a slow log would show nothing for minutes |
+| **1 MiB only during a run of quick, full buffers** | Kept. The kernel still moves the offset with the bytes |
+
+A stream borrows the buffer after 16 small ones that its program took under 1 ms each to use. A reader asks the server before each refill how much is there, and takes no more than that or than its run has had.
+
+**A larger buffer can lose bytes that a small one does not.** A program that writes only multiples of 8 KiB leaves nothing in glibc's buffer, so it works today without `fflush`, even before `_exit`. Such a call therefore flushes.
+After any other call glibc nearly always holds something, so the program has to flush anyway.
+
+Four pairs at 4 KiB made 2.55 and 2.77 GB/s without encryption, and one reader of a committed file 1.68 and 1.96. That was on 8 cores of a VM at a load of 40, without full optimisation. Release 0.11.0 was not run beside it.
+
+## Not built
+
+- **C++'s streams.** libstdc++ passes any call of 1 KiB or more straight to the kernel, and `exit` does not flush a local `ofstream`. So gathering its calls would lose the end of files that are whole today.
+  A larger buffer for reading means changing `basic_filebuf`'s private fields, and `xsgetn` overruns its caller's memory if they disagree.
+- **Python.** Its writers have 64 KiB, and more would hold back calls that go straight through today. Its followers have 8 KiB, because the `fstat` in `open` is [refused](sizes-of-growing-files.md) so as not to wait. A larger buffer needs short refills,
+  and so a sure and cheap way to tell a refill from a raw read that must have its full count.
+- **Lending pages to sockets, and encrypting in place.** The arena would have to keep a page until the peer had read it. rustls 0.23 [cannot encrypt in place](a-budget-for-each-byte.md#tls-without-its-copies), and a record layer of weir's own [was turned down](the-cost-of-a-byte.md#records-of-weirs-own).
+
+## Sending small calls together
+
+A followed file sent each write at once. After 64 writes of under 32 KiB with no pause of 0.5 ms, they now go together every millisecond or 256 KiB. The last of such a burst can so come about 1 to 2 ms later.
+This [gained nothing at 64 KiB](a-budget-for-each-byte.md#the-mount-alone), so larger calls are left alone.
+
+| Two encrypted pairs with threads, raw calls of 4 KiB, in turn | Each at once | Together |
+|---|---|---|
+| At a load of 140: GB/s | 0.079, 0.088, 0.078 | 0.103, 0.096, 0.108 |
+| CPU-s/GB | 14.1, 13.4, 13.8 | 12.2, 12.5, 10.6 |
+
+In the simulator, 1,000 such writes arrive in under 150 parts.
