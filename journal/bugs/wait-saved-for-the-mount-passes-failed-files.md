@@ -9,6 +9,6 @@
 **What failed.** For a top that was named, the command first made the plain wait, as a server does for any other folder. Independent testing found that this waits for the inputs of every rule, even one that saves nothing.
 With all results saved, it hung if a `writer` with no `tasks` had not been finished, or if the job's own log was in the mount. It gave 1 if a rule had `readers` and no `writer`. So it was undone.
 
-**Open.** A fix must judge only the files that a rule saves, which takes a new message to the server.
+**Fix.** The request says that the top was named. The server then waits only for the rules that save and have a `writer`, for the saved files that grow, and for each store as if it had been named.
 
-**Test.** `open saving::a_wait_that_names_the_top_of_the_mount_does_not_pass_over_a_failed_file` is marked as known to fail.
+**Test.** `saving waits::a_wait_that_names_the_top_of_the_mount_covers_each_result_and_nothing_else`.

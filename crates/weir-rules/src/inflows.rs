@@ -164,7 +164,22 @@ impl Pipeline {
     /// What a wait for all of `dir` waits for, if it has no rule. The files of a step that `is_waiting`
     /// are left out, and so are those that no step reads and no `tasks` promises.
     pub fn inflows_to_tree(&self, dir: &[u8], is_waiting: impl Fn(&str) -> bool) -> Vec<Inflow> {
+        self.inflows_under(dir, is_waiting, |_| true)
+    }
+
+    /// The same for all that a known step is to write, and that is saved.
+    pub fn inflows_to_results(&self, is_waiting: impl Fn(&str) -> bool) -> Vec<Inflow> {
+        self.inflows_under(b"", is_waiting, |rule| rule.save_to.is_some() && rule.writer.is_some())
+    }
+
+    fn inflows_under(
+        &self,
+        dir: &[u8],
+        is_waiting: impl Fn(&str) -> bool,
+        is_wanted: fn(&FileRule) -> bool,
+    ) -> Vec<Inflow> {
         let counts = |rule: &FileRule| match rule.writer.as_deref() {
+            _ if !is_wanted(rule) => false,
             Some(step) if is_waiting(step) => false,
             Some(step) if self.has_tasks(step) => true,
             _ => rule.readers.iter().any(|step| rule.is_awaited_by(step)),

@@ -32,7 +32,7 @@ impl Client {
     /// file with no copy is passed over, since it has nothing to lose.
     pub async fn confirm_saved(&self, node: NodeId) -> Result<()> {
         let (path, ancestors) = Default::default();
-        let ask = Ask::Wait { path, saved: true, pid: None, ancestors };
+        let ask = Ask::Wait { path, saved: true, is_top: false, pid: None, ancestors };
         match self.while_alive(node, self.ask(node, &ask)).await {
             Err(error) if error.to_string().contains(crate::folder::FREED_UNSAVED) => Ok(()),
             answer => answer,

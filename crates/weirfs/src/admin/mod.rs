@@ -66,7 +66,8 @@ pub enum Ask {
     /// [`Notes`] on this path, from this server alone.
     Notes(Name),
     /// `()`, once it has come. `pid` is a process of the server's host, whose task is waiting.
-    Wait { path: Name, saved: bool, pid: Option<u32>, ancestors: Vec<u32> },
+    /// `is_top` tells the top of the mount from no path.
+    Wait { path: Name, saved: bool, is_top: bool, pid: Option<u32>, ancestors: Vec<u32> },
     /// `bool`: whether a process of this server's, outside `weir run`, is still making this folder.
     IsFilling { path: Name, is_empty: bool, except: Vec<u32> },
     /// [`Salvaged`], then pieces of the file as `ByteBuf`, and an empty one at the end.

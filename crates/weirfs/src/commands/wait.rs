@@ -38,7 +38,7 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
         let path = path?;
         let left =
             deadline.map_or(Duration::MAX, |(limit, began)| limit.saturating_sub(began.elapsed()));
-        match timeout(left, wait_for(&client, &path, args.saved)).await {
+        match timeout(left, wait_for(&client, &path, &args)).await {
             Ok(waited) => waited.with_context(|| paths::show(&path))?,
             Err(_) if args.saved => {
                 bail!("timed out; `weir status` says what is not saved, and why")
@@ -51,14 +51,15 @@ pub async fn run(dir: &Path, args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn wait_for(client: &Client, path: &Name, saved: bool) -> Result<()> {
+async fn wait_for(client: &Client, path: &Name, args: &Args) -> Result<()> {
+    let (saved, is_top) = (args.saved, path.is_empty() && !args.paths.is_empty());
     // A script that has removed names from a store cannot end before this wait does.
     let ask = Ask::EndRemovals { pids: own_ancestors() };
     let here = folder::nodes_here(&client.cluster).into_iter().filter(|_| saved);
     let told = join_all(here.map(|node| client.ask::<()>(node.id, &ask)));
     tokio::select! {
         never = told.then(|_| std::future::pending()) => never,
-        answer = ask_nodes(client, path, saved) => answer,
+        answer = ask_nodes(client, path, saved, is_top) => answer,
     }
 }
 
@@ -69,9 +70,10 @@ fn own_ancestors() -> Vec<u32> {
 }
 
 /// The loss of the node that is asked only moves the wait to another.
-async fn ask_nodes(client: &Client, path: &Name, saved: bool) -> Result<()> {
+async fn ask_nodes(client: &Client, path: &Name, saved: bool, is_top: bool) -> Result<()> {
     let ancestors = own_ancestors();
-    let ask = |pid| Ask::Wait { path: path.clone(), saved, pid, ancestors: ancestors.clone() };
+    let ask =
+        |pid| Ask::Wait { path: path.clone(), saved, is_top, pid, ancestors: ancestors.clone() };
     if let Some(node) = client.node_of_task() {
         let wait = async { client.ask(node, &ask(Some(client.own_pid(node).await))).await };
         match client.while_alive(node, wait).await {

@@ -161,14 +161,20 @@ impl Server {
             Ask::IsFilling { path, is_empty, except } => {
                 return reply.send(&self.mount.is_filling(&path, is_empty, &except)).await;
             }
-            Ask::Wait { path, saved, pid, ancestors } => {
+            Ask::Wait { path, saved, is_top, pid, ancestors } => {
                 if let Some(pid) = pid.filter(|_| saved) {
                     // Its task cannot end before this wait does.
                     self.mount.end_removals_of(pid).await;
                 }
-                let wait = |task| self.wait_filled((&path, saved), task, &ancestors);
+                let (path, ancestors) = (&path, &ancestors);
+                let wait = |task| async move {
+                    if saved && is_top {
+                        Box::pin(self.await_results(task, ancestors)).await?;
+                    }
+                    self.wait_filled((path, saved), task, ancestors).await
+                };
                 match pid {
-                    Some(pid) => self.mount.wait_for(pid, &path, wait).await??,
+                    Some(pid) => self.mount.wait_for(pid, path, wait).await??,
                     None => wait(None).await?,
                 }
             }

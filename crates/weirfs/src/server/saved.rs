@@ -9,8 +9,9 @@ use std::collections::hash_map::Entry as Slot;
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
-use weir_core::{Action, Attempt, Errand, Kind, Name, Query, Request};
+use anyhow::{Context, Result, bail, ensure};
+use weir_core::{Action, Attempt, DirId, Errand, Kind, Name, Query, Request};
+use weir_node::awaiting::await_inflows;
 use weir_node::{Doubt, Walked};
 
 pub(super) use self::arriving::settle_elsewhere;
@@ -89,6 +90,32 @@ impl Server {
             }
             tokio::time::sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// For a wait that names the top of the mount. Only what is saved counts there, or a job's log would hold it up.
+    pub(super) async fn await_results(
+        &self,
+        caller: Option<Attempt>,
+        ancestors: &[u32],
+    ) -> Result<()> {
+        let (top, mut stores) = (Name::default(), Vec::new());
+        let is_waiting = |step: &str| caller.is_some_and(|it| it.is_of(step));
+        await_inflows(&self.node, &top, |rules| rules.inflows_to_results(is_waiting)).await?;
+        while !self.are_parts_committed(&top, caller).await? {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        let pipeline = self.node.pipeline();
+        self.visit_saving_dirs((DirId::ROOT, top), |path, _| {
+            let is_store =
+                pipeline.product_saved_to(path).is_some() && pipeline.store_of(path).is_none();
+            stores.extend(is_store.then(|| path.clone()));
+        })
+        .await;
+        for store in stores {
+            let whole = self.wait_filled((&store, true), caller, ancestors).await;
+            whole.with_context(|| crate::paths::show(&store))?;
+        }
+        Ok(())
     }
 
     async fn await_saved(&self, path: &Name) -> Result<()> {

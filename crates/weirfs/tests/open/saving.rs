@@ -139,12 +139,3 @@ fn a_salvage_through_standard_output_keeps_its_mark() {
     let answers = Answers { right: true, wrong: false };
     known_bug("salvage-to-standard-output-drops-the-mark", has_note, answers);
 }
-
-#[test]
-fn a_wait_that_names_the_top_of_the_mount_does_not_pass_over_a_failed_file() {
-    let cluster = Cluster::start(WEIR, "files = [{ path = '*.fits', save_to = 'results' }]");
-    cluster.task(0, "image", "echo half >sky.fits; false").fails();
-    let status = cluster.shell(1, "$WEIR wait --saved .").wait().status.code();
-    let answers = Answers { right: Some(1), wrong: Some(0) };
-    known_bug("wait-saved-for-the-mount-passes-failed-files", status, answers);
-}

@@ -138,3 +138,32 @@ fn a_wait_through_a_link_to_a_folder_goes_by_the_real_path() {
     wait("unsaved/a").fails_with("no rule gives it a save_to folder");
     wait("circle/a").fails();
 }
+
+#[test]
+fn a_wait_that_names_the_top_of_the_mount_covers_each_result_and_nothing_else() {
+    use weir_testkit::tasks::{PAUSE, named, paused, resumed};
+    let rules = "steps.image.tasks = 1
+        files = [
+            { path = '*.fits', writer = 'image', save_to = 'results' },
+            { path = '*.txt', save_to = 'results' },
+            { path = '*.zarr', save_to = 'results' },
+            { path = '*.zarr/**', commit = 'close', save_to = 'results' },
+            { path = 'raw/*', writer = 'ingest', readers = ['image'] },
+        ]";
+    let cluster = Cluster::start(WEIR, rules);
+    let wait = |flags| cluster.shell(1, &format!("$WEIR wait --saved {flags} ."));
+    let _log = paused(cluster.task(2, "job", &format!("echo > job.log; {PAUSE}")));
+    wait("--timeout 1s").fails_with("timed out");
+    cluster.task(0, "image", "echo sky > sky.fits").succeeds();
+    for (id, line) in [("file", "echo > a.txt"), ("store", "mkdir -p a.zarr; echo > a.zarr/0")] {
+        let task = paused(named(&cluster, 0, "notes", id, &format!("{line}; {PAUSE}; false")));
+        wait("--timeout 1s").fails_with("timed out");
+        resumed(task).fails();
+        wait("").fails_with("has failed");
+        named(&cluster, 0, "notes", id, line).succeeds();
+        wait("").succeeds();
+    }
+    for name in ["sky.fits", "a.txt", "a.zarr/0"] {
+        assert!(cluster.root().join("results").join(name).exists(), "{name}");
+    }
+}
