@@ -13,7 +13,11 @@
 **A disk that weir has never seen** is known from the saver's `/etc/fstab`. Copies wait while that lists a mount point above the folder with nothing mounted on it, and `weir status` says so. That costs one read of the table for each round.
 Whoever means to use such a bare folder must take its line out. `saving as_root::a_disk_that_the_host_lists_is_missed_though_it_has_never_been_seen` covers it.
 
-**Open.** A mount point that is not listed there is an ordinary empty folder in every way, and a new archive begins as one too. So no fix is possible short of refusing those.
-`open saving::no_result_is_saved_below_a_mount_point_that_the_host_does_not_list` is marked as known to fail.
+**A disk that is not listed** has a mount point that is an ordinary empty folder in every way, and a new archive begins as one too. So weir begins in no empty folder that has nothing mounted on it, and makes nothing below one.
+`weir up` and `weir apply` refuse it at once. The saver's host may lack a disk that theirs has, so it looks too, and waits. It takes a folder that has changed since its server started, or a `mkdir` just after `weir up` would race with its first look.
 
-**Tests.** `saving as_root::a_disk_is_missed_before_its_folder_has_been_made` and `a_bound_folder_of_the_same_disk_is_missed_once_it_is_unmounted`.
+Refusing only below an empty folder would have spared `mkdir results`, but not a `save_to` that is the mount point itself, nor a script's `mkdir -p` on the bare disk.
+
+**Cost.** A script that makes its `save_to` folder ahead of `weir up` must leave that out, or put a file in it. Each `save_to` costs the command one `find`.
+
+**Tests.** `saving targets::an_empty_folder_is_taken_for_a_bare_mount_point_until_it_holds_something`, `saving as_root::a_disk_is_missed_before_its_folder_has_been_made` and `a_bound_folder_of_the_same_disk_is_missed_once_it_is_unmounted`.

@@ -41,7 +41,7 @@ pub use linger::Linger;
 pub use log::discard_bookmarks;
 pub use node::{Node, Parts};
 pub use rank::{may_feed, rank, ranking};
-pub use save::{Doubt, check_is_mounted};
+pub use save::{Doubt, check_is_mounted, check_is_not_bare};
 pub use views::{Changes, Observer};
 pub use weir_data_io::{Parked, ReadError, Reading, WriteError};
 pub use weir_fs::{Leftovers, Missing, Remover, TakenBack, Walked, awaiting, endings};

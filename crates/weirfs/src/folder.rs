@@ -97,7 +97,10 @@ impl Recipe {
     pub fn rules(&self, dir: &Path) -> Result<Option<String>> {
         let given = self.mount.clone().map(Mounts::At).or(self.mount_dir.clone().map(Mounts::In));
         let mounts = given.unwrap_or_else(|| Mounts::of(dir));
-        self.pipeline.as_deref().map(|file| rules::for_servers(file, &mounts)).transpose()
+        let Some(file) = &self.pipeline else { return Ok(None) };
+        let in_use =
+            Cluster::load(dir).ok().filter(|it| it.nodes.iter().any(|node| node.data_dir.exists()));
+        rules::for_servers(file, &mounts, in_use.as_ref()).map(Some)
     }
 
     pub fn check_count(nodes: usize) -> Result<()> {

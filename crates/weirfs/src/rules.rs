@@ -9,7 +9,7 @@ use std::process::Command;
 use anyhow::{Context, Result, bail};
 use miette::Report;
 use weir_core::Racks;
-use weir_net::NodeSpec;
+use weir_net::{Cluster, NodeSpec};
 use weir_rules::Pipeline;
 
 use crate::paths::Mounts;
@@ -19,7 +19,8 @@ use crate::text;
 /// The rules in `file` as servers take them: TOML, with each `save_to` made absolute.
 ///
 /// Each folder gets one spelling, since the saver keeps order only among the debts that have the same.
-pub fn for_servers(file: &Path, mounts: &Mounts) -> Result<String> {
+/// The folders that the rules of `in_use` name already are left to its saver.
+pub fn for_servers(file: &Path, mounts: &Mounts, in_use: Option<&Cluster>) -> Result<String> {
     let mut pipeline = read(file, mounts)?;
     let is_alone = pipeline.targets().len() == 1;
     let (mut folders, mut spellings) = (HashMap::new(), HashMap::new());
@@ -33,7 +34,32 @@ pub fn for_servers(file: &Path, mounts: &Mounts) -> Result<String> {
         let absolute = spellings.entry(folder.clone()).or_insert(absolute);
         *save_to = absolute.to_str().context("the path of save_to must be UTF-8")?.to_owned();
     }
+    let held = in_use.and_then(|it| Pipeline::reread(&it.rules).ok()).unwrap_or_default();
+    let new = &pipeline.targets() - &held.targets();
+    new.into_iter().try_for_each(|save_to| refuse_bare(save_to.into()))?;
     Ok(pipeline.to_toml())
+}
+
+/// The saver would only wait, which a script might not learn before its night's end. Another process looks first, as
+/// for [`real_folder`], and prints something only if the nearest folder that exists is empty. A disk that
+/// the host lists is known to be coming.
+fn refuse_bare(save_to: PathBuf) -> Result<()> {
+    let mut find = Command::new("find");
+    find.arg("-H").args(save_to.ancestors()).args([
+        "-maxdepth",
+        "0",
+        "-empty",
+        "-print",
+        ",",
+        "-quit",
+    ]);
+    if with_limit(move |_| find.output()).is_ok_and(|found| !found.stdout.is_empty())
+        && weir_node::check_is_mounted(&save_to).is_ok()
+    {
+        let checked = weir_node::check_is_not_bare(&save_to, i64::MAX);
+        checked.with_context(|| format!("cannot save to {}", text::path(&save_to)))?;
+    }
+    Ok(())
 }
 
 /// Another process follows the links, since one with a thread in a disk that hangs may be unable to end.

@@ -31,7 +31,8 @@ use tokio::time::{sleep, timeout};
 
 pub use self::doubts::Doubt;
 use self::round::Saver;
-pub use self::site::check_is_mounted;
+pub(crate) use self::site::BEGAN_NS;
+pub use self::site::{check_is_mounted, check_is_not_bare};
 use crate::Node;
 
 /// The shards call each tick while they owe anything. A node that is not called for this long has

@@ -4,14 +4,19 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use weir_core::Site;
+
+/// When this server started, by the host's clock.
+pub(crate) static BEGAN_NS: LazyLock<i64> = LazyLock::new(crate::wall_ns);
 
 /// Finds the folder, or makes it, and gives its site if that is news. One that is `known` is made again
 /// only in the very folder that it was in, and is not taken for the bare mount point of its disk.
 pub(super) fn reach(save_to: &Path, known: Option<&Site>) -> io::Result<Option<Site>> {
     check_is_mounted(save_to)?;
+    known.map_or_else(|| check_is_not_bare(save_to, *BEGAN_NS), |_| Ok(()))?;
     let is_missing = !save_to.try_exists()?;
     if is_missing {
         if known.is_some_and(|known| !was_removed(save_to, known)) {
@@ -41,6 +46,7 @@ pub(super) fn reach(save_to: &Path, known: Option<&Site>) -> io::Result<Option<S
 /// The site of the folder or, if that is yet to be made, of the nearest one above it. `/` proves nothing.
 pub(super) fn first_site(save_to: &Path) -> io::Result<Option<Site>> {
     check_is_mounted(save_to)?;
+    check_is_not_bare(save_to, *BEGAN_NS)?;
     let site = site_of(nearest(save_to).ok_or(ErrorKind::NotFound)?)?;
     Ok((!site.inodes.is_empty()).then_some(site))
 }
@@ -63,6 +69,24 @@ pub fn check_is_mounted(folder: &Path) -> io::Result<()> {
         ))),
         None => Ok(()),
     }
+}
+
+/// Nothing tells a mount point that the host does not list from any other empty folder, so weir begins in none.
+/// One that has changed after `began_ns` has been made for a cluster that was running.
+pub fn check_is_not_bare(save_to: &Path, began_ns: i64) -> io::Result<()> {
+    let Some(folder) = nearest(save_to) else { return Ok(()) };
+    let is_old =
+        folder.metadata().is_ok_and(|it| it.ctime() * 1_000_000_000 + it.ctime_nsec() < began_ns);
+    if is_old
+        && folder.read_dir().is_ok_and(|mut all| all.next().is_none())
+        && !is_mount_root(folder)
+    {
+        return Err(io::Error::other(format!(
+            "{folder:?} is empty, so it may be the mount point of a disk that is away; mount that, or if it is \
+             an ordinary folder, remove it, since weir makes it, or put any file in it"
+        )));
+    }
+    Ok(())
 }
 
 fn nearest(path: &Path) -> Option<&Path> {

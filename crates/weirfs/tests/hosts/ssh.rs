@@ -175,7 +175,7 @@ fn discard_is_refused(discard: &str) {
     let site = site(3, "h1\nh2\nh3\n");
     let archive = site.path("archive");
     site.write("night.toml", &format!("[[files]]\npath = '*'\nsave_to = {archive:?}\n"));
-    on(&site, LOGIN, &format!("mkdir archive; {UP} --pipeline night.toml")).succeeds();
+    on(&site, LOGIN, &format!("{UP} --pipeline night.toml")).succeeds();
     task(&site, "h1", "w", "echo > monday").succeeds();
     on(&site, LOGIN, "weir down; weir down --discard; weir up").succeeds();
     on(&site, LOGIN, "mv archive away; touch archive").succeeds();

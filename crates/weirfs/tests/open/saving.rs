@@ -15,17 +15,6 @@ fn a_wait_fails_for_a_folder_whose_maker_was_killed_before_its_first_file() {
 }
 
 #[test]
-fn no_result_is_saved_below_a_mount_point_that_the_host_does_not_list() {
-    let cluster = Cluster::start(WEIR, "");
-    script(&cluster, "mkdir mount-point").succeeds();
-    apply(&cluster, "files = [{ path = 'a', save_to = 'mount-point/results' }]");
-    cluster.task(0, "image", "echo sky >a").succeeds();
-    let is_confirmed = cluster.weir(&["wait", "--saved", "--timeout", "30s"]).status.success();
-    let answers = Answers { right: false, wrong: true };
-    known_bug("results-are-saved-below-a-bare-mount-point", is_confirmed, answers);
-}
-
-#[test]
 fn a_whole_store_is_confirmed_after_a_restart_under_its_idle_maker() {
     let cluster = Cluster::start(WEIR, "files = [{ path = '*.z', save_to = 'results' }]");
     let make =

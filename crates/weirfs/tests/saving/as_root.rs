@@ -23,8 +23,7 @@ fn with_mounts(line: &str) -> weir_testkit::Finished {
 
 #[test]
 fn a_bound_folder_of_the_same_disk_is_missed_once_it_is_unmounted() {
-    let line =
-        "mkdir -p archive/results disk; mount --bind archive disk; up; write a; $WEIR wait --saved
+    let line = "mkdir archive disk; mount --bind archive disk; up; write a; $WEIR wait --saved
         unmount disk; mkdir disk/results; write b; ! $WEIR wait --saved --timeout 2s || exit
         mount --bind archive disk; $WEIR wait --saved; ls archive/results";
     assert_eq!(with_mounts(line).succeeds(), "a\nb\n");
@@ -44,7 +43,7 @@ fn a_disk_is_missed_before_its_folder_has_been_made() {
 #[test]
 fn a_refused_discard_stops_no_server_that_cannot_save() {
     let line =
-        "mkdir disk; mount -t tmpfs -o size=200m none disk; mkdir disk/results; up --data-dir disk
+        "mkdir disk; mount -t tmpfs -o size=200m none disk; mkdir disk/results; touch disk/results/notes; up --data-dir disk
         cat /dev/zero > disk/filler || true; write a
         ! $WEIR down --discard >&2 || exit
         rm disk/filler; up; $WEIR wait --saved a; wc -l < disk/results/a";
@@ -127,7 +126,7 @@ fn a_disk_that_the_host_lists_is_missed_though_it_has_never_been_seen() {
 /// A thread that looks up a name behind another, which hangs there, cannot even be killed.
 #[test]
 fn rules_are_applied_while_an_archive_hangs() {
-    let line = r#"mkdir disk; up
+    let line = r#"mkdir disk; touch disk/notes; up
         exec 9<>/dev/fuse; mount -i -t fuse -o fd=9,rootmode=40000,user_id=0,group_id=0 hung disk
         stat disk/results >/dev/null 2>&1 9>&- & until grep -q '^State:.D' /proc/$!/status; do sleep 0.01; done
         echo 'files = [{ path = "a", save_to = "other" }, { path = "b", save_to = "disk/results" }]' > new.toml

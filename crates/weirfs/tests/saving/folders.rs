@@ -180,6 +180,7 @@ fn a_task_saves_those_that_it_made_before_any_rule_had_a_save_to() {
     let rules = cluster.root().join("new.toml");
     fs::write(&rules, PIPELINE.replace("\"results\"", &format!("{:?}", archive(&cluster))))
         .unwrap();
+    fs::remove_dir(archive(&cluster)).unwrap();
     cluster.weir(&["apply", rules.to_str().unwrap()]).succeeds();
     // The saver has by then met what the new rules ask of the running task.
     cluster.weir(&["wait", "--saved"]).succeeds();

@@ -60,6 +60,7 @@ fn with_stored_rule(inner: &str) -> Cluster {
     let rules = format!("files = [{{ path = '*.z', save_to = 'TOP' }}, {{ {inner} }}]");
     let rules = rules.replace("TOP", archive(&cluster).to_str().unwrap());
     fs::write(cluster.folder().join("pipeline.toml"), rules).unwrap();
+    fs::remove_dir(archive(&cluster)).unwrap();
     cluster.restart();
     cluster
 }

@@ -260,3 +260,33 @@ mod as_root {
         assert!(!is_saved());
     }
 }
+
+#[test]
+fn an_empty_folder_is_taken_for_a_bare_mount_point_until_it_holds_something() {
+    let cluster = Cluster::start(WEIR, "");
+    let point = cluster.root().join("point");
+    for save_to in ["point", "point/results"] {
+        fs::create_dir(&point).unwrap();
+        let rules = format!("files = [{{ path = 'a', save_to = '{save_to}' }}]");
+        fs::write(cluster.root().join("new.toml"), rules).unwrap();
+        let refusal = cluster.weir(&["apply", "new.toml"]).fails();
+        assert!(refusal.contains("may be the mount point"), "{refusal}");
+        fs::remove_dir(&point).unwrap();
+    }
+    // This host has the disk when the rules come, and the saver's then lacks it.
+    cluster.down();
+    fs::create_dir(&point).unwrap();
+    let stored = format!("files = [{{ path = 'a', save_to = {:?} }}]", point.join("results"));
+    fs::write(cluster.root().join("new.toml"), stored).unwrap();
+    cluster.weir(&["down", "--discard"]).succeeds();
+    fs::copy(cluster.root().join("new.toml"), cluster.folder().join("pipeline.toml")).unwrap();
+    cluster.restart();
+    cluster.task(0, "image", "echo sky > a").succeeds();
+    cluster.wait_status("the saver's refusal", |status| {
+        status.more["problems"].to_string().contains("may be the mount point")
+    });
+    assert_eq!(fs::read_dir(&point).unwrap().count(), 0);
+    fs::write(point.join("README"), "").unwrap();
+    cluster.weir(&["wait", "--saved", "a"]).succeeds();
+    assert_eq!(fs::read_to_string(point.join("results/a")).unwrap(), "sky\n");
+}

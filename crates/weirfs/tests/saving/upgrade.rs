@@ -11,6 +11,8 @@ fn upgraded(name: &str) -> Cluster {
     tar.args(["--no-same-owner", "-xzf", &stored, "-C"]).arg(cluster.folder());
     cluster.spawn(tar).succeeds();
     fs::rename(cluster.folder().join("archive"), archive(&cluster)).unwrap();
+    // An empty one would be taken for a bare mount point.
+    drop(fs::remove_dir(archive(&cluster)));
     // The stored rules name it through the folder that each server runs in.
     (0..3).for_each(|node| cluster.spawn_node(node, &[]));
     cluster.wait_healthy();
