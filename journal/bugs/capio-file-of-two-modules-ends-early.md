@@ -7,6 +7,8 @@ A listed reader's `cat f` gets only the first row, with status 0. If `b` opens t
 
 **Cause.** `on_termination` becomes `"exit"`, which waits only for the tasks that have written the file so far. No file rule can wait for a step. `dir_rule` in `capio/translate.rs` refuses the same case for a directory, and `file_rule` lets it pass.
 
-**Open.** No fix was tried. A true one needs a commit rule that waits for steps, which changes the stored rules. Refusing the case would also refuse workflows whose patterns merely overlap, such as `*.dat` and `out/*`.
+**Fix, in part.** It is refused where one module's output covers the other's. A true fix needs a commit rule that waits for steps.
 
-**Test.** `open capio::a_file_of_two_modules_ends_once_both_have`.
+**Open** where the patterns merely overlap. To refuse that would also refuse `run*` beside `*.tar`, which CAPIO-CL has no way to keep apart.
+
+**Tests.** `open capio::a_file_of_two_modules_ends_once_both_have`, and in `weir-rules`, `capio outputs_of_two_modules_may_not_be_complete_when_one_has_ended`.

@@ -16,13 +16,13 @@ The name does not become a directory, so its files get no new writer or reader. 
 **Cost.** Such a name gets a rule for each pattern that can match below it, and a workflow in which that makes over 1,000 patterns is refused. Under `"permanent": ["res/out"]`, the rule
 `res/out/**.dat` spells `res` out, so a look at a missing `res` by a reader of `*.dat` waits, as it does under `"res/out/"`.
 
-**Open.** Three cases remain.
+**The rest,** in 0.12.0.
 
-- The name has a wildcard. Taking it for a folder wherever another name lies below it was tried. It fails the property test `capio_statements_add_up`, whose reference says that a wildcard speaks only of the paths that it matches. A fix must replace that reference.
-- The name is an output, and only a pattern such as `*.json` reaches into it. Nothing tells it from a file. Taking each such name for a folder would give the wait above to a module that reads `*.dat` and makes `res` for its own `res/sum`.
-- In TOML, a later rule takes files out of a `separate` folder. `store_lacking` would have to count that folder too, which has not been tried.
+- A name with a wildcard, below which another output lies, is refused until it ends in `/`.
+- Nothing tells an output from a folder if only a pattern such as `*.json` reaches into it. So the wait gives 1 for a file that a later rule takes out of any saved folder, `separate` or not, in TOML too.
+  The translation puts exclusions first and `permanent` names next, so that only an exclusion passes as meant.
 
-**Tests.** `programs capio::a_permanent_folder_is_saved_with_outputs_that_lie_further_down`, and in `weir-rules`, `capio a_permanent_folder_is_saved_with_the_outputs_in_it`. `open capio` shows each of the three cases.
+**Tests.** `programs capio::a_permanent_folder_is_saved_with_outputs_that_lie_further_down`, and in `weir-rules`, `capio a_permanent_folder_is_saved_with_the_outputs_in_it`. For the rest, `programs capio::a_wait_fails_for_a_file_that_a_later_rule_takes_out_of_a_saved_folder`.
 
 **Independent testing of the fix.** Five layouts that had left files unsaved now save them, and `exclude` holds. Both costs also fall on a `permanent` file that only a pattern outputs.
 With `"permanent": ["res/sum.txt"]`, an output of `*.txt` and an input of `*.dat`, the reader's `[ -d res ] || mkdir res` waits until the writer is finished, in 3 runs of 3. It did not wait before, and `mkdir -p` does not.

@@ -8,7 +8,6 @@ An input of `out` with an output of `out/*/*.fits` does the same. With `"cal/*.m
 **Cause.** `directories` in `capio/translate.rs` asks that the name be literal and a direct parent, which the manual does not say of a wildcard. The files get a rule with a writer and no readers,
 and that keeps them out of the rule for their folder. [A permanent folder](capio-permanent-folder-is-not-saved.md) has the same cause.
 
-**Open.** No fix was tried. Giving the readers of a wildcard to the files below it contradicts the reference of the property test `capio_statements_add_up`, as it does for a permanent folder.
-Giving those of `out` to `out/*/*.fits` would make a reader's listing wait for a module that writes there only after that reader has ended.
+**Fix.** Such an input is refused until it ends in `/`, or its module also reads the files below it. Taking it for a folder would make a reader's listing wait for a module that writes there only after that reader has ended.
 
-**Test.** `open capio::a_reader_of_a_store_waits_for_a_file_that_is_to_come_in_it`.
+**Test.** In `weir-rules`, `capio a_name_that_may_be_a_file_or_a_folder_is_refused_until_it_ends_in_a_slash`.

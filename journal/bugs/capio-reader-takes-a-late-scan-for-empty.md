@@ -12,7 +12,7 @@ Turning the key on for the whole rule was turned down, since every missing name 
 
 **Cost.** Under `raw/*/*.dat`, a look for `raw/STOP` waits, as under weir's own rules, unless the file says something of that name.
 
-**After the fix.** Independent testing found that under `*/*.dat` a reader hung on each name of its own at the top (`capio-reader-hangs-on-its-own-copy.sh`), and CAPIO-CL has no key against that. Such a pattern now gets no twin, so the bug remains there, as `open firing` shows.
-Nothing tells `stat scan1` from the `stat` with which `cp` checks its target, so one of the two must suffer. `weir check --to-toml` gives rules in which `await_folders` makes that choice.
+**After the fix.** Independent testing found that under `*/*.dat` a reader hung on each name of its own at the top (`capio-reader-hangs-on-its-own-copy.sh`), and CAPIO-CL has no key against that. Such a pattern gets no twin.
+Nothing tells `stat scan1` from the `stat` with which `cp` checks its target, so one of the two must suffer. Since 0.12.0 such an input is refused, as `capio an_input_may_not_take_every_folder_at_the_top` checks.
 
 **Test.** `firing subfolders::a_look_at_a_late_scan_waits_under_a_capio_wildcard`.

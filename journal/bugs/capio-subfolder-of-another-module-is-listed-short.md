@@ -8,6 +8,6 @@ which a running task of `b` then writes. A look for that file by name waits for 
 **Cause.** CAPIO-CL's stars match slashes, so both modules write `out/sub/**.dat`, and its rule has no `writer`. `out` is an `"exit"` directory of `a` alone. In `inflows.rs` of `weir-rules`, a directory above
 speaks for a rule unless both have writers that differ, so the firing of `out` ends the wait for a rule with none.
 
-**Open.** No fix was tried. A rule cannot name two writers, and one with none is also how TOML leaves its files to the directory above, whose firing must end that wait.
+**Fix.** The workflow is refused. A rule cannot name two writers, and one with none is also how TOML leaves its files to the directory above, whose firing must end that wait.
 
-**Test.** `open capio::a_listing_of_a_subfolder_waits_for_the_module_that_fills_it`.
+**Test.** In `weir-rules`, `capio outputs_of_two_modules_may_not_be_complete_when_one_has_ended`.

@@ -100,6 +100,8 @@ struct Draft {
     file_spans: Vec<Span>,
     dir_spans: Vec<Span>,
     warnings: Vec<Fault>,
+    /// Where a translation has had to guess.
+    ambiguities: Vec<Fault>,
 }
 
 fn read(file_name: &str, text: &str, below_mount: BelowMount) -> Result<(Source, Draft), Invalid> {

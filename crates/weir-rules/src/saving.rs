@@ -27,11 +27,12 @@ impl Pipeline {
         above.find(|folder| self.product_saved_to(folder) == Some(save_to))
     }
 
-    /// The store above `path`, if a later rule than the store's keeps `path` from being saved. Only an earlier
+    /// The saved folder above `path`, if a later rule than that folder's keeps `path` from being saved. Only an earlier
     /// one declares an exception: a later one may be meant for other files.
-    pub fn store_lacking<'p>(&self, path: &'p [u8]) -> Option<&'p [u8]> {
+    pub fn folder_lacking<'p>(&self, path: &'p [u8]) -> Option<&'p [u8]> {
         let mut above = (0..path.len()).filter(|&end| path[end] == b'/').map(|end| &path[..end]);
-        let store = above.find(|folder| self.product_saved_to(folder).is_some())?;
+        let store = above
+            .find(|folder| self.save_to(folder).or(self.product_saved_to(folder)).is_some())?;
         (self.save_to(path).is_none() && self.is_ruled_after(path, store)).then_some(store)
     }
 

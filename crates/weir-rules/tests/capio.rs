@@ -289,3 +289,70 @@ fn a_permanent_output_does_not_make_its_folder_an_input() {
     assert_eq!(pipeline.save_to(b"results/sum"), Some("."));
     assert!(!pipeline.awaits_name("b", b"results"));
 }
+
+fn refusal(modules: Value, permanent: &[&str]) -> Option<String> {
+    let document = json!({ "name": "w", "IO_Graph": modules, "permanent": permanent });
+    Pipeline::parse("w.json", &document.to_string()).err().map(|error| error.to_string())
+}
+
+#[test]
+fn a_name_that_may_be_a_file_or_a_folder_is_refused_until_it_ends_in_a_slash() {
+    for (output, name) in
+        [("cal/*.ms/*", "cal/*.ms"), ("cal/*.ms/*", "cal/7.ms"), ("out/*/*.fits", "out")]
+    {
+        let writer = json!({ "name": "w", "output_stream": [output] });
+        let read =
+            |names: &[&str]| refusal(json!([writer, { "name": "r", "input_stream": names }]), &[]);
+        assert!(read(&[name]).unwrap().contains("end it with /"), "{name}");
+        assert_eq!(read(&[&format!("{name}/")]), None);
+        assert_eq!(read(&[name, output]), None);
+        assert_eq!(read(&["*.txt", "cal/*", "other"]), None);
+    }
+    let writer = json!([{ "name": "w", "output_stream": ["out/*.ms/*"] }]);
+    assert!(refusal(writer.clone(), &["out/*.ms"]).unwrap().contains("end it with /"));
+    let saved = parse(&json!({ "name": "w", "IO_Graph": writer, "permanent": ["out/*.ms/"] }));
+    assert_eq!(saved.save_to(b"out/7.ms/a.json"), Some("."));
+}
+
+#[test]
+fn an_input_may_not_take_every_folder_at_the_top() {
+    let read = |pattern| {
+        let modules = json!([{ "name": "w", "output_stream": ["*/*.dat"] }, { "name": "r", "input_stream": [pattern] }]);
+        refusal(modules, &[])
+    };
+    assert!(read("*/*.dat").unwrap().contains("scan*/*.dat"));
+    assert_eq!(read("scan*/*.dat"), None);
+}
+
+#[test]
+fn outputs_of_two_modules_may_not_be_complete_when_one_has_ended() {
+    let shared = |first: &str, second: &str, input: &str, committed: &str| {
+        let streaming = json!([{ "name": [second], "committed": committed }]);
+        let modules = json!([
+            { "name": "a", "output_stream": [first] },
+            { "name": "b", "output_stream": [second], "streaming": streaming },
+            { "name": "r", "input_stream": [input] },
+        ]);
+        refusal(modules, &[])
+    };
+    assert!(shared("f", "f", "f", "on_termination").unwrap().contains("would be complete"));
+    assert!(shared("*", "f", "f", "on_termination").unwrap().contains("would be complete"));
+    assert_eq!(shared("f", "f", "f", "on_close:2"), None);
+    assert_eq!(shared("f", "f", "other", "on_termination"), None);
+    for committed in ["on_termination", "on_close"] {
+        let said = shared("out/*.dat", "out/sub/*.dat", "out/", committed).unwrap();
+        assert!(said.contains("would be listed as whole"), "{said}");
+        assert_eq!(shared("out/*.dat", "out/sub/*.log", "out/", committed), None);
+    }
+}
+
+#[test]
+fn only_an_exclusion_leaves_files_out_of_a_permanent_folder_on_purpose() {
+    for permanent in ["out/7.ms", "out/*.ms"] {
+        let pipeline =
+            parse(&json!({ "name": "w", "permanent": [permanent], "exclude": ["*/no.json"],
+            "IO_Graph": [{ "name": "w", "output_stream": [permanent, "*.json"] }] }));
+        assert_eq!(pipeline.folder_lacking(b"out/7.ms/a.json"), Some(&b"out/7.ms"[..]));
+        assert_eq!(pipeline.folder_lacking(b"out/7.ms/no.json"), None);
+    }
+}

@@ -115,7 +115,8 @@ proptest! {
             { "name": "r", "input_stream": [globs[2]] },
             { "name": "s", "input_stream": [globs[3]] },
         ]});
-        let pipeline = Pipeline::parse("w.json", &document.to_string())?;
+        // Those that are refused as ambiguous must be translated rightly too.
+        let pipeline = Pipeline::reread(&document.to_string())?;
         for path in paths(6) {
             let said = [0, 1, 2, 3, 4].map(|n| matches(&globs[n], &path, true) && !matches(&globs[5], &path, true));
             let rule = pipeline.file_rule(&path);

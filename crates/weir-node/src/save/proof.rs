@@ -26,7 +26,7 @@ pub struct Differences {
     pub lacking: BTreeSet<Name>,
     /// The names that only a store's copy has, and that the catalog may have lost. See [`crate::Doubt::WentBack`].
     pub surplus: BTreeSet<Name>,
-    /// A file of a store that a later rule than the store's keeps from being saved.
+    /// A file in a saved folder that a later rule than the folder's keeps from being saved.
     pub unruled: Option<Name>,
     /// The names that only a store's copy has, and that the rules from [`strays`] keep there.
     pub stray: BTreeSet<Name>,
@@ -64,7 +64,7 @@ impl Node {
             if let Some(save_to) = pipeline.product_saved_to(&path).filter(|_| !path.is_empty()) {
                 let strays = strays(&pipeline, &breakers, save_to, &path).await;
                 self.compare_store(save_to, dir, &path, &strays, &mut found).await?;
-            } else if pipeline.saves_within(&path) {
+            } else if pipeline.saves_within(&path) || pipeline.folder_lacking(&path).is_some() {
                 for (name, entry) in self.read_dir(dir).await.1 {
                     self.compare_name(dir, path.join(&name), &entry, &mut pending, &mut found)
                         .await?;
@@ -92,6 +92,9 @@ impl Node {
             _ if is_reserved(&path) => {}
             (&Kind::Dir(below), _) => pending.push((below, path)),
             (Kind::File(_), Some(_)) => found.is_behind |= is_unsaved(entry),
+            (Kind::File(_), None) if self.pipeline().folder_lacking(&path).is_some() => {
+                found.unruled = Some(path)
+            }
             (Kind::Symlink(link), Some(save_to)) => {
                 let (above, name) = path.split();
                 let name = Name::from(name);
@@ -132,7 +135,7 @@ impl Node {
         let filled =
             BTreeSet::from_iter(tree.entries.keys().map(|path| Name::from(path.split().0)));
         let is_left_out = |(path, entry): &(&Name, &Entry)| {
-            entry.file().is_some() && pipeline.store_lacking(path).is_some()
+            entry.file().is_some() && pipeline.folder_lacking(path).is_some()
         };
         if let Some((path, _)) = tree.entries.iter().find(is_left_out) {
             found.unruled = Some(path.clone());

@@ -114,6 +114,15 @@ impl Glob {
         self.name().0 == [Token::Star]
     }
 
+    /// Whether it ends in a star, and so matches all below its matches too.
+    pub fn is_open_ended(&self) -> bool {
+        self.0.last() == Some(&Token::Star)
+    }
+
+    pub fn takes_every_top_folder(&self) -> bool {
+        self.0.starts_with(&[Token::Star, SLASH])
+    }
+
     /// Everything below the directories that this matches.
     pub fn contents(&self) -> Glob {
         self.join(&Glob(vec![Token::Star]))

@@ -4,6 +4,7 @@
 //! first rule that matches says it all. `workflow` reads the statements, `regions` cuts their
 //! patterns apart, and `translate` writes a rule for each piece.
 
+mod ambiguities;
 mod folders;
 mod glob;
 mod regions;

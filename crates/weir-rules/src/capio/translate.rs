@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::ambiguities;
 use super::glob::Glob;
 use super::regions::{Facts, Region, Regions, overlap};
 use super::workflow::{Claim, Mention, Statement, Streaming, Workflow};
@@ -27,12 +28,15 @@ pub(super) fn translate(workflow: Workflow) -> Result<Draft, Fault> {
         draft.warnings.push(Fault::new(&tangle.span, "the input patterns overlap in too many ways to keep apart, so a module may also wait for a missing file that only others read"));
         cut(2).or_else(|_| cut(1))
     });
-    for (path, region) in files? {
+    let mut files = files?;
+    // Only a rule above a saved folder's is known to leave its files out on purpose. No path changes its facts by this.
+    files.sort_by_key(|(_, it)| (!it.facts.excluded, !it.facts.permanent));
+    for (path, region) in &files {
         if region.facts.writers.len() > 1 {
             draft.warnings.push(Fault::new(&region.span, format!("several modules write \"{path}\", so a wait for a missing file does not end when they do")));
         }
-        draft.pipeline.files.push(file_rule(path, &region.facts));
-        draft.file_spans.push(region.span);
+        draft.pipeline.files.push(file_rule(path.clone(), &region.facts));
+        draft.file_spans.push(region.span.clone());
     }
     for (path, region) in dir_regions(&statements, &directories)?.finish()? {
         if let Some(mut rule) = dir_rule(path, &region)? {
@@ -43,6 +47,11 @@ pub(super) fn translate(workflow: Workflow) -> Result<Draft, Fault> {
             draft.dir_spans.push(region.span);
         }
     }
+    let shared = |(_, region): &(_, Region)| {
+        ambiguities::of_shared_files(region, &statements, &draft.pipeline)
+    };
+    let shared = Vec::from_iter(files.iter().filter_map(shared));
+    draft.ambiguities = [ambiguities::of_names(&statements, &directories), shared].concat();
     Ok(draft)
 }
 

@@ -28,7 +28,7 @@ impl Findings {
 
 pub(crate) fn examine(draft: &Draft) -> Findings {
     let pipeline = &draft.pipeline;
-    let mut findings = Findings::default();
+    let mut findings = Findings { errors: draft.ambiguities.clone(), ..Findings::default() };
     if pipeline.files.is_empty() && pipeline.directories.is_empty() {
         findings
             .warn(&(0..0), "there are no rules, so no step waits for another's files to appear");

@@ -145,8 +145,8 @@ impl Server {
         let first = self.node.compare_copies(top).await?;
         if let Some(path) = first.unruled {
             bail!(
-                "{path} is part of a saved store, but its own rule has no save_to; give that rule the store's, \
-                 or put it before the store's rule to leave such files out"
+                "{path} is in a saved folder, but its own rule has no save_to; give that rule the folder's, \
+                 or put it before the folder's rule to leave such files out"
             );
         }
         let names = [&first.lacking, &first.surplus, &first.stray];

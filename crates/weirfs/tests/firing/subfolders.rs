@@ -68,7 +68,7 @@ fn a_fired_scan_is_read_through_a_link_and_lacks_optional_files_while_its_writer
 fn a_look_at_a_late_scan_waits_under_a_capio_wildcard() {
     let cluster = Cluster::start(WEIR, "");
     let rules = r#"{"name": "night", "IO_Graph": [{"name": "w", "output_stream": ["scan*/*.dat", "raw/*/*.vis", "*/*.log"]},
-        {"name": "r", "input_stream": ["scan*/*.dat", "raw/*/*.vis", "*/*.log"]}]}"#;
+        {"name": "r", "input_stream": ["scan*/*.dat", "raw/*/*.vis", "*.log"]}]}"#;
     std::fs::write(cluster.root().join("night.json"), rules).unwrap();
     cluster.weir(&["apply", "night.json"]).succeeds();
     cluster.task(0, "w", "mkdir raw").succeeds();

@@ -41,20 +41,6 @@ fn a_reader_waits_in_a_store_that_another_step_has_made_under_a_rule_for_any_nam
 }
 
 #[test]
-fn a_look_at_a_late_scan_waits_under_a_capio_pattern_that_starts_with_a_star() {
-    let cluster = Cluster::start(WEIR, "");
-    let rules = r#"{"name": "night", "IO_Graph": [{"name": "w", "output_stream": ["*/*.dat"]},
-        {"name": "r", "input_stream": ["*/*.dat"]}]}"#;
-    std::fs::write(cluster.root().join("night.json"), rules).unwrap();
-    cluster.weir(&["apply", "night.json"]).succeeds();
-    let look = "test -d scan && echo found || echo missing";
-    let reader = settled(&cluster, cluster.task(1, "r", look));
-    cluster.task(0, "w", "mkdir scan; touch scan/a.dat").succeeds();
-    let answers = Answers { right: "found", wrong: "missing" };
-    known_bug("capio-reader-takes-a-late-scan-for-empty", &*answer(reader), answers);
-}
-
-#[test]
 fn a_directory_does_not_fire_without_the_removed_failed_member_of_a_program_outside_a_task() {
     let rules = "files = [{ path = 'done', writer = 'flagger' }]
         directories = [{ path = 'scan', readers = ['r'], commit.after = 'done' }]";

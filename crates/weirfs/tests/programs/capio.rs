@@ -113,3 +113,21 @@ fn a_permanent_folder_is_saved_with_outputs_that_lie_further_down() {
     assert_eq!(saved("out/7/a.fits").as_deref(), Some("sky\n"));
     assert_eq!(saved("out/7/log").as_deref(), Some("log\n"));
 }
+
+#[test]
+fn a_wait_fails_for_a_file_that_a_later_rule_takes_out_of_a_saved_folder() {
+    for rules in [
+        r#"{"name": "w", "permanent": ["out"], "IO_Graph": [{"name": "w", "output_stream": ["out", "*.json"]}]}"#,
+        "files = [{ path = 'out', save_to = '.', separate = true }, { path = '**.json', writer = 'w' }]",
+    ] {
+        let cluster = crate::cluster(rules).start();
+        cluster.task(0, "w", "mkdir -p out/7.ms; touch out/7.ms/a.json").succeeds();
+        cluster.weir(&["finish", "w"]).succeeds();
+        for command in
+            [&["wait", "--saved"][..], &["wait", "--saved", "out"], &["down", "--discard"]]
+        {
+            let refusal = cluster.weir(command).fails();
+            assert!(refusal.contains("save_to"), "{command:?}: {refusal}");
+        }
+    }
+}
