@@ -7,6 +7,6 @@
 
 **Cause.** [The fix for a named destination](salvage-into-the-mount-drops-a-mark.md) tells the server which file is to get the mark. `print` (`commands/salvage.rs`) names none, and does not look where its standard output leads.
 
-**Open.** No fix has been tried.
+**Fix.** It looks, and names that file if it is in a mount. A pipe still [passes no mark on](pipe-drops-the-mark-of-a-short-scan.md).
 
-**Test.** `open saving::a_salvage_through_standard_output_keeps_its_mark` is marked as known to fail.
+**Test.** `firing marks::a_salvage_through_standard_output_keeps_its_mark`.

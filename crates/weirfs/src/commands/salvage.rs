@@ -128,7 +128,16 @@ impl Salvage<'_> {
 
     /// What has been printed cannot be taken back, so the copy stays with the node that begins it.
     async fn print(&self, path: &Name) -> Result<(Salvaged, u64)> {
-        let open = async |node| Ok((node, self.open(node, path, None).await?));
+        let target = std::fs::read_link("/proc/self/fd/1").ok().filter(|it| it.is_absolute());
+        let copy = target.and_then(|it| self.client.cluster.mount_of(&it));
+        let copy = copy.map(|(_, copy)| paths::normalize(&copy)).transpose()?;
+        let open = async |node| {
+            let mut opened = self.open(node, path, None).await?;
+            if matches!(opened.1, Salvaged::Part { .. }) && copy.is_some() {
+                opened = self.open(node, path, copy.clone()).await?;
+            }
+            Ok((node, opened))
+        };
         let (node, (mut conn, salvaged)) = self.client.through_any(open).await?;
         let out = &mut std::io::stdout();
         Ok((salvaged, self.client.while_alive(node, receive(&mut conn, out)).await?))

@@ -172,3 +172,16 @@ fn a_database_gets_the_mark_of_rows_that_another_task_has_left_in_its_write_ahea
     resumed(last).succeeds();
     cluster.attribute(0, "db", "user.weir.incomplete").expect("a mark");
 }
+
+#[test]
+fn a_salvage_through_standard_output_keeps_its_mark() {
+    let cluster = Cluster::start(WEIR, "files = [{ path = '*.fits', save_to = 'results' }]");
+    cluster.task(0, "w", "echo half >draft; false").fails();
+    cluster.weir(&["accept", "draft"]).succeeds();
+    cluster.shell(0, "$WEIR salvage draft - >sky.fits").succeeds();
+    cluster.weir(&["wait", "--saved", "sky.fits"]).succeeds();
+    let names = std::fs::read_dir(cluster.root().join("results")).unwrap().flatten();
+    assert!(
+        names.map(|it| it.file_name()).any(|it| it.to_string_lossy().starts_with("sky.fits.weir-"))
+    );
+}

@@ -116,15 +116,3 @@ fn a_subfolder_that_weir_rm_has_taken_from_a_store_is_not_saved() {
     let answers = Answers { right: false, wrong: true };
     known_bug("weir-rm-of-a-subfolder-still-saves-its-files", is_saved, answers);
 }
-
-#[test]
-fn a_salvage_through_standard_output_keeps_its_mark() {
-    let cluster = Cluster::start(WEIR, "files = [{ path = '*.fits', save_to = 'results' }]");
-    cluster.task(0, "w", "echo half >draft; false").fails();
-    cluster.weir(&["accept", "draft"]).succeeds();
-    cluster.shell(0, "$WEIR salvage draft - >sky.fits").succeeds();
-    cluster.weir(&["wait", "--saved", "sky.fits"]).succeeds();
-    let has_note = script(&cluster, "ls results").succeeds().contains("sky.fits.weir-");
-    let answers = Answers { right: true, wrong: false };
-    known_bug("salvage-to-standard-output-drops-the-mark", has_note, answers);
-}
