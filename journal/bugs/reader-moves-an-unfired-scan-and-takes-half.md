@@ -14,6 +14,8 @@ Every status is 0. With an `ls $1` before the `mv`, the image is whole. A plain 
 **Cause.** `mv` never waits in `stat`, and `rename` lets a listed reader move a folder whose inputs are still to come. The new path has no rule, so nothing waits there.
 `restored::refuse` gives such a reader `EIO` for a restored file, since a rename cannot wait. Nothing does so for a folder that has not fired.
 
-**Open.** It has not been fixed.
+**Fix.** That rename gives `EIO` too, if the reader's listing of the folder, or of one in it, would wait. A folder with no rule that its own step has made is exempt, since a pattern such as `*/*.vis` makes any folder look like a scan.
 
-**Test.** `open firing::a_reader_that_moves_a_scan_before_it_has_fired_does_not_succeed_with_half`, which is marked as known to fail.
+**Cost.** A reader's rename of a folder of inputs walks it.
+
+**Test.** `firing subfolders::a_reader_can_move_a_scan_only_once_no_more_is_to_come_in_it`.

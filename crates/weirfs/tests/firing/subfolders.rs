@@ -78,3 +78,28 @@ fn a_look_at_a_late_scan_waits_under_a_capio_wildcard() {
     assert_eq!(readers.map(|reader| reader.succeeds()), ["", ""]);
     cluster.task(1, "r", "test ! -e STOP; test ! -e scan1/STOP").succeeds();
 }
+
+#[test]
+fn a_reader_can_move_a_scan_only_once_no_more_is_to_come_in_it() {
+    for commit in [Some("'exit'"), Some("{ files = 2, matching = '*.vis' }"), None] {
+        let rule = commit.map(|it| {
+            format!("{{ path = 'raw/*', writer = 'w', readers = ['r'], commit = {it} }}")
+        });
+        let rules = format!(
+            "steps.w.tasks = 2
+            files = [{{ path = 'raw/*/*.vis', writer = 'w', readers = ['r'] }}]
+            directories = [{}]",
+            rule.unwrap_or_default()
+        );
+        let cluster = Cluster::start(WEIR, &rules);
+        let write =
+            |name| cluster.task(0, "w", &format!("mkdir -p raw/7; echo {name} > raw/7/{name}.vis"));
+        write("a").succeeds();
+        for moved in ["raw/7", "raw"] {
+            cluster.task(1, "r", &format!("mv {moved} claimed")).fails_with(EIO);
+        }
+        write("b").succeeds();
+        let claim = "ls raw/7 >&2; mv raw/7 claimed; cat claimed/*.vis";
+        assert_eq!(cluster.task(1, "r", claim).succeeds(), "a\nb\n");
+    }
+}

@@ -161,23 +161,6 @@ fn a_reader_waits_behind_a_link_above_a_store_or_to_another_steps_folder() {
 }
 
 #[test]
-fn a_reader_that_moves_a_scan_before_it_has_fired_does_not_succeed_with_half() {
-    let rules = "steps.w.tasks = 2
-        files = [{ path = 'raw/*/*.vis', writer = 'w', readers = ['r'] }]
-        directories = [{ path = 'raw/*', writer = 'w', readers = ['r'], commit = 'exit' }]";
-    let cluster = Cluster::start(WEIR, rules);
-    let write =
-        |name| cluster.task(0, "w", &format!("mkdir -p raw/7; echo {name} >raw/7/{name}.vis"));
-    write("a").succeeds();
-    let mut reader = cluster.task(1, "r", "mv raw/7 claimed; cat claimed/*.vis");
-    wait_ended_or_waiting(&cluster, &mut reader, "raw/7");
-    write("b").succeeds();
-    let has_taken_half = answer(reader) == "a";
-    let answers = Answers { right: false, wrong: true };
-    known_bug("reader-moves-an-unfired-scan-and-takes-half", has_taken_half, answers);
-}
-
-#[test]
 fn a_wait_for_a_ruled_directory_fails_with_a_file_in_its_subfolder() {
     let rules = "files = [{ path = 'a.ms/**', writer = 'w' }]
         directories = [{ path = 'a.ms', commit.after = 'a.ms/table.dat' }]";

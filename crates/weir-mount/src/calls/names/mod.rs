@@ -13,4 +13,5 @@ pub mod saving;
 mod stranded;
 pub mod thinning;
 mod twin_locks;
+mod unfinished;
 pub mod unruled;

@@ -10,7 +10,7 @@ use crate::calls::call::Call;
 use crate::calls::caller::{attempts, notes, places, taking};
 use crate::calls::names::new_rule::{self, HeldBelow, may_change_rule, must_grow_again};
 use crate::calls::names::{
-    hard_links, make, remove, restored, saving, stranded, thinning, twin_locks,
+    hard_links, make, remove, restored, saving, stranded, thinning, twin_locks, unfinished,
 };
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
@@ -46,6 +46,7 @@ pub(crate) async fn rename(
         return Err(Why::OfOtherStep.at(&from.path));
     }
     Box::pin(restored::refuse(call, &from.path, &entry)).await?;
+    Box::pin(unfinished::refuse(call, &from.path, &entry)).await?;
     notes::will_rename(call, &from, &to, &entry).await?;
     Box::pin(attempts::will_move(call, &entry, &to.path)).await?;
     let is_new = replaced.is_none();
