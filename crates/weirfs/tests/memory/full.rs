@@ -8,6 +8,7 @@ use super::*;
 
 const SCANS: usize = 40;
 const UNTIL_CAL: &str = r#"{ until = "cal/{1}/{2}" }"#;
+const UNTIL_NIGHTS_CAL: &str = r#"{ until = "tonight/cal/{1}/{2}" }"#;
 
 /// Three series of chunks. A scan is imaged when it is whole, which frees it.
 fn night(raw_keep: &str) -> String {
@@ -148,7 +149,7 @@ fn of_scans_with_folders_of_their_own_only_one_is_the_oldest() {
 
 #[test]
 fn an_earlier_nights_unfinished_scan_does_not_keep_the_room() {
-    let rules = night(UNTIL_CAL).replace("cal/*", "*/cal/*");
+    let rules = night(UNTIL_NIGHTS_CAL).replace("cal/*", "*/cal/*");
     let cluster = small(&rules, "0").start();
     let begin = "for n in mon tue; do mkdir -p $n/cal/1; echo > $n/cal/1/1; done";
     cluster.task(0, "calibrate", begin).succeeds();
@@ -345,7 +346,7 @@ fn a_later_steps_copies_leave_a_readers_node_room_for_its_own_writers() {
 
 #[test]
 fn only_one_scan_is_the_oldest_though_each_has_several_directories() {
-    let rules = night(UNTIL_CAL).replace("cal/*", "*/cal/*");
+    let rules = night(UNTIL_NIGHTS_CAL).replace("cal/*", "*/cal/*");
     let cluster = small(&rules, "0").start();
     cluster.task(0, "calibrate", "mkdir -p 1/cal/{a,b}; echo > 1/cal/a/1").succeeds();
     let later = "mkdir -p 2/cal/{a,b}; head -c 30M /dev/zero > 2/cal/a/0";
