@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
 use weir_core::{DirId, Name};
 
 /// A name is expected if it was opened in two of this many directories, so one odd scan changes nothing.
@@ -16,21 +17,30 @@ const MOST_NAMES: usize = 1024;
 pub(super) type Key = (Arc<str>, Box<str>);
 
 #[derive(Default)]
-pub(super) struct Habits(Mutex<FxHashMap<Key, VecDeque<Arc<Visit>>>>);
-
-/// What all of a step's tasks here have opened in one directory.
-pub(super) struct Visit {
-    pub dir: DirId,
-    dir_name: Name,
-    pub opened: Mutex<Opened>,
+pub(super) struct Habits {
+    /// The latest first.
+    visits: Mutex<FxHashMap<Key, VecDeque<Arc<Visit>>>>,
+    /// Rung whenever a task leaves a directory.
+    pub changed: Arc<Notify>,
 }
 
+/// What all of a step's tasks here have opened in one directory.
+struct Visit {
+    dir: DirId,
+    dir_name: Name,
+    opened: Mutex<Opened>,
+}
+
+/// A task's part in a visit. Until the last is dropped, what has been opened may be only a beginning.
+pub(super) struct Visitor(Arc<Visit>, Arc<Notify>);
+
 #[derive(Default)]
-pub(super) struct Opened {
+struct Opened {
     names: BTreeSet<Name>,
     count: usize,
     /// How many the directory has, if that is known.
-    pub files: Option<u64>,
+    files: Option<u64>,
+    visitors: usize,
 }
 
 #[derive(Debug, PartialEq)]
@@ -52,42 +62,56 @@ impl Opened {
     fn is_most(&self) -> bool {
         self.files.is_some_and(|files| self.count as u64 * 4 >= files * 3)
     }
+}
 
-    pub fn add(&mut self, name: &[u8]) {
-        if !self.names.contains(name) {
-            self.count += 1;
-            self.names.extend((self.count <= MOST_NAMES).then(|| name.into()));
+impl Visitor {
+    pub fn opened(&self, name: &[u8]) {
+        let opened = &mut *self.0.opened.lock();
+        if !opened.names.contains(name) {
+            opened.count += 1;
+            opened.names.extend((opened.count <= MOST_NAMES).then(|| name.into()));
         }
     }
 }
 
+impl Drop for Visitor {
+    fn drop(&mut self) {
+        self.0.opened.lock().visitors -= 1;
+        self.1.notify_waiters();
+    }
+}
+
 impl Habits {
-    pub fn visit(&self, key: Key, dir: DirId, dir_name: &[u8]) -> Arc<Visit> {
-        let mut all = self.0.lock();
+    /// `files` is how many the directory has, if that is known.
+    pub fn visit(&self, key: Key, (dir, dir_name): (DirId, &[u8]), files: Option<u64>) -> Visitor {
+        let mut all = self.visits.lock();
         let visits = all.entry(key).or_default();
-        visits.iter().find(|visit| visit.dir == dir).cloned().unwrap_or_else(|| {
-            // One more is kept, which is the directory that a forecast may be for.
-            visits.truncate(VISITS);
+        let visit = visits.iter().find(|visit| visit.dir == dir).cloned().unwrap_or_else(|| {
             let visit =
                 Arc::new(Visit { dir, dir_name: dir_name.into(), opened: Mutex::default() });
             visits.push_front(visit.clone());
+            // As many again may be under way.
+            visits.truncate(2 * VISITS);
             visit
-        })
+        });
+        let mut opened = visit.opened.lock();
+        (opened.files, opened.visitors) = (files.max(opened.files), opened.visitors + 1);
+        drop(opened);
+        Visitor(visit, self.changed.clone())
     }
 
     /// Whether the step has been to enough directories for a forecast to be proven.
     pub fn is_old(&self, key: &Key) -> bool {
-        self.0.lock().get(key).is_some_and(|visits| visits.len() >= 2)
+        self.visits.lock().get(key).is_some_and(|visits| visits.len() >= 2)
     }
 
     pub fn forecast(&self, key: &Key, dir: DirId, dir_name: &[u8]) -> Forecast {
-        let mut visits = self.0.lock().get(key).cloned().unwrap_or_default();
-        visits.retain(|visit| visit.dir != dir);
+        let mut visits = self.visits.lock().get(key).cloned().unwrap_or_default();
+        visits.retain(|visit| visit.dir != dir && visit.opened.lock().visitors == 0);
         visits.truncate(VISITS);
         if visits.is_empty() {
             return Forecast::Unknown;
         } else if visits.iter().any(|visit| visit.opened.lock().is_most()) {
-            // Not only the last, which may still be being read.
             return Forecast::Most;
         }
         let (mut votes, mut most_opens) = (BTreeMap::<Name, usize>::new(), 0);
@@ -143,10 +167,12 @@ mod tests {
         let (habits, key) = (Habits::default(), Key::from(("image".into(), "cal/*".into())));
         let dir = |serial| DirId { maker: Incarnation(1), serial };
         for (serial, (dir_name, names)) in (1..).zip(visits) {
-            let visit = habits.visit(key.clone(), dir(serial), dir_name.as_bytes());
-            names.iter().for_each(|&name| visit.opened.lock().add(name.as_bytes()));
-            visit.opened.lock().files = Some(100);
+            let visitor = habits.visit(key.clone(), (dir(serial), dir_name.as_bytes()), Some(100));
+            names.iter().for_each(|name| visitor.opened(name.as_bytes()));
         }
+        // One that is still being read does not count.
+        let unfinished = habits.visit(key.clone(), (dir(99), b"unfinished"), Some(100));
+        unfinished.opened(b"z");
         habits.forecast(&key, dir(0), next.as_bytes())
     }
 

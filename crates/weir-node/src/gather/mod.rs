@@ -193,6 +193,7 @@ impl Gatherer {
     /// Lets go of everything.
     pub fn stop(&self) {
         self.0.stopped.cancel();
+        self.0.state.lock().guesses.give_up();
     }
 
     fn spawn(&self, until: &CancellationToken, work: impl Future<Output = ()> + Send + 'static) {

@@ -310,6 +310,24 @@ fn a_rank_that_names_nothing_is_sent_what_it_opened_in_earlier_scans_and_no_more
 }
 
 #[test]
+fn a_rank_that_waits_already_learns_from_the_scan_that_is_read_meanwhile() {
+    let (cluster, sizes) = (start_in_racks("256MiB"), "[3] * 16");
+    let rank = |node, set| cluster.task(node, "r", &read_set(set, "::4", "bytes([n]) * 3_000_000"));
+    finish(grow_uneven(&cluster, "a", sizes));
+    // Another node guesses first that it is to read all of the next scan.
+    let (before, other) = (received_bytes(&cluster, 4), rank(4, "b"));
+    let writer = grow_uneven(&cluster, "b", sizes);
+    wait_until("the other's guess", || received_bytes(&cluster, 4) >= before + 48 * MB);
+    let waiting = rank(1, "b");
+    cluster.wait_status("its listing", |status| status.nodes[1].more["waiting_readers"] == 1);
+    assert_eq!(rank(1, "a").succeeds(), "4\n");
+    wait_until("both scans' files", || received_bytes(&cluster, 1) >= 24 * MB);
+    finish(writer);
+    [waiting, other].into_iter().for_each(|rank| assert_eq!(rank.succeeds(), "4\n"));
+    assert_eq!(received_bytes(&cluster, 1) / MB, 24);
+}
+
+#[test]
 fn a_rank_that_opens_its_files_by_name_is_sent_the_others_while_it_waits_for_the_first() {
     let rule = "[[files]]\npath = 'sets/*/0*'\nwriter = 'w'\nreaders = ['r']\ncommit = 'close'";
     let pipeline = format!("{}\n{rule}", PIPELINE.replace("files = 2,", "files = 10,"));

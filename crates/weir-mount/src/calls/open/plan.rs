@@ -122,7 +122,7 @@ impl Opening<'_> {
         if self.is_listed(rule) {
             // Opening it early makes this node the second copy, so the bytes cross only once.
             self.fetched = node.open(place.dir, growing).ok();
-            self.call.process().task.gatherer().inspect(|it| it.approaches(&place.path));
+            self.call.process().task.gatherer().inspect(|it| it.approaches(place.dir, &place.path));
         }
         let settled = async { Ok(await_settled(node, place, growing.id).await) };
         let limit = rule.and_then(|rule| rule.wait_limit);
