@@ -32,3 +32,21 @@ One night of the preset `uneven`, with the seed 1 and 0.11.0's servers, on a mac
 From the last close, weir's best scan takes ten times the limit, and from the scan's end 1.2 times. The second is what an astronomer waits. It also gives no credit to a system that stalls its writers. The tables print both.
 
 That night showed the tail of the full size. The last rank of scan 0 spent 1.5 s on one file, and its host received 77 MB after the listing.
+
+## The first comparison
+
+0.11.0 and d68e6132, which shares a task's room by bytes, ran in turn on an idle virtual machine with 32 AMD EPYC cores. Both had the same programs, by `--weir`. Each cell has the seeds 11, 12 and 13.
+
+| From the scan's end to the last plane, s | 0.11.0 | d68e6132 | Plain TCP |
+|---|---|---|---|
+| `uneven`, the worst of three scans | 1.22, 1.49, 1.73 | 0.65, 0.83, 0.78 | 0.51 to 0.57 |
+| `rapid --scans 40`, the median scan | 0.84, 0.21, 0.21 | 0.20, 0.38, 0.23 | 0.008 to 0.009 |
+| The same, the worst scan | 1.56, 0.25, 0.26 | 0.25, 1.02, 0.49 | 0.013 to 0.036 |
+
+In `uneven`, the last rank's host had received 33 to 53 MB after its listing, and now received 1 MB at most. Both sent 1.20 to 1.22 bytes for each written.
+In `rapid`, the two slow runs are those in which the machine waited longest for its host's processors, 26 and 43 s in all. In the quiet ones the listing came after 0.07 to 0.08 s, and a rank then took 0.11 s for its 40 files and its plane.
+
+## On ten machines
+
+The programs were tried on ten machines, to find faults in the harness before 500 paid for them. Both nights ran at the first attempt, with clocks within 2 ms of each other. A host's outcome had 30 KB, or 4 KB compressed.
+The limit was then moved from before weir's night to after it, so that its buffers cannot lie beside a server that has taken three quarters of the machine's memory.
