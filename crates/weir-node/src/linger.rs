@@ -3,7 +3,7 @@
 //! Waking a thread on a sleeping core takes longer than most of the work that it is woken for, and a
 //! small file is a chain of twenty such steps. So a thread whose recent waits were short looks for
 //! its next piece of work for a moment before it sleeps. It gives way to any other thread meanwhile,
-//! and stops lingering if others often want its core.
+//! and stops lingering if others often want its core, or if its work comes from a crowd.
 
 use std::time::{Duration, Instant};
 
@@ -23,12 +23,18 @@ const DISPLACED: Duration = Duration::from_millis(1);
 const SHYNESS: u32 = 100;
 const LONGEST_SHYNESS: Duration = Duration::from_secs(1);
 
+/// Work from any but this many latest callers is no step of a chain, however soon it comes.
+const KNOWN_CALLERS: usize = 16;
+const STRANGER_COST: u32 = 4;
+
 /// One thread's record of its waits.
 #[derive(Default)]
 pub struct Linger {
     credits: u32,
     waiting_since: Option<Instant>,
     shy_until: Option<Instant>,
+    /// The newest first.
+    callers: [u32; KNOWN_CALLERS],
 }
 
 impl Linger {
@@ -46,6 +52,15 @@ impl Linger {
             0 => MOST_CREDITS.min(self.credits + 1),
             cost => self.credits.saturating_sub(cost),
         };
+    }
+
+    /// Says whom the work that has come is for.
+    pub fn serves(&mut self, caller: u32) {
+        if !self.callers.contains(&caller) {
+            self.callers.rotate_right(1);
+            self.callers[0] = caller;
+            self.credits = self.credits.saturating_sub(STRANGER_COST);
+        }
     }
 
     /// Lets other threads run. Gives the times before and after, for [`Self::goes_on`].
@@ -96,6 +111,22 @@ mod tests {
         assert_eq!(wait(linger, now, 1000, 50), 1000 - NEEDED_CREDITS);
         assert!(linger.begin(*now) && linger.goes_on((*now, *now)));
         assert!(!linger.goes_on((*now + WINDOW, *now + WINDOW)));
+    }
+
+    #[test]
+    fn a_few_callers_keep_a_thread_awake_and_a_crowd_does_not() {
+        let lingered = |caller_of: fn(u32) -> u32| {
+            let (linger, now) = (&mut Linger::default(), &mut Instant::now());
+            let once = |nth| {
+                linger.serves(caller_of(nth));
+                wait(linger, now, 1, 50)
+            };
+            (0..1000).map(once).sum::<u32>()
+        };
+        assert!(lingered(|nth| nth % 8) > 900);
+        // A script starts one short program after another.
+        assert!(lingered(|nth| nth / 10) > 850);
+        assert_eq!(lingered(|nth| nth % 300), 0);
     }
 
     #[test]

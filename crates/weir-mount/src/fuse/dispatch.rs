@@ -42,19 +42,19 @@ impl Edge {
     }
 
     /// Counts this thread as busy with a request that moves `bytes`.
-    pub fn turn(&self, bytes: usize) -> Option<Turn<'_>> {
-        self.turns.take(&self.fs.eager, bytes)
+    pub fn turn(&self, request: &Request, bytes: usize) -> Option<Turn<'_>> {
+        self.turns.take(&self.fs.eager, request.pid(), bytes)
     }
 }
 
 /// Runs `$body` with `$call` bound to the request.
 macro_rules! serve {
     ($edge:ident, $request:ident, |$call:pat_param| $body:expr) => {{
-        let _turn = $edge.turn(0);
+        let _turn = $edge.turn($request, 0);
         $edge.run(serve!(|$call| $body)($edge.call($request)))
     }};
     ($edge:ident, $request:ident, in turn |$call:pat_param| $body:expr) => {{
-        let _turn = $edge.turn(0);
+        let _turn = $edge.turn($request, 0);
         $edge.run_in_turn($edge.call($request), serve!(|$call| $body))
     }};
     (|$call:pat_param| $body:expr) => {

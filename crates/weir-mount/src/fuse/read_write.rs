@@ -35,7 +35,7 @@ impl Edge {
         reply: ReplyData,
     ) {
         // The page cache is filled by one request after another, so a thread lingers for those too.
-        let _turn = self.turn(if read.for_cache { 0 } else { read.len });
+        let _turn = self.turn(request, if read.for_cache { 0 } else { read.len });
         let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let tid = request.pid();
         read.is_probe =
@@ -120,7 +120,7 @@ impl Edge {
         (how, flags): (WriteFlags, OpenFlags),
         reply: ReplyWrite,
     ) {
-        let _turn = self.turn(bytes.len());
+        let _turn = self.turn(request, bytes.len());
         let Ok(handle) = self.fs.handles.get(fh.0) else { return reply.error(Errno::EBADF) };
         let from_cache = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         // The kernel's idea of where the file ends may be out of date.

@@ -90,8 +90,8 @@ impl Filesystem for Edge {
         });
     }
 
-    fn forget(&self, _: &Request, ino: INodeNo, lookups: u64) {
-        let _turn = self.turn(0);
+    fn forget(&self, request: &Request, ino: INodeNo, lookups: u64) {
+        let _turn = self.turn(request, 0);
         self.fs.inodes.forget(ino.0, lookups);
     }
 
@@ -308,10 +308,10 @@ impl Filesystem for Edge {
     }
 
     fn release(
-        &self, _: &Request, _: INodeNo, fh: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool,
-        reply: ReplyEmpty,
+        &self, request: &Request, _: INodeNo, fh: FileHandle, _: OpenFlags, _: Option<LockOwner>,
+        _: bool, reply: ReplyEmpty,
     ) {
-        let _turn = self.turn(0);
+        let _turn = self.turn(request, 0);
         close::release(&self.fs, fh.0);
         reply.ok();
     }

@@ -65,13 +65,14 @@ impl Turns {
     }
 
     /// `None` if this thread's request has its turn already.
-    pub fn take<'a>(&'a self, eager: &'a Eager, bytes: usize) -> Option<Turn<'a>> {
+    pub fn take<'a>(&'a self, eager: &'a Eager, caller: u32, bytes: usize) -> Option<Turn<'a>> {
         if HAS_TURN.replace(true) {
             return None;
         }
         let (mut state, is_small) = (self.state.lock(), bytes <= SMALL_BYTES);
         state.listening = state.listening.saturating_sub(1);
         state.taken += 1;
+        state.linger.serves(caller);
         state.linger.end(Instant::now());
         if state.listening == 0 && (!is_small || state.backlog >= BACKLOG) && state.aside > 0 {
             (state.aside, state.called) = (state.aside - 1, state.called + 1);
