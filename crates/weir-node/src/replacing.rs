@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
-use weir_core::{GenId, Name, Sealed, Seconds};
+use futures_util::{Stream, StreamExt, stream};
+use weir_core::{GenId, Name, Sealed, Seconds, State};
 use weir_fs::BEYOND_ALLOWANCE;
 use weir_store::Class;
 
@@ -12,6 +12,7 @@ use crate::Node;
 
 const HANDED_OVER_AT_ONCE: usize = 64;
 const ASKED_AT_ONCE: usize = 64;
+const AT_ONCE: Duration = Duration::from_millis(100);
 /// How long the catalog is given to say who holds a generation.
 const LOCATE_LIMIT: Duration = Duration::from_secs(10);
 
@@ -44,8 +45,30 @@ impl Node {
         each.buffer_unordered(HANDED_OVER_AT_ONCE).fold((0, None), count).await
     }
 
+    /// As [`Self::is_any_on_disk`], for inputs that were opened at these paths. The catalog is asked only about
+    /// those whose holders, by this node's view, do not all say at once that they have it in memory alone.
+    pub async fn is_any_opened_on_disk(&self, inputs: Vec<(Name, GenId)>) -> bool {
+        let doubted = |(path, id): (Name, GenId)| async move {
+            let is_in_memory = async {
+                let (_, entry) = self.resolve(&path, false).await.ok()?;
+                let input = entry
+                    .generation(id)
+                    .filter(|it| it.stowed.is_none() && it.holders.len() > 1)?;
+                matches!(input.state, State::Committed(_)).then_some(())?;
+                Some(!self.0.data.may_be_on_disk(id, &input.holders).await)
+            };
+            (tokio::time::timeout(AT_ONCE, is_in_memory).await != Ok(Some(true))).then_some(id)
+        };
+        let each = stream::iter(inputs).map(doubted).buffer_unordered(ASKED_AT_ONCE);
+        self.has_any_on_disk(each.filter_map(std::future::ready)).await
+    }
+
     /// Whether any of these `inputs` would outlast a power cut, which their outputs must then do too.
     pub async fn is_any_on_disk(&self, inputs: Vec<GenId>) -> bool {
+        self.has_any_on_disk(stream::iter(inputs)).await
+    }
+
+    async fn has_any_on_disk(&self, inputs: impl Stream<Item = GenId>) -> bool {
         let is_on_disk = |id| async move {
             match tokio::time::timeout(LOCATE_LIMIT, self.0.shell.locate(id)).await {
                 Ok(Some(found)) => {
@@ -56,8 +79,7 @@ impl Node {
                 Err(_) => true,
             }
         };
-        let each = stream::iter(inputs).map(is_on_disk);
-        each.buffer_unordered(ASKED_AT_ONCE).any(std::future::ready).await
+        inputs.map(is_on_disk).buffer_unordered(ASKED_AT_ONCE).any(std::future::ready).await
     }
 
     /// Puts a task's outputs on disks that have room for them. The `sealed` ones commit after its success.

@@ -193,8 +193,11 @@ impl Sources {
     }
 
     /// The versions that have been opened of the files that are kept until a commit at `path`.
-    pub fn kept_until(&self, path: &Name) -> Vec<GenId> {
-        self.known().kept_until(path).map(|(_, source)| source.version).collect()
+    pub fn kept_until(&self, path: &Name) -> Vec<(Name, GenId)> {
+        self.known()
+            .kept_until(path)
+            .map(|((_, own), source)| (own.clone(), source.version))
+            .collect()
     }
 
     /// Those that are kept until a commit at `path`, and the path of the first. If the output has been

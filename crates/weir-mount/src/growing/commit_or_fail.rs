@@ -76,6 +76,19 @@ impl GrowingFile {
         self.logged(table, logged);
     }
 
+    /// If `question` has to wait, the other copies are confirmed meanwhile. The commit asks again, and hears of any error.
+    async fn while_sealing<T>(&self, question: impl Future<Output = T>) -> T {
+        let sealing = async {
+            _ = Box::pin(self.writer.seal()).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            answer = question => answer,
+            never = sealing => never,
+        }
+    }
+
     async fn commit(&self, node: &Node) -> Result<(), Refusal> {
         let place = self.named.place();
         let is_reader = |step: &str| {
@@ -91,7 +104,7 @@ impl GrowingFile {
         }
         let mut inputs = Vec::new();
         if !self.is_deleted() {
-            inputs = Box::pin(self.will_displace(node, &place)).await?;
+            inputs = Box::pin(self.while_sealing(self.will_displace(node, &place))).await?;
             let flaws = Flaws {
                 holes: self.holes(),
                 is_early: self.is_early(node, &place),
@@ -151,7 +164,7 @@ impl GrowingFile {
                 || self.is_guest(&task, &place.path)
             {
                 inputs.clear();
-            } else if node.is_any_on_disk(task.sources.kept_until(&place.path)).await {
+            } else if node.is_any_opened_on_disk(task.sources.kept_until(&place.path)).await {
                 self.writer.hurry_to_disk();
             }
             // Its `weir run` has the shell's file open until it has ended. A `bytes` rule needs no close.

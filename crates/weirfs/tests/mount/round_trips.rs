@@ -64,3 +64,13 @@ fn a_name_that_may_be_a_lock_costs_no_read_where_none_was_ever_removed() {
     let expected = "10 Commit, 10 Create, 10 LinkDir, 10 MakeDir, 10 Symlink";
     assert_eq!(requests(&start(), make), expected);
 }
+
+/// It is asked after all if a holder is slow, so a few are let pass.
+#[test]
+fn the_catalog_is_not_asked_who_holds_an_input_that_is_in_memory() {
+    let cluster = start();
+    cluster.task(1, "ingest", "for n in {0..9}; do echo $n > raw/$n; done").succeeds();
+    requests(&cluster, r#"open(f"cal/{n}", "w").write(open(f"raw/{n}").read())"#);
+    let asked = cluster.logs().matches("Query(Locate(").count();
+    assert!(asked < 10, "{asked}");
+}

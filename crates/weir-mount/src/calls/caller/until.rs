@@ -100,7 +100,7 @@ pub(super) async fn will_rename(
         let is_signed = task.identity.attempt.is_some_and(|it| signature == Some(it.signature()));
         if is_signed || task.made.wrote_already(id) {
             let (inputs, first) = task.sources.inputs_of(&path, Some(inode));
-            let on_disk = node.is_any_on_disk(task.sources.kept_until(&path));
+            let on_disk = node.is_any_opened_on_disk(task.sources.kept_until(&path));
             if call.wait(&to.path, Awaited::Cluster, on_disk).await? {
                 call.wait(&to.path, Awaited::Cluster, node.sync_committed(id)).await?;
             }
