@@ -18,3 +18,5 @@ Here is `3701a8e` beside the same with `Linger::begin` always false, on a virtua
 whether lingering was a cause of that or its victim. Small files were steady with it, and three to nine times slower in half of the runs without.
 
 It is still in the product. The next step is to repeat this on a quiet host, and if it holds, to stop lingering while many programs are calling.
+
+The second was [done later](what-a-chunk-costs.md), for its count of system calls: a request from any but the 16 latest callers now counts against lingering. It was not timed on a quiet host.
