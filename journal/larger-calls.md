@@ -18,7 +18,14 @@ A stream borrows the buffer after 16 small ones that its program took under 1 ms
 **A larger buffer can lose bytes that a small one does not.** A program that writes only multiples of 8 KiB leaves nothing in glibc's buffer, so it works today without `fflush`, even before `_exit`. Such a call therefore flushes.
 After any other call glibc nearly always holds something, so the program has to flush anyway.
 
-Four pairs at 4 KiB made 2.55 and 2.77 GB/s without encryption, and one reader of a committed file 1.68 and 1.96. That was on 8 cores of a VM at a load of 40, without full optimisation. Release 0.11.0 was not run beside it.
+All figures here are from 8 cores of a crowded VM, and only the release was built with full optimisation. SST was not run.
+
+| Two encrypted pairs with threads, stdio at 4 KiB, in turn, at a load of 60 | Release 0.11.0 | With the buffers |
+|---|---|---|
+| GB/s | 0.29, 0.33, 0.32 | 1.48, 1.71, 1.64 |
+| CPU-s/GB | 8.8, 9.8, 8.6 | 2.0, 2.1, 1.8 |
+
+Four plain pairs made 2.55 and 2.77 GB/s at a load of 40. That is about what SST made on another day, so the goal of 1.5 times SST has not been shown.
 
 ## Not built
 
@@ -37,5 +44,9 @@ This [gained nothing at 64 KiB](a-budget-for-each-byte.md#the-mount-alone), so l
 |---|---|---|
 | At a load of 140: GB/s | 0.079, 0.088, 0.078 | 0.103, 0.096, 0.108 |
 | CPU-s/GB | 14.1, 13.4, 13.8 | 12.2, 12.5, 10.6 |
+| At a load of 70: GB/s | 0.140, 0.133, 0.144 | 0.159, 0.156, 0.199 |
+| CPU-s/GB | 14.1, 20.1, 17.6 | 13.8, 16.0, 14.1 |
+| The same with static programs: GB/s | 0.144, 0.132, 0.162 | 0.151, 0.184, 0.180 |
 
+It won all nine, by 5 to 39%. Such calls stay far from SST, since each is still a request to the mount on both sides.
 In the simulator, 1,000 such writes arrive in under 150 parts.

@@ -39,7 +39,8 @@ A C program filled 151 MB on four threads and read it once, 12 times for each ro
 | The same, in 3 runs where the host had to back them | 1.28 to 2.59 | 270 | 10 |
 
 In weir, on that machine and without full optimisation, the program's own time fell from 0.74 to 0.80 CPU-s/GB to 0.06 to 0.07, in five runs each. **But all five met pages that the host had not backed, and so gained little or nothing:** 0.76 to 1.53 GB/s at 1.5 to 3.2 CPU-s/GB in all,
-against 0.88 to 1.02 GB/s at 1.0 through the mount. This VM returns free huge pages to its host after 2 s. The arena pays the same again when it takes back what it has lent.
+against 0.88 to 1.02 GB/s at 1.0 through the mount. In five later runs, two met backed pages and made 1.95 and 2.35 GB/s at 0.44 and 0.57 CPU-s/GB, and three were as slow as before.
+This VM returns free huge pages to its host after 2 s. The arena pays the same again when it takes back what it has lent.
 
 ## What is left
 
