@@ -100,7 +100,7 @@ impl Recipe {
         let Some(file) = &self.pipeline else { return Ok(None) };
         let in_use =
             Cluster::load(dir).ok().filter(|it| it.nodes.iter().any(|node| node.data_dir.exists()));
-        rules::for_servers(file, &mounts, in_use.as_ref()).map(Some)
+        rules::for_servers(file, dir, &mounts, in_use.as_ref()).map(Some)
     }
 
     pub fn check_count(nodes: usize) -> Result<()> {

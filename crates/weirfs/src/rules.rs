@@ -20,7 +20,12 @@ use crate::text;
 ///
 /// Each folder gets one spelling, since the saver keeps order only among the debts that have the same.
 /// The folders that the rules of `in_use` name already are left to its saver.
-pub fn for_servers(file: &Path, mounts: &Mounts, in_use: Option<&Cluster>) -> Result<String> {
+pub fn for_servers(
+    file: &Path,
+    dir: &Path,
+    mounts: &Mounts,
+    in_use: Option<&Cluster>,
+) -> Result<String> {
     let mut pipeline = read(file, mounts)?;
     let is_alone = pipeline.targets().len() == 1;
     let (mut folders, mut spellings) = (HashMap::new(), HashMap::new());
@@ -36,14 +41,14 @@ pub fn for_servers(file: &Path, mounts: &Mounts, in_use: Option<&Cluster>) -> Re
     }
     let held = in_use.and_then(|it| Pipeline::reread(&it.rules).ok()).unwrap_or_default();
     let new = &pipeline.targets() - &held.targets();
-    new.into_iter().try_for_each(|save_to| refuse_bare(save_to.into()))?;
+    new.into_iter().try_for_each(|save_to| refuse_bare(save_to.into(), dir))?;
     Ok(pipeline.to_toml())
 }
 
 /// The saver would only wait, which a script might not learn before its night's end. Another process looks first, as
 /// for [`real_folder`], and prints something only if the nearest folder that exists is empty. A disk that
 /// the host lists is known to be coming.
-fn refuse_bare(save_to: PathBuf) -> Result<()> {
+fn refuse_bare(save_to: PathBuf, dir: &Path) -> Result<()> {
     let mut find = Command::new("find");
     find.arg("-H").args(save_to.ancestors()).args([
         "-maxdepth",
@@ -53,7 +58,11 @@ fn refuse_bare(save_to: PathBuf) -> Result<()> {
         ",",
         "-quit",
     ]);
-    if with_limit(move |_| find.output()).is_ok_and(|found| !found.stdout.is_empty())
+    // The cluster's own folder, `dir`, may be about to be made there.
+    let dir = std::path::absolute(dir)?;
+    let stays_empty =
+        |folder: &[u8]| !folder.is_empty() && !dir.starts_with(OsStr::from_bytes(folder));
+    if with_limit(move |_| find.output()).is_ok_and(|found| stays_empty(&found.stdout))
         && weir_node::check_is_mounted(&save_to).is_ok()
     {
         let checked = weir_node::check_is_not_bare(&save_to, i64::MAX);

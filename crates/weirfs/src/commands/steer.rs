@@ -44,8 +44,12 @@ pub struct ResetArgs {
 }
 
 pub async fn apply(dir: &Path, args: ApplyArgs) -> Result<()> {
-    let rules =
-        rules::for_servers(&args.file, &paths::Mounts::of(dir), Cluster::load(dir).ok().as_ref())?;
+    let rules = rules::for_servers(
+        &args.file,
+        dir,
+        &paths::Mounts::of(dir),
+        Cluster::load(dir).ok().as_ref(),
+    )?;
     let client = Client::load(dir)?;
     if !put_in_force(&client, rules).await? {
         println!("These rules are already in force.");

@@ -148,6 +148,7 @@ fn a_night_of_a_hundred_times_a_nodes_memory_spills_nothing() {
 #[test]
 fn a_file_is_saved_whole_before_it_is_freed_even_if_a_holder_dies() {
     let results = tempfile::tempdir().unwrap();
+    fs::write(results.path().join("notes"), "").unwrap();
     let folder = results.path().join("results");
     let pipeline = format!(
         r#"
