@@ -54,7 +54,8 @@ fn refuse_bare(save_to: PathBuf, dir: &Path) -> Result<()> {
         "-maxdepth",
         "0",
         "-empty",
-        "-print",
+        "-printf",
+        "%p",
         ",",
         "-quit",
     ]);
