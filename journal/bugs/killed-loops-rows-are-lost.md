@@ -33,7 +33,7 @@ Independent testing found that the loss of a worker's log under `tee` then ran f
 
 Nor was any pipeline's file seen after an `ls -l` of it, since `/proc` then [calls it deleted](open-file-is-said-to-be-deleted.md). That ending is now dropped, and the first of those tests has such a look.
 
-**Still open.** A pipeline's file is not seen if it has yet to be opened, or is opened with `>>` and not yet written, since no version of it grows then. A hold would have to follow the catalog for that, and there was no time to build one. Past the limit, its guard keeps only what the last program has flushed: `large-piped-input-is-still-freed-at-once`.
+**Left open in 0.11.0.** A pipeline's file is not seen if it has yet to be opened, or is opened with `>>` and not yet written, since no version of it grows then. A hold would have to follow the catalog for that, and there was no time to build one. Past the limit, its guard keeps only what the last program has flushed: `large-piped-input-is-still-freed-at-once`.
 A task that also writes any other file frees its inputs with no guard, since its standard output is then taken for a log. To guard that too would stop the restart of every killed job whose log is in the mount.
 A rule that names the file's `writer` avoids it. `open steps::a_killed_loop_keeps_the_rows_of_tasks_that_also_wrote_another_file` marks this.
 
@@ -41,3 +41,5 @@ Two more were seen, and there was no time to fix them. A pipe that ends on anoth
 
 Independent testing reproduced the late open with plain use. `weir run … | python3`, whose script read everything, opened its output and was killed, lost 6 of 6 inputs, and a rule with a `writer` did not help. With `| … > FILE`, 20 of 20 were kept.
 No fix was tried. `open steps::a_task_keeps_its_input_though_its_pipeline_opens_the_output_only_after_its_end` marks it.
+
+**Ended in 0.12.0.** The guesses above are gone, with their tests. Rows count only in a file whose rule names the task's step: see [freeing on evidence](../freeing-on-evidence.md). The test is `keeping evidence::rows_that_go_through_a_pipe_or_into_a_file_with_no_rule_free_nothing`.

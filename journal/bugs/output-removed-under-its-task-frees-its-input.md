@@ -24,5 +24,7 @@ At first only the task's own did. Independent testing of the fix found that task
 
 They cost the inputs of a task whose only file is one that its step shares and rewrites. Those stayed already if the task had ended by then.
 
-**Still open.** A task with another output frees its inputs though its own step has taken one. That file gets the same calls as a shared journal, and to count it kept inputs for good in plain use, as above.
+**Left open in 0.11.0.** A task with another output frees its inputs though its own step has taken one. That file gets the same calls as a shared journal, and to count it kept inputs for good in plain use, as above.
 A disk gives the same if the removal comes just after the task's end. `open steps::one_of_two_outputs_that_its_own_step_removes_keeps_the_input` marks it.
+
+**Ended in 0.12.0.** A removal by the task's own step now counts like any other: see [freeing on evidence](../freeing-on-evidence.md). The test is `keeping evidence::one_of_two_outputs_that_its_own_step_removes_keeps_the_input`.

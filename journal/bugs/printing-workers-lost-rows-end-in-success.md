@@ -13,3 +13,5 @@
 **Cost.** Each such match uses up one of its attempts. weir cannot see what goes into a pipe, so one that printed nothing and wrote only outside the mount is run again too, as under `weir work … 2>&1 | sed … > LOG`. Keep such a worker's log outside the mount. A worker that had ended before the loss has still given 0, since the success then stood.
 
 **That cost is listed as open.** Independent testing of the fix found it (`teed-log-repeats-a-workers-finished-matches`), and a test that is marked with this bug's name shows it. Such an attempt makes the same calls as one in the test above, which must be run again.
+
+**Ended in 0.12.0.** No pipe is followed any more, so neither the bug nor that cost remains: see [freeing on evidence](../freeing-on-evidence.md). The test is `keeping evidence::a_lost_log_repeats_no_finished_match_of_a_sink`.

@@ -14,7 +14,9 @@ Under `mpirun -n 2`, too, the input is freed and the file fails. With a shell lo
 **Cause.** The rows reach the file through `slurmstepd` and a socket. `Redirected::take_results` in `commands/redirected.rs` follows only inherited descriptors and a pipeline's programs.
 So the task seems to have no output, its success is final, and the file is not guarded. Unlike in [a killed loop](killed-loops-rows-are-lost.md), a rule with its `writer` does not help.
 
-**Open.** No fix has been built, for lack of time. To keep the inputs of every task whose output weir cannot follow would stall a job whose log is outside the mount.
+**Left open in 0.11.0.** No fix has been built, for lack of time. To keep the inputs of every task whose output weir cannot follow would stall a job whose log is outside the mount.
 A fix could guard the growing files of the task's step that a program outside any task writes. It would have to find those on every node.
 
 **Test.** `hosts printed::an_input_stays_if_the_file_fails_into_which_srun_has_printed_its_row`, which is marked.
+
+**Ended in 0.12.0.** Such a task has no result, so its inputs stay: see [freeing on evidence](../freeing-on-evidence.md). The test is no longer marked.

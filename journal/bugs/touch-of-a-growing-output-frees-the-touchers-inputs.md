@@ -12,6 +12,8 @@
 
 **Cost.** The inputs of such a task stay, even if it has written there.
 
-**Still open.** It still happens if the task is of the writer's own step, if no rule names a writer, or if the shell that opened the output had read the input itself.
+**Left open in 0.11.0.** It still happens if the task is of the writer's own step, if no rule names a writer, or if the shell that opened the output had read the input itself.
 To count only tasks that have changed the file needs every way of writing to say which task it was for, or inputs would stay for good in plain use. There was no time to check that.
 `open steps::a_task_frees_nothing_by_touching_its_own_steps_output` marks it.
+
+**Ended in 0.12.0.** Only the first task that opens an output now counts, which ended the routes that were still open: see [freeing on evidence](../freeing-on-evidence.md). The test is `keeping evidence::a_task_frees_nothing_by_touching_its_own_steps_output`. A shell outside any task that reads an input and creates the output is that output's creator, and frees it.

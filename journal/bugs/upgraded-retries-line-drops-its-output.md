@@ -7,6 +7,8 @@
 
 **Cause.** 0.10.0 did not record an output outside the mount. `judge_outputs` (`commands/retries.rs`) cannot tell such a record from that of a task which had none, so the line has no `--needs stdout`.
 
-**Open.** No fix has been tried.
+**Left open in 0.11.0.** No fix has been tried.
 
 **Test.** There is none. A test needs a record that 0.10.0 has made of such a task.
+
+**Ended in 0.12.0.** The line still lacks its `>`, but its task has no result, so its inputs stay and status names them: see [freeing on evidence](../freeing-on-evidence.md). If its step is then declared a sink, add the `>` yourself.

@@ -84,6 +84,7 @@ def pipeline(saved: str, copies: int, step: int | None = None) -> str:
     text += "".join(f"[steps.{name}]\ntasks = {STEP_TASKS}\n\n" for name in ("nightly", "named"))
     text += f"[steps.worker]\nattempts = {ATTEMPTS}\n\n"
     text += f'[steps.limited]\ntime_limit = "{TIME_LIMIT}s"\n\n'
+    text += "[steps.skimmer]\nsink = true\n\n"
     text += '[steps.swap]\nretry = "clean"\n\n'
     text += "".join(f"[steps.{name}]\nhandles_errors = true\n\n" for name in HANDLE_ERRORS)
     if step:

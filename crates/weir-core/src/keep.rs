@@ -61,6 +61,11 @@ pub(crate) fn suspended(reader: &str) -> Arc<str> {
     format!("{SEPARATOR}/{reader}").into()
 }
 
+/// What stands for a task of `step` that has read a file through and succeeded, with no result to show for that.
+pub fn without_result(step: &str) -> Arc<str> {
+    format!("{SEPARATOR}/no result/{step}").into()
+}
+
 /// The step of a [`Launch::reader`]. What starts with the separator is no reader, and stands for itself.
 pub(crate) fn step_of(reader: &str) -> &str {
     reader.split(SEPARATOR).next().filter(|step| !step.is_empty()).unwrap_or(reader)

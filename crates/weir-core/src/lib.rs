@@ -66,7 +66,7 @@ pub use entry::*;
 pub use group::TURN_LASTS;
 pub use ids::*;
 pub use io::*;
-pub use keep::{Awaited, Dates};
+pub use keep::{Awaited, Dates, without_result};
 pub use level::{Level, Levels};
 pub use likeness::{Digester, Likeness};
 pub use lost_majority::Obstacle;

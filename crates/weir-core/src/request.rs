@@ -839,6 +839,9 @@ pub struct ShardStats {
     /// How many files stay although their `until` output is committed, and the first few of them.
     pub unopened: u64,
     pub unopened_paths: Vec<Name>,
+    /// Likewise, those that stay since the task that has read them has left no result.
+    pub without_result: u64,
+    pub without_result_paths: Vec<Name>,
     /// The files that were left out of directories that fired short, and are still kept: how many, the bytes
     /// that the log knows of, and the first few.
     pub left_out: u64,

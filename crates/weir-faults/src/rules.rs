@@ -180,7 +180,10 @@ pub fn frees_any_version(path: &str) -> bool {
 pub fn pipeline() -> String {
     // The workload's programs record each error that they get, and carry on.
     let steps = [Step::Ingest, Step::Calibrate, Step::Image, Step::Watch]
-        .map(|step| format!("[steps.{}]\nhandles_errors = true\n\n", step.name()))
+        .map(|step| {
+            let sink = if step == Step::Calibrate { "sink = true\n" } else { "" };
+            format!("[steps.{}]\nhandles_errors = true\n{sink}\n", step.name())
+        })
         .concat();
     let mut text = format!(
         "{steps}[[files]]\npath = \"never\"\nwriter = \"doomed\"\nreaders = [\"patient\"]\n\n\

@@ -94,18 +94,16 @@ impl Reads {
     }
 
     /// Takes the files that the task has read through.
-    /// Also gives the sum of their sizes.
-    pub async fn take_read_through(&self, node: &Node) -> (Vec<GenId>, u64) {
-        let (files, mut read, mut bytes) = (std::mem::take(&mut *self.0.lock()), Vec::new(), 0);
+    pub async fn take_read_through(&self, node: &Node) -> Vec<GenId> {
+        let (files, mut read) = (std::mem::take(&mut *self.0.lock()), Vec::new());
         for (generation, coverage) in files {
             let size = coverage.0.lock().size;
             let size = if size.is_some() { size } else { committed_size(node, generation).await };
-            if let Some(size) = size.filter(|&size| coverage.is_read_through(size)) {
-                read.push(generation);
-                bytes += size;
-            }
+            read.extend(
+                size.is_some_and(|size| coverage.is_read_through(size)).then_some(generation),
+            );
         }
-        (read, bytes)
+        read
     }
 }
 

@@ -4,8 +4,6 @@
 
 pub mod flocks;
 
-use std::cell::LazyCell;
-use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
@@ -77,28 +75,6 @@ pub fn piped_from(pid: u32) -> Vec<(u32, PathBuf)> {
         }
     }
     found
-}
-
-/// The files that the rest of `pid`'s pipeline writes: its standard outputs and, `by_name`, what else it has open for
-/// writing. That leaves out logs: its standard errors, what `pid` has inherited too, and all if `pid` pipes its errors there.
-pub fn written_after(pid: u32, by_name: bool) -> BTreeSet<PathBuf> {
-    let [printed, errors] =
-        [1, 2].map(|fd| std::fs::read_link(format!("/proc/{pid}/fd/{fd}")).ok());
-    let by_name = by_name && printed != errors;
-    let (inherited, mut all) = (LazyCell::new(|| open_for_writing(pid)), BTreeSet::new());
-    for (later, output) in piped_from(pid) {
-        let is_log = |it: &PathBuf| {
-            inherited.contains(it) || is_standard_error(later, it.as_os_str().as_bytes())
-        };
-        let named = if by_name { open_for_writing(later) } else { Vec::new() };
-        all.extend(named.into_iter().filter(|it| !is_log(it)).chain([output]));
-    }
-    // A look by name at a growing file has the kernel say this of it too.
-    let named = |path: PathBuf| match path.as_os_str().as_bytes().strip_suffix(b" (deleted)") {
-        Some(name) => OsStr::from_bytes(name).into(),
-        None => path,
-    };
-    all.into_iter().map(named).collect()
 }
 
 /// Each descriptor's link in `/proc`, and where that leads.

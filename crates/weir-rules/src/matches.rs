@@ -16,8 +16,9 @@ impl Pipeline {
 
     /// Whether `weir work` may end an attempt that has not failed, and run its match elsewhere.
     pub fn may_move(&self, step: &str) -> bool {
-        let is_repeatable =
-            |it: &crate::Step| it.retry == crate::Retry::Clean && it.speculate != Some(false);
+        let is_repeatable = |it: &crate::Step| {
+            it.retry == crate::Retry::Clean && it.speculate != Some(false) && !it.sink
+        };
         self.attempts(step) > 1 && self.steps.get(step).is_some_and(is_repeatable)
     }
 

@@ -36,6 +36,11 @@ pub struct Step {
     // that cannot be recorded again. It lets a retry run with nobody awake, and gains no speed. Turn it
     // on for steps whose tasks always start from scratch. See journal/undoing-nothing-for-a-retry.md.
     pub retry: Retry,
+    // Off by default, since weir cannot see whether a result outside the mount is safe. It lets inputs be
+    // freed with no output in the mount, and gains no speed. Turn it on for steps that archive or only
+    // check their inputs. See journal/freeing-on-evidence.md.
+    /// Its results go outside the mount, so its success alone frees what it has read.
+    pub sink: bool,
     /// See [`Pipeline::attempts`].
     pub attempts: Option<u32>,
     /// See [`Pipeline::may_move`].
@@ -309,6 +314,23 @@ impl Pipeline {
     /// Whether `step` says `retry = "clean"`.
     pub fn retries_clean(&self, step: &str) -> bool {
         self.steps.get(step).is_some_and(|step| step.retry == Retry::Clean)
+    }
+
+    pub fn is_sink(&self, step: &str) -> bool {
+        self.steps.get(step).is_some_and(|step| step.sink)
+    }
+
+    /// Whether a file at `path` is a result of `step`: by its own rule, or else by that of the nearest folder
+    /// above it that names a writer.
+    pub fn is_result_of(&self, step: &str, path: &[u8]) -> bool {
+        let above = path.iter().enumerate().rev().filter(|(_, byte)| **byte == b'/');
+        let of_folder = |folder: &[u8]| {
+            let by_directory = || self.dir_rule(folder)?.writer.as_deref();
+            by_directory().or_else(|| self.file_rule(folder)?.writer.as_deref())
+        };
+        let own = self.file_rule(path).and_then(|rule| rule.writer.as_deref());
+        own.or_else(|| above.map(|(end, _)| &path[..end]).chain([&[][..]]).find_map(of_folder))
+            == Some(step)
     }
 
     /// Whether `step` is no rule's reader. What it writes may not be there to be had again.

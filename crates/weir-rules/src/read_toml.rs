@@ -69,7 +69,16 @@ pub(crate) fn read(text: &str) -> Result<Draft, Fault> {
 fn step(node: &Node) -> Result<Step, Fault> {
     let table = node.table(
         "a step",
-        &["tasks", "handles_errors", "interrupts", "retry", "attempts", "speculate", "time_limit"],
+        &[
+            "tasks",
+            "handles_errors",
+            "interrupts",
+            "retry",
+            "sink",
+            "attempts",
+            "speculate",
+            "time_limit",
+        ],
     )?;
     let signals = |node: &Node| node.one_or_many().iter().map(signal).collect();
     Ok(Step {
@@ -77,6 +86,7 @@ fn step(node: &Node) -> Result<Step, Fault> {
         handles_errors: table.read("handles_errors", Node::flag)?.unwrap_or_default(),
         interrupts: table.read("interrupts", signals)?.unwrap_or_default(),
         retry: table.read("retry", retry)?.unwrap_or_default(),
+        sink: table.read("sink", Node::flag)?.unwrap_or_default(),
         attempts: table.read("attempts", Node::count)?,
         speculate: table.read("speculate", Node::flag)?,
         time_limit: table.read("time_limit", wait_limit)?,

@@ -23,6 +23,11 @@ impl Pipeline {
                     "type": "boolean",
                     "default": false,
                 },
+                "sink": {
+                    "description": "Its results go outside the mount, so its success alone frees what it has read.",
+                    "type": "boolean",
+                    "default": false,
+                },
                 "interrupts": {
                     "description": "More signals that may end its waits, such as \"ALRM\".",
                     "type": ["array", "string"],
@@ -95,7 +100,7 @@ fn file_rule() -> Value {
         "default": "until-deleted",
         "oneOf": [
             word("until-deleted", "When something deletes it."),
-            word("until-read", "When a task of each reading step has read it all and exited 0."),
+            word("until-read", "When a task of each reading step has read it all and succeeded, with a result unless its step is a sink."),
             table(&["until"], json!({
                 "until": text("When this file is committed by a task that opened it. {1} is the path's first wildcard."),
                 "any_version": {

@@ -36,6 +36,7 @@ fn step_lines(step: &Step) -> Vec<Line> {
         ("handles_errors", step.handles_errors.then(|| "true".into())),
         ("interrupts", (!step.interrupts.is_empty()).then(|| list(signals))),
         ("retry", (step.retry == Retry::Clean).then(|| string("clean"))),
+        ("sink", step.sink.then(|| "true".into())),
         ("attempts", step.attempts.map(|attempts| attempts.to_string())),
         ("speculate", step.speculate.map(|speculate| speculate.to_string())),
         time("time_limit", step.time_limit),

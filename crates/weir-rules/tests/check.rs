@@ -172,7 +172,10 @@ fn likely_slips_are_warned_of() {
     assert_warned("", "no rules");
     assert_warned(&NIGHT.replace("steps.ingest", "steps.injest"), "did you mean \"ingest\"?");
     assert_warned(
-        &NIGHT.replace("\"calibrate\",", "\"calibrat\",").replace("[\"calibrate\"]", "true"),
+        &NIGHT
+            .replace("\"calibrate\",", "\"calibrat\",")
+            .replace("[\"calibrate\"]", "true")
+            .replace("until-read", "until-deleted"),
         "did you mean \"calibrate\"?",
     );
     assert_warned(

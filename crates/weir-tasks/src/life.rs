@@ -40,7 +40,7 @@ pub enum Duty {
     AwaitFiles,
     /// Log whether that success stands.
     Settle,
-    /// Tell the shards what it has read, if anything.
+    /// Tell the shards what it has read, if anything, and whether it [frees](Life::frees) that.
     Free,
 }
 
@@ -61,6 +61,8 @@ pub enum Upshot {
 pub struct Evidence {
     /// It has read files that are kept until they are read.
     pub has_inputs: bool,
+    /// It has an output under a rule of its own step, or that step is a sink.
+    pub has_result: bool,
     /// Something that it wrote has failed or been taken away, although that does not fail it.
     pub lacks_an_output: bool,
     /// Some of its outputs have yet to commit, and do not wait for its success.
@@ -109,7 +111,8 @@ impl Life {
 
     /// Whether its success is to free what it has read.
     pub fn frees(&self) -> bool {
-        self.is_well && self.evidence.has_inputs && !self.evidence.lacks_an_output
+        let Evidence { has_inputs, has_result, lacks_an_output, .. } = self.evidence;
+        self.is_well && has_inputs && has_result && !lacks_an_output
     }
 
     /// Whether its leftover processes are barred. A repeat fences only what is running, so a task with a name
@@ -170,9 +173,10 @@ mod tests {
     fn all_ways(life: Life, past: Past, ways: &mut Vec<Past>) {
         let Some(duty) = life.duty() else { return ways.push(past) };
         assert!(past.len() < 20, "it goes in a circle: {past:?}");
-        let weighed = (0..8).map(|bits: u8| {
-            let [has_inputs, lacks_an_output, is_provisional] = [1, 2, 4].map(|it| bits & it > 0);
-            Upshot::Weighed(Evidence { has_inputs, lacks_an_output, is_provisional })
+        let weighed = (0..16).map(|bits: u8| {
+            let [has_inputs, has_result, lacks_an_output, is_provisional] =
+                [1, 2, 4, 8].map(|it| bits & it > 0);
+            Upshot::Weighed(Evidence { has_inputs, has_result, lacks_an_output, is_provisional })
         });
         let good = match duty {
             Duty::KeepInputs => vec![Upshot::Done, Upshot::Needless],

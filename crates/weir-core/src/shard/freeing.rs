@@ -31,6 +31,24 @@ impl Shard {
         }
     }
 
+    /// See [`ShardStats::without_result`](crate::ShardStats::without_result).
+    pub(super) fn read_without_result(&self) -> BTreeSet<GenId> {
+        let rules =
+            self.rules.pipeline.files.iter().filter(|it| it.keep == weir_rules::Keep::UntilRead);
+        let readers = BTreeSet::from_iter(rules.flat_map(|rule| &rule.readers));
+        let of_reader = |step: &String| {
+            let mut all = self.index.read_by(&crate::without_result(step));
+            all.retain(|&id| {
+                let file = self.generation(id);
+                file.is_some_and(|it| {
+                    matches!(it.state, State::Committed(_)) && !it.is_read_by(step)
+                })
+            });
+            all
+        };
+        readers.into_iter().flat_map(of_reader).collect()
+    }
+
     /// See [`ShardOp::Unread`](crate::ShardOp::Unread).
     pub(super) fn unread(
         &mut self,

@@ -758,8 +758,11 @@ impl Shard {
         filling.sort_by_key(|info| info.times.filling_since_ns);
         let mut files = self.index.counts();
         files.unsaved += self.other_debts() as u64;
+        let without_result = self.read_without_result();
         ShardStats {
             files,
+            without_result: without_result.len() as u64,
+            without_result_paths: paths(&without_result),
             lost_paths: paths(&self.index.lost),
             failed_paths: paths(&self.index.failed),
             left_out: self.index.left_out.len() as u64,

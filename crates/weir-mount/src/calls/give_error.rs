@@ -28,7 +28,7 @@ pub(crate) fn report_open(fs: &Fs, tid: u32, access: Access, error: &Error) -> i
         return give(fs, tid, error, harm);
     }
     let task = &fs.callers.process(tid).task;
-    task.missing.note(&error.path, false);
+    task.missing.note(&error.path);
     if access.appends()
         && !fs.policy(task).handles_errors
         && fs.node.pipeline().file_rule(&error.path).is_some()

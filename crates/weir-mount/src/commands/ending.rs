@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, join_all};
+use futures_util::{FutureExt, StreamExt, stream};
 use tokio::sync::OwnedMutexGuard;
 use weir_core::{Ending, GenId, Name, QueueOp, Refusal, Request, RootOp, ShardOp};
+use weir_fs::Host as _;
 use weir_node::awaiting::WANTED_FOR;
 use weir_tasks::{Duty, Evidence, Life, Upshot};
 
@@ -17,12 +18,14 @@ use crate::commands::outcome::{
     await_unfinished, check_commits, has_failed_file, outlast_inputs, report, settle, shortened,
 };
 use crate::commands::parts::{Parts, TaskEnd};
-use crate::commands::redirected::{Held, Redirected, Share, date_dirs};
+use crate::commands::redirected::{Held, Redirected, date_dirs};
 use crate::commands::{fence, retry};
 use crate::growing::after_close::LINGER_LIMIT;
 use crate::growing::file::GrowingFile;
 use crate::tasks::run::First;
 use crate::tasks::task::{ENDED_AT_ONCE, TaskReport};
+
+const LOCATED_AT_ONCE: usize = 64;
 
 type Files = Vec<Arc<GrowingFile>>;
 
@@ -50,7 +53,6 @@ struct Found {
     /// What it has read through, of the files that are kept until then.
     read: Vec<GenId>,
     side_inputs: Vec<Name>,
-    share: Option<Share>,
     held: Option<Held>,
     refusal: Option<Refusal>,
     /// Why a provisional success does not stand.
@@ -136,7 +138,7 @@ impl End {
         if let Err(refusal) = task.while_member(marked).await {
             state.fail(&format!("could not have its output marked as incomplete: {refusal}"));
         }
-        let redirected = Redirected::of(fs, state, *pid);
+        let redirected = Redirected::of(fs, state);
         if exited_well {
             redirected.await_filled(state).await;
             redirected.fail_if_lost(state, *pid);
@@ -179,13 +181,8 @@ impl End {
         found.report = report(fs, state).await;
         let is_well =
             self.life.is_well() && found.report.failed_count == 0 && state.failure().is_none();
-        let left = found.files.iter().chain(found.redirected.results());
-        let left = Vec::from_iter(left.filter(|it| !it.is_deleted()).map(|it| it.named.path()));
-        let lacks_an_output = !state.failed_borrowed().is_empty()
-            || !state.missing.allow_freeing(found.report.committed.iter().chain(&left));
-        let mut read_bytes = 0;
-        if is_well && !lacks_an_output {
-            (found.read, read_bytes) = state.reads.take_read_through(&fs.node).await;
+        if is_well {
+            found.read = state.reads.take_read_through(&fs.node).await;
         }
         let written = Vec::from_iter(found.files.iter().map(|it| it.named.path()));
         found.side_inputs = run.side_inputs.choose(&fs.node.pipeline(), &found.read, &written);
@@ -200,25 +197,51 @@ impl End {
         if !is_well || state.failure().is_some() {
             return Upshot::Failed;
         }
-        let has_sealed = state.work().is_some() && found.files.iter().any(|it| !it.is_deleted());
+        found.redirected.log_sharing(fs, state).await;
+        found.unfinished.append(&mut found.redirected.own);
         let has_inputs = !found.read.is_empty();
-        let has_no_others = found.report.committed_count == 0 && !has_sealed && has_inputs;
-        let mut redirected = std::mem::take(&mut found.redirected);
-        redirected.log_sharing(fs, state).await;
-        found.unfinished.extend(redirected.take_outputs(state, has_no_others));
-        if has_inputs {
-            redirected.sync(fs).await;
+        let lacks_an_output = !state.failed_borrowed().is_empty() || state.missing.has_any();
+        let has_result = has_inputs && self.has_result().await;
+        let redirected = std::mem::take(&mut self.found.redirected);
+        if has_result {
+            self.found.held = redirected.sync(&self.task.fs).await;
         }
-        if has_no_others
-            && let Some((results, share)) =
-                redirected.take_results(fs, state, found.read.len(), read_bytes).await
+        let is_provisional = !self.found.unfinished.is_empty();
+        Upshot::Weighed(Evidence { has_inputs, has_result, lacks_an_output, is_provisional })
+    }
+
+    /// See [`Evidence::has_result`]. Its success comes to depend on a file of its shell's that is all it has.
+    async fn has_result(&mut self) -> bool {
+        let (Parts { fs, state, run, printed, .. }, found) = (&*self.task, &mut self.found);
+        let pipeline = fs.node.pipeline();
+        let is_result = |path: &Name| {
+            pipeline.is_result_of(&run.step, path)
+                || state.output_links.output_around(&pipeline, &run.step, path).is_some()
+        };
+        let growing = found.files.iter().chain(&found.unfinished).filter(|it| !it.is_deleted());
+        if pipeline.is_sink(&run.step)
+            || found.report.committed.iter().chain(&state.committed_borrowed()).any(is_result)
+            || growing.into_iter().any(|it| is_result(&it.named.path()))
         {
-            found.unfinished.extend(results);
-            found.share = Some(share);
+            return true;
         }
-        found.held = redirected.hold();
-        let is_provisional = !found.unfinished.is_empty();
-        Upshot::Weighed(Evidence { has_inputs, lacks_an_output, is_provisional })
+        // It may have printed nothing.
+        let mut lent = found.redirected.take_results(is_result);
+        if let Some(path) = printed.as_ref().filter(|it| lent.is_empty() && is_result(it)) {
+            lent.extend(fs.growing_files.within(path).filter(|it| !it.is_deleted()));
+        }
+        if !lent.is_empty() {
+            found.unfinished.extend(lent);
+            return true;
+        }
+        // It may have moved one into place after its commit.
+        let written = Vec::from_iter(state.made.names.lock().files.iter().copied());
+        let is_in_place = |id| async move {
+            let now = fs.node.locate(id).await;
+            now.is_some_and(|it| it.generation.state.sum().is_some() && is_result(&it.path))
+        };
+        let places = stream::iter(written).map(is_in_place).buffer_unordered(LOCATED_AT_ONCE);
+        self.task.while_member(places.any(std::future::ready).map(Ok)).await == Ok(true)
     }
 
     async fn protect(&self) -> Upshot {
@@ -337,7 +360,7 @@ impl End {
     async fn settle(&mut self) -> Upshot {
         let (mut read, taken_back) = (self.read_for_log(), self.found.taken_back.take());
         let stands = settle(&self.task, taken_back, &mut read).await;
-        if self.found.held.is_none() {
+        if self.life.frees() && self.found.held.is_none() {
             self.found.read = read;
         }
         upshot(stands)
@@ -345,9 +368,11 @@ impl End {
 
     async fn free(&mut self) -> Upshot {
         let (task, read) = (self.task.clone(), std::mem::take(&mut self.found.read));
-        let read = if self.life.frees() { read } else { Vec::new() };
-        let mark =
-            async move { task.fs.node.mark_read(task.run.task, &task.run.reader, read).await };
+        let reader = match self.life.frees() {
+            true => task.run.reader.clone(),
+            false => weir_core::without_result(&task.run.step),
+        };
+        let mark = async move { task.fs.node.mark_read(task.run.task, &reader, read).await };
         match self.found.held.take() {
             Some(held) => drop(self.task.fs.runtime.spawn(async move {
                 if held.released().await {

@@ -1,27 +1,21 @@
 //! The files that a task uses through a descriptor that another opened, as a shell does.
 //!
-//! One that it writes may be the task's result, or the log of a job that runs all night, and both get the same
-//! calls. So the task's inputs always stay until those bytes are safe. If the task has no other output, and
-//! the file is not its standard error, its success is provisional until the file commits, so that it can be run again.
-//! For a standard error, or where that could fill the cluster, the file is guarded instead: nothing may write over what it holds.
+//! One that it writes is its result if a rule gives it to the task's step, and its success is then provisional until
+//! the file commits. Any other may be the log of a job that runs all night. The task's inputs stay only until
+//! what it has written there is on two nodes.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use weir_core::{Entry, Kind, Launch, Name, Note, Request, ShardOp};
 use weir_node::{Node, Writer};
-use weir_process::descriptors::{
-    is_standard_error, is_standard_input, open_for_reading, written_after,
-};
+use weir_process::descriptors::{is_standard_error, is_standard_input, open_for_reading};
 use weir_rules::{DirCommit, DirRule, FileRule, Keep};
 
 use crate::calls::caller::handed_marks::in_mounts;
@@ -34,66 +28,37 @@ use crate::tasks::task::TaskState;
 /// How long a task's end waits for a log's second copy, and how often it is looked at.
 const SYNC_LIMIT: Duration = Duration::from_secs(20);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
-/// The inputs that await a node's commits may take its memory and spill divided by this at most, with each of their copies.
-const SHARE_OF_ROOM: u64 = 8;
-/// What each counts for beside its bytes.
-const RECORD_BYTES: u64 = 4096;
-/// No more of a node's tasks than this await such commits, since the root group remembers each.
-const MOST_TASKS: u64 = 256;
-
-/// A server has one mount.
-static HELD_BYTES: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
 pub(super) struct Redirected {
-    /// Of the task's `weir run`.
-    pid: u32,
     /// Those whose rules give them to the task's step.
     pub own: Vec<Arc<GrowingFile>>,
-    /// Those that are also its standard error.
-    logs: Vec<Arc<GrowingFile>>,
     others: Vec<Arc<GrowingFile>>,
-    /// Those of the last two kinds that [`Self::sync`] has not seen safe.
-    unsynced: Vec<Arc<GrowingFile>>,
 }
 
 /// Keeps a task's inputs from being freed until these files' bytes are on two nodes.
 pub(super) struct Held(Vec<Arc<GrowingFile>>);
 
-/// A task's part of [`HELD_BYTES`].
-pub(super) struct Share(u64);
-
 impl Redirected {
-    /// `pid` is that of the task's `weir run`.
-    pub fn of(fs: &Fs, task: &TaskState, pid: u32) -> Self {
-        let (pipeline, mut all) = (fs.node.pipeline(), Self { pid, ..Self::default() });
+    pub fn of(fs: &Fs, task: &TaskState) -> Self {
+        let pipeline = fs.node.pipeline();
         let borrowed = task.borrowed_files().into_iter().filter_map(|id| fs.growing_files.get(id));
-        for growing in borrowed.filter(|it| !it.is_deleted()) {
-            let path = growing.named.path();
-            match pipeline.file_rule(&path) {
-                Some(rule) if rule.writer.as_deref() == task.step.as_deref() => &mut all.own,
-                _ if is_standard_error(pid, &path) => &mut all.logs,
-                _ => &mut all.others,
-            }
-            .push(growing);
-        }
-        all
-    }
-
-    /// All but the logs.
-    pub fn results(&self) -> impl Iterator<Item = &Arc<GrowingFile>> {
-        self.own.iter().chain(&self.others)
+        let (own, others) = borrowed.filter(|it| !it.is_deleted()).partition(|growing| {
+            let rule = pipeline.file_rule(&growing.named.path());
+            rule.is_some_and(|rule| rule.writer.as_deref() == task.step.as_deref())
+        });
+        Self { own, others }
     }
 
     /// Tells the log which of them a loop has given to an earlier task too, whose retry must not empty them.
     pub async fn log_sharing(&self, fs: &Fs, task: &TaskState) {
-        let shared = self.logs.iter().chain(&self.others).filter(|it| it.is_second_of_loop(task));
+        let shared = self.others.iter().filter(|it| it.is_second_of_loop(task));
         join_all(shared.map(|it| it.log_joiner(&fs.node, task.identity.attempt))).await;
     }
 
     /// Waits for the commits of those that have all their declared bytes, since that rule needs no close.
     pub async fn await_filled(&self, task: &TaskState) {
-        let all = self.own.iter().chain(&self.logs).chain(&self.others);
+        let all = self.own.iter().chain(&self.others);
         let filled = all.filter(|it| it.declared_bytes() != u64::MAX).map(async |growing| {
             growing.ring_slot.drain().await;
             if growing.is_decided() {
@@ -118,68 +83,22 @@ impl Redirected {
         }
     }
 
-    /// Takes those on which the task's success depends. If it `has_no_others`, that goes for any that it
-    /// is the first to write.
-    pub fn take_outputs(&mut self, task: &TaskState, has_no_others: bool) -> Vec<Arc<GrowingFile>> {
-        let is_first = |it: &mut Arc<GrowingFile>| has_no_others && it.was_opened_for(task);
-        let first = self.logs.extract_if(.., is_first).chain(self.others.extract_if(.., is_first));
-        self.own.drain(..).chain(first).collect()
+    /// Takes the others that `is_result` picks, for a task that has nothing else to show.
+    pub fn take_results(&mut self, is_result: impl Fn(&Name) -> bool) -> Vec<Arc<GrowingFile>> {
+        self.others.extract_if(.., |it| is_result(&it.named.path())).collect()
     }
 
-    /// Puts the rest on two nodes, where `weir salvage` finds them if they fail.
-    pub async fn sync(&mut self, fs: &Fs) {
-        let unsynced = self.logs.iter().chain(&self.others).map(async |growing| {
+    /// Puts the others on two nodes, where `weir salvage` finds them if they fail. Gives those that have no room there yet.
+    pub async fn sync(&self, fs: &Fs) -> Option<Held> {
+        let unsynced = self.others.iter().map(async |growing| {
             tokio::select! {
                 is_safe = make_safe(growing) => (!is_safe).then(|| growing.clone()),
                 () = has_stalled(&fs.node, &growing.writer) => Some(growing.clone()),
             }
         });
-        self.unsynced = join_all(unsynced).await.into_iter().flatten().collect();
+        let unsynced = Vec::from_iter(join_all(unsynced).await.into_iter().flatten());
+        (!unsynced.is_empty()).then_some(Held(unsynced))
     }
-
-    /// For a task that has no other output, and has read `count` inputs with `bytes` in all. Takes the files on which its
-    /// success is to depend, so that those inputs stay. They include those that its pipeline writes. The rest are guarded, since the inputs go.
-    pub async fn take_results(
-        &mut self,
-        fs: &Fs,
-        task: &TaskState,
-        count: usize,
-        bytes: u64,
-    ) -> Option<(Vec<Arc<GrowingFile>>, Share)> {
-        let node = &fs.node;
-        // At level 11 a log cannot be guarded, and must still not fill the cluster.
-        join_all(self.logs.iter().map(|it| guard(node, it))).await;
-        // An attempt may have printed nothing, and the loss of its worker's log must not have it run again.
-        let (pid, by_name) = (self.pid, task.work().is_none());
-        for path in spawn_blocking(move || written_after(pid, by_name)).await.unwrap_or_default() {
-            let Some(path) = in_mounts(fs, &path) else { continue };
-            self.others.extend(fs.growing_files.within(&path).filter(|it| !it.is_deleted()));
-        }
-        let room = node.net().settings().memory_bytes.saturating_add(node.room().spill_bytes);
-        // Every node's inputs may lie on one writer's.
-        let nodes = node.roster(|roster| roster.staying().count()) as u64;
-        let limit = room / SHARE_OF_ROOM.max(2 * nodes);
-        let share = Share::take((bytes + count as u64 * RECORD_BYTES).max(limit / MOST_TASKS));
-        if HELD_BYTES.load(Relaxed) > limit
-            && !join_all(self.others.iter().map(|it| guard(node, it))).await.contains(&false)
-            || self.others.is_empty()
-        {
-            return None;
-        }
-        self.unsynced.retain(|file| self.others.iter().all(|other| other.id != file.id));
-        Some((std::mem::take(&mut self.others), share))
-    }
-
-    /// `None` if the task's inputs need wait for no second copy.
-    pub fn hold(self) -> Option<Held> {
-        (!self.unsynced.is_empty()).then_some(Held(self.unsynced))
-    }
-}
-
-/// Keeps a second run from writing over what survives of `growing`, should that fail. False if it cannot.
-async fn guard(node: &Node, growing: &GrowingFile) -> bool {
-    let guard = Request::Shard(growing.id.shard(), ShardOp::Unrepeatable(growing.id));
-    node.call(guard).await.is_ok()
 }
 
 /// Waits until the bytes so far have all their copies. False if the file fails first.
@@ -207,19 +126,6 @@ impl Held {
     /// Waits until the inputs may go. False if a file has failed or been removed, so that they must stay.
     pub async fn released(self) -> bool {
         !join_all(self.0.iter().map(|it| make_safe(it))).await.contains(&false)
-    }
-}
-
-impl Share {
-    fn take(bytes: u64) -> Self {
-        HELD_BYTES.fetch_add(bytes, Relaxed);
-        Self(bytes)
-    }
-}
-
-impl Drop for Share {
-    fn drop(&mut self) {
-        HELD_BYTES.fetch_sub(self.0, Relaxed);
     }
 }
 

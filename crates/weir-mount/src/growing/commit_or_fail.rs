@@ -159,10 +159,7 @@ impl GrowingFile {
         let written_at = node.date_now().await?;
         for task in self.writing_tasks() {
             let (mut inputs, first) = task.sources.inputs_of(&place.path, closed);
-            if !self.keeps_work_of(&task)
-                || task.missing.has(&place.path)
-                || self.is_guest(&task, &place.path)
-            {
+            if !self.keeps_work_of(&task) || task.missing.has(&place.path) || self.is_guest(&task) {
                 inputs.clear();
             } else if node.is_any_opened_on_disk(task.sources.kept_until(&place.path)).await {
                 self.writer.hurry_to_disk();

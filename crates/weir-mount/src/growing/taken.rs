@@ -18,11 +18,11 @@ impl GrowingFile {
         }
     }
 
-    /// Whether `task` has only joined the output of another step.
-    pub(super) fn is_guest(&self, task: &TaskState, path: &Name) -> bool {
-        self.has_task(|it| it.key == task.key)
-            && self.names_writer(task, path).is_none()
-            && self.first_task().is_some_and(|it| self.names_writer(&it, path) == Some(true))
+    /// Whether `task` has only joined the output of another task.
+    pub(super) fn is_guest(&self, task: &TaskState) -> bool {
+        let creator =
+            self.state.borrow().tasks.iter().find(|it| it.step.is_some()).map(|it| it.key);
+        self.has_task(|it| it.key == task.key) && creator.is_some_and(|it| it != task.key)
     }
 
     fn is_output_of(&self, task: &TaskState, path: &Name) -> bool {
@@ -43,7 +43,7 @@ impl GrowingFile {
     pub fn note_taken(&self) {
         if !self.is_taken.swap(true, Relaxed) {
             let path = self.named.path();
-            self.owners(&path).for_each(|task| task.missing.note(&path, false));
+            self.owners(&path).for_each(|task| task.missing.note(&path));
         }
     }
 
@@ -51,7 +51,7 @@ impl GrowingFile {
     pub(super) fn note_borrowed(&self, task: &TaskState) {
         let path = self.named.path();
         if self.is_deleted() && self.is_output_of(task, &path) {
-            task.missing.note(&path, false);
+            task.missing.note(&path);
         }
     }
 
@@ -59,8 +59,9 @@ impl GrowingFile {
     pub fn note_cut(&self, by: &TaskState) {
         let path = self.named.path();
         for task in self.owners(&path).filter(|task| task.key != by.key && !self.is_deleted()) {
-            let is_its_steps = self.names_writer(&task, &path) == Some(true);
-            task.missing.note(&path, task.step == by.step || !is_its_steps);
+            if self.names_writer(&task, &path) == Some(true) {
+                task.missing.note(&path);
+            }
         }
     }
 }

@@ -49,12 +49,6 @@ impl GrowingFile {
         self.is_shared()
     }
 
-    /// Whether `task` is the first to have been given another's descriptor of it.
-    pub fn was_opened_for(&self, task: &TaskState) -> bool {
-        let borrowers = &self.state.borrow().borrowers;
-        borrowers.iter().find(|it| it.step.is_some()).is_some_and(|first| first.key == task.key)
-    }
-
     /// Whether `task` is the second, and the descriptor is that of a script outside `weir run`.
     pub fn is_second_of_loop(&self, task: &TaskState) -> bool {
         let state = self.state.borrow();

@@ -3,11 +3,8 @@
 //!
 //! Until it has written each of them, it frees no input. It fails only if it has given up an append to a file with a
 //! rule: a rival may overwrite any other result on a disk too.
-//!
-//! Tasks of one step also take away what they share, such as a journal or a lock file. So such a file counts only
-//! for a task that has no other output.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use parking_lot::Mutex;
 use weir_core::{GenId, Name};
@@ -20,8 +17,7 @@ pub(crate) struct MissingResults(Mutex<Paths>);
 
 #[derive(Default)]
 struct Paths {
-    /// With whether each may be a shared one.
-    paths: HashMap<Name, bool>,
+    paths: HashSet<Name>,
     /// Its outputs that have been moved out of their rules.
     moved: HashSet<GenId>,
     has_more: bool,
@@ -30,23 +26,12 @@ struct Paths {
 }
 
 impl MissingResults {
-    pub fn note(&self, path: &Name, may_be_shared: bool) {
+    pub fn note(&self, path: &Name) {
         let mut missing = self.0.lock();
         if missing.paths.len() < REMEMBERED {
-            *missing.paths.entry(path.clone()).or_insert(true) &= may_be_shared;
+            missing.paths.insert(path.clone());
         } else {
             missing.has_more = true;
-        }
-    }
-
-    /// Another task of its step has removed `path`.
-    pub fn excuse(&self, path: &Name) {
-        let mut missing = self.0.lock();
-        if missing.paths.len() < REMEMBERED / 2 {
-            missing.paths.entry(path.clone()).and_modify(|may_be_shared| *may_be_shared = true);
-        } else {
-            // A task that runs all night may share any number.
-            missing.paths.remove(path);
         }
     }
 
@@ -78,7 +63,7 @@ impl MissingResults {
     }
 
     pub fn has(&self, path: &Name) -> bool {
-        self.0.lock().paths.contains_key(path)
+        self.0.lock().paths.contains(path)
     }
 
     pub fn note_moved(&self, output: GenId) {
@@ -94,11 +79,8 @@ impl MissingResults {
         self.0.lock().moved.remove(&file);
     }
 
-    /// Whether a task that leaves these `outputs` may free its inputs.
-    pub fn allow_freeing<'a>(&self, mut outputs: impl Iterator<Item = &'a Name>) -> bool {
-        let Paths { paths, has_more, .. } = &*self.0.lock();
-        !has_more
-            && paths.values().all(|&may_be_shared| may_be_shared)
-            && (paths.is_empty() || outputs.any(|it| !paths.contains_key(it)))
+    pub fn has_any(&self) -> bool {
+        let missing = self.0.lock();
+        missing.has_more || !missing.paths.is_empty()
     }
 }

@@ -145,6 +145,8 @@ struct Ledger {
     lent_in: HashSet<Name>,
     /// The paths of those that have failed.
     failed_borrowed: HashSet<Name>,
+    /// And of the first few that have committed.
+    committed_borrowed: Vec<Name>,
     /// Completes "it …".
     failure: Option<Arc<str>>,
     /// Set once it is over, with its mishap if it ended badly.
@@ -285,6 +287,10 @@ impl TaskState {
         self.ledger.lock().failed_borrowed.clone()
     }
 
+    pub fn committed_borrowed(&self) -> Vec<Name> {
+        self.ledger.lock().committed_borrowed.clone()
+    }
+
     /// The directories of the files that it has borrowed.
     pub fn lent_in(&self) -> HashSet<Name> {
         self.ledger.lock().lent_in.clone()
@@ -319,6 +325,10 @@ impl TaskState {
         let mut ledger = self.ledger.lock();
         if ledger.borrowed.remove(&id).is_some() & ledger.growing_files.remove(&id).is_none() {
             ledger.failed_borrowed.extend(failed_path);
+            if failure.is_none() && !is_deleted && ledger.committed_borrowed.len() < PATHS_REPORTED
+            {
+                ledger.committed_borrowed.push(growing.named().path());
+            }
             return;
         }
         self.made.wrote(id, is_shared);

@@ -12,6 +12,7 @@ const CHECKS: &[fn(&Draft, &mut Findings)] = &[
     super::awaited::are_declared,
     super::awaited::form_no_circle,
     save_to_is_a_directory,
+    super::sinks::readers_can_free,
     super::stores::are_declared,
 ];
 

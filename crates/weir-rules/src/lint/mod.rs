@@ -3,6 +3,7 @@
 mod awaited;
 pub(crate) mod declared;
 mod dependencies;
+mod sinks;
 mod steps;
 pub(crate) mod stores;
 

@@ -221,6 +221,15 @@ fn catalog_problems(overview: &Overview) -> Vec<String> {
             text::some_of(overview.answered().flat_map(|shard| &shard.unopened_paths))
         ));
     }
+    if let unproven @ 1.. = overview.answered().map(|shard| shard.without_result).sum() {
+        problems.push(format!(
+            "{} kept although read to the end, since the task left no output under a rule of its own \
+             step, or lost one: {}; run it again, or remove them. If that step's results go outside \
+             the mount, it needs sink = true",
+            text::count(unproven, "file"),
+            text::some_of(overview.answered().flat_map(|shard| &shard.without_result_paths))
+        ));
+    }
     if let left_out @ 1.. = overview.answered().map(|shard| shard.left_out).sum() {
         let bytes = overview.answered().map(|it| it.left_out_bytes).fold(0, u64::saturating_add);
         problems.push(format!(

@@ -124,7 +124,7 @@ fn a_step_fails_when_all_its_tasks_have_ended_and_a_retry_reopens_it() {
 
 #[test]
 fn until_read_frees_what_a_task_has_read_through_and_nothing_else() {
-    let rules = "[[files]]\npath = '*'\nwriter = 'w'\nreaders = ['r']\nkeep = 'until-read'";
+    let rules = "[steps.r]\nsink = true\n[[files]]\npath = '*'\nwriter = 'w'\nreaders = ['r']\nkeep = 'until-read'";
     let cluster = Cluster::start(WEIR, rules);
     let part = |skip, count| format!("dd if=$f bs=1K skip={skip} count={count} status=none");
     let readers = [

@@ -68,7 +68,7 @@ fn a_stall_that_nothing_will_end_is_called_that() {
 
 #[test]
 fn files_at_rest_say_what_keeps_them() {
-    let rules = "[[files]]\npath = '*.in'\nwriter = 'w'\nreaders = ['a', 'b']\nkeep = 'until-read'";
+    let rules = "[steps.b]\nsink = true\n[steps.a]\nsink = true\n[[files]]\npath = '*.in'\nwriter = 'w'\nreaders = ['a', 'b']\nkeep = 'until-read'";
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "echo abc > x.in").succeeds();
     cluster.task(1, "a", "cat x.in").succeeds();

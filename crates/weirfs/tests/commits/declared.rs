@@ -3,6 +3,7 @@
 use crate::*;
 
 const PIPELINE: &str = r#"
+steps.r.sink = true
 files = [
     { path = "*.close", writer = "w", readers = ["r"], commit = "close" },
     { path = "*.exit", writer = "w", readers = ["r"], commit = "exit" },

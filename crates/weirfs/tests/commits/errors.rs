@@ -81,7 +81,8 @@ with open("out", "w") as file: file.write("0")"#;
 
 #[test]
 fn a_freed_name_can_be_written_over_without_o_trunc_but_not_patched() {
-    let rules = r#"files = [{ path = "*", writer = "w", readers = ["r"], keep = "until-read" }]"#;
+    let rules = r#"steps.r.sink = true
+        files = [{ path = "*", writer = "w", readers = ["r"], keep = "until-read" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "printf 12345 | tee h5 long cut patched holed updated").succeeds();
     cluster.task(1, "r", "cat h5 long cut patched holed updated").succeeds();

@@ -193,7 +193,8 @@ fn small_nodes_spill_and_overflow_and_still_outlast_two() {
 
 #[test]
 fn a_night_that_fills_every_node_drains() {
-    let rules = r#"files = [{ path = "raw/*", writer = "w", readers = ["r"], commit = "close", keep = "until-read", copies = 3 }]"#;
+    let rules = r#"steps.r.sink = true
+        files = [{ path = "raw/*", writer = "w", readers = ["r"], commit = "close", keep = "until-read", copies = 3 }]"#;
     let cluster = cluster(5, rules).memory("32MiB").spill("8MiB").start();
     make_data(&cluster, 1_000_000);
     cluster.shell(0, "mkdir raw").succeeds();

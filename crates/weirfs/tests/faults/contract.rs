@@ -49,6 +49,8 @@ writer = "ingest"
 readers = ["calibrate"]
 commit = { after = ["{1}.vis"] }
 
+[steps.calibrate]
+sink = true
 [[files]]
 path = "*.once"
 writer = "ingest"

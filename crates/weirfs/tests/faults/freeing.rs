@@ -8,7 +8,7 @@ use crate::WEIR;
 /// The reader's node can still reach its input's shard, and not the root group's leader.
 #[test]
 fn an_input_is_freed_only_if_its_reader_counts_as_a_success() {
-    let rules = "[[files]]\npath = '*/in'\nwriter = 'w'\nreaders = ['r']\nkeep = 'until-read'";
+    let rules = "[steps.r]\nsink = true\n[[files]]\npath = '*/in'\nwriter = 'w'\nreaders = ['r']\nkeep = 'until-read'";
     let cluster = Cluster::builder(WEIR, rules).separate_networks().arg("--timeout=3s").start();
     cluster.task(0, "w", "for d in {a..p}; do mkdir $d; seq 1000 > $d/in; done").succeeds();
     let json = |command| -> Value {

@@ -12,6 +12,7 @@ use crate::{EIO, WEIR};
 const RULES: &str = r#"
     [steps.calibrate]
     attempts = 1
+    sink = true
     [[files]]
     path = "raw/*"
     writer = "ingest"

@@ -43,6 +43,8 @@ fn start(nodes: usize, deadline: &str) -> Cluster {
         path = "long/*"
         readers = ["follow"]
         stream = true
+        [steps.follow]
+        sink = true
         [[files]]
         path = "spent/*"
         readers = ["follow"]

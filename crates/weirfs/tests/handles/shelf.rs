@@ -6,6 +6,9 @@ use crate::python::Python;
 use crate::{WEIR, look, make};
 
 const PIPELINE: &str = r#"
+[steps.image]
+sink = true
+
 [[files]]
 path = "cal/*/*.counted"
 writer = "make"

@@ -35,13 +35,11 @@ fn is_in_state(site: &Site, path: &str, state: &str) -> bool {
 fn an_input_stays_if_the_file_fails_into_which_srun_has_printed_its_row() {
     let site = after_job(
         "(srun weir run --step sum -- cat $mount/raw1; kill -9 $BASHPID) > $mount/sum || true
-        weir run --step sum -- cat $mount/raw2",
+        weir run --step sum -- cp $mount/raw2 $mount/sum2",
     );
     wait_until("the file's failure", || is_in_state(&site, "sum", "failed"));
     wait_until("the later freeing", || is_in_state(&site, "raw2", "freed"));
-    let (is_freed, answers) =
-        (is_in_state(&site, "raw1", "freed"), Answers { right: false, wrong: true });
-    known_bug("sruns-output-is-lost-after-its-inputs-are-freed", is_freed, answers);
+    assert!(!is_in_state(&site, "raw1", "freed"));
 }
 
 #[test]

@@ -8,15 +8,15 @@ fn each(cluster: &Cluster, redirect: &str) -> String {
     format!("for n in 1 2 3; do {task} {redirect}; done")
 }
 
-fn with_inputs() -> Cluster {
-    let cluster = start(UNTIL_READ, "", "");
+fn with_inputs(more: &str) -> Cluster {
+    let cluster = start(UNTIL_READ, " }, { path = 'all', writer = 'cal'", more);
     cluster.task(0, "ingest", "echo sky | tee raw/{1,2,3}").succeeds();
     cluster
 }
 
 #[test]
 fn every_task_whose_row_has_failed_is_to_be_run_again() {
-    let cluster = with_inputs();
+    let cluster = with_inputs("");
     cluster.shell(1, "echo header > all").succeeds();
     cluster.shell(1, &format!("exec >> all; {}; kill -9 $$", each(&cluster, ""))).fails();
     wait_until("all three are listed", || {
@@ -29,7 +29,7 @@ fn every_task_whose_row_has_failed_is_to_be_run_again() {
 
 #[test]
 fn a_repeat_keeps_the_input_of_a_row_that_commits_meanwhile() {
-    let cluster = with_inputs();
+    let cluster = with_inputs("");
     let line = format!("exec 3> all; {}; {PAUSE}", each(&cluster, ">&3"));
     let job = paused(cluster.shell(1, &line));
     let repeat = paused(named(&cluster, 0, "cal", "2", &format!("{PAUSE}; cat raw/2 > again")));
@@ -40,26 +40,8 @@ fn a_repeat_keeps_the_input_of_a_row_that_commits_meanwhile() {
 }
 
 #[test]
-fn a_log_with_the_only_rows_of_freed_inputs_is_neither_written_over_nor_restored() {
-    let cluster = with_inputs();
-    cluster.shell(1, "echo header > all").succeeds();
-    let rows = each(&cluster, ">&3 2>&3");
-    cluster.shell(1, &format!("exec 3>> all; {rows}; kill -9 $$")).fails();
-    cluster.wait_state(1, "all", "failed");
-    assert!(is_freed(&cluster, "raw/3"));
-    cluster.shell(1, ": > all").fails_with("Invalid argument");
-    assert_says(
-        &cluster.weir(&["salvage", "--restore", "all"]).fails(),
-        &["inputs have been freed"],
-    );
-    let rows = cluster.scratch().join("rows");
-    cluster.weir(&["salvage", "--partial", "all", rows.to_str().unwrap()]).succeeds();
-    assert_eq!(std::fs::read_to_string(rows).unwrap().lines().count(), 4);
-}
-
-#[test]
 fn a_task_that_is_refused_at_once_fails_the_file_that_dash_has_opened_for_it() {
-    let cluster = with_inputs();
+    let cluster = with_inputs("");
     let other = format!("--node {}", cluster.name(0));
     for (name, flags) in [("a", "--node none"), ("b", "--no-such-flag"), ("c", &other)] {
         let line = format!("dash -c '$WEIR run --step cal {flags} -- cat raw/1 > {name}; true'");
@@ -70,7 +52,7 @@ fn a_task_that_is_refused_at_once_fails_the_file_that_dash_has_opened_for_it() {
 
 #[test]
 fn a_row_that_has_been_accepted_is_not_added_again() {
-    let cluster = with_inputs();
+    let cluster = with_inputs("");
     cluster.shell(1, &format!("exec > all; {}; kill -9 $$", each(&cluster, ""))).fails();
     wait_until("all three are listed", || {
         cluster.weir(&["retries"]).succeeds().matches("wc -l").count() == 3
@@ -80,36 +62,8 @@ fn a_row_that_has_been_accepted_is_not_added_again() {
 }
 
 #[test]
-fn an_input_stays_until_the_file_at_the_end_of_its_tasks_pipeline_commits() {
-    for is_killed in [true, false] {
-        let cluster = with_inputs();
-        let end = if is_killed { "kill -9 $BASHPID" } else { "true" };
-        let rows = each(&cluster, "");
-        let first = format!("until [ -e $SCRATCH/opened ]; do sleep 0.02; done; {rows}");
-        let last = format!("touch $SCRATCH/opened; rows=$(cat); echo $rows; {end}");
-        cluster.shell(1, &format!("{{ {first}; }} | {{ {last}; }} > all")).wait();
-        match is_killed {
-            true => assert!(stays(&cluster, "raw/1") && !is_freed(&cluster, "raw/3")),
-            false => wait_freed(&cluster, "raw/3"),
-        }
-    }
-}
-
-#[test]
-fn the_logs_of_many_nodes_do_not_fill_the_one_that_has_their_inputs() {
-    let rules = "files = [{ path = 'raw*', readers = ['r'], keep = 'until-read' }]";
-    let cluster = Cluster::builder(WEIR, rules).nodes(9).memory("32MiB").spill("0").start();
-    cluster.task(0, "w", "head -c 3M /dev/zero | tee raw1 > raw2").succeeds();
-    let task = format!("$WEIR run --step r --node {} -- wc -l raw$n", cluster.name(1));
-    let line = format!("exec 3> log; for n in 1 2; do {task} >&3; done; {PAUSE}");
-    let _job = paused(cluster.shell(1, &line));
-    // Eight times as much would be nearly all that its writer's node has.
-    assert!(is_freed(&cluster, "raw2"));
-}
-
-#[test]
 fn a_workers_log_keeps_no_input_of_an_attempt_that_has_an_output() {
-    let cluster = with_inputs();
+    let cluster = with_inputs("");
     cluster.weir(&["finish", "ingest"]).succeeds();
     let job = "sh -c 'echo ran; cp raw/$0 cal/$0' {1}";
     let worker = format!("$WEIR work --step cal --node {} --each 'raw/*'", cluster.name(1));
@@ -119,43 +73,8 @@ fn a_workers_log_keeps_no_input_of_an_attempt_that_has_an_output() {
 }
 
 #[test]
-fn a_match_whose_printed_row_is_lost_with_its_node_is_run_again() {
-    let cluster = with_inputs();
-    let work = |node| {
-        format!("$WEIR work --node {} --step cal --each 'raw/*' -- cat {{}}", cluster.name(node))
-    };
-    // The pipe's reader prints into the file before any attempt starts.
-    let first = format!("until [ -e $SCRATCH/opened ]; do sleep 0.02; done; {}", work(2));
-    let last = "{ touch $SCRATCH/opened; exec cat; } >&3";
-    let _lost = cluster.shell(2, &format!("exec 3> rows; {{ {first}; }} | {last}"));
-    wait_until("their successes", || {
-        cluster.weir(&["status"]).stdout.contains("\ncal ") && step(&cluster, "cal").1 == 3
-    });
-    cluster.kill(2);
-    cluster.wait_state(0, "rows", "failed");
-    end_step(&cluster, "ingest");
-    assert_eq!(cluster.shell(1, &work(1)).succeeds(), "sky\n".repeat(3));
-}
-
-#[test]
-fn an_input_stays_until_a_file_that_its_tasks_pipeline_has_opened_by_name_commits() {
-    for is_killed in [true, false] {
-        let cluster = with_inputs();
-        let end = if is_killed { "kill -9 $BASHPID" } else { "true" };
-        let (opened, rows) = ("$SCRATCH/opened", each(&cluster, ""));
-        let first = format!("until [ -e {opened} ]; do sleep 0.02; done; ls -l all >&2; {rows}");
-        let last = format!("exec 3> all; touch {opened}; rows=$(cat); echo $rows >&3; {end}");
-        cluster.shell(1, &format!("{{ {first}; }} | {{ {last}; }}")).wait();
-        match is_killed {
-            true => assert!(stays(&cluster, "raw/1") && !is_freed(&cluster, "raw/3")),
-            false => wait_freed(&cluster, "raw/3"),
-        }
-    }
-}
-
-#[test]
-fn a_log_that_its_pipeline_has_only_inherited_or_has_for_errors_keeps_no_input() {
-    let cluster = with_inputs();
+fn a_sinks_log_that_its_pipeline_has_only_inherited_or_has_for_errors_keeps_no_input() {
+    let cluster = with_inputs("steps.cal.sink = true");
     let rows = each(&cluster, "");
     let line = format!("exec 3> log; {{ {rows}; {PAUSE}; }} | cat 2> errors");
     let _job = paused(cluster.shell(1, &line));
@@ -165,7 +84,7 @@ fn a_log_that_its_pipeline_has_only_inherited_or_has_for_errors_keeps_no_input()
 #[test]
 fn nor_does_a_teed_log_of_a_worker_or_of_a_scripts_errors() {
     for is_worker in [true, false] {
-        let cluster = with_inputs();
+        let cluster = with_inputs("steps.cal.sink = true");
         end_step(&cluster, "ingest");
         let worker = format!("$WEIR work --step cal --node {} --each 'raw/*'", cluster.name(1));
         let job = match is_worker {

@@ -1,6 +1,7 @@
 //! No input and no result is destroyed until what replaces it is safe.
 
 mod any_version;
+mod evidence;
 mod loops;
 mod matches;
 mod power;

@@ -270,7 +270,7 @@ fn a_match_that_is_freed_while_its_step_has_no_worker_is_given_up() {
     wait_until("its start", || runs(&cluster) == 1);
     first.signal(weir_testkit::Signal::TERM);
     first.wait();
-    cluster.task(2, "cal", "cat raw/b").succeeds();
+    cluster.task(2, "cal", "cp raw/b cal/other").succeeds();
     wait_freed(&cluster, "raw/b");
     let said = ends(&cluster, worker(&cluster, 1, "raw/*", CLEAR_AND_COPY), 1);
     assert_says(&said, &["gave up raw/b", "freed"]);

@@ -50,7 +50,8 @@ fn and_if_a_worker_makes_it() {
 
 #[test]
 fn and_if_it_commits_after_its_task() {
-    let rules = "files = [
+    let rules = "steps.r.sink = true
+        files = [
         { path = 'raw', readers = ['r'], keep = 'until-read' },
         { path = 'out', commit.after = ['flag'] },
         { path = 'flag', writer = 'flagger' },
@@ -69,7 +70,9 @@ fn and_if_it_commits_after_its_task() {
 fn is_known_to_lose_both(rule: &str, tasks: &[(&str, &str)]) {
     let cluster = Cluster::start(
         WEIR,
-        &format!("files = [{{ path = 'raw', {rule} }}, {{ path = '{{done,out}}', writer = 'r' }}]"),
+        &format!(
+            "steps = {{ first.sink = true, second.sink = true }}\nfiles = [{{ path = 'raw', {rule} }}, {{ path = '{{done,out}}', writer = 'r' }}]"
+        ),
     );
     cluster.task(0, "w", "echo sky > raw").succeeds();
     tasks.iter().for_each(|(step, line)| drop(cluster.task(1, step, line).succeeds()));

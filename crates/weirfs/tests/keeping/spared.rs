@@ -10,7 +10,8 @@ const OUTPUTS: &str = "cal/image cal/cube/0/a";
 /// `raw/a` has been freed for its outputs, and `raw/b` is there.
 fn imaged(more: &str) -> Cluster {
     let rules = format!(
-        "files = [
+        "steps.cal.sink = true
+            files = [
             {{ path = 'raw/*', writer = 'ingest', readers = ['cal'], keep = 'until-read' }},
             {{ path = 'flag*', writer = 'ingest' }},
         ]
@@ -68,7 +69,8 @@ fn they_go_once_an_attempt_has_succeeded() {
 
 #[test]
 fn a_flag_keeps_its_image_if_only_the_last_of_many_inputs_has_been_freed() {
-    let rules = "files = [
+    let rules = "steps.check.sink = true\nsteps.cal.sink = true
+        files = [
         { path = 'raw/*', writer = 'ingest', readers = ['cal', 'check'], keep = 'until-read' },
         { path = 'flag*', writer = 'ingest' },
     ]";
@@ -167,8 +169,8 @@ fn so_does_a_retry_even_if_the_one_that_removed_it_was_lost() {
 
 #[test]
 fn a_large_file_that_another_match_or_an_unnamed_run_has_written_gives_its_room_back() {
-    let rules =
-        "files = [{ path = 'raw*', writer = 'ingest', readers = ['cal'], keep = 'until-read' }]";
+    let rules = "steps.cal.sink = true
+            files = [{ path = 'raw*', writer = 'ingest', readers = ['cal'], keep = 'until-read' }]";
     let cluster = Cluster::builder(WEIR, rules).memory("128MiB").spill("0").start();
     cluster.task(0, "ingest", "echo sky | tee raw1 raw2").succeeds();
     let line = "rm -f latest; head -c 60M /dev/zero > latest";
@@ -180,7 +182,8 @@ fn a_large_file_that_another_match_or_an_unnamed_run_has_written_gives_its_room_
 
 #[test]
 fn so_does_one_of_a_repeat_whose_input_is_still_there() {
-    let rules = "files = [{ path = 'raw', readers = ['cal', 'archive'], keep = 'until-read' }]";
+    let rules = "steps.archive.sink = true\nsteps.cal.sink = true
+        files = [{ path = 'raw', readers = ['cal', 'archive'], keep = 'until-read' }]";
     let cluster = Cluster::builder(WEIR, rules).memory("128MiB").spill("0").start();
     cluster.task(0, "ingest", "echo sky > raw").succeeds();
     for _ in 0..2 {
@@ -191,7 +194,8 @@ fn so_does_one_of_a_repeat_whose_input_is_still_there() {
 
 #[test]
 fn a_shared_input_that_is_still_there_does_not_cost_a_repeat_its_large_output() {
-    let rules = "files = [
+    let rules = "steps.image.sink = true\nsteps.cal.sink = true
+        files = [
         { path = 'raw', readers = ['cal'], keep = 'until-read' },
         { path = 'gains', readers = ['cal', 'image'], keep = 'until-read' },
     ]";

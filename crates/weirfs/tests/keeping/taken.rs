@@ -57,9 +57,9 @@ fn a_task_that_removes_or_replaces_its_own_drafts_frees_its_input() {
 }
 
 #[test]
-fn so_does_one_whose_side_file_a_task_of_its_own_step_replaces() {
+fn so_does_one_whose_side_file_has_no_rule_and_is_replaced() {
     let cluster = start(UNTIL_READ, "", "");
-    for note in ["echo > cal/.note; mv cal/.note cal/progress", "echo > cal/progress"] {
+    for note in ["echo > .note; mv .note progress", "echo > progress"] {
         cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
         let task = paused(cluster.task(1, "cal", &format!("cat raw/a > cal/a; {note}; {PAUSE}")));
         cluster.task(1, "cal", note).succeeds();

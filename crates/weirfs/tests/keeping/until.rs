@@ -133,7 +133,8 @@ fn nor_does_the_end_of_another_of_its_tasks() {
     assert_eq!(cluster.state(0, "sum").unwrap(), "growing");
     resumed(second).succeeds();
     wait_freed(&cluster, "raw/a");
-    wait_freed(&cluster, "raw/b");
+    // Only the task that created the output counts.
+    assert!(!is_freed(&cluster, "raw/b"));
 }
 
 #[test]

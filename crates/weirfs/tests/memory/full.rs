@@ -180,7 +180,8 @@ fn a_file_that_is_put_in_place_by_a_link_waits_for_no_slow_reader() {
 
 fn until_read(commit: &str) -> String {
     format!(
-        r#"files = [{{ path = "raw*", writer = "ingest", readers = ["sum"], commit = "{commit}", keep = "until-read" }}]"#
+        r#"steps.sum.sink = true
+            files = [{{ path = "raw*", writer = "ingest", readers = ["sum"], commit = "{commit}", keep = "until-read" }}]"#
     )
 }
 

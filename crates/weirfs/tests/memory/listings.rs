@@ -11,6 +11,9 @@ const FILL: &str = "for n in {1..8}; do head -c 4M /dev/zero > raw$n; done";
 fn rules(more: &str) -> String {
     format!(
         r#"steps.ingest.tasks = 1
+        steps.sum.sink = true
+        steps.image.sink = true
+        steps.report.sink = true
         files = [
             {{ path = "raw*", writer = "ingest", readers = ["sum"], commit = "close", keep = "until-read" }},
             {more}

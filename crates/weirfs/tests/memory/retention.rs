@@ -19,6 +19,10 @@ fn wait_until_empty(cluster: &Cluster) {
 #[test]
 fn until_read_needs_a_whole_read_and_a_success_from_every_step() {
     let pipeline = r#"
+        [steps.flag]
+        sink = true
+        [steps.calibrate]
+        sink = true
         [[files]]
         path = "*.vis"
         writer = "ingest"
@@ -152,6 +156,8 @@ fn a_file_is_saved_whole_before_it_is_freed_even_if_a_holder_dies() {
     let folder = results.path().join("results");
     let pipeline = format!(
         r#"
+        [steps.publish]
+        sink = true
         [[files]]
         path = "*.fits"
         writer = "image"

@@ -136,7 +136,8 @@ fn a_file_that_can_never_fit_is_said_to_be_stuck() {
 
 #[test]
 fn a_full_cluster_drains_though_no_rule_names_the_last_steps_results() {
-    let rules = r#"files = [
+    let rules = r#"steps.sum.sink = true
+        files = [
         { path = "*.raw", writer = "ingest", readers = ["sum"], commit = "close", keep = "until-read" },
     ]"#;
     let cluster = start(small(rules, "16MiB"));
@@ -192,7 +193,8 @@ fn a_commit_and_a_repair_that_find_no_room_are_explained() {
 
 #[test]
 fn a_last_step_whose_results_do_not_fit_is_named() {
-    let rules = r#"files = [
+    let rules = r#"steps.sum.sink = true
+        files = [
         { path = "*.raw", writer = "ingest", readers = ["sum"], commit = "close", keep = "until-read" },
     ]"#;
     let cluster = start(small(rules, "16MiB"));

@@ -3,6 +3,8 @@
 use weir_testkit::{Cluster, wait_until};
 
 const PIPELINE: &str = r#"
+[steps.r]
+sink = true
 [[files]]
 path    = "cal/*/*.vis"
 writer  = "w"

@@ -171,7 +171,7 @@ fn tar_and_gzip_are_followed_across_nodes() {
 
 #[test]
 fn until_read_frees_a_file_after_a_whole_read_by_a_task_that_succeeds() {
-    let cluster = start();
+    let cluster = start_with("r", "sink = true");
     cluster.task(0, "w", "head -c 1000000 /dev/urandom > a.kept").succeeds();
     cluster.shell(1, "cat a.kept > /dev/null").succeeds();
     cluster.task(1, "r", "head -c 10 a.kept > /dev/null").succeeds();

@@ -42,7 +42,7 @@ fn what_a_task_makes_of_half_an_input_never_commits() {
 #[test]
 fn each_error_for_an_input_fails_a_task_unless_its_step_handles_errors() {
     for (keys, state) in [("", "failed"), ("handles_errors = true", "committed")] {
-        let cluster = start_with("r", keys);
+        let cluster = start_with("r", &format!("sink = true\n{keys}"));
         kill(half_written(&cluster, 0, "a.whole"));
         cluster.task(0, "w", "mkdir -p sets/a; echo > sets/a/a.dat; exit 1").fails();
         cluster.task(0, "w", "echo > a.kept").succeeds();

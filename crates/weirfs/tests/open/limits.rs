@@ -28,7 +28,8 @@ fn gzip_reads_a_committed_input_before_its_writer_step_has_ended() {
 
 #[test]
 fn a_repeat_whose_input_has_come_again_has_the_room_of_the_output_that_it_removes() {
-    let rules = "files = [
+    let rules = "steps.image.sink = true\nsteps.r.sink = true
+        files = [
         { path = 'raw', readers = ['r'], keep = 'until-read' },
         { path = 'gains', readers = ['r', 'image'], keep = 'until-read' },
     ]";

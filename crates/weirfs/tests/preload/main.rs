@@ -84,7 +84,7 @@ fn builder() -> Builder {
 
 /// With these keys for step `r`.
 fn builder_with(keys: &str) -> Builder {
-    let pipeline = format!("[steps.r]\n{keys}\n{PIPELINE}");
+    let pipeline = format!("[steps.r]\nsink = true\n{keys}\n{PIPELINE}");
     Cluster::builder(env!("CARGO_BIN_EXE_weir"), &pipeline).env("WEIR_NO_PRELOAD", "0")
 }
 

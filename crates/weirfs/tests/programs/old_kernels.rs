@@ -14,6 +14,8 @@ writer = "w"
 readers = ["r"]
 stream = true
 
+[steps.r]
+sink = true
 [[files]]
 path = "*.once"
 writer = "w"

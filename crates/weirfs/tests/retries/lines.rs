@@ -80,7 +80,8 @@ fn a_line_refuses_to_drop_a_result_on_another_disk_or_in_a_loops_pipe() {
     ] {
         let cluster = Cluster::start(
             WEIR,
-            "files = [{ path = 'raw', readers = ['w'], keep = 'until-read' }]",
+            "steps.w.sink = true
+                files = [{ path = 'raw', readers = ['w'], keep = 'until-read' }]",
         );
         cluster.shell(0, &line).fails();
         touch(&cluster, "mended");

@@ -121,7 +121,7 @@ fn a_failed_table_of_parallel_tasks_is_not_replaced_by_one_row() {
 
 #[test]
 fn the_failed_table_of_a_loop_is_not_replaced_by_its_first_row() {
-    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
+    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }, { path = "table", writer = "r" }]"#;
     for loses_node in [false, true] {
         let cluster = Cluster::builder(WEIR, rules).nodes(4).start();
         cluster.task(1, "w", "echo 1 | tee raw{1,2,3}").succeeds();
@@ -136,11 +136,10 @@ fn the_failed_table_of_a_loop_is_not_replaced_by_its_first_row() {
             false => script.send_line(""),
         }
         cluster.wait_state(1, "table", "failed");
-        weir_testkit::wait_until("its first task to fail", || {
-            cluster.weir(&["retries"]).stdout.contains("raw1")
+        weir_testkit::wait_until("its tasks to fail", || {
+            cluster.weir(&["retries"]).stdout.matches("cat raw").count() == 3
         });
-        assert_says(&retry(&cluster, "cat").fails(), &["--needs stdout"]);
-        cluster.weir(&["accept", "table"]).succeeds();
+        retry(&cluster, "cat").succeeds();
         assert_eq!(table(&cluster), "1\n1\n1\n");
     }
 }

@@ -17,7 +17,7 @@ fn a_wait_for_the_new_name_alone_covers_that() {
 }
 
 fn rename_freed_folder_and(wait: &[&str]) {
-    let rules = "[[files]]\npath = '*/*.vis'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
+    let rules = "[steps.calibrate]\nsink = true\n[[files]]\npath = '*/*.vis'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
                  commit = 'close'\nkeep = 'until-read'\nsave_to = 'results'";
     let cluster = start(Cluster::builder(WEIR, rules));
     let line =
@@ -50,7 +50,10 @@ pub fn with_freed(names: &str, is_separate: bool) -> Cluster {
         );
         format!("[[files]]\npath = '{top}/*'\n{rest}[[files]]\npath = '{top}/*/**'\n{rest}")
     };
-    let rules = rule("raw", "results") + &rule("other", "bad") + &rule("closed", "third");
+    let rules = rule("raw", "results")
+        + &rule("other", "bad")
+        + &rule("closed", "third")
+        + "[steps.calibrate]\nsink = true";
     let cluster = start(Cluster::builder(WEIR, &rules));
     fs::write(cluster.root().join("bad"), "in the way").unwrap();
     let line = format!("mkdir -p raw/{{first,in}}; for n in {names}; do echo $n > raw/in/$n; done");

@@ -7,7 +7,7 @@ use weir_testkit::wait_until;
 use super::names::{with_freed, with_freed_files};
 use super::*;
 
-const RULES: &str = "[[files]]\npath = 'raw/*'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
+const RULES: &str = "[steps.calibrate]\nsink = true\n[[files]]\npath = 'raw/*'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
                      commit = 'close'\nkeep = 'until-read'\nsave_to = 'results'\n\
                      [[files]]\npath = 'raw/*/**'\nwriter = 'ingest'\nreaders = ['calibrate']\n\
                      commit = 'close'\nkeep = 'until-read'\nsave_to = 'results'\n";
@@ -65,7 +65,7 @@ fn its_copy_is_found_in_a_folder_that_has_been_set_aside() {
 
 #[test]
 fn another_files_copy_of_the_same_size_does_not_pass_for_a_freed_files() {
-    let scratch = "[[files]]\npath = 'other/*'\nreaders = ['calibrate']\nkeep = 'until-read'";
+    let scratch = "[steps.calibrate]\nsink = true\n[[files]]\npath = 'other/*'\nreaders = ['calibrate']\nkeep = 'until-read'";
     let cluster = start(Cluster::builder(WEIR, &format!("{PIPELINE}{scratch}")));
     cluster.task(0, "image", "echo 1 > out/a; echo 2 > other/a").succeeds();
     cluster.task(1, "calibrate", "cat other/a").succeeds();
@@ -81,7 +81,7 @@ fn another_files_copy_of_the_same_size_does_not_pass_for_a_freed_files() {
 
 #[test]
 fn a_freed_name_is_not_renamed_over_its_own_bytes_whose_saved_copy_has_been_deleted() {
-    let scratch = "[[files]]\npath = 'other/*'\nreaders = ['calibrate']\nkeep = 'until-read'";
+    let scratch = "[steps.calibrate]\nsink = true\n[[files]]\npath = 'other/*'\nreaders = ['calibrate']\nkeep = 'until-read'";
     let cluster = start(Cluster::builder(WEIR, &format!("{PIPELINE}{scratch}")));
     cluster.task(0, "image", "echo sky > other/a").succeeds();
     cluster.task(1, "calibrate", "cp other/a out").succeeds();

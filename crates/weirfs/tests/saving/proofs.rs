@@ -141,7 +141,8 @@ fn another_running_task_does_not_let_a_discard_take_a_finished_ones_result() {
 
 #[test]
 fn a_freed_file_with_no_copy_hides_no_other_doubt_from_a_discard() {
-    let rule = "[[files]]\npath = 'other/*'\nreaders = ['r']\nkeep = 'until-read'";
+    let rule =
+        "[steps.r]\nsink = true\n[[files]]\npath = 'other/*'\nreaders = ['r']\nkeep = 'until-read'";
     let cluster = start(Cluster::builder(WEIR, &format!("{PIPELINE}{rule}")));
     cluster.task(0, "image", "mkdir out/z; echo 1 | tee other/f out/z/{a,b}").succeeds();
     cluster.task(0, "r", "cat other/f").succeeds();
@@ -207,7 +208,8 @@ fn a_directorys_writer_may_still_bring_its_store() {
 
 #[test]
 fn a_restore_does_not_take_the_rewrite_of_a_freed_chunk_for_a_new_file() {
-    let rules = "files = [{ path = 'out/*', save_to = 'results' },
+    let rules = "steps.r.sink = true
+        files = [{ path = 'out/*', save_to = 'results' },
         { path = 'out/*/chunk*', save_to = 'results', writer = 'w', readers = ['r'], keep = 'until-read' }]";
     let cluster = start(Cluster::builder(WEIR, rules));
     cluster.task(0, "w", "mkdir out/z; echo old | tee out/z/{index,chunk}").succeeds();
@@ -224,6 +226,7 @@ fn a_restore_does_not_take_the_rewrite_of_a_freed_chunk_for_a_new_file() {
 /// A task has failed in a rewrite of the store `out/z`, whose chunk had been freed.
 fn with_failed_rewrite(save_to: &str) -> Cluster {
     let rules = format!("steps.image.retry = 'clean'
+        steps.r.sink = true
         files = [{{ path = 'out/*'{save_to} }},
         {{ path = 'out/*/chunk*', writer = 'image', readers = ['r'], keep = 'until-read'{save_to} }}]");
     let cluster = start(Cluster::builder(WEIR, &rules));

@@ -163,7 +163,7 @@ fn what_a_task_starts_with_srun_is_refused() {
 
 #[test]
 fn a_success_frees_its_input_only_once_its_redirected_output_commits() {
-    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
+    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }, { path = "out-*", writer = "r" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "echo 1 | tee raw1 raw2").succeeds();
     let script = |name: &str, end: &str| {
@@ -255,7 +255,8 @@ fn status_0_waits_for_a_file_that_another_tasks_call_holds() {
 
 #[test]
 fn a_jobs_log_does_not_keep_the_inputs_of_its_tasks() {
-    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
+    let rules = r#"steps.r.sink = true
+        files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "echo 1 | tee raw{1,2,3}").succeeds();
     let task = format!("$WEIR run --step r --node {} -- cat raw$n", cluster.name(1));
@@ -263,15 +264,14 @@ fn a_jobs_log_does_not_keep_the_inputs_of_its_tasks() {
         cluster
             .shell(1, &format!("exec 3> log; for n in 1 2 3; do {task} >&3 2>&3; done; {PAUSE}")),
     );
-    assert!(is_freed(&cluster, "raw2") && is_freed(&cluster, "raw3"));
+    assert_eq!(["raw1", "raw2", "raw3"].map(|it| is_freed(&cluster, it)), [true; 3]);
     resumed(job).succeeds();
-    wait_until("the first to be freed", || is_freed(&cluster, "raw1"));
 }
 
-/// The first task's success is provisional, since the file may have been opened for it alone.
 #[test]
 fn a_jobs_log_lets_more_inputs_through_than_the_cluster_holds() {
-    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
+    let rules = r#"steps.r.sink = true
+        files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
     let cluster = Cluster::builder(WEIR, rules).memory("32MiB").spill("0").start();
     let run = |step| format!("$WEIR run --step {step} --node {} --", cluster.name(1));
     let write = format!("{} dd if=/dev/urandom of=raw$n bs=1M count=3 status=none", run("w"));
@@ -279,7 +279,6 @@ fn a_jobs_log_lets_more_inputs_through_than_the_cluster_holds() {
     let line = format!("exec 3> log; for n in $(seq 40); do {each}; done; {PAUSE}");
     let job = paused(cluster.shell(1, &line));
     let kept = || Vec::from_iter((1..=40).filter(|n| !is_freed(&cluster, &format!("raw{n}"))));
-    assert_eq!(kept(), [1]);
+    assert_eq!(kept(), [0; 0]);
     resumed(job).succeeds();
-    wait_until("the rest to be freed", || kept().is_empty());
 }

@@ -32,7 +32,8 @@ fn frees(cluster: &Cluster, name: &str, bytes: u32, look: &str) -> bool {
     is_freed(cluster, name)
 }
 
-const UNTIL_READ: &str = r#"files = [{ path = "*", readers = ["r"], keep = "until-read" }]"#;
+const UNTIL_READ: &str = r#"steps.r.sink = true
+    files = [{ path = "*", readers = ["r"], keep = "until-read" }]"#;
 
 #[test]
 fn read_ahead_does_not_count_as_reading() {
@@ -329,7 +330,7 @@ fn an_output_does_not_free_the_next_input_that_its_own_task_has_moved_in() {
 
 #[test]
 fn a_loop_of_tasks_keeps_its_inputs_until_their_one_output_commits() {
-    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
+    let rules = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }, { path = "all", writer = "r" }]"#;
     let cluster = Cluster::start(WEIR, rules);
     cluster.task(0, "w", "echo 1 | tee raw{1,2}").succeeds();
     let task = format!("$WEIR run --step r --node {} -- cat raw$n", cluster.name(1));

@@ -4,7 +4,8 @@ use weir_testkit::Signal;
 
 use crate::*;
 
-const RULES: &str = r#"files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
+const RULES: &str = r#"steps.r.sink = true
+    files = [{ path = "raw*", readers = ["r"], keep = "until-read" }]"#;
 
 /// Runs `line` as the second task to print into `log`, which then stays open.
 fn job(cluster: &Cluster, line: &str) -> Running {

@@ -88,13 +88,8 @@ async fn deleted(call: &Call, place: &Place, entry: Option<Entry>, absent: &[Gen
 /// Follows the loss of a name, by a removal or a rename over it. The log has said that it has none of `absent`.
 pub(crate) async fn removed(call: &Call, place: &Place, entry: &Entry, absent: &[GenId]) {
     if call.logged(&place.path, is_gone(&call.fs, place, entry, absent)).await.unwrap_or(false) {
-        let writers = call.fs.growing_here(entry).map(|it| it.writing_tasks()).unwrap_or_default();
         unlinked(&call.fs, place, entry);
-        let remover = &call.process().task;
-        for task in writers.iter().filter(|task| task.step == remover.step) {
-            task.missing.excuse(&place.path);
-        }
-        remover.missing.forget(|| place.path.clone());
+        call.process().task.missing.forget(|| place.path.clone());
         untwin(call, place, entry).await;
     }
 }

@@ -99,7 +99,11 @@ impl Run<'_> {
             }
             Duty::Weigh if is_well => {
                 let is_provisional = !self.growing.is_empty() && self.sealed.is_empty();
-                let evidence = Evidence { has_inputs: self.has_read, ..Evidence::default() };
+                let evidence = Evidence {
+                    has_inputs: self.has_read,
+                    has_result: self.has_read,
+                    ..Evidence::default()
+                };
                 return Ok(Upshot::Weighed(Evidence { is_provisional, ..evidence }));
             }
             Duty::Log => {

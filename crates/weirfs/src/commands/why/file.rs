@@ -113,7 +113,7 @@ impl Case<'_> {
                 let left = rule.readers.iter().filter(|step| !generation.is_read_by(step));
                 let left = text::some_of(left.map(text::safe));
                 self.lines.extend((!left.is_empty()).then(|| {
-                    format!("it is kept until a task of {left} has read it all and exited 0")
+                    format!("it is kept until a task of {left} has read it all and exited 0, with an output under its step's rules unless that is a sink")
                 }));
             }
             Keep::Until(other) => {

@@ -115,9 +115,12 @@ fn a_leader_that_hears_few_moves_nothing() {
 
 #[test]
 fn only_a_step_that_can_be_repeated_safely_is_moved() {
-    for keys in
-        ["attempts = 3", "retry = 'clean', attempts = 1", "retry = 'clean', speculate = false"]
-    {
+    for keys in [
+        "attempts = 3",
+        "retry = 'clean', attempts = 1",
+        "retry = 'clean', speculate = false",
+        "retry = 'clean', sink = true",
+    ] {
         let mut night = Night::new(&format!("steps.s = {{ {keys} }}"));
         night.start(8);
         night.silent = vec![0];
