@@ -18,6 +18,8 @@ Whoever means to use such a bare folder must take its line out. `saving as_root:
 
 Refusing only below an empty folder would have spared `mkdir results`, but not a `save_to` that is the mount point itself, nor a script's `mkdir -p` on the bare disk.
 
+**Limit.** A file in a folder is taken for the user's word, so an unlisted mount point that holds stray files still passes. A disk that `/etc/fstab` lists is waited for and not refused, and so is a folder that the running rules name already.
+
 **Cost.** A script that makes its `save_to` folder ahead of `weir up` must leave that out, or put a file in it. Each `save_to` costs the command one `find`.
 
 **Tests.** `saving targets::an_empty_folder_is_taken_for_a_bare_mount_point_until_it_holds_something`, `saving as_root::a_disk_is_missed_before_its_folder_has_been_made` and `a_bound_folder_of_the_same_disk_is_missed_once_it_is_unmounted`.
