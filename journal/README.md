@@ -41,6 +41,9 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Leaders that are slow, and not silent](slow-leaders.md) |  |
 | [The last change of a killed program or a dead node](changes-of-the-dead.md) |  |
 | [Answering nothing ahead of the log](no-early-answers.md) |  |
+| [What a node hears](what-a-node-hears.md) |  |
+| [A fence that needs no answer](a-fence-without-an-answer.md) |  |
+| [Moving slow work](moving-slow-work.md) |  |
 
 ## Bytes
 
@@ -80,6 +83,10 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [A library that does no harm](good-neighbour.md) |  |
 | [A holder that starts last is replaced](a-holder-that-starts-last.md) |  |
 | [Ranking what survives of a failed file](ranking-remains.md) |  |
+| [A rank's bytes, before the last close](a-ranks-bytes.md) |  |
+| [Admission by scan](admission-by-scan.md) |  |
+| [Larger calls for programs with threads](larger-calls.md) |  |
+| [Sealed copies for mapped inputs](sealed-copies.md) |  |
 
 ## The mount
 
@@ -107,6 +114,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Ordinary users on a distribution's kernel](old-kernels.md) |  |
 | [Opening a file before it is asked for](opening-ahead.md) |  |
 | [From the firing to the image](from-firing-to-image.md) |  |
+| [What a chunk costs](what-a-chunk-costs.md) |  |
 
 ## Rules and commands
 
@@ -134,6 +142,9 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Freeing only on what cannot be taken back](one-decision-frees.md) |  |
 | [Proving a save](proving-a-save.md) |  |
 | [Rounds of a step](rounds-of-a-step.md) |  |
+| [Dependencies are declared](declared-dependencies.md) |  |
+| [One order for a task's life, and cheaper attempts](a-tasks-life.md) |  |
+| [Freeing only on evidence](freeing-on-evidence.md) |  |
 
 ## Evidence
 
@@ -161,3 +172,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Which admitted limits are bugs](admitted-limits.md) |  |
 | [Leads that have not been followed](leads.md) |  |
 | [What failed when the suite ran under load](failures-under-load.md) |  |
+| [Where CI's time goes](ci-schedule.md) |  |
+| [An observatory's night as the benchmark](a-night-as-the-benchmark.md) |  |
+| [Where the time goes at full size: 0.11.0](full-size-0.11.0.md) |  |
+| [Where the time goes at full size: 0.12.0](full-size-0.12.0.md) |  |
