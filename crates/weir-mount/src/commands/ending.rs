@@ -9,6 +9,7 @@ use tokio::sync::OwnedMutexGuard;
 use weir_core::{Ending, GenId, Name, QueueOp, Refusal, Request, RootOp, ShardOp};
 use weir_fs::Host as _;
 use weir_node::awaiting::WANTED_FOR;
+use weir_process::descriptors::is_standard_error;
 use weir_tasks::{Duty, Evidence, Life, Upshot};
 
 use crate::calls::caller::handed_marks;
@@ -212,11 +213,12 @@ impl End {
 
     /// See [`Evidence::has_result`]. Its success comes to depend on a file of its shell's that is all it has.
     async fn has_result(&mut self) -> bool {
-        let (Parts { fs, state, run, printed, .. }, found) = (&*self.task, &mut self.found);
+        let (Parts { fs, pid, state, run, printed, .. }, found) = (&*self.task, &mut self.found);
         let pipeline = fs.node.pipeline();
         let is_result = |path: &Name| {
-            pipeline.is_result_of(&run.step, path)
-                || state.output_links.output_around(&pipeline, &run.step, path).is_some()
+            let is_ruled = pipeline.is_result_of(&run.step, path)
+                || state.output_links.output_around(&pipeline, &run.step, path).is_some();
+            is_ruled && (printed.as_ref() == Some(path) || !is_standard_error(*pid, path))
         };
         let growing = found.files.iter().chain(&found.unfinished).filter(|it| !it.is_deleted());
         if pipeline.is_sink(&run.step)

@@ -28,6 +28,17 @@ fn a_task_with_no_output_of_its_step_keeps_its_input_and_status_names_that() {
 }
 
 #[test]
+fn a_standard_error_is_no_result_under_any_rule() {
+    let cluster = with_input("", "");
+    let run = format!("{} sh -c 'echo working >&2; cat raw/a'", run_on_1(&cluster));
+    cluster.shell(1, &format!("{run} 2> cal/log | cat > /dev/null")).succeeds();
+    cluster.wait_status("it to be named", |_| cluster.weir(&["status"]).stdout.contains(NAMED));
+    assert!(!is_freed(&cluster, "raw/a"));
+    cluster.shell(1, &format!("{run} > cal/both 2>&1")).succeeds();
+    wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
+}
+
+#[test]
 fn a_sinks_success_is_enough_unless_it_has_lost_an_output() {
     let cluster = with_input("", "steps.cal.sink = true");
     let task = paused(cluster.task(1, "cal", &format!("cp raw/a cal/a; {PAUSE}")));
