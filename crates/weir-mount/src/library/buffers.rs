@@ -4,15 +4,21 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use weir_fs::open::Pace;
 
+use crate::calls::call::Call;
+use crate::calls::caller::read_only::is_read_only;
 use crate::fs::Fs;
 use crate::handles::handle::Handle;
 
 /// What is there to be read from `offset`, since a follower must not wait for more than it has asked for.
-pub(crate) fn refill_bytes(handle: &Handle, offset: u64) -> Option<u64> {
+pub(crate) fn refill_bytes(call: &Call, handle: &Handle, offset: u64) -> Option<u64> {
     let reader = handle.file.reader().filter(|_| !handle.may_write)?;
     // These must know where the program has stopped.
     let is_watched = reader.coverage.get().is_some() || reader.guards.told_bytes.is_some();
-    let may_read = reader.pace != Pace::AfterCommit || reader.try_size().is_some();
+    // A buffer cannot be taken back, so its bytes must be unable to change.
+    let may_read = match reader.try_size() {
+        Some(_) => is_read_only(call, &handle.file.named),
+        None => reader.pace != Pace::AfterCommit,
+    };
     (may_read && !is_watched).then(|| reader.reading.safe_bytes().saturating_sub(offset))
 }
 

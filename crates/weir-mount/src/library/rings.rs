@@ -77,7 +77,7 @@ pub(crate) async fn lend_ring(
         Order::POSITION => {
             return Some(Order { offset: handle.position.correct(order.offset), ..order });
         }
-        Order::REFILL => return buffers::refill_bytes(handle, order.offset).map(sized),
+        Order::REFILL => return buffers::refill_bytes(call, handle, order.offset).map(sized),
         Order::HOLD => return buffers::hold_bytes(fs, handle).map(sized),
         Order::MAP => return Box::pin(sealed::lend(call, handle, order)).await,
         _ => {}

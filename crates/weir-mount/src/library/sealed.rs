@@ -3,8 +3,6 @@
 //! Its pages cannot be taken back. No lock brings a listed reader's handle up to date, so only its own task's
 //! change could outdate them. The file's rule must therefore say `read_only`, which refuses that.
 
-use std::sync::Arc;
-
 use weir_preload::ring::{LEAST_SEALED_BYTES, Order};
 
 use crate::calls::call::Call;
@@ -24,10 +22,10 @@ pub(crate) async fn lend(call: &Call, handle: &Handle, order: Order) -> Option<O
     // `until-read` must know which pages are touched.
     let is_unwatched = reader.coverage.get().is_none() && reader.guards.told_bytes.is_none();
     let is_own = handle.opener.task.key == call.process().task.key && call.uid == fs.owner.0;
-    let may_write = |it: &Arc<Handle>| it.may_write && it.file.named.inode == named.inode;
+    let may_write = |it: &Handle| it.may_write && it.file.named.inode == named.inode;
     if !(is_most && is_unwatched && is_own && is_read_only(call, named) && fs.node.is_serving())
         || named.last_entry().file().is_none_or(|file| !file.current.twins.is_empty())
-        || handle.task_handles().iter().any(may_write)
+        || !fs.handles.matching(may_write).is_empty()
     {
         return None;
     }

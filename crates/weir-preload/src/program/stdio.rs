@@ -140,12 +140,12 @@ unsafe fn write_all(file: *mut File, start: *mut u8, len: isize) -> isize {
     }
 }
 
-/// Calls of whole buffers can leave nothing behind, so a program that makes them may never flush. Nothing
+/// A call as long as a small buffer can leave nothing in it, so a program that makes them may never flush. Nothing
 /// is held back after one.
 unsafe extern "C" fn put(file: *mut File, start: *const u8, len: usize) -> isize {
     // SAFETY: stdio passes a stream that this thread may use, and `len` bytes.
     unsafe {
-        let is_whole = len >= DIRECT_BYTES || len > 0 && len.is_multiple_of(SMALL_BYTES);
+        let is_whole = len >= SMALL_BYTES;
         let flushes = (*file).loan().is_some_and(|loan| is_whole || loan.is_overdue());
         if is_whole || flushes {
             Run::of((*file).fd).end();

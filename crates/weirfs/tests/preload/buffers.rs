@@ -33,7 +33,7 @@ fn seeded_streams_with_threads_forks_and_signals_match_a_plain_file() {
 #[test]
 fn a_writer_holds_nothing_back_once_it_is_slow_or_writes_whole_buffers_or_exits() {
     let cluster = cluster();
-    for (how, held) in [("leave", 1), ("slow", 0), ("whole", 0)] {
+    for (how, held) in [("leave", 1), ("slow", 0), ("whole", 0), ("record", 0)] {
         let said = run(&cluster, "w", &format!("{how} {how}.exit")).succeeds();
         let size = cluster.shell(1, &format!("wc -c < {how}.exit")).succeeds();
         assert_eq!(said, format!("large 1\nheld {held}\n{size}"), "{how}");
@@ -54,6 +54,17 @@ fn a_follower_does_not_wait_for_its_large_buffer_to_fill() {
     cluster.task(1, "r", &format!("head -c {bytes} a.stream > /dev/null")).succeeds();
     let mut reader = run(&cluster, "r", &format!("follow a.stream {bytes}"));
     assert_eq!(reader.wait_for_output("\n"), "large 1\n");
+}
+
+#[test]
+fn a_committed_file_is_read_far_ahead_only_if_its_reader_cannot_change_it() {
+    let cluster = cluster();
+    for (path, large) in [("a.whole", 0), ("a.stream", 0), ("a.fixed", 1)] {
+        python(&cluster, 0, "w", &format!("write_all('{path}', 16 * MIB)")).succeeds();
+        let mut reader = run(&cluster, "r", &format!("follow {path} {}", 15 << 20));
+        reader.send_line("");
+        assert_eq!(reader.succeeds(), format!("large {large}\n"), "{path}");
+    }
 }
 
 #[test]

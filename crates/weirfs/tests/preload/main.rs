@@ -58,6 +58,7 @@ commit= "close"
 path = "*.exit"
 writer = "w"
 readers = ["r"]
+read_only = true
 
 [[files]]
 path = "*.fixed"

@@ -61,6 +61,16 @@ fn a_reader_cannot_change_such_a_file_nor_one_that_it_has_mapped_and_renamed() {
 }
 
 #[test]
+fn a_file_that_a_tasks_shell_has_opened_for_writing_stays_on_the_mount() {
+    let cluster = builder().memory("512MiB").start();
+    write(&cluster, "a.fixed", 10 << 20);
+    let program = format!("{}\nprint(is_sealed(mapped('a.fixed')))", include_str!("mappings.py"));
+    std::fs::write(cluster.scratch().join("map.py"), program).unwrap();
+    let run = format!("$WEIR run --step r --node {} -- python3 $SCRATCH/map.py", cluster.name(1));
+    assert_eq!(cluster.shell(1, &format!("{run} 3<> a.fixed")).succeeds(), "False\n");
+}
+
+#[test]
 fn a_mapping_keeps_its_bytes_through_a_rewrite_and_a_removal() {
     let cluster = builder().memory("512MiB").start();
     write(&cluster, "a.fixed", 10 << 20);

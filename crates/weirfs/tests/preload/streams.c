@@ -217,6 +217,7 @@ int main(int count, char **words) {
     printf("large %d\n", is_large(stream));
     if (!strcmp(words[1], "slow")) MUST(!usleep(200000) && fputs("late", stream) >= 0);
     if (!strcmp(words[1], "whole")) MUST(fwrite(noise, 64 * KIB, 1, stream));
+    if (!strcmp(words[1], "record")) MUST(fwrite(noise, 64 * KIB - 64, 1, stream));
     if (!strcmp(words[1], "die")) raise(SIGKILL);
     printf("held %d\n%ld\n", __fpending(stream) > 0, ftell(stream));
     return 0;
