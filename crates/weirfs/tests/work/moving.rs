@@ -71,15 +71,25 @@ fn an_attempt_that_is_far_behind_runs_elsewhere_and_its_node_is_named() {
 
 #[test]
 fn one_whose_output_another_task_has_streamed_stays() {
+    stays_for(|cluster| cluster.task(2, "image", "exec < cal/0/a.vis; dd bs=6 count=1; cat"));
+}
+
+#[test]
+fn so_does_one_that_is_streamed_by_a_worker_which_may_not_be_moved() {
+    let work = "$WEIR work --step image --each 'cal/0/a.vis' -- sh -c 'exec < $0; dd bs=6 count=1; cat' {}";
+    stays_for(|cluster| cluster.shell(2, work));
+}
+
+fn stays_for(read: impl FnOnce(&Cluster) -> Running) {
     let streamed = "readers = [\"image\"]\nstream = true\ncommit = \"close\"";
     let cluster = cluster(&RULES.replace("readers = [\"image\"]\ncommit = \"close\"", streamed));
-    let mut reader = cluster.task(2, "image", "exec < cal/0/a.vis; dd bs=6 count=1; cat");
+    let mut reader = read(&cluster);
     let workers = straggling(&cluster, || drop(reader.wait_for_output("wrong")));
     cluster.weir(&["wait", "cal/4"]).succeeds();
     let has_moved = || (notes(&cluster, "tries-0-a").len() > 1).then_some(());
     assert_eq!(weir_testkit::poll(std::time::Duration::from_secs(6), has_moved), None);
     release(&cluster, "go");
-    assert_eq!(reader.succeeds(), "wrong\n");
     finish(&cluster, "ingest");
     workers.into_iter().for_each(|worker| drop(exits(worker, 0)));
+    assert_eq!(reader.succeeds(), "wrong\n");
 }

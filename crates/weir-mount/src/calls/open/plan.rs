@@ -86,11 +86,18 @@ impl Opening<'_> {
         }
         let is_patient = matches!(pace, Pace::FullCount | Pace::Short);
         let reading = is_patient.then(|| node.open(place.dir, growing).ok()).flatten();
-        // A worker's attempt that loses its input is run again. Any other reader would fail.
+        // An attempt that may be moved itself can lose its input, unless it streams on. Any other reader would fail.
         let task = self.call.process().task.clone();
         let pipeline = node.pipeline();
-        let must_anchor = task.work().is_none_or(|work| work.is_by_hand)
-            && task.identity.attempt != Some(attempt)
+        let streams = |step: &str| {
+            pipeline
+                .files
+                .iter()
+                .any(|rule| rule.is_streamed() && rule.writer.as_deref() == Some(step))
+        };
+        let must_anchor = task.work().is_none_or(|work| {
+            work.is_by_hand || !pipeline.may_move(&work.step) || streams(&work.step)
+        }) && task.identity.attempt != Some(attempt)
             && pipeline.steps.keys().any(|step| attempt.is_of(step) && pipeline.may_move(step));
         if reading.is_none() && !must_anchor {
             return Ok(true);
