@@ -28,6 +28,8 @@ use crate::{durable, remains, repaired, rescue, scrub, spread};
 pub struct Stats {
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// The part of that which filled a gap in a file. A late piece is asked for again, and may come twice.
+    pub new_bytes: u64,
     /// Connections open now.
     pub links: u64,
     /// Second copies that were started again on another node.
@@ -252,6 +254,7 @@ impl Data {
         Stats {
             sent_bytes: self.0.host.links.sent_bytes.load(Relaxed),
             received_bytes: self.0.host.links.received_bytes.load(Relaxed),
+            new_bytes: self.0.host.links.new_bytes.load(Relaxed),
             links: self.0.host.links.all().len() as u64,
             unsent_bytes: self.0.host.node.unsent.bytes(),
             seconds_replaced: self.0.host.node.seconds_replaced.load(Relaxed),

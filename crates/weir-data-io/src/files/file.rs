@@ -358,12 +358,14 @@ impl Receiver for File {
         if !place.is_some_and(|(place, _)| Arc::ptr_eq(place, blob)) {
             return;
         }
+        let had_bytes: u64 = blob.present(head.range()).iter().map(|run| run.end - run.start).sum();
         // Publishing waits only to overwrite spilled bytes. They can be loaded and sent again.
         let publish = |buffer| matches!(blob.publish(buffer, None).now_or_never(), Some(Ok(_)));
         if !buffers.is_some_and(|buffers| buffers.into_iter().all(publish)) {
             state.decider.missed(&mut cx, link.peer, head.purpose, head.range());
             return self.tend(state, cx);
         }
+        link.count_new(u64::from(head.len) - had_bytes);
         state.decider.landed(&mut cx, link.peer, head.purpose, head.range());
         let is_gathered = state.decider.is_gathered() || state.decider.is_filled();
         self.perform(state, cx, None).finish(&self);

@@ -24,6 +24,7 @@ const SUSPICION: Duration = Duration::from_secs(10);
 pub struct Links {
     pub sent_bytes: AtomicU64,
     pub received_bytes: AtomicU64,
+    pub new_bytes: AtomicU64,
     /// Frames that arrived damaged.
     pub damaged: AtomicU64,
     /// Numbers the calls.
@@ -39,11 +40,12 @@ pub struct Links {
 
 impl Links {
     pub fn new(net: Net, tasks: Tasks, users: Box<dyn Users>) -> Self {
-        let (sent_bytes, received_bytes, damaged, calls, open, suspects, intake) =
+        let (sent_bytes, received_bytes, new_bytes, damaged, calls, open, suspects, intake) =
             Default::default();
         Self {
             sent_bytes,
             received_bytes,
+            new_bytes,
             damaged,
             calls,
             net,

@@ -95,6 +95,10 @@ impl Link {
         if received == 0 { Err(ErrorKind::UnexpectedEof.into()) } else { Ok(received) }
     }
 
+    pub fn count_new(&self, bytes: u64) {
+        self.links.new_bytes.fetch_add(bytes, Relaxed);
+    }
+
     pub(super) async fn receive(
         self: &Arc<Self>,
         socket: impl AsyncRead + Unpin,

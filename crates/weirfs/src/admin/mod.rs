@@ -198,6 +198,8 @@ pub struct Usage {
     /// Files' bytes and their framing, to and from other nodes, since the server started.
     pub sent_bytes: u64,
     pub received_bytes: u64,
+    /// The part of that which this node did not have yet.
+    pub new_bytes: u64,
     /// What has been written here, and has yet to leave for a second copy.
     pub unsent_bytes: u64,
     pub tasks: u64,

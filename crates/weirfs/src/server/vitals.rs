@@ -42,6 +42,7 @@ impl Server {
             disk_read_bytes: store.disk_read_bytes,
             sent_bytes: network.sent_bytes,
             received_bytes: network.received_bytes,
+            new_bytes: network.new_bytes,
             unsent_bytes: network.unsent_bytes,
             tasks: self.running_tasks.load(Ordering::SeqCst),
             growing_files: self.node.growing_files() as u64,

@@ -253,22 +253,27 @@ fn name_four(cluster: &Cluster, set: &str, sizes: &str) -> Running {
     cluster.spawn(run)
 }
 
+/// Without what has come twice, as a piece may when its holder is late.
+fn new_bytes(cluster: &Cluster, node: usize) -> u64 {
+    cluster.status().nodes[node].more["new_bytes"].as_u64().unwrap()
+}
+
 #[test]
 fn a_large_file_takes_the_room_that_small_ones_leave() {
     // The node gathers in 117 MB.
     let (cluster, sizes) = (start_in_racks("256MiB"), "[1, 90, 1, 1, 20]");
     for (set, is_late) in [("a", false), ("b", true)] {
-        let before = received_bytes(&cluster, 1);
+        let before = new_bytes(&cluster, 1);
         let reader = (!is_late).then(|| name_four(&cluster, set, sizes));
         let mut writer = Some(grow_uneven(&cluster, set, sizes));
         writer.take_if(|_| is_late).into_iter().for_each(finish);
         let mut reader = reader.unwrap_or_else(|| name_four(&cluster, set, sizes));
-        wait_until("the four files", || received_bytes(&cluster, 1) >= before + 93 * MB);
+        wait_until("the four files", || new_bytes(&cluster, 1) >= before + 93 * MB);
         assert!(!cluster.weir(&["status"]).succeeds().contains("does not fit"));
         writer.into_iter().for_each(finish);
         reader.send_line("");
         assert_eq!(reader.succeeds(), "4\n");
-        assert!(received_bytes(&cluster, 1) < before + 100 * MB);
+        assert!(new_bytes(&cluster, 1) < before + 100 * MB);
     }
 }
 
@@ -281,7 +286,7 @@ fn status_says_that_named_files_do_not_fit_until_they_have_been_read() {
     let line = "n2: what step r will read does not fit in memory, so files such as 001 will";
     let is_told = || cluster.weir(&["status"]).succeeds().contains(line);
     wait_until("the warning", is_told);
-    assert!(received_bytes(&cluster, 1) < 40 * MB);
+    assert!(new_bytes(&cluster, 1) < 40 * MB);
     finish(writer);
     reader.send_line("");
     assert_eq!(reader.succeeds(), "4\n");
@@ -292,18 +297,18 @@ fn status_says_that_named_files_do_not_fit_until_they_have_been_read() {
 fn a_rank_that_names_nothing_is_sent_what_it_opened_in_earlier_scans_and_no_more() {
     let (cluster, sizes) = (start_in_racks("256MiB"), "[3] * 16");
     let rank = |set, chosen| cluster.task(1, "r", &read_set(set, chosen, "bytes([n]) * 3_000_000"));
-    let mut seen_bytes = received_bytes(&cluster, 1);
+    let mut seen_bytes = new_bytes(&cluster, 1);
     let mut came_mb = || {
-        let before = std::mem::replace(&mut seen_bytes, received_bytes(&cluster, 1));
+        let before = std::mem::replace(&mut seen_bytes, new_bytes(&cluster, 1));
         (seen_bytes - before) / MB
     };
     finish(grow_uneven(&cluster, "a", sizes));
     assert_eq!((rank("a", "::4").succeeds(), came_mb()), ("4\n".into(), 12));
     // In one scan it takes other files, which costs time and changes no forecast.
     for (set, chosen, mb) in [("b", "::4", 12), ("c", "1::4", 24), ("d", "::4", 12)] {
-        let (before, reader) = (received_bytes(&cluster, 1), rank(set, chosen));
+        let (before, reader) = (new_bytes(&cluster, 1), rank(set, chosen));
         let writer = grow_uneven(&cluster, set, sizes);
-        wait_until("its usual files", || received_bytes(&cluster, 1) >= before + 12 * MB);
+        wait_until("its usual files", || new_bytes(&cluster, 1) >= before + 12 * MB);
         finish(writer);
         assert_eq!((reader.succeeds(), came_mb()), ("4\n".into(), mb), "in {set}");
     }
@@ -315,16 +320,16 @@ fn a_rank_that_waits_already_learns_from_the_scan_that_is_read_meanwhile() {
     let rank = |node, set| cluster.task(node, "r", &read_set(set, "::4", "bytes([n]) * 3_000_000"));
     finish(grow_uneven(&cluster, "a", sizes));
     // Another node guesses first that it is to read all of the next scan.
-    let (before, other) = (received_bytes(&cluster, 4), rank(4, "b"));
+    let (before, other) = (new_bytes(&cluster, 4), rank(4, "b"));
     let writer = grow_uneven(&cluster, "b", sizes);
-    wait_until("the other's guess", || received_bytes(&cluster, 4) >= before + 48 * MB);
+    wait_until("the other's guess", || new_bytes(&cluster, 4) >= before + 48 * MB);
     let waiting = rank(1, "b");
     cluster.wait_status("its listing", |status| status.nodes[1].more["waiting_readers"] == 1);
     assert_eq!(rank(1, "a").succeeds(), "4\n");
-    wait_until("both scans' files", || received_bytes(&cluster, 1) >= 24 * MB);
+    wait_until("both scans' files", || new_bytes(&cluster, 1) >= 24 * MB);
     finish(writer);
     [waiting, other].into_iter().for_each(|rank| assert_eq!(rank.succeeds(), "4\n"));
-    assert_eq!(received_bytes(&cluster, 1) / MB, 24);
+    assert_eq!(new_bytes(&cluster, 1) / MB, 24);
 }
 
 #[test]
@@ -334,14 +339,14 @@ fn a_rank_that_opens_its_files_by_name_is_sent_the_others_while_it_waits_for_the
     let cluster = Cluster::builder(env!("CARGO_BIN_EXE_weir"), &pipeline).nodes(7).start();
     let rank = |set| cluster.task(1, "r", &format!("cat sets/{set}/00{{0,2,4}} | wc -c"));
     for set in ["a", "b", "c"] {
-        let (before, writer) = (received_bytes(&cluster, 1), grow_uneven(&cluster, set, "[2] * 8"));
+        let (before, writer) = (new_bytes(&cluster, 1), grow_uneven(&cluster, set, "[2] * 8"));
         let reader = rank(set);
         if set == "c" {
-            wait_until("the other two", || received_bytes(&cluster, 1) >= before + 4 * MB);
+            wait_until("the other two", || new_bytes(&cluster, 1) >= before + 4 * MB);
         }
         finish(writer);
         assert_eq!(reader.succeeds(), "6000000\n");
-        assert_eq!((received_bytes(&cluster, 1) - before) / MB, 6);
+        assert_eq!((new_bytes(&cluster, 1) - before) / MB, 6);
     }
 }
 
