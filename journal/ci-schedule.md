@@ -20,9 +20,13 @@ No test's limit changed. `scripts/test` has four parts.
 | Part | Beside it | Why there |
 |---|---|---|
 | `logic` | The end of packaging and lint | These tests use every core, and wait for no clock |
-| `clusters` | Its second pass, without the library | Most wait. The fault and memory tests run flat out, so they go first, and at most 15 run at once |
+| `clusters` | Its second pass, without the library | They mostly wait, so 37 run at once |
+| `faults` | The same | The fault and memory tests need about two cores each, so 13 run at once |
 | `alone` | Nothing, and then the guests beside the two longest | Those two wait for the disk, which the guests leave alone |
 | `kernels` | Two guests for each kernel, where there was one | Each takes its tests one by one |
+
+The first schedule ran 15 fault tests beside 26 others. That took 675 s, and one five-node fault test passed its 400 s, at a load of 480 with other work on the machine. It had taken 50 s among seven, and 140 s among 15.
+Its writers keep their pace whatever the servers manage, so a starved cluster falls ever further behind. No test was changed for that.
 
 KVM cannot be used where CI runs, so the guests stay emulated.
 The demo's test now runs alone. It has 60 s for two nights that run flat out, and missed that at a load of 260, where the other 1,400 tests that ran passed.
