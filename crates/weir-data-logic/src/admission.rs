@@ -56,13 +56,6 @@ impl Scan {
     }
 }
 
-/// What a scan's members will take, if that is more than the cluster's `room_bytes`. They are needed all
-/// at once. Enough must be whole to tell their size.
-pub fn excess_bytes(scan: &Scan, room_bytes: u64) -> Option<u64> {
-    let is_known = scan.folders[0].whole.bytes >= room_bytes / 4;
-    Some(scan.expected_bytes(0)).filter(|&bytes| is_known && bytes > room_bytes)
-}
-
 /// The most that one of these scans may take of the cluster. A step that has finished no file yet is
 /// taken to write as much as any other.
 pub fn peak_bytes(scans: &[Scan]) -> u64 {

@@ -63,44 +63,28 @@ impl Node {
         let (ranks, first) = (OldestRanks::of(pipeline, &oldest.rule)?, all.len());
         let mut held = Vec::new();
         for ScanFolders { dirs, is_later } in &oldest.series {
-            let mut ids = Vec::new();
-            let scan = self.measure(oldest, dirs, &mut ids).await;
+            let (mut scan, mut ids) = (Scan::default(), Vec::new());
+            for dir in dirs {
+                scan.folders.push(self.tally(*dir, &mut ids).await);
+            }
+            if let (Some(&Some(dir)), DirCommit::Files { count, .. }) =
+                (dirs.first(), &oldest.rule.commit)
+            {
+                let members = |view: &DirView| {
+                    (!view.info().fired).then(|| view.info().expected_files.unwrap_or(*count))
+                };
+                scan.members = self.look(dir, members).await;
+            }
             held.extend(ids.into_iter().filter(|_| !is_later));
             all.push(scan);
         }
+        let nodes = self.roster(|roster| roster.staying().count().max(1)) as u64;
         let need = Need {
             ranks: ranks.least()..=ranks.members,
-            peak_bytes: admission::peak_bytes(&all[first..]) / self.node_count(),
+            peak_bytes: admission::peak_bytes(&all[first..]) / nodes,
             held_bytes: self.room_taken_by(held.into_iter()),
         };
         admission::reserve(&self.room(), &need)
-    }
-
-    /// What its members will take and what the cluster has for them, if they cannot all fit.
-    pub async fn excess_of(&self, oldest: &Oldest) -> Option<(u64, u64)> {
-        let members = OldestRanks::of(&self.pipeline(), &oldest.rule)?.members;
-        let room_bytes = self.room().writers_share(members).saturating_mul(self.node_count());
-        let scan = self.measure(oldest, &[Some(oldest.dir)], &mut Vec::new()).await;
-        Some((admission::excess_bytes(&scan, room_bytes)?, room_bytes))
-    }
-
-    fn node_count(&self) -> u64 {
-        self.roster(|roster| roster.staying().count().max(1)) as u64
-    }
-
-    /// `dirs` are those of one scan in `oldest`'s series.
-    async fn measure(&self, oldest: &Oldest, dirs: &[Option<DirId>], ids: &mut Vec<GenId>) -> Scan {
-        let mut scan = Scan::default();
-        for dir in dirs {
-            scan.folders.push(self.tally(*dir, ids).await);
-        }
-        if let (Some(dir), DirCommit::Files { count, .. }) = (dirs[0], &oldest.rule.commit) {
-            let members = |view: &DirView| {
-                (!view.info().fired).then(|| view.info().expected_files.unwrap_or(*count))
-            };
-            scan.members = self.look(dir, members).await;
-        }
-        scan
     }
 
     /// Adds the folder's generations to `ids`.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use weir_core::GenId;
+use weir_core::{DirId, GenId};
 use weir_node::{Oldest, Short, admission};
 
 use crate::growing::file::{GrowingFile, GrowingFiles};
@@ -111,21 +111,24 @@ pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
             _ = timeout(LOOK_LIMIT, table.give_a_turn(&stuck)).await;
         }
         if refusals.stood_still_for() >= REFUSE_AFTER
-            && let Some(member) = stuck.iter().find(|it| it.is_member)
-            && let Ok(Some(cause)) =
-                timeout(LOOK_LIMIT, table.why_too_large(member, &refusals)).await
+            && let Some(Stuck { growing, member_of: Some(dir), .. }) =
+                stuck.iter().find(|it| it.member_of.is_some())
+            && timeout(LOOK_LIMIT, table.is_too_large(*dir, growing, &refusals)).await == Ok(true)
         {
-            refusals.refuse(&member.growing, &cause);
+            refusals.refuse(growing, DIRECTORY_CAUSE);
         }
         rest = (began.elapsed() * 10).clamp(BUSY_REST, LOOK_LIMIT);
     }
 }
 
+const DIRECTORY_CAUSE: &str = "its directory is read only when complete, and does not fit in the room \
+    that is kept for it; give the nodes more memory or spill, or add nodes";
+
 /// A file of an oldest scan, which has its rank already, and no earlier scan's going to wait for.
 struct Stuck {
     growing: Arc<GrowingFile>,
     given_rank: u8,
-    is_member: bool,
+    member_of: Option<DirId>,
     oldest: Arc<Oldest>,
 }
 
@@ -168,8 +171,9 @@ impl GrowingFiles {
                 let had_it = growing.writer.rank() >= rank;
                 let is_member = file.path.as_ref().is_some_and(|it| it.is_within(&oldest.path));
                 if had_it && !oldest.follows_unread {
+                    let member_of = is_member.then_some(oldest.dir);
                     let (growing, oldest) = (growing.clone(), oldest.clone());
-                    stuck.push(Stuck { growing, given_rank: rank, is_member, oldest });
+                    stuck.push(Stuck { growing, given_rank: rank, member_of, oldest });
                 }
                 growing.writer.raise_rank(rank);
             }
@@ -177,25 +181,12 @@ impl GrowingFiles {
         stuck
     }
 
-    /// Completes "because …", if its directory cannot fit in the cluster, or its part of that on this node.
-    async fn why_too_large(&self, member: &Stuck, refusals: &Refusals) -> Option<String> {
-        let (room, rank) = (self.node.room(), member.growing.writer.rank());
+    async fn is_too_large(&self, dir: DirId, member: &GrowingFile, refusals: &Refusals) -> bool {
+        let (room, rank) = (self.node.room(), member.writer.rank());
         let kept_for_it = room.writers_share(rank) - room.writers_share(rank.saturating_sub(1));
-        let files = self.node.generations_in(member.oldest.dir).await;
-        let fills_node = self.node.room_taken_by(files.iter().copied()) >= kept_for_it / 10 * 9
-            && refusals.is_past_hope(self.node.room_taken_beside(&files), room.writers_share(rank));
-        let problem = match self.node.excess_of(&member.oldest).await {
-            Some((bytes, room_bytes)) => format!(
-                "will take about {} MiB with its copies, where the cluster has {} MiB for it",
-                bytes >> 20,
-                room_bytes >> 20
-            ),
-            None if fills_node => "does not fit in the room that is kept for it".into(),
-            None => return None,
-        };
-        Some(format!(
-            "its directory is read only when complete, and {problem}; give the nodes more memory or spill, or add nodes"
-        ))
+        let files = self.node.generations_in(dir).await;
+        self.node.room_taken_by(files.iter().copied()) >= kept_for_it / 10 * 9
+            && refusals.is_past_hope(self.node.room_taken_beside(&files), room.writers_share(rank))
     }
 }
 

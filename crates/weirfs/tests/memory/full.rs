@@ -273,17 +273,6 @@ fn a_directory_that_can_never_fit_is_refused() {
 }
 
 #[test]
-fn so_is_one_whose_first_members_show_that_beside_other_files() {
-    let rules = night(r#""until-read""#).replace("files = 3", "files = 30");
-    let cluster = small(&rules, "0").start();
-    cluster.task(0, "image", "head -c 3M /dev/zero > 0.sum").succeeds();
-    let write = "mkdir -p cal/1; for k in {1..30}; do head -c 2M /dev/zero > cal/1/$k; done";
-    cluster.task(0, "calibrate", write).fails_with("No space left on device");
-    let status = cluster.weir(&["status"]).stdout;
-    assert!(status.contains("will take about 120 MiB"), "{status}");
-}
-
-#[test]
 fn a_stalled_append_to_a_shared_log_lets_the_step_that_makes_room_through() {
     let cluster = small(&until_read("close"), "0").memory("64MiB").start();
     let write = "head -c 44M /dev/zero > raw; head -c 12M /dev/zero >> log";
