@@ -319,6 +319,9 @@ pub struct LockSpan {
 }
 
 impl LockSpan {
+    /// Spans from here on are past any file's end. They only settle who acts on a guess, and guard no change.
+    pub const FIRST_OF_GUESSES: u64 = 1 << 63;
+
     /// The shard that made the inode.
     pub fn shard(&self) -> ShardId {
         ShardId(self.inode as u16)

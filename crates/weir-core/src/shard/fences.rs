@@ -216,6 +216,8 @@ mod tests {
         let log = bench.create("log", None).unwrap();
         assert_eq!(bench.fence(OLD), busy);
         bench.commit(log).unwrap();
+        let guess = LockSpan { first: LockSpan::FIRST_OF_GUESSES, last: u64::MAX, ..span };
+        bench.ask(ShardOp::Lock { id: 2, span: guess }).unwrap();
         bench.fence(OLD).unwrap();
     }
 

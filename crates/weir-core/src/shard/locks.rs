@@ -65,7 +65,8 @@ impl Shard {
     }
 
     pub(super) fn has_lock_of(&self, node: Incarnation) -> bool {
-        self.locks.0.values().any(|(holder, _)| *holder == node)
+        let guards = |span: &LockSpan| span.first < LockSpan::FIRST_OF_GUESSES;
+        self.locks.0.values().any(|(holder, span)| *holder == node && guards(span))
     }
 
     pub(super) fn free_retired_locks(&mut self, version: u64) {

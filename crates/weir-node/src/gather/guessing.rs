@@ -242,6 +242,7 @@ impl Gatherer {
     async fn claim(&self, inode: u64, patience: Duration) -> Option<NodeLock> {
         let place =
             self.0.step.bytes().fold(0, |hash: u64, byte| hash.rotate_left(7) ^ u64::from(byte));
+        let place = place | LockSpan::FIRST_OF_GUESSES;
         let span = LockSpan { inode, is_flock: false, first: place, last: place, is_shared: false };
         self.0.node.lock(span, patience).await
     }
