@@ -18,8 +18,8 @@ use crate::rank::OldestRanks;
 const REST: Duration = Duration::from_millis(100);
 /// A part of the catalog that is slower than this to show a directory is tried again.
 const LOOK_LIMIT: Duration = Duration::from_secs(5);
-/// Scans that stand still for this long may never be finished, and have no more room kept for them.
-const KEPT_FOR: Duration = Duration::from_secs(600);
+/// An oldest scan that stands still for this long may never be finished, and has no more room kept for it.
+const KEPT_FOR: Duration = Duration::from_secs(30);
 
 impl Node {
     pub(crate) async fn admit_by_scan(self) {
@@ -45,7 +45,7 @@ impl Node {
         }
     }
 
-    /// The strictest reserve that any oldest scan asks for, and the scans that it was judged by.
+    /// The strictest reserve that any oldest scan asks for, and the scans that it is kept for.
     async fn judge_scans(&self) -> (Option<Reserve>, Vec<Scan>) {
         let (pipeline, mut reserves, mut all) = (self.pipeline(), Vec::new(), Vec::new());
         for oldest in self.oldest_unfired(&pipeline).await {
@@ -58,10 +58,10 @@ impl Node {
         &self,
         pipeline: &Pipeline,
         oldest: &Oldest,
-        all: &mut Vec<Scan>,
+        kept_for: &mut Vec<Scan>,
     ) -> Option<Reserve> {
-        let (ranks, first) = (OldestRanks::of(pipeline, &oldest.rule)?, all.len());
-        let mut held = Vec::new();
+        let ranks = OldestRanks::of(pipeline, &oldest.rule)?;
+        let (mut held, mut all) = (Vec::new(), Vec::new());
         for ScanFolders { dirs, is_later } in &oldest.series {
             let (mut scan, mut ids) = (Scan::default(), Vec::new());
             for dir in dirs {
@@ -81,9 +81,11 @@ impl Node {
         let nodes = self.roster(|roster| roster.staying().count().max(1)) as u64;
         let need = Need {
             ranks: ranks.least()..=ranks.members,
-            peak_bytes: admission::peak_bytes(&all[first..]) / nodes,
+            peak_bytes: admission::peak_bytes(&all) / nodes,
             held_bytes: self.room_taken_by(held.into_iter()),
         };
+        let judged = all.into_iter().zip(&oldest.series);
+        kept_for.extend(judged.filter(|(_, it)| !it.is_later).map(|(scan, _)| scan));
         admission::reserve(&self.room(), &need)
     }
 
