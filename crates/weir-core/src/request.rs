@@ -616,6 +616,8 @@ pub enum RootOp {
     Anchor(u64),
     /// Has a member [passed over](crate::Roster::slow), or with `None` no longer.
     Slow(Incarnation, Option<crate::Slowness>),
+    /// An operator's command that runs inside a task. It is refused once that task is fenced.
+    For(TaskId, Box<RootOp>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -33,6 +33,17 @@ pub(crate) fn sender() -> Option<TaskId> {
 pub(crate) fn signed(request: Request) -> Request {
     match (request, sender()) {
         (Request::Shard(shard, op), Some(task)) => Request::Shard(shard, op.made_by(task)),
+        (
+            Request::Root(
+                op @ (RootOp::Apply { .. }
+                | RootOp::Finish { .. }
+                | RootOp::Reset { .. }
+                | RootOp::WriteOff { .. }
+                | RootOp::Drain { .. }
+                | RootOp::Remove { .. }),
+            ),
+            Some(task),
+        ) => Request::Root(RootOp::For(task, op.into())),
         (request, _) => request,
     }
 }

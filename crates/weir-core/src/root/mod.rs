@@ -60,6 +60,13 @@ impl<'de> Deserialize<'de> for Root {
 impl Root {
     pub fn apply(&mut self, mut op: RootOp, output: &mut Output) -> Answer {
         self.queues.speak(self.roster.level);
+        op = match op {
+            RootOp::For(task, _) if self.roster.fenced.contains_key(&task) => {
+                return Err(Refusal::Fenced);
+            }
+            RootOp::For(_, op) => *op,
+            op => op,
+        };
         let event = self.admit(&mut op)?;
         let slot = match &op {
             RootOp::Queue(step, QueueOp::Resume(task)) => {
@@ -75,6 +82,9 @@ impl Root {
     fn carry_out(&mut self, op: RootOp, output: &mut Output) -> Answer {
         let mut outcome = Outcome::Done;
         match op {
+            RootOp::For(..) => {
+                return Err(Refusal::Invalid("a command can run in only one task".into()));
+            }
             RootOp::Apply { rules } => self.apply_rules(rules, output)?,
             RootOp::StartTask { task, .. } if self.roster.is_retired(task.node) => {
                 return Err(Refusal::Retired);

@@ -435,6 +435,10 @@ fn a_moved_attempt_uses_up_no_attempt_and_its_node_need_not_answer() {
     assert!(bench.end(old, true, AttemptEnd::default()).is_err());
     let (new, _) = bench.run(spare, "1/a");
     assert_eq!(bench.apply(moved(new)), Err(Refusal::Changed));
+    let apply =
+        |task| RootOp::For(task, RootOp::Apply { rules: "steps.s.attempts = 1".into() }.into());
+    assert_eq!(bench.apply(apply(old)), Err(Refusal::Fenced));
+    bench.apply(apply(new)).unwrap();
     bench.apply(RootOp::Oust { task: old, at_ns: 0 }).unwrap();
     bench.end(new, true, AttemptEnd::default()).unwrap();
     bench.end_input(true);
