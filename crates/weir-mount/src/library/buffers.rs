@@ -14,11 +14,9 @@ pub(crate) fn refill_bytes(call: &Call, handle: &Handle, offset: u64) -> Option<
     let reader = handle.file.reader().filter(|_| !handle.may_write)?;
     // These must know where the program has stopped.
     let is_watched = reader.coverage.get().is_some() || reader.guards.told_bytes.is_some();
-    // A buffer cannot be taken back, so its bytes must be unable to change.
-    let may_read = match reader.try_size() {
-        Some(_) => is_read_only(call, &handle.file.named),
-        None => reader.pace != Pace::AfterCommit,
-    };
+    // A buffer cannot be taken back, so its task must be unable to change the bytes.
+    let may_read = is_read_only(call, &handle.file.named)
+        && (reader.pace != Pace::AfterCommit || reader.try_size().is_some());
     (may_read && !is_watched).then(|| reader.reading.safe_bytes().saturating_sub(offset))
 }
 

@@ -56,6 +56,10 @@ pub struct Loan {
 static LOANS: [Loan; BUFFERS] = unsafe { core::mem::zeroed() };
 
 impl Loan {
+    pub fn has_been_made() -> bool {
+        !LOANS[0].large.load(Relaxed).is_null()
+    }
+
     pub fn is_overdue(&self) -> bool {
         sys::coarse_ns() > self.emptied_ns.load(Relaxed) + HELD_NS
     }

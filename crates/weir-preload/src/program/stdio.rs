@@ -8,7 +8,7 @@ use core::ffi::{c_int, c_void};
 use core::sync::atomic::Ordering::Relaxed;
 use core::sync::atomic::{AtomicBool, AtomicPtr};
 
-use super::buffers::File;
+use super::buffers::{File, Loan};
 use super::kernel::{self, Part};
 use super::originals::original::{
     file_close, file_overflow, file_put, file_read, file_seek, file_write,
@@ -146,7 +146,9 @@ unsafe extern "C" fn put(file: *mut File, start: *const u8, len: usize) -> isize
     // SAFETY: stdio passes a stream that this thread may use, and `len` bytes.
     unsafe {
         let is_whole = len >= SMALL_BYTES;
-        let flushes = (*file).loan().is_some_and(|loan| is_whole || loan.is_overdue());
+        // A loan that has ended may have shifted where the small buffer fills.
+        let flushes = is_whole && Loan::has_been_made() && (*file).may_borrow(true)
+            || (*file).loan().is_some_and(|loan| is_whole || loan.is_overdue());
         if is_whole || flushes {
             Run::of((*file).fd).end();
         }

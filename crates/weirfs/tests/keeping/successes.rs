@@ -151,7 +151,7 @@ fn nor_the_output_that_its_shell_has_opened() {
 
 #[test]
 fn a_job_that_a_script_started_before_it_became_the_task_frees_nothing() {
-    let cluster = start(UNTIL_READ, "", "");
+    let cluster = start(UNTIL_READ, "", "steps.cal.sink = true");
     cluster.task(0, "ingest", "echo sky > raw/a").succeeds();
     let after = |name| format!("until [ -e $SCRATCH/{name} ]; do sleep 0.02; done");
     let job = format!("({}; cat $WEIR_MOUNT/raw/a; touch $SCRATCH/read)", after("begun"));

@@ -47,12 +47,12 @@ fn a_writer_holds_nothing_back_once_it_is_slow_or_writes_whole_buffers_or_exits(
 fn a_follower_does_not_wait_for_its_large_buffer_to_fill() {
     let cluster = cluster();
     let bytes = (6 << 20) + 8192;
-    let write = format!("write_all('a.stream', {bytes}, 8192, True)");
+    let write = format!("write_all('a.fixed-stream', {bytes}, 8192, True)");
     let mut writer = python(&cluster, 0, "w", &write);
     writer.wait_for_output("paused");
     // It has the bytes here, so that a refill is sure to find some waiting.
-    cluster.task(1, "r", &format!("head -c {bytes} a.stream > /dev/null")).succeeds();
-    let mut reader = run(&cluster, "r", &format!("follow a.stream {bytes}"));
+    cluster.task(1, "r", &format!("head -c {bytes} a.fixed-stream > /dev/null")).succeeds();
+    let mut reader = run(&cluster, "r", &format!("follow a.fixed-stream {bytes}"));
     assert_eq!(reader.wait_for_output("\n"), "large 1\n");
 }
 
@@ -70,11 +70,11 @@ fn a_committed_file_is_read_far_ahead_only_if_its_reader_cannot_change_it() {
 #[test]
 fn a_buffer_does_not_count_as_reading_to_the_end() {
     let cluster = cluster();
-    python(&cluster, 0, "w", "write_all('a.once', 4 * MIB)").succeeds();
+    python(&cluster, 0, "w", "write_all('a.fixed-once', 4 * MIB)").succeeds();
     for left in [8192, 0] {
-        let mut reader = run(&cluster, "r", &format!("follow a.once {}", (4 << 20) - left));
+        let mut reader = run(&cluster, "r", &format!("follow a.fixed-once {}", (4 << 20) - left));
         reader.send_line("");
         assert_eq!(reader.succeeds(), "large 0\n");
     }
-    wait_until("it is freed", || std::fs::File::open(cluster.path(1, "a.once")).is_err());
+    wait_until("it is freed", || std::fs::File::open(cluster.path(1, "a.fixed-once")).is_err());
 }

@@ -67,6 +67,14 @@ readers = ["r"]
 read_only = true
 
 [[files]]
+path = "*.fixed-stream"
+writer = "w"
+readers = ["r"]
+commit = "close"
+stream = true
+read_only = true
+
+[[files]]
 path = "*.fixed-once"
 writer = "w"
 readers = ["r"]
