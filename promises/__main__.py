@@ -17,16 +17,17 @@ import tempfile
 import time
 from collections.abc import Callable
 
-from promises.cluster import OLD_LEVEL, Cluster
+from promises.cluster import Cluster
 from promises.double_faults import DOUBLE_KINDS, DoubleFaults
 from promises.judge.checker import Checker
 from promises.load.attempts import Fence, Namesakes, Retry
 from promises.load.changes import Edit, FolderLock, Glimpse, Refusal, Remains, Scratch, Slices
-from promises.load.declared import Awaited, Mirror, Until
-from promises.load.freeing import Harvest
-from promises.load.grants import Granted
+from promises.load.declared import Awaited, Mirror, Sealed, Until
+from promises.load.filling import Filled
+from promises.load.freeing import Evidence, Harvest
 from promises.load.handles import OldHandle
 from promises.load.keeping import Archive, Results, Trickle, Vault, inspect_results
+from promises.load.moving import Drift
 from promises.load.names import Moves, Remade, Shuttle
 from promises.load.nights import Ending, Inputs, Night, Product, Skim
 from promises.load.order import Relink, Successor
@@ -93,10 +94,13 @@ SCENARIOS: list[type[Round]] = [
     Helper,
     Astray,
     Wide,
-    Granted,
+    Filled,
     Harvest,
     Successor,
     Relink,
+    Evidence,
+    Drift,
+    Sealed,
 ]
 
 
@@ -109,7 +113,6 @@ def options() -> argparse.Namespace:
     parser.add_argument("--skip", default="", help="kinds of fault to leave out")
     parser.add_argument("--only", default="", help="scenarios to run in place of all, such as Race,Race,Ledger")
     parser.add_argument("--overflow", action="store_true", help="give the cluster an overflow, and add the faults that need one")
-    parser.add_argument("--held", action="store_const", const=OLD_LEVEL, help="hold the cluster at the older level until a fault ends that")
     parser.add_argument("--copies", type=int, default=2, choices=[2, 3], help="of each file with a rule; 3 adds faults that kill two nodes")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
     parser.add_argument("--judge", metavar="RECORD", help="run nothing, and judge this record again")
@@ -121,14 +124,14 @@ def options() -> argparse.Namespace:
 def record(args: argparse.Namespace, weir: str, folder: str) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     actor, rules = f"{folder}/actor", f"{folder}/pipeline.toml"
-    subprocess.run(["gcc", "-O2", "-o", actor, f"{HERE}/actor.c"], check=True)
+    subprocess.run(["gcc", "-O2", "-pthread", "-o", actor, f"{HERE}/actor.c"], check=True)
     with open(rules, "w") as file:
         file.write(pipeline(f"{folder}/saved", args.copies))
     overflow = f"{folder}/overflow" if args.overflow else ""
     if overflow:
         os.mkdir(overflow)
     flags = ["--overflow", overflow] * bool(overflow)
-    cluster = Cluster(weir, folder, args.nodes, rules, memory=str(MEMORY), spill="448MiB", flags=flags, held=args.held)
+    cluster = Cluster(weir, folder, args.nodes, rules, memory=str(MEMORY), spill="448MiB", flags=flags)
     try:
         world = World(cluster, actor, folder, args.seed, overflow, args.copies)
         world.note("clock", t=time.monotonic(), wall=time.time())
@@ -156,7 +159,7 @@ def record(args: argparse.Namespace, weir: str, folder: str) -> None:
         if overflow:
             inspect_overflow(world)
         stuck = sum(lane.is_alive() for lane in lanes)
-        world.note("end", t=time.monotonic(), stuck=stuck, status=cluster.status(), held=cluster.is_held())
+        world.note("end", t=time.monotonic(), stuck=stuck, status=cluster.status())
     finally:
         cluster.stop()
 

@@ -11,6 +11,7 @@
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <stdarg.h>
@@ -389,6 +390,19 @@ static int remove_tree(const char *name) {
     return rmdir(name) ? errno : 0;
 }
 
+static void *idle(void *nothing) { return pause(), nothing; }
+
+/* Starts a thread that does nothing, and takes no signal. */
+static int do_thread(void) {
+    pthread_t thread;
+    sigset_t all, before;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, &before);
+    int error = pthread_create(&thread, 0, idle, 0);
+    pthread_sigmask(SIG_SETMASK, &before, 0);
+    return error;
+}
+
 static int perform(void) {
     int slot = number("slot");
     if (IS("open")) return do_open();
@@ -404,6 +418,7 @@ static int perform(void) {
     if (IS("peek")) return do_peek(fds[slot]);
     if (IS("outlive")) return do_outlive();
     if (IS("mask") || IS("linger")) return do_linger();
+    if (IS("thread")) return do_thread();
     if (IS("hoard")) return do_hoard();
     if (IS("survey")) return do_survey();
     if (IS("fallocate")) return CALL(fallocate(fds[slot], 0, number("off"), number("len"))) ? errno : 0;

@@ -23,8 +23,6 @@ from pathlib import Path
 
 from promises.record import Json
 
-OLD_LEVEL = 11  # The older of the two that docs/upgrading.md says this release speaks.
-
 
 class Node:
     def __init__(self, number: int, folder: str) -> None:
@@ -140,9 +138,7 @@ def covered(folder: str, by: str | None = None) -> Iterator[None]:
 
 
 class Cluster:
-    def __init__(
-        self, weir: str, folder: str, count: int, pipeline: str, memory: str, spill: str, flags: Sequence[str] = (), held: int | None = None
-    ) -> None:
+    def __init__(self, weir: str, folder: str, count: int, pipeline: str, memory: str, spill: str, flags: Sequence[str] = ()) -> None:
         self.weir, self.folder = weir, folder
         os.environ["WEIR_CLUSTER"] = f"{folder}/cluster"
         for part in ("old", "logs"):
@@ -154,12 +150,7 @@ class Cluster:
         self.must("init", *hosts, "--pipeline", pipeline, "--memory", memory, "--spill", spill, *flags)
         self.find_disks()
         for node in self.nodes:
-            self.start(node, held if node is self.nodes[0] else None)
-        self.first_server = self.nodes[0].server if held else None
-
-    def is_held(self) -> bool:
-        """Whether the one server that was started at an older level still runs."""
-        return bool(self.first_server and self.first_server.poll() is None)
+            self.start(node)
 
     def find_disks(self) -> None:
         listed = {node["name"]: node for node in self.status()["nodes"]}
@@ -187,9 +178,9 @@ class Cluster:
             raise RuntimeError(f"weir status: {errors}")
         return dict(json.loads(output))
 
-    def start(self, node: Node, held: int | None = None) -> None:
+    def start(self, node: Node) -> None:
         node.gone = None
-        words = ["node", "--name", node.name, *[f"--max-level={held}"] * bool(held)]
+        words = ["node", "--name", node.name]
         with open(f"{self.folder}/logs/{node.name}.log", "ab") as log:
             node.server = subprocess.Popen([*node.inside, self.weir, *words], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         node.pid, node.pidfd = node.server.pid, os.pidfd_open(node.server.pid)

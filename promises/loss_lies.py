@@ -1,4 +1,4 @@
-"""Lies about freed inputs, killed lock holders and links, each with the rule that must catch it."""
+"""Lies about freed inputs, `read_only` files, killed lock holders and links, each with the rule that must catch it."""
 
 from errno import EIO, ENODATA
 
@@ -26,6 +26,23 @@ def freed_for_an_older_output(entries: list[Json]) -> None:
     output_of_a_freed_input(entries)["runs"][0][0] = 0
 
 
+def freed_without_a_result(entries: list[Json]) -> None:
+    find(entries, "Evidence").reads("kept")[0]["err"] = ENODATA
+
+
+def kept_despite_a_result(entries: list[Json]) -> None:
+    find(entries, "Evidence", lambda story: story.all("freed")).reads("freed")[-1]["err"] = 0
+
+
+def old_version_mapped(entries: list[Json]) -> None:
+    first, second, _ = find(entries, "Sealed").reads("mapper")
+    second["runs"] = first["runs"]
+
+
+def read_only_file_opened_to_write(entries: list[Json]) -> None:
+    find(entries, "Sealed").reads("meddler")[0]["err"] = 0
+
+
 def rename_after_a_death(entries: list[Json]) -> None:
     find(entries, "Successor", took_over).reads("after")[0]["runs"][0][0] += 1
 
@@ -38,6 +55,10 @@ def write_lost_behind_a_link(entries: list[Json]) -> None:
 LIES = {
     freed_for_a_failed_output: "consumed",
     freed_for_an_older_output: "consumed",
+    freed_without_a_result: "evidence",
+    kept_despite_a_result: "evidence",
+    old_version_mapped: "sealed",
+    read_only_file_opened_to_write: "sealed",
     rename_after_a_death: "usurped",
     write_lost_behind_a_link: "linked",
 }

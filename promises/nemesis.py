@@ -57,9 +57,7 @@ class Nemesis:
                 t1=now(),
                 healthy=status["healthy"],
                 files=status["files"],
-                granted=sum(node.get("granted_creates") or 0 for node in status["nodes"]),
                 level=(status.get("level") or {}).get("cluster"),
-                held=self.cluster.is_held() and "drain" not in self.episode.get("kind", ""),
                 gone=[node.name for node in self.cluster.nodes if node.name in listed and (node.gone or began) < began],
                 memory={node.name: node.peak_memory() for node in self.cluster.nodes},
             )

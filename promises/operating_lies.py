@@ -1,9 +1,8 @@
-"""Lies about the overflow, tasks that are ended, helpers, opening ahead, levels, grants and three copies, each with the rule that must catch it."""
+"""Lies about the overflow, tasks that are ended, helpers, opening ahead, levels, filled directories and three copies, each with the rule that must catch it."""
 
 from errno import EIO, ENOENT, ENOSPC
 
 from promises.case_lies import find, invent
-from promises.cluster import OLD_LEVEL
 from promises.judge.cases import Story
 from promises.judge.history import named
 from promises.record import Json
@@ -105,18 +104,13 @@ def member_missing_before_its_removal(entries: list[Json]) -> None:
 
 
 def member_missing_that_may_come_back(entries: list[Json]) -> None:
-    risen = next(each["t1"] for each in entries if each["type"] == "status" and each["healthy"] and each["level"] > OLD_LEVEL)
-    story = find(entries, "Wide", lambda story: story.facts["t0"] > risen and story.all("reader")[0]["rc"] == 0 and story.all("change"))
+    story = find(entries, "Wide", lambda story: story.all("reader")[0]["rc"] == 0 and story.all("change"))
     read, removal = story.all("reader")[0]["ops"][-2], story.all("change")[0]["ops"][0]
     read.update(err=ENOENT, t0=removal["t1"], t1=removal["t1"])
 
 
 def fallen_level(entries: list[Json]) -> None:
     [each for each in entries if each["type"] == "status" and each["healthy"]][-1]["level"] -= 1
-
-
-def rise_past_a_hold(entries: list[Json]) -> None:
-    [each for each in entries if each["type"] == "status" and each["healthy"] and each["held"]][-1]["level"] += 1
 
 
 def cancelled_without_a_signal(entries: list[Json]) -> None:
@@ -145,21 +139,21 @@ def writer_failed_by_two_others(entries: list[Json]) -> None:
 
 
 def filled(entries: list[Json]) -> Story:
-    return find(entries, "Granted", lambda story: story.all("filler")[0]["rc"] == 0)
+    return find(entries, "Filled", lambda story: story.all("filler")[0]["rc"] == 0)
 
 
-def granted_name_made_twice(entries: list[Json]) -> None:
+def filled_name_made_twice(entries: list[Json]) -> None:
     [filler] = filled(entries).all("filler")
     again = {**named(filler, "open"), "flags": "wcx", "t0": filler["t1"], "t1": filler["t1"]}
     entries.append({**filler, "id": -1, "role": "rival", "rc": 1, "ops": [again, {"op": "exit", "status": 1, "t0": filler["t1"]}]})
 
 
-def gap_before_a_granted_commit(entries: list[Json]) -> None:
+def gap_before_a_filled_commit(entries: list[Json]) -> None:
     reads: list[Json] = [{"op": "get", "path": "later", "runs": [[1, 0, 16]]}, {"op": "get", "path": "earlier", "err": ENOENT}, {"op": "exit", "status": 0}]
-    invent(entries, "Granted", {"own": {"id": 1, "len": 16}, "other": {}}, filler=(1, [{"op": "close"}]), after=(0, reads))
+    invent(entries, "Filled", {"own": {"id": 1, "len": 16}, "other": {}}, filler=(1, [{"op": "close"}]), after=(0, reads))
 
 
-def granted_file_emptied(entries: list[Json]) -> None:
+def filled_file_emptied(entries: list[Json]) -> None:
     filled(entries).all("after")[0]["ops"][1].update(n=0, runs=[])
 
 
@@ -185,10 +179,9 @@ LIES = {
     member_missing_before_its_removal: "opened",
     member_missing_that_may_come_back: "opened",
     fallen_level: "level",
-    rise_past_a_hold: "level",
-    granted_name_made_twice: "granted",
-    gap_before_a_granted_commit: "granted",
-    granted_file_emptied: "granted",
+    filled_name_made_twice: "filled",
+    gap_before_a_filled_commit: "filled",
+    filled_file_emptied: "filled",
     commit_lost_with_two_nodes: "copies",
     sync_lost_with_two_nodes: "copies",
     writer_failed_by_two_others: "copies",

@@ -9,7 +9,8 @@ from collections.abc import Callable
 
 from promises.cluster import Node, covered
 from promises.faults import Faults
-from promises.load.grants import Granted
+from promises.load.attempts import SILENCE, Fence
+from promises.load.filling import Filled
 from promises.load.handles import LostLock
 from promises.load.nights import Consumers, Hoard, Lost
 from promises.load.overflow import Flood
@@ -179,13 +180,13 @@ class Troubles(Faults):
         self.episode["lifted"] = now()
         case.end(other, ready)
 
-    def with_grants(self, strike: Callable[[Node], object]) -> None:
+    def while_filling(self, strike: Callable[[Node], object]) -> None:
         """It strikes a node that is filling several directories. Rivals come to half of them just afterwards."""
         [node] = self.choose()
         at = now() + 3
         leads = [self.rng.uniform(0.2, 1.5) for _ in range(8)]
         cases = [
-            self.world.thread(Granted(self.world, f"granted/{lead}").stage, node, at - lead, lead + 0.2 if index % 2 else None)
+            self.world.thread(Filled(self.world, f"filled/{lead}").stage, node, at - lead, lead + 0.2 if index % 2 else None)
             for index, lead in enumerate(leads)
         ]
         time.sleep(max(0, at - now()))
@@ -196,14 +197,35 @@ class Troubles(Faults):
         for case in cases:
             case.join()
 
-    def fault_kill_with_grants(self) -> None:
-        self.with_grants(self.crash)
+    def fault_kill_while_filling(self) -> None:
+        self.while_filling(self.crash)
 
-    def fault_pause_with_grants(self) -> None:
-        self.with_grants(lambda node: self.freeze(node, 13, 15))
+    def fault_pause_while_filling(self) -> None:
+        self.while_filling(lambda node: self.freeze(node, 13, 15))
 
-    def fault_cut_with_grants(self) -> None:
-        self.with_grants(lambda node: node.unplug(14))
+    def fault_cut_while_filling(self) -> None:
+        self.while_filling(lambda node: node.unplug(14))
+
+    def past_a_fence(self, silence: Callable[[Node], object]) -> None:
+        """A node is silent for too short a time to be lost, and its tasks are repeated meanwhile. Some were just about to end."""
+        [node] = self.choose()
+        at = now() + 3
+        cases = [self.world.thread(Fence(self.world, f"fence/{at}/{index}").stage, node, at) for index in range(12)]
+        time.sleep(max(0, at - now()))
+        self.hurt([node], "slowed")
+        silence(node)
+        self.episode["lifted"] = now()
+        for case in cases:
+            case.join()
+
+    def fault_pause_past_a_fence(self) -> None:
+        self.past_a_fence(lambda node: self.freeze(node, SILENCE, SILENCE))
+
+    def fault_cut_past_a_fence(self) -> None:
+        self.past_a_fence(lambda node: node.unplug(SILENCE))
+
+    def fault_deaf_past_a_fence(self) -> None:
+        self.past_a_fence(lambda node: self.cut(self.others(node), [node], SILENCE, SILENCE, both=False))
 
     def fault_overflow_unmounted(self) -> None:
         """The shared disk leaves a bare mount point, and a server restarts meanwhile. Reads may wait, but get no error."""

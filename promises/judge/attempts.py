@@ -45,6 +45,9 @@ class Attempts(Cases):
             return  # Either may have started first.
         self.works("fence", story, "repeat")
         started = repeat["ops"][0].get("t0", NEVER)
+        if story.calm and "silent_until" in story.facts:
+            why = f"the repeat's command started after {started - repeat['t0']:.1f} s, when the earlier run's node was back"
+            self.claim("fence", started < story.facts["silent_until"], story, why)
         late = [each for each in earlier["ops"] if each.get("t0", 0) > started]
         done = [f"{each['op']} {each['path']}" for each in late if "path" in each and each.get("err") == 0]
         self.claim("fence", not done, story, f"after its repeat's command had started, task {earlier['id']} did {done}")

@@ -6,11 +6,12 @@ from promises.judge.commands import Commands
 from promises.judge.copies import Copies
 from promises.judge.declared import Declared
 from promises.judge.endings import Endings
+from promises.judge.filling import Filling
 from promises.judge.freeing import Freeing
-from promises.judge.grants import Grants
 from promises.judge.handles import Handles
 from promises.judge.health import Health
 from promises.judge.history import JUDGED_APART
+from promises.judge.moving import Moving
 from promises.judge.order import Order
 from promises.judge.overflow import Overflow
 from promises.judge.reads import Reads
@@ -18,12 +19,11 @@ from promises.judge.short import Short
 from promises.judge.stopping import Stopping
 from promises.judge.verdict import Verdict
 from promises.judge.wide import Wide
-from promises.judge.work import Work
 
 
 class Checker(
-    Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Work, Short, Overflow, Stopping, Wide, Copies, Grants,
-    Freeing, Order,
+    Reads, Endings, Commands, Health, Changes, Declared, Attempts, Handles, Moving, Short, Overflow, Stopping, Wide, Copies,
+    Filling, Freeing, Order,
 ):
     def judge(self) -> Verdict:
         for task in self.tasks:
@@ -54,7 +54,6 @@ class Checker(
             self.statuses,
             self.levels,
             self.swept,
-            self.count_grants,
             self.liveness,
         ):
             judge()

@@ -1,6 +1,6 @@
 """Rules for the cases of load/declared.py."""
 
-from errno import ENOENT
+from errno import EACCES, ENOENT
 
 from promises.judge.cases import Story, holds, outcome
 from promises.judge.history import named
@@ -27,6 +27,16 @@ class Declared(Nights):
 
     def case_until(self, story: Story) -> None:
         self.case_skim(story, "until")
+
+    def case_sealed(self, story: Story) -> None:
+        self.works("sealed", story, "mapper")
+        for task in story.all("mapper"):
+            write = story.facts["writes"][task["version"]]
+            for read in (each for each in task["ops"] if each.get("err") == 0):
+                self.claim("sealed", holds(read, write), story, f"{read['path']} gave task {task['id']} {outcome(read)}, not {write['id']}")
+        for opening in story.reads("meddler"):
+            fair = opening["err"] == EACCES or opening["err"] and not story.calm
+            self.claim("sealed", fair, story, f"a reader's open of {opening['path']} with {opening['flags']} gave {outcome(opening)}")
 
     def case_mirror(self, story: Story) -> None:
         self.works("store", story, "saved")

@@ -1,12 +1,16 @@
-"""The rule for the case of load/freeing.py."""
+"""Rules for the cases of load/freeing.py."""
 
 from errno import ENODATA, ENOENT
 
-from promises.judge.cases import Cases, Story, holds, outcome
+from promises.judge.cases import Story, holds, outcome
+from promises.judge.nights import Nights
 from promises.load.work import OUTPUT
 
 
-class Freeing(Cases):
+class Freeing(Nights):
+    def case_evidence(self, story: Story) -> None:
+        self.case_skim(story, "evidence")
+
     def case_harvest(self, story: Story) -> None:
         facts = story.facts
         for task in story.all("after"):

@@ -1,10 +1,10 @@
 """Rules for how long calls take, for memory, and for the cluster's health."""
 
-from promises.cluster import OLD_LEVEL
 from promises.judge.history import History
 from promises.load.rules import MEMORY
 from promises.record import NEVER, Json
 
+LEVEL = 13  # The only one that docs/upgrading.md says this release speaks.
 CALM_STALL = 5
 STATUS_WITHIN = 10
 MOST_MEMORY = MEMORY + (96 << 20)
@@ -83,15 +83,9 @@ class Health(History):
         self.verdict.notes["the most MiB that a server had resident"] = max((used for used, _ in peaks.values()), default=0) >> 20
 
     def levels(self) -> None:
-        highest = 0
         for entry in self.entries:
             if entry["type"] == "status" and entry["healthy"]:
-                level, held = entry["level"], entry["held"]
-                self.expect("level", level >= highest, entry, f"the level fell from {highest} to {level}")
-                self.expect("level", not held or level == OLD_LEVEL, entry, f"the level is {level}, though a member is held at {OLD_LEVEL}")
-                highest = max(highest, level)
-            elif entry["type"] == "end" and entry["status"]["healthy"] and not entry["held"]:
-                self.expect("level", highest > OLD_LEVEL, entry, f"no member is held back, and the level is still {highest}")
+                self.expect("level", entry["level"] == LEVEL, entry, f"the level is {entry['level']}, not {LEVEL}")
 
     def liveness(self) -> None:
         self.verdict.checked["room"] += sum(entry["type"] == "status" for entry in self.entries)

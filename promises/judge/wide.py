@@ -1,8 +1,7 @@
 """The rule for the case of load/wide.py."""
 
-from errno import EIO, ENOENT
+from errno import EIO
 
-from promises.cluster import OLD_LEVEL
 from promises.judge.cases import Cases, Story, holds, outcome, trouble
 from promises.record import NEVER, Json
 
@@ -19,13 +18,8 @@ class Wide(Cases):
             old, fresh = story.facts["writes"][read["path"]], story.facts["fresh"].get(read["path"])
             is_due = fresh and replaced < self.horizon(reader, read)
             fair = fresh and holds(read, fresh) or not is_due and holds(read, old) or read["err"] and not story.calm
-            fair = fair or self.says_it_may_come_back(story, read) and self.fell_in_the_gap(story, reader, read)
+            fair = fair or read["err"] == EIO and self.fell_in_the_gap(story, reader, read)
             self.claim("opened", fair, story, f"{read['path']} gave task {reader['id']} {outcome(read)}; its first version is {old['id']}")
-
-    def says_it_may_come_back(self, story: Story, read: Json) -> bool:
-        """Only the older level takes a member that its writer has removed for missing."""
-        risen = (each["t1"] for each in self.entries if each["type"] == "status" and each["healthy"] and each["level"] > OLD_LEVEL)
-        return bool(read["err"] == EIO or read["err"] == ENOENT and story.facts["t0"] < min(risen, default=NEVER))
 
     def fell_in_the_gap(self, story: Story, reader: Json, read: Json) -> bool:
         """Whether a read may have come between its file's removal and the create that followed."""

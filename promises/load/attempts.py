@@ -2,10 +2,13 @@
 
 import time
 
+from promises.cluster import Node
 from promises.load.case import Case
 from promises.load.round import EXIT, op, succeeded, until
 from promises.load.rules import STEP_TASKS
 from promises.record import Json, now
+
+SILENCE = 4  # Of a node that is fenced without an answer. It stays a member.
 
 
 class Retry(Case):
@@ -42,14 +45,27 @@ class Fence(Case):
     """A task makes one folder after another and then rewrites its result, while a repeat with its `--task` starts."""
 
     def story(self) -> Json | None:
-        path, result = f"{self.top}/f.{self.rng.choice(['close', 'exit'])}", self.write()
         nodes = self.nodes(2) if self.rng.random() < 0.7 else self.nodes(1) * 2
-        ops = self.whole(path, self.write())
+        return self.overtake(nodes[0], nodes[1], 0, now() + self.rng.uniform(0.3, 1.5))
+
+    def stage(self, node: Node, silent_at: float) -> None:
+        """Plays it once, for a fault that silences the earlier run's node at any point of that run."""
+        self.top, began = self.folder(), now()
+        if self.make(self.top):
+            other = next(each for each in self.nodes(2) if each is not node)
+            start = silent_at - self.rng.choice([self.rng.uniform(0, 1.6), self.rng.uniform(1.6, 1.9)])
+            facts = self.overtake(node, other, start, silent_at + self.rng.uniform(0.05, 0.5))
+            self.conclude(began, {**facts, "silent_until": silent_at + SILENCE})
+        self.remove(self.top)
+
+    def overtake(self, node: Node, other: Node, start: float, repeat_at: float) -> Json:
+        path, result = f"{self.top}/f.{self.rng.choice(['close', 'exit'])}", self.write()
+        ops = [until(start), *self.whole(path, self.write())]
         ops += [each for index in range(40) for each in (op("claim", path=f"{self.top}/{index}", soft=1), op("sleep", ms=40))]
         ops += [op("unlink", path=path, soft=1), *self.whole(path, self.write()), EXIT]
-        earlier = self.world.thread(lambda: self.act("earlier", ops, nodes[0], label=path))
-        time.sleep(self.rng.uniform(0.3, 1.5))
-        self.act("repeat", [*self.whole(path, result), op("list", path=self.top), EXIT], nodes[1], label=path)
+        earlier = self.world.thread(lambda: self.act("earlier", ops, node, label=path))
+        time.sleep(max(0, repeat_at - now()))
+        self.act("repeat", [*self.whole(path, result), op("list", path=self.top), EXIT], other, label=path)
         earlier.join()
         self.act("after", [self.get(path, soft=1), op("list", path=self.top, soft=1), EXIT], step="witness")
         return {"path": path, "write": result}

@@ -1,4 +1,4 @@
-"""Cases of what the pipeline file declares: waits, `until` and stores. judge/declared.py has their rules."""
+"""Cases of what the pipeline file declares: waits, `until`, `read_only` and stores. judge/declared.py has their rules."""
 
 import glob
 import os
@@ -7,7 +7,7 @@ import time
 from promises.load.case import Case
 from promises.load.nights import Skim
 from promises.load.round import EXIT, op, succeeded
-from promises.load.rules import KIB
+from promises.load.rules import KIB, MIB
 from promises.record import Json
 
 
@@ -68,6 +68,22 @@ class Until(Skim):
             self.act("skimmer", [self.get(path), *make, self.doom()] if way == "failed" else [*make, EXIT], step="skimmer")
         self.use(path, [self.get(path), *self.whole(output, self.write())])
         return {"path": path, "way": way, "write": write}
+
+
+class Sealed(Case):
+    """A reader on one node maps each version of a large `read_only` file in turn, and tries to change the last."""
+
+    def story(self) -> Json | None:
+        path, node, writes = f"{self.top}/f.sealed", self.node(), []
+        for version in range(2):
+            writes.append(self.write(4 * MIB + self.size(MIB) * self.rng.choice([0, 1])))
+            if not succeeded(self.act("setup", [*self.whole(path, writes[-1]), EXIT], step="sealer")):
+                return None
+            self.act("mapper", [self.get(path, ways="m"), self.get(path, ways="m"), EXIT], node, "mapper", version=version)
+        self.act("meddler", [op("open", path=path, flags=self.rng.choice(["+", "wa", "wt"])), self.write(), EXIT], node, "mapper")
+        self.act("mapper", [self.get(path, ways="mr"), EXIT], node, "mapper", version=1)
+        time.sleep(1)
+        return {"writes": writes}
 
 
 class Mirror(Case):

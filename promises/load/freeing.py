@@ -1,13 +1,14 @@
-"""The case of workers whose inputs `keep` frees, while an operator steers. judge/freeing.py has its rule."""
+"""Cases of what `keep` frees: under workers while an operator steers, and only on evidence. judge/freeing.py has their rules."""
 
 import os
 import shutil
 import tempfile
 import time
 
-from promises.load.round import EXIT, op, succeeded
+from promises.load.nights import Skim
+from promises.load.round import EXIT, op, succeeded, until
 from promises.load.work import OUTPUT, Worked
-from promises.record import Json
+from promises.record import Json, now
 
 # It removes its old output before it opens its input. The output's bytes hold its pid.
 ATTEMPT = f"""
@@ -67,3 +68,33 @@ class Harvest(Worked):
         time.sleep(1)  # For `keep` to act.
         for stem in self.inputs:
             self.act("after", [*(self.get(f"{stem}.{end}", soft=1) for end in ("raw", "out")), EXIT], step="witness", stem=stem)
+
+
+class Evidence(Skim):
+    """A task reads all of a file that is kept until read, and succeeds with no result to show, or with one of two taken away."""
+
+    def story(self) -> Json | None:
+        way = self.rng.choice(["no output", "no rule", "another step's", "its own removal", "removed", "replaced", "removed in a sink"])
+        step, kept, made = ("skimmer", "once", "out") if "sink" in way else ("miller", "grain", "flour")
+        path, output, spare = f"{self.top}/f.{kept}", f"{self.top}/a.{made}", f"{self.top}/spare"
+        if not (write := self.commit(path)) or not self.commit(spare):
+            return None
+        output = {"no rule": f"{self.top}/note", "another step's": f"{self.top}/a.out"}.get(way, output)
+        ops = [self.get(path), *self.whole(output, self.write()) * (way != "no output")]
+        if way.startswith(("removed", "replaced")):
+            theft = op("rename", path=spare, to=output) if way == "replaced" else op("unlink", path=output)
+            if not self.rob([*ops, *self.whole(f"{self.top}/b.{made}", self.write())], theft, step):
+                return None
+        else:
+            self.act("idler", [*ops, *[op("unlink", path=output)] * (way == "its own removal"), EXIT], step=step)
+        self.use(path, [self.get(path), *self.whole(f"{self.top}/c.{made}", self.write())], step)
+        return {"path": path, "way": way, "write": write}
+
+    def rob(self, ops: list[Json], theft: Json, step: str) -> bool:
+        """Returns whether another task took the output after it was written, and before its own task ended."""
+        at, seen = now() + 0.8, []
+        robbed = self.world.thread(lambda: seen.append(self.act("idler", [*ops, until(at + 0.8), EXIT], step=step)))
+        taken = self.act("thief", [until(at), theft, EXIT], step=self.rng.choice([step, "actor"]))["ops"][1]
+        robbed.join()
+        rest = seen[0]["ops"][-2]
+        return bool(taken.get("err") == 0 and "t1" in rest and rest["t0"] < taken["t0"] and taken["t1"] < rest["t1"])

@@ -62,11 +62,11 @@ class Skim(Case):
         self.use(path, self.whole(output, self.write()) if way == "old output" else [self.get(path)])
         return {"path": path, "way": way, "write": write}
 
-    def use(self, path: str, ops: list[Json]) -> None:
+    def use(self, path: str, ops: list[Json], step: str = "skimmer") -> None:
         """Looks whether the file is still there, meets its rule with these operations, and watches it go."""
         time.sleep(0.5)
         self.witness("kept", path)
-        if succeeded(user := self.act("user", [*ops, EXIT], step="skimmer")):
+        if succeeded(user := self.act("user", [*ops, EXIT], step=step)):
             late = False
             while not late and not self.over:
                 late = now() > user["t1"] + FREED_WITHIN

@@ -219,11 +219,16 @@ class Round:
             return []
         return [op("timer", us=self.rng.choice([2000, 10000, 50000]), restart=int("s" in ways or "f" in ways or self.rng.random() < 0.5))]
 
+    def threads(self, *ways: str) -> list[Json]:
+        """Half of the programs that use stdio start a thread, so that their streams may be lent large buffers."""
+        return [op("thread")] if "s" in ways and self.rng.random() < 0.5 else []
+
     def get(self, path: str, size: int = MIB, ways: str = "rrpvs", **keys: Any) -> Json:
         return op("get", path=path, how=self.rng.choice(ways), chunk=self.chunk(size), **keys)
 
     def reader(self, gets: list[Json]) -> list[Json]:
-        return [*self.timer(*[each.get("how", "") for each in gets]), *gets, EXIT]
+        ways = [each.get("how", "") for each in gets]
+        return [*self.threads(*ways), *self.timer(*ways), *gets, EXIT]
 
     def writer(
         self,
@@ -247,7 +252,7 @@ class Round:
         if rule == "scattered":
             rng.shuffle(pieces)
         name = f"{os.path.dirname(path)}/.tmp{gen}" if rule.startswith("rename") else path
-        ops = [*([] if calm else self.timer(how)), op("open", path=name, flags=flags + "ct")]
+        ops = [*([] if calm else self.threads(how) + self.timer(how)), op("open", path=name, flags=flags + "ct")]
         start = len(ops) - 1
         for index, (begin, end) in enumerate(pieces):
             # Another node may replace a register between two opens, and the second would append to that.

@@ -66,12 +66,17 @@ def pipeline(saved: str, copies: int, step: int | None = None) -> str:
     text += rule("files", "fed/*/*/*.dat", '"exit"', 'writer = "feeder"\nreaders = ["awaiter", "poller"]\npoll = ["poller"]')
     text += rule("files", "case/*/*.in", '"close"', 'readers = ["skimmer"]\nkeep = { until = "case/{1}/{2}.out" }')
     text += rule("files", "case/*/*.out", '"exit"', 'writer = "skimmer"')
+    text += rule("files", "case/*/*.grain", '"close"', 'readers = ["miller"]\nkeep = "until-read"')
+    text += rule("files", "case/*/*.flour", '"exit"', 'writer = "miller"')
+    text += rule("files", "case/*/*.sealed", '"exit"', 'writer = "sealer"\nreaders = ["mapper"]\nread_only = true')
     text += rule("files", "case/*/*.awaited", '"close"', 'readers = ["limited"]')
     text += rule("files", "case/*/new/*.exit", '"exit"')
     text += rule("files", "case/*/many/*.close", '"close"')
     text += rule("files", "apart/**", '"exit"', f"{save}\nseparate = true")
     text += rule("files", "queue/*/*.in", '"exit"', 'writer = "source"\nreaders = ["worker"]')
     text += rule("files", "queue/*/*.{a,b}", '"close"', 'writer = "worker"\nreaders = ["follower"]')
+    text += rule("files", "drift/*/*.in", '"exit"', 'writer = "spring"\nreaders = ["drifter"]\nkeep = "until-read"')
+    text += rule("files", "drift/*/*.{a,b,part}", '"close"', 'writer = "drifter"\nreaders = ["follower"]')
     sown = 'writer = "sower"\nreaders = ["reaper"]'
     text += rule("files", "harvest/*/read.raw", '"exit"', f'{sown}\nkeep = "until-read"')
     text += rule("files", "harvest/*/any.raw", '"exit"', sown + '\nkeep = { until = "harvest/{1}/any.out", any_version = true }')
@@ -83,6 +88,7 @@ def pipeline(saved: str, copies: int, step: int | None = None) -> str:
     text += rule("files", "wide/*/*.vis", '"exit"', beams) + rule("directories", "wide/*", f'{{ files = {WIDE_FILES}, matching = "*.vis" }}', beams)
     text += "".join(f"[steps.{name}]\ntasks = {STEP_TASKS}\n\n" for name in ("nightly", "named"))
     text += f"[steps.worker]\nattempts = {ATTEMPTS}\n\n"
+    text += '[steps.drifter]\nattempts = 2\nretry = "clean"\n\n'
     text += f'[steps.limited]\ntime_limit = "{TIME_LIMIT}s"\n\n'
     text += "[steps.skimmer]\nsink = true\n\n"
     text += '[steps.swap]\nretry = "clean"\n\n'

@@ -1,4 +1,4 @@
-"""The case of a directory that is granted to the node that fills it. judge/grants.py has its rule."""
+"""The case of a directory that one node fills. judge/filling.py has its rule."""
 
 from promises.cluster import Node
 from promises.load.case import Case
@@ -9,7 +9,7 @@ NAMES = 100
 FILLER_BYTES, RIVAL_BYTES = 16, 32
 
 
-class Granted(Case):
+class Filled(Case):
     """A task fills a directory, appending to one new name after another, and then writes a flag elsewhere.
 
     A rival on another node may run after it with `O_EXCL`, and so meets it at its newest names.

@@ -1,4 +1,4 @@
-"""The rule for the case of load/grants.py."""
+"""The rule for the case of load/filling.py."""
 
 from errno import EIO, ENOENT
 
@@ -10,25 +10,25 @@ def opens(tasks: list[Json]) -> dict[str, Json]:
     return {each["path"]: each for task in tasks for each in task["ops"] if each["op"] == "open" and each.get("err") == 0}
 
 
-class Grants(Cases):
-    def case_granted(self, story: Story) -> None:
+class Filling(Cases):
+    def case_filled(self, story: Story) -> None:
         [filler], rivals, [witness] = story.all("filler"), story.all("rival"), story.all("after")
         filled, taken = opens([filler]), opens(rivals)
         if not taken:
-            self.works("granted", story, "filler")
+            self.works("filled", story, "filler")
         if not self.excused(filler):
             twice = [path for path in taken if path in filled and filled[path]["t1"] < taken[path]["t0"]]
-            self.claim("granted", not twice, story, f"task {filler['id']} had made {twice}, and another then made them with O_EXCL")
+            self.claim("filled", not twice, story, f"task {filler['id']} had made {twice}, and another then made them with O_EXCL")
         follower = None  # The witness goes from the last file to the first.
         for read in (each for each in witness["ops"][:-1] if "err" in each):
             path = read["path"]
             why = f"{path} gave task {witness['id']} {outcome(read)}"
             if follower and not self.is_unmounted(witness, read["t1"]):
-                self.claim("granted", read["err"] != ENOENT, story, f"{why}, though {follower} was made after it and has committed")
+                self.claim("filled", read["err"] != ENOENT, story, f"{why}, though {follower} was made after it and has committed")
             if holds(read, story.facts["own"]):
                 follower = path
             fair = self.keeps_both(story, read, path in filled, path in taken) or read["err"] and not story.calm
-            self.claim("granted", fair, story, f"{why}; the filler had opened it: {path in filled}; the rival had made it: {path in taken}")
+            self.claim("filled", fair, story, f"{why}; the filler had opened it: {path in filled}; the rival had made it: {path in taken}")
 
     @staticmethod
     def keeps_both(story: Story, read: Json, is_filled: bool, is_taken: bool) -> bool:
@@ -43,7 +43,3 @@ class Grants(Cases):
         if is_taken:
             return bool(has_failed["filler"] or read["err"] == 0 and read["n"] in (own["len"], other["len"] + own["len"]))
         return holds(read, own) or has_failed["filler"] and read["err"] == (EIO if is_filled else ENOENT)
-
-    def count_grants(self) -> None:
-        counts = (entry.get("granted", 0) for entry in self.entries if entry["type"] == "status")
-        self.verdict.notes["the most creates that the running servers had answered under a grant"] = max(counts, default=0)
