@@ -27,7 +27,7 @@ def freed_for_an_older_output(entries: list[Json]) -> None:
 
 
 def freed_without_a_result(entries: list[Json]) -> None:
-    find(entries, "Evidence").reads("kept")[0]["err"] = ENODATA
+    find(entries, "Evidence", lambda story: story.reads("kept")[0]["err"] == 0).reads("kept")[0]["err"] = ENODATA
 
 
 def kept_despite_a_result(entries: list[Json]) -> None:

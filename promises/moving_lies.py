@@ -15,7 +15,7 @@ def drifted(entries: list[Json]) -> tuple[Story, Json]:
 
 def fence_that_awaited_a_silent_node(entries: list[Json]) -> None:
     story = find(entries, "Fence", lambda story: story.all("earlier")[0]["ops"][0]["t0"] < story.all("repeat")[0]["t0"])
-    story.facts["silent_until"] = story.all("repeat")[0]["t0"]
+    story.facts["silent_until"] = 0
 
 
 def moved_attempt_that_went_on(entries: list[Json]) -> None:

@@ -4,6 +4,7 @@ from errno import EIO, ENOENT
 
 from promises.judge.cases import Cases, Story, holds, outcome, trouble
 from promises.judge.history import named
+from promises.load.attempts import SILENCE
 from promises.record import NEVER, Json
 
 
@@ -45,7 +46,8 @@ class Attempts(Cases):
             return  # Either may have started first.
         self.works("fence", story, "repeat")
         started = repeat["ops"][0].get("t0", NEVER)
-        if story.calm and "silent_until" in story.facts:
+        if story.calm and "silent_until" in story.facts and not self.may_hold_a_lock(earlier["node"], story.facts["silent_until"]):
+            self.verdict.notes["repeats that were not to wait for a silent node"] += 1
             why = f"the repeat's command started after {started - repeat['t0']:.1f} s, when the earlier run's node was back"
             self.claim("fence", started < story.facts["silent_until"], story, why)
         late = [each for each in earlier["ops"] if each.get("t0", 0) > started]
@@ -60,6 +62,15 @@ class Attempts(Cases):
         if named(after, "list").get("err") == 0:
             then, since = ({name for name, _ in named(task, "list")["names"]} for task in (repeat, after))
             self.claim("fence", then == since, story, f"{sorted(then ^ since)} came or went after the repeat had started")
+
+    def may_hold_a_lock(self, node: str, silent_until: float) -> bool:
+        """Whether a task on a silent node had taken one, or was in a call that takes one. A fence then waits for that node."""
+        calls = (each for task in self.tasks if task["node"] == node and task["t1"] > silent_until - SILENCE for each in task["ops"])
+        return any(
+            each["op"] == "lock" or each["op"] in ("rename", "rmdir", "rmtree") and each.get("t1", NEVER) > silent_until - SILENCE
+            for each in calls
+            if each.get("t0", NEVER) < silent_until - SILENCE + 0.2
+        )
 
     def case_namesakes(self, story: Story) -> None:
         way, parts, [probe] = story.facts["way"], story.all("part"), story.all("probe")
