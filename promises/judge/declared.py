@@ -32,7 +32,7 @@ class Declared(Nights):
         self.works("sealed", story, "mapper")
         for task in story.all("mapper"):
             write = story.facts["writes"][task["version"]]
-            for read in (each for each in task["ops"] if each.get("err") == 0):
+            for read in (each for each in task["ops"] if each["op"] == "get" and each.get("err") == 0):
                 self.claim("sealed", holds(read, write), story, f"{read['path']} gave task {task['id']} {outcome(read)}, not {write['id']}")
         for opening in story.reads("meddler"):
             fair = opening["err"] == EACCES or opening["err"] and not story.calm

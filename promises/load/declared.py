@@ -71,7 +71,7 @@ class Until(Skim):
 
 
 class Sealed(Case):
-    """A reader on one node maps each version of a large `read_only` file in turn, and tries to change the last."""
+    """A reader on one node maps and reads each version of a large `read_only` file, and tries to change the last."""
 
     def story(self) -> Json | None:
         path, node, writes = f"{self.top}/f.sealed", self.node(), []
@@ -79,7 +79,8 @@ class Sealed(Case):
             writes.append(self.write(4 * MIB + self.size(MIB) * self.rng.choice([0, 1])))
             if not succeeded(self.act("setup", [*self.whole(path, writes[-1]), EXIT], step="sealer")):
                 return None
-            self.act("mapper", [self.get(path, ways="m"), self.get(path, ways="m"), EXIT], node, "mapper", version=version)
+            reads = [self.get(path, ways="m"), self.get(path, ways="m"), op("thread"), self.get(path, ways="s")]
+            self.act("mapper", [*reads, EXIT], node, "mapper", version=version)
         self.act("meddler", [op("open", path=path, flags=self.rng.choice(["+", "wa", "wt"])), self.write(), EXIT], node, "mapper")
         self.act("mapper", [self.get(path, ways="mr"), EXIT], node, "mapper", version=1)
         time.sleep(1)
