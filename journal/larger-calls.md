@@ -15,7 +15,7 @@ made 0.27 GB/s, a tenth of SST. A prototype that gave every stream 1 MiB made 5.
 
 A stream borrows the buffer after 16 small ones that its program took under 1 ms each to use. A reader asks the server before each refill how much is there, and takes no more than that or than its run has had.
 
-**A larger buffer can lose bytes that a small one does not.** A program that writes only multiples of 8 KiB leaves nothing in glibc's buffer, so it works today without `fflush`, even before `_exit`. Such a call therefore flushes.
+**A larger buffer can lose bytes that a small one does not.** A program that writes only multiples of 8 KiB leaves nothing in glibc's buffer, so it works today without `fflush`, even before `_exit`. Such a call therefore flushes, and so does [any other of 8 KiB or more](bugs/large-buffer-leaves-bytes-behind.md).
 After any other call glibc nearly always holds something, so the program has to flush anyway.
 
 All figures here are from 8 cores of a crowded VM, and only the release was built with full optimisation. SST was not run.
