@@ -218,7 +218,10 @@ impl End {
         let is_result = |path: &Name| {
             let is_ruled = pipeline.is_result_of(&run.step, path)
                 || state.output_links.output_around(&pipeline, &run.step, path).is_some();
-            is_ruled && (printed.as_ref() == Some(path) || !is_standard_error(*pid, path))
+            // The kernel calls a growing file deleted once another process has looked its name up.
+            let names = || [path.to_vec(), [path, &b" (deleted)"[..]].concat()];
+            let is_log = || names().iter().any(|name| is_standard_error(*pid, name));
+            is_ruled && (printed.as_ref() == Some(path) || !is_log())
         };
         let growing = found.files.iter().chain(&found.unfinished).filter(|it| !it.is_deleted());
         if pipeline.is_sink(&run.step)

@@ -30,7 +30,7 @@ fn a_task_with_no_output_of_its_step_keeps_its_input_and_status_names_that() {
 #[test]
 fn a_standard_error_is_no_result_under_any_rule() {
     let cluster = with_input("", "");
-    let run = format!("{} sh -c 'echo working >&2; cat raw/a'", run_on_1(&cluster));
+    let run = format!("{} sh -c 'echo working >&2; ls -l cal; cat raw/a'", run_on_1(&cluster));
     cluster.shell(1, &format!("{run} 2> cal/log | cat > /dev/null")).succeeds();
     cluster.wait_status("it to be named", |_| cluster.weir(&["status"]).stdout.contains(NAMED));
     assert!(!is_freed(&cluster, "raw/a"));
