@@ -122,3 +122,25 @@ The other two race inside the kernel, where [no order can be forced](bugs/copy-o
 | `faults upgrades::`, and four of `commands levels::` | **It is less strict:** the rise, a step back and a late hold are tested only in the simulator. Two new tests refuse an older hold, node and command |
 | `saving proofs::…after_an_upgrade` and `…deleted_before_an_upgrade_ends` | **They are gone, and their code is not.** They ran a night at level 11 first, and no stored cluster has a saved result that was deleted |
 | `order commands::a_task_that_a_repeat_has_replaced…` | It runs at the one level that is left |
+
+A developer who had written none of them read the changes that came with that level, with the fence, the task's state machine, moved attempts, admission and freeing on evidence. The tests were read and not run.
+The rows above are fair, and leave none out.
+
+| Test | What had changed | Verdict |
+|---|---|---|
+| About 35 files, and the fault tests' workload | Readers with no output under a rule say `sink = true`, or their output got a rule | As strict: a sink frees what any success did. But no fault test now frees by a result |
+| `keeping successes::a_job_that_a_script_started_before_it_became_the_task_frees_nothing` | Nothing, so its task had no result, and it could not fail | Its step is now a sink, and it is as strict as before |
+| Three tests of a job's log | They demand that no input is kept, where the first one or two were | As strict, by the new rule |
+| `keeping loops::an_input_stays_until…` (two), `the_logs_of_many_nodes…` and `a_match_whose_printed_row…` | They are gone | Their code has gone, and `keeping evidence` demands that such inputs stay. None of them had a ruled log, so none would have shown [this loss](bugs/standard-error-counts-as-a-result.md) |
+| `keeping loops::a_log_with_the_only_rows…` and `successes::a_killed_loop_cannot_write_over…` | They are gone | **It is less strict.** A guard that an earlier release has stored still binds, and no test shows it. In one run by hand, such a file refused a `>` after an upgrade from 0.11.0 |
+| Six marked tests of `open steps`, and one of `hosts printed` | Six demand the right answer now, and a pipeline's scratch file keeps its input by rule | Stricter. But the loop's side file has no rule, and with one [the loss remains](bugs/side-file-frees-the-input-of-a-lost-result.md), unmarked |
+| `keeping until::nor_does_the_end_of_another_of_its_tasks` | The second task's input stays | As strict, by the new rule |
+| `keeping taken::so_does_one_whose_side_file…` | The side file has no rule | It demands less freeing, by the new rule. The old case now keeps its input, which only a removal is tested for |
+| `retries shared_output::the_failed_table_of_a_loop…` | The table has a rule, so the retries rebuild it | As strict on the table's rows. It no longer has a table with no rule |
+| `keeping matches::a_match_that_is_freed…`, and the rules' `likely_slips_are_warned_of` | One's task has an output, and the other's rule has no `"until-read"` | As strict |
+| The reference model's checker | A replaced run may see its repeat's files, may get three more refusals, and its files may fail once the repeat has started | **It is less strict,** as the fence requires. `NotFound` is excused for any replaced run, even before the fence. No change may outlast its fence, as before |
+| `faults disks::a_full_cluster_stalls…` and `memory stalls::a_writer_that_has_filled…` | One large file takes the place of several small ones, which now move away | As strict: each stalls, and demands what it did |
+| `memory full::so_is_one_whose_first_members…`, which was new | It is gone | It demanded [a bug](bugs/estimate-refuses-a-scan-that-fits.md) |
+| `work moving::one_whose_output…`, which was new | Its reader is checked after the workers' end | As strict |
+| `memory full::a_node_that_is_full_of_its_own_files…` | It was a marked hang | Stricter: it checks every byte after a kill |
+| `memory full::later_scans_leave_room…`, which was new | It hung in one run of about eight, and was then staged | **It is less strict,** and the hang is among the known issues. No test on real servers has writers run ahead of a large scan |

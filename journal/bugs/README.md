@@ -900,6 +900,17 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [paused-server-takes-its-caller-for-hidden](paused-server-takes-its-caller-for-hidden.md) | A paused server took its caller for a hidden one |  |
 | [set-time-on-a-removed-file-is-ignored](set-time-on-a-removed-file-is-ignored.md) **(open)** | A time that is set on a removed file is ignored |  |
 
+## Found in the fence, moving, admission and evidence of 0.12.0
+
+| Bug | What happened | Also seen as |
+|---|---|---|
+| [standard-error-counts-as-a-result](standard-error-counts-as-a-result.md) | A standard error counted as its task's result |  |
+| [side-file-frees-the-input-of-a-lost-result](side-file-frees-the-input-of-a-lost-result.md) **(open)** | A side file frees the input of a result that is then lost |  |
+| [moved-attempt-fails-the-workers-that-stream-it](moved-attempt-fails-the-workers-that-stream-it.md) | A moved attempt failed the workers that streamed its output |  |
+| [replaced-tasks-finish-takes-effect](replaced-tasks-finish-takes-effect.md) | A replaced task's `weir finish` took effect after its repeat |  |
+| [estimate-refuses-a-scan-that-fits](estimate-refuses-a-scan-that-fits.md) | An estimate refused a scan that fitted |  |
+| [one-missing-chunk-stops-later-scans](one-missing-chunk-stops-later-scans.md) **(open)** | One missing chunk stopped all later scans |  |
+
 ## Limits that are bugs
 
 | Bug | What happened | Also seen as |
