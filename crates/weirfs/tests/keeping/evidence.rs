@@ -30,11 +30,16 @@ fn a_task_with_no_output_of_its_step_keeps_its_input_and_status_names_that() {
 #[test]
 fn a_standard_error_is_no_result_under_any_rule() {
     let cluster = with_input("", "");
-    let run = format!("{} sh -c 'echo working >&2; ls -l cal; cat raw/a'", run_on_1(&cluster));
-    cluster.shell(1, &format!("{run} 2> cal/log | cat > /dev/null")).succeeds();
+    let task = "echo working >&2; cat raw/a; read -r _ || true";
+    let run = format!("{} sh -c '{task}'", run_on_1(&cluster));
+    let mut logging = cluster.shell(1, &format!("{run} 2> cal/log | cat"));
+    logging.wait_for_output("sky");
+    cluster.shell(1, "ls -l cal").succeeds();
+    logging.send_line("");
+    logging.succeeds();
     cluster.wait_status("it to be named", |_| cluster.weir(&["status"]).stdout.contains(NAMED));
     assert!(!is_freed(&cluster, "raw/a"));
-    cluster.shell(1, &format!("{run} > cal/both 2>&1")).succeeds();
+    cluster.shell(1, &format!("{run} < /dev/null > cal/both 2>&1")).succeeds();
     wait_until("it to be freed", || is_freed(&cluster, "raw/a"));
 }
 
