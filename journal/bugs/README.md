@@ -616,6 +616,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [closed-files-vanish-with-their-node](closed-files-vanish-with-their-node.md) | Files that had been made and closed were missing after their node's crash | `synced-folder-loses-its-names`, `synced-journal-names-files-that-are-missing` |
 | [closed-store-goes-on-spilling](closed-store-goes-on-spilling.md) | A store went on spilling after it was closed |  |
 | [closes-that-no-program-made-count](closes-that-no-program-made-count.md) | Closes that no program made, and those of a repeat, made up a count | `flock-counts-as-a-close`, `truncate-counts-as-a-close`, `repeat-makes-up-a-count-of-closes`, `same-command-never-meets-its-closes` |
+| [gathering-keeps-a-silent-node-from-being-fenced](gathering-keeps-a-silent-node-from-being-fenced.md) | A waiting reader kept its silent node from being fenced |  |
 | [commands-go-round-a-tasks-fence](commands-go-round-a-tasks-fence.md) | `weir rm` and `weir expect` went round their task's fence | `weir-rm-deletes-files-that-its-reader-cannot-see`, `lost-tasks-weir-rm-deletes-its-retrys-result`, `replaced-task-fires-its-repeats-scan` |
 | [commit-undoes-another-nodes-touch](commit-undoes-another-nodes-touch.md) | A commit undid the time that another node had set |  |
 | [container-writes-below-the-mount](container-writes-below-the-mount.md) **(open)** | A container's task wrote to a bare folder, and got 0 |  |
