@@ -569,6 +569,31 @@ The log and its draft together reached 31.4 MiB. A finished draft takes the log'
 So 22 MiB fits a full log, and 34 a full log beside its draft. That is the likely cause, though the hour was not repeated. No leak was found, and neither weir nor the soak was changed.
 The soak can thus give this alarm falsely. Waiting for the draft to go would hang on a quiet node, and leaving it out would make the check less strict.
 
+## The check of release 0.12.0
+
+Independent testing added promises 110 to 127, the rules `drift`, `evidence` and `sealed`, and three faults that silence a node for 4 s while its tasks are repeated. Half of the programs that use stdio now start a thread.
+`--held` went with level 11, and `level` now demands 13. A removed member that may come back must give `EIO`, since `ENOENT` was allowed only at the older level. The rule `granted` is unchanged, under the name `filled`.
+
+The runs shared 32 cores with the test suite, at loads of up to 390.
+
+| Run | Build | Violations |
+|---|---|---|
+| A trial of seven scenarios, seed 5: 3 faults and 2,772 tasks | 6708384a | `evidence` 40, as it should, since that build had no freeing on evidence. `fence` 12, by repeats that waited for a paused node |
+| The defaults, seed 1579: 66 faults and 240,512 tasks | ac927c0f | `dirlock` 140, `fence` 24, `stall` 4 and `memory` 2. All 137 lies were caught. Three need an overflow, and found no place |
+
+| Rule | Cause |
+|---|---|
+| `dirlock` | [The open bug](bugs/directory-flock-has-two-holders.md). Each had a task without the library |
+| `fence` | Repeats waited for the silent node, because [gathering held a lock there](bugs/gathering-keeps-a-silent-node-from-being-fenced.md). No fenced run changed anything |
+| `memory` | 163 MiB of 160 with [10,000 open files](bugs/quick-creates-pass-the-memory-limit.md), and 192 MiB as [a refusing disk](bugs/refusing-disk-passes-its-memory.md) began to work again. Both are open |
+| `stall` | In `crowd_after_limp`, four tasks on other nodes took 5.2 to 6.6 s to end. The starved node led the root group and a shard, and was replaced only after about 3 s of their wait. One began to end after that. The machine's share in this was not told from weir's |
+
+**One new limit was narrowed after the trial.** The manual said that a repeat waits for a silent node only if that holds a lock or writes a shell's file, and the new rule demanded a start within the silence.
+In the trial a task on the paused node was removing folders, and [the design](a-fence-without-an-answer.md) waits for the lock that this takes. The manual now says so, and the rule excuses a lock, `rename` or `rmdir` that is under way on that node.
+That was the first guess at the trial's cause. Gathering's lock, which was found only in the full run, may have been held too. The rule does not excuse that one.
+
+Not run: `--overflow`, `--copies 3`, the unattended night and the soak. Nothing here demands that an attempt is moved, only that a move is harmless: 11 attempts were run again with no node lost.
+
 ## Wrong guesses
 
 - **That a `mkdir` of 5.2 s at a load average of 187 was the machine's doing.** It was the retry's walk. The next soak showed the calls growing longer with the night.
