@@ -30,3 +30,18 @@ Its writers keep their pace whatever the servers manage, so a starved cluster fa
 
 KVM cannot be used where CI runs, so the guests stay emulated.
 The demo's test now runs alone. It has 60 s for two nights that run flat out, and missed that at a load of 260, where the other 1,400 tests that ran passed.
+
+## What it takes
+
+This schedule has had two whole runs, and both passed. The first, on 74a7fd0c, took 38 minutes from an empty build folder, beside other builds and guests. The second, on d647bfa9 with one test mended, had its dependencies built and shared the machine less:
+
+| Until the end of | Minutes |
+|---|---|
+| The builds, lint, packaging and `logic` | 8.5 |
+| `clusters` | 13.5 |
+| `faults` | 19 |
+| The short tests of `alone` | 20 |
+| The guests, and the two long tests | 27 |
+
+The goal of 15 minutes is missed, and a third run is owed. The guests' 25 tests of `programs` take 6.5 minutes and could be split further.
+`a_catalog_that_is_nearly_full…` took 283 to 294 s of its 400 in three runs, whatever the load, so it waits for something other than the processors. That was not traced.
