@@ -574,12 +574,13 @@ The soak can thus give this alarm falsely. Waiting for the draft to go would han
 Independent testing added promises 110 to 127, the rules `drift`, `evidence` and `sealed`, and three faults that silence a node for 4 s while its tasks are repeated. Half of the programs that use stdio now start a thread.
 `--held` went with level 11, and `level` now demands 13. A removed member that may come back must give `EIO`, since `ENOENT` was allowed only at the older level. The rule `granted` is unchanged, under the name `filled`.
 
-The runs shared 32 cores with the test suite, at loads of up to 390.
+The first two runs shared 32 cores with builds and tests, at loads of up to 390.
 
 | Run | Build | Violations |
 |---|---|---|
 | A trial of seven scenarios, seed 5: 3 faults and 2,772 tasks | 6708384a | `evidence` 40, as it should, since that build had no freeing on evidence. `fence` 12, by repeats that waited for a paused node |
 | The defaults, seed 1579: 66 faults and 240,512 tasks | ac927c0f | `dirlock` 140, `fence` 24, `stall` 4 and `memory` 2. All 137 lies were caught. Three need an overflow, and found no place |
+| After the last fix, seed 817308, at loads of under 40: 19 chosen faults and 84,552 tasks | d647bfa9 | `dirlock` 40, and nothing else. All 137 lies were caught. The three faults of fences, `refusing_disk` and `crowd_after_limp` were among them, and 24 of 36 repeats were held to the limit. There was no time for `kill_with_open_files` or a crash of all nodes |
 
 | Rule | Cause |
 |---|---|
