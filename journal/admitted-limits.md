@@ -46,9 +46,9 @@ Whatever breaks one of the four promises counts as open, even where a disk does 
 | 2.37 | Granted creates go with their node | Fixed | [closed-files-vanish-with-their-node](bugs/closed-files-vanish-with-their-node.md) |
 | 2.38 | Another user's library is preloaded | Fixed | [submitted-job-loads-anothers-library](bugs/submitted-job-loads-anothers-library.md) |
 | 2.39 | An eavesdropper can keep callers out | Open | [idle-callers-keep-nodes-out](bugs/idle-callers-keep-nodes-out.md) |
-| 2.40 | Declared openings | Declared | [operations.md](../docs/operations.md), [install.md](../docs/install.md), [file-calls.md](../docs/file-calls.md), [preload.md](../docs/preload.md) |
+| 2.40 | Declared openings | Declared | [operations.md](../docs/runbook.md), [install.md](../docs/install.md), [file-calls.md](../docs/file-calls.md), [preload.md](../docs/preload.md) |
 | 2.41 | Listings that never end | Declared | The rules say that more may come, and a hint says what would end the wait. `readers loops`, `readers missing` |
-| 2.42 | Circles that get no `EDEADLK` | Declared | [tasks.md](../docs/tasks.md), "Circles" |
+| 2.42 | Circles that get no `EDEADLK` | Declared | [tasks.md](../docs/model.md#tasks), "Circles" |
 | 2.43 | A pool's owner waits for ever | Open | [pool-jobs-caught-stopiteration-holds-a-good-file](bugs/pool-jobs-caught-stopiteration-holds-a-good-file.md) |
 | 2.44 | dash and a redirected `"exit"` file | Open | [dash-script-waits-for-its-own-output](bugs/dash-script-waits-for-its-own-output.md) |
 | 2.45 | Writers stall for good | Open | [full-node-stalls-while-others-have-room](bugs/full-node-stalls-while-others-have-room.md), [wrong-scan-gets-the-oldests-share](bugs/wrong-scan-gets-the-oldests-share.md) |

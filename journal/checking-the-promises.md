@@ -50,7 +50,7 @@ No run has shown a wrong byte or a splice without a planted bug.
 ## The second check
 
 At cfb1b3a, a soak with a new seed passed at its first run. It was too short to clear the growth to 170 MiB.
-Every cell of [who sees what](../docs/file-calls.md#who-sees-what) was then tried by hand on four nodes, and held. So did the 10-minute
+Every cell of [who sees what](../docs/model.md#readers) was then tried by hand on four nodes, and held. So did the 10-minute
 limit: `ETIMEDOUT` came after 600 s, and after 606 s to a program with a timer. These were surprises, and all but the fourth have since been changed:
 
 | Tried | Result |
@@ -179,7 +179,7 @@ Each record kept every promise at its first run: 40,630 tasks and 1.6 million re
 | 511327077 | A crash; a return with an empty disk; pauses of 2 and 14 s; partitions, whole and each way | Healthy within 4 s of each return |
 | 2622213235 | One node's 3.8 GiB of memory and 7.7 GiB of spill are full, and another crashes | Writers stalled and went on. The full server peaked at 3,985 of 4,005 MiB |
 | 234742633 | One machine loses power | Healthy 9 s after its return |
-| 1186422688 | Every machine loses power | 42,629 files were lost, [as expected](../docs/failures.md). The night went on |
+| 1186422688 | Every machine loses power | 42,629 files were lost, [as expected](../docs/runbook.md#nodes). The night went on |
 | 147413179 | A machine is cut off, destroyed and drained | No committed file was lost |
 
 Five of them then ran two flat-out [telescope nights](../docs/performance.md) of about 3 GB on links of 1,000 Mbit/s. `strace` showed the calibrating nodes
@@ -284,7 +284,7 @@ The wider load had never left one machine, and nothing measured what a fault cos
 |---|---|
 | 12 hosts, 34,746 tasks: a kill, a wipe, a pause, a limp, a slow disk, partitions whole, partial and one-way, a power cut of one host, a destroyed host | Seven `mkdir -p` of 5.0 to 5.5 s broke P38. P14 met no case, and P26 was not judged. The rest were kept |
 | Then a power cut of all 11 | 220 files that were 90 s old were whole. 160 that had just been rewritten, by truncation or rename, were new and whole. 40 with a rewrite under way were restored. 335 saved copies were unchanged. New files that were seconds old gave `EIO` |
-| 47 hosts, 45,762 tasks, 13 faults | Every promise was kept. [Scaling](../docs/scaling.md#a-night-with-faults-on-47-hosts) has the table |
+| 47 hosts, 45,762 tasks, 13 faults | Every promise was kept. [Scaling](earlier-figures.md#a-night-with-faults-on-47-hosts) has the table |
 
 The check itself was wrong twice:
 

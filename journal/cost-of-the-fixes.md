@@ -29,7 +29,7 @@ weir bench small-files --cores 8
 weir bench pairs --run-ms 300 --systems weir,weir-plain --cores 8
 ```
 
-The workers' two rates came last in each run, by [the manual's method](../docs/work.md#speed), with a new cluster for each. `weir status` counted 1,600 successes and no failure each time, and 1,600 committed outputs of `cp`. Those were not read back.
+The workers' two rates came last in each run, by [the manual's method](earlier-figures.md#workers), with a new cluster for each. `weir status` counted 1,600 successes and no failure each time, and 1,600 committed outputs of `cp`. Those were not read back.
 
 ## Figures
 

@@ -1,7 +1,7 @@
 # Levels: two releases in one cluster
 
 Up to 0.9.0 the greeting demanded equal versions, so every upgrade stopped the whole cluster. Structs are arrays, so an old reader refuses any added field,
-and the first new node to join raised the root group's edition for all. [The manual](../docs/upgrading.md) has the result. The options below were reasoned about, and only the chosen ones were built.
+and the first new node to join raised the root group's edition for all. [The manual](../docs/install.md#upgrading) has the result. The options below were reasoned about, and only the chosen ones were built.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

@@ -61,7 +61,7 @@ The commands are the four of [0.9.0's first series](timing-0.9.0.md#the-first-se
 
 ## Workers, and large chunks again
 
-Workers ran four times by [the manual's method](../docs/work.md#speed), with a new cluster for each figure, and a night of large chunks followed each run. Every task succeeded, and every output of `cp` was read back.
+Workers ran four times by [the manual's method](earlier-figures.md#workers), with a new cluster for each figure, and a night of large chunks followed each run. Every task succeeded, and every output of `cp` was read back.
 be10edf7 is from before announced creates, grants and the cheaper idle server. No loss or gain shows.
 
 | | be10edf7 | 984e478f |

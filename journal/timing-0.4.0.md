@@ -75,4 +75,4 @@ Not tuned to: `numpy.savez` 1.1, HDF5 groups 1.2, `fpack` 1.1, SQLite 6.5, `fits
 | Creates a second on one node | **3,700 to 5,600** | **6,400 to 6,800** | 10,000 |
 | Listing 50,000 names | 0.090 to 0.11 s | 0.057 to 0.079 s | 0.2 |
 
-[Scaling](../docs/scaling.md) has the figures from many hosts, and [Testing](../docs/testing.md#how-fast-a-death-is-handled) those for a node's death.
+[Scaling](earlier-figures.md) has the figures from many hosts, and [Testing](../docs/testing.md#how-fast-a-death-is-handled) those for a node's death.

@@ -99,7 +99,7 @@ Whether plain or encrypted pairs go first does not. The bold median is 4% outsid
 
 ## Workers
 
-On e767d7a9, after each run of the first two series, by [the manual's method](../docs/work.md#speed). Every task succeeded, and every output of `cp` was read back. The first series did not keep its figure for `true`.
+On e767d7a9, after each run of the first two series, by [the manual's method](earlier-figures.md#workers). Every task succeeded, and every output of `cp` was read back. The first series did not keep its figure for `true`.
 
 | | First series | Second series | Goal |
 |---|---|---|---|

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures a cluster of many hosts. docs/scaling.md says how to run it."""
+"""Measures a cluster of many hosts. journal/earlier-figures.md says how to run it."""
 
 import argparse
 import json

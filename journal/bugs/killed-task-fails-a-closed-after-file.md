@@ -32,7 +32,7 @@ Of 100 appends timed at that failure, 86 were kept, 10 got `EIO`, and 4 gave 0 t
 
 **What it leaves.** Outside `weir run` the race remains, and there is no test of it, since such a program's `close` waits for the other nodes.
 The file still fails, as the manual allows, if the news that it lacked was of a directory or a link, or if its node had no fresh view of a flag that had just committed.
-A task that weir has [given an error](../../docs/failures.md#a-task-that-meets-an-error) or fenced still fails its growing files at once.
+A task that weir has [given an error](../../docs/model.md#tasks) or fenced still fails its growing files at once.
 
 **Tests.** In `tasks endings::after`: `a_closed_file_commits_after_a_closed_flag_though_its_task_is_killed_at_once` and `a_closed_flag_saves_no_file_that_lacked_more_when_its_task_was_killed`.
 Also `faults remnants::a_close_takes_effect_before_its_tasks_failure_however_late_it_is_served`, and in `weir-tasks`, `late_news_of_a_close_or_commit_gives_a_failed_tasks_file_the_end_that_timely_news_would`.

@@ -10,4 +10,4 @@ On the writer's node it never showed, since a look at a file there waits for a c
 **Test.** `faults proofs`.
 
 **What a 0 still does not prove.** A file that the task wrote through another node's mount on its host was still growing after 8 of 15 runs, under `"exit"`. That node learns of the task's end from the exit of `weir run`.
-[The manual](../../docs/commands.md#what-a-0-proves) lists that and the other cases.
+[The manual](../../docs/commands.md#weir-run) lists that and the other cases.

@@ -4,7 +4,7 @@ from promises.judge.history import History
 from promises.load.rules import MEMORY
 from promises.record import NEVER, Json
 
-LEVEL = 13  # The only one that docs/upgrading.md says this release speaks.
+LEVEL = 13  # The only one that docs/install.md says this release speaks.
 CALM_STALL = 5
 STATUS_WITHIN = 10
 MOST_MEMORY = MEMORY + (96 << 20)

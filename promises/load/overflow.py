@@ -10,7 +10,7 @@ from promises.load.round import EXIT, World, op, succeeded
 from promises.load.rules import AT_LEAST, MIB
 from promises.record import Json, now
 
-MOVED_WITHIN = 30  # docs/overflow.md says "within seconds".
+MOVED_WITHIN = 30  # docs/memory.md says "within seconds".
 SWEPT_WITHIN = 45  # It says "20 seconds or so".
 SHELF = 24
 FLOOD_FILES, FLOOD_BYTES = 7, 48 * MIB  # Together they pass the first step's share of a node.

@@ -1,4 +1,4 @@
-//! Levels, by which adjacent releases run in one cluster. docs/upgrading.md says how to add one.
+//! Levels, by which adjacent releases run in one cluster. docs/architecture.md says how to add one.
 //!
 //! A level is one version of all that nodes send and log. Each node joins with the range that it
 //! speaks, and the entry after which every member speaks a higher level raises the cluster to it.

@@ -23,7 +23,7 @@ const RACK_NODES: usize = 2;
 const MIB: u64 = 1 << 20;
 /// What `docs/memory.md` lets a server use beyond its `--memory`.
 const OVERHEAD_MIB: u64 = 96;
-/// The record for `weir report` is meant to grow, up to the size that `docs/commands.md` gives.
+/// The record for `weir report` is meant to grow, up to the size that `docs/runbook.md` gives.
 const RECORD_MIB: u64 = 64;
 /// How long a reader waits for a file whose writer failed and is not retried.
 const WAIT_LIMIT: Duration = Duration::from_secs(600);

@@ -48,7 +48,12 @@ fn the_schema_and_the_parser_agree() {
 
 #[test]
 fn the_manuals_examples_are_sound() {
-    let blocks = include_str!("../../../docs/pipeline.md").split("```toml\n").skip(1);
+    let pages = [
+        include_str!("../../../docs/pipeline.md"),
+        include_str!("../../../docs/model.md"),
+        include_str!("../../../docs/recipes.md"),
+    ];
+    let blocks = pages.iter().flat_map(|page| page.split("```toml\n").skip(1));
     let examples: Vec<&str> = blocks.filter_map(|rest| rest.split("```").next()).collect();
     assert!(!examples.is_empty());
     for text in examples {

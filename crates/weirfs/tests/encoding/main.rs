@@ -99,7 +99,7 @@ fn the_newest_level_is_encoded_as_it_was_recorded() {
     let new = shapes.difference(&recorded).map(|shape| format!("+ {shape}\n"));
     assert!(
         shapes == recorded,
-        "the encoding of {level} has changed; see \"Adding a level\" in docs/upgrading.md\n{}",
+        "the encoding of {level} has changed; see \"Adding a level\" in docs/architecture.md\n{}",
         String::from_iter(gone.chain(new))
     );
 }
