@@ -72,6 +72,11 @@ impl Conn {
         Self::Tls(Box::new(tls))
     }
 
+    /// Lets a peer that is alive take nothing for any time. The kernel's own limits still end a dead one.
+    pub fn bear_with_pauses(&self) -> io::Result<()> {
+        SockRef::from(self.tcp()).set_tcp_user_timeout(None)
+    }
+
     /// Makes the kernel give up on a peer that has vanished.
     pub(crate) fn tune(&self, lane: Lane, timeout: Duration) -> io::Result<()> {
         let socket = SockRef::from(self.tcp());

@@ -8,18 +8,23 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use socket2::SockRef;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpSocket;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use weir_core::{Levels, NodeId};
 
 use crate::greeting::{self, Hello};
-use crate::{Cluster, Conn, Lane, Settings, Speech, conn, tls};
+use crate::{Cluster, Conn, Lane, Lookup, Settings, Speech, conn, tls};
 
 /// Time for one lost SYN. Past that the kernel backs off, and a new call gets through sooner.
 const CONNECT_LIMIT: Duration = Duration::from_millis(1900);
 /// Long enough for a server that is paused for a moment, or greeting a whole cluster at once.
 pub(crate) const HANDSHAKE_LIMIT: Duration = Duration::from_secs(5);
+/// The C library gives each of at most three name servers 5 s.
+const LOOKUP_LIMIT: Duration = Duration::from_secs(12);
+/// For how long a lookup is not made again, though its address fails.
+const FRESH_FOR_A_SERVER: Duration = Duration::from_millis(200);
+const FRESH_FOR_A_COMMAND: Duration = Duration::from_secs(30);
 
 /// One process's way into the cluster. Clones share the address book.
 #[derive(Clone)]
@@ -115,10 +120,42 @@ impl Net {
         self.0.names.read().get(&node).cloned()
     }
 
-    /// Connects and authenticates, or fails within seven seconds.
+    /// Finds where a node is, unless that is known. A caller with a time limit of its own does this first.
+    pub async fn look_up(&self, node: NodeId) -> Result<(), DialError> {
+        let address = self.address(node).ok_or(DialError::Unknown(node))?;
+        found(Lookup::of(&address), &address).await.map(drop)
+    }
+
+    /// Connects and authenticates, or fails within seven seconds and the time that lookups take. A name is
+    /// looked up again only when its address fails.
     pub async fn dial(&self, node: NodeId, lane: Lane) -> Result<Conn, DialError> {
         let address = self.address(node).ok_or(DialError::Unknown(node))?;
-        let tcp = match within(CONNECT_LIMIT, connect(&address)).await {
+        let known = found(Lookup::of(&address), &address).await?;
+        let error = match self.dial_at(known, address.clone(), node, lane).await {
+            Ok(conn) => return Ok(conn),
+            Err(error) => error,
+        };
+        let age = if self.me().is_some() { FRESH_FOR_A_SERVER } else { FRESH_FOR_A_COMMAND };
+        let again = Lookup::no_older_than(age, &address);
+        if let DialError::Failed { .. } = error {
+            return Err(error);
+        }
+        // A refusal is taken for the server's death, so it must come from where the name leads now.
+        match found(again, &address).await? {
+            moved if moved != known => self.dial_at(moved, address, node, lane).await,
+            _ => Err(error),
+        }
+    }
+
+    async fn dial_at(
+        &self,
+        place: SocketAddr,
+        address: String,
+        node: NodeId,
+        lane: Lane,
+    ) -> Result<Conn, DialError> {
+        let connect = async { socket_for(place)?.connect(place).await };
+        let tcp = match within(CONNECT_LIMIT, connect).await {
             Ok(tcp) => tcp,
             Err(cause) if cause.kind() == ErrorKind::ConnectionRefused => {
                 return Err(DialError::Refused(address));
@@ -159,10 +196,11 @@ pub(crate) async fn within<T>(
     timeout(limit, work).await.map_err(late)?
 }
 
-/// Both ends prefer IPv4, so that a refusal comes from the address that the server would be on.
-pub(crate) async fn resolve(address: &str) -> io::Result<SocketAddr> {
-    let found = tokio::net::lookup_host(address).await?.min_by_key(SocketAddr::is_ipv6);
-    found.ok_or_else(|| io::Error::new(ErrorKind::NotFound, "the host has no address"))
+async fn found(lookup: Lookup, address: &str) -> Result<SocketAddr, DialError> {
+    within(LOOKUP_LIMIT, lookup.best()).await.map_err(|cause| DialError::Failed {
+        address: address.into(),
+        cause: io::Error::new(cause.kind(), format!("its name was not found: {cause}")),
+    })
 }
 
 pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
@@ -171,11 +209,6 @@ pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
     // Also on diallers, whose ports would otherwise keep a server from binding the same number.
     socket.set_reuseaddr(true)?;
     Ok(socket)
-}
-
-async fn connect(address: &str) -> io::Result<TcpStream> {
-    let address = resolve(address).await?;
-    socket_for(address)?.connect(address).await
 }
 
 #[cfg(test)]

@@ -14,9 +14,9 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_core::NodeId;
 
-use crate::dial::{HANDSHAKE_LIMIT, resolve, socket_for, within};
+use crate::dial::{HANDSHAKE_LIMIT, socket_for, within};
 use crate::greeting::{self, Hello};
-use crate::{Conn, Lane, Net, conn, tls};
+use crate::{Conn, Lane, Lookup, Net, conn, tls};
 
 const BACKLOG: u32 = 4096;
 /// Each may make TLS buffer 64 KiB.
@@ -50,7 +50,7 @@ impl Net {
 }
 
 async fn bind(address: &str) -> io::Result<TcpListener> {
-    let mut local = resolve(address).await?;
+    let mut local = Lookup::of(address).best().await?;
     // A host's own name often resolves to loopback there, and to something else for its peers.
     if address.parse::<SocketAddr>().is_err() && !address.starts_with("localhost:") {
         let (v4, v6) = (Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into());

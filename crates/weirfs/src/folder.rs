@@ -364,7 +364,7 @@ pub fn node_named<'c>(cluster: &'c Cluster, name: &str) -> Result<&'c NodeSpec> 
 
 /// The nodes whose addresses are this host's.
 pub fn nodes_here(cluster: &Cluster) -> Vec<&NodeSpec> {
-    cluster.nodes.iter().filter(|node| host::owns(&node.address)).collect()
+    host::own_among(&cluster.nodes)
 }
 
 /// The memory cap of each of this host's nodes.

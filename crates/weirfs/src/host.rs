@@ -1,8 +1,9 @@
 //! This host's limits and addresses.
 
-use std::net::{ToSocketAddrs, UdpSocket};
+use std::net::UdpSocket;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use weir_net::{Lookup, NodeSpec};
 
 /// Raises this process's limit on open files as far as it may go, and returns it.
 pub fn raise_file_limit() -> u64 {
@@ -30,9 +31,15 @@ pub fn ignore(signal: i32) -> std::io::Result<()> {
 
 /// Whether `address`, a `host:port`, is one of this host's own.
 pub fn owns(address: &str) -> bool {
-    address
-        .to_socket_addrs()
-        .into_iter()
-        .flatten()
-        .any(|address| UdpSocket::bind((address.ip(), 0)).is_ok())
+    is_own(&Lookup::of(address))
+}
+
+/// Those of `nodes` whose addresses are this host's. Their names are looked up side by side.
+pub fn own_among<'n>(nodes: impl IntoIterator<Item = &'n NodeSpec>) -> Vec<&'n NodeSpec> {
+    let lookups = Vec::from_iter(nodes.into_iter().map(|node| (node, Lookup::of(&node.address))));
+    lookups.into_iter().filter(|(_, lookup)| is_own(lookup)).map(|(node, _)| node).collect()
+}
+
+fn is_own(lookup: &Lookup) -> bool {
+    lookup.all().into_iter().flatten().any(|address| UdpSocket::bind((address.ip(), 0)).is_ok())
 }

@@ -66,6 +66,7 @@ impl Client {
     /// For what a server answers from its own memory.
     pub async fn ask_soon<T: DeserializeOwned>(&self, node: NodeId, ask: &Ask) -> Result<T> {
         let limit = ANSWER_LIMIT + Duration::from_millis(2) * self.cluster.nodes.len() as u32;
+        self.net.look_up(node).await?;
         timeout(limit, self.ask(node, ask)).await.or(Err(Unanswered::Within(limit)))?
     }
 
@@ -113,6 +114,7 @@ impl Client {
 
     pub async fn overview(&self, node: NodeId) -> Result<Overview> {
         let limit = ANSWER_LIMIT * 3 / 2;
+        self.net.look_up(node).await?;
         let answer = timeout(limit, self.ask(node, &Ask::Overview)).await;
         answer.or(Err(Unanswered::Within(limit))).context(NoQuorum)?
     }

@@ -139,8 +139,8 @@ impl Salvage<'_> {
             Ok((node, opened))
         };
         let (node, (mut conn, salvaged)) = self.client.through_any(open).await?;
-        let out = &mut std::io::stdout();
-        Ok((salvaged, self.client.while_alive(node, receive(&mut conn, out)).await?))
+        let printed = receive(&mut conn, std::io::stdout());
+        Ok((salvaged, self.client.while_alive(node, printed).await?.1))
     }
 
     async fn file(&self, path: &Name, dest: &Path) -> Result<(Salvaged, u64)> {
@@ -150,13 +150,13 @@ impl Salvage<'_> {
                 crate::admin::Facts::Leaf(listed) => listed.entry.meta.mode,
                 _ => 0,
             };
-            let mut draft = draft_for(dest, mode, self.force)?;
+            let draft = draft_for(dest, mode, self.force)?;
             if let Salvaged::Part { .. } = salvaged
                 && let Some((_, copy)) = self.client.cluster.mount_of(draft.path())
             {
                 (conn, salvaged) = self.open(node, path, Some(paths::normalize(&copy)?)).await?;
             }
-            let bytes = receive(&mut conn, &mut draft).await?;
+            let (draft, bytes) = receive(&mut conn, draft).await?;
             draft.as_file().sync_all()?;
             draft.persist(dest).with_context(|| format!("cannot write {}", text::path(dest)))?;
             Ok((salvaged, bytes))
@@ -247,15 +247,17 @@ fn draft_for(dest: &Path, mode: u16, force: bool) -> Result<tempfile::NamedTempF
     made.with_context(|| format!("cannot write {shown}"))
 }
 
-async fn receive(conn: &mut Conn, out: &mut impl Write) -> Result<u64> {
+/// Another thread writes, so that a pause of `out` is not taken for the server's silence.
+async fn receive<W: Write + Send + 'static>(conn: &mut Conn, mut out: W) -> Result<(W, u64)> {
     let mut bytes = 0;
     loop {
         let piece: ByteBuf = next_frame(conn).await?;
         if piece.is_empty() {
-            return Ok(out.flush().map(|()| bytes)?);
+            return Ok((out, bytes));
         }
-        out.write_all(&piece)?;
         bytes += piece.len() as u64;
+        let write = move || out.write_all(&piece).and_then(|()| out.flush()).map(|()| out);
+        out = tokio::task::spawn_blocking(write).await??;
     }
 }
 

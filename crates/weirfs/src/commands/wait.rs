@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use weir_core::Name;
 
 use crate::admin::{Ask, Client, NoQuorum, Refused};
-use crate::{folder, paths, text};
+use crate::{folder, paths, task, text};
 
 /// Time to ask at all, so that `--timeout 0` does not deny a file that is committed.
 const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -55,7 +55,7 @@ async fn wait_for(client: &Client, path: &Name, args: &Args) -> Result<()> {
     let (saved, is_top) = (args.saved, path.is_empty() && !args.paths.is_empty());
     // A script that has removed names from a store cannot end before this wait does.
     let ask = Ask::EndRemovals { pids: own_ancestors() };
-    let here = folder::nodes_here(&client.cluster).into_iter().filter(|_| saved);
+    let here = client.cluster.nodes.iter().filter(|node| saved && task::is_served_here(node));
     let told = join_all(here.map(|node| client.ask::<()>(node.id, &ask)));
     tokio::select! {
         never = told.then(|_| std::future::pending()) => never,

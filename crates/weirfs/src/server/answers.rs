@@ -50,6 +50,10 @@ impl Server {
         let Ok(Ok((pid, ask))) = timeout(Duration::from_secs(30), read_ask(&mut conn)).await else {
             return;
         };
+        if let Ask::Salvage { .. } | Ask::SalvageInto { .. } | Ask::Record | Ask::List(_) = ask {
+            // The command may be writing to a tape, or have been stopped by its user.
+            drop(conn.bear_with_pauses());
+        }
         let is_stop = matches!(ask, Ask::Stop { .. });
         if is_stop {
             let sender = conn.tcp().peer_addr().map(|address| format!(" at {address}"));

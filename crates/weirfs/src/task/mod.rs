@@ -140,6 +140,12 @@ impl SocketPath {
     }
 }
 
+/// Whether the server of `node` runs on this host. No name is looked up.
+pub fn is_served_here(node: &weir_net::NodeSpec) -> bool {
+    let connect = |path: SocketPath| std::os::unix::net::UnixStream::connect(path.of(SOCKET_NAME));
+    SocketPath::new(&node.data_dir).and_then(connect).is_ok()
+}
+
 pub fn to_line(message: &impl Serialize) -> io::Result<Vec<u8>> {
     let mut line = serde_json::to_vec(message)?;
     line.push(b'\n');

@@ -130,3 +130,12 @@ fn a_task_that_writes_a_failed_tasks_file_again_takes_its_place() {
     cluster.task(1, "calibrate", "echo good > f").succeeds();
     assert_says(&cluster.weir(&["retries"]).succeeds(), &["No task has to be run again"]);
 }
+
+#[test]
+fn salvage_waits_for_a_pipe_that_pauses_for_longer_than_the_clusters_timeout() {
+    let cluster = Cluster::builder(WEIR, "").memory("128MiB").arg("--timeout=4s").start();
+    cluster.task(0, "any", "head -c 40M /dev/zero > whole").succeeds();
+    let line =
+        r#"cd /; "$WEIR" salvage whole - | { dd bs=1 count=1 status=none; sleep 8; cat; } | wc -c"#;
+    assert_eq!(cluster.shell(0, line).succeeds().trim(), (40 << 20).to_string());
+}

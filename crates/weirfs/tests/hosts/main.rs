@@ -1,5 +1,6 @@
 //! Clusters on several hosts, under a real sshd and a real Slurm. These tests need root.
 
+mod names;
 mod printed;
 mod site;
 mod slurm;

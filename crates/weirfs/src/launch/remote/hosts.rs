@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use weir_net::Cluster;
+use weir_net::{Cluster, Lookup};
 use weir_store::Limits;
 
 use super::{Facts, Launcher, Means, Order, all_or_named, slurm};
@@ -146,14 +146,16 @@ impl Plan {
                 Some(ip) => SocketAddr::new(ip, port).to_string(),
                 None => format!("{host}:{port}"),
             };
-            let found = tokio::net::lookup_host(&address).await.map(drop);
-            found.with_context(|| {
-                format!("cannot look up {}; name a network with --interface", text::safe(host))
-            })?;
             let is_alone = *nodes == 1;
             let name = place.name.as_deref().or(place.own_name().filter(|_| is_alone));
             let rack = place.rack.clone().or(facts.rack.take());
             *place = Place { name: name.map(Into::into), address, rack };
+        }
+        let lookups = Vec::from_iter(places.iter().map(|place| Lookup::of(&place.address)));
+        for (place, lookup) in places.iter().zip(lookups) {
+            let host = text::safe(place.host());
+            let advice = || format!("cannot look up {host}; name a network with --interface");
+            lookup.best().await.with_context(advice)?;
         }
         Ok((places, Site { limits, shares_a_machine: sharing.values().any(|nodes| *nodes > 1) }))
     }
