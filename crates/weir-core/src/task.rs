@@ -12,6 +12,9 @@ use crate::{Name, NodeId, StepState, TaskId};
 /// The most bytes of a command line that are kept, so that it can be run again.
 pub const MAX_COMMAND_BYTES: usize = 4096;
 
+/// The most bytes of a failed task's standard error that are kept.
+pub const MOST_LAST_WORDS: usize = 1024;
+
 /// What the record of a failed task takes, without its names.
 const RECORD_BYTES: usize = 400;
 
@@ -172,8 +175,11 @@ pub struct Ending {
     /// Set if `weir work` has started it.
     #[serde(default)]
     pub attempt: Option<Box<crate::AttemptEnd>>,
-    #[serde(default, skip_serializing_if = "Caveats::is_empty")]
+    #[serde(default)]
     pub caveats: Caveats,
+    /// The end of its standard error, if it has failed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_words: Option<Name>,
 }
 
 /// What a success comes with, from [`Level::SETTLED`](crate::Level::SETTLED) on.
@@ -184,12 +190,6 @@ pub struct Caveats {
     /// Its `weir run` may be killed and run again while it is on its way. If a run that could be that
     /// one is known, it is refused with [`Refusal::Changed`](crate::Refusal::Changed), and its node looks again.
     pub may_be_overtaken: bool,
-}
-
-impl Caveats {
-    fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
 }
 
 /// A task that failed or was lost, and whose place no repeat has taken.
@@ -208,6 +208,8 @@ pub struct FailedTask {
     /// Whether it has no id, and other tasks are known to have had its key, as a queue's workers do.
     #[serde(default)]
     pub has_peers: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_words: Option<Name>,
 }
 
 impl FailedTask {
@@ -356,7 +358,7 @@ impl FailedTask {
     /// About what it takes in memory.
     pub(crate) fn heap_bytes(&self) -> usize {
         let Launch { id, command, dir, setting, .. } = &self.launch;
-        let names = id.iter().chain([dir]).chain(&self.input);
+        let names = id.iter().chain([dir]).chain(&self.input).chain(&self.last_words);
         RECORD_BYTES
             + bytes_of(command)
             + 32 * command.len()

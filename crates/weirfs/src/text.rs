@@ -24,6 +24,15 @@ pub fn printable(text: &str) -> String {
     text.chars().map(shown).collect()
 }
 
+/// The last lines of what a program has printed, each marked so that it cannot pass for one of weir's.
+pub fn quotation(printed: &[u8]) -> Vec<String> {
+    const MOST_LINES: usize = 8;
+    let printed = String::from_utf8_lossy(printed);
+    let lines = Vec::from_iter(printed.lines());
+    let last = &lines[lines.len().saturating_sub(MOST_LINES)..];
+    last.iter().map(|line| format!("| {}", printable(line))).collect()
+}
+
 /// A path inside the mount, as a word of a command that the operator can paste into a shell.
 pub fn shell_word(path: &[u8]) -> String {
     match path {

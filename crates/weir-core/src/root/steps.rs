@@ -227,7 +227,7 @@ impl Steps {
             let (step, success) = (name.clone(), success.unwrap_or(version));
             self.pledges.insert(task, Pledge { step, number, launch, success, sealed: None });
         } else if !succeeded && (is_tonights || self.edition == 0) {
-            let Ending { cause, input, at_ns, has_peers, .. } = ending;
+            let Ending { cause, input, at_ns, has_peers, last_words, .. } = ending;
             let running = self.launches.values().map(|(_, other)| other);
             let mut others = running.chain(step.failures.tasks.iter().map(|other| &other.launch));
             let has_peers = launch.id.is_none()
@@ -244,6 +244,7 @@ impl Steps {
                 at_ns,
                 prospect,
                 has_peers,
+                last_words,
             });
         }
         let has_peers = tasks_of(&name, pipeline).is_some() && self.edition > 0;
@@ -254,13 +255,15 @@ impl Steps {
         Ok(name)
     }
 
-    fn record(&mut self, failed: FailedTask) {
+    fn record(&mut self, mut failed: FailedTask) {
         let (key, has_id) = (failed.launch.key, failed.launch.id.is_some());
         if has_id && self.running_with(key).any(|(_, number)| number > failed.number) {
             return;
         }
         let used_bytes: usize = self.steps.values().map(|step| step.failures.heap_bytes).sum();
         let id_bytes: usize = self.steps.values().map(|step| step.overflow.heap_bytes()).sum();
+        // They must not take the room of records, which retries need.
+        failed.last_words.take_if(|_| used_bytes > FAILURE_BYTES / 4);
         let step = self.steps.entry(failed.step.clone()).or_default();
         step.overflow.forget(&failed.launch);
         step.failures.remove(|other| has_id && other.launch.key == key);

@@ -447,6 +447,7 @@ impl End {
         let cause = mishap.map(|mishap| format!("it {mishap}")).or(self.found.report.cause.clone());
         let cause = shortened(cause.unwrap_or_default());
         Ending {
+            last_words: self.task.run.last_words.get().filter(|_| !cause.is_empty()).cloned(),
             cause,
             input: self.task.state.failed_input.get().cloned(),
             mended: self.task.state.others.mended().iter().map(|it| it.number).collect(),

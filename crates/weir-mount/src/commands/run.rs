@@ -165,6 +165,11 @@ impl Task {
         self.parts.state.key
     }
 
+    /// Has the end of its standard error logged with its failure.
+    pub fn keep_last_words(&self, words: weir_core::Name) {
+        _ = self.parts.run.last_words.set(words);
+    }
+
     /// Settles the task's files, waits until that is logged, and then logs the task's end. It has
     /// failed if `given_up` comes before that, since whoever ran it will then run it again.
     pub async fn end(

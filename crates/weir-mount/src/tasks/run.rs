@@ -62,6 +62,8 @@ pub(crate) struct Run {
     pub first: OnceLock<First>,
     /// The cause of its stop, once the task can change nothing more.
     pub stopped: SetOnce<Arc<str>>,
+    /// The end of its standard error.
+    pub last_words: OnceLock<Name>,
 }
 
 impl Run {
@@ -121,6 +123,7 @@ impl Run {
             counted,
             first,
             stopped,
+            last_words: OnceLock::new(),
         }
     }
 }

@@ -18,6 +18,7 @@ use weir_process::remnants;
 
 use crate::last_word;
 use crate::task::helpers::{Daemons, Helpers};
+use crate::task::last_words::LastWords;
 use crate::task::opening::Opening;
 use crate::task::supervise::{Attendant, Signals, Supervised, supervise};
 use crate::task::{
@@ -227,6 +228,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     let in_slurm = std::env::var_os("SLURM_JOB_ID").map(|_| SLURM_GRACE);
     let grace = args.stop_grace.or(in_slurm).unwrap_or_default();
     let helpers = Helpers::new(args.daemons);
+    let last_words = LastWords::attach(&mut command, args.claim.is_some());
     let (mut ending, reaped, signals) = match supervise(command, helpers, &mut server) {
         Ok((Supervised { command: Ending::Exited(0), interrupted_by, reaped }, signals)) => {
             let signal = interrupted_by.or_else(|| signals.await_stop(None, grace));
@@ -240,7 +242,9 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         }
     };
     let has_left_input = input_position.is_some() && input_position == setting::input_position();
-    let (report, stopped_by) = server.end(&Ended { ending, reaped, has_left_input }, signals);
+    let last_words = last_words.finish(ending != Ending::Exited(0));
+    let ended = Ended { ending, reaped, has_left_input, last_words };
+    let (report, stopped_by) = server.end(&ended, signals);
     if let (Some(signal), Ending::Exited(0)) = (stopped_by, ending)
         && !report.as_ref().is_ok_and(|report| report.succeeded)
     {

@@ -15,6 +15,9 @@ use crate::commands::choice::Choice;
 use crate::commands::retries::{failed_tasks, is_awaited};
 use crate::{paths, text};
 
+/// For how many failed tasks the table is followed by what they printed last.
+const MOST_QUOTED: usize = 10;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Print a JSON array
@@ -30,6 +33,7 @@ struct Row {
     command: Vec<Name>,
     /// Set if it has failed.
     cause: Option<String>,
+    last_words: Option<Name>,
     files: Vec<Name>,
     /// Set until its `weir run` has exited.
     live: Option<LiveTask>,
@@ -45,12 +49,13 @@ pub async fn list(dir: &Path, args: Args) -> Result<()> {
     }
     for task in failed_tasks(&client).await? {
         if let Some(row) = rows.get_mut(&task.number) {
-            row.cause = Some(task.cause);
+            (row.cause, row.last_words) = (Some(task.cause), task.last_words);
         } else if is_awaited(&task, &overview) {
             let (number, node) = (task.number, overview.name_of(task.node));
             let (step, id, command) = (task.step, task.launch.id, task.launch.command);
-            let (cause, files) = (Some(task.cause), Vec::new());
-            rows.insert(number, Row { number, step, id, node, command, cause, files, live: None });
+            let (cause, last_words, files) = (Some(task.cause), task.last_words, Vec::new());
+            let row = Row { number, step, id, node, command, cause, last_words, files, live: None };
+            rows.insert(number, row);
         }
     }
     for path in overview.failed_paths() {
@@ -72,6 +77,11 @@ pub async fn list(dir: &Path, args: Args) -> Result<()> {
     } else {
         let header = ["NUMBER", "STEP", "TASK", "NODE", "STATE", "AGE", "FILES", "WHY"];
         println!("{}", text::table(&header, rows.values().map(Row::cells)));
+        let said = rows.values().filter_map(|row| Some((row.number, row.last_words.as_ref()?)));
+        for (number, words) in said.take(MOST_QUOTED) {
+            let lines = text::quotation(words).join("\n  ");
+            println!("\nThe standard error of task {number} ended with:\n  {lines}");
+        }
     }
     Ok(())
 }
@@ -135,6 +145,7 @@ impl Row {
             node,
             command: task.command.clone(),
             cause: task.failure.as_ref().map(|failure| format!("it {failure}")),
+            last_words: None,
             files: task.files.clone(),
             live: Some(task),
         }
@@ -188,6 +199,7 @@ impl Row {
         json!({
             "number": self.number, "step": self.step, "task": self.id.as_ref().map(lossy),
             "node": self.node, "state": self.state(), "cause": self.cause,
+            "stderr": self.last_words.as_ref().map(lossy),
             "command": Value::from_iter(self.command.iter().map(lossy)),
             "pid": live.map(|live| live.pid), "seconds": live.map(|live| live.age.as_secs_f64()),
             "seconds_left": limit.zip(live).map(|(limit, it)| limit.saturating_sub(it.counted).as_secs_f64()),

@@ -111,7 +111,7 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
         };
         send(&mut socket, &Ok::<_, String>(begun)).await?;
         let (mut long_waits, mut is_stopped) = (LongWaits::of(key), false);
-        let Ended { ending, reaped, has_left_input } = loop {
+        let Ended { ending, reaped, has_left_input, last_words } = loop {
             while let Some(notice) = tokio::select! {
                 _ = socket.fill_buf() => None,
                 notice = long_waits.next(server, &step) => Some(Notice { notice, stops: false }),
@@ -129,6 +129,7 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
                 LaterLine::Ended(ended) => break ended,
             }
         };
+        last_words.into_iter().for_each(|words| task.keep_last_words(words));
         reaped.into_iter().for_each(|(pid, status)| weir_process::reports::reaped(pid, status));
         io::Result::Ok((ending, has_left_input))
     };

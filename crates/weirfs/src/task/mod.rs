@@ -3,6 +3,7 @@
 
 mod feeding;
 pub mod helpers;
+pub mod last_words;
 pub mod launch;
 pub mod opening;
 mod output;
@@ -101,6 +102,9 @@ pub struct Ended {
     pub reaped: Vec<(u32, i32)>,
     /// See [`weir_core::Ending::has_left_input`].
     pub has_left_input: bool,
+    /// The end of its standard error.
+    #[serde(default)]
+    pub last_words: Option<weir_core::Name>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

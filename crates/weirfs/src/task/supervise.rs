@@ -88,8 +88,8 @@ pub trait Attendant: AsFd {
     fn hear(&mut self) -> bool;
 }
 
-/// Starts `command` and returns when it has failed, or when it and its `helpers` have ended. The process
-/// must have only one thread.
+/// Starts `command` and returns when it has failed, or when it and its `helpers` have ended. Any other thread
+/// of the process must have blocked all signals.
 pub fn supervise(
     mut command: Command,
     helpers: Helpers,

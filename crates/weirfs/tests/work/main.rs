@@ -3,6 +3,7 @@
 mod costs;
 mod endings;
 mod faults;
+mod last_words;
 mod matches;
 mod moving;
 mod night;

@@ -124,6 +124,7 @@ impl Steps {
                 at_ns,
                 prospect: Prospect::Awaited,
                 has_peers: false,
+                last_words: None,
             });
         }
         Some(name)

@@ -26,6 +26,10 @@ impl Case<'_> {
     /// Returns whether its retry is awaited.
     fn failed_task(&mut self, task: &FailedTask) -> bool {
         self.say(retries::describe(task, self.overview));
+        if let Some(words) = &task.last_words {
+            self.say("its standard error ended with:");
+            self.lines.extend(text::quotation(words));
+        }
         self.leads.extend(task.input.clone());
         if !retries::is_awaited(task, self.overview) {
             return false;
