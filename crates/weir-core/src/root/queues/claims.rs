@@ -49,8 +49,10 @@ pub(super) struct Claims {
     by_version: BTreeSet<(Version, Key)>,
     /// All that want a slot, and some that do not.
     may_want: BTreeSet<Key>,
-    /// The workers whose loads are to be counted again.
-    pub changed: BTreeSet<WorkerId>,
+    /// Those of `by_worker` that have not started.
+    idle: BTreeSet<(WorkerId, Key)>,
+    /// Those that are to be counted again towards their workers' loads.
+    pub changed: BTreeSet<(WorkerId, Key)>,
 }
 
 impl Claims {
@@ -59,7 +61,8 @@ impl Claims {
         self.by_task.extend(claim.task.map(|(task, _)| (task, key)));
         self.by_worker.extend(claim.worker.map(|worker| (worker, key)));
         self.by_version.extend(claim.version.map(|version| (version, key)));
-        self.changed.extend(claim.worker);
+        self.idle.extend(claim.worker.filter(|_| claim.task.is_none()).map(|it| (it, key)));
+        self.changed.extend(claim.worker.map(|worker| (worker, key)));
         self.may_want.insert(key);
         self.all.insert(key, claim);
     }
@@ -67,9 +70,12 @@ impl Claims {
     pub fn remove(&mut self, key: &Key) -> Option<Claimed> {
         let claim = self.all.remove(key)?;
         claim.task.inspect(|(task, _)| _ = self.by_task.remove(task));
-        claim.worker.inspect(|&worker| _ = self.by_worker.remove(&(worker, *key)));
+        if let Some(place) = claim.worker.map(|worker| (worker, *key)) {
+            self.by_worker.remove(&place);
+            self.idle.remove(&place);
+            self.changed.insert(place);
+        }
         claim.version.inspect(|&version| _ = self.by_version.remove(&(version, *key)));
-        self.changed.extend(claim.worker);
         Some(claim)
     }
 
@@ -86,7 +92,7 @@ impl Claims {
     /// Its worker, its task and its version must stay as they are.
     pub fn get_mut(&mut self, key: &Key) -> Option<&mut Claimed> {
         let claim = self.all.get_mut(key)?;
-        self.changed.extend(claim.worker);
+        self.changed.extend(claim.worker.map(|worker| (worker, *key)));
         self.may_want.insert(*key);
         Some(claim)
     }
@@ -96,7 +102,20 @@ impl Claims {
     }
 
     pub fn of_worker(&self, worker: WorkerId) -> impl Iterator<Item = (Key, &Claimed)> {
-        let keys = self.by_worker.range((worker, Key::MIN)..=(worker, Key::MAX));
+        self.among(&self.by_worker, worker)
+    }
+
+    /// Those of them that have not started.
+    pub fn idle_of(&self, worker: WorkerId) -> impl Iterator<Item = (Key, &Claimed)> {
+        self.among(&self.idle, worker)
+    }
+
+    fn among<'c>(
+        &'c self,
+        index: &'c BTreeSet<(WorkerId, Key)>,
+        worker: WorkerId,
+    ) -> impl Iterator<Item = (Key, &'c Claimed)> {
+        let keys = index.range((worker, Key::MIN)..=(worker, Key::MAX));
         keys.map(|(_, key)| (*key, &self.all[key]))
     }
 

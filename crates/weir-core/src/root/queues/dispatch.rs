@@ -8,15 +8,21 @@ use super::queue::{Match, Queue};
 use crate::{Slowness, TaskId, WorkerId};
 
 impl Queue {
+    /// Follows a worker's coming or going, or the reading of a snapshot.
+    pub fn recount(&mut self, id: WorkerId) {
+        self.loads.remove(&id);
+        if let Some(worker) = self.workers.get(&id) {
+            self.loads.entry(id).or_default().slots = worker.slots;
+            let keys = Vec::from_iter(self.claims.of_worker(id).map(|(key, _)| (id, key)));
+            self.claims.changed.extend(keys);
+        }
+    }
+
     fn count_loads(&mut self) {
-        for id in std::mem::take(&mut self.claims.changed) {
-            self.loads.remove(&id);
-            let Some(worker) = self.workers.get(&id) else { continue };
-            let load = self.loads.entry(id).or_default();
-            load.slots = worker.slots;
-            for (key, claim) in self.claims.of_worker(id) {
-                load.add(claim.slot, self.open[&key].age, claim.is_stalled);
-            }
+        for (id, key) in std::mem::take(&mut self.claims.changed) {
+            let claim = self.claims.get(&key).filter(|it| it.worker == Some(id));
+            let share = claim.map(|it| (it.slot, self.open[&key].age, it.is_stalled));
+            self.loads.entry(id).and_modify(|load| load.count(key, share));
         }
     }
 
@@ -56,7 +62,7 @@ impl Queue {
                 }
             };
             let load = worker.and_then(|worker| loads.get_mut(&worker));
-            load.into_iter().for_each(|load| load.add(Slot::Held, age, false));
+            load.into_iter().for_each(|load| load.add((Slot::Held, age, false)));
             given.push((key, worker, Slot::Held));
         }
         for (age, key) in unfired {
@@ -64,11 +70,14 @@ impl Queue {
                 break;
             }
             if let Some(worker) = choose(loads, slow, &self.open[&key], Load::can_park) {
-                loads.entry(worker).or_default().add(Slot::Parked, age, false);
+                loads.entry(worker).or_default().add((Slot::Parked, age, false));
                 given.push((key, Some(worker), Slot::Parked));
             }
         }
         for (key, worker, slot) in given {
+            // It is counted for good once its claim has changed.
+            let load = worker.and_then(|worker| self.loads.get_mut(&worker));
+            load.into_iter().for_each(|load| load.subtract((slot, self.open[&key].age, false)));
             match self.claims.get_mut(&key) {
                 Some(claim) => (claim.slot, claim.is_stalled) = (slot, false),
                 None => self.claim(key, worker, slot),

@@ -1,6 +1,7 @@
 //! What is true of the queues between any two commands.
 
 use super::Queues;
+use super::claims::Slot;
 use super::queue::{Queue, Stage};
 use crate::Roster;
 
@@ -41,6 +42,11 @@ impl Queue {
         assert_eq!(self.blocked.values().map(|it| it.1.len()).sum::<usize>(), blocked);
         assert_eq!(self.spent, spent as u64);
         assert_eq!(self.scans.values().map(|it| it.1).sum::<u64>(), self.open.len() as u64);
+        for (&id, load) in self.loads.iter().filter(|_| self.claims.changed.is_empty()) {
+            let held = self.claims.of_worker(id).filter(|(_, it)| it.slot == Slot::Held).count();
+            let parked = self.claims.of_worker(id).count() - held;
+            assert_eq!([load.held, load.parked], [held, parked].map(|it| it as u32), "{id:?}");
+        }
         for (&key, claim) in self.claims.iter() {
             let is_found = claim.task.is_none_or(|(task, _)| self.key_of(task) == Some(key));
             assert!(is_found, "the end of {:?} would not free its claim", claim.task);

@@ -1,8 +1,8 @@
 //! How busy a worker is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::claims::Slot;
+use super::claims::{Key, Slot};
 use crate::{NodeId, Slowness, WorkerId};
 
 /// When its directory's first match came, and when it did itself. Lower is older.
@@ -18,8 +18,13 @@ pub(super) struct Load {
     stalled: u32,
     pub parked: u32,
     /// Of those that hold slots.
-    oldest: Option<Age>,
+    ages: BTreeSet<Age>,
+    /// What each of its claims has added.
+    counted: BTreeMap<Key, Share>,
 }
+
+/// A claim's slot, its age, and whether it is stalled.
+pub(super) type Share = (Slot, Age, bool);
 
 impl Load {
     pub fn is_stalled(&self) -> bool {
@@ -29,20 +34,39 @@ impl Load {
     /// Newer attempts may be waiting for memory that only an older one can free. So when all of a
     /// worker's are waiting, an older one runs beside them.
     pub fn has_slot_for(&self, age: Age) -> bool {
-        self.held < self.slots || self.is_stalled() && Some(age) < self.oldest
+        self.held < self.slots || self.is_stalled() && Some(&age) < self.ages.first()
     }
 
     pub fn can_park(&self) -> bool {
         self.parked < self.slots.saturating_mul(PARKED_PER_SLOT)
     }
 
-    pub fn add(&mut self, slot: Slot, age: Age, is_stalled: bool) {
+    /// Counts a claim anew, or no longer.
+    pub fn count(&mut self, key: Key, share: Option<Share>) {
+        self.counted.remove(&key).inspect(|&old| self.subtract(old));
+        if let Some(share) = share {
+            self.counted.insert(key, share);
+            self.add(share);
+        }
+    }
+
+    pub fn add(&mut self, (slot, age, is_stalled): Share) {
         if slot == Slot::Held {
             self.held += 1;
             self.stalled += u32::from(is_stalled);
-            self.oldest = Some(self.oldest.map_or(age, |oldest| oldest.min(age)));
+            self.ages.insert(age);
         } else {
             self.parked += 1;
+        }
+    }
+
+    pub fn subtract(&mut self, (slot, age, is_stalled): Share) {
+        if slot == Slot::Held {
+            self.held -= 1;
+            self.stalled -= u32::from(is_stalled);
+            self.ages.remove(&age);
+        } else {
+            self.parked -= 1;
         }
     }
 }

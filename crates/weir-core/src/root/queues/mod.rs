@@ -82,7 +82,9 @@ impl Queues {
 
     /// Comes after a snapshot is read.
     pub fn derive(&mut self) {
-        self.0.values_mut().for_each(|it| it.claims.changed.extend(it.workers.keys()));
+        for queue in self.0.values_mut() {
+            Vec::from_iter(queue.workers.keys().copied()).into_iter().for_each(|it| queue.recount(it));
+        }
     }
 
     pub fn is_working(&self, step: &str) -> bool {
@@ -535,7 +537,7 @@ impl Root {
         }
         let news = queue.tick();
         queue.workers.insert(worker, Worker { slots, news });
-        queue.claims.changed.insert(worker);
+        queue.recount(worker);
         Ok(())
     }
 
@@ -597,7 +599,7 @@ impl Root {
     }
 
     fn orders(&self, queue: &Queue, worker: WorkerId) -> Option<Orders> {
-        let idle = queue.claims.of_worker(worker).filter(|(_, it)| it.task.is_none());
+        let idle = queue.claims.idle_of(worker);
         let mut claims =
             Vec::from_iter(idle.map(|(key, it)| (it.number, queue.open[&key].seen.path.clone())));
         claims.sort_unstable();

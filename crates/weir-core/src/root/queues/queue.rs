@@ -436,7 +436,7 @@ impl Queue {
 
     pub fn leave(&mut self, worker: WorkerId) {
         self.workers.remove(&worker);
-        self.claims.changed.insert(worker);
+        self.recount(worker);
         self.recall(|holder| holder == Some(worker));
     }
 
