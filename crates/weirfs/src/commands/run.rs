@@ -13,6 +13,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::net::SendFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use weir_core::Launch;
 use weir_net::{Cluster, NodeSpec};
 use weir_process::remnants;
 
@@ -20,6 +21,7 @@ use crate::last_word;
 use crate::task::helpers::{Daemons, Helpers};
 use crate::task::last_words::LastWords;
 use crate::task::opening::Opening;
+use crate::task::runner::Orders;
 use crate::task::supervise::{Attendant, Signals, Supervised, supervise};
 use crate::task::{
     Begin, Begun, Ended, Ending, Fed, Notice, Passed, Report, SOCKET_NAME, SocketPath, WillRead,
@@ -85,11 +87,8 @@ pub struct Args {
     /// Send every file call through the mount, with no library preloaded
     #[arg(long, env = "WEIR_NO_PRELOAD", value_parser = clap::builder::FalseyValueParser::new())]
     no_preload: bool,
-    /// The number of the claim under which `weir work` starts it
-    #[arg(long, hide = true, requires_all = ["each", "task"])]
-    claim: Option<u64>,
-    /// That worker's pattern
-    #[arg(long, hide = true, requires = "claim")]
+    /// Be a runner of the `weir work` with this pattern, and take its orders from standard input
+    #[arg(long, hide = true, conflicts_with = "task")]
     each: Option<String>,
     /// The command and its arguments. It finds the mount in WEIR_MOUNT
     #[arg(value_name = "CMD", required = true, trailing_var_arg = true)]
@@ -175,8 +174,8 @@ pub fn mark_output() {
 
 pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     ensure!((1..=255).contains(&args.step.len()), "a step's name has from 1 to 255 bytes");
-    let is_fit =
-        |id: &OsString| (1..libc::PATH_MAX as usize).contains(&id.len()) || args.claim.is_some();
+    let is_fit = |id: &OsString| (1..libc::PATH_MAX as usize).contains(&id.len());
+    let orders = args.each.as_deref().map(Orders::take_over_input).transpose()?;
     ensure!(args.task.as_ref().is_none_or(is_fit), "a task's ID has from 1 to 4095 bytes");
     args.needs.iter().try_for_each(|need| setting::check(need))?;
     let cluster = Cluster::load(dir)?;
@@ -184,18 +183,63 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     let will_read = patterns(&cluster, &args.will_read)?;
     let (node, socket) = connect(&cluster, args.node.as_deref())?;
     setting::refuse_other_mounts(&cluster, node)?;
-    let mut server = Server::new(node, socket);
     let mut launch = launch::describe(&cluster, &args.step, args.task.as_deref(), &args.command);
-    let input_position = setting::position_in_callers_list();
     launch.setting.launcher.extend(args.as_variables());
     launch.waits_for_retries = args.wait_for_retries;
-    let claim = args.claim.zip(args.each.as_deref());
-    launch.claim = claim.map(|(number, each)| weir_core::Claim { number, each: each.into() });
+    let (server, environment) = (Server::new(node, socket), environment(&cluster, node, &args));
+    let mut place = Place {
+        args: &args,
+        cluster: &cluster,
+        node,
+        server,
+        will_read,
+        environment,
+        has_lent: false,
+    };
+    match orders {
+        Some(orders) => {
+            orders.obey(&args.step, &launch, |it, words| run_task(&mut place, it, words))
+        }
+        None => run_task(&mut place, launch, &args.command).map(|(status, _)| status),
+    }
+    .map(ExitCode::from)
+}
+
+/// What is the same for all the tasks that this process runs. Only a worker's runner has several.
+struct Place<'p> {
+    args: &'p Args,
+    cluster: &'p Cluster,
+    node: &'p NodeSpec,
+    server: Server<'p>,
+    will_read: Vec<String>,
+    /// It has the variables that each command gets.
+    environment: Command,
+    has_lent: bool,
+}
+
+fn environment(cluster: &Cluster, node: &NodeSpec, args: &Args) -> Command {
+    let mut command = Command::new("");
+    command.env("WEIR_MOUNT", &node.mount).env("WEIR_CLUSTER", &cluster.dir);
+    let slurm_step = remnants::slurm_step(|name| std::env::var(name).ok());
+    command.envs(slurm_step.map(|step| (remnants::SLURM_STEP_VARIABLE, step)));
+    command.env(remnants::LAUNCH_VARIABLE, remnants::launch_mark(|name| std::env::var(name).ok()));
+    preload::arrange(&mut command, cluster, Some(node).filter(|_| !args.no_preload));
+    command
+}
+
+/// Gives its status. The signals that have come since stay blocked until they are released.
+fn run_task(
+    place: &mut Place<'_>,
+    launch: Launch,
+    words: &[OsString],
+) -> Result<(u8, Option<Signals>)> {
+    let Place { args, cluster, node, server, will_read, environment, has_lent } = place;
+    let input_position = setting::position_in_callers_list();
     let begun: Result<Begun, String> = server.ask(&Begin {
         step: args.step.clone(),
         launch,
-        will_read,
-        will_read_bytes: args.will_read_bytes,
+        will_read: will_read.clone(),
+        will_read_bytes: args.will_read_bytes.clone(),
     })?;
     let begun = begun.map_err(|refusal| anyhow!(refusal))?;
     server.asks_if_fed = begun.asks_if_fed;
@@ -215,28 +259,29 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
             text::safe(similar)
         );
     }
-    sight::lend(&node.data_dir).with_context(|| format!("cannot reach node {}", node.name))?;
-    let mut command = Command::new(&args.command[0]);
-    command
-        .args(&args.command[1..])
-        .env("WEIR_MOUNT", &node.mount)
-        .env("WEIR_CLUSTER", &cluster.dir);
-    let slurm_step = remnants::slurm_step(|name| std::env::var(name).ok());
-    command.envs(slurm_step.map(|step| (remnants::SLURM_STEP_VARIABLE, step)));
-    command.env(remnants::LAUNCH_VARIABLE, remnants::launch_mark(|name| std::env::var(name).ok()));
-    preload::arrange(&mut command, &cluster, Some(node).filter(|_| !args.no_preload));
+    if !std::mem::replace(has_lent, true) {
+        sight::lend(&node.data_dir).with_context(|| format!("cannot reach node {}", node.name))?;
+    }
+    let mut command = Command::new(&words[0]);
+    command.args(&words[1..]);
+    for (name, value) in environment.get_envs() {
+        match value {
+            Some(value) => command.env(name, value),
+            None => command.env_remove(name),
+        };
+    }
     let in_slurm = std::env::var_os("SLURM_JOB_ID").map(|_| SLURM_GRACE);
     let grace = args.stop_grace.or(in_slurm).unwrap_or_default();
-    let helpers = Helpers::new(args.daemons);
-    let last_words = LastWords::attach(&mut command, args.claim.is_some());
-    let (mut ending, reaped, signals) = match supervise(command, helpers, &mut server) {
+    let helpers = Helpers::new(args.daemons.clone());
+    let last_words = LastWords::attach(&mut command, args.each.is_some());
+    let (mut ending, reaped, signals) = match supervise(command, helpers, server) {
         Ok((Supervised { command: Ending::Exited(0), interrupted_by, reaped }, signals)) => {
             let signal = interrupted_by.or_else(|| signals.await_stop(None, grace));
             (signal.map_or(Ending::Exited(0), Ending::Signalled), reaped, Some(signals))
         }
         Ok((Supervised { command, reaped, .. }, signals)) => (command, reaped, Some(signals)),
         Err(error) => {
-            eprintln!("weir: cannot run {}: {error}", text::path(args.command[0].as_ref()));
+            eprintln!("weir: cannot run {}: {error}", text::path(words[0].as_ref()));
             let status = if error.kind() == ErrorKind::NotFound { 127 } else { 126 };
             (Ending::Exited(status), Vec::new(), None)
         }
@@ -244,7 +289,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     let has_left_input = input_position.is_some() && input_position == setting::input_position();
     let last_words = last_words.finish(ending != Ending::Exited(0));
     let ended = Ended { ending, reaped, has_left_input, last_words };
-    let (report, stopped_by) = server.end(&ended, signals);
+    let (report, stopped_by) = server.end(&ended, signals.as_ref());
     if let (Some(signal), Ending::Exited(0)) = (stopped_by, ending)
         && !report.as_ref().is_ok_and(|report| report.succeeded)
     {
@@ -252,7 +297,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     }
     let succeeded = report.map(|report| tell(&report)).unwrap_or_else(|error| {
         let may_have_succeeded = matches!(ending, Ending::Exited(0)) && error.is::<Unanswered>();
-        match may_have_succeeded.then(|| last_word::has_succeeded(&cluster, begun.attempt)) {
+        match may_have_succeeded.then(|| last_word::has_succeeded(cluster, begun.attempt)) {
             Some(Ok(true)) => return true,
             Some(Err(unknown)) => eprintln!(
                 "weir: {error:#}\nweir: its success may have been logged just before ({unknown:#}); \
@@ -262,11 +307,13 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         }
         false
     });
-    Ok(ExitCode::from(match ending {
+    let status = match ending {
         Ending::Exited(0) if !succeeded => FAILED,
         Ending::Exited(code) => code as u8,
         Ending::Signalled(signal) => 128 + signal as u8,
-    }))
+    };
+    // One that was told to stop has hung up.
+    Ok((status, signals.filter(|_| stopped_by.is_none())))
 }
 
 /// A launcher's processes are not its descendants, so they would quietly be of no step.
@@ -409,7 +456,7 @@ impl<'n> Server<'n> {
 
     /// Gives the report, and the signal that asked it to stop meanwhile. The server then fails the task
     /// unless it is too late, so the report still decides.
-    fn end(&mut self, ended: &Ended, signals: Option<Signals>) -> (Result<Report>, Option<i32>) {
+    fn end(&mut self, ended: &Ended, signals: Option<&Signals>) -> (Result<Report>, Option<i32>) {
         let (sent, socket) = (self.send(ended), self.socket.get_ref());
         let stopped_by = signals.filter(|_| sent.is_ok()).and_then(|signals| {
             let (began, socket) = (std::time::Instant::now(), Some(socket.as_fd()));

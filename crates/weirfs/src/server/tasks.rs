@@ -60,30 +60,34 @@ pub(super) async fn serve(server: Arc<Server>, listener: UnixListener) {
 
 async fn attend(server: &Server, mut socket: Socket) -> io::Result<()> {
     let levels = server.node.net().speech().levels;
-    let first = match crate::task::opening::read(&next_line(&mut socket).await?, levels) {
-        Ok(first) => first,
-        Err(refusal) => return send(&mut socket, &Err::<(), _>(refusal)).await,
-    };
-    match first {
-        FirstLine::Begin(begin) => {
-            server.running_tasks.fetch_add(1, Ordering::SeqCst);
-            let ended = attend_run(server, socket, begin).await;
-            server.running_tasks.fetch_sub(1, Ordering::SeqCst);
-            ended
-        }
-        FirstLine::Enlist(enlist) => {
-            let admitted = check_caller(server, socket.get_ref()).map(drop);
-            Box::pin(super::workers::attend(server, socket, enlist, admitted)).await;
-            Ok(())
-        }
-        FirstLine::WillRead(WillRead { patterns, bytes }) => {
-            let answer = will_read(server, socket.get_ref(), &patterns, bytes);
-            send(&mut socket, &answer).await
+    // A worker's runner begins one task after another.
+    while !socket.fill_buf().await?.is_empty() {
+        let first = match crate::task::opening::read(&next_line(&mut socket).await?, levels) {
+            Ok(first) => first,
+            Err(refusal) => return send(&mut socket, &Err::<(), _>(refusal)).await,
+        };
+        match first {
+            FirstLine::Begin(begin) => {
+                server.running_tasks.fetch_add(1, Ordering::SeqCst);
+                let ended = attend_run(server, &mut socket, begin).await;
+                server.running_tasks.fetch_sub(1, Ordering::SeqCst);
+                ended?
+            }
+            FirstLine::Enlist(enlist) => {
+                let admitted = check_caller(server, socket.get_ref()).map(drop);
+                Box::pin(super::workers::attend(server, socket, enlist, admitted)).await;
+                break;
+            }
+            FirstLine::WillRead(WillRead { patterns, bytes }) => {
+                let answer = will_read(server, socket.get_ref(), &patterns, bytes);
+                send(&mut socket, &answer).await?
+            }
         }
     }
+    Ok(())
 }
 
-async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Result<()> {
+async fn attend_run(server: &Server, socket: &mut Socket, first: Begin) -> io::Result<()> {
     let Begin { step, launch, will_read: patterns, will_read_bytes: bytes } = first;
     // A task that was given up while the node was not serving must not count as failed later.
     tokio::select! {
@@ -93,7 +97,7 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
     let asks_if_fed = launch.setting.input == Stdin::Empty;
     let task = match begin(server, &step, launch, socket.get_ref()).await {
         Ok(task) => task,
-        Err(refusal) => return send(&mut socket, &Err::<Begun, _>(refusal)).await,
+        Err(refusal) => return send(socket, &Err::<Begun, _>(refusal)).await,
     };
     // `weir run` has checked them.
     drop(will_read(server, socket.get_ref(), &patterns, bytes));
@@ -109,7 +113,7 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
             rings: weir_preload::ring::LEND,
             asks_if_fed,
         };
-        send(&mut socket, &Ok::<_, String>(begun)).await?;
+        send(socket, &Ok::<_, String>(begun)).await?;
         let (mut long_waits, mut is_stopped) = (LongWaits::of(key), false);
         let Ended { ending, reaped, has_left_input, last_words } = loop {
             while let Some(notice) = tokio::select! {
@@ -120,9 +124,9 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
                 }
             } {
                 is_stopped |= notice.stops;
-                send(&mut socket, &notice).await?;
+                send(socket, &notice).await?;
             }
-            match receive(&mut socket).await? {
+            match receive(socket).await? {
                 LaterLine::Passed(passed) => server.mount.signal_sent(passed.pid, passed.signal),
                 LaterLine::Fed(Fed { is_fed: true }) => task.log_fed(),
                 LaterLine::Fed(_) => {}
@@ -146,7 +150,7 @@ async fn attend_run(server: &Server, mut socket: Socket, first: Begin) -> io::Re
     server
         .record
         .end_task(key, end.mishap().map(|mishap| format!("it {mishap}")).or(ended.cause.clone()));
-    send(&mut socket, &report(ended)).await
+    send(socket, &report(ended)).await
 }
 
 fn will_read(

@@ -17,7 +17,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 const NAME_BYTES: usize = 15;
 const MOST_NAMED: usize = 5;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Daemons {
     // Empty by default, since weir cannot tell a daemon from a helper that has yet to write. It gains
     // no speed. Give it when a task waits for a program that never ends, such as `ssh` with

@@ -1,5 +1,5 @@
 //! What `weir run` and its node's server say to each other, one JSON line at a time, over a Unix
-//! socket in the node's `data_dir`. The connection lasts as long as the task.
+//! socket in the node's `data_dir`. The connection lasts as long as the task, or for all of a runner's.
 
 mod feeding;
 pub mod helpers;
@@ -8,6 +8,7 @@ pub mod launch;
 pub mod opening;
 mod output;
 pub mod preload;
+pub mod runner;
 pub mod setting;
 pub mod sight;
 pub mod supervise;

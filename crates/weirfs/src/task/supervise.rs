@@ -52,9 +52,14 @@ pub struct Supervised {
 
 /// The signals that come once the command has ended. They stay blocked: this process must not die of
 /// one while its server goes on to log a success.
-pub struct Signals(SignalFd);
+pub struct Signals(SignalFd, SigSet);
 
 impl Signals {
+    /// Gives this process the mask that it had before, for its next task.
+    pub fn release(self) -> io::Result<()> {
+        Ok(self.1.thread_set_mask()?)
+    }
+
     /// Waits for a terminating signal, until `other` can be read or `limit` has passed.
     pub fn await_stop(&self, other: Option<BorrowedFd<'_>>, limit: Duration) -> Option<i32> {
         let began = Instant::now();
@@ -126,7 +131,7 @@ pub fn supervise(
     if supervised.is_err() {
         inherited.thread_set_mask()?;
     }
-    Ok((supervised?, Signals(signals)))
+    Ok((supervised?, Signals(signals, inherited)))
 }
 
 fn relay(

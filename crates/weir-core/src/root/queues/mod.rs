@@ -83,7 +83,9 @@ impl Queues {
     /// Comes after a snapshot is read.
     pub fn derive(&mut self) {
         for queue in self.0.values_mut() {
-            Vec::from_iter(queue.workers.keys().copied()).into_iter().for_each(|it| queue.recount(it));
+            Vec::from_iter(queue.workers.keys().copied())
+                .into_iter()
+                .for_each(|it| queue.recount(it));
         }
     }
 

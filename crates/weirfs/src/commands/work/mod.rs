@@ -1,25 +1,27 @@
-//! `weir work`. It starts a `weir run` for each claim that its node's server hands it, and decides nothing.
+//! `weir work`. It has a runner carry out each claim that its node's server hands it, and decides nothing.
 
 mod command;
+mod runners;
 
-use std::ffi::{OsStr, OsString};
-use std::os::unix::ffi::OsStrExt;
+use std::ffi::OsString;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
-use std::process::{ExitCode, Stdio};
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::select_all;
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::signal::unix::{SignalKind, signal};
-use weir_core::{Name, Verdict};
+use weir_core::Verdict;
 use weir_net::{Cluster, NodeSpec};
 use weir_rules::Pattern;
 
 use self::command::Command;
+use self::runners::Runners;
 use super::run;
 use crate::task::helpers::Daemons;
 use crate::task::opening::Opening;
+use crate::task::runner::Order;
 use crate::task::supervise::{TERMINATING, passed_on};
 use crate::task::worker::{Enlist, FromWorker, ToWorker};
 use crate::task::{setting, to_line};
@@ -53,21 +55,10 @@ pub struct Args {
 }
 
 struct Worker<'c> {
-    cluster: &'c Cluster,
     node: &'c NodeSpec,
-    /// `weir` itself.
-    program: PathBuf,
     enlist: Enlist,
     command: Command,
-    daemons: Daemons,
-    runs: Vec<Run>,
-}
-
-/// The `weir run` of a claim, until it has been collected. Till then no other process can get its id.
-struct Run {
-    claim: u64,
-    path: Name,
-    child: tokio::process::Child,
+    runners: Runners,
 }
 
 pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
@@ -81,10 +72,18 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
         "its tasks would all print into one file in the mount; send that elsewhere"
     );
     let (node, socket) = run::connect(&cluster, args.node.as_deref())?;
+    let flags = [
+        ("--step=", args.step.as_bytes()),
+        ("--each=", each.as_bytes()),
+        ("--node=", node.name.as_bytes()),
+        ("--cluster=", cluster.dir.as_os_str().as_bytes()),
+    ];
+    let daemons = args.daemons.names.iter().map(|name| ("--daemon=", name.as_bytes()));
+    let flag = |(name, value): (&str, _)| OsString::from_vec([name.as_bytes(), value].concat());
+    let arguments = flags.into_iter().chain(daemons).map(flag).chain(["--".into()]);
+    let runners = Runners::new(arguments.chain(args.command).collect(), args.slots)?;
     let enlist = Enlist { step: args.step, each, slots: args.slots };
-    let program = std::env::current_exe()?;
-    let (daemons, runs) = (args.daemons, Vec::new());
-    let worker = Worker { cluster: &cluster, node, program, enlist, command, daemons, runs };
+    let worker = Worker { node, enlist, command, runners };
     // The tasks die with the thread that started them, so there is only this one.
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -102,17 +101,12 @@ impl Worker<'_> {
         let mut signals = signals.collect::<std::io::Result<Vec<_>>>()?;
         let (mut next, mut ended) = (Some(to_line(&Opening::new(&self.enlist))?), None);
         let mut failed_starts = 0;
-        while ended.is_none() || !self.runs.is_empty() {
+        while ended.is_none() || !self.runners.are_idle() {
             if let Some(line) = next.take() {
                 // A server that has gone shows in what is read.
                 drop(writer.write_all(&line).await);
             }
-            let (is_heeding, is_running) = (!signals.is_empty(), !self.runs.is_empty());
-            let collected = async {
-                let exits = self.runs.iter_mut().map(|run| Box::pin(run.child.wait()));
-                let (status, nth, _) = select_all(exits).await;
-                (status, self.runs.remove(nth))
-            };
+            let is_heeding = !signals.is_empty();
             let signalled =
                 async { select_all(signals.iter_mut().map(|it| Box::pin(it.recv()))).await.1 };
             tokio::select! {
@@ -122,9 +116,9 @@ impl Worker<'_> {
                         drop(writer.shutdown().await);
                         ended = Some(Ok(ExitCode::from(128 + heeded[nth] as u8)));
                     }
-                    self.signal_all(heeded[nth]);
+                    self.runners.signal(heeded[nth]);
                 }
-                (status, Run { claim, path, .. }) = collected, if is_running => {
+                Some((Order { claim, path, .. }, status)) = self.runners.next_end() => {
                     if let Some(status) = status.as_ref().ok().filter(|status| !status.success()) {
                         eprintln!("weir: the task for {path} has failed ({status})");
                     }
@@ -136,28 +130,31 @@ impl Worker<'_> {
                 }
                 line = lines.next_line(), if ended.is_none() => match line.ok().flatten() {
                     None => {
-                        self.signal_all(libc::SIGKILL);
+                        self.runners.kill();
                         ended = Some(Err(anyhow!("the server of node {} has stopped", self.node.name)));
                     }
                     Some(line) => match serde_json::from_str(&line).context("the server is from another release of weir; restart it")? {
-                        ToWorker::Run(claim, path) => if let Err(error) = self.start(claim, &path) {
-                            eprintln!("weir: cannot start a task for {path}: {error}");
-                            next = Some(to_line(&FromWorker::Failed(claim))?);
-                        },
+                        ToWorker::Run(claim, path) => {
+                            let command = self.command.fill(&self.node.mount, &path);
+                            if let Err(error) = self.runners.start(Order { claim, path: path.clone(), command }) {
+                                eprintln!("weir: cannot start a task for {path}: {error}");
+                                next = Some(to_line(&FromWorker::Failed(claim))?);
+                            }
+                        }
                         ToWorker::Endless => eprintln!(
                             "weir: no rule names a step that writes {}, so `weir finish {}` must end this one",
                             text::safe(&self.enlist.each),
                             text::safe(&self.enlist.step)
                         ),
                         ToWorker::Err(refusal) => ended = Some(Err(anyhow!(refusal))),
-                        ToWorker::Lost => self.signal_all(libc::SIGKILL),
+                        ToWorker::Lost => self.runners.kill(),
                         ToWorker::Ping if failed_starts == MOST_FAILED_STARTS => {
                             drop(writer.shutdown().await);
                             ended = Some(Err(anyhow!("this worker's tasks cannot start")));
                         }
                         ToWorker::Ping => {
                             // The end of a task that runs may be all that the next one needs.
-                            failed_starts += u32::from(self.runs.is_empty());
+                            failed_starts += u32::from(self.runners.are_idle());
                             next = Some(to_line(&FromWorker::Pong)?);
                         }
                         ToWorker::Ended(verdict) => {
@@ -168,38 +165,6 @@ impl Worker<'_> {
             }
         }
         ended.unwrap_or(Ok(ExitCode::FAILURE))
-    }
-
-    fn start(&mut self, claim: u64, path: &Name) -> std::io::Result<()> {
-        let flag = |name: &str, value: &[u8]| {
-            OsStr::from_bytes(&[name.as_bytes(), value].concat()).to_owned()
-        };
-        let mut run = tokio::process::Command::new(&self.program);
-        run.arg("run").arg(format!("--claim={claim}")).args([
-            flag("--step=", self.enlist.step.as_bytes()),
-            flag("--each=", self.enlist.each.as_bytes()),
-            flag("--task=", path),
-            flag("--node=", self.node.name.as_bytes()),
-            flag("--cluster=", self.cluster.dir.as_os_str().as_bytes()),
-        ]);
-        run.args(self.daemons.names.iter().map(|name| flag("--daemon=", name.as_bytes())));
-        run.arg("--").args(self.command.fill(&self.node.mount, path)).stdin(Stdio::null());
-        let worker = getpid();
-        let prepare = move || {
-            set_parent_process_death_signal(Some(Signal::KILL))?;
-            (getppid() == Some(worker)).then_some(()).ok_or(std::io::ErrorKind::Interrupted.into())
-        };
-        // SAFETY: `prepare` makes two system calls, and neither allocates nor locks.
-        let child = unsafe { run.pre_exec(prepare) }.spawn()?;
-        self.runs.push(Run { claim, path: path.clone(), child });
-        Ok(())
-    }
-
-    fn signal_all(&self, signal: i32) {
-        for pid in self.runs.iter().filter_map(|run| run.child.id()) {
-            // SAFETY: it takes no pointer, and the child has not been collected.
-            unsafe { libc::kill(pid.cast_signed(), signal) };
-        }
     }
 
     fn tell(&self, verdict: &Verdict) -> ExitCode {
