@@ -165,7 +165,7 @@ pub enum Effect {
     },
     /// This node is the saver, and some shard has [`Debts`](crate::Debts). It is told so again and again.
     Save,
-    /// Run [`ShardId::mend_trails`](crate::ShardId::mend_trails) for this shard, unless that is under way.
+    /// Run `mend_trails` for this shard, unless that is under way.
     MendTrails(crate::ShardId),
 }
 

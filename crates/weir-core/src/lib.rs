@@ -82,7 +82,7 @@ pub use shard::{
     Action, Debts, Departure, ERRANDS_SHARD, Errand, ErrandId, Fence, Finding, FolderReview, Gone,
     LeftoverOp, LeftoverPage, LeftoverQuery, NewFolder, OverflowAnswer, OverflowOp, OverflowQuery,
     OwedFile, Rank, Replacement, SavingOp, SavingQuery, Site, Taken, TrailOp, Transfer, Unsaved,
-    finish_move, take_number,
+    finish_move, mend_trails, take_number,
 };
 pub use short::{Mark, Quorum, Shortfall};
 pub use slow::{Effort, Slowness};

@@ -244,7 +244,7 @@ pub enum ShardOp {
     Saving(SavingOp),
     /// In logs of formats 5 to 8. It only gives the entry a new version.
     LoseInput(GenId, Name),
-    /// From [`ShardId::mend_trails`].
+    /// From `mend_trails`.
     Trail(crate::shard::TrailOp),
     /// Adds to this generation's [`Generation::made_from`].
     MadeFrom(GenId, Vec<crate::MadeFrom>),

@@ -369,7 +369,10 @@ impl<H: Host> Fs<H> {
         if self.0.mending.lock().insert(shard) {
             let node = self.clone();
             self.spawn(async move {
-                drop(shard.mend_trails(node.shards(), |request| node.call(request)).await);
+                drop(
+                    weir_core::mend_trails(shard, node.shards(), |request| node.call(request))
+                        .await,
+                );
                 node.0.mending.lock().remove(&shard);
             });
         }

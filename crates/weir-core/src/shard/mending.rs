@@ -21,43 +21,39 @@ const MOST_LOOKS: usize = 8;
 /// What each shard has of one generation, by the shard's number.
 type Trail = Vec<Option<Step>>;
 
-impl ShardId {
-    /// Mends the trails of all `shards`, with `call` to make requests. Of those that need it, only the first
-    /// does it. Runs may overlap, and one that does not finish is asked for again.
-    pub async fn mend_trails<F: Future<Output = Answer>>(
-        self,
-        shards: Vec<ShardId>,
-
-        call: impl Fn(Request) -> F,
-    ) -> Result<(), Refusal> {
-        let catalog = Catalog { shards, call };
-        let states = catalog.ask_all(&[]).await?;
-        let broken = catalog.shards.iter().zip(&states).filter(|(_, state)| state.needs_mending);
-        let broken =
-            Vec::from_iter(broken.filter_map(|(&shard, it)| Some((shard, it.reformed_ns?))));
-        if broken.first().is_none_or(|(first, _)| *first != self) {
-            return Ok(());
-        }
-        let mut is_whole = catalog.mend_trips(&states).await?;
-        is_whole &= catalog.mend_names(&states).await?;
-        is_whole = is_whole && catalog.mend_folders(&states).await?;
-        for &shard in &catalog.shards {
-            let mut after = None;
-            loop {
-                let Trails { steps, next, .. } =
-                    catalog.ask(shard, TrailQuery::Travellers { after }).await?;
-                is_whole &= catalog.mend(steps.into_iter().map(|(id, _)| id).collect()).await?;
-                after = next;
-                if after.is_none() {
-                    break;
-                }
+/// Mends the trails of all `shards`, with `call` to make requests. Of those that need it, only the first
+/// does it. Runs may overlap, and one that does not finish is asked for again.
+pub async fn mend_trails<F: Future<Output = Answer>>(
+    own: ShardId,
+    shards: Vec<ShardId>,
+    call: impl Fn(Request) -> F,
+) -> Result<(), Refusal> {
+    let catalog = Catalog { shards, call };
+    let states = catalog.ask_all(&[]).await?;
+    let broken = catalog.shards.iter().zip(&states).filter(|(_, state)| state.needs_mending);
+    let broken = Vec::from_iter(broken.filter_map(|(&shard, it)| Some((shard, it.reformed_ns?))));
+    if broken.first().is_none_or(|(first, _)| *first != own) {
+        return Ok(());
+    }
+    let mut is_whole = catalog.mend_trips(&states).await?;
+    is_whole &= catalog.mend_names(&states).await?;
+    is_whole = is_whole && catalog.mend_folders(&states).await?;
+    for &shard in &catalog.shards {
+        let mut after = None;
+        loop {
+            let Trails { steps, next, .. } =
+                catalog.ask(shard, TrailQuery::Travellers { after }).await?;
+            is_whole &= catalog.mend(steps.into_iter().map(|(id, _)| id).collect()).await?;
+            after = next;
+            if after.is_none() {
+                break;
             }
         }
-        for (shard, reformed_ns) in broken.into_iter().filter(|_| is_whole) {
-            catalog.tell(shard, TrailOp::Mended(reformed_ns)).await?;
-        }
-        Ok(())
     }
+    for (shard, reformed_ns) in broken.into_iter().filter(|_| is_whole) {
+        catalog.tell(shard, TrailOp::Mended(reformed_ns)).await?;
+    }
+    Ok(())
 }
 
 struct Catalog<C> {

@@ -62,6 +62,7 @@ use self::legacy::Since;
 pub(crate) use self::legacy::UnpackedShard;
 pub(crate) use self::locks::Locks;
 use self::locks::Releases;
+pub use self::mending::mend_trails;
 pub(crate) use self::moves::Moves;
 pub use self::moves::finish_move;
 pub use self::overflow::{Finding, OverflowAnswer, OverflowOp, OverflowQuery};

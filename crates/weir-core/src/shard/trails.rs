@@ -1,4 +1,4 @@
-//! What a shard knows of where generations are, for [`ShardId::mend_trails`].
+//! What a shard knows of where generations are, for [`mend_trails`](super::mend_trails).
 
 use std::ops::Bound::{Included, Unbounded};
 
