@@ -173,6 +173,7 @@ then was; [the manual](../README.md#manual) describes it now. [The thresholds th
 | [Leads that have not been followed](leads.md) |  |
 | [What failed when the suite ran under load](failures-under-load.md) |  |
 | [Where CI's time goes](ci-schedule.md) |  |
+| [Splitting the two big crates](splitting-the-crates.md) |  |
 | [A manual that can be read](the-manual.md) | A page for each branch: 84f244c1 |
 | [Figures of earlier releases](earlier-figures.md) |  |
 | [An observatory's night as the benchmark](a-night-as-the-benchmark.md) |  |
