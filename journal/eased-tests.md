@@ -144,3 +144,13 @@ The rows above are fair, and leave none out.
 | `work moving::one_whose_output…`, which was new | Its reader is checked after the workers' end | As strict |
 | `memory full::a_node_that_is_full_of_its_own_files…` | It was a marked hang | Stricter: it checks every byte after a kill |
 | `memory full::later_scans_leave_room…`, which was new | It hung in one run of about eight, and was then staged | **It is less strict,** and the hang is among the known issues. No test on real servers has writers run ahead of a large scan |
+
+## Large buffers
+
+The feature [has gone](rings-beside-threads.md), and `preload buffers` is now `preload threads`.
+
+| Test | What has changed |
+|---|---|
+| `a_writer_holds_nothing_back_once…` | It is gone, as stdio's own buffer is all that holds anything back. Its killed writer is in `a_kill_beside_threads_that_write_fails_their_files` |
+| `a_committed_file_is_read_far_ahead_only_if…` | `a_reader_that_renames_and_changes…` demands the new bytes themselves |
+| `a_follower_does_not_wait…` and `a_buffer_does_not_count…` | They no longer ask whether a buffer was lent |

@@ -1,5 +1,7 @@
 # Larger calls for programs with threads
 
+**The large buffers were taken out before 0.12.0, and are in commit 84f244c1.** [Rings beside threads](rings-beside-threads.md) have their place. Small calls are still sent together.
+
 ## The problem
 
 A ring moves a descriptor's offset apart from its bytes, which is exact only while no other thread can run. So one idle thread sent every call through the mount, and four pairs that used stdio at 4 KiB

@@ -188,7 +188,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [stale-read-fails-no-task](stale-read-fails-no-task.md) | Some of weir's errors failed no task | `busy-stat-loses-update`, `stat-under-a-lock-denies-a-file`, `refused-write-after-bytes-rule-fails-nothing` |
 | [two-nodes-write-one-file](two-nodes-write-one-file.md) | Writers went ahead of the log | `late-create-replaces-a-protected-file`, `writer-follows-stale-folder`, `mkdir-claim-is-won-twice`, `listing-misses-own-files` |
 | [waiting-listing-ends-empty](waiting-listing-ends-empty.md) | A reader's folder was removed or moved under it | `listing-waits-on-a-folder-moved-aside` |
-| [large-buffer-holds-old-bytes](large-buffer-holds-old-bytes.md) **(open)** | A large buffer or a sealed copy holds old bytes |  |
+| [large-buffer-holds-old-bytes](large-buffer-holds-old-bytes.md) | A large buffer or a sealed copy holds old bytes |  |
 | [large-buffer-leaves-bytes-behind](large-buffer-leaves-bytes-behind.md) | A large buffer leaves bytes behind |  |
 
 ## Hangs and memory

@@ -15,3 +15,5 @@ A read now waits for a half-made write through any handle on its generation, and
 The tests are `calls library::a_second_open_shows_no_gap_…` and `sendfile_shows_no_gap_…`.
 
 **Reproducers.** `client/dup2-beside-a-write-misplaces-it.sh` and `client/shared-descriptor-shows-zeros.sh`.
+
+**Since 0.12.0** threads [take turns](../rings-beside-threads.md), and have their rings again.

@@ -7,11 +7,7 @@ It still read the old bytes, even after `fseek`, and gave 0. A [sealed mapping](
 
 **Cause.** The server can outdate the mount's pages, but not a program's own memory. Any read-only handle could borrow a buffer. A sealed copy was refused only for the write handles that the task itself had opened.
 
-**Fix.** A file is read so far ahead only under `read_only`. A first fix spared streams that still grew, but a follower could write one after its commit, and then read on in its buffer. A sealed copy is refused while any handle on its node may write the file.
-
-**Test.** `a_committed_file_is_read_far_ahead_only_if_its_reader_cannot_change_it` and `a_file_that_a_tasks_shell_has_opened_for_writing_stays_on_the_mount`.
-
-**Open.** Each of these changes a `read_only` input against its rule, and gave old bytes with status 0. None has a test.
+**A first fix** read a file so far ahead only under `read_only`, and refused a sealed copy while any handle on its node might write the file. That judged a change by its name, at `open`. Each of these still gave old bytes with status 0.
 
 | The reader | Cause |
 |---|---|
@@ -19,3 +15,10 @@ It still read the old bytes, even after `fseek`, and gave 0. A [sealed mapping](
 | Has such a buffer, and writes through a descriptor from its shell, as by `3<>FILE` | `read_only` is checked at `open`, and a refill does not look for write handles |
 | Has a sealed mapping, and is then sent a writable descriptor through a socket | The same check at `open` |
 | Has a sealed mapping, and writes the file by a name that another node has since given it with `ln` and `rm` | Only links that are made on the mapping's node are noted |
+
+**Fix.** The large buffers are gone: programs with threads [are lent rings](../rings-beside-threads.md), which a server can take back. A change beside a sealed mapping is judged by its file and by the task that makes it, at `open` and again at each
+write, resize and page that goes through a handle. The file is the same if it has the mapped one's inode, or if it has its checksum and the mapped one has, or may have had, another name. The library asks a second time once it has locked the copy, so no change fits between the server's answer and the lock.
+
+**Tests.** `preload threads::a_reader_that_renames_and_changes…`, `sealed::a_mapped_file_cannot_be_changed_…` (two) and `a_file_that_a_tasks_shell_has_opened_for_writing_stays_on_the_mount`.
+
+**Cost.** A sealed mapping takes one more request. A task is refused a change to an exact copy of a file that it has mapped, if another node has removed or linked that file.

@@ -48,13 +48,13 @@ impl Order {
     pub const SEEKS: u64 = 3;
     /// Asks for no ring. It comes from `weir run`, and says that the file is its task's standard output.
     pub const OUTPUT: u64 = 4;
-    /// Asks for no ring. The answer's `call_bytes` is how much a buffer can take from `offset` without waiting.
-    pub const REFILL: u64 = 5;
-    /// Asks for no ring. The answer's `call_bytes` is how much a writer's buffer may hold back.
-    pub const HOLD: u64 = 6;
     /// Asks for a sealed copy of the file, to map `call_bytes` from `offset`. The answer has it in `ring`, and
-    /// in `offset` the byte that is to be locked.
+    /// in `offset` the byte that is to be locked. Once that is locked, it must be asked again with that `ring`.
     pub const MAP: u64 = 7;
+    /// Added to a kind if the ring is of no use unless the process has opened the file itself.
+    pub const NEEDS_OPENER: u64 = 1 << 32;
+    /// Added to the answer's kind if it has.
+    pub const IS_OPENER: u64 = 1 << 33;
 
     /// Only for a standard output that is in a FUSE mount.
     #[cfg(not(preloaded))]

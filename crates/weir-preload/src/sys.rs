@@ -8,13 +8,36 @@ use core::sync::atomic::AtomicU32;
 unsafe extern "C" {
     pub fn syscall(number: c_long, ...) -> c_long;
     pub fn dlsym(handle: *mut c_void, name: *const c_char) -> *mut c_void;
-    pub fn dladdr(address: *const c_void, found: *mut [usize; 4]) -> c_int;
+    pub fn dl_iterate_phdr(
+        look: extern "C" fn(&Object, usize, &mut usize) -> c_int,
+        argument: &mut usize,
+    ) -> c_int;
     pub fn getenv(name: *const c_char) -> *const c_char;
     pub safe fn getpagesize() -> c_int;
     #[cfg(preloaded)]
     pub safe fn abort() -> !;
     safe fn __errno_location() -> *mut c_int;
     fn clock_gettime(clock: c_int, time: *mut Timespec) -> c_int;
+}
+
+/// The start of a `struct dl_phdr_info`.
+#[repr(C)]
+pub struct Object {
+    pub base: usize,
+    _name: usize,
+    pub segments: *const Segment,
+    pub count: u16,
+}
+
+/// An `Elf64_Phdr`.
+#[repr(C)]
+pub struct Segment {
+    pub kind: u32,
+    _offset: u64,
+    pub start: usize,
+    _in_file: [u64; 2],
+    pub bytes: usize,
+    _alignment: u64,
 }
 
 macro_rules! numbers {
@@ -28,17 +51,19 @@ numbers! {
     GETRLIMIT 97 163  FUTEX 202 98  CLOCK_GETTIME 228 113  OPENAT 257 56
     GETCWD 79 17  LGETXATTR 192 9  STATX 332 291  FUTEX_WAITV 449 449
     PREADV 295 69  SET_ROBUST_LIST 273 99  MPROTECT 10 226
-    GETPID 39 172  PWRITE 18 68  SIGPROCMASK 14 135
+    GETPID 39 172  PREAD 17 67  PWRITE 18 68  SIGPROCMASK 14 135
     PRCTL 157 167  DUP3 292 24  PIDFD_OPEN 434 434  PIDFD_GETFD 438 438
 }
 
 /// Has `dlsym` look in the libraries after this one.
 pub const NEXT: *mut c_void = usize::MAX as *mut c_void;
 pub const EINTR: c_int = 4;
+pub const EBADF: c_int = 9;
 pub const EAGAIN: c_int = 11;
 pub const EFAULT: c_int = 14;
 pub const ENODEV: c_int = 19;
 pub const ENOTTY: c_int = 25;
+pub const ESPIPE: c_int = 29;
 pub const ENOSYS: c_int = 38;
 const CLOCK_MONOTONIC: usize = 1;
 const CLOCK_MONOTONIC_COARSE: c_int = 6;
@@ -54,6 +79,11 @@ struct Timespec {
 pub fn errno() -> c_int {
     // SAFETY: the C library gives each thread a valid place for it.
     unsafe { *__errno_location() }
+}
+
+/// No other live thread of the process has the same, and it is not 0.
+pub fn this_thread() -> usize {
+    __errno_location() as usize
 }
 
 pub fn set_errno(errno: c_int) {

@@ -72,6 +72,10 @@ pub fn family(tid: u32) -> io::Result<(u32, u32)> {
     number("Tgid:").zip(number("PPid:")).ok_or_else(|| io::ErrorKind::InvalidData.into())
 }
 
+pub fn has_other_threads(tid: u32) -> bool {
+    proc_file(tid, "status").is_some_and(|status| field(&status, "Threads:") != Some("1"))
+}
+
 /// None if the thread may have confined itself, as with Landlock, so that only the kernel knows what it may make.
 pub fn umask_unless_confined(tid: u32) -> Option<u16> {
     let status = proc_file(tid, "status")?;

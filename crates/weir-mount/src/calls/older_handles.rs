@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use weir_core::Entry;
@@ -15,7 +14,6 @@ use crate::calls::call::Call;
 use crate::calls::caller::whereabouts;
 use crate::calls::pages;
 use crate::error::Why;
-use crate::files::named::NamedFile;
 use crate::growing::file::GrowingFile;
 use crate::handles::handle::{Content, Handle, OpenFile};
 
@@ -48,20 +46,13 @@ pub(crate) async fn began_to_write(call: &Call, writer: &Handle, growing: &Arc<G
         let size = reader.file.reader().and_then(|it| it.try_size()?.ok());
         if size == Some(sum.bytes)
             && is_alike(reader.file.named.last_entry())
-            && Box::pin(may_live_on_as_twin(call, &reader.file.named)).await.unwrap_or(true)
+            && Box::pin(whereabouts::may_live_on_as_twin(call, &reader.file.named))
+                .await
+                .unwrap_or(true)
         {
             leave_behind(call, &reader).await;
         }
     }
-}
-
-/// Whether a file has lost its name, and this node does not know that it had no other then.
-async fn may_live_on_as_twin(call: &Call, named: &NamedFile) -> crate::error::Result<bool> {
-    if named.unlinked.load(Relaxed) {
-        return Ok(named.last_entry().file().is_some_and(|it| !it.current.twins.is_empty()));
-    }
-    call.sync_now(vec![named.dir()], &named.path()).await?;
-    Ok(call.entry_of(named).await?.is_none() && whereabouts::renamed(call, named).await?.is_none())
 }
 
 /// Once the task of `writer` has begun to write `growing`, and before the kernel hears of the change.

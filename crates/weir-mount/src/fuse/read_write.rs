@@ -9,6 +9,7 @@ use weir_process::syscall;
 use weir_process::uring::{Part, Suspicion};
 
 use crate::calls::call::Call;
+use crate::calls::caller::read_only;
 use crate::calls::read::bookkeeping::ReadRequest;
 use crate::calls::read::{checked, direct};
 use crate::calls::stat::setattr;
@@ -57,8 +58,10 @@ impl Edge {
         let is_sampled = read.is_ahead()
             && !handle.may_write
             && handle.opener.task.totals.note_read_ahead(read.len as u64);
-        let is_plain =
-            suspicion.is_none() && mappings.is_empty() && !(has_readers || has_gap || is_sampled);
+        let may_outdate_copy = read.for_cache && handle.may_write && !self.fs.sealed.is_empty();
+        let is_plain = suspicion.is_none()
+            && mappings.is_empty()
+            && !(has_readers || has_gap || is_sampled || may_outdate_copy);
         if is_plain && let Some(reader) = handle.direct_reader(&self.fs, read) {
             let fs = self.fs.clone();
             let caller = (request.request_id().0, tid);
@@ -85,6 +88,10 @@ impl Edge {
                 let (path, filled) = (handle.file.named.path(), handle.file.until_filled(tid));
                 let filled = call.wait(&path, Awaited::Room, filled).await;
                 judged = judged.and(filled.map_err(|error| error.why));
+            }
+            if may_outdate_copy {
+                let refused = read_only::refuse_change_through_handle(&call, &handle.file.named);
+                judged = judged.and(Box::pin(refused).await.map_err(|error| error.why));
             }
             if has_readers {
                 Box::pin(older_handles::will_map(&call, &handle, at)).await;

@@ -42,11 +42,12 @@ impl Claims {
         }));
     }
 
-    /// Whether a process other than thread `tid` has moved the offset past bytes that it has yet to write.
-    /// Only a process with one thread does so.
+    /// Whether a thread other than `tid` may have moved the offset past bytes that it has yet to write.
     pub fn is_open_beside(&self, tid: u32) -> bool {
         let is_open = |claim: &Claim| {
-            claim.is_open() && claim.writer.pid != tid && claim.writer.life.is_running()
+            claim.is_open()
+                && (claim.writer.pid != tid || weir_process::has_other_threads(tid))
+                && claim.writer.life.is_running()
         };
         self.0.lock().iter().any(is_open)
     }

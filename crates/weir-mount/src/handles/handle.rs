@@ -141,6 +141,8 @@ pub(crate) struct Reader {
     pub broke: OnceLock<Why>,
     /// Its reads bypass the page cache.
     pub is_direct: bool,
+    /// A ring would be faster than the mount, and the server hears of each `close`.
+    pub suits_a_ring: bool,
     /// Where it was opened, if it was growing there until its task should exit.
     pub followed_at: Option<Place>,
     pub guards: Guards,

@@ -4,7 +4,6 @@
 //! hand over now, and writes that it could not refuse. Everything else that touches the file first
 //! closes the ring through its `RingSlot`, so no rule is written here a second time.
 
-pub mod buffers;
 pub mod inlet;
 pub mod outlet;
 pub mod rings;

@@ -43,9 +43,8 @@ impl Outlet {
     pub fn admit(fs: &Fs, handle: &Handle) -> Option<Arc<Reader>> {
         let Content::Reader(reader) = handle.file.content() else { return None };
         let may_read = reader.pace != Pace::AfterCommit && fs.node.is_serving();
-        // Where the kernel's page cache serves the file, that is faster still.
         let is_free = !reader.ring_slot.is_attached() && reader.guards.told_bytes.is_none();
-        (may_read && reader.is_direct && is_free).then_some(reader)
+        (may_read && reader.suits_a_ring && is_free).then_some(reader)
     }
 
     pub fn open(

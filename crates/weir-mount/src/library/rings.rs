@@ -21,7 +21,7 @@ use crate::handles::handle::Handle;
 use crate::ids::inode::Inode;
 use crate::library::inlet::Inlet;
 use crate::library::outlet::Outlet;
-use crate::library::{buffers, sealed};
+use crate::library::sealed;
 use crate::processes::process::Process;
 use crate::shared_memory::flow::{Flow, IDLE_LIMIT, MAX_OFFSET, Space};
 
@@ -72,13 +72,13 @@ pub(crate) async fn lend_ring(
     order: Order,
 ) -> Option<Order> {
     let (fs, process, tid, uid) = (&call.fs, call.process(), call.tid, call.uid);
-    let sized = |call_bytes| Order { call_bytes, ..order };
+    let is_opener = Arc::ptr_eq(&handle.opener, process);
+    (is_opener || order.kind & Order::NEEDS_OPENER == 0).then_some(())?;
+    let order = Order { kind: order.kind & !Order::NEEDS_OPENER, ..order };
     match order.kind {
         Order::POSITION => {
             return Some(Order { offset: handle.position.correct(order.offset), ..order });
         }
-        Order::REFILL => return buffers::refill_bytes(call, handle, order.offset).map(sized),
-        Order::HOLD => return buffers::hold_bytes(fs, handle).map(sized),
         Order::MAP => return Box::pin(sealed::lend(call, handle, order)).await,
         _ => {}
     }
@@ -133,7 +133,8 @@ pub(crate) async fn lend_ring(
     lent.job = Some(job);
     keep_direct(fs, handle);
     lent.thread.unpark();
-    Some(Order { ring: lent.memory.address(), ..order })
+    let kind = order.kind | if is_opener { Order::IS_OPENER } else { 0 };
+    Some(Order { kind, ring: lent.memory.address(), ..order })
 }
 
 /// The size of a ring on this node, and how many there may be.

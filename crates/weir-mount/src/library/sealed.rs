@@ -3,6 +3,7 @@
 //! Its pages cannot be taken back. No lock brings a listed reader's handle up to date, so only its own task's
 //! change could outdate them. The file's rule must therefore say `read_only`, which refuses that.
 
+use weir_core::Fate;
 use weir_preload::ring::{LEAST_SEALED_BYTES, Order};
 
 use crate::calls::call::Call;
@@ -15,7 +16,8 @@ use crate::waits::waiters::Awaited;
 /// Answers [`Order::MAP`]. A refusal only leaves the mapping on the mount.
 pub(crate) async fn lend(call: &Call, handle: &Handle, order: Order) -> Option<Order> {
     let (fs, named, reader) = (&call.fs, &handle.file.named, handle.file.reader()?);
-    let bytes = reader.try_size()?.ok().filter(|&bytes| bytes >= LEAST_SEALED_BYTES)?;
+    let Fate::Committed { sum, .. } = reader.reading.try_fate()? else { return None };
+    let bytes = Some(sum.bytes).filter(|&bytes| bytes >= LEAST_SEALED_BYTES)?;
     let (offset, len) = (order.offset, order.call_bytes.min(bytes.saturating_sub(order.offset)));
     // A look at a small part would pay for the whole.
     let is_most = len >= bytes / 2 && order.call_bytes <= MOST_BYTES;
@@ -29,9 +31,11 @@ pub(crate) async fn lend(call: &Call, handle: &Handle, order: Order) -> Option<O
     {
         return None;
     }
-    let memory = fs.sealed.find_or_start(&fs.node, &reader.reading, named.inode, bytes)?;
+    let memory = fs.sealed.find_or_start(&fs.node, &reader.reading, named, sum)?;
     let made = call.wait(&named.path(), Awaited::Cluster, memory.wait()).await.ok()?.as_ref()?;
-    let read = ReadRequest { offset, len: len as usize, for_cache: true, is_probe: false };
-    handle.note_read(&reader, read, Ok(read.len));
+    if order.ring == made.address() {
+        let read = ReadRequest { offset, len: len as usize, for_cache: true, is_probe: false };
+        handle.note_read(&reader, read, Ok(read.len));
+    }
     Some(Order { ring: made.address(), offset: lock_byte(call), ..order })
 }

@@ -12,9 +12,11 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
-use weir_core::GenId;
+use weir_core::{GenId, Sum};
 use weir_node::Node;
 use weir_preload::Sealed;
+
+use crate::files::named::NamedFile;
 
 /// The copies take at most this fraction of a node's memory.
 const MEMORY_SHARE: u64 = 8;
@@ -37,46 +39,50 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 pub(crate) struct SealedCopies(Mutex<HashMap<GenId, Lent>>);
 
 struct Lent {
-    /// The file's, and those of the hard links that have been made to it since.
-    inodes: Vec<u64>,
-    bytes: u64,
+    named: Arc<NamedFile>,
+    sum: Sum,
     asked_at: Instant,
     /// It holds `None` if the copy could not be made.
     memory: Arc<SetOnce<Option<Sealed>>>,
 }
 
 impl SealedCopies {
-    /// Whether a program that was told to lock this byte has a mapping of the file.
-    pub fn is_mapped(&self, inode: u64, byte: u64) -> bool {
-        let copies = self.0.lock();
-        let same = copies.values().filter(|lent| lent.inodes.contains(&inode));
-        same.filter_map(|lent| lent.memory.get()?.as_ref()).any(|it| it.is_mapped_with(byte))
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
     }
 
-    pub fn note_link(&self, inode: u64, link: u64) {
-        let mut copies = self.0.lock();
-        let same = copies.values_mut().filter(|lent| lent.inodes.contains(&inode));
-        same.for_each(|lent| lent.inodes.push(link));
+    /// The files that a program which was told to lock this byte has mapped, of those that have
+    /// this inode or one of these sums.
+    pub fn mapped(&self, byte: u64, inode: u64, sums: &[Sum]) -> Vec<Arc<NamedFile>> {
+        let is_mapped = |lent: &&Lent| {
+            (lent.named.inode == inode || sums.contains(&lent.sum))
+                && lent
+                    .memory
+                    .get()
+                    .and_then(Option::as_ref)
+                    .is_some_and(|it| it.is_mapped_with(byte))
+        };
+        self.0.lock().values().filter(is_mapped).map(|lent| lent.named.clone()).collect()
     }
 
     pub fn find_or_start(
         self: &Arc<Self>,
         node: &Node,
         reading: &weir_node::Reader,
-        inode: u64,
-        bytes: u64,
+        named: &Arc<NamedFile>,
+        sum: Sum,
     ) -> Option<Arc<SetOnce<Option<Sealed>>>> {
-        let mut copies = self.0.lock();
+        let (mut copies, bytes) = (self.0.lock(), sum.bytes);
         if let Some(lent) = copies.get_mut(&reading.id()) {
             lent.asked_at = Instant::now();
             return Some(lent.memory.clone());
         }
         let most_bytes = MOST_BYTES.min(node.net().settings().memory_bytes / MEMORY_SHARE);
-        let all_bytes = bytes + copies.values().map(|lent| lent.bytes).sum::<u64>();
+        let all_bytes = bytes + copies.values().map(|lent| lent.sum.bytes).sum::<u64>();
         (all_bytes <= most_bytes && copies.len() < MOST_COPIES).then_some(())?;
         let memory = Arc::<SetOnce<_>>::default();
         let lent =
-            Lent { inodes: vec![inode], bytes, asked_at: Instant::now(), memory: memory.clone() };
+            Lent { named: named.clone(), sum, asked_at: Instant::now(), memory: memory.clone() };
         copies.insert(reading.id(), lent);
         tokio::spawn(keep(self.clone(), node.clone(), reading.clone(), bytes, memory.clone()));
         Some(memory)

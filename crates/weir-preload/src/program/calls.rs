@@ -11,8 +11,9 @@ use super::maps::{PRIVATE, SHARED, map_sealed};
 use super::originals::{is_last, original};
 use super::polls::{Question, STAT, STATX};
 use super::sending::{self, Message};
-use super::slots::{self, Stream};
+use super::slots::Stream;
 use super::transfer::Transfer;
+use super::turns::{apart, apart_from_all};
 use super::{controls, is_mounts, sizes};
 use crate::sys;
 
@@ -89,11 +90,8 @@ macro_rules! seeks {
     ($($name:ident)*) => {$(
         #[cfg_attr(preloaded, unsafe(no_mangle))]
         pub unsafe extern "C" fn $name(fd: c_int, offset: i64, whence: c_int) -> i64 {
-            sizes::correct_offset(fd);
             // SAFETY: the call takes no pointer.
-            let moved = unsafe { original::$name(fd, offset, whence) };
-            slots::has_moved(fd, moved as u64);
-            moved
+            sizes::seek(fd, || unsafe { original::$name(fd, offset, whence) })
         }
     )*};
 }
@@ -281,7 +279,26 @@ pub unsafe extern "C" fn close(fd: c_int) -> c_int {
         kernel::keep_open(fd);
     }
     // SAFETY: passed on to the caller.
-    unsafe { original::close(fd) }
+    apart(fd, || unsafe { original::close(fd) })
+}
+
+macro_rules! replacements {
+    ($($name:ident ($($argument:ident: $type:ty),*) -> $result:ty = $apart:ident($($fd:expr)?);)*) => {$(
+        #[cfg_attr(preloaded, unsafe(no_mangle))]
+        pub unsafe extern "C" fn $name($($argument: $type),*) -> $result {
+            // SAFETY: passed on to the caller.
+            $apart($($fd,)? || unsafe { original::$name($($argument),*) })
+        }
+    )*};
+}
+
+replacements! {
+    dup2(fd: c_int, new: c_int) -> c_int = apart(new);
+    dup3(fd: c_int, new: c_int, flags: c_int) -> c_int = apart(new);
+    close_range(first: u32, last: u32, flags: c_int) -> c_int = apart_from_all();
+    closefrom(first: c_int) -> c_int = apart_from_all();
+    freopen(path: *const c_char, mode: *const c_char, stream: isize) -> isize = apart_from_all();
+    freopen64(path: *const c_char, mode: *const c_char, stream: isize) -> isize = apart_from_all();
 }
 
 #[cfg_attr(preloaded, unsafe(no_mangle))]

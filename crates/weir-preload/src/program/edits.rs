@@ -106,11 +106,14 @@ impl Transfer {
             None => self.claim(ring, len, claimed)?,
         };
         let runs_on = offset == cursor.end;
+        if self.offset.is_none() && offset != cursor.offset {
+            self.is_still_its_file(cursor, claimed).then_some(())?;
+        }
         cursor.end = offset + len as u64;
         if self.offset.is_none() {
             cursor.offset = cursor.end;
         }
-        self.may_use(ring, runs_on).then_some(offset)
+        self.may_use(ring, runs_on, claimed).then_some(offset)
     }
 
     /// Adds at least `len` bytes of the file to the log, from the mount.

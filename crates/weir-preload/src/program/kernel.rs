@@ -1,5 +1,5 @@
 //! What the library asks the kernel. None of it reaches a server, except [`order_ring`],
-//! [`read_at`], [`write_at`], [`refresh_size`], [`tell`] and [`watch`].
+//! [`read_at`], [`move_bytes`], [`refresh_size`], [`tell`] and [`watch`].
 
 use core::ffi::{CStr, c_int, c_void};
 use core::mem::MaybeUninit;
@@ -127,13 +127,14 @@ pub fn pid() -> u32 {
     unsafe { call(sys::GETPID, []) }.unwrap_or(0) as u32
 }
 
-/// `pwrite`, except that a thread cannot be cancelled in it.
+/// `pread` or `pwrite`, except that a thread cannot be cancelled in it.
 ///
 /// # Safety
-/// The bytes must be the caller's to read.
-pub unsafe fn write_at(fd: c_int, start: *mut u8, len: usize, offset: i64) -> isize {
+/// The part must be valid for that call.
+pub unsafe fn move_bytes(fd: c_int, writes: bool, part: Part, offset: u64) -> isize {
+    let call = if writes { sys::PWRITE } else { sys::PREAD };
     // SAFETY: passed on to the caller.
-    unsafe { sys::syscall(sys::PWRITE, fd as isize, start, len, offset) as isize }
+    unsafe { sys::syscall(call, fd as isize, part.start, part.len, offset) as isize }
 }
 
 pub fn is_read_only(fd: c_int) -> bool {
@@ -198,12 +199,6 @@ const READ: usize = 1;
 const READ_WRITE: usize = 3;
 const PRIVATE_ANONYMOUS: usize = 0x22;
 
-/// Memory of the process's own, of which a forked child has a copy.
-pub fn map_inherited(bytes: usize) -> Option<*mut u8> {
-    const NORMAL: usize = 0;
-    map([0, bytes, READ_WRITE, PRIVATE_ANONYMOUS, usize::MAX, 0], NORMAL)
-}
-
 /// Zeroed memory of the process's own, which is zero again in a forked child.
 pub fn map_private(bytes: usize) -> Option<*mut u8> {
     const WIPE_ON_FORK: usize = 18;
@@ -235,7 +230,7 @@ impl Address {
 }
 
 /// Whether the server has that memory there.
-pub fn is_shared(address: Address) -> bool {
+fn is_shared(address: Address) -> bool {
     let path = address.path();
     CStr::from_bytes_until_nul(&path).is_ok_and(|path| address.is_of(identify(AT_FDCWD, path)))
 }

@@ -28,8 +28,12 @@ pub fn map_sealed(
     let order = Order { kind: Order::MAP, offset, call_bytes: len as u64, ..Order::default() };
     let Order { ring: address, offset: byte, .. } = kernel::order_ring(fd, order)?;
     let memory = kernel::open_shared(address, false)?;
-    // A server that has let go of it just before the lock no longer counts it.
-    let locked = Lock::shared(byte, 1).take(memory).filter(|()| kernel::is_shared(address));
+    // Until the lock, the server could let go of the copy, or let the task change the file.
+    let is_still_lent = |_: &()| {
+        kernel::order_ring(fd, Order { ring: address, ..order })
+            .is_some_and(|it| it.ring == address)
+    };
+    let locked = Lock::shared(byte, 1).take(memory).filter(is_still_lent);
     let mapped = locked.and_then(|()| sys::map_huge(len, access, flags, memory, offset).ok());
     kernel::close(memory);
     mapped

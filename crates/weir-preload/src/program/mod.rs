@@ -1,11 +1,10 @@
 //! What runs inside programs.
 //!
 //! It may be entered from any thread, from a signal handler, or between `fork` and `exec`. So it
-//! never allocates, never waits for a lock, and keeps no descriptor. Whenever it is in doubt, it
-//! passes the call on.
+//! never allocates, keeps no descriptor, and waits for no lock but another thread's [turn](turns).
+//! Whenever it is in doubt, it passes the call on.
 
 mod announcing;
-mod buffers;
 mod calls;
 mod claims;
 mod controls;
@@ -19,13 +18,13 @@ mod opens;
 mod originals;
 mod padding;
 mod polls;
-mod runs;
 mod sending;
 mod sizes;
 mod slots;
 mod stdio;
 mod taking;
 mod transfer;
+mod turns;
 
 use core::ffi::{CStr, c_int};
 use core::ptr::null_mut;

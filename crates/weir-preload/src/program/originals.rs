@@ -24,11 +24,21 @@ impl Original {
         self.1.load(Relaxed)
     }
 
-    /// Where the library that defines it is loaded.
+    /// Where the library that defines it is loaded. `dladdr` would search all its symbols as well.
     fn library(&self) -> Option<usize> {
-        let mut found = [0; 4];
-        // SAFETY: the call only fills in `found`.
-        (unsafe { sys::dladdr(self.address(), &mut found) } != 0).then_some(found[1])
+        extern "C" fn look(object: &sys::Object, _: usize, address: &mut usize) -> c_int {
+            const LOAD: u32 = 1;
+            let within = address.wrapping_sub(object.base);
+            // SAFETY: that is where the object's headers are, and how many.
+            let segments =
+                unsafe { core::slice::from_raw_parts(object.segments, object.count.into()) };
+            let has_it =
+                |it: &sys::Segment| it.kind == LOAD && within.wrapping_sub(it.start) < it.bytes;
+            segments.iter().any(has_it).then(|| *address = object.base).is_some().into()
+        }
+        let mut address = self.address() as usize;
+        // SAFETY: the call only passes `address` on.
+        (unsafe { sys::dl_iterate_phdr(look, &mut address) } != 0).then_some(address)
     }
 }
 
@@ -105,8 +115,6 @@ originals! {
     file_read = c"_IO_file_read"(file: *mut c_void, buffer: *mut u8, len: isize) -> isize;
     file_write = c"_IO_file_write"(file: *mut c_void, buffer: *mut u8, len: isize) -> isize;
     file_seek = c"_IO_file_seek"(file: *mut c_void, offset: i64, whence: c_int) -> i64;
-    file_put = c"_IO_file_xsputn"(file: *mut c_void, buffer: *const u8, len: usize) -> isize;
-    file_overflow = c"_IO_file_overflow"(file: *mut c_void, byte: c_int) -> c_int;
     file_close = c"_IO_file_close"(file: *mut c_void) -> c_int;
     lseek = c"lseek"(fd: c_int, offset: i64, whence: c_int) -> i64;
     lseek64 = c"lseek64"(fd: c_int, offset: i64, whence: c_int) -> i64;
@@ -138,6 +146,12 @@ originals! {
     closedir = c"closedir"(listing: isize) -> c_int;
     isatty = c"isatty"(fd: c_int) -> c_int;
     close = c"close"(fd: c_int) -> c_int;
+    close_range = c"close_range"(first: u32, last: u32, flags: c_int) -> c_int;
+    closefrom = c"closefrom"(first: c_int) -> c_int;
+    dup2 = c"dup2"(fd: c_int, new: c_int) -> c_int;
+    dup3 = c"dup3"(fd: c_int, new: c_int, flags: c_int) -> c_int;
+    freopen = c"freopen"(path: *const c_char, mode: *const c_char, stream: isize) -> isize;
+    freopen64 = c"freopen64"(path: *const c_char, mode: *const c_char, stream: isize) -> isize;
     sendmsg = c"sendmsg"(fd: c_int, message: *const Message, flags: c_int) -> isize;
     exit = c"exit"(status: c_int) -> c_int;
     version = c"gnu_get_libc_version"() -> isize;

@@ -2,11 +2,20 @@
 
 use core::ffi::c_int;
 
-use super::{is_mounts, kernel, slots};
+use super::{is_mounts, kernel, slots, turns};
 use crate::ring::Order;
 
+pub fn seek(fd: c_int, ask_kernel: impl FnOnce() -> i64) -> i64 {
+    turns::apart(fd, || {
+        correct_offset(fd);
+        let offset = ask_kernel();
+        slots::has_moved(fd, offset as u64);
+        offset
+    })
+}
+
 /// Comes before a seek. The kernel leaves the offset after an append where it took the end to be.
-pub fn correct_offset(fd: c_int) -> Option<()> {
+fn correct_offset(fd: c_int) -> Option<()> {
     // No file that is appended to has a ring.
     super::device().filter(|_| !slots::has_ring(fd) && kernel::appends(fd) && is_mounts(fd))?;
     let offset = kernel::move_offset(fd, 0)?;

@@ -5,8 +5,9 @@ use core::ops::Range;
 use core::sync::atomic::Ordering::Relaxed;
 use core::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU32};
 
+use super::claims::Claim;
 use super::guarded::{Guarded, Lazy};
-use super::kernel;
+use super::{has_one_thread, kernel};
 use crate::Address;
 use crate::ring::{Order, Ring};
 
@@ -47,6 +48,9 @@ struct Habit {
 pub struct Cursor {
     pub may_read: bool,
     pub may_write: bool,
+    /// The process has opened the file itself.
+    pub is_opener: bool,
+    pub inode: u64,
     /// A guess at the descriptor's offset.
     pub offset: u64,
     /// Where its last call ended.
@@ -133,9 +137,12 @@ impl Stream {
 
     /// Asks for a ring once the stream has shown that its file is not small.
     fn look(self, call_bytes: u64, end: Option<u64>) -> Option<()> {
-        let (device, habit) = (super::device()?, habit(self.fd));
-        let file = kernel::identify(self.fd, c"").filter(|file| file.device() == device)?;
-        super::originals::is_last().then_some(())?;
+        (super::is_mounts(self.fd) && super::originals::is_last()).then_some(())?;
+        // The ring must be that of the file which the descriptor still means when this is over.
+        let (habit, mut claim) = (habit(self.fd), Claim::default());
+        (has_one_thread() || claim.take_turn(self.fd).is_some()).then_some(())?;
+        let file =
+            kernel::identify(self.fd, c"").filter(|it| Some(it.device()) == super::device())?;
         let is_same = habit.inode.swap(file.inode as u32, Relaxed) == file.inode as u32;
         let looks = if is_same { habit.looks.load(Relaxed).saturating_add(1) } else { 1 };
         habit.looks.store(looks, Relaxed);
@@ -152,14 +159,17 @@ impl Stream {
             (_, true) => Order::SEEKS,
             _ => Order::READS,
         };
+        let needs_opener = self.writes && end.is_none() && claim.has_turn();
+        let kind = kind | if needs_opener { Order::NEEDS_OPENER } else { 0 };
         let order = Order { kind, offset, call_bytes, ..Order::default() };
         let mut slots = (1..).zip(TABLE.get_or_make()?);
         slots.find_map(|(number, slot)| {
             slot.with(|lease| {
                 (!lease.is_in_use()).then(|| {
+                    let is_opener = self.borrow(lease, order)?.kind & Order::IS_OPENER != 0;
+                    let (inode, end, loaded) = (file.inode, offset, 0..0);
                     lease.cursor =
-                        Cursor { may_read, may_write, offset, end: offset, loaded: 0..0 };
-                    self.borrow(lease, order)?;
+                        Cursor { may_read, may_write, is_opener, inode, offset, end, loaded };
                     habit.slot.store(number, Relaxed);
                     Some(())
                 })
@@ -167,13 +177,13 @@ impl Stream {
         })?
     }
 
-    fn borrow(self, lease: &mut Lease, order: Order) -> Option<()> {
-        let address = kernel::order_ring(self.fd, Order { ring: lease.address, ..order })?.ring;
+    fn borrow(self, lease: &mut Lease, order: Order) -> Option<Order> {
+        let answer = kernel::order_ring(self.fd, Order { ring: lease.address, ..order })?;
         (lease.fd, lease.calls) = (self.fd, 0);
-        if address != lease.address && lease.replace(address).is_none() {
+        if answer.ring != lease.address && lease.replace(answer.ring).is_none() {
             super::turn_off();
         }
-        lease.ring().map(drop)
+        lease.ring().map(|_| answer)
     }
 }
 

@@ -8,11 +8,12 @@ use core::ffi::c_int;
 use core::ops::Range;
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use super::claims::{self, Claim};
+use super::claims::Claim;
 use super::kernel::{self, Part};
 use super::originals::original::pread;
 use super::padding::Start;
-use super::slots::{self, Stream};
+use super::slots::{self, Cursor, Stream};
+use super::turns::Turn;
 use crate::ring::Ring;
 use crate::sys;
 
@@ -34,6 +35,8 @@ pub enum Outcome {
     Passed,
     /// The read needs the file to reach this far, and it may not yet.
     Early(u64),
+    /// A raw system call of another thread has replaced the descriptor, just as its offset was moved.
+    Replaced,
 }
 
 impl Transfer {
@@ -43,35 +46,35 @@ impl Transfer {
     /// The parts must be valid for that call.
     pub unsafe fn run(self, ask_kernel: impl FnOnce() -> isize) -> isize {
         let (mut claimed, mut finished, mut reach) = (Claim::default(), None, 0);
-        let suits_a_ring = self.offset.is_some() || claims::are_possible();
+        let fd = self.stream.fd;
+        let needs_turn = self.offset.is_none() && !super::has_one_thread();
         super::originals::test_cancel();
-        loop {
-            // SAFETY: passed on to the caller.
-            let outcome = slots::with_ring(self.stream.fd, |ring, cursor| unsafe {
-                match (self.len()?, ring.is_log(), self.stream.writes) {
-                    _ if !suits_a_ring => None,
-                    (len, true, true) if self.offset.is_some() => {
-                        self.write_log(ring, cursor, len, &mut claimed)
-                    }
-                    (len, true, true) => {
-                        let outcome = self.write_log(ring, cursor, len, &mut claimed);
-                        let left = claimed.take().filter(|_| outcome.is_none());
-                        finished = left.map(|(offset, len)| self.finish_claimed(offset, len));
-                        ring.header.log.end_claim();
-                        outcome
-                    }
-                    (len, true, false) => self.read_log(ring, cursor, len, &mut claimed),
-                    (len, false, false) => self.read_in_order(ring, len, reach, &mut claimed),
-                    (_, false, true) => None,
-                }
+        // A call that passed a thread which is asking for a ring would close that at once.
+        while slots::has_ring(fd) || needs_turn && Turn::is_taken(fd) {
+            // Only the mark shows a raw `close` of which the server has yet to hear.
+            let is_fit = !needs_turn || claimed.take_turn(fd).is_some() && kernel::is_marked(fd);
+            let outcome = slots::with_ring(fd, |ring, cursor| {
+                is_fit.then_some(())?;
+                // SAFETY: passed on to the caller.
+                unsafe { self.use_ring(ring, cursor, reach, (&mut claimed, &mut finished)) }
             });
+            if outcome.is_some() {
+                claimed.end();
+            }
             match outcome {
                 Some(Outcome::Done(len)) => return len as isize,
                 // SAFETY: passed on to the caller.
                 Some(Outcome::Passed) => return unsafe { self.pass_on(ask_kernel) },
+                Some(Outcome::Replaced) => {
+                    sys::set_errno(sys::EBADF);
+                    return -1;
+                }
                 Some(Outcome::Early(end)) => match self.await_writer(end) {
-                    ..0 => return -1,
-                    0 => break slots::close_ring(self.stream.fd),
+                    ..0 if sys::errno() != sys::ESPIPE => return -1,
+                    ..=0 => {
+                        slots::close_ring(fd);
+                        break;
+                    }
                     _ => reach = end,
                 },
                 None => break,
@@ -83,11 +86,52 @@ impl Transfer {
         drop(claimed);
         // SAFETY: passed on to the caller.
         let result = finished.unwrap_or_else(|| unsafe { self.pass_on(ask_kernel) });
-        if result > 0 && suits_a_ring {
+        if result > 0 {
             let end = self.offset.map(|offset| offset as u64 + result as u64);
             self.stream.count(result as usize, end);
         }
         result
+    }
+
+    /// `None` closes the ring. If the call had claimed a range by then, the mount has `finished` it.
+    unsafe fn use_ring(
+        self,
+        ring: Ring<'_>,
+        cursor: &mut Cursor,
+        reach: u64,
+        (claimed, finished): (&mut Claim, &mut Option<isize>),
+    ) -> Option<Outcome> {
+        let (writes, moves_offset) = (self.stream.writes, self.offset.is_none());
+        // SAFETY: passed on to the caller.
+        let outcome = unsafe {
+            match (self.len()?, ring.is_log(), writes) {
+                // Any thread can end the process, and whoever else has the descriptor would write on after a gap.
+                (_, true, true) if claimed.has_turn() && !cursor.is_opener => None,
+                (len, true, true) => self.write_log(ring, cursor, len, claimed),
+                (len, true, false) => self.read_log(ring, cursor, len, claimed),
+                (len, false, false) => self.read_in_order(ring, len, reach, claimed),
+                (_, false, true) => None,
+            }
+        };
+        let left = claimed.take().filter(|_| outcome.is_none());
+        if left.is_some() && !self.is_still_its_file(cursor, claimed) {
+            return Some(Outcome::Replaced);
+        }
+        if writes && moves_offset {
+            // SAFETY: passed on to the caller.
+            *finished = left.map(|(offset, len)| unsafe { self.finish_claimed(offset, len) });
+            ring.header.log.end_claim();
+        } else {
+            claimed.range = left;
+        }
+        outcome
+    }
+
+    /// For after a claim that has found something amiss.
+    pub fn is_still_its_file(self, cursor: &Cursor, claimed: &Claim) -> bool {
+        let is_it =
+            |it: kernel::Statx| (Some(it.device()), it.inode) == (super::device(), cursor.inode);
+        !claimed.has_turn() || kernel::identify(self.stream.fd, c"").is_some_and(is_it)
     }
 
     unsafe fn pass_on(self, ask_kernel: impl FnOnce() -> isize) -> isize {
@@ -154,10 +198,11 @@ impl Transfer {
             let is_here = || {
                 self.offset.is_some() || kernel::move_offset(self.stream.fd, 0) == Some(position)
             };
-            return (self.may_use(ring, false) && is_here()).then_some(Outcome::Early(wanted));
+            return (self.may_use(ring, false, claimed) && is_here())
+                .then_some(Outcome::Early(wanted));
         }
         let len = self.await_bound(ring, position, len).ok()?;
-        if !self.may_use(ring, true)
+        if !self.may_use(ring, true, claimed)
             || self.offset.is_none() && self.claim(ring, len, claimed)? != position
         {
             claimed.release_signals();
@@ -188,11 +233,11 @@ impl Transfer {
 
     /// Whether the ring is valid, and the descriptor still means its file. A live server closes the
     /// ring before any `close` returns, so only another thread could have had the number again sooner.
-    /// Even so, the check is left out only where an offset that `runs_on` is a second witness.
-    pub fn may_use(self, ring: Ring<'_>, runs_on: bool) -> bool {
+    /// Even so, the check is left out only where an offset that `runs_on` is a second witness, or a turn has begun with it.
+    pub fn may_use(self, ring: Ring<'_>, runs_on: bool, claimed: &Claim) -> bool {
         let is_alone = super::has_one_thread() && ring.header.is_tended();
-        is_valid(ring)
-            && (self.offset.is_none() && runs_on && is_alone || kernel::is_marked(self.stream.fd))
+        let is_sure = claimed.has_turn() || self.offset.is_none() && runs_on && is_alone;
+        is_valid(ring) && (is_sure || kernel::is_marked(self.stream.fd))
     }
 
     /// Waits until the ring has the bytes or the room, and returns how many to move.
@@ -221,11 +266,10 @@ impl Transfer {
     /// Has the mount serve a range that is already claimed, and gives back what it leaves over.
     unsafe fn finish_claimed(self, offset: u64, len: usize) -> isize {
         let (fd, mut done) = (self.stream.fd, 0);
-        let call = if self.stream.writes { kernel::write_at } else { pread };
         // SAFETY: passed on to the caller.
         while let Some((at, piece)) = unsafe { self.pieces(done..len) }.next() {
             // SAFETY: the piece is memory of the caller's.
-            let result = unsafe { call(fd, piece.start, piece.len, (offset + at) as i64) };
+            let result = unsafe { kernel::move_bytes(fd, self.stream.writes, piece, offset + at) };
             done += result.max(0) as usize;
             if result == piece.len as isize {
                 continue;

@@ -2,7 +2,6 @@
 //!
 //! The programs are the functions of `programs.py`.
 
-mod buffers;
 mod edits;
 mod faults;
 mod launching;
@@ -11,6 +10,7 @@ mod polling;
 mod sameness;
 mod sealed;
 mod stdio;
+mod threads;
 
 use weir_testkit::{Builder, Cluster, Running};
 
@@ -64,14 +64,6 @@ read_only = true
 path = "*.fixed"
 writer = "w"
 readers = ["r"]
-read_only = true
-
-[[files]]
-path = "*.fixed-stream"
-writer = "w"
-readers = ["r"]
-commit = "close"
-stream = true
 read_only = true
 
 [[files]]

@@ -7,6 +7,7 @@ import os
 import random
 import resource
 import signal
+import socket
 import zlib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -76,6 +77,31 @@ def try_changes(path: str) -> None:
         change("linked")
         print(pages[:] == content(len(pages)))
     change("linked")
+
+
+def send_writable(path: str) -> None:
+    with socket.socket(socket.AF_UNIX) as link:
+        link.connect(os.environ["SCRATCH"] + "/socket")
+        socket.send_fds(link, [b"x"], [os.open(path, os.O_RDWR)])
+        link.recv(1)
+
+
+def change_through_a_sent_descriptor(path: str) -> None:
+    with socket.create_server(os.environ["SCRATCH"] + "/socket", family=socket.AF_UNIX) as server:
+        pages = mapped(path)
+        print(is_sealed(pages))
+        link = server.accept()[0]
+        [fd] = socket.recv_fds(link, 1, 1)[1]
+    changes = [lambda: os.write(fd, b"new"), lambda: os.ftruncate(fd, 1), lambda: os.posix_fallocate(fd, 0, 99 * MIB)]
+    print(*map(refusal, changes), in_child(lambda: mmap.mmap(fd, 0).write(b"new")) == -signal.SIGBUS)
+    print(os.pread(fd, 3, 0) == pages[:3])
+
+
+def change_by_another_name(path: str, other: str) -> None:
+    pages = mapped(path)
+    print(is_sealed(pages))
+    input()
+    print(refusal(lambda: os.open(other, os.O_WRONLY)), refusal(lambda: os.truncate(other, 0)))
 
 
 def in_child(work: Callable[[], int]) -> int:

@@ -423,7 +423,7 @@ def first_alarm_ends_read(fd: int, size: int, delay: float, second_alarm: float)
     sleeps = [b"%d" % number for number in (RAW_READ, RAW_PREAD, RAW_FUTEX_WAITV)]
     while os.lseek(fd, 0, os.SEEK_CUR) < size:
         take(fd)
-    # A thread would cost the reader its ring. Yama lets a child look at its parent only with leave.
+    # Yama lets a child look at its parent only with leave.
     set_ptracer, anyone = 0x59616D61, ctypes.c_long(-1)
     LIBC.prctl(set_ptracer, anyone)
     start = time.monotonic()
@@ -444,7 +444,7 @@ def interrupt_reads(path: str, size: int) -> None:
     for delay in [0.002, 0.005, 0.01, 0.3]:
         fd = reading(path)
         assert first_alarm_ends_read(fd, size, delay, 5), delay
-    # With a second thread, its reads go through the mount.
+    # With a second thread, its reads take turns.
     idle = threading.Thread()
     idle.start()
     idle.join()

@@ -61,6 +61,39 @@ fn a_reader_cannot_change_such_a_file_nor_one_that_it_has_mapped_and_renamed() {
 }
 
 #[test]
+fn a_mapped_file_cannot_be_changed_through_a_descriptor_from_another_task() {
+    let cluster = crate::builder_with("handles_errors = true").memory("512MiB").start();
+    write(&cluster, "a.fixed", 10 << 20);
+    let mut reader = python(&cluster, 1, "r", "change_through_a_sent_descriptor('a.fixed')");
+    reader.wait_for_output("True");
+    let _sender = python(&cluster, 1, "w", "send_writable('a.fixed')");
+    assert_eq!(reader.wait().stdout, "True\nEACCES EACCES EACCES True\nTrue\n");
+}
+
+#[test]
+fn a_mapped_file_cannot_be_changed_by_a_name_that_another_node_has_given_it() {
+    let cluster = builder().memory("512MiB").start();
+    for (n, (change, refusals)) in [
+        ("ln $old $new; rm $old", "EACCES EACCES"),
+        ("ln $old $new; rm $old; touch $new", "EACCES EACCES"),
+        ("mkdir d; mv $old d/x; mv d/x $new", "EACCES EACCES"),
+        ("cp -p $old $new", "none none"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        write(&cluster, &format!("{n}.fixed"), (10 << 20) + n as u64);
+        let call = format!("change_by_another_name('{n}.fixed', '{n}.new')");
+        let mut reader = python(&cluster, 1, "r", &call);
+        reader.wait_for_output("True");
+        cluster.shell(2, &format!("old={n}.fixed new={n}.new; {change}")).succeeds();
+        cluster.wait_state(1, &format!("{n}.new"), "committed");
+        reader.send_line("");
+        assert_eq!(reader.wait().stdout, format!("True\n{refusals}\n"), "{change}");
+    }
+}
+
+#[test]
 fn a_file_that_a_tasks_shell_has_opened_for_writing_stays_on_the_mount() {
     let cluster = builder().memory("512MiB").start();
     write(&cluster, "a.fixed", 10 << 20);

@@ -1,5 +1,5 @@
 // Seeded uses of C's streams beside other threads. What they print and leave must be the same on any file system.
-//   streams write|read SEED FOLDER, or streams leave|slow|whole|die PATH, or streams follow PATH BYTES
+//   streams write|read SEED FOLDER, or streams follow PATH BYTES
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <pthread.h>
@@ -38,7 +38,7 @@ static unsigned call_size(struct job *job) {
 }
 static void reap(pid_t child) { MUST(child > 0 && waitpid(child, 0, 0) == child); }
 
-// Long enough to earn a large buffer, which is left at any stage of filling.
+// Long enough to be lent a ring.
 static void put_run(struct job *job, FILE *stream) {
     unsigned size = call_size(job), kind = below(job, 8);
     for (long left = below(job, 1500 * KIB); left > 0; left -= size) {
@@ -183,16 +183,6 @@ static void *idle(void *unused) {
     return unused;
 }
 
-static int is_large(FILE *stream) { return __fbufsize(stream) >= MIB; }
-
-// Writes until it has a large buffer with much in it, or has had every chance.
-static FILE *hurry(const char *path) {
-    FILE *stream = fopen(path, "w");
-    MUST(stream);
-    while (__fpending(stream) < 100 * KIB && ftell(stream) < 8 * MIB) MUST(fwrite(noise, 4096, 1, stream));
-    return stream;
-}
-
 int main(int count, char **words) {
     MUST(count >= 3);
     unsigned dice = 1;
@@ -203,22 +193,11 @@ int main(int count, char **words) {
     pthread_t other;
     MUST(!pthread_create(&other, 0, idle, 0));
     setvbuf(stdout, 0, _IOLBF, 0);
-    if (!strcmp(words[1], "follow")) {  // Says when it has read so many bytes, and stops at the next line of input.
-        FILE *stream = fopen(words[2], "r");
-        int was_large = 0;
-        MUST(stream);
-        for (long left = atol(words[3]); left > 0; left -= 4096, was_large |= is_large(stream))
-            MUST(fread(noise, 4096, 1, stream));
-        printf("large %d\n", was_large);
-        getchar();
-        _exit(0);
-    }
-    FILE *stream = hurry(words[2]);
-    printf("large %d\n", is_large(stream));
-    if (!strcmp(words[1], "slow")) MUST(!usleep(200000) && fputs("late", stream) >= 0);
-    if (!strcmp(words[1], "whole")) MUST(fwrite(noise, 64 * KIB, 1, stream));
-    if (!strcmp(words[1], "record")) MUST(fwrite(noise, 64 * KIB - 64, 1, stream));
-    if (!strcmp(words[1], "die")) raise(SIGKILL);
-    printf("held %d\n%ld\n", __fpending(stream) > 0, ftell(stream));
-    return 0;
+    // It says when it has read so many bytes, and stops at the next line of input.
+    FILE *stream = fopen(words[2], "r");
+    MUST(stream);
+    for (long left = atol(words[3]); left > 0; left -= 4096) MUST(fread(noise, 4096, 1, stream));
+    puts("read");
+    getchar();
+    _exit(0);
 }

@@ -1,5 +1,7 @@
 //! Finding an open file that another node has renamed. It may have changed since, so only its inode tells.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use futures_util::future::try_join_all;
 use weir_core::{DirId, DirView, Entry, GenId, Name, Outcome, Query, Request, Topic};
 use weir_node::awaiting::Place;
@@ -29,6 +31,15 @@ pub(crate) async fn renamed(call: &Call, named: &NamedFile) -> Result<Option<(Pl
     }
     *named.sought.lock() = Some((version, found.as_ref().map(|found| found.0.clone())));
     Ok(found)
+}
+
+/// Whether a file has lost its name, and this node does not know that it had no other then.
+pub(crate) async fn may_live_on_as_twin(call: &Call, named: &NamedFile) -> Result<bool> {
+    if named.unlinked.load(Relaxed) {
+        return Ok(named.last_entry().file().is_some_and(|it| !it.current.twins.is_empty()));
+    }
+    call.sync_now(vec![named.dir()], &named.path()).await?;
+    Ok(call.entry_of(named).await?.is_none() && renamed(call, named).await?.is_none())
 }
 
 /// Whether a removed file had a later generation than `shown`, or one of its twins has had one. What its shard

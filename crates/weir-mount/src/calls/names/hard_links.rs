@@ -69,7 +69,6 @@ pub(crate) async fn link(call: &Call, fuse_ino: u64, parent: u64, name: Name) ->
     };
     let hold = new_generation::start(call, &to, &from, origin).await?;
     let (twin, write_handle) = (hold.growing(), hold.write_handle(call.process()));
-    call.fs.sealed.note_link(source.inode, twin.named.inode);
     let filled = async {
         if let Some(growing) = growing {
             // As for a link to its task's committed file.

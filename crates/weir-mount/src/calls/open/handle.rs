@@ -27,6 +27,8 @@ use crate::waits::waiters::Awaited;
 
 /// A committed file that is opened more often than this on one node is worth its page cache.
 const OPENS_BEFORE_CACHING: u64 = 2;
+/// A smaller one is read through the page cache before a ring has repaid the asking.
+const RING_BYTES: u64 = 1 << 20;
 
 impl Opening<'_> {
     /// `None` if the file changed meanwhile, and a new plan is needed.
@@ -251,6 +253,7 @@ impl Opening<'_> {
             coverage: OnceLock::new(),
             broke: OnceLock::new(),
             is_direct: true,
+            suits_a_ring: true,
             followed_at: None,
             guards: short::guards(call, id, size),
             ring_slot: Default::default(),
@@ -300,12 +303,16 @@ impl Opening<'_> {
             false => self.access.may_write() || !matches!(reader.try_size(), Some(Ok(_))),
         };
         let direct = direct || reader.guards.told_bytes.is_some();
-        let reader = Reader { is_direct: direct, ..reader };
+        // The page cache is faster only for a file that is in it already, or that is small.
+        let suits_a_ring =
+            direct || (is_cold || !keep_cache) && node.final_size >= Some(RING_BYTES);
+        let reader = Reader { is_direct: direct, suits_a_ring, ..reader };
         let file =
             node.attach(&self.call.fs, self.fuse_ino, named, Content::Reader(Arc::new(reader)));
         // Such a handle has no ring, and a failed read has failed its task.
         let task = &self.call.process().task;
-        let flushes = direct || task.step.is_none() || self.call.fs.policy(task).handles_errors;
+        let flushes =
+            suits_a_ring || task.step.is_none() || self.call.fs.policy(task).handles_errors;
         let handle = new_handle(self.call, file, None, self.access);
         Opened { handle, direct, keep_cache, flushes }
     }

@@ -120,7 +120,7 @@ pub(crate) async fn open_node(
     let second_walk = call.take_second_walk().filter(|second_walk| second_walk.leads_to(&path));
     guests::refuse(call, &path).await?;
     if let Some(node) = node.filter(|node| access.may_write() && node.named.unlinked.load(SeqCst)) {
-        read_only::refuse_change(call, &node.named)?;
+        read_only::refuse_change(call, &node.named).await?;
     }
     let is_second_walk = second_walk.is_some();
     let (path, fetched) = match second_walk {
@@ -190,7 +190,7 @@ impl Opening<'_> {
             }
             let named = call.fs.inodes.named(found.clone(), &entry);
             if self.access.may_write() {
-                read_only::refuse_change(call, &named)?;
+                read_only::refuse_change(call, &named).await?;
             }
             let plan = match self.plan(&path, &entry, &file.current, rule) {
                 Err(Why::Busy) if has_ended_here(call, &found, file.current.id).await? => {

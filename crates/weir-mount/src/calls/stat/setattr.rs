@@ -52,7 +52,7 @@ pub(crate) async fn setattr(
     let mut resized = None;
     if let Some(size) = changes.size {
         if let Some(named) = inode.named().filter(|_| handle.is_none()) {
-            read_only::refuse_change(call, named)?;
+            read_only::refuse_change(call, named).await?;
         }
         resized = Some(bytes::truncate(call, fuse_ino, handle, size).await?);
         meta.mtime_ns = None;

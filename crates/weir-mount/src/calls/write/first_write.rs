@@ -10,7 +10,7 @@ use weir_process::code::Library;
 use weir_process::{mappings, syscall};
 
 use crate::calls::call::Call;
-use crate::calls::caller::{guests, inputs, sharing};
+use crate::calls::caller::{guests, inputs, read_only, sharing};
 use crate::calls::older_handles;
 use crate::calls::write::current_entry;
 use crate::calls::write::new_generation::{self, Origin};
@@ -55,6 +55,9 @@ pub(crate) async fn write_handle<'a>(
     edit: Edit,
 ) -> Result<&'a WriteHandle> {
     call.serving(&handle.file.named.path()).await?;
+    if !call.fs.sealed.is_empty() {
+        Box::pin(read_only::refuse_change_through_handle(call, &handle.file.named)).await?;
+    }
     match handle.write_handle.get() {
         Some(write_handle) => Ok(write_handle),
         // Boxed, or each of thousands of stalled writes would have room for it.

@@ -1,0 +1,103 @@
+//! Programs with threads are lent rings, and get what they get from a plain file.
+
+use weir_testkit::{Cluster, wait_until};
+
+use crate::{builder_with, python};
+
+fn cluster() -> Cluster {
+    let cluster = builder_with("handles_errors = true").start();
+    std::fs::write(cluster.scratch().join("streams.c"), include_str!("streams.c")).unwrap();
+    cluster.shell(0, "cc -O1 -pthread $SCRATCH/streams.c -o $SCRATCH/streams").succeeds();
+    cluster
+}
+
+fn run(cluster: &Cluster, step: &str, arguments: &str) -> weir_testkit::Running {
+    cluster.task((step == "r").into(), step, &format!("exec $SCRATCH/streams {arguments}"))
+}
+
+fn seeds() -> u32 {
+    std::env::var("WEIR_SEEDS").map_or(3, |count| count.parse().unwrap())
+}
+
+#[test]
+fn seeded_streams_with_threads_forks_and_signals_match_a_plain_file() {
+    let cluster = cluster();
+    for seed in 0..seeds() {
+        let plain = |line: &str| cluster.shell(0, &format!("cd $SCRATCH; {line}")).succeeds();
+        let written = run(&cluster, "w", &format!("write {seed} .")).succeeds();
+        assert_eq!(written, plain(&format!("./streams write {seed} .")), "seed {seed}");
+        assert_eq!(cluster.shell(2, "cksum *.exit").succeeds(), plain("cksum *.exit"));
+        let read = run(&cluster, "r", &format!("read {seed} .")).succeeds();
+        assert_eq!(read, plain(&format!("./streams read {seed} .")), "seed {seed}");
+        cluster.shell(0, "rm *.exit").succeeds();
+    }
+}
+
+/// Compiles `turns.c`, and gives the line that runs it.
+fn turns(cluster: &Cluster) -> impl Fn(&str, u32, &str) -> String {
+    std::fs::write(cluster.scratch().join("turns.c"), include_str!("turns.c")).unwrap();
+    cluster.shell(0, "cc -O1 -pthread $SCRATCH/turns.c -o $SCRATCH/turns").succeeds();
+    |verb, seed, folder| format!("mkdir -p {folder}; exec $SCRATCH/turns {verb} {seed} {folder}")
+}
+
+#[test]
+fn seeded_calls_on_one_descriptor_beside_dup2_forks_and_signals_move_each_record_once() {
+    let rules = |stream| {
+        format!("{{ path = '{stream}/*/*', writer = 'w', readers = ['r'], stream = {stream} }}")
+    };
+    let pipeline = format!("files = [{}, {}]", rules(false), rules(true));
+    let cluster =
+        Cluster::builder(env!("CARGO_BIN_EXE_weir"), &pipeline).env("WEIR_NO_PRELOAD", "0").start();
+    let line = turns(&cluster);
+    for seed in 0..seeds() {
+        let folder = format!("{}/{seed}", seed % 2 == 1);
+        for (node, step, verb) in [(0, "w", "write"), (1, "r", "read")] {
+            let plain = cluster.shell(0, &line(verb, seed, "$SCRATCH/plain")).succeeds();
+            let said = cluster.task(node, step, &line(verb, seed, &folder)).succeeds();
+            assert_eq!(said, plain.replace("by the", "past the"), "{verb}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_kill_beside_threads_that_write_fails_their_files() {
+    let cluster = cluster();
+    cluster.task(0, "w", &turns(&cluster)("die", 0, ".")).fails();
+    ["0.once", "1.once"].into_iter().for_each(|path| cluster.wait_state(1, path, "failed"));
+}
+
+#[test]
+fn a_follower_waits_only_for_the_bytes_that_it_has_asked_for() {
+    let cluster = cluster();
+    let bytes = (6 << 20) + 8192;
+    let mut writer =
+        python(&cluster, 0, "w", &format!("write_all('a.stream', {bytes}, 8192, True)"));
+    writer.wait_for_output("paused");
+    run(&cluster, "r", &format!("follow a.stream {bytes}")).wait_for_output("read");
+}
+
+#[test]
+fn a_ring_does_not_count_as_reading_to_the_end() {
+    let cluster = cluster();
+    python(&cluster, 0, "w", "write_all('a.fixed-once', 4 * MIB)").succeeds();
+    for left in [8192, 0] {
+        let mut reader = run(&cluster, "r", &format!("follow a.fixed-once {}", (4 << 20) - left));
+        reader.send_line("");
+        reader.succeeds();
+    }
+    wait_until("it is freed", || std::fs::File::open(cluster.path(1, "a.fixed-once")).is_err());
+}
+
+#[test]
+fn a_reader_that_renames_and_changes_a_read_only_input_gets_the_new_bytes() {
+    let cluster = cluster();
+    python(&cluster, 0, "w", "write_all('a.fixed', 16 * MIB)").succeeds();
+    let program = "threading.Thread(target=time.sleep, args=[99], daemon=True).start()
+stream = Stdio('a.fixed', b'r')
+while stream.tell() < 4 * MIB: stream.get(PAGE)
+os.rename('a.fixed', 'b')
+os.pwrite(os.open('b', os.O_WRONLY), b'new' * MIB, 4 * MIB + 4 * PAGE)
+seen = ctypes.create_string_buffer(4 * PAGE + 3)
+print(LIBC.fread(seen, len(seen), 1, stream.file), seen.raw[-3:])";
+    assert_eq!(python(&cluster, 1, "r", program).succeeds(), "1 b'new'\n");
+}
