@@ -94,6 +94,14 @@ impl Writer {
         }
     }
 
+    /// Gives it the room of the scans that come next after the oldest.
+    pub fn admit_as_next(&self) {
+        if !self.0.blob.is_next() {
+            self.0.blob.admit_as_next();
+            self.0.file.update(|_, _| ());
+        }
+    }
+
     /// Its stalled writes, and any that stall later, get [`WriteError::NoRoom`].
     pub fn stop_waiting_for_room(&self) {
         self.0.is_impatient.store(true, Relaxed);
@@ -244,12 +252,13 @@ impl Writer {
         }
     }
 
-    /// Waits until there is room for a write, or the file has been abandoned or has a later rank.
+    /// Waits until there is room for a write, or the file has been abandoned or has a larger share.
     async fn room(&self, offset: u64, len: usize) -> Result<(), WriteError> {
-        let rank = self.rank();
+        let share = || (self.rank(), self.0.blob.is_next());
+        let before = share();
         let is_over = |file: &Decider| match self.0.is_impatient.load(Relaxed) {
             true => Some(Err(WriteError::NoRoom)),
-            false => (!file.is_growing() || self.rank() != rank).then_some(Ok(())),
+            false => (!file.is_growing() || share() != before).then_some(Ok(())),
         };
         tokio::select! {
             room = self.0.blob.room(offset, len) => room.map_err(|_| WriteError::Damaged),

@@ -2,6 +2,9 @@
 //!
 //! Nothing that has been written can be taken back, and a scan frees nothing until it is complete. So
 //! each node judges how large a scan grows, and keeps its part of that free of later scans' files.
+//! The next scan has only to leave what the oldest still lacks, which may never come.
+
+use std::ops::RangeInclusive;
 
 use crate::room::{Reserve, Room};
 
@@ -54,16 +57,25 @@ impl Scan {
         let count = self.members.filter(|_| tally.count() >= self.folders[0].count());
         tally.expected_bytes(count.unwrap_or(0))
     }
+
+    /// What it has yet to write. Its folders with no whole file are taken to reach their `peaks`.
+    fn lacking_bytes(&self, peaks: &[u64]) -> u64 {
+        let lacking = self.folders.iter().zip(peaks).enumerate().map(|(folder, (tally, &peak))| {
+            let expected = if tally.whole.count > 0 { self.expected_bytes(folder) } else { peak };
+            expected.saturating_sub(tally.whole.bytes.saturating_add(tally.growing.bytes))
+        });
+        lacking.fold(0, u64::saturating_add)
+    }
 }
 
-/// The most that one of these scans may take of the cluster. A step that has finished no file yet is
-/// taken to write as much as any other.
-pub fn peak_bytes(scans: &[Scan]) -> u64 {
-    let folders = 0..scans.first().map_or(0, |scan| scan.folders.len());
-    let most = |folder| scans.iter().map(|scan| scan.expected_bytes(folder)).max().unwrap_or(0);
-    let is_known = |folder: usize| scans.iter().any(|scan| scan.folders[folder].whole.count > 0);
+/// The most that each folder of one of these scans may take of the cluster. A step that has finished no
+/// file yet is taken to write as much as any other.
+fn peaks<'s>(scans: impl Iterator<Item = &'s Scan> + Clone) -> Vec<u64> {
+    let folders = 0..scans.clone().next().map_or(0, |scan| scan.folders.len());
+    let most = |folder| scans.clone().map(|scan| scan.expected_bytes(folder)).max().unwrap_or(0);
+    let is_known = |folder: usize| scans.clone().any(|scan| scan.folders[folder].whole.count > 0);
     let largest = folders.clone().map(most).max().unwrap_or(0);
-    folders.map(|it| if is_known(it) { most(it) } else { largest }).fold(0, u64::saturating_add)
+    folders.map(|it| if is_known(it) { most(it) } else { largest }).collect()
 }
 
 /// Looking has a node follow whole directories, so one that is mostly empty does not begin to.
@@ -76,24 +88,54 @@ pub fn step_bytes(room: &Room) -> u64 {
     room.capacity() / 32
 }
 
-/// The oldest scan, as one node sees it.
-pub struct Need {
-    /// The ranks of its files, the last of which is its members'.
-    pub ranks: std::ops::RangeInclusive<u8>,
-    /// This node's part of [`peak_bytes`].
-    pub peak_bytes: u64,
-    /// What this node keeps of it, and of the earlier scans that only wait to be read.
-    pub held_bytes: u64,
+/// Its first steps' writers wait once it has taken this much that it has not judged.
+pub fn unjudged_bytes(room: &Room) -> u64 {
+    room.capacity() / 8
 }
 
-/// None if the steps' own shares leave the oldest scan enough.
-pub fn reserve(room: &Room, need: &Need) -> Option<Reserve> {
-    let (rank, members) = (*need.ranks.start(), *need.ranks.end());
-    let later_bytes = room.writers_share(members).saturating_sub(need.peak_bytes);
-    (later_bytes < room.writers_share(rank.checked_sub(1)?)).then(|| Reserve {
-        rank,
-        limit_bytes: later_bytes.max(room.capacity() / 8) + need.held_bytes,
-    })
+/// A scan, as one node sees it.
+pub struct Seen {
+    pub scan: Scan,
+    /// What this node keeps of it.
+    pub held_bytes: u64,
+    /// False once it has fired, or has stood still for so long that it may never be finished.
+    pub is_awaited: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Verdict {
+    pub reserve: Reserve,
+    /// The first so many scans have its `next_bytes`.
+    pub admitted: usize,
+}
+
+/// Judges `scans`, which are oldest first. The oldest's files have `ranks`, the last of which is its
+/// members'. None if the steps' own shares leave enough.
+pub fn judge(
+    room: &Room,
+    ranks: RangeInclusive<u8>,
+    scans: &[Seen],
+    nodes: u64,
+) -> Option<Verdict> {
+    let (rank, all_bytes) = (*ranks.start(), room.writers_share(*ranks.end()));
+    let steps_bytes = room.writers_share(rank.checked_sub(1)?);
+    let peaks = peaks(scans.iter().map(|it| &it.scan));
+    let later_bytes =
+        all_bytes.saturating_sub(peaks.iter().copied().fold(0, u64::saturating_add) / nodes);
+    let lacks = |it: &Seen| it.scan.lacking_bytes(&peaks) / nodes * u64::from(it.is_awaited);
+    let oldest = scans.iter().position(|it| it.is_awaited).filter(|_| later_bytes < steps_bytes)?;
+    // What it lacks may fall to a few nodes.
+    let kept_bytes = lacks(&scans[oldest]).saturating_mul(2);
+    // Those that lack no more can be finished in the same room, and hold nobody back either.
+    let needy = scans.iter().skip(oldest + 1).position(|it| lacks(it) > kept_bytes);
+    let admitted = needy.map_or(scans.len(), |nth| oldest + nth + 2);
+    let limit = |count: usize| {
+        let held_bytes = scans[..count].iter().map(|it| it.held_bytes).sum::<u64>();
+        later_bytes.max(room.capacity() / 8) + held_bytes
+    };
+    let next_bytes = all_bytes.saturating_sub(kept_bytes).max(limit(oldest + 1));
+    let reserve = Reserve { rank, limit_bytes: limit(admitted).min(next_bytes), next_bytes };
+    Some(Verdict { reserve, admitted })
 }
 
 /// One of the oldest scan's files, which has stalled at the rank that it was given.
@@ -131,6 +173,10 @@ mod tests {
             tally
         };
         Scan { folders: folders.map(tally).into(), members }
+    }
+
+    fn peak_bytes(scans: &[Scan]) -> u64 {
+        peaks(scans.iter()).iter().sum()
     }
 
     #[test]

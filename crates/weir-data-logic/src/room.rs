@@ -61,6 +61,8 @@ pub struct Reserve {
     pub rank: u8,
     /// How full the node may get by what is written on it at an earlier rank.
     pub limit_bytes: u64,
+    /// The same for the files of the scans that come next, which is never less.
+    pub next_bytes: u64,
 }
 
 /// A node's memory and spill at one moment.
@@ -121,6 +123,12 @@ impl Room {
     /// The reserve, if writers of this rank must leave it alone. Their second copies need not.
     pub fn reserve_against(&self, rank: u8) -> Option<Reserve> {
         self.reserve.filter(|reserve| rank < reserve.rank)
+    }
+
+    /// How much more a writer may keep whose scan is among the [next](Reserve::next_bytes).
+    pub fn bytes_for_next(&self, rank: u8) -> u64 {
+        let reserve = self.reserve.map(|it| Reserve { limit_bytes: it.next_bytes, ..it });
+        Self { reserve, ..*self }.bytes_for(Class::Home { rank })
     }
 
     /// How much more `class` may keep.

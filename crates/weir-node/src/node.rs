@@ -48,6 +48,8 @@ pub struct Parts {
     pub(crate) saves: Saves,
     pub(crate) gathering: crate::gather::Gathering,
     pub(crate) overflow: crate::overflow::Overflowing,
+    /// The ruled directories of the scans that have the reserve's `next_bytes`.
+    pub(crate) next_scans: parking_lot::Mutex<Vec<weir_core::Name>>,
     /// A file has started to grow.
     pub(crate) created: Notify,
     /// Repairs do not start before this.
@@ -135,7 +137,7 @@ impl Node {
         let node = Self(Fs::new(Parts {
             standby_links: standby.links.clone(),
             shell, links, log, bookmarks, data, store, saves, created, repairs_from, tasks, net, cluster,
-            spec, data_dir, overflow: Default::default(),
+            spec, data_dir, overflow: Default::default(), next_scans: Default::default(),
             gathering: crate::gather::Gathering::new(memory_bytes),
         }));
 

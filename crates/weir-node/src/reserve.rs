@@ -1,92 +1,132 @@
 //! Keeps the store's [reserve](weir_store::Reserve) for the oldest scan up to date.
 //!
-//! No write waits for this. A node that is mostly empty looks at nothing, and any other looks only as it
-//! takes bytes, unless the scans are so large that it has a reserve.
+//! A node that is mostly empty looks at nothing, and any other looks only as it takes bytes, unless the
+//! scans are so large that it has a reserve. A write waits for this only if the node fills faster than it can look.
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
-use weir_core::{DirId, DirView, GenId, State};
+use tokio::time::{Instant, sleep};
+use weir_core::{DirId, DirView, GenId, Name, State};
 use weir_rules::{DirCommit, Pipeline};
 use weir_store::Reserve;
-use weir_store::admission::{self, Need, Scan, Tally};
+use weir_store::admission::{self, Scan, Seen, Tally, Verdict};
 
 use crate::Node;
-use crate::files::{Oldest, ScanFolders};
+use crate::files::{Oldest, ScanFolders, Short, least_oldest_rank};
 use crate::rank::OldestRanks;
 
 const REST: Duration = Duration::from_millis(100);
 /// A part of the catalog that is slower than this to show a directory is tried again.
 const LOOK_LIMIT: Duration = Duration::from_secs(5);
-/// An oldest scan that stands still for this long may never be finished, and has no more room kept for it.
+/// Writers are not held for a look that takes longer than this.
+const HELD_FOR: Duration = Duration::from_millis(200);
+/// A scan that stands still for this long may never be finished, and has no more room kept for it.
 const KEPT_FOR: Duration = Duration::from_secs(30);
+
+/// By its ruled directory, how each scan last looked, and since when.
+type Sightings = HashMap<Name, (Scan, Instant)>;
+
+#[derive(Default)]
+struct Judgement {
+    /// The strictest that any oldest scan asks for.
+    reserve: Option<Reserve>,
+    /// The ruled directories of the scans that have its `next_bytes`.
+    admitted: Vec<Name>,
+    sightings: Sightings,
+}
 
 impl Node {
     pub(crate) async fn admit_by_scan(self) {
-        let store = &self.0.store;
-        let (mut seen, mut changed_at) = (Vec::new(), Instant::now());
+        let (store, mut sightings) = (&self.0.store, Sightings::new());
+        let (mut rules, mut rank) = (None, 0);
         loop {
-            let (room, began) = (self.room(), Instant::now());
-            store.ring_after(admission::step_bytes(&room));
-            // With an overflow no stall is hopeless.
-            if !admission::is_worth_judging(&room) || self.has_overflow() {
-                store.set_reserve(None);
-            } else if let Ok((reserve, scans)) = timeout(LOOK_LIMIT, self.judge_scans()).await {
-                if std::mem::replace(&mut seen, scans) != seen {
-                    changed_at = began;
-                }
-                store.set_reserve(reserve.filter(|_| changed_at.elapsed() < KEPT_FOR));
+            let (room, began, taken_bytes) = (self.room(), Instant::now(), store.taken_bytes());
+            let pipeline = self.pipeline();
+            if rules.replace(pipeline.clone()).is_none_or(|it| !Arc::ptr_eq(&it, &pipeline)) {
+                // With an overflow no stall is hopeless.
+                rank = if self.has_overflow() { 0 } else { least_oldest_rank(&pipeline) };
             }
+            let mut judged = Some(Judgement::default());
+            if rank > 0 && admission::is_worth_judging(&room) {
+                let unhold = async {
+                    sleep(HELD_FOR).await;
+                    store.set_judged(0, 0);
+                    sleep(LOOK_LIMIT).await;
+                };
+                judged = tokio::select! {
+                    judged = self.judge_scans(&pipeline, &sightings) => Some(judged),
+                    () = unhold => None,
+                };
+            }
+            if let Some(judged) = judged {
+                (sightings, *self.0.next_scans.lock()) = (judged.sightings, judged.admitted);
+                store.set_reserve(judged.reserve);
+            }
+            store.set_judged(rank, taken_bytes + admission::unjudged_bytes(&room));
             let rest = REST.max(began.elapsed() * 10);
             tokio::select! {
-                () = store.rung() => {}
+                () = store.has_taken(taken_bytes + admission::step_bytes(&room)) => {}
                 () = sleep(rest), if self.room().reserve.is_some() => {}
             }
         }
     }
 
-    /// The strictest reserve that any oldest scan asks for, and the scans that it is kept for.
-    async fn judge_scans(&self) -> (Option<Reserve>, Vec<Scan>) {
-        let (pipeline, mut reserves, mut all) = (self.pipeline(), Vec::new(), Vec::new());
-        for oldest in self.oldest_unfired(&pipeline).await {
-            reserves.extend(self.reserve_for(&pipeline, &oldest, &mut all).await);
-        }
-        (reserves.into_iter().min_by_key(|it| it.limit_bytes), all)
+    /// Whether a scan that has the reserve's `next_bytes` needs the file.
+    pub fn is_for_next_scan(&self, all: &[Arc<Oldest>], pipeline: &Pipeline, file: &Short) -> bool {
+        let admitted = self.0.next_scans.lock().clone();
+        all.iter().any(|oldest| {
+            let mut later = oldest.series.iter().filter(|it| it.is_later);
+            later.any(|it| {
+                admitted.contains(&it.path) && oldest.is_needed_by(&it.path, pipeline, file)
+            })
+        })
     }
 
-    async fn reserve_for(
-        &self,
-        pipeline: &Pipeline,
-        oldest: &Oldest,
-        kept_for: &mut Vec<Scan>,
-    ) -> Option<Reserve> {
-        let ranks = OldestRanks::of(pipeline, &oldest.rule)?;
-        let (mut held, mut all) = (Vec::new(), Vec::new());
-        for ScanFolders { dirs, is_later } in &oldest.series {
-            let (mut scan, mut ids) = (Scan::default(), Vec::new());
-            for dir in dirs {
-                scan.folders.push(self.tally(*dir, &mut ids).await);
-            }
-            if let (Some(&Some(dir)), DirCommit::Files { count, .. }) =
-                (dirs.first(), &oldest.rule.commit)
-            {
-                let members = |view: &DirView| {
-                    (!view.info().fired).then(|| view.info().expected_files.unwrap_or(*count))
-                };
-                scan.members = self.look(dir, members).await;
-            }
-            held.extend(ids.into_iter().filter(|_| !is_later));
-            all.push(scan);
-        }
+    async fn judge_scans(&self, pipeline: &Pipeline, before: &Sightings) -> Judgement {
+        let (mut all, mut reserves) = (Judgement::default(), Vec::new());
         let nodes = self.roster(|roster| roster.staying().count().max(1)) as u64;
-        let need = Need {
-            ranks: ranks.least()..=ranks.members,
-            peak_bytes: admission::peak_bytes(&all) / nodes,
-            held_bytes: self.room_taken_by(held.into_iter()),
+        for oldest in self.oldest_unfired(pipeline).await {
+            let Some(ranks) = OldestRanks::of(pipeline, &oldest.rule) else { continue };
+            let mut scans = Vec::new();
+            for folders in oldest.series.iter().rev() {
+                let mut seen = self.see(&oldest, folders).await;
+                let same = before.get(&folders.path).filter(|(scan, _)| *scan == seen.scan);
+                // Behind a scan that is awaited, it may only have been held back.
+                let same = same.filter(|_| !scans.iter().any(|it: &Seen| it.is_awaited));
+                let since = same.map_or_else(Instant::now, |(_, since)| *since);
+                all.sightings.insert(folders.path.clone(), (seen.scan.clone(), since));
+                seen.is_awaited &= since.elapsed() < KEPT_FOR;
+                scans.push(seen);
+            }
+            let verdict =
+                admission::judge(&self.room(), ranks.least()..=ranks.members, &scans, nodes);
+            let admitted = verdict.as_ref().map_or(scans.len(), |it| it.admitted);
+            all.admitted
+                .extend(oldest.series.iter().rev().take(admitted).map(|it| it.path.clone()));
+            reserves.extend(verdict.map(|Verdict { reserve, .. }| reserve));
+        }
+        all.reserve = reserves.into_iter().min_by_key(|it| it.limit_bytes);
+        all.admitted.retain(|_| all.reserve.is_some());
+        all
+    }
+
+    async fn see(&self, oldest: &Oldest, folders: &ScanFolders) -> Seen {
+        let (mut scan, mut ids) = (Scan::default(), Vec::new());
+        for dir in &folders.dirs {
+            scan.folders.push(self.tally(*dir, &mut ids).await);
+        }
+        let info = |view: &DirView| (view.info().fired, view.info().expected_files);
+        let (has_fired, expected) = match folders.dirs[0] {
+            Some(dir) => self.look(dir, info).await,
+            None => (false, None),
         };
-        let judged = all.into_iter().zip(&oldest.series);
-        kept_for.extend(judged.filter(|(_, it)| !it.is_later).map(|(scan, _)| scan));
-        admission::reserve(&self.room(), &need)
+        if let (false, DirCommit::Files { count, .. }) = (has_fired, &oldest.rule.commit) {
+            scan.members = Some(expected.unwrap_or(*count));
+        }
+        let is_awaited = !has_fired && (folders.is_later || folders.path == oldest.path);
+        Seen { scan, held_bytes: self.room_taken_by(ids.into_iter()), is_awaited }
     }
 
     /// Adds the folder's generations to `ids`.

@@ -5,13 +5,14 @@
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use weir_data_logic::admission::{self, Need, Scan, Stuck, Tally};
+use weir_data_logic::admission::{self, Scan, Seen, Stuck, Tally};
 use weir_data_logic::room::{Class, Ranks, Room};
 
 const CAPACITY: u64 = 1 << 30;
 const WRITE_BYTES: u64 = CAPACITY / 128;
 const SCANS: usize = 6;
 const LATEST_START: u32 = 500;
+const NEVER: u32 = u32::MAX;
 /// The oldest scan's raw files, its calibrated ones, and images.
 const OLDEST_RAW: u8 = 2;
 const OLDEST_CAL: u8 = 3;
@@ -36,6 +37,7 @@ struct File {
     pace: (f64, u32),
     state: State,
     rank: u8,
+    is_next: bool,
     /// The home's copy and the second: where each is, and its bytes.
     copies: [(usize, u64); 2],
 }
@@ -45,6 +47,8 @@ struct Night {
     admits: bool,
     rooms: Vec<Room>,
     unjudged_bytes: Vec<u64>,
+    /// By node, how many scans have its reserve's `next_bytes`.
+    admitted: Vec<usize>,
     /// By scan and chunk, each raw file and then its calibrated one.
     files: Vec<File>,
     width: usize,
@@ -75,7 +79,16 @@ impl Night {
                 (true, worker, raw_bytes * ratio, paces[width + worker]),
             ] {
                 let (size, state, rank) = (bytes as u64, State::Absent, is_cal.into());
-                files.push(File { scan, is_cal, size, pace, state, rank, copies: [(home, 0); 2] });
+                files.push(File {
+                    scan,
+                    is_cal,
+                    size,
+                    pace,
+                    state,
+                    rank,
+                    is_next: false,
+                    copies: [(home, 0); 2],
+                });
             }
         }
         let ranks = Ranks { last_writer: LAST, has_later: false };
@@ -83,7 +96,16 @@ impl Night {
         let room =
             Room { memory_bytes: CAPACITY, spill_bytes, kept_bytes, repair_bytes, ranks, reserve };
         let (rooms, unjudged_bytes) = (vec![room; nodes], vec![0; nodes]);
-        Self { rng, admits, rooms, unjudged_bytes, files, width, has_reserved: false }
+        Self {
+            rng,
+            admits,
+            rooms,
+            unjudged_bytes,
+            admitted: vec![0; nodes],
+            files,
+            width,
+            has_reserved: false,
+        }
     }
 
     fn scan(&self, scan: usize) -> &[File] {
@@ -99,7 +121,9 @@ impl Night {
     }
 
     fn oldest(&self) -> Option<usize> {
-        (0..SCANS).find(|&it| !self.has_fired(it) && self.members(it).any(File::exists))
+        let unfired = || (0..SCANS).filter(|&it| !self.has_fired(it));
+        let begun = || unfired().find(|&it| self.scan(it).iter().any(File::exists));
+        unfired().find(|&it| self.members(it).any(File::exists)).or_else(begun)
     }
 
     fn set_copy(&mut self, file: usize, copy: usize, (node, bytes): (usize, u64)) {
@@ -118,24 +142,23 @@ impl Night {
     fn judge(&mut self, node: usize) {
         self.unjudged_bytes[node] = 0;
         let looks = self.admits && admission::is_worth_judging(&self.rooms[node]);
-        let reserve = self.oldest().filter(|_| looks).and_then(|oldest| {
-            let scans = (0..SCANS).filter(|&it| self.members(it).any(File::exists)).map(|scan| {
-                let mut folders = vec![Tally::default(); 2];
-                for it in self.scan(scan).iter().filter(|it| it.exists()) {
-                    let is_whole = it.state != State::Growing;
-                    let bytes = if is_whole { it.size } else { it.copies[0].1 };
-                    folders[usize::from(!it.is_cal)].add(bytes, 2, is_whole);
-                }
-                Scan { folders, members: (!self.has_fired(scan)).then_some(self.width as u64) }
-            });
-            let held = self.files.iter().filter(|it| it.scan <= oldest).flat_map(|it| it.copies);
-            let need = Need {
-                ranks: OLDEST_RAW..=OLDEST_CAL,
-                peak_bytes: admission::peak_bytes(&Vec::from_iter(scans)) / self.rooms.len() as u64,
-                held_bytes: held.filter(|it| it.0 == node).map(|it| it.1).sum(),
-            };
-            admission::reserve(&self.rooms[node], &need)
-        });
+        let see = |scan: usize| {
+            let mut folders = vec![Tally::default(); 2];
+            for it in self.scan(scan).iter().filter(|it| it.exists()) {
+                let is_whole = it.state != State::Growing;
+                let bytes = if is_whole { it.size } else { it.copies[0].1 };
+                folders[usize::from(!it.is_cal)].add(bytes, 2, is_whole);
+            }
+            let held = self.scan(scan).iter().flat_map(|it| it.copies).filter(|it| it.0 == node);
+            let is_awaited = !self.has_fired(scan);
+            let scan = Scan { folders, members: is_awaited.then_some(self.width as u64) };
+            Seen { scan, held_bytes: held.map(|it| it.1).sum(), is_awaited }
+        };
+        let begun = (0..SCANS).take_while(|&it| looks && self.scan(it).iter().any(File::exists));
+        let (scans, nodes) = (Vec::from_iter(begun.map(see)), self.rooms.len() as u64);
+        let verdict = admission::judge(&self.rooms[node], OLDEST_RAW..=OLDEST_CAL, &scans, nodes);
+        self.admitted[node] = verdict.as_ref().map_or(0, |it| it.admitted);
+        let reserve = verdict.map(|it| it.reserve);
         self.has_reserved |= reserve.is_some();
         self.rooms[node].reserve = reserve;
     }
@@ -163,10 +186,16 @@ impl Night {
     /// Writes a little. False if there is no room for that.
     fn write(&mut self, at: usize) -> bool {
         let Some(available_bytes) = self.available_bytes(at) else { return true };
-        let File { rank, copies: [(home, written), _], .. } = self.files[at];
+        let File { rank, is_next, copies: [(home, written), _], .. } = self.files[at];
         self.files[at].state = State::Growing;
         let bytes = (available_bytes - written).min(WRITE_BYTES);
-        let fits = self.rooms[home].bytes_for(Class::Home { rank }) >= bytes;
+        let room = &self.rooms[home];
+        let fits = bytes
+            <= if is_next {
+                room.bytes_for_next(rank)
+            } else {
+                room.bytes_for(Class::Home { rank })
+            };
         self.set_copy(at, 0, (home, written + bytes * u64::from(fits)));
         fits
     }
@@ -227,6 +256,7 @@ impl Night {
             if !(has_written && has_copied) && oldest == Some(file.scan) {
                 file.rank = rank.max(OLDEST_RAW + u8::from(file.is_cal));
             }
+            file.is_next |= !has_written && file.scan < self.admitted[home];
             if file.copies[1].1 == file.size {
                 file.state = State::Committed;
                 if file.is_cal {
@@ -266,13 +296,18 @@ impl Night {
             self.tick(tick, still_for);
             let now = Vec::from_iter(self.rooms.iter().map(|it| it.kept_bytes));
             still_for = if std::mem::replace(&mut kept, now) == kept { still_for + 1 } else { 0 };
-            if self.files.iter().all(|it| it.state == State::Freed)
-                || tick > LATEST_START && still_for > 200
-            {
+            if self.is_over() || tick > LATEST_START && still_for > 200 {
                 break;
             }
         }
-        self.files.iter().all(|it| it.state == State::Freed)
+        self.is_over()
+    }
+
+    /// A scan that lacks a chunk stays.
+    fn is_over(&self) -> bool {
+        let is_whole = |scan: &&[File]| scan.iter().all(|it| it.pace.1 != NEVER);
+        let mut files = self.files.chunks(2 * self.width).filter(is_whole).flatten();
+        files.all(|it| it.state == State::Freed)
     }
 }
 
@@ -282,7 +317,7 @@ impl File {
     }
 
     fn is_written(&self) -> bool {
-        self.state == State::Freed || self.copies[0].1 == self.size
+        self.state == State::Freed || self.copies[0].1 == self.size || self.pace.1 == NEVER
     }
 }
 
@@ -309,4 +344,26 @@ fn small_scans_are_never_held_back() {
         let mut night = Night::new(seed, 0.03, true);
         assert!(night.drains() && !night.has_reserved, "seed {seed}");
     }
+}
+
+#[test]
+fn a_chunk_that_never_comes_holds_no_later_scan_back_that_the_shares_have_room_for() {
+    let drains = |seed, part, admits| {
+        let mut night = Night::new(seed, part, admits);
+        night.files[0].pace.1 = NEVER;
+        night.drains()
+    };
+    for part in [0.25, 0.35] {
+        let is_held = |&seed: &u64| drains(seed, part, false) && !drains(seed, part, true);
+        let held: Vec<_> = (0..200).into_par_iter().filter(is_held).collect();
+        assert_eq!(held, [0; 0], "with scans of {part} of the cluster");
+    }
+}
+
+#[test]
+fn explore() {
+    for part in [0.5, 0.6, 0.7, 0.8, 0.9, 1.0, 1.1, 1.25] {
+        println!("{part}: {:?}", stopped(part, true).len());
+    }
+    panic!()
 }

@@ -175,19 +175,32 @@ impl Store {
         let budget = &self.0.shared.budget;
         if budget.room().reserve != reserve {
             reserve.inspect(|it| budget.reserve_limit_bytes.store(it.limit_bytes, SeqCst));
+            reserve.inspect(|it| budget.reserve_next_bytes.store(it.next_bytes, SeqCst));
             budget.reserve_rank.store(reserve.map_or(0, |it| it.rank), SeqCst);
             budget.freed();
         }
     }
 
-    /// Has [`rung`](Self::rung) return once so much more has been taken for keeping.
-    pub fn ring_after(&self, bytes: u64) {
-        self.0.shared.budget.unnoticed_bytes.store(bytes as i64, Relaxed);
+    /// All that has ever been taken for keeping.
+    pub fn taken_bytes(&self) -> u64 {
+        self.0.shared.budget.taken_bytes.load(SeqCst)
     }
 
-    /// One task at a time may ask.
-    pub async fn rung(&self) {
-        self.0.shared.budget.filled.notified().await
+    /// Returns once more than `bytes` have been [taken](Self::taken_bytes). One task at a time may ask.
+    pub async fn has_taken(&self, bytes: u64) {
+        let budget = &self.0.shared.budget;
+        budget.ring_at_bytes.store(bytes, SeqCst);
+        while self.taken_bytes() <= bytes {
+            budget.filled.notified().await
+        }
+    }
+
+    /// Has the writers below `rank` wait once more than `bytes` have been [taken](Self::taken_bytes).
+    pub fn set_judged(&self, rank: u8, bytes: u64) {
+        let budget = &self.0.shared.budget;
+        budget.judged_bytes.store(bytes, SeqCst);
+        budget.judged_rank.store(rank, SeqCst);
+        budget.freed();
     }
 
     /// Shrinks the arena whenever the rest of this process would take it more than

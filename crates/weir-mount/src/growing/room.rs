@@ -166,12 +166,15 @@ impl GrowingFiles {
             if let Some(input) = task.as_ref().and_then(|it| it.last_input.lock().clone()) {
                 file.input = self.node.is_kept_at(&input).await.then_some(input.path);
             }
+            if self.node.is_for_next_scan(&all_oldest, &pipeline, &file) {
+                growing.writer.admit_as_next();
+            }
             for oldest in &all_oldest {
                 let Some(rank) = oldest.rank_for(&pipeline, &file) else { continue };
                 let had_it = growing.writer.rank() >= rank;
                 let is_member = file.path.as_ref().is_some_and(|it| it.is_within(&oldest.path));
                 if had_it && !oldest.follows_unread {
-                    let member_of = is_member.then_some(oldest.dir);
+                    let member_of = oldest.dir.filter(|_| is_member);
                     let (growing, oldest) = (growing.clone(), oldest.clone());
                     stuck.push(Stuck { growing, given_rank: rank, member_of, oldest });
                 }

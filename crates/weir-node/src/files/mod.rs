@@ -5,5 +5,5 @@ mod progress;
 mod room;
 
 pub use self::open::Reader;
-pub(crate) use self::room::ScanFolders;
 pub use self::room::{Oldest, Short};
+pub(crate) use self::room::{ScanFolders, least_oldest_rank};

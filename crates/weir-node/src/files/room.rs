@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use futures_util::future::OptionFuture;
 use weir_core::{DirId, DirView, GenId, Kind, Name, State};
 use weir_rules::{DirCommit, DirRule, FileRule, Keep, Pattern, Pipeline, Stream};
 use weir_store::{Class, Shortage};
@@ -23,17 +24,20 @@ const MAX_HOPS: usize = 8;
 const PAGE_BYTES: u64 = 4096;
 
 /// Of the directories that share a rule and a [series](into_series), the first that has files and has not fired.
+/// If there is none, it is the first whose inputs have begun.
 pub struct Oldest {
-    pub dir: DirId,
+    /// None until it has been made.
+    pub dir: Option<DirId>,
     pub path: Name,
     pub(crate) rule: DirRule,
     /// An older one has yet to be read, and will then make room.
     pub follows_unread: bool,
-    /// Itself, the later ones, and the last few before it.
+    /// The later ones, itself, and the last few before it.
     pub(crate) series: Vec<ScanFolders>,
 }
 
 pub(crate) struct ScanFolders {
+    pub path: Name,
     /// The ruled directory, and then the folder of each of its inputs that has been made.
     pub dirs: Vec<Option<DirId>>,
     pub is_later: bool,
@@ -47,7 +51,9 @@ struct Folder {
 
 /// A ruled directory, and the folder that dates it: the first that holds its inputs, or else itself.
 struct Scan<'a> {
-    ruled: &'a Folder,
+    path: Name,
+    /// None until it has been made.
+    ruled: Option<DirId>,
     first: &'a Folder,
     inputs: Vec<Option<DirId>>,
 }
@@ -59,17 +65,21 @@ fn into_series(scans: Vec<Scan<'_>>) -> Vec<Vec<Scan<'_>>> {
         (0..path.len()).rev().filter(|&at| path[at] == b'/').map(|at| &path[..at])
     }
     let (mut counts, mut series) = (HashMap::<_, usize>::new(), BTreeMap::<_, Vec<_>>::new());
-    for above in scans.iter().flat_map(|it| upwards(&it.ruled.path)) {
-        *counts.entry(above).or_default() += 1;
+    for above in scans.iter().flat_map(|it| upwards(&it.path)) {
+        *counts.entry(above.to_vec()).or_default() += 1;
     }
     for scan in scans {
-        series.entry(upwards(&scan.ruled.path).find(|it| counts[it] > 1)).or_default().push(scan);
+        let above = upwards(&scan.path).find(|it| counts[*it] > 1).map(<[u8]>::to_vec);
+        series.entry(above).or_default().push(scan);
     }
     series.into_values().collect()
 }
 
+#[derive(PartialEq)]
 enum Stage {
     Empty,
+    /// It has no file yet, and its inputs have some.
+    Begun,
     Filling,
     Unread,
     Read,
@@ -77,9 +87,7 @@ enum Stage {
 
 impl Stage {
     fn of(view: &DirView, is_ruled: bool) -> Self {
-        let state =
-            |(_, entry): (Name, weir_core::Entry)| Some(entry.file()?.current.state.clone());
-        let states = Vec::from_iter(view.entries().take(SAMPLE).filter_map(state));
+        let states = sample(view);
         match (view.info().fired, states.is_empty()) {
             _ if states.iter().any(|it| matches!(it, State::Freed(_))) && !is_ruled => Self::Read,
             (false, true) => Self::Empty,
@@ -88,6 +96,25 @@ impl Stage {
             (true, _) => Self::Read,
         }
     }
+}
+
+fn sample(view: &DirView) -> Vec<State> {
+    let state = |(_, entry): (Name, weir_core::Entry)| Some(entry.file()?.current.state.clone());
+    view.entries().take(SAMPLE).filter_map(state).collect()
+}
+
+/// Whether a folder of inputs has files, and none of them has been freed.
+fn has_begun(view: &DirView) -> bool {
+    let states = sample(view);
+    !states.is_empty() && !states.iter().any(|it| matches!(it, State::Freed(_)))
+}
+
+/// The path for which `pattern` has these `captures`, if its wildcards are all stars.
+fn with_captures(pattern: &Pattern, captures: &[&[u8]]) -> Option<Name> {
+    let fillers = captures.iter().copied().chain([&b""[..]]);
+    let parts = pattern.as_str().split('*').map(str::as_bytes).zip(fillers);
+    let path = Vec::from_iter(parts.flat_map(|(text, filler)| [text, filler].concat()));
+    (pattern.matches(&path) && pattern.captures(&path) == captures).then(|| path[..].into())
 }
 
 fn folders_of(rule: &FileRule) -> Option<Pattern> {
@@ -129,6 +156,17 @@ fn implied_rules(pipeline: &Pipeline) -> Vec<DirRule> {
     pipeline.files.iter().filter_map(imply).collect()
 }
 
+fn read_rules(pipeline: &Pipeline) -> impl Iterator<Item = &DirRule> {
+    pipeline.directories.iter().filter(|it| !it.readers.is_empty())
+}
+
+/// The least rank that any oldest scan's files have, or 0 if the rules have no scans.
+pub(crate) fn least_oldest_rank(pipeline: &Pipeline) -> u8 {
+    let implied = implied_rules(pipeline);
+    let ranks = read_rules(pipeline).chain(&implied).filter_map(|it| OldestRanks::of(pipeline, it));
+    ranks.map(|it| it.least()).min().unwrap_or(0)
+}
+
 /// A file that is short of room.
 pub struct Short<'a> {
     /// None once it has been deleted.
@@ -141,17 +179,24 @@ pub struct Short<'a> {
 }
 
 impl Oldest {
-    /// The rank of a file that it needs. Its writers cannot go on without their logs and scratch files
-    /// either. Where nothing tells whose such a file is, it gets the least of the ranks.
     pub fn rank_for(&self, pipeline: &Pipeline, file: &Short) -> Option<u8> {
+        self.rank_in(&self.path, pipeline, file)
+    }
+
+    /// Whether the scan of its series whose ruled directory is at `scan` needs the file.
+    pub(crate) fn is_needed_by(&self, scan: &Name, pipeline: &Pipeline, file: &Short) -> bool {
+        self.rank_in(scan, pipeline, file).is_some()
+    }
+
+    /// The rank of a file that `scan` needs. Its writers cannot go on without their logs and scratch files
+    /// either. Where nothing tells whose such a file is, it gets the least of the ranks.
+    fn rank_in(&self, scan: &Name, pipeline: &Pipeline, file: &Short) -> Option<u8> {
         let ranks = OldestRanks::of(pipeline, &self.rule)?;
-        let is_its = |path: &Option<Name>| self.is_made_from(pipeline, path.as_ref()?);
+        let is_its = |path: &Option<Name>| self.is_made_from(scan, pipeline, path.as_ref()?);
         let writers = pipeline.files.iter().map(|it| &it.writer).chain([&self.rule.writer]);
         let is_writer = writers.flatten().any(|writer| Some(&**writer) == file.step);
         match (is_its(&file.path), is_its(&file.input)) {
-            _ if file.path.as_ref().is_some_and(|it| it.is_within(&self.path)) => {
-                Some(ranks.members)
-            }
+            _ if file.path.as_ref().is_some_and(|it| it.is_within(scan)) => Some(ranks.members),
             (Some(true), _) | (None, Some(true)) => ranks.for_step(file.rank),
             (None, None) if is_writer && file.input.is_none() && is_aside(pipeline, file) => {
                 ranks.for_step(file.rank).and(Some(ranks.least()))
@@ -162,7 +207,7 @@ impl Oldest {
 
     /// By the file's place or `keep` rule, or else because its wildcards begin as this directory's do.
     /// None if nothing ties it to any such directory.
-    fn is_made_from(&self, pipeline: &Pipeline, path: &Name) -> Option<bool> {
+    fn is_made_from(&self, scan: &Name, pipeline: &Pipeline, path: &Name) -> Option<bool> {
         let freed_by = |path: &Name| {
             let rule = pipeline.file_rule(path)?;
             let Keep::Until(later) = &rule.keep else { return None };
@@ -174,9 +219,9 @@ impl Oldest {
         };
         let mut chain = std::iter::successors(Some(path.clone()), freed_by).take(MAX_HOPS);
         if let Some(member) = chain.find(is_in_any) {
-            return Some(member.is_within(&self.path));
+            return Some(member.is_within(scan));
         }
-        let own = self.rule.path.captures(&self.path);
+        let own = self.rule.path.captures(scan);
         pipeline.file_rule(path)?.path.captures(path).starts_with(&own).then_some(true)
     }
 }
@@ -211,29 +256,35 @@ impl Node {
 
     /// One for each directory rule and series, as far as this node's views know.
     pub async fn oldest_unfired(&self, pipeline: &Pipeline) -> Vec<Oldest> {
-        let rules = pipeline.directories.iter().filter(|it| !it.readers.is_empty());
         let implied = implied_rules(pipeline);
-        let rules =
-            Vec::from_iter(rules.chain(&implied).map(|it| (it, input_folders(pipeline, it))));
+        let rules = read_rules(pipeline).chain(&implied);
+        let rules = Vec::from_iter(rules.map(|it| (it, input_folders(pipeline, it))));
         let patterns =
             Vec::from_iter(rules.iter().flat_map(|(it, inputs)| inputs.iter().chain([&it.path])));
         let (folders, mut found) = (self.folders_towards(&patterns).await, Vec::new());
         for (rule, inputs) in &rules {
             let is_implied = implied.iter().any(|it| std::ptr::eq(it, *rule));
-            let is_ruled = |it: &&Folder| match pipeline.dir_rule(&it.path) {
+            let is_ruled = |path: &Name| match pipeline.dir_rule(path) {
                 Some(first) => std::ptr::eq(first, *rule),
-                None => is_implied && rule.path.matches(&it.path),
+                None => is_implied && rule.path.matches(path),
             };
             // Tasks make their output folders in any order, but each source writes its scans in turn.
             let by_captures = Vec::from_iter(inputs.iter().map(|input| {
                 let matching = folders.iter().filter(|it| input.matches(&it.path));
                 HashMap::<_, _>::from_iter(matching.map(|it| (input.captures(&it.path), it)))
             }));
-            let mut scans = Vec::from_iter(folders.iter().filter(is_ruled).map(|ruled| {
-                let captures = rule.path.captures(&ruled.path);
+            let made = folders.iter().filter(|it| is_ruled(&it.path));
+            let mut ruled = BTreeMap::from_iter(made.map(|it| (it.path.clone(), Some(it))));
+            let to_come = by_captures.iter().flat_map(HashMap::keys);
+            for path in to_come.filter_map(|it| with_captures(&rule.path, it)).filter(is_ruled) {
+                ruled.entry(path).or_default();
+            }
+            let mut scans = Vec::from_iter(ruled.iter().filter_map(|(path, &ruled)| {
+                let captures = rule.path.captures(path);
                 let inputs = by_captures.iter().map(|it| it.get(&captures).copied());
-                let first = inputs.clone().flatten().min_by_key(|it| it.made_ns).unwrap_or(ruled);
-                Scan { ruled, first, inputs: inputs.map(|it| Some(it?.dir)).collect() }
+                let first = inputs.clone().flatten().min_by_key(|it| it.made_ns).or(ruled)?;
+                let inputs = inputs.map(|it| Some(it?.dir)).collect();
+                Some(Scan { path: path.clone(), ruled: ruled.map(|it| it.dir), first, inputs })
             }));
             scans.sort_by_key(|it| Reverse(it.first.made_ns));
             for series in into_series(scans) {
@@ -274,40 +325,40 @@ impl Node {
         is_ruled: bool,
     ) -> Option<Oldest> {
         let (made_ns, mut seen, mut read) = (newest_first.first()?.first.made_ns, Vec::new(), 0);
-        for Scan { ruled, first, inputs: input_dirs } in newest_first {
-            let view = self.look(ruled.dir, DirView::snapshot).await;
+        for Scan { path, ruled, first, inputs: input_dirs } in newest_first {
+            let view = OptionFuture::from(ruled.map(|it| self.look(it, DirView::snapshot))).await;
             let inputs = self.look(first.dir, DirView::snapshot).await;
-            let first_ns =
-                view.entries().chain(inputs.entries()).map(|(_, it)| it.meta.atime_ns).min();
-            let (stage, begun_ns) =
-                (Stage::of(&view, is_ruled), made_ns.max(first_ns.unwrap_or(0)));
+            let entries = view.iter().chain([&inputs]).flat_map(DirView::entries);
+            let begun_ns = made_ns.max(entries.map(|(_, it)| it.meta.atime_ns).min().unwrap_or(0));
+            let stage = match view.map(|view| Stage::of(&view, is_ruled)) {
+                None | Some(Stage::Empty) if has_begun(&inputs) => Stage::Begun,
+                stage => stage.unwrap_or(Stage::Empty),
+            };
             read += usize::from(matches!(stage, Stage::Read) && begun_ns == made_ns);
-            seen.push((begun_ns, stage, ruled, input_dirs));
+            let dirs = [ruled].into_iter().chain(input_dirs).collect();
+            seen.push((begun_ns, stage, ScanFolders { path, dirs, is_later: false }));
             if read == PASSED_BY {
                 break;
             }
         }
         seen.sort_by_key(|(begun_ns, ..)| Reverse(*begun_ns));
-        let (mut oldest, mut follows_unread, mut read) = (None, false, 0);
-        let mut series = Vec::<ScanFolders>::new();
-        for (_, stage, ruled, inputs) in seen {
-            let dirs = [Some(ruled.dir)].into_iter().chain(inputs).collect();
-            series.push(ScanFolders { dirs, is_later: false });
-            match stage {
-                Stage::Empty => {}
-                Stage::Filling => {
-                    (oldest, follows_unread) = (Some((ruled, series.len() - 1)), false)
-                }
-                Stage::Unread => follows_unread = true,
-                Stage::Read => read += 1,
-            }
+        let (mut stages, mut series, mut read) = (Vec::new(), Vec::new(), 0);
+        for (_, stage, scan) in seen {
+            read += usize::from(stage == Stage::Read);
+            stages.push(stage);
+            series.push(scan);
             if read == PASSED_BY {
                 break;
             }
         }
-        let (Folder { dir, path, .. }, later) = oldest?;
+        // Inputs that a later scan's have overtaken may never be worked on.
+        let newest = stages.iter().take_while(|it| matches!(it, Stage::Empty | Stage::Begun));
+        let begun = || stages[..newest.count()].iter().rposition(|it| *it == Stage::Begun);
+        let later = stages.iter().rposition(|it| *it == Stage::Filling).or_else(begun)?;
         series[..later].iter_mut().for_each(|scan| scan.is_later = true);
-        Some(Oldest { dir: *dir, path: path.clone(), rule: rule.clone(), follows_unread, series })
+        let (dir, path) = (series[later].dirs[0], series[later].path.clone());
+        let follows_unread = stages[later..].contains(&Stage::Unread);
+        Some(Oldest { dir, path, rule: rule.clone(), follows_unread, series })
     }
 
     /// Whether any of its inputs has committed, and has yet to be freed.

@@ -25,6 +25,7 @@ pub(crate) use self::shared::Shared;
 pub use self::write::Buffer;
 use crate::blob::extents::{Extents, PIECE};
 use crate::disk::index::Vouched;
+use crate::memory::budget::Claim;
 use crate::memory::free_list::GRAIN_BYTES;
 use crate::memory::free_list::Pool;
 use crate::{Class, MAX_CALL_BYTES, PAGE_BYTES};
@@ -42,6 +43,8 @@ pub struct Blob {
 
 pub(crate) struct State {
     pub class: Class,
+    /// See [`Blob::admit_as_next`].
+    is_next: bool,
     pub extents: Extents,
     pub len: u64,
     pub prefix: u64,
@@ -77,6 +80,7 @@ impl Blob {
     pub(crate) fn new(shared: &Arc<Shared>, id: GenId, class: Class) -> Arc<Self> {
         let state = State {
             class,
+            is_next: false,
             extents: Extents::default(),
             len: 0,
             prefix: 0,
@@ -114,6 +118,15 @@ impl Blob {
 
     pub fn class(&self) -> Class {
         self.state.lock().class
+    }
+
+    /// Gives its writer the room of the [next](crate::Reserve::next_bytes) scans.
+    pub fn admit_as_next(&self) {
+        self.state.lock().is_next = true;
+    }
+
+    pub fn is_next(&self) -> bool {
+        self.state.lock().is_next
     }
 
     /// Its size, holes included.
@@ -320,6 +333,13 @@ impl weir_data_logic::Blob for Blob {
 }
 
 impl State {
+    fn claim(&self) -> Claim {
+        match self.class {
+            Class::Home { rank } if self.is_next => Claim::WriteNext(rank),
+            class => Claim::Write(class),
+        }
+    }
+
     pub fn sum(&self) -> Option<Sum> {
         self.crc.map(|crc| Sum { bytes: self.len, crc })
     }

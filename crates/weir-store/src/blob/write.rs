@@ -10,7 +10,6 @@ use super::{Blob, State};
 use crate::blob::extents::{Extent, PIECE};
 use crate::crc::{copy_with_crc, shift};
 use crate::memory::arena::{Blank, Span};
-use crate::memory::budget::Claim;
 use crate::{Byte, Class, Damaged, Full, MAX_CALL_BYTES, Shortage, Slice, crc};
 
 /// How many places in one blob may have memory set aside, beside those of the call in hand.
@@ -138,7 +137,8 @@ impl Blob {
     pub async fn room(&self, offset: u64, len: usize) -> Result<(), Damaged> {
         let range = offset..offset + len.min(MAX_CALL_BYTES) as u64;
         let attempt = || self.set_aside(&mut self.state.lock(), range.clone(), true);
-        self.shared.budget.wait(self.id, Claim::Write(self.class()), attempt).await;
+        let claim = self.state.lock().claim();
+        self.shared.budget.wait(self.id, claim, attempt).await;
         self.load_ends(&range).await
     }
 
@@ -263,7 +263,7 @@ impl Blob {
         let (Some(&last_start), Some(&last_len)) = (starts.last(), lens.last()) else {
             return Ok(());
         };
-        let (arena, claim) = (&self.shared.arena, Claim::Write(state.class));
+        let (arena, claim) = (&self.shared.arena, state.claim());
         if !in_turn && arena.budget.has_queue(claim) {
             return Err(Shortage::Memory);
         }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ use crate::PIECE_BYTES;
 use crate::memory::free_list::{FreeList, Pool};
 use crate::workers::Bell;
 
-/// Queues come in threes: those that have no rank, and then each rank's.
+/// Queues come in fours: those that have no rank, and then each rank's.
 const QUEUE_SETS: usize = MAX_RANK as usize + 2;
 /// The whole pieces that writers leave free. The largest call needs five.
 pub const RESERVED_PIECES: usize = 8;
@@ -46,6 +46,8 @@ pub struct Stall {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Claim {
     Write(Class),
+    /// A write at this rank, for one of the [next](Reserve::next_bytes) scans.
+    WriteNext(u8),
     Load,
     ReadAhead,
     /// Memory that is left unused, to make up for what the heap takes.
@@ -62,7 +64,7 @@ impl Claim {
             Self::Load => 0,
             Self::Write(Class::Cache) => RESERVED_PIECES - 5,
             Self::ReadAhead => 6,
-            Self::Write(_) | Self::Overhead => RESERVED_PIECES,
+            Self::Write(_) | Self::WriteNext(_) | Self::Overhead => RESERVED_PIECES,
         }
     }
 
@@ -71,7 +73,8 @@ impl Claim {
         match self {
             Self::Write(
                 Class::Home { rank } | Class::Second { rank } | Class::Overdue { rank },
-            ) => rank.min(MAX_RANK),
+            )
+            | Self::WriteNext(rank) => rank.min(MAX_RANK),
             Self::Write(Class::Repair) => MAX_RANK + 1,
             Self::Write(Class::Cache) | Self::Load | Self::ReadAhead | Self::Overhead => {
                 MAX_RANK + 2
@@ -84,9 +87,10 @@ impl Claim {
             Self::Load | Self::ReadAhead | Self::Overhead => 0,
             Self::Write(Class::Cache) => 1,
             Self::Write(Class::Repair) => 2,
-            Self::Write(Class::Home { rank }) => 3 + 3 * rank.min(MAX_RANK) as usize,
-            Self::Write(Class::Second { rank }) => 4 + 3 * rank.min(MAX_RANK) as usize,
-            Self::Write(Class::Overdue { rank }) => 5 + 3 * rank.min(MAX_RANK) as usize,
+            Self::Write(Class::Home { rank }) => 4 + 4 * rank.min(MAX_RANK) as usize,
+            Self::Write(Class::Second { rank }) => 5 + 4 * rank.min(MAX_RANK) as usize,
+            Self::Write(Class::Overdue { rank }) => 6 + 4 * rank.min(MAX_RANK) as usize,
+            Self::WriteNext(rank) => 7 + 4 * rank.min(MAX_RANK) as usize,
         }
     }
 }
@@ -106,15 +110,21 @@ pub struct Budget {
     pub repair_bytes: AtomicU64,
     pub last_writer: AtomicU8,
     pub has_later: AtomicBool,
-    /// The two parts of a [`Reserve`]. With none, the rank is 0.
+    /// The parts of a [`Reserve`]. With none, the rank is 0.
     pub reserve_rank: AtomicU8,
     pub reserve_limit_bytes: AtomicU64,
-    /// How much more may be kept before `filled` is notified.
-    pub unnoticed_bytes: AtomicI64,
+    pub reserve_next_bytes: AtomicU64,
+    /// All that has ever been taken for keeping.
+    pub taken_bytes: AtomicU64,
+    /// Once that has passed `judged_bytes`, writers below `judged_rank` wait.
+    pub judged_bytes: AtomicU64,
+    pub judged_rank: AtomicU8,
+    /// `filled` is notified as it passes this.
+    pub ring_at_bytes: AtomicU64,
     pub filled: Notify,
     pub evictor: Bell,
-    queues: [[Queue<()>; 3]; QUEUE_SETS],
-    queued: [[AtomicUsize; 3]; QUEUE_SETS],
+    queues: [[Queue<()>; 4]; QUEUE_SETS],
+    queued: [[AtomicUsize; 4]; QUEUE_SETS],
     /// Where the heads of the writers' queues take turns while the disk sets the pace.
     memory_queue: Queue<()>,
     memory_queued: AtomicUsize,
@@ -142,9 +152,13 @@ impl Budget {
                 last_writer: self.last_writer.load(Relaxed),
                 has_later: self.has_later.load(Relaxed),
             },
-            reserve: Some(self.reserve_rank.load(SeqCst))
-                .filter(|&rank| rank > 0)
-                .map(|rank| Reserve { rank, limit_bytes: self.reserve_limit_bytes.load(SeqCst) }),
+            reserve: Some(self.reserve_rank.load(SeqCst)).filter(|&rank| rank > 0).map(|rank| {
+                Reserve {
+                    rank,
+                    limit_bytes: self.reserve_limit_bytes.load(SeqCst),
+                    next_bytes: self.reserve_next_bytes.load(SeqCst),
+                }
+            }),
         }
     }
 
@@ -154,10 +168,22 @@ impl Budget {
     }
 
     pub fn admit(&self, claim: Claim, bytes: usize) -> Result<(), Shortage> {
-        match claim {
-            Claim::Write(class) if self.room_bytes(class) < bytes as u64 => Err(Shortage::Room),
-            _ => Ok(()),
-        }
+        let room_bytes = match claim {
+            Claim::Write(Class::Home { rank }) | Claim::WriteNext(rank)
+                if self.awaits_judging(rank) =>
+            {
+                0
+            }
+            Claim::Write(class) => self.room_bytes(class),
+            Claim::WriteNext(rank) => self.room().bytes_for_next(rank),
+            Claim::Load | Claim::ReadAhead | Claim::Overhead => u64::MAX,
+        };
+        if room_bytes < bytes as u64 { Err(Shortage::Room) } else { Ok(()) }
+    }
+
+    pub fn awaits_judging(&self, rank: u8) -> bool {
+        rank < self.judged_rank.load(Relaxed)
+            && self.taken_bytes.load(SeqCst) > self.judged_bytes.load(SeqCst)
     }
 
     /// Whether `bytes` that are in memory as a cache may come to be kept.
@@ -170,7 +196,8 @@ impl Budget {
     pub fn taken(&self, claim: Claim, bytes: usize, free: &FreeList) {
         if claim.is_kept() {
             self.kept_memory_bytes.fetch_add(bytes as u64, Relaxed);
-            if (0..bytes as i64).contains(&self.unnoticed_bytes.fetch_sub(bytes as i64, Relaxed)) {
+            let before = self.taken_bytes.fetch_add(bytes as u64, SeqCst);
+            if (before..before + bytes as u64).contains(&self.ring_at_bytes.load(SeqCst)) {
                 self.filled.notify_one();
             }
         }
@@ -260,7 +287,11 @@ impl Budget {
     pub fn stalls(&self) -> Vec<Stall> {
         let stalls = self.stalls.lock();
         let describe = |&(generation, claim, since): &(GenId, Claim, Instant)| {
-            let class = if let Claim::Write(class) = claim { class } else { Class::Cache };
+            let class = match claim {
+                Claim::Write(class) => class,
+                Claim::WriteNext(rank) => Class::Home { rank },
+                Claim::Load | Claim::ReadAhead | Claim::Overhead => Class::Cache,
+            };
             let fits = self.admit(claim, crate::MAX_CALL_BYTES).is_ok();
             let lacks = if fits { Shortage::Memory } else { Shortage::Room };
             Stall { generation, class, lacks, waited: since.elapsed() }

@@ -10,7 +10,7 @@ const SCANS: usize = 40;
 const UNTIL_CAL: &str = r#"{ until = "cal/{1}/{2}" }"#;
 const UNTIL_NIGHTS_CAL: &str = r#"{ until = "tonight/cal/{1}/{2}" }"#;
 
-/// Three series of 512 KiB chunks. A scan is imaged when it is whole, which frees it.
+/// Three series of chunks. A scan is imaged when it is whole, which frees it.
 fn night(raw_keep: &str) -> String {
     format!(
         r#"
@@ -26,11 +26,15 @@ fn night(raw_keep: &str) -> String {
 
 /// Series 0 of step `late` starts once the others have filled the cluster with later scans.
 fn drains_after_late_start(pipeline: &str, late: &str) {
+    drains_with_chunks_of(512 << 10, SCANS, pipeline, late);
+}
+
+fn drains_with_chunks_of(bytes: u64, scans: usize, pipeline: &str, late: &str) {
     let cluster = small(pipeline, "0").start();
-    let each_scan = |action: &str| format!("for s in $(seq {SCANS}); do {action}; done");
+    let each_scan = |action: &str| format!("for s in $(seq {scans}); do {action}; done");
     let start = |step, k: usize| match step {
         "ingest" => {
-            let write = format!("mkdir -p raw/$s; head -c 512K /dev/zero > raw/$s/{k}");
+            let write = format!("mkdir -p raw/$s; head -c {bytes} /dev/zero > raw/$s/{k}");
             cluster.task(k, step, &each_scan(&write))
         }
         _ => {
@@ -49,7 +53,7 @@ fn drains_after_late_start(pipeline: &str, late: &str) {
     wait_until_full(&cluster);
     tasks.push(start(late, 0));
     tasks.into_iter().for_each(|task| drop(task.succeeds()));
-    assert_eq!(cluster.shell(0, "cat *.sum").succeeds(), "1572864\n".repeat(SCANS));
+    assert_eq!(cluster.shell(0, "cat *.sum").succeeds(), format!("{}\n", 3 * bytes).repeat(scans));
 }
 
 #[test]
@@ -63,12 +67,15 @@ fn a_late_input_of_the_oldest_scan_gets_room() {
 }
 
 #[test]
+fn later_scans_leave_room_for_one_that_takes_half_of_the_cluster() {
+    drains_with_chunks_of(4 * MIB, 8, &night(UNTIL_CAL), "ingest");
+}
+
+#[test]
 fn later_scans_leave_room_for_one_that_takes_most_of_the_cluster() {
     let cluster = small(&night(UNTIL_CAL), "0").start();
     let begin = "mkdir -p cal/1; for k in 1 2; do head -c 5M /dev/zero > cal/1/$k; done";
     cluster.task(0, "calibrate", begin).succeeds();
-    // A node judges the scans as it takes bytes, and no write waits for that.
-    cluster.shell(0, "head -c 1M /dev/zero > note; sleep 2").succeeds();
     let _later = cluster.task(0, "calibrate", "mkdir cal/2; head -c 30M /dev/zero > cal/2/0");
     wait_until_full(&cluster);
     // Its step's share is 18 MiB.
@@ -76,6 +83,32 @@ fn later_scans_leave_room_for_one_that_takes_most_of_the_cluster() {
     assert!(kept_bytes < 16 * MIB, "{kept_bytes}");
     cluster.task(0, "calibrate", "head -c 5M /dev/zero > cal/1/0").succeeds();
     assert_eq!(cluster.task(1, "image", "cat cal/1/* | wc -c").succeeds(), "15728640\n");
+}
+
+#[test]
+fn a_scan_that_lacks_one_chunk_holds_no_later_one_back() {
+    let cluster = small(&night(UNTIL_CAL).replace("files = 3", "files = 12"), "0").start();
+    // With its copies, a scan's raw files come to 70% of the cluster.
+    let scan = |scan: u32, chunks: u32| {
+        for k in 0..chunks {
+            let (node, raw) = (k as usize % 3, format!("raw/{scan}/{k}"));
+            let write = format!("mkdir -p raw/{scan}; head -c 2500K /dev/zero > {raw}");
+            // It is well below the 30 s after which a scan is given up.
+            cluster.task(node, "ingest", &write).wait_within(Duration::from_secs(15)).succeeds();
+            if k % 4 == 3 || k + 1 == chunks {
+                let each = format!("for k in $(seq {} {k})", k / 4 * 4);
+                let copy = format!("tail -c 400K < raw/{scan}/$k > cal/{scan}/$k");
+                let all = format!("mkdir -p cal/{scan}; {each}; do {copy}; done");
+                cluster
+                    .task(node, "calibrate", &all)
+                    .wait_within(Duration::from_secs(15))
+                    .succeeds();
+            }
+        }
+    };
+    scan(1, 11);
+    scan(2, 12);
+    assert_eq!(cluster.task(1, "image", "cat cal/2/* | wc -c").succeeds(), "4915200\n");
 }
 
 #[test]
