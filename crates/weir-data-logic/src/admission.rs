@@ -78,6 +78,12 @@ fn peaks<'s>(scans: impl Iterator<Item = &'s Scan> + Clone) -> Vec<u64> {
     folders.map(|it| if is_known(it) { most(it) } else { largest }).collect()
 }
 
+/// What `scan`'s members seem to need at once, and the room that so many nodes have, if that is less.
+pub fn shortfall(room: &Room, scan: &Scan, nodes: u64) -> Option<(u64, u64)> {
+    let room_bytes = room.writers_share(room.ranks.last_writer).saturating_mul(nodes);
+    Some((scan.expected_bytes(0), room_bytes)).filter(|(bytes, room_bytes)| bytes > room_bytes)
+}
+
 /// Looking has a node follow whole directories, so one that is mostly empty does not begin to.
 pub fn is_worth_judging(room: &Room) -> bool {
     room.reserve.is_some() || room.kept_bytes >= room.capacity() / 4
@@ -125,20 +131,20 @@ pub fn judge(
     let lacks = |it: &Seen| it.scan.lacking_bytes(&peaks) / nodes * u64::from(it.is_awaited);
     let oldest = scans.iter().position(|it| it.is_awaited).filter(|_| later_bytes < steps_bytes)?;
     // What it lacks may fall to a few nodes.
-    let kept_bytes = lacks(&scans[oldest]).saturating_mul(2);
+    let kept_bytes = lacks(&scans[oldest]).saturating_mul(4);
     // Those that lack no more can be finished in the same room, and hold nobody back either.
     let needy = scans.iter().skip(oldest + 1).position(|it| lacks(it) > kept_bytes);
     let admitted = needy.map_or(scans.len(), |nth| oldest + nth + 2);
     let limit = |count: usize| {
         let held_bytes = scans[..count].iter().map(|it| it.held_bytes).sum::<u64>();
-        later_bytes.max(room.capacity() / 8) + held_bytes
+        later_bytes.max(room.capacity() / 32) + held_bytes
     };
     let next_bytes = all_bytes.saturating_sub(kept_bytes).max(limit(oldest + 1));
     let reserve = Reserve { rank, limit_bytes: limit(admitted).min(next_bytes), next_bytes };
     Some(Verdict { reserve, admitted })
 }
 
-/// One of the oldest scan's files, which has stalled at the rank that it was given.
+/// One of the oldest scan's files, which has stalled, or has found no room for a copy, at the rank that it was given.
 #[derive(Clone, Copy)]
 pub struct Stuck {
     pub bytes: u64,
@@ -157,8 +163,9 @@ pub fn next_turn(room: &Room, stuck: &[Stuck], may_be_freed: bool) -> Option<(us
     let (rank, last) = (first.rank.saturating_add(1), room.ranks.last_writer);
     let bytes = stuck.iter().map(|it| it.bytes).sum::<u64>();
     let is_needed = !may_be_freed || bytes >= room.writers_share(first.given_rank) / 2;
-    // A file that is alone would gain nothing by the last step's room but to stop that step.
-    (is_needed && (rank < last || rank == last && stuck.len() > 1)).then_some((index, rank))
+    // A member that is alone would gain nothing by the last step's room but to stop that step.
+    let may_be_last = stuck.len() > 1 || first.given_rank + 1 < last;
+    (is_needed && (rank < last || rank == last && may_be_last)).then_some((index, rank))
 }
 
 #[cfg(test)]

@@ -121,8 +121,14 @@ impl Room {
     }
 
     /// The reserve, if writers of this rank must leave it alone. Their second copies need not.
-    pub fn reserve_against(&self, rank: u8) -> Option<Reserve> {
+    fn reserve_against(&self, rank: u8) -> Option<Reserve> {
         self.reserve.filter(|reserve| rank < reserve.rank)
+    }
+
+    /// Whether the reserve leaves a writer less than its step has, or would soon.
+    pub fn holds_back(&self, rank: u8, is_next: bool) -> bool {
+        self.reserve_against(rank)
+            .is_some_and(|it| !is_next || it.next_bytes < self.writers_share(rank))
     }
 
     /// How much more a writer may keep whose scan is among the [next](Reserve::next_bytes).

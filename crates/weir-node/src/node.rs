@@ -48,8 +48,7 @@ pub struct Parts {
     pub(crate) saves: Saves,
     pub(crate) gathering: crate::gather::Gathering,
     pub(crate) overflow: crate::overflow::Overflowing,
-    /// The ruled directories of the scans that have the reserve's `next_bytes`.
-    pub(crate) next_scans: parking_lot::Mutex<Vec<weir_core::Name>>,
+    pub(crate) scans: parking_lot::Mutex<crate::reserve::Findings>,
     /// A file has started to grow.
     pub(crate) created: Notify,
     /// Repairs do not start before this.
@@ -137,7 +136,7 @@ impl Node {
         let node = Self(Fs::new(Parts {
             standby_links: standby.links.clone(),
             shell, links, log, bookmarks, data, store, saves, created, repairs_from, tasks, net, cluster,
-            spec, data_dir, overflow: Default::default(), next_scans: Default::default(),
+            spec, data_dir, overflow: Default::default(), scans: Default::default(),
             gathering: crate::gather::Gathering::new(memory_bytes),
         }));
 
@@ -207,6 +206,7 @@ impl Node {
                 unreadable.len()
             )
         }));
+        problems.extend(self.scan_problem());
         problems.extend(self.0.links.rejection());
         problems.extend(self.0.shell.state.lock().core.stopped_replicas().map(|(group, cause)| {
             format!("its part of the catalog ({group:?}) has stopped, because {cause}; restart it")

@@ -42,11 +42,15 @@ impl Node {
     /// admission holds back has none, or later scans would fill the cluster with the files that it moved.
     fn admitted_rank(&self) -> Option<u8> {
         let stalls = self.0.store.stalls().into_iter().filter(|it| it.lacks == Shortage::Room);
+        let room = self.room();
+        let is_next = |id| self.0.store.get(id).is_some_and(|blob| blob.is_next());
         let ranks = stalls.filter_map(|it| match it.class {
-            Class::Home { rank } => Some(rank.min(self.room().ranks.last_writer)),
+            Class::Home { rank } if !room.holds_back(rank, is_next(it.generation)) => {
+                Some(rank.min(room.ranks.last_writer))
+            }
             _ => None,
         });
-        ranks.max().filter(|&it| self.room().reserve_against(it).is_none() && !self.has_overflow())
+        ranks.max().filter(|_| !self.has_overflow())
     }
 
     /// Enough of the whole copies here that this node would not be crowded without them. With no `rank`,

@@ -32,9 +32,17 @@ type Sightings = HashMap<Name, (Scan, Instant)>;
 struct Judgement {
     /// The strictest that any oldest scan asks for.
     reserve: Option<Reserve>,
-    /// The ruled directories of the scans that have its `next_bytes`.
-    admitted: Vec<Name>,
+    findings: Findings,
     sightings: Sightings,
+}
+
+/// What others need to know of the last judgement.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// The ruled directories of the scans that have the reserve's `next_bytes`.
+    admitted: Vec<Name>,
+    /// A sentence on an oldest scan that seems not to fit at all.
+    too_large: Option<String>,
 }
 
 impl Node {
@@ -61,7 +69,10 @@ impl Node {
                 };
             }
             if let Some(judged) = judged {
-                (sightings, *self.0.next_scans.lock()) = (judged.sightings, judged.admitted);
+                let told = judged.findings.too_large.clone();
+                let before = std::mem::replace(&mut *self.0.scans.lock(), judged.findings);
+                told.filter(|_| before.too_large.is_none()).inspect(|it| tracing::warn!("{it}"));
+                sightings = judged.sightings;
                 store.set_reserve(judged.reserve);
             }
             store.set_judged(rank, taken_bytes + admission::unjudged_bytes(&room));
@@ -73,9 +84,14 @@ impl Node {
         }
     }
 
+    /// It is an estimate, so no write is refused for it.
+    pub(crate) fn scan_problem(&self) -> Option<String> {
+        self.0.scans.lock().too_large.clone()
+    }
+
     /// Whether a scan that has the reserve's `next_bytes` needs the file.
     pub fn is_for_next_scan(&self, all: &[Arc<Oldest>], pipeline: &Pipeline, file: &Short) -> bool {
-        let admitted = self.0.next_scans.lock().clone();
+        let admitted = self.0.scans.lock().admitted.clone();
         all.iter().any(|oldest| {
             let mut later = oldest.series.iter().filter(|it| it.is_later);
             later.any(|it| {
@@ -98,17 +114,29 @@ impl Node {
                 let since = same.map_or_else(Instant::now, |(_, since)| *since);
                 all.sightings.insert(folders.path.clone(), (seen.scan.clone(), since));
                 seen.is_awaited &= since.elapsed() < KEPT_FOR;
+                let shortfall = admission::shortfall(&self.room(), &seen.scan, nodes);
+                if let Some((bytes, room_bytes)) = shortfall.filter(|_| folders.path == oldest.path)
+                {
+                    all.findings.too_large = Some(format!(
+                        "{} is read only when complete, and will take about {} MiB with its copies, where \
+                         the cluster has {} MiB; add nodes, or give them more memory, spill or an overflow",
+                        oldest.path,
+                        bytes >> 20,
+                        room_bytes >> 20
+                    ));
+                }
                 scans.push(seen);
             }
             let verdict =
                 admission::judge(&self.room(), ranks.least()..=ranks.members, &scans, nodes);
             let admitted = verdict.as_ref().map_or(scans.len(), |it| it.admitted);
-            all.admitted
+            all.findings
+                .admitted
                 .extend(oldest.series.iter().rev().take(admitted).map(|it| it.path.clone()));
             reserves.extend(verdict.map(|Verdict { reserve, .. }| reserve));
         }
         all.reserve = reserves.into_iter().min_by_key(|it| it.limit_bytes);
-        all.admitted.retain(|_| all.reserve.is_some());
+        all.findings.admitted.retain(|_| all.reserve.is_some());
         all
     }
 

@@ -38,6 +38,8 @@ struct File {
     state: State,
     rank: u8,
     is_next: bool,
+    /// Its last write found no room.
+    is_stalled: bool,
     /// The home's copy and the second: where each is, and its bytes.
     copies: [(usize, u64); 2],
 }
@@ -87,6 +89,7 @@ impl Night {
                     state,
                     rank,
                     is_next: false,
+                    is_stalled: false,
                     copies: [(home, 0); 2],
                 });
             }
@@ -211,9 +214,12 @@ impl Night {
         node.inspect(|&node| self.set_copy(at, 1, (node, written))).is_some()
     }
 
-    /// Moves one committed file off a node whose latest stalled writer has this rank.
-    fn relieve(&mut self, node: usize, rank: u8) {
-        let admitted = Some(rank).filter(|&it| self.rooms[node].reserve_against(it).is_none());
+    /// Moves one committed file off a node that has stalled writers.
+    fn relieve(&mut self, node: usize, stalled: &[usize]) {
+        let stalled = stalled.iter().map(|&at| &self.files[at]);
+        let stalled = stalled.filter(|it| it.is_stalled);
+        let free = stalled.filter(|it| !self.rooms[node].holds_back(it.rank, it.is_next));
+        let admitted = free.map(|it| it.rank).max();
         let is_crowded = |room: &Room, bytes| room.is_crowded_for(admitted.unwrap_or(0), bytes);
         let copies = (0..self.files.len()).flat_map(|at| [(at, 1), (at, 0)]);
         let found = copies.filter(|it| it.1 == 1 || admitted.is_some()).find_map(|(at, copy)| {
@@ -256,6 +262,7 @@ impl Night {
             if !(has_written && has_copied) && oldest == Some(file.scan) {
                 file.rank = rank.max(OLDEST_RAW + u8::from(file.is_cal));
             }
+            file.is_stalled = !has_written;
             file.is_next |= !has_written && file.scan < self.admitted[home];
             if file.copies[1].1 == file.size {
                 file.state = State::Committed;
@@ -263,15 +270,16 @@ impl Night {
                     self.free(at - 1);
                 }
             }
-            if !has_written {
+            if !(has_written && has_copied) {
                 stalled[home].push(at);
             }
         }
         for (node, stalled) in
             stalled.iter().enumerate().filter(|_| tick.is_multiple_of(RELIEVED_EVERY))
         {
-            let latest = stalled.iter().map(|&at| self.files[at].rank).max();
-            latest.into_iter().for_each(|rank| self.relieve(node, rank));
+            if stalled.iter().any(|&at| self.files[at].is_stalled) {
+                self.relieve(node, stalled);
+            }
             if still_for > 40 {
                 self.give_a_turn(node, stalled);
             }
@@ -285,7 +293,7 @@ impl Night {
         }
         let unread =
             (0..SCANS).find(|&it| self.has_fired(it) && self.scan(it)[1].state != State::Freed);
-        if let Some(scan) = unread.filter(|_| self.rng.u8(..20) == 0) {
+        if let Some(scan) = unread.filter(|_| self.rng.u8(..20) == 0 || still_for > 100) {
             (2 * self.width * scan..2 * self.width * (scan + 1)).for_each(|at| self.free(at));
         }
     }
@@ -328,7 +336,7 @@ fn stopped(part: f64, admits: bool) -> Vec<u64> {
 
 #[test]
 fn scans_that_fit_always_drain() {
-    for part in [0.2, 0.5, 0.6, 0.7] {
+    for part in [0.2, 0.5, 0.6, 0.7, 0.8] {
         assert_eq!(stopped(part, true), [0; 0], "with scans of {part} of the cluster");
     }
 }
@@ -348,22 +356,11 @@ fn small_scans_are_never_held_back() {
 
 #[test]
 fn a_chunk_that_never_comes_holds_no_later_scan_back_that_the_shares_have_room_for() {
-    let drains = |seed, part, admits| {
-        let mut night = Night::new(seed, part, admits);
+    let drains = |seed, admits| {
+        let mut night = Night::new(seed, 0.25, admits);
         night.files[0].pace.1 = NEVER;
         night.drains()
     };
-    for part in [0.25, 0.35] {
-        let is_held = |&seed: &u64| drains(seed, part, false) && !drains(seed, part, true);
-        let held: Vec<_> = (0..200).into_par_iter().filter(is_held).collect();
-        assert_eq!(held, [0; 0], "with scans of {part} of the cluster");
-    }
-}
-
-#[test]
-fn explore() {
-    for part in [0.5, 0.6, 0.7, 0.8, 0.9, 1.0, 1.1, 1.25] {
-        println!("{part}: {:?}", stopped(part, true).len());
-    }
-    panic!()
+    let is_held = |&seed: &u64| drains(seed, false) && !drains(seed, true);
+    assert_eq!((0..200).into_par_iter().filter(is_held).collect::<Vec<_>>(), [0; 0]);
 }

@@ -75,17 +75,18 @@ impl Refusals {
 }
 
 pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
-    let (mut kept_bytes, mut rest) = (0, IDLE_REST);
+    let (mut kept_bytes, mut rest, mut moved_at) = (0, IDLE_REST, Instant::now());
     loop {
         sleep(rest).await;
         let Some(table) = table.upgrade() else { return };
         let (began, stalled) = (Instant::now(), table.node.stalled_for_room());
         let kept_before = std::mem::replace(&mut kept_bytes, table.node.room().kept_bytes);
+        let has_moved = kept_bytes.abs_diff(kept_before) >= NOTABLE_BYTES;
+        if has_moved || stalled.is_empty() && refusals.unplaced().is_empty() {
+            moved_at = began;
+        }
         // With an overflow no stall is hopeless.
-        if stalled.is_empty()
-            || table.node.has_overflow()
-            || kept_bytes.abs_diff(kept_before) >= NOTABLE_BYTES
-        {
+        if stalled.is_empty() || table.node.has_overflow() || has_moved {
             *refusals.still_since.lock() = (!stalled.is_empty()).then_some(began);
         } else {
             // Small results and logs come and go, and make no room.
@@ -101,15 +102,17 @@ pub(crate) async fn watch(table: Weak<GrowingFiles>, refusals: Arc<Refusals>) {
                 let added = table.added.clone();
                 drop(table);
                 added.notified().await;
+                moved_at = Instant::now();
             }
             continue;
         }
         let short = Vec::from_iter(short.into_iter().filter_map(|id| table.get(id)));
         let mut stuck = timeout(LOOK_LIMIT, table.promote(&short)).await.unwrap_or_default();
-        stuck.retain(|it| stalled.contains(&it.growing.id));
-        if refusals.stood_still_for() >= TURNS_AFTER {
+        if moved_at.elapsed() >= TURNS_AFTER && !table.node.has_overflow() && !stuck.is_empty() {
             _ = timeout(LOOK_LIMIT, table.give_a_turn(&stuck)).await;
+            moved_at = Instant::now();
         }
+        stuck.retain(|it| stalled.contains(&it.growing.id));
         if refusals.stood_still_for() >= REFUSE_AFTER
             && let Some(Stuck { growing, member_of: Some(dir), .. }) =
                 stuck.iter().find(|it| it.member_of.is_some())
@@ -133,9 +136,13 @@ struct Stuck {
 }
 
 impl GrowingFiles {
-    /// Only a file that commits when it is closed makes room by being finished.
+    /// Only a file that commits when it is closed, or with its one match, makes room by being finished.
     async fn give_a_turn(&self, stuck: &[Stuck]) {
-        let closing = Vec::from_iter(stuck.iter().filter(|it| it.growing.commits_on_a_close()));
+        let is_attempts =
+            |it: &GrowingFile| it.first_task().is_some_and(|task| task.work().is_some());
+        let closing =
+            stuck.iter().filter(|it| it.growing.commits_on_a_close() || is_attempts(&it.growing));
+        let closing = Vec::from_iter(closing);
         let Some(first) = closing.first() else { return };
         let may_be_freed = self.node.keeps_whole_input(&first.oldest).await;
         let files = Vec::from_iter(closing.iter().map(|it| admission::Stuck {

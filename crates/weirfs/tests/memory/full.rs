@@ -306,6 +306,15 @@ fn a_directory_that_can_never_fit_is_refused() {
 }
 
 #[test]
+fn status_names_a_directory_whose_first_members_show_that_it_cannot_fit() {
+    let cluster = small(&night(r#""until-read""#).replace("files = 3", "files = 30"), "0").start();
+    let write = "mkdir -p cal/1; for k in {1..8}; do head -c 2M /dev/zero > cal/1/$k; done";
+    cluster.task(0, "calibrate", write).succeeds();
+    let told = "cal/1 is read only when complete, and will take about 120 MiB";
+    wait_until("the problem", || cluster.weir(&["status"]).stdout.contains(told));
+}
+
+#[test]
 fn a_stalled_append_to_a_shared_log_lets_the_step_that_makes_room_through() {
     let cluster = small(&until_read("close"), "0").memory("64MiB").start();
     let write = "head -c 44M /dev/zero > raw; head -c 12M /dev/zero >> log";
