@@ -47,11 +47,41 @@ These ran on a busy host with a build for debugging, so only the counts mean any
 | Scans of 76% of the cluster, flat out | 4 of 10 end | 6 of 6 end, and 8 of 8 with nodes that look from an eighth |
 | One node's chunks 50 times as large | 0 or 1 of 4 images | 4 of 4, in each of three nights |
 
+## The next scan
+
+Room for a whole scan was kept even beside an oldest one that lacked one chunk, so [that chunk stalled all later scans](bugs/one-missing-chunk-stops-later-scans.md).
+Now the files of the next scan have a limit of their own: they leave four times the node's part of what the oldest still lacks. So do the scans after it, up to the first that lacks more than that.
+A write learns that it is of such a scan only once it has stalled, as it learns that it is of the oldest.
+
+Two more changes end a race. A scan is dated by its inputs, before its directory has a file. And a first step's writer waits once its node has taken an eighth of its room unjudged, for 0.2 s at most.
+
+Each row adds to the one before, and counts the nights of 300 that stopped in the model. The last column has a chunk that never comes, in scans of 30%, and counts of 200 those that stop only for the reserve.
+
+| The largest scan's part of the cluster | 70% | 80% | 110% | A missing chunk |
+|---|---|---|---|---|
+| Dated by inputs, with no limit for the next scan | 4 | 7 | 30 | 3 |
+| A file that lacks room for its second copy gets a turn too | 0 | 3 | 19 | 3 |
+| The next scan leaves four times what the oldest lacks (twice: 2, 4, 24, 1) | 2 | 3 | 22 | 0 |
+| An input that is alone may take the last step's room | 0 | 2 | 16 | 0 |
+
+Nearly every night that stopped had room to spare on most nodes, and lacked the last few percent for one large chunk. Letting takers fill a share further, and giving turns unconditionally, gained one or two nights each, and were left out.
+Later scans' least room went from an eighth of a node to a 32nd. Attempts of `weir work` get turns now: they had none, since their files commit at their exit.
+
+| With all that, of 500 | 80% | 90% | 100% | 125% |
+|---|---|---|---|---|
+| Without the reserve | 1 | 13 | 25 | 84 |
+| With it | 0 | 6 | 12 | 47 |
+
+So the turns now do most of the work in the model, and the reserve halves what is left.
+
+## A scan that cannot fit
+
+An estimate [must refuse no write](bugs/estimate-refuses-a-scan-that-fits.md), and a refusal would not help: the directory would never fire, and keep its room. So the estimate goes to `weir status` and the log, as soon as a node is a quarter full.
+
 ## What is left
 
 - **A growing file cannot leave its home.** The home seals it, serves it, and sends it again when a second is lost, so giving up its start needs a file whose extents have holders of their own. That was not begun.
-- **A scan that fits only if its chunks are taken one after another** does not drain. With chunks of 80 MB, 126% of the cluster at once, calibrators got `ENOSPC` from 22 s on, and ingest stayed stalled.
-- **Room is kept only once the oldest directory has a file, and no write waits for a judgement.** A test on three nodes of 32 MiB, with scans of 57% and one late ingest task, hung in one run of about eight. Such nodes fill in tens of milliseconds, which is before a calibrator has started.
-  That cause is from reading, since the run's output was not kept. The test now stages the oldest scan first, which is less strict. A fix would date a scan by its inputs alone, and hold a writer at a quarter until its node has judged once.
+- **A scan that fits only if its chunks are taken one after another** does not always drain.
+- Behind a scan that never fires, the next has only the steps' shares, until four later ones have been read. In the model, 83 of 200 flat-out nights with scans of 25% then stop, with or without the reserve. A `deadline` ends that.
 - A scan far larger than any before it is judged too late, if later ones have begun.
 - The reserve covers files' bytes. The heap's limits are still separate.

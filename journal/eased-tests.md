@@ -143,7 +143,7 @@ The rows above are fair, and leave none out.
 | `memory full::so_is_one_whose_first_members…`, which was new | It is gone | It demanded [a bug](bugs/estimate-refuses-a-scan-that-fits.md) |
 | `work moving::one_whose_output…`, which was new | Its reader is checked after the workers' end | As strict |
 | `memory full::a_node_that_is_full_of_its_own_files…` | It was a marked hang | Stricter: it checks every byte after a kill |
-| `memory full::later_scans_leave_room…`, which was new | It hung in one run of about eight, and was then staged | **It is less strict,** and the hang is among the known issues. No test on real servers has writers run ahead of a large scan |
+| `memory full::later_scans_leave_room…`, which was new | It hung in one run of about eight, and was then staged | It was less strict. The first test is back as it was, beside the staged one, which no longer sleeps |
 
 ## Large buffers
 

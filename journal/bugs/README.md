@@ -910,7 +910,7 @@ A test that has since gone with the behaviour that it tested is named as it was 
 | [moved-attempt-fails-the-workers-that-stream-it](moved-attempt-fails-the-workers-that-stream-it.md) | A moved attempt failed the workers that streamed its output |  |
 | [replaced-tasks-finish-takes-effect](replaced-tasks-finish-takes-effect.md) | A replaced task's `weir finish` took effect after its repeat |  |
 | [estimate-refuses-a-scan-that-fits](estimate-refuses-a-scan-that-fits.md) | An estimate refused a scan that fitted |  |
-| [one-missing-chunk-stops-later-scans](one-missing-chunk-stops-later-scans.md) **(open)** | One missing chunk stopped all later scans |  |
+| [one-missing-chunk-stops-later-scans](one-missing-chunk-stops-later-scans.md) | One missing chunk stopped all later scans |  |
 
 ## Limits that are bugs
 

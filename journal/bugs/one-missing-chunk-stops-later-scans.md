@@ -7,8 +7,8 @@ The second scan's writers stalled in a cluster that was a quarter full, with sta
 
 **Cause.** Room was kept for a whole scan, freed files included, until no scan had changed for 10 minutes. By reading, the later scans' first bytes after that would have started those minutes again.
 
-**Fix.** The room is given up while the oldest scan has not changed for 30 s.
+**Fix.** At first the room was only given up after 30 s, for which the sources still stalled. Now [the next scan](../admission-by-scan.md#the-next-scan) has to leave only what the oldest still lacks.
 
-**Test.** None.
+**Cost.** A scan that was abandoned near its start lacks nearly everything, and cannot be told from one that is late. It still holds the next back for 30 s.
 
-**Left open in 0.12.0.** Such a night still stalls for those 30 s, and so do its sources. An oldest scan whose last chunk comes later than that has only the steps' shares, as in 0.11.0.
+**Tests.** `memory full::a_scan_that_lacks_one_chunk_holds_no_later_one_back`, and the model's `a_chunk_that_never_comes…`.

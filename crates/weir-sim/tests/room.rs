@@ -343,7 +343,7 @@ fn scans_that_fit_always_drain() {
 
 #[test]
 fn without_the_reserve_some_do_not() {
-    assert_ne!(stopped(0.7, false), [0; 0]);
+    assert_ne!(stopped(0.8, false), [0; 0]);
 }
 
 #[test]
