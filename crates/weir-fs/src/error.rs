@@ -82,6 +82,11 @@ pub enum Why {
          lost ({0}); take the lock inside `weir run`"
     )]
     Unmarked(Arc<str>),
+    #[error(
+        "the caller has locked this directory without weir's library, and such a lock keeps no other node out; \
+         lock a file instead, or run a dynamically linked program under `weir run`"
+    )]
+    LocalLock,
     #[error("it has been written since this handle saw it; take a lock first, or open it again")]
     Outdated,
     #[error(
@@ -210,6 +215,7 @@ impl Why {
             | Self::TooManyLocks(_)
             | Self::TooManyOpen(_)
             | Self::Unmarked(_)
+            | Self::LocalLock
             | Self::LockLost(_)
             | Self::UnderLostLock
             | Self::Outdated
@@ -237,7 +243,7 @@ impl Why {
             Self::TooBig => libc::EFBIG,
             Self::TooManyWaiting(_) => libc::ENOMEM,
             Self::TooManyOpen(_) => libc::ENFILE,
-            Self::TooManyLocks(_) | Self::Unmarked(_) => libc::ENOLCK,
+            Self::TooManyLocks(_) | Self::Unmarked(_) | Self::LocalLock => libc::ENOLCK,
             Self::SizeUnknown => libc::ESPIPE,
             Self::Crowded
             | Self::NoRoom

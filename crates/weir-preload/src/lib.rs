@@ -43,6 +43,8 @@ pub const DEVICE_VARIABLE: &CStr = c"WEIR_DEVICE";
 /// The `ioctl` that has a directory's `flock` hold between nodes, since the kernel keeps that to
 /// itself. It takes the call's operation, as an `i32`.
 pub const LOCK_DIRECTORY: u32 = 1 << 30 | 4 << 16 | (b'w' as u32) << 8 | 0xf0;
+/// What [`LOCK_DIRECTORY`] takes before the kernel is asked for the lock.
+pub const WILL_LOCK: i32 = 0;
 /// The `ioctl` that comes before a `close` by a process which has called `exit` with a status other than 0.
 pub const IS_LEAVING: u32 = (b'w' as u32) << 8 | 0xf1;
 /// The `ioctl` that comes before a descriptor is put into a socket. It takes 1 as an `i32`, or -1 to take that back.

@@ -1,34 +1,38 @@
 //! `flock` on a directory, of which the kernel tells a server nothing.
 //!
-//! The library does. Without it, the lock is looked for in `/proc` whenever its holder uses a name, and
-//! other nodes are kept out from then on.
+//! The library does. A lock that was taken without it holds on one node only, so it is refused as soon as it shows:
+//! it is looked for in `/proc` whenever its holder uses a name, and now and then while a task has the directory open.
 
 use std::collections::HashSet;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use weir_core::{LockSpan, Name};
+use weir_core::Name;
 
 use crate::calls::call::Call;
 use crate::calls::caller::ancestors::ancestry;
+use crate::calls::give_error;
 use crate::calls::lock::{await_commit, await_free, claim, guard};
 use crate::calls::renewal::{Renewal, is_bystander, renew, renew_views, with_callers_handles};
 use crate::error::{Error, Result, Why};
 use crate::files::locks::{Lock, Locks};
-use crate::handles::listing::{Flock, Listing};
-use crate::handles::unlisted::{Found, OpenDir};
+use crate::fs::Fs;
+use crate::handles::listing::Flock;
+use crate::handles::unlisted::OpenDir;
 use crate::processes::process::Process;
-use crate::waits::waiters::{Awaited, Patience};
 
-/// How often a lock that was found is looked for again. It goes at once if its directory is closed.
-const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// A program that opens a directory to lock it has mostly done so by then.
+const FIRST_LOOK_AFTER: Duration = Duration::from_millis(100);
 
 /// For the library. The kernel has granted the lock, but only among those who have the same
 /// FUSE inode, and a streamed listing has its own.
 pub(crate) async fn lock_directory(call: &Call, number: u64, operation: i32) -> Result<()> {
     let (listing, process) = (call.fs.listings.get(number)?, call.process());
-    call.fs.sharing.unlisted.remove(number);
+    call.fs.sharing.unlisted.announce(number, listing.dots[0].inode, process.pid);
+    if operation == weir_preload::WILL_LOCK {
+        return Ok(());
+    }
     let (path, handles) = (&listing.path, call.fs.sharing.handles_of(process.task.key));
     let (is_exclusive, sleep) = (operation & libc::LOCK_SH == 0, operation & libc::LOCK_NB == 0);
     let exclusive = (operation & libc::LOCK_UN == 0).then_some(is_exclusive);
@@ -82,15 +86,32 @@ async fn renew_holder(
 
 /// A directory has been opened under a FUSE inode, and may be about to be locked.
 pub(crate) fn note_open(call: &Call, fuse_ino: u64, number: u64, flags: i32) {
-    if let Ok(listing) = call.fs.listings.get(number) {
-        let (inodes, is_for_listing) =
-            ([fuse_ino, listing.dots[0].inode], flags & libc::O_NONBLOCK != 0);
-        call.fs.sharing.unlisted.add(number, call.process().clone(), inodes, is_for_listing);
+    let Ok(listing) = call.fs.listings.get(number) else { return };
+    let (inodes, is_for_listing) = ([fuse_ino, listing.dots[0].inode], flags & libc::O_NONBLOCK != 0);
+    let (opener, path) = (call.process().clone(), listing.path.clone());
+    call.fs.sharing.unlisted.add(number, opener, path, inodes, is_for_listing);
+    // Its holder may use no name. Only a task can be told then.
+    if !is_for_listing && call.process().task.step.is_some() {
+        tokio::spawn(watch(call.fs.clone(), number));
     }
 }
 
-/// Comes before the caller uses a name. It waits for other nodes' holders of any lock that it has.
-pub(crate) async fn catch_up(call: &Call) -> Result<()> {
+/// Fails the opener's task if a look finds a lock. The looks grow ever rarer.
+async fn watch(fs: Arc<Fs>, number: u64) {
+    let mut pause = FIRST_LOOK_AFTER;
+    loop {
+        tokio::time::sleep(pause).await;
+        let Some(dir) = fs.sharing.unlisted.get(number) else { return };
+        if let Err(error) = refuse_lock(&fs, &dir, Instant::now()).await {
+            give_error::report(&fs, dir.opener.pid, &error);
+            return;
+        }
+        pause *= 2;
+    }
+}
+
+/// Comes before the caller uses a name. It refuses one that has a lock of which no other node knows.
+pub(crate) async fn check(call: &Call) -> Result<()> {
     let mut open = call.fs.sharing.unlisted.all();
     if !open.is_empty() {
         let (process, mut line) = (call.process(), None);
@@ -111,7 +132,7 @@ pub(crate) async fn catch_up(call: &Call) -> Result<()> {
     let (began, mut seen) = (Instant::now(), HashSet::new());
     open.retain(|dir| seen.insert(Arc::as_ptr(&dir.found).addr()));
     for dir in open {
-        Box::pin(take_late(call, &dir, began)).await?;
+        Box::pin(refuse_lock(&call.fs, &dir, began)).await?;
     }
     Ok(())
 }
@@ -119,67 +140,25 @@ pub(crate) async fn catch_up(call: &Call) -> Result<()> {
 /// Comes before a listing. Programs that walk a tree keep many directories open that they have listed,
 /// and lock none of them afterwards.
 pub(crate) async fn before_listing(call: &Call, number: u64) -> Result<()> {
-    catch_up(call).await?;
+    check(call).await?;
     let unlisted = &call.fs.sharing.unlisted;
-    let is_free = |dir: Arc<OpenDir>| {
-        dir.is_for_listing && dir.found.try_lock().is_ok_and(|it| it.claim.is_none())
-    };
-    if unlisted.get(number).is_some_and(is_free) {
+    if unlisted.get(number).is_some_and(|dir| dir.is_for_listing) {
         unlisted.remove(number);
     }
     Ok(())
 }
 
 /// One look serves all the calls that `began` before it.
-async fn take_late(call: &Call, dir: &Arc<OpenDir>, began: Instant) -> Result<()> {
-    // Its handle may have been closed since, and another that shares the look may hold the lock.
-    let listing_of = |open: &Arc<OpenDir>| call.fs.listings.get(open.number).ok();
-    let of_twin = || {
-        let all = call.fs.sharing.unlisted.all();
-        all.iter().filter(|open| Arc::ptr_eq(&open.found, &dir.found)).find_map(listing_of)
-    };
-    let Some(listing) = listing_of(dir).or_else(of_twin) else { return Ok(()) };
-    // Its program does not know that it waits for a lock, and expects no signal to end the call.
-    let mut call = Call::new(call.fs.clone(), call.request, call.tid, call.uid);
-    call.patience = Patience::Full;
-    let found = &mut *call.wait(&listing.path, Awaited::Cluster, dir.found.lock()).await?;
+async fn refuse_lock(fs: &Fs, dir: &OpenDir, began: Instant) -> Result<()> {
+    let found = &mut *dir.found.lock().await;
     if found.looked_at <= Some(began) {
         let now = Instant::now();
-        look_and_claim(&call, dir, found, &listing).await?;
-        found.looked_at = Some(now);
+        let lockers = found.flocks.lockers(dir.opener.pid, &fs.mountpoint).await;
+        let is_told = |&locker: &u32| fs.sharing.unlisted.is_announced(dir.inode(), locker);
+        (found.is_locked, found.looked_at) = (!lockers.iter().all(is_told), Some(now));
     }
-    Ok(())
-}
-
-async fn look_and_claim(
-    call: &Call,
-    dir: &OpenDir,
-    found: &mut Found,
-    listing: &Listing,
-) -> Result<()> {
-    let (path, inode) = (&listing.path, listing.dots[0].inode);
-    let Ok(exclusive) = found.flocks.held_by(dir.opener.pid).await else { return Ok(()) };
-    found.claim.take_if(|claim| Some(claim.is_exclusive) != exclusive);
-    let Some(is_exclusive) = exclusive.filter(|_| found.claim.is_none()) else { return Ok(()) };
-    let span =
-        LockSpan { inode, is_flock: true, first: 0, last: u64::MAX, is_shared: !is_exclusive };
-    let taken = claim(call, path, span, true).await?.ok_or(Error::plain(libc::EAGAIN))?;
-    let claim = guard(call, &dir.opener, listing.dir, path.clone(), taken.into())?;
-    dir.opener.task.locks.took(&claim);
-    renew_holder(call, &dir.opener, path, is_exclusive).await?;
-    tokio::spawn(await_unlock(Arc::downgrade(&dir.found), dir.opener.pid, Arc::downgrade(&claim)));
-    found.claim = Some(claim);
-    Ok(())
-}
-
-async fn await_unlock<T>(found: Weak<tokio::sync::Mutex<Found>>, pid: u32, claim: Weak<T>) {
-    while claim.strong_count() > 0 {
-        tokio::time::sleep(LOOK_EVERY).await;
-        let Some(found) = found.upgrade() else { return };
-        let found = &mut *found.lock().await;
-        // If its opener is gone, a child may still have it.
-        if let Ok(None) = found.flocks.held_by(pid).await {
-            found.claim = None;
-        }
+    match found.is_locked {
+        true => Err(Why::LocalLock.at(&dir.path)),
+        false => Ok(()),
     }
 }

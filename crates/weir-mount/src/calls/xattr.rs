@@ -13,7 +13,7 @@ pub const CALLERS_PID: &str = "user.weir.callers_pid";
 pub(crate) async fn get(call: &Call, fuse_ino: u64, name: &[u8]) -> Result<Vec<u8>> {
     call.fs.inodes.get(fuse_ino)?;
     if let Some(path) = name.strip_prefix(weir_preload::WILL_MKDIR) {
-        directory_locks::catch_up(call).await?;
+        directory_locks::check(call).await?;
         Box::pin(postponed::announce(call, fuse_ino, path)).await
     } else if let Some(mode_and_path) = name.strip_prefix(weir_preload::WILL_CREATE) {
         Box::pin(create::announce(call, fuse_ino, mode_and_path)).await.map(|()| Vec::new())

@@ -80,7 +80,7 @@ impl Filesystem for Edge {
             if let Some(found) = for_shelf::look_up(&call, parent.0, &name) {
                 return replies::entry(&call, reply, found);
             }
-            let found = directory_locks::catch_up(&call).and_then(|()| name::lookup(&call, parent.0, name.clone()));
+            let found = directory_locks::check(&call).and_then(|()| name::lookup(&call, parent.0, name.clone()));
             let found = found.and_then(|found| ahead::look_ahead(&call, found));
             let found = found.or_else(|error| barred::keep_folder(&call, parent.0, name.clone(), error)).await;
             if let Ok(found) = &found {
@@ -352,7 +352,7 @@ impl Filesystem for Edge {
     fn releasedir(&self, _: &Request, _: INodeNo, fh: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
         let _runtime = self.fs.runtime.enter();
         self.fs.listings.remove(fh.0);
-        self.fs.sharing.unlisted.remove(fh.0);
+        self.fs.sharing.unlisted.close(fh.0);
         reply.ok();
     }
 

@@ -82,12 +82,18 @@ fn locked(fd: c_int) {
     }
 }
 
-/// The kernel orders one node's locks on a directory, and then the server is told.
+/// The kernel orders one node's locks on a directory, and then the server is told. The server refuses a lock that it
+/// sees unannounced.
 pub fn flock(fd: c_int, operation: c_int, ask_kernel: impl Fn(c_int) -> c_int) -> c_int {
-    let result = ask_kernel(operation);
     let is_ours = |file: kernel::Statx| file.is_dir() && Some(file.device()) == super::device();
+    let is_our_directory = kernel::identify(fd, c"").is_some_and(is_ours);
+    if is_our_directory && operation & LOCK_UN == 0 {
+        // What keeps it from the server keeps the lock from there too.
+        let _ = kernel::tell(fd, crate::LOCK_DIRECTORY, crate::WILL_LOCK);
+    }
+    let result = ask_kernel(operation);
     if result == 0
-        && kernel::identify(fd, c"").is_some_and(is_ours)
+        && is_our_directory
         && let Err(errno) = kernel::tell(fd, crate::LOCK_DIRECTORY, operation)
     {
         ask_kernel(LOCK_UN);

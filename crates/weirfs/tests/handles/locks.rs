@@ -162,71 +162,56 @@ fn a_streamed_directorys_lock_has_one_holder_on_a_node() {
 }
 
 #[test]
-fn a_directorys_lock_holds_between_nodes_without_the_library() {
+fn a_directorys_lock_is_refused_without_the_library() {
     let cluster = Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", "1").start();
-    let add = |pause| format!("n=$(cat d/n.close); {pause}; echo $((n + 1)) > d/n.close");
-    for is_task in [false, true] {
-        make(&cluster, "mkdir -p d; echo 0 > d/n.close");
-        let run = |node, line: &str| match is_task {
-            true => cluster.task(node, "add", line),
-            false => cluster.shell(node, line),
-        };
-        let held = add("ls d; read -r");
-        let mut first = run(0, &format!("exec 9< d; flock 9; {held}; flock -u 9; read -r"));
-        first.wait_for_output("n.close");
-        let mut second = run(1, &format!("flock d sh -c '{}'", add("ls d")));
-        second.assert_blocked();
-        first.send_line("");
-        second.succeeds();
-        first.send_line("");
-        first.succeeds();
-        assert_eq!(look(&cluster, "cat d/n.close"), "2\n");
+    make(&cluster, "mkdir d; echo 0 > d/n.close");
+    let add = "echo 1 >> d/n.close";
+    for line in [format!("flock d sh -c '{add}'"), format!("exec 9< d; flock -s 9; {add}")] {
+        cluster.shell(0, &line).fails_with("No locks available");
+        cluster.task(1, "add", &format!("{line} || true")).fails_with("lock a file instead");
+    }
+    assert_eq!(look(&cluster, "cat d/n.close"), "0\n");
+    cluster.shell(0, &format!("exec 9< d; flock 9; flock -u 9; {add}")).succeeds();
+}
+
+#[test]
+fn so_is_one_on_a_directory_that_was_listed_first() {
+    let cluster = start();
+    make(&cluster, "mkdir d; printf 0 > d/n.close");
+    let mut task = Python::with(&cluster, 0, "add", &["--no-preload"]);
+    task.run("d = os.open('d', O_RDONLY); os.listdir(d); flock(d, LOCK_EX)");
+    assert_eq!(task.ask("get('d/n.close')"), "ENOLCK");
+    task.exit().fails();
+}
+
+/// Its children have its descriptor, and open the directory again. The shell's `flock` has ended by then.
+#[test]
+fn one_that_the_library_has_taken_is_not() {
+    let cluster = Cluster::builder(WEIR, PIPELINE).env("WEIR_NO_PRELOAD", "0").start();
+    make(&cluster, "mkdir d; echo 0 > d/n.close");
+    let bare = "env -u LD_PRELOAD bash -ec 'exec 8< d; ls d; cat d/n.close'";
+    for line in [format!("flock d {bare}"), format!("exec 9< d; flock 9; {bare}")] {
+        assert_eq!(cluster.task(0, "add", &line).succeeds(), "n.close\n0\n");
     }
 }
 
 #[test]
-fn a_directorys_lock_holds_without_the_library_although_it_was_listed_first() {
+fn a_task_fails_for_such_a_lock_though_it_uses_no_name() {
     let cluster = start();
     make(&cluster, "mkdir d; printf 0 > d/n.close");
-    let [mut first, mut second] =
-        [0, 1].map(|at| Python::with(&cluster, at, "add", &["--no-preload"]));
-    let begin =
-        "d = os.open('d', O_RDONLY); os.listdir(d); flock(d, LOCK_EX); n = int(get('d/n.close'))";
-    let finish = "put('d/n.close', b'%d' % (n + 1)); os.close(d)";
-    first.run(begin);
-    second.run("pass").send(begin);
-    second.assert_blocked();
-    first.run(finish);
-    assert_eq!(second.answer(), "None");
-    second.run(finish);
-    drop([first, second].map(|task| task.exit().succeeds()));
-    assert_eq!(look(&cluster, "cat d/n.close"), "2");
-}
-
-/// Neither uses a name, so both have the lock.
-#[test]
-fn two_holders_of_a_directorys_lock_lose_no_update_of_a_file_that_they_have_open() {
-    let cluster = start();
-    make(&cluster, "mkdir d; printf 0 > d/n.close");
-    let [mut first, mut second] = [0, 1].map(|node| {
-        let mut task = Python::with(&cluster, node, "add", &["--no-preload"]);
-        task.run("fd = os.open('d/n.close', O_RDWR); d = os.open('d', O_RDONLY)");
-        task.run("flock(d, LOCK_EX); n = int(os.pread(fd, 9, 0))");
-        task
-    });
-    let write = "os.pwrite(fd, b'%d' % (n + 1), 0)";
-    first.run(write);
-    first.exit().succeeds();
-    assert_eq!(second.ask(write), "ESTALE");
-    second.exit().fails();
+    let mut task = Python::with(&cluster, 0, "add", &["--no-preload"]);
+    task.run("d = os.open('d', O_RDONLY); flock(d, LOCK_EX)");
+    let is_found = || cluster.weir(&["why", "d"]).stdout.contains("lock a file instead");
+    weir_testkit::wait_until("the lock to be found", is_found);
+    task.exit().fails();
 }
 
 #[test]
-fn a_directorys_lock_is_refused_at_once_without_the_library() {
+fn outside_a_task_such_a_lock_is_refused_at_once() {
     let cluster = start();
     make(&cluster, "mkdir d");
-    let mut holder = cluster.shell(0, "flock d sh -c 'ls -d d; read _'");
-    holder.wait_for_output("d");
+    let mut holder = cluster.shell(0, "flock d sh -c 'echo locked; read _'");
+    holder.wait_for_output("locked");
     let said = cluster.shell(1, "flock -n d echo held || echo refused").succeeds();
     let answers = weir_testkit::Answers { right: "refused\n", wrong: "held\n" };
     weir_testkit::known_bug("directory-flock-has-two-holders", &*said, answers);
