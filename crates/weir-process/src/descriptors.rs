@@ -4,13 +4,14 @@
 
 pub mod flocks;
 
-use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::process::{Resource, getrlimit};
+
+use crate::places::Target;
 
 fn is_within(new: impl AsFd, eighths: u64) -> bool {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
@@ -86,8 +87,7 @@ fn open_with(pid: u32, access: u32) -> impl Iterator<Item = (PathBuf, PathBuf)> 
 }
 
 fn leads_to(pid: u32, descriptor: u8, path: &[u8]) -> bool {
-    let link = std::fs::read_link(format!("/proc/{pid}/fd/{descriptor}"));
-    link.is_ok_and(|link| link.ends_with(OsStr::from_bytes(path)))
+    Target::of(&format!("/proc/{pid}/fd/{descriptor}")).is_some_and(|it| it.ends_with(path))
 }
 
 /// Whether a process's standard input is a file whose path ends with `path`.

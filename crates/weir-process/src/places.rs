@@ -1,8 +1,39 @@
 //! What a process holds: the folders from which it can follow a relative path, and its descriptors.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use crate::appends::remembered;
+
+/// Where one of a process's links in `/proc` leads.
+///
+/// The kernel adds a word to a name that it has dropped. That may have been removed, or in a mount, only looked up
+/// again. A file may also really be called so.
+pub struct Target(PathBuf);
+
+impl Target {
+    pub fn of(link: &str) -> Option<Self> {
+        std::fs::read_link(link).ok().map(Self)
+    }
+
+    fn dropped_name(&self) -> Option<&Path> {
+        let name = self.0.as_os_str().as_bytes().strip_suffix(b" (deleted)")?;
+        Some(OsStr::from_bytes(name).as_ref())
+    }
+
+    /// Whether its path ends with these names, or did when it was dropped.
+    pub fn ends_with(&self, names: &[u8]) -> bool {
+        let mut paths = self.dropped_name().into_iter().chain([&*self.0]);
+        paths.any(|path| path.ends_with(OsStr::from_bytes(names)))
+    }
+
+    /// Its path, if it has one that the kernel has not dropped.
+    pub fn present_path(self) -> Option<PathBuf> {
+        (self.0.is_absolute() && self.dropped_name().is_none()).then_some(self.0)
+    }
+}
 
 /// The inodes of its current directory and of all that it has open.
 pub fn inodes_held(pid: u32) -> Vec<u64> {
@@ -15,11 +46,7 @@ pub fn inodes_held(pid: u32) -> Vec<u64> {
 /// Whether its current directory is called `name`, and the kernel knows that by one of `inodes`.
 pub fn stands_in(pid: u32, name: &[u8], inodes: [u64; 2]) -> bool {
     let link = format!("/proc/{pid}/cwd");
-    let is_called = |path: std::path::PathBuf| {
-        let last = path.file_name().unwrap_or_default().as_encoded_bytes();
-        last.strip_prefix(name).is_some_and(|rest| rest.is_empty() || rest == b" (deleted)")
-    };
-    std::fs::read_link(&link).is_ok_and(is_called)
+    Target::of(&link).is_some_and(|target| target.ends_with(name))
         && remembered(&link).is_some_and(|it| inodes.contains(&it.stx_ino))
 }
 

@@ -218,10 +218,7 @@ impl End {
         let is_result = |path: &Name| {
             let is_ruled = pipeline.is_result_of(&run.step, path)
                 || state.output_links.output_around(&pipeline, &run.step, path).is_some();
-            // The kernel calls a growing file deleted once another process has looked its name up.
-            let names = || [path.to_vec(), [path, &b" (deleted)"[..]].concat()];
-            let is_log = || names().iter().any(|name| is_standard_error(*pid, name));
-            is_ruled && (printed.as_ref() == Some(path) || !is_log())
+            is_ruled && (printed.as_ref() == Some(path) || !is_standard_error(*pid, path))
         };
         let growing = found.files.iter().chain(&found.unfinished).filter(|it| !it.is_deleted());
         if pipeline.is_sink(&run.step)

@@ -12,6 +12,7 @@ use rustix::stdio::stdin;
 use weir_core::{Name, Setting, Stdin, digest};
 use weir_net::{Cluster, NodeSpec};
 use weir_process::descriptors::{open_for_reading, open_for_writing};
+use weir_process::places::Target;
 
 use super::output::{self, Sharing};
 
@@ -87,9 +88,7 @@ fn digest_of(value: &OsStr) -> String {
 }
 
 fn path_of(descriptor: u8) -> Option<PathBuf> {
-    let path = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).ok()?;
-    let is_deleted = path.as_os_str().as_bytes().ends_with(b" (deleted)");
-    (path.is_absolute() && !is_deleted).then_some(path)
+    Target::of(&format!("/proc/self/fd/{descriptor}"))?.present_path()
 }
 
 /// Changes when standard input is read. An empty pipe has none, since it is just as empty after a read.
