@@ -10,7 +10,9 @@ The same happened if the rules were applied and discarded on a host and the clus
 **Tests.** In `hosts ssh`: `a_host_that_was_away_from_new_rules_until_a_discard_does_not_bring_the_old_ones_back`, `rules_that_one_host_is_started_with_after_a_discard_are_the_new_catalogs` and
 `rules_that_a_host_applied_and_discarded_with_outlive_a_start_over_ssh`.
 
-**Cost.** Protocol 8. The dates are the hosts' own, and only grow on each. So a clock that is ahead by more than the time between two changes can still favour the older. A founder that restarts in the moment of founding goes by its own copy.
+**Second fix.** Each host dated the rules by its own clock, so one that was ahead could still bring older ones back. The catalog now gives the date: that of the rules which it was founded with, plus one for each `weir apply`.
+Every founding needs the first five nodes, and starts from the newest date that any has. `nor_does_it_if_its_clock_is_ahead` covers it. Making the rules' version itself the date was rejected, since `weir status` shows that.
 
-**Open.** A counter cannot take the clock's place: two copies of the folder that were each given rules while the cluster was stopped have nothing else to be ordered by.
-`hosts ssh::nor_does_it_if_its_clock_is_ahead` is marked as known to fail.
+**Cost.** Protocol 8, and a stored field of level 13. A founder that restarts in the moment of founding goes by its own copy.
+
+**Limit.** Two hosts that are each given a pipeline file while the cluster is discarded have only their clocks to order them, as has a catalog from before 0.12.0 until its discard. The last `weir up --pipeline` puts its file in force in any case.

@@ -32,6 +32,7 @@ pub(crate) enum Change {
     Level(crate::Level),
     Provisional(Arc<str>, Option<bool>),
     Slow(NodeId, Option<crate::Slowness>),
+    FirstRulesDate(Option<u64>),
 }
 
 impl Change {

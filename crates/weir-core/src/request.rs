@@ -643,6 +643,8 @@ pub enum Membership {
     Found {
         shards: Vec<Vec<Incarnation>>,
         rules: Arc<str>,
+        #[serde(default, deserialize_with = "crate::added")]
+        rules_date: Option<u64>,
     },
     /// Tells clients which nodes now hold a group's replicas.
     #[serde(rename = "Seats")]

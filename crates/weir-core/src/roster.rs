@@ -50,6 +50,9 @@ pub struct Roster {
     /// The live members that are passed over for now: they get work last, and carry nothing for others.
     #[serde(default, deserialize_with = "crate::added")]
     pub slow: BTreeMap<NodeId, crate::Slowness>,
+    /// The date of the rules that the catalog was founded with, unless an earlier release founded it.
+    #[serde(default, deserialize_with = "crate::added")]
+    first_rules_date: Option<u64>,
     /// How far a node's view has come.
     #[serde(skip)]
     pub version: u64,
@@ -190,6 +193,12 @@ impl Roster {
         (0..self.founders.len() as u16).map(ShardId)
     }
 
+    /// The date with which every copy of the cluster's folder keeps the rules in force. It comes from no clock, and
+    /// is above that of all the rules that they have replaced, in this catalog or an earlier one.
+    pub fn rules_date(&self) -> Option<u64> {
+        Some(self.first_rules_date?.saturating_add(self.rules.version.saturating_sub(1)))
+    }
+
     pub fn step(&self, name: &str) -> StepState {
         self.steps.get(name).copied().unwrap_or_default()
     }
@@ -216,6 +225,7 @@ impl Roster {
             Change::Fenced(task, Some(cause)) => _ = self.fenced.insert(*task, cause.clone()),
             Change::Sealed(task, outputs) if outputs.is_empty() => _ = self.sealed.remove(task),
             Change::Sealed(task, outputs) => _ = self.sealed.insert(*task, outputs.clone()),
+            Change::FirstRulesDate(date) => self.first_rules_date = *date,
             Change::Level(level) => self.level = *level,
             Change::Provisional(name, Some(holds)) => {
                 _ = self.provisional.insert(name.clone(), *holds)
@@ -233,7 +243,7 @@ impl Roster {
     pub(crate) fn snapshot(&self) -> Vec<Change> {
         let mut changes =
             vec![Change::Founders(self.founders.clone()), Change::Rules(self.rules.clone())];
-        changes.push(Change::Level(self.level));
+        changes.extend([Change::Level(self.level), Change::FirstRulesDate(self.first_rules_date)]);
         changes.extend(self.members.values().cloned().map(Change::Member));
         changes.extend(
             self.replicas.iter().map(|(group, nodes)| Change::Replicas(*group, nodes.clone())),

@@ -20,6 +20,8 @@ const CLUSTER_FILE: &str = "cluster.toml";
 const SECRET_FILE: &str = "secret";
 const RULES_FILE: &str = "pipeline.toml";
 const RULES_DATE_FILE: &str = "pipeline.date";
+/// Each `weir apply` adds one to the date, and this copy may have missed some.
+const MISSED_CHANGES: u64 = 1 << 24;
 /// Marks the files of a cluster that is half made, or half removed, as weir's to replace.
 const UNFINISHED_FILE: &str = ".weir-unfinished";
 
@@ -33,7 +35,7 @@ pub struct Cluster {
     pub overflow: Option<PathBuf>,
     /// The pipeline file, as TOML, that the cluster is founded with.
     pub rules: String,
-    /// When this copy of the folder was given them, in nanoseconds since 1970. 0 for those that it was made with.
+    /// Higher for newer rules. It is 0 for those that the folder was made with.
     pub rules_date: u64,
     pub(crate) secret: Secret,
     /// Above every id that the folder has ever held.
@@ -223,16 +225,21 @@ impl Cluster {
         self.write(CLUSTER_FILE, &text, 0o644)
     }
 
-    /// Has the folder hold `rules`, which are in force, and changes nothing else there.
-    pub fn keep_rules(&self, rules: &str) -> Result<(), ClusterError> {
-        let held = read(&self.dir.join(RULES_FILE), |text| Ok(text.to_owned()))?;
-        if held == rules { Ok(()) } else { self.choose_rules(rules) }
+    /// Has the folder hold `rules`, which are in force, and changes nothing else there. A catalog that an earlier
+    /// release has founded has no `date` for them.
+    pub fn keep_rules(&self, rules: &str, date: Option<u64>) -> Result<(), ClusterError> {
+        let is_held = read(&self.dir.join(RULES_FILE), |text| Ok(text.to_owned()))? == rules;
+        match date {
+            Some(date) if !is_held || date != rules_date_in(&self.dir) => self.keep_dated_rules(rules, date),
+            None if !is_held => self.choose_rules(rules),
+            _ => Ok(()),
+        }
     }
 
     /// Has the folder hold `rules` as of now, so that they go before those of other copies.
     pub fn choose_rules(&self, rules: &str) -> Result<(), ClusterError> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-        self.keep_dated_rules(rules, now.max(rules_date_in(&self.dir).saturating_add(1)))
+        self.keep_dated_rules(rules, now.max(rules_date_in(&self.dir).saturating_add(MISSED_CHANGES)))
     }
 
     /// Has the folder hold the `rules` of another copy, with their `date`.

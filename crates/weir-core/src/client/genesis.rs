@@ -77,11 +77,12 @@ impl Founding {
                 }
             }
             Genesis::Blank { .. } => {}
-            Genesis::Found(founders, rules) => {
+            Genesis::Found(founders, rules, rules_date) => {
                 self.is_founded = true;
                 if founders.contains(&(out.me, self.nonce))
                     && !std::mem::replace(&mut self.has_replica, true)
                 {
+                    config.rules_date = config.rules_date.max(rules_date);
                     if let Some(rules) = rules.filter(|rules| *rules != config.rules) {
                         tracing::info!(
                             "another host has newer rules, and the cluster starts with those"
@@ -136,8 +137,9 @@ impl Founding {
             founders.filter(|_| self.founded_at.is_some_and(|at| out.since(at) < REMIND_FOR + TICK))
         {
             let rules = self.newest.clone().filter(|_| self.rules_differ).map(|(_, rules)| rules);
+            let date = self.newest.as_ref().map_or(0, |(date, _)| *date);
             for &(node, _) in &founders {
-                out.send(node, Body::Genesis(Genesis::Found(founders.clone(), rules.clone())));
+                out.send(node, Body::Genesis(Genesis::Found(founders.clone(), rules.clone(), date)));
             }
         }
     }

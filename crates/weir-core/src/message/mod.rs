@@ -131,8 +131,8 @@ pub(crate) enum Genesis {
     },
     Founded,
     /// The processes with these nonces take the root group's first replicas. They are given the newest rules,
-    /// unless all have the same.
-    Found(Vec<(NodeId, u64)>, Option<Arc<str>>),
+    /// unless all have the same, and the date of those.
+    Found(Vec<(NodeId, u64)>, Option<Arc<str>>, #[serde(default)] u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

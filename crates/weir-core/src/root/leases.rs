@@ -126,6 +126,7 @@ impl Leases {
         Some(Request::Root(RootOp::Membership(Membership::Found {
             shards,
             rules: config.rules.clone(),
+            rules_date: Some(config.rules_date),
         })))
     }
 }

@@ -266,8 +266,8 @@ impl Root {
                     );
                 }
             }
-            RootOp::Membership(Membership::Found { shards, rules }) => {
-                self.found(shards, rules, output)?
+            RootOp::Membership(Membership::Found { shards, rules, rules_date }) => {
+                self.found(shards, rules, rules_date, output)?
             }
             RootOp::Membership(Membership::Replicas { group, nodes }) => {
                 self.change(Change::Replicas(group, nodes), output)
@@ -389,7 +389,7 @@ impl Root {
         }
         // Shards may exist all the same. Any that do not are formed by their own roll calls.
         let no_replicas = vec![Vec::new(); config.shards.max(1).into()];
-        if let Err(refusal) = self.found(no_replicas, config.rules.clone(), output) {
+        if let Err(refusal) = self.found(no_replicas, config.rules.clone(), Some(config.rules_date), output) {
             tracing::error!("cannot found the cluster: {refusal}");
         }
         if let Some(rules) = rules.filter(|rules| rules.version >= self.roster.rules.version) {
@@ -539,10 +539,14 @@ impl Root {
         &mut self,
         shards: Vec<Vec<Incarnation>>,
         rules: Arc<str>,
+        rules_date: Option<u64>,
         output: &mut Output,
     ) -> Result<(), Refusal> {
         if self.roster.founders.is_empty() {
             self.set_rules(self.next_rules(rules)?, output);
+            if rules_date.is_some() {
+                self.change(Change::FirstRulesDate(rules_date), output);
+            }
             for (shard, voters) in (0..).map(ShardId).zip(&shards) {
                 let nodes = voters.iter().map(|voter| voter.node()).collect();
                 self.change(Change::Replicas(GroupId::Shard(shard), nodes), output);

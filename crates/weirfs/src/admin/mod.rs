@@ -263,6 +263,9 @@ pub struct Overview {
     pub level: weir_core::Level,
     #[serde(default)]
     pub slow: BTreeMap<NodeId, weir_core::Slowness>,
+    /// See [`weir_core::Roster::rules_date`].
+    #[serde(default)]
+    pub rules_date: Option<u64>,
 }
 
 /// What stands at a path.

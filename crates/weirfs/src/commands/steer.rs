@@ -69,7 +69,7 @@ pub async fn remember(client: &Client) -> Result<()> {
 pub fn remember_rules(cluster: &Cluster, overview: Option<&Overview>) {
     let Some(overview) = overview.filter(|overview| overview.is_complete()) else { return };
     folder::mark_if_saving(cluster, &overview.rules.text);
-    if let Err(error) = cluster.keep_rules(&overview.rules.text) {
+    if let Err(error) = cluster.keep_rules(&overview.rules.text, overview.rules_date) {
         eprintln!("weir: the cluster's folder keeps the old rules: {error:#}");
     }
 }

@@ -17,10 +17,10 @@ pub(super) async fn keep_rules(node: Node) {
     let (mut changes, mut kept) = (node.roster_changes(), None);
     loop {
         node.serving().await;
-        let rules = node.roster(|roster| roster.rules.clone());
+        let (rules, date) = node.roster(|roster| (roster.rules.clone(), roster.rules_date()));
         if kept.replace(rules.version) != Some(rules.version) {
             let node = node.clone();
-            let write = spawn_blocking(move || node.cluster().keep_rules(&rules.text));
+            let write = spawn_blocking(move || node.cluster().keep_rules(&rules.text, date));
             if let Ok(Err(cause)) = write.await {
                 tracing::warn!("the cluster's folder keeps the old rules: {cause}");
             }

@@ -152,6 +152,7 @@ impl Server {
             join_all(self.node.roster(|roster| roster.shards()).map(stats))
         );
         self.node.roster(|roster| Overview {
+            rules_date: roster.rules_date(),
             members: roster.members.clone(),
             replicas: roster.replicas.clone(),
             rules: roster.rules.clone(),

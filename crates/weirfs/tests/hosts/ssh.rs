@@ -296,14 +296,12 @@ fn a_host_that_was_away_from_new_rules_until_a_discard_does_not_bring_the_old_on
 #[test]
 fn nor_does_it_if_its_clock_is_ahead() {
     let site = by_hand(3);
-    // What such a clock has left from the last change of the rules.
+    on(&site, "h1", "weir down --discard").succeeds();
+    // What such a clock leaves if that host is given rules while the cluster is down.
     let date = r#"umask 077; date -d tomorrow +%s%N > "$WEIR_CLUSTER/pipeline.date""#;
     on(&site, "h1", date).succeeds();
-    let (found, answers) = (
-        do_new_rules_outlast_an_absence(site),
-        weir_testkit::Answers { right: true, wrong: false },
-    );
-    weir_testkit::known_bug("away-host-brings-back-old-rules", found, answers);
+    up_by_hand(&site);
+    assert!(do_new_rules_outlast_an_absence(site));
 }
 
 fn do_new_rules_outlast_an_absence(site: Site) -> bool {
