@@ -40,6 +40,7 @@ pub use host::{NodeLock, Removal, RestingWriter, Writer};
 pub use linger::Linger;
 pub use log::discard_bookmarks;
 pub use node::{Node, Parts};
+pub use overflow::claim::{CLAIM_NAME, check_claim, note_mount_point};
 pub use rank::{may_feed, rank, ranking};
 pub use save::{Doubt, check_is_mounted, check_is_not_bare};
 pub use views::{Changes, Observer};

@@ -68,8 +68,16 @@ pub fn missing_root(cluster: &Cluster) -> Option<PathBuf> {
 /// Deletes all that a stopped cluster has there, or says why not. False if some of that may be left.
 pub fn discard(cluster: &Cluster) -> bool {
     let Some(root) = cluster.overflow_root() else { return true };
-    let path = root.clone();
-    let Err(error) = with_limit(move |got_on| remove_root(&path, got_on)) else { return true };
+    let (path, cluster) = (root.clone(), cluster.clone());
+    let remove = move |got_on: &dyn Fn()| {
+        weir_node::check_claim(&cluster)?;
+        // A folder that cannot be written costs only that check.
+        if path.exists() {
+            let _ = weir_node::note_mount_point(&cluster);
+        }
+        remove_root(&path, got_on)
+    };
+    let Err(error) = with_limit(remove) else { return true };
     eprintln!(
         "weir: cannot empty the overflow, so see what is left in {}: {error}",
         text::path(&root)
@@ -99,7 +107,7 @@ impl Kept {
             |prefix| name.strip_prefix(prefix).is_some_and(|it| it.parse::<u32>().is_ok());
         match self {
             Self::Root if is_hex(name, 8) => Some(Self::Catalog),
-            Self::Root if name.starts_with(".tmp") => Some(Self::File),
+            Self::Root if name.starts_with(".tmp") || name == weir_node::CLAIM_NAME => Some(Self::File),
             Self::Root => is_hex(name.strip_suffix(".number")?, 16).then_some(Self::File),
             Self::Catalog => (is_numbered("shard-") || is_numbered("node-")).then_some(Self::Files),
             Self::Files => Some(Self::File),

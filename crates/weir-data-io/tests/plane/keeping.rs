@@ -101,7 +101,7 @@ async fn remains_that_move_to_the_overflow_after_their_lookup_are_not_taken_for_
     let (rig, shared) = (Rig::new(3).await, tempfile::tempdir().unwrap());
     let (id, overflow) = (rig.create(0, PLAIN).id(), rig[2].store.overflow());
     overflow.set_root(shared.path().into(), rig[2].me.node());
-    let folder = overflow.folder(1, true, |_| Ok(())).await.unwrap();
+    let folder = overflow.folder(1, true, |_| Ok(()), || Ok(())).await.unwrap();
     let copy = Stowed { folder, by: rig[2].me, number: 0, bytes: 3, recency: 1, is_damaged: false };
     let mut draft = overflow.draft(id, copy).await.unwrap();
     draft.write(0, b"sky".into()).await.unwrap();
@@ -122,7 +122,7 @@ async fn a_move_that_found_nothing_is_not_taken_for_an_empty_file() {
     let (rig, shared) = (Rig::new(3).await, tempfile::tempdir().unwrap());
     let (id, overflow) = (rig.create(0, PLAIN).id(), rig[2].store.overflow());
     overflow.set_root(shared.path().into(), rig[2].me.node());
-    let folder = overflow.folder(1, true, |_| Ok(())).await.unwrap();
+    let folder = overflow.folder(1, true, |_| Ok(()), || Ok(())).await.unwrap();
     let copy = Stowed { folder, by: rig[2].me, number: 0, bytes: 0, recency: 0, is_damaged: false };
     overflow.draft(id, copy).await.unwrap().finish().await.unwrap();
 

@@ -3,12 +3,14 @@
 //! | Module | Its job |
 //! |---|---|
 //! | This one | Whether the folder may be written, and what an operator is told |
+//! | `claim` | Whether it is this cluster's, and on its disk |
 //! | `room` | Each node moves its own copies before its writers stall |
 //! | `unusable` | One node for each shard moves what no step will read |
 //! | `sweep` | The same node deletes what the catalog no longer lists |
 //! | `missing` | It also finds what the catalog lists, and is not there. Any node logs the damage that it meets |
 //! | `stow` | Copying one generation, and having it listed |
 
+pub mod claim;
 mod missing;
 mod room;
 mod stow;
@@ -45,9 +47,11 @@ pub(crate) struct Overflowing {
 }
 
 /// A disk that hangs is mounted.
-async fn is_known_to_be_unmounted(root: std::path::PathBuf) -> bool {
-    let check = tokio::task::spawn_blocking(move || crate::save::check_is_mounted(&root));
-    matches!(tokio::time::timeout(AGREE_WITHIN, check).await, Ok(Ok(Err(_))))
+async fn is_known_to_be_unmounted(node: Node, root: std::path::PathBuf) -> bool {
+    let check = tokio::task::spawn_blocking(move || {
+        crate::save::check_is_mounted(&root).is_err() || claim::has_left_its_mount_point(node.cluster())
+    });
+    matches!(tokio::time::timeout(AGREE_WITHIN, check).await, Ok(Ok(true)))
 }
 
 impl Node {
@@ -108,8 +112,10 @@ impl Node {
             let may_make = !has_seen
                 && self.is_nothing_stowed().await
                 && self.was_seen_at(path).await == Some(false)
-                && !is_known_to_be_unmounted(root.clone()).await;
-            let found = overflow.folder(lineage, may_make, weir_net::trust::check_owner).await.ok();
+                && !is_known_to_be_unmounted(self.clone(), root.clone()).await;
+            let node = self.clone();
+            let claim = move || if has_seen { Ok(()) } else { claim::claim(node.cluster()) };
+            let found = overflow.folder(lineage, may_make, weir_net::trust::check_owner, claim).await.ok();
             has_seen |= found.is_some();
             if has_seen && !is_logged {
                 let seen = Request::Shard(SEERS_SHARD, ShardOp::Overflow(OverflowOp::SeenAt(path)));

@@ -31,7 +31,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::doubts::Doubt;
 use self::round::Saver;
-pub(crate) use self::site::BEGAN_NS;
+pub(crate) use self::site::{BEGAN_NS, mount_point_of};
 pub use self::site::{check_is_mounted, check_is_not_bare};
 use crate::Node;
 

@@ -89,6 +89,11 @@ pub fn check_is_not_bare(save_to: &Path, began_ns: i64) -> io::Result<()> {
     Ok(())
 }
 
+/// That of the disk on which `folder` is, or would be made.
+pub(crate) fn mount_point_of(folder: &Path) -> io::Result<String> {
+    Ok(site_of(nearest(folder).ok_or(ErrorKind::NotFound)?)?.mount_point)
+}
+
 fn nearest(path: &Path) -> Option<&Path> {
     path.ancestors().find(|path| path.symlink_metadata().is_ok())
 }

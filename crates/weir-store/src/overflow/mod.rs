@@ -47,6 +47,7 @@ impl Overflow {
         lineage: u64,
         may_make_root: bool,
         check_owner: fn(&fs::Metadata) -> io::Result<()>,
+        claim: impl FnOnce() -> io::Result<()> + Send + 'static,
     ) -> io::Result<u32> {
         self.call(move |disk| {
             let root = &disk.tenant()?.root;
@@ -57,6 +58,9 @@ impl Overflow {
             // Another user's link may lead to a folder of this one's.
             let owners = [root.symlink_metadata(), root.metadata()];
             owners.iter().flatten().try_for_each(check_owner)?;
+            if owners[1].is_ok() {
+                claim()?;
+            }
             let path = root.join(format!("{lineage:016x}.number"));
             match read_number(&path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => found(disk, &path),

@@ -12,7 +12,7 @@ use crate::id;
 async fn open(dir: &Path) -> (Store, u32) {
     let (store, _) = Store::open(&dir.join("spill"), 16 << 20, 4 << 20).unwrap();
     store.overflow().set_root(dir.join("shared"), NodeId(0));
-    let folder = store.overflow().folder(1, true, |_| Ok(())).await.unwrap();
+    let folder = store.overflow().folder(1, true, |_| Ok(()), || Ok(())).await.unwrap();
     (store, folder)
 }
 

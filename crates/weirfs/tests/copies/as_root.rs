@@ -40,6 +40,22 @@ fn assert_waits_for_the_disk(overflow: &str) {
         until [ "$(ls disk)" ] || ($WEIR status || true) | grep 'cannot use the overflow' >&2; do sleep 0.1; done
         ls disk; mount --bind real disk
         until [ "$(ls real)" ]; do sleep 0.1; done; $WEIR down --discard >&2"#;
+    assert_eq!(with_own_mounts(line, overflow), "");
+}
+
+#[test]
+fn nor_does_a_start_after_a_discard_though_the_host_does_not_list_it() {
+    let line = r#"mkdir disk real; mount --bind real disk
+        $WEIR up --memory 32MiB --spill 0 --overflow $OVERFLOW >&2
+        until [ "$(ls real)" ]; do sleep 0.1; done; $WEIR down --discard >&2
+        umount disk; $WEIR up >&2
+        until [ "$(ls disk)" ] || ($WEIR status || true) | grep 'cannot use the overflow' >&2; do sleep 0.1; done
+        ls disk; mount --bind real disk
+        until [ "$(ls real)" ]; do sleep 0.1; done; $WEIR down --discard >&2"#;
+    assert_eq!(with_own_mounts(line, "disk"), "");
+}
+
+fn with_own_mounts(line: &str, overflow: &str) -> String {
     let sandbox = weir_testkit::Sandbox::new(weir_testkit::Sandbox::TEST_LIFETIME);
     let mut command = sandbox.command("unshare");
     command.env_remove("WEIR_CLUSTER").env("OVERFLOW", overflow);
@@ -47,5 +63,5 @@ fn assert_waits_for_the_disk(overflow: &str) {
     // Other tests' mounts must not be kept alive in this namespace.
     let start = r#"umount --all --lazy --no-canonicalize --types "$(findmnt -no FSTYPE | grep ^fuse | paste -sd,),fuse" || true"#;
     command.args(["--mount", "bash", "-ec", &format!("{start}\n{line}")]);
-    assert_eq!(weir_testkit::Running::spawn(&sandbox, command).succeeds(), "");
+    weir_testkit::Running::spawn(&sandbox, command).succeeds()
 }

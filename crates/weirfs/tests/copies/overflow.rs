@@ -138,38 +138,24 @@ fn a_restart_makes_nothing_in_the_place_of_an_empty_one_that_is_away() {
 }
 
 #[test]
-fn nor_does_a_start_after_a_discard() {
-    let cluster = with_raw();
-    root(&cluster);
-    cluster.weir(&["down", "--discard"]).succeeds();
-    take_away(&cluster);
-    cluster.restart();
-    let is_made = || cluster.root().join("shared").exists();
-    cluster.wait_status("the servers to look", |status| {
-        is_made() || status.more["problems"].to_string().contains("the folder is missing")
-    });
-    let answers = weir_testkit::Answers { right: false, wrong: true };
-    weir_testkit::known_bug("restart-writes-below-bare-mount-point", is_made(), answers);
-}
-
-#[test]
 fn a_copy_of_the_cluster_leaves_the_originals_files_there() {
     let cluster = with_raw();
-    let while_down = |line: &str| {
-        cluster.down();
-        script(&cluster, &format!("for it in $(ls cluster | grep -vx mnt); do {line}; done"))
-            .succeeds();
-        cluster.restart();
-        cluster.wait_healthy();
-    };
     cluster.task(0, "w", "rm raw").succeeds();
-    while_down("mkdir -p copy; cp -a --sparse=always cluster/$it copy");
+    cluster.down();
+    let copy = "mkdir -m 700 copy; cp -a --sparse=always $(ls -d cluster/* | grep -v /mnt) copy";
+    script(&cluster, copy).succeeds();
+    cluster.restart();
     cluster.task(0, "ingest", "cp $SCRATCH/data raw").succeeds();
     let file = stow(&cluster);
-    while_down("rm -r cluster/$it; [ ! -e copy/$it ] || mv copy/$it cluster");
-    let is_swept = weir_testkit::poll(weir_testkit::PATIENCE, || (!file.exists()).then_some(()));
-    let answers = weir_testkit::Answers { right: None, wrong: Some(()) };
-    weir_testkit::known_bug("copied-cluster-shares-an-overflow", is_swept, answers);
+    cluster.down();
+    let of_copy = |words: &[&str]| cluster.weir(&[words, &["--cluster=copy"]].concat());
+    of_copy(&["up"]).succeeds();
+    let is_refused = || of_copy(&["status"]).stdout.contains("belongs to a copy of this cluster");
+    wait_until("the copy to be refused", is_refused);
+    assert!(of_copy(&["down", "--discard"]).stderr.contains("belongs to a copy"));
+    assert!(file.exists());
+    cluster.restart();
+    cluster.task(1, "r", "cmp raw $SCRATCH/data").succeeds();
 }
 
 #[test]

@@ -83,7 +83,7 @@ fn wait_moved(cluster: &Cluster, path: &str) {
 
 fn stored(cluster: &Cluster) -> Vec<PathBuf> {
     let mut files = cluster.sandbox().files_under(&cluster.root().join("shared"));
-    files.retain(|file| !file.to_str().unwrap().ends_with("number"));
+    files.retain(|file| !file.to_str().unwrap().ends_with("number") && !file.ends_with("used-by"));
     files
 }
 
