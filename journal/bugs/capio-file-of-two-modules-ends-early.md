@@ -7,8 +7,8 @@ A listed reader's `cat f` gets only the first row, with status 0. If `b` opens t
 
 **Cause.** `on_termination` becomes `"exit"`, which waits only for the tasks that have written the file so far. No file rule can wait for a step. `dir_rule` in `capio/translate.rs` refuses the same case for a directory, and `file_rule` lets it pass.
 
-**Fix, in part.** It is refused where one module's output covers the other's. A true fix needs a commit rule that waits for steps.
+**Fix.** The workflow is refused if two modules' outputs can match one such file that a third reads. At first that was only where one pattern covered the other.
 
-**Open** where the patterns merely overlap. To refuse that would also refuse `run*` beside `*.tar`, which CAPIO-CL has no way to keep apart.
+**Cost.** `run*` beside `*.tar` is refused too, until one is renamed or commits `on_close`.
 
-**Tests.** `open capio::a_file_of_two_modules_ends_once_both_have`, and in `weir-rules`, `capio outputs_of_two_modules_may_not_be_complete_when_one_has_ended`.
+**Test.** In `weir-rules`, `capio outputs_of_two_modules_may_not_be_complete_when_one_has_ended`.

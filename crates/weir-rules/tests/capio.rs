@@ -144,7 +144,8 @@ fn mistakes_name_their_line() {
 fn a_pattern_for_files_does_not_make_a_second_writer_of_directories() {
     let pipeline = parse(&json!({ "name": "w", "IO_Graph": [
         { "name": "a", "output_stream": ["run*"], "streaming": [{ "dirname": ["run*"] }] },
-        { "name": "b", "input_stream": ["run*"], "output_stream": ["*.tar"] },
+        { "name": "b", "input_stream": ["run*"], "output_stream": ["*.tar"],
+          "streaming": [{ "name": ["*.tar"], "committed": "on_close" }] },
         { "name": "c", "input_stream": ["*.tar"] },
     ]}));
     let listing = pipeline.dir_rule(b"run1").unwrap().to_string();
@@ -337,6 +338,7 @@ fn outputs_of_two_modules_may_not_be_complete_when_one_has_ended() {
     };
     assert!(shared("f", "f", "f", "on_termination").unwrap().contains("would be complete"));
     assert!(shared("*", "f", "f", "on_termination").unwrap().contains("would be complete"));
+    assert!(shared("f*", "*.dat", "f*", "on_termination").unwrap().contains("would be complete"));
     assert_eq!(shared("f", "f", "f", "on_close:2"), None);
     assert_eq!(shared("f", "f", "other", "on_termination"), None);
     for committed in ["on_termination", "on_close"] {

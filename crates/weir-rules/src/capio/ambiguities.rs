@@ -51,7 +51,7 @@ pub(super) fn of_names(statements: &[Statement], directories: &BTreeSet<&Glob>) 
     faults
 }
 
-/// A rule can wait for the end of only one step. Patterns that merely overlap are seldom meant to share a file.
+/// A rule can wait for the end of only one step.
 pub(super) fn of_shared_files(
     region: &Region,
     statements: &[Statement],
@@ -63,18 +63,12 @@ pub(super) fn of_shared_files(
     }
     let names_it =
         |it: &Statement| matches!(it.claim, Claim::WrittenBy(_)) && it.mention.glob == *glob;
-    let writers = statements.iter().filter_map(|it| match &it.claim {
-        Claim::WrittenBy(module) if it.mention.glob.covers(glob) => Some(module),
-        _ => None,
-    });
     let modules = Vec::from_iter(&facts.writers);
     let text = glob.to_weir();
     let mut above =
         text.match_indices('/').filter_map(|(end, _)| pipeline.dir_rule(&text.as_bytes()[..end]));
-    if !statements.iter().any(names_it) {
-        None
-    } else if let Some(dir) =
-        above.find(|rule| rule.commit == DirCommit::Exit && !rule.readers.is_empty())
+    if statements.iter().any(names_it)
+        && let Some(dir) = above.find(|rule| rule.commit == DirCommit::Exit && !rule.readers.is_empty())
     {
         Some(Fault::new(
             span,
@@ -86,8 +80,8 @@ pub(super) fn of_shared_files(
     } else {
         let ends_with_task =
             facts.streaming.as_ref().is_none_or(|rule| rule.commit == FileCommit::Exit);
-        (ends_with_task && BTreeSet::from_iter(writers).len() > 1).then(|| Fault::new(span, format!(
-            "the outputs of {modules:?} all match these files, which would be complete when one of them has ended; keep their patterns apart, or use \"on_close\", \"on_close:N\", or \"on_file\" with a flag from each"
+        ends_with_task.then(|| Fault::new(span, format!(
+            "the outputs of {modules:?} all match \"{text}\", which would be complete when one of them has ended; keep their patterns apart, or use \"on_close\", \"on_close:N\", or \"on_file\" with a flag from each"
         )))
     }
 }
