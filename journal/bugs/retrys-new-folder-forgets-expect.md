@@ -15,6 +15,8 @@ The directory fires at two files, and the reader gives 0 with those. The retry g
 
 **Cause.** The count is in the directory's `DirInfo`, and goes with it. `Remade` hands a date or a hold on to the new directory, but not a count, and passes over directories under `files`.
 
-**Open.** No fix has been tried.
+**Fix.** `Remade` hands the count on too, before the `mkdir` or `rename` returns.
 
-**Test.** `open firing::a_directory_that_a_retry_makes_again_keeps_its_expected_count` is marked as known to fail.
+**Limit.** A directory that somebody else makes again is a new one, with its rule's count.
+
+**Test.** `firing remade::a_directory_that_a_retry_makes_again_keeps_its_expected_count`.

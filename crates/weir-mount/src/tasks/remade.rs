@@ -1,5 +1,5 @@
 //! The ruled directories that a task has taken away, or made again. To its readers the new one is the old one,
-//! so it must not fire empty, nor fail to fire.
+//! so it must not fire empty or short, nor fail to fire.
 
 use std::collections::{HashMap, HashSet};
 
@@ -15,6 +15,8 @@ pub(crate) struct Remade {
     taken: Mutex<HashSet<Name>>,
     /// Those under `"exit"` that only this task had filled, each with its date.
     dates: Mutex<HashMap<Name, u64>>,
+    /// The counts that `weir expect` had given to unfired ones.
+    counts: Mutex<HashMap<Name, u64>>,
     /// Those that may be held for the task.
     held: Mutex<HashSet<DirId>>,
 }
@@ -31,6 +33,9 @@ impl Remade {
         node.sync(Topic::Dir(dir)).await;
         let info = node.look(dir, |view| view.info().clone()).await;
         let lineage = &info.times.lineage;
+        if let Some(files) = info.expected_files.filter(|_| !info.fired) {
+            self.counts.lock().insert(path.clone(), files);
+        }
         if rule.commit == DirCommit::Exit {
             let mut dates = self.dates.lock();
             dates.remove(path);
@@ -48,6 +53,10 @@ impl Remade {
     /// The date of what the task has taken from `path`, for the directory that has come in its place.
     pub fn take_date(&self, path: &Name) -> Option<u64> {
         self.dates.lock().remove(path)
+    }
+
+    pub fn take_count(&self, path: &Name) -> Option<u64> {
+        self.counts.lock().remove(path)
     }
 
     pub fn was_held(&self, path: &Name) -> bool {

@@ -111,3 +111,16 @@ fn a_reader_goes_on_in_a_fired_folder_that_it_has_listed_or_moved_though_another
         resumed(reader).succeeds();
     }
 }
+
+#[test]
+fn a_directory_that_a_retry_makes_again_keeps_its_expected_count() {
+    let rules = "files = [{ path = 'raw/*', commit = 'close' }]
+        directories = [{ path = 'raw', writer = 'w', readers = ['r'], commit = { files = 1, matching = '*.vis' } }]";
+    let cluster = Cluster::start(WEIR, rules);
+    cluster.shell(0, "mkdir raw").succeeds();
+    cluster.weir(&["expect", "raw", "--files", "2"]).succeeds();
+    named(&cluster, 0, "w", "7", "echo 1 > raw/1.vis; exit 1").fails();
+    named(&cluster, 0, "w", "7", "rm -r raw; mkdir raw; echo 1 > raw/1.vis").succeeds();
+    named(&cluster, 0, "w", "8", "echo 2 > raw/2.vis").succeeds();
+    assert_eq!(cluster.task(1, "r", "cat raw/*").succeeds(), "1\n2\n");
+}

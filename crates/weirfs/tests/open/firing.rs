@@ -174,17 +174,3 @@ fn a_wait_for_a_ruled_directory_fails_with_a_file_in_its_subfolder() {
     let answers = Answers { right: Some(1), wrong: Some(0) };
     known_bug("wait-for-a-ruled-directory-ignores-its-subfolders", status, answers);
 }
-
-#[test]
-fn a_directory_that_a_retry_makes_again_keeps_its_expected_count() {
-    let rules = "files = [{ path = 'raw/*', commit = 'close' }]
-        directories = [{ path = 'raw', writer = 'w', readers = ['r'], commit = { files = 1, matching = '*.vis' } }]";
-    let cluster = Cluster::start(WEIR, rules);
-    cluster.shell(0, "mkdir raw").succeeds();
-    cluster.weir(&["expect", "raw", "--files", "2"]).succeeds();
-    named(&cluster, 0, "w", "7", "echo 1 > raw/1.vis; exit 1").fails();
-    named(&cluster, 0, "w", "7", "rm -r raw; mkdir raw; echo 1 > raw/1.vis").succeeds();
-    named(&cluster, 0, "w", "8", "echo 2 > raw/2.vis").wait();
-    let found = answer(cluster.task(1, "r", "cat raw/*"));
-    known_bug("retrys-new-folder-forgets-expect", &*found, Answers { right: "1 2", wrong: "1" });
-}

@@ -42,11 +42,9 @@ pub(crate) async fn holds_new_dir(call: &Call, path: &Name) -> Result<bool> {
         || call.wait(path, Awaited::Cluster, Box::pin(are_committed(node, &flags))).await?)
 }
 
-/// The rule of a directory that the caller's task fills, if a new one at `path` would fare differently under it.
+/// The rule of a directory that the caller's task fills.
 fn remade_rule<'p>(call: &Call, pipeline: &'p Pipeline, path: &Name) -> Option<&'p DirRule> {
-    pipeline.dir_rule(path).filter(|rule| {
-        !matches!(rule.commit, DirCommit::Files { .. }) && call.is_step(|step| fills(step, rule))
-    })
+    pipeline.dir_rule(path).filter(|rule| call.is_step(|step| fills(step, rule)))
 }
 
 /// Comes before any other name is made or written over.
@@ -146,6 +144,9 @@ pub(crate) fn comes_to_share(node: &Node, dir: &DirInfo, own: Attempt) -> bool {
 /// Follows the logging of a directory's name, which may be that of one that the caller's task has taken away.
 pub(crate) async fn dir_placed(call: &Call, place: &Place, dir: DirId) -> Result<()> {
     let remade = &call.process().task.remade;
+    if let Some(files) = remade.take_count(&place.path) {
+        log(call, place, Request::Shard(dir.shard(), ShardOp::Expect { dir, files })).await?;
+    }
     let Some((by, made_at)) = call.identity().attempt.zip(remade.take_date(&place.path)) else {
         return Ok(());
     };
