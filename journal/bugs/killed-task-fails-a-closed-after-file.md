@@ -28,7 +28,7 @@ An `mv` gave a held file the terms of `"close"`, under which half of it committe
 That part was undone, and a held file that is not saved is now failed outright, whatever its name has become. No test forces that rename, since it and the hold's end wait for the same log.
 
 Independent testing then found both of those cases right, and no half file among 278 failed writers beside paused nodes. An outside program can still append within the hold of a failing `weir run`.
-Of 100 appends timed at that failure, 86 were kept, 10 got `EIO`, and 4 gave 0 though the file then failed. Of 200 on 0.10.0, 3 were kept and the rest got `EIO`. An open for writing could wait for the judgement. That is open, and has no test.
+Of 100 appends timed at that failure, 86 were kept, 10 got `EIO`, and 4 gave 0 though the file then failed. Of 200 on 0.10.0, 3 were kept and the rest got `EIO`. A call that would change such a file now waits for its end, which `an_append_waits_for_the_end_of_a_closed_file_whose_task_has_failed` shows.
 
 **What it leaves.** Outside `weir run` the race remains, and there is no test of it, since such a program's `close` waits for the other nodes.
 The file still fails, as the manual allows, if the news that it lacked was of a directory or a link, or if its node had no fresh view of a flag that had just committed.

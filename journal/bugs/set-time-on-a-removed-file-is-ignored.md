@@ -5,8 +5,8 @@
 **How it shows.** A task opens `a` with `O_RDONLY | O_CREAT`, and removes it or renames another file over it. `futimens` on the handle gives 0, and `fstat` still gives the old time.
 It is right while the file has its name, through a read-write handle, and for `fchmod`. The library makes no difference.
 
-**Cause.** From reading the code: `set_meta` in `calls/stat/setattr.rs` gives the time to a growing file only if `growing_here` finds that by the entry, and `Attributes::of_growing` goes by the growing file's own time. This has not been confirmed.
+**Cause.** `set_meta` gives the time only to a growing file that the node still lists and can hold, and the handle's `fstat` goes by the growing file's own time.
 
-**Open.** No fix has been tried.
+**Fix.** A removed file's time goes to the growing file that the handle has.
 
-**Test.** There is none, for lack of time.
+**Test.** `calls small::a_time_is_set_through_a_read_only_handle_of_a_removed_file`.

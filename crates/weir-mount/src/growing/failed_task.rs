@@ -126,6 +126,7 @@ impl Held {
             true => Vec::new(),
             false => terms.prerequisites.iter().map(flag).collect::<Option<_>>()?,
         };
+        growing.update(|state| state.is_judged = true);
         Some(Self { _hold: growing.hold(), closed, terms, flags })
     }
 
@@ -163,6 +164,13 @@ impl Held {
         }
         are_committed(node, &self.terms.prerequisites).await
             && growing.terms_if_moved(node, &self.terms).await.is_none()
+    }
+}
+
+impl GrowingFile {
+    /// Whoever would change it must wait for its end, or would fail it and lose that change.
+    pub fn is_judged(&self) -> bool {
+        self.state.borrow().is_judged
     }
 }
 

@@ -112,6 +112,8 @@ pub(super) struct State {
     pub suspects: Vec<Arc<Process>>,
     /// How many of its holds are for [`super::unwinding`].
     pub unwinding: u32,
+    /// Its task has failed, and [`super::failed_task`] is about to decide its end.
+    pub is_judged: bool,
     /// How often it has been opened again with `O_TRUNC`.
     pub restarts: u32,
     /// The keys of the tasks that had ended when it was last cut to nothing.
@@ -380,6 +382,7 @@ impl State {
             authors: Vec::new(),
             suspects: Vec::new(),
             unwinding: 0,
+            is_judged: false,
             restarts: 0,
             erased: Vec::new(),
             closers: Vec::new(),

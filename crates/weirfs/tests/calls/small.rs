@@ -166,3 +166,13 @@ fn standard_input_can_be_opened_again_after_a_sized_stream_has_been_removed() {
     cluster.task(1, "check", "cat a").succeeds();
     assert_eq!(resumed(reader).succeeds(), "paused\none two\none two\n");
 }
+
+#[test]
+fn a_time_is_set_through_a_read_only_handle_of_a_removed_file() {
+    let cluster = Cluster::start(WEIR, "");
+    let code = r#"for name in "ab":
+    fd = os.open(name, os.O_RDONLY | os.O_CREAT)
+    os.unlink(name) if name == "a" else (open("c", "w").close(), os.rename("c", name))
+    os.utime(fd, (5, 7)); print(int(os.fstat(fd).st_mtime))"#;
+    assert_eq!(cluster.task(0, "w", &python(code)).succeeds(), "7\n7\n");
+}

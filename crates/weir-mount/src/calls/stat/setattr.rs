@@ -64,6 +64,13 @@ pub(crate) async fn setattr(
         match (&*inode, inode.named()) {
             (_, Some(named)) => {
                 set_meta(call, named, meta).await?;
+                // The node has forgotten a removed file that no handle writes, but its readers go by its own time.
+                if let (Inode::File(node), Some(mtime_ns)) = (&*inode, meta.mtime_ns)
+                    && named.unlinked.load(Relaxed)
+                    && let Some(Content::Growing(growing)) = node.open_file().map(|it| it.content())
+                {
+                    growing.mtime_ns.store(mtime_ns, Relaxed);
+                }
                 // A new time is all that `touch` wants after a refused `open`.
                 if meta.mtime_ns.is_some() {
                     call.process().task.missing.forget(|| named.path());

@@ -32,6 +32,9 @@ pub(crate) async fn settled_entry(call: &Call, place: &Place) -> Result<Option<E
             return if was_growing { call.entry_at(place).await } else { Ok(entry) };
         };
         call.wait(&place.path, Awaited::Cluster, growing.await_release()).await?;
+        if growing.is_judged() {
+            call.wait(&place.path, Awaited::Cluster, growing.ended()).await?;
+        }
         if !call.wait(&place.path, Awaited::Cluster, growing.catch_up()).await? {
             return Ok(entry);
         }

@@ -141,3 +141,22 @@ fn a_closed_flag_saves_no_file_that_lacked_more_when_its_task_was_killed() {
         cluster.wait_state(1, path, "failed");
     }
 }
+
+/// The flag's commit, and so the judging of the other file, waits for the paused nodes.
+#[test]
+fn an_append_waits_for_the_end_of_a_closed_file_whose_task_has_failed() {
+    let rules = "files = [{ path = 'a', commit = { after = ['flag'] } }, { path = 'flag', writer = 'w', commit = 'close' }]";
+    let cluster = Cluster::builder(WEIR, rules).arg("--timeout=60s").start();
+    let line = format!("echo 1 > a; exec 3> flag; echo >&3; {PAUSE}; exec 3>&-; exit 1");
+    let task = paused(cluster.task(0, "w", &line));
+    let adder = paused(cluster.shell(0, &format!("ls a flag; {PAUSE}; echo 2 >> a")));
+    (1..3).for_each(|node| cluster.pause(node));
+    let mut task = resumed(task);
+    task.assert_blocked();
+    let mut adder = resumed(adder);
+    adder.assert_blocked();
+    (1..3).for_each(|node| cluster.resume(node));
+    task.fails();
+    adder.succeeds();
+    assert_eq!(cluster.task(1, "look", "cat a").succeeds(), "1\n2\n");
+}
