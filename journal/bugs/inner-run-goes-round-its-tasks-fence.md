@@ -14,6 +14,9 @@ The same happens if the inner task was already running, and after `SIGKILL` of t
 **Cause.** `begin` in `server/tasks.rs` checks only the caller's user. It does not pass the gate of the task that the caller is in, as [other commands do](commands-go-round-a-tasks-fence.md), and the new task gets a tag of its own.
 A running inner task is another task by design, and nothing fences it with the outer one.
 
-**Open.** No fix has been built, for lack of time. A check at the start would not cover an inner task that is running already, perhaps on another node. To fence that too, the log must know which task has started which.
+**Fix.** A task that can be replaced may start no other. One with `--task`, or of `weir work`, sets `WEIR_REPLACEABLE`, and a `weir run` that finds this refuses, unless it is in a batch job that the task has submitted.
+It is refused every time, and not only once its task has been replaced, so a pipeline's first trial shows it. To fence an inner task with the outer one, the log would have to know which has started which, on any node.
 
-**Test.** `open steps::a_replaced_task_changes_nothing_by_starting_another`, which is marked.
+**Cost.** Such a script must run its commands directly. Unsetting the variable declares that an inner task is to be on its own. The inner tasks of a killed run with no `--task` go on, as its orphans would on a disk.
+
+**Test.** `retries fencing::a_replaced_task_changes_nothing_by_starting_another`.

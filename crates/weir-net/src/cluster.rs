@@ -230,7 +230,9 @@ impl Cluster {
     pub fn keep_rules(&self, rules: &str, date: Option<u64>) -> Result<(), ClusterError> {
         let is_held = read(&self.dir.join(RULES_FILE), |text| Ok(text.to_owned()))? == rules;
         match date {
-            Some(date) if !is_held || date != rules_date_in(&self.dir) => self.keep_dated_rules(rules, date),
+            Some(date) if !is_held || date != rules_date_in(&self.dir) => {
+                self.keep_dated_rules(rules, date)
+            }
             None if !is_held => self.choose_rules(rules),
             _ => Ok(()),
         }
@@ -239,7 +241,10 @@ impl Cluster {
     /// Has the folder hold `rules` as of now, so that they go before those of other copies.
     pub fn choose_rules(&self, rules: &str) -> Result<(), ClusterError> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-        self.keep_dated_rules(rules, now.max(rules_date_in(&self.dir).saturating_add(MISSED_CHANGES)))
+        self.keep_dated_rules(
+            rules,
+            now.max(rules_date_in(&self.dir).saturating_add(MISSED_CHANGES)),
+        )
     }
 
     /// Has the folder hold the `rules` of another copy, with their `date`.

@@ -107,7 +107,9 @@ impl Kept {
             |prefix| name.strip_prefix(prefix).is_some_and(|it| it.parse::<u32>().is_ok());
         match self {
             Self::Root if is_hex(name, 8) => Some(Self::Catalog),
-            Self::Root if name.starts_with(".tmp") || name == weir_node::CLAIM_NAME => Some(Self::File),
+            Self::Root if name.starts_with(".tmp") || name == weir_node::CLAIM_NAME => {
+                Some(Self::File)
+            }
             Self::Root => is_hex(name.strip_suffix(".number")?, 16).then_some(Self::File),
             Self::Catalog => (is_numbered("shard-") || is_numbered("node-")).then_some(Self::Files),
             Self::Files => Some(Self::File),

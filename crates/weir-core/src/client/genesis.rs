@@ -139,7 +139,10 @@ impl Founding {
             let rules = self.newest.clone().filter(|_| self.rules_differ).map(|(_, rules)| rules);
             let date = self.newest.as_ref().map_or(0, |(date, _)| *date);
             for &(node, _) in &founders {
-                out.send(node, Body::Genesis(Genesis::Found(founders.clone(), rules.clone(), date)));
+                out.send(
+                    node,
+                    Body::Genesis(Genesis::Found(founders.clone(), rules.clone(), date)),
+                );
             }
         }
     }

@@ -389,7 +389,9 @@ impl Root {
         }
         // Shards may exist all the same. Any that do not are formed by their own roll calls.
         let no_replicas = vec![Vec::new(); config.shards.max(1).into()];
-        if let Err(refusal) = self.found(no_replicas, config.rules.clone(), Some(config.rules_date), output) {
+        if let Err(refusal) =
+            self.found(no_replicas, config.rules.clone(), Some(config.rules_date), output)
+        {
             tracing::error!("cannot found the cluster: {refusal}");
         }
         if let Some(rules) = rules.filter(|rules| rules.version >= self.roster.rules.version) {

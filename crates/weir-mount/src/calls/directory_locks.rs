@@ -4,8 +4,8 @@
 //! it is looked for in `/proc` whenever its holder uses a name, and now and then while a task has the directory open.
 
 use std::collections::HashSet;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use weir_core::Name;
@@ -87,7 +87,8 @@ async fn renew_holder(
 /// A directory has been opened under a FUSE inode, and may be about to be locked.
 pub(crate) fn note_open(call: &Call, fuse_ino: u64, number: u64, flags: i32) {
     let Ok(listing) = call.fs.listings.get(number) else { return };
-    let (inodes, is_for_listing) = ([fuse_ino, listing.dots[0].inode], flags & libc::O_NONBLOCK != 0);
+    let (inodes, is_for_listing) =
+        ([fuse_ino, listing.dots[0].inode], flags & libc::O_NONBLOCK != 0);
     let (opener, path) = (call.process().clone(), listing.path.clone());
     call.fs.sharing.unlisted.add(number, opener, path, inodes, is_for_listing);
     // Its holder may use no name. Only a task can be told then.

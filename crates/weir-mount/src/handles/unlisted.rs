@@ -46,13 +46,21 @@ impl OpenDir {
 }
 
 impl Unlisted {
-    pub fn add(&self, number: u64, opener: Arc<Process>, path: Name, inodes: [u64; 2], is_for_listing: bool) {
+    pub fn add(
+        &self,
+        number: u64,
+        opener: Arc<Process>,
+        path: Name,
+        inodes: [u64; 2],
+        is_for_listing: bool,
+    ) {
         opener.task.views.shelf.lock().pause();
         let mut all = self.open.write();
         let twin =
             all.iter().rfind(|dir| dir.inodes == inodes && Arc::ptr_eq(&dir.opener, &opener));
-        let unseen =
-            || Arc::new(Found { flocks: Flocks::on(inodes), is_locked: false, looked_at: None }.into());
+        let unseen = || {
+            Arc::new(Found { flocks: Flocks::on(inodes), is_locked: false, looked_at: None }.into())
+        };
         let found = twin.map_or_else(unseen, |twin| twin.found.clone());
         all.push(OpenDir { number, opener, path, is_for_listing, inodes, found }.into());
     }

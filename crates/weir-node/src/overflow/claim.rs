@@ -38,14 +38,18 @@ fn lines_for(NodeSpec { address, data_dir, .. }: &NodeSpec) -> Vec<String> {
 /// Refuses a folder that only other disks have claimed, unless those were on this host and are gone.
 /// Gives this cluster's claim, if the folder has another.
 pub fn check_claim(cluster: &Cluster) -> io::Result<Option<String>> {
-    let Some(path) = cluster.overflow_root().map(|root| root.join(CLAIM_NAME)) else { return Ok(None) };
+    let Some(path) = cluster.overflow_root().map(|root| root.join(CLAIM_NAME)) else {
+        return Ok(None);
+    };
     let claim = match std::fs::read_to_string(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
         read => read?,
     };
     let own = BTreeSet::from_iter(cluster.nodes.iter().flat_map(lines_for));
     let here = this_host();
-    let is_gone = |line: &&str| line.strip_prefix(&here).is_some_and(|it| matches!(std::fs::exists(it), Ok(false)));
+    let is_gone = |line: &&str| {
+        line.strip_prefix(&here).is_some_and(|it| matches!(std::fs::exists(it), Ok(false)))
+    };
     let other = claim.lines().find(|line| !is_gone(line));
     if let Some(other) = other.filter(|_| !claim.lines().any(|line| own.contains(line))) {
         return Err(io::Error::other(format!(
@@ -60,7 +64,9 @@ pub fn check_claim(cluster: &Cluster) -> io::Result<Option<String>> {
 
 /// Leaves this cluster's claim, unless the folder is another's.
 pub(super) fn claim(cluster: &Cluster) -> io::Result<()> {
-    let Some((root, claim)) = cluster.overflow_root().zip(check_claim(cluster)?) else { return Ok(()) };
+    let Some((root, claim)) = cluster.overflow_root().zip(check_claim(cluster)?) else {
+        return Ok(());
+    };
     let draft = root.join(format!(".tmp{:016x}", crate::random::random()));
     std::fs::write(&draft, claim)?;
     std::fs::rename(draft, root.join(CLAIM_NAME))

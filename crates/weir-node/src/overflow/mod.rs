@@ -49,7 +49,8 @@ pub(crate) struct Overflowing {
 /// A disk that hangs is mounted.
 async fn is_known_to_be_unmounted(node: Node, root: std::path::PathBuf) -> bool {
     let check = tokio::task::spawn_blocking(move || {
-        crate::save::check_is_mounted(&root).is_err() || claim::has_left_its_mount_point(node.cluster())
+        crate::save::check_is_mounted(&root).is_err()
+            || claim::has_left_its_mount_point(node.cluster())
     });
     matches!(tokio::time::timeout(AGREE_WITHIN, check).await, Ok(Ok(true)))
 }
@@ -115,7 +116,8 @@ impl Node {
                 && !is_known_to_be_unmounted(self.clone(), root.clone()).await;
             let node = self.clone();
             let claim = move || if has_seen { Ok(()) } else { claim::claim(node.cluster()) };
-            let found = overflow.folder(lineage, may_make, weir_net::trust::check_owner, claim).await.ok();
+            let found =
+                overflow.folder(lineage, may_make, weir_net::trust::check_owner, claim).await.ok();
             has_seen |= found.is_some();
             if has_seen && !is_logged {
                 let seen = Request::Shard(SEERS_SHARD, ShardOp::Overflow(OverflowOp::SeenAt(path)));

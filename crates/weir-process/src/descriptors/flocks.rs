@@ -23,7 +23,8 @@ impl Flocks {
         let (inodes, known) = (self.inodes, std::mem::take(&mut self.known));
         let mountpoint = mountpoint.to_string_lossy().into_owned();
         let look = move || {
-            let device = |path: &str| remembered(path).map(|it| (it.stx_dev_major, it.stx_dev_minor));
+            let device =
+                |path: &str| remembered(path).map(|it| (it.stx_dev_major, it.stx_dev_minor));
             // A file on another disk may have the same inode.
             let is_ours = |fd: u32| device(&format!("/proc/{pid}/fd/{fd}")) == device(&mountpoint);
             let look_at = |fd: u32| {

@@ -68,7 +68,8 @@ pub(super) fn of_shared_files(
     let mut above =
         text.match_indices('/').filter_map(|(end, _)| pipeline.dir_rule(&text.as_bytes()[..end]));
     if statements.iter().any(names_it)
-        && let Some(dir) = above.find(|rule| rule.commit == DirCommit::Exit && !rule.readers.is_empty())
+        && let Some(dir) =
+            above.find(|rule| rule.commit == DirCommit::Exit && !rule.readers.is_empty())
     {
         Some(Fault::new(
             span,

@@ -334,7 +334,7 @@ mod tests {
         let unsettled = |failed, floors| {
             let files = FileCounts { failed, ..FileCounts::default() };
             let overview = Overview {
- rules_date: None,
+                rules_date: None,
                 slow: Default::default(),
                 members: BTreeMap::new(),
                 replicas: BTreeMap::new(),

@@ -378,7 +378,7 @@ mod tests {
             let (members, replicas, rules) = Default::default();
             let steps = Some(Default::default());
             let overview = Overview {
- rules_date: None,
+                rules_date: None,
                 slow: Default::default(),
                 members,
                 replicas,

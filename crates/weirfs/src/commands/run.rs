@@ -178,6 +178,7 @@ pub fn run(dir: &Path, args: Args) -> Result<ExitCode> {
     let orders = args.each.as_deref().map(Orders::take_over_input).transpose()?;
     ensure!(args.task.as_ref().is_none_or(is_fit), "a task's ID has from 1 to 4095 bytes");
     args.needs.iter().try_for_each(|need| setting::check(need))?;
+    crate::task::nesting::check()?;
     let cluster = Cluster::load(dir)?;
     refuse_launchers(&cluster, &args.command[0])?;
     let will_read = patterns(&cluster, &args.will_read)?;
@@ -223,6 +224,9 @@ fn environment(cluster: &Cluster, node: &NodeSpec, args: &Args) -> Command {
     let slurm_step = remnants::slurm_step(|name| std::env::var(name).ok());
     command.envs(slurm_step.map(|step| (remnants::SLURM_STEP_VARIABLE, step)));
     command.env(remnants::LAUNCH_VARIABLE, remnants::launch_mark(|name| std::env::var(name).ok()));
+    if args.task.is_some() || args.each.is_some() {
+        crate::task::nesting::mark(&mut command);
+    }
     preload::arrange(&mut command, cluster, Some(node).filter(|_| !args.no_preload));
     command
 }
@@ -276,6 +280,7 @@ fn run_task(
     let last_words = LastWords::attach(&mut command, args.each.is_some());
     let (mut ending, reaped, signals) = match supervise(command, helpers, server) {
         Ok((Supervised { command: Ending::Exited(0), interrupted_by, reaped }, signals)) => {
+            let grace = in_slurm.map_or(grace, |_| grace.max(signals.cancellation_due()));
             let signal = interrupted_by.or_else(|| signals.await_stop(None, grace));
             (signal.map_or(Ending::Exited(0), Ending::Signalled), reaped, Some(signals))
         }

@@ -5,6 +5,7 @@ mod feeding;
 pub mod helpers;
 pub mod last_words;
 pub mod launch;
+pub mod nesting;
 pub mod opening;
 mod output;
 pub mod preload;

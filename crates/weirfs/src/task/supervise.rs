@@ -31,6 +31,8 @@ const OWN: [Signal; 12] = {
         SIGTTIN, SIGTTOU,
     ]
 };
+/// Slurm's default `KillWait`: from its `SIGCONT`, a cancelled job has this long before it is killed.
+const KILL_WAIT: Duration = Duration::from_secs(30);
 const REAPED_REMEMBERED: usize = 1024;
 
 /// The signals that a process which starts `weir run` is to pass on to it.
@@ -52,19 +54,29 @@ pub struct Supervised {
 
 /// The signals that come once the command has ended. They stay blocked: this process must not die of
 /// one while its server goes on to log a success.
-pub struct Signals(SignalFd, SigSet);
+pub struct Signals {
+    pending: SignalFd,
+    inherited: SigSet,
+    continued_at: Option<Instant>,
+}
 
 impl Signals {
     /// Gives this process the mask that it had before, for its next task.
     pub fn release(self) -> io::Result<()> {
-        Ok(self.1.thread_set_mask()?)
+        Ok(self.inherited.thread_set_mask()?)
+    }
+
+    /// How much longer a cancellation by Slurm may be on its way. That sends `SIGCONT` to all of a job's processes
+    /// before it sends `SIGTERM` to any, so it shows here before the command can have ended for it.
+    pub fn cancellation_due(&self) -> Duration {
+        self.continued_at.map_or(Duration::ZERO, |at| KILL_WAIT.saturating_sub(at.elapsed()))
     }
 
     /// Waits for a terminating signal, until `other` can be read or `limit` has passed.
     pub fn await_stop(&self, other: Option<BorrowedFd<'_>>, limit: Duration) -> Option<i32> {
         let began = Instant::now();
         loop {
-            let watched = [self.0.as_fd()].into_iter().chain(other);
+            let watched = [self.pending.as_fd()].into_iter().chain(other);
             let mut watched =
                 Vec::from_iter(watched.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
             let left = limit.saturating_sub(began.elapsed()).try_into().ok();
@@ -73,7 +85,7 @@ impl Signals {
                 _ if watched[0].revents().is_empty() => return None,
                 _ => {}
             }
-            let signal = self.0.read_signal().ok()??.ssi_signo as i32;
+            let signal = self.pending.read_signal().ok()??.ssi_signo as i32;
             if TERMINATING.contains(&signal) && !is_ignored(signal) {
                 return Some(signal);
             }
@@ -103,7 +115,8 @@ pub fn supervise(
     set_child_subreaper(Some(getpid()))?;
     crate::host::die_before_servers();
     let mut watched = SigSet::all();
-    OWN.into_iter().for_each(|signal| watched.remove(signal));
+    // A blocked `SIGCONT` continues this process all the same.
+    OWN.into_iter().filter(|&it| it != Signal::SIGCONT).for_each(|signal| watched.remove(signal));
     // SAFETY: the default action runs no code of ours. Were SIGCHLD left ignored, as a launcher
     // may leave it, the kernel would throw the command's status away.
     unsafe { nix::sys::signal::signal(Signal::SIGCHLD, nix::sys::signal::SigHandler::SigDfl) }?;
@@ -125,17 +138,18 @@ pub fn supervise(
     }
     // SAFETY: `prepare` makes three system calls, and neither allocates nor locks.
     let child = unsafe { command.pre_exec(prepare) }.spawn();
+    let mut signals = Signals { pending: signals, inherited, continued_at: None };
     let supervised = child.and_then(|child| {
-        relay(&signals, Pid::from_raw(child.id() as i32), helpers, watch, server)
+        relay(&mut signals, Pid::from_raw(child.id() as i32), helpers, watch, server)
     });
     if supervised.is_err() {
         inherited.thread_set_mask()?;
     }
-    Ok((supervised?, Signals(signals, inherited)))
+    Ok((supervised?, signals))
 }
 
 fn relay(
-    signals: &SignalFd,
+    Signals { pending: signals, continued_at, .. }: &mut Signals,
     child: Pid,
     helpers: Helpers,
     mut watch: Option<Watch>,
@@ -156,8 +170,8 @@ fn relay(
             if may_succeed && family.has_children && !server.has_said_stop() {
                 patience = family.helpers.remain();
             }
-            // The signal of a write may be waiting behind that of the command's end.
-            if patience.is_none() && (watch.is_none() || !is_waiting(signals)) {
+            // The signal of a write or a cancellation may be waiting behind that of the command's end.
+            if patience.is_none() && !is_waiting(signals) {
                 return Ok(Supervised { command, interrupted_by, reaped: family.reaped.into() });
             }
         }
@@ -185,6 +199,10 @@ fn relay(
         let signal = info.ssi_signo as i32;
         if signal == libc::SIGCHLD {
             family.reap();
+            continue;
+        }
+        if signal == libc::SIGCONT {
+            *continued_at = Some(Instant::now());
             continue;
         }
         if TERMINATING.contains(&signal) && !is_ignored(signal) {

@@ -1,7 +1,6 @@
 //! Workflows in CAPIO-CL.
 
 use serde_json::{Value, json};
-use weir_testkit::Running;
 
 use crate::*;
 

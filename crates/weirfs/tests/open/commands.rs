@@ -63,17 +63,6 @@ fn a_writers_line_refuses_to_drop_what_it_printed_into_two_pipes() {
 }
 
 #[test]
-fn a_cancellation_fails_a_task_however_late_it_reaches_weir_run() {
-    let cluster = Cluster::start(WEIR, "");
-    let line = "trap 'exit 0' TERM; echo half >result; kill $$; echo whole >result";
-    let mut command = run(&cluster, 0, "w", &[], line);
-    command.env("SLURM_JOB_ID", "7");
-    let has_succeeded = cluster.spawn(command).wait().status.success();
-    let answers = Answers { right: false, wrong: true };
-    known_bug("cancelled-job-saves-half-results", has_succeeded, answers);
-}
-
-#[test]
 fn a_signal_that_is_sent_straight_to_a_program_ends_its_wait_after_an_earlier_one() {
     let cluster = Cluster::start(WEIR, "files = [{ path = 'raw', readers = ['r'] }]");
     let wait = "signal.signal(signal.SIGINT, signal.default_int_handler)

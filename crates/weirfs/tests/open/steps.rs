@@ -150,19 +150,6 @@ fn a_repeat_keeps_a_large_output_if_another_reader_has_freed_one_of_its_inputs()
 }
 
 #[test]
-fn a_replaced_task_changes_nothing_by_starting_another() {
-    let cluster = Cluster::start(WEIR, "");
-    let inner = format!("$WEIR run --step cal --node {}", cluster.name(0));
-    let line = format!("cd $SCRATCH; {PAUSE}; {inner} -- sh -c 'echo old > $WEIR_MOUNT/cal'");
-    let stale = paused(named(&cluster, 0, "scan", "7", &line));
-    named(&cluster, 1, "scan", "7", "echo new > cal").succeeds();
-    resumed(stale).fails();
-    let found = cluster.task(2, "look", "cat cal").succeeds();
-    let answers = Answers { right: "new\n", wrong: "old\n" };
-    known_bug("inner-run-goes-round-its-tasks-fence", found.as_str(), answers);
-}
-
-#[test]
 fn an_input_is_freed_once_new_rules_drop_the_reader_that_it_waited_for() {
     let rules = |readers| {
         format!(

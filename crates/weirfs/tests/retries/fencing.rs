@@ -166,3 +166,14 @@ fn the_shell_around_a_task_with_an_id_keeps_its_output() {
     cluster.shell(0, &line).succeeds();
     assert_eq!(cluster.task(2, "r", "grep -hx . log out").succeeds(), "a\nb\nc\n");
 }
+
+#[test]
+fn a_replaced_task_changes_nothing_by_starting_another() {
+    let cluster = Cluster::start(WEIR, "");
+    let inner = format!("$WEIR run --step cal --node {}", cluster.name(0));
+    let line = format!("cd $SCRATCH; {PAUSE}; {inner} -- sh -c 'echo old > $WEIR_MOUNT/cal'");
+    let stale = paused(named(&cluster, 0, "scan", "7", &line));
+    named(&cluster, 1, "scan", "7", "echo new > cal").succeeds();
+    resumed(stale).fails_with("start it outside that task");
+    assert_eq!(cluster.task(2, "look", "cat cal").succeeds(), "new\n");
+}

@@ -93,6 +93,21 @@ fn a_cancellation_that_reaches_the_command_first_still_fails_its_task() {
     cluster.wait_state(1, "a.out", "failed");
 }
 
+/// The signals come in the order that `scancel` gives them, and the last comes long after the usual grace.
+#[test]
+fn so_does_slurms_however_late_it_reaches_weir_run() {
+    let cluster = Cluster::start(WEIR, RULES);
+    let line = "trap 'echo ended; exit 0' TERM; echo half > a.out; kill -CONT $PPID $$; kill $$";
+    let mut command = run(&cluster, 0, "w", &[], line);
+    command.env("SLURM_JOB_ID", "7");
+    let mut task = cluster.spawn(command);
+    task.wait_for_output("ended");
+    assert!(weir_testkit::poll(std::time::Duration::from_secs(2), || task.try_wait()).is_none());
+    task.signal(Signal::TERM);
+    task.fails();
+    cluster.wait_state(1, "a.out", "failed");
+}
+
 #[test]
 fn a_success_frees_its_input_only_once_its_output_commits() {
     let cluster = Cluster::start(WEIR, RULES);

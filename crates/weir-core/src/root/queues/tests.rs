@@ -30,7 +30,8 @@ pub(super) fn sighting(path: &str, version: u64, condition: Condition) -> Sighti
 impl Bench {
     pub fn new() -> Self {
         let mut bench = Self { root: Root::default(), version: 1 };
-        let found = Membership::Found { shards: vec![Vec::new()], rules: "".into(), rules_date: None };
+        let found =
+            Membership::Found { shards: vec![Vec::new()], rules: "".into(), rules_date: None };
         bench.apply(RootOp::Membership(found)).unwrap();
         bench
     }
